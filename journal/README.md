@@ -167,3 +167,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 "Script" is that of the script that first showed it on real processes. Those scripts are not part of the repository; the tests are.
 
 - [A hot standby killed the gateways](a-hot-standby-killed-the-gateways.md): a learner for a seat that was none, and nodes that believed every record.
+- [A tenant's JSON stalled the leader](a-tenants-json-stalled-the-leader.md): what a caller can make an admin port read, parse and print.
+- [A storm left guests paused](a-storm-left-guests-paused.md): a seat for which inputs wait is always replaced, and one tenant makes no storm.

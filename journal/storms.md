@@ -20,6 +20,8 @@ We have no logs of those runs here, so the causes come from reading the code, an
 
 A gateway that a host has told of a later epoch is still replaced at once. It cannot serve, so there is nothing to wait for.
 
+Since then, [a seat for which inputs wait no longer sits out a storm](a-storm-left-guests-paused.md).
+
 ## One storm
 
 There were three verdicts: a storm for all, a storm for one tenant, and "many are silent". There is now one, with [four phases](../docs/placement.md#storms).

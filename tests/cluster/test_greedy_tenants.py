@@ -1,11 +1,14 @@
-"""A tenant who keeps to its quota cannot make hosts or gateways hold more than that counts."""
+"""A tenant who keeps to its quota cannot make nodes hold or do more than that counts."""
 
+import contextlib
+import http.client
+import json
 import pathlib
 import re
 import time
 
 import modules
-from harness import ClusterTest, Outside, wait_until, wasm
+from harness import ClusterTest, Outside, request, wait_until, wasm
 
 MIB = 1 << 20
 SMALL = ("--memory-mib=4", "--data-mib=1", "--key-limit=1")
@@ -78,3 +81,51 @@ class Upgrading(Greed):
         wait_until("its replica is rebuilt", lambda: self.cluster.guest("shop")["rebuilds"])
         self.cluster.await_whole()
         self.assertEqual(self.cluster.insist("shop", "GET", "/").status, 200)
+
+
+class Asking(Greed):
+    """The leader notices failures on the thread that reads these requests."""
+
+    def setUp(self):
+        self.start(hosts=3)
+        file = self.cluster.folder / "mal.json"
+        self.cluster.run("token", "mal", "--out", file)
+        self.token = json.loads(file.read_text())["token"]
+        self.url = self.cluster.nodes["c1"]["admin_url"]
+
+    def announce(self, method, path, size, token):
+        """Returns the status of a request whose body is never sent."""
+        connection = http.client.HTTPConnection(self.url.partition("//")[2], timeout=10)
+        with contextlib.closing(connection):
+            connection.request(method, path, b"{", {"Authorization": f"Bearer {token}",
+                                                    "Content-Length": str(size)})
+            return connection.getresponse().status
+
+    def test_a_large_body_is_not_even_read_unless_it_is_an_upload_with_a_token(self):
+        for method, path in (("PUT", "/v1/guests/x/caller-token"), ("POST", "/v1/guests/x/backup"),
+                             ("GET", "/v1/status"), ("POST", "/v1/rebuild"), ("PUT", "/nowhere")):
+            self.assertEqual(self.announce(method, path, 64 * MIB, self.token), 413, path)
+        self.assertEqual(self.announce("POST", "/v1/guests", 64 * MIB, "wrong"), 401)
+
+    def test_long_json_is_not_parsed(self):
+        for token, size in ((self.token, 20_000), (self.cluster.token, MIB)):
+            self.assertProblem(request("PUT", self.url + "/v1/guests/x/caller-token", "[" * size,
+                                       token=token), 413)
+
+    def test_no_refusal_repeats_a_long_field(self):
+        for size in (100_000, 4 * MIB):
+            long = "x" * size
+            for field in ({"timing": long}, {"allowed_calls": [long]}, {"host_name": long},
+                          {"name": long}, {"data_path": long}):
+                reply = request("POST", self.url + "/v1/guests", {"name": "a", "wasm": ""} | field,
+                                token=self.token)
+                self.assertIn(reply.status, (400, 403))
+                self.assertLess(len(reply.body), 10_000, field.keys())
+                self.assertEqual("too long" in reply.json["detail"], size > MIB)
+
+    def test_uploads_are_read_at_a_limited_pace(self):
+        began = time.monotonic()
+        for _ in range(2):
+            self.assertProblem(request("POST", self.url + "/v1/guests", bytes(49 * MIB),
+                                       token=self.token), 400)
+        self.assertGreater(time.monotonic() - began, 1.49)

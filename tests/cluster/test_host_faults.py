@@ -193,7 +193,7 @@ class TwoThingsFail(ClusterTest):
 
 
 class AStormRages(ClusterTest):
-    """Five hosts' disks are slow, so the controller repairs only what is dead.
+    """Five hosts' disks are slow, so the controller repairs only what is dead or pauses a guest.
 
     h1 and h7 are on machine m1 with gateway g1, h2 and h8 on m2 with g2, and so on."""
 

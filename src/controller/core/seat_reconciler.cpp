@@ -36,7 +36,7 @@ std::string_view describe(Storm::Phase phase) {
     case Storm::Phase::kCalm:
       return "the storm is over";
     case Storm::Phase::kRaging:
-      return "a storm: many nodes look slow at once, so only what is dead is repaired";
+      return "a storm: many nodes look slow at once, so only what pauses a guest is repaired";
     case Storm::Phase::kLasting:
       return "the storm lasts, so seats are repaired again, one a second";
     case Storm::Phase::kClearing:
@@ -91,9 +91,22 @@ void SeatReconciler::assess() {
 
 void SeatReconciler::tick() {
   freed_room_ = false;
+  if (health_.storm() == Storm::Phase::kLasting) pass_turn();
   for (auto next = troubled_.begin(); next != troubled_.end();) reconcile(next++->first);
   keep_headroom();
   preemption_.reset();
+}
+
+void SeatReconciler::pass_turn() {
+  const Observation seen = state_.observe(health_);
+  std::set<Tenant> waiting;
+  for (const auto& [id, history] : troubled_) {
+    const Guest* guest = seen.find(id);
+    if (guest && !guest->assignment().learner && neediest_seat(seen, *guest).need != Need::kNone) {
+      waiting.insert(guest->tenant());
+    }
+  }
+  budget_.pass_turn(waiting, seen.now);
 }
 
 void SeatReconciler::keep_headroom() {

@@ -33,6 +33,7 @@ class SeatReconciler {
 
  private:
   void reconcile(GuestId id);
+  void pass_turn();
   void keep_headroom();
   bool take_room_of_standbys(const Guest& guest, const SeatNeed& wanted);
   bool preempt_for(const Guest& guest, const SeatNeed& wanted);

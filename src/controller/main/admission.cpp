@@ -26,12 +26,32 @@ Result<json::Value> parse_sparse(ByteView body) {
   return json::parse_value(body);
 }
 
+size_t text_in(const json::Value& value) {
+  size_t size = 0;
+  if (const auto* text = std::get_if<std::string>(&value.held)) size = text->size();
+  if (const auto* array = std::get_if<json::Array>(&value.held)) {
+    for (const json::Value& item : *array) size += text_in(item);
+  }
+  if (const auto* object = std::get_if<json::Object>(&value.held)) {
+    for (const auto& [name, member] : *object) size += name.size() + text_in(member);
+  }
+  return size;
+}
+
+// Whatever is not the module goes on to the loop, and may be repeated in a refusal.
+Result<> check_settings_are_short(const json::Value& value) {
+  constexpr size_t kMaxSettings = 128 << 10;
+  const json::Value* module = value.find("wasm");
+  if (text_in(value) - (module ? text_in(*module) : 0) <= kMaxSettings) return {};
+  return fail("its settings are too long: shorten --env");
+}
+
 // The members of all `parts` are in one object.
 template <class... Parts>
 Result<> parse_upload(ByteView body, Parts&... parts) {
   return parse_sparse(body).and_then([&](const json::Value& value) {
-    Result<> read;
-    static_cast<void>(((read = json::from_value(value, parts)) && ...));
+    Result<> read = check_settings_are_short(value);
+    static_cast<void>((read && ... && (read = json::from_value(value, parts))));
     return read;
   });
 }

@@ -36,6 +36,10 @@ ManagementApi::ManagementApi(node::Node& node, Controller& controller, HouseRule
   add_operator_routes();
   add_credential_routes();
   add_history_routes();
+  for (const char* pattern : {"/v1/guests", "/v1/guests/*/upgrade", "/v1/uploads/*/restore"}) {
+    node.router().take_uploads("POST", pattern);
+  }
+  node.router().take_uploads("PUT", "/v1/uploads/*");
 }
 
 void ManagementApi::add_viewer_routes() {

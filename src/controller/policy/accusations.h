@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <vector>
 
 #include "controller/policy/guest.h"
 
@@ -32,6 +33,13 @@ class Accusations {
   }
   bool any(RealTime since) const {
     return std::ranges::any_of(by_tenant_, [&](auto& entry) { return entry.second.any > since; });
+  }
+  std::vector<Tenant> accusers(RealTime since) const {
+    std::vector<Tenant> tenants;
+    for (const auto& [tenant, latest] : by_tenant_) {
+      if (latest.any > since) tenants.push_back(tenant);
+    }
+    return tenants;
   }
   // The operator has no cause to harm its own cluster.
   bool are_the_operators(RealTime since) const {

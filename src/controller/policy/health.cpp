@@ -1,6 +1,7 @@
 #include "controller/policy/health.h"
 
 #include <algorithm>
+#include <span>
 
 #include "controller/policy/timings.h"
 
@@ -46,9 +47,16 @@ bool speaks_of_its_seats(const Guest& guest) {
          !guest.is(GuestState::kRecovering) && !guest.is(GuestState::kDeposed);
 }
 
+bool are_of_several_tenants(const Health::Guests& guests) {
+  return std::ranges::any_of(guests, [&](const auto& entry) {
+    return entry.second.tenant() != guests.begin()->second.tenant();
+  });
+}
+
 // Machines that are all equally busy leave no seat behind the others, and may strain no node. But
-// their guests climb the ladder together. Each tenant has one vote.
-bool are_most_guests_late(const Health::Guests& guests) {
+// their guests climb the ladder together. Each tenant has one vote, and where there are several it
+// takes two.
+bool are_most_guests_late(const Health::Guests& guests, bool has_several_tenants) {
   constexpr Rung kLate = 2;
   constexpr int kFewest = 8;
   std::map<Tenant, int> late_less_punctual;
@@ -60,8 +68,9 @@ bool are_most_guests_late(const Health::Guests& guests) {
     late_less_punctual[guest.tenant()] += is_late ? 1 : -1;
   }
   const auto is_mostly_late = [](const auto& tenant) { return tenant.second > 0; };
-  return late >= kFewest && 2 * std::ranges::count_if(late_less_punctual, is_mostly_late) >
-                                std::ssize(late_less_punctual);
+  const ptrdiff_t votes = std::ranges::count_if(late_less_punctual, is_mostly_late);
+  return late >= kFewest && 2 * votes > std::ssize(late_less_punctual) &&
+         (votes > 1 || !has_several_tenants);
 }
 
 }  // namespace
@@ -101,9 +110,12 @@ void Health::accuse(const Guest& guest, const HostId& host, RealTime now) {
 
 void Health::assess(const Gateways& gateways, const Guests& guests, RealTime now) {
   forget_the_old(now);
-  storm_.observe(do_many_hosts_look_slow(now) || do_many_gateways_look_slow(gateways, now) ||
-                     are_most_guests_late(guests),
+  const bool has_several_tenants = are_of_several_tenants(guests);
+  storm_.observe(do_many_hosts_look_slow(has_several_tenants, now) ||
+                     do_many_gateways_look_slow(gateways, now) ||
+                     are_most_guests_late(guests, has_several_tenants),
                  now);
+  find_alarmists(now);
   find_live_machines(gateways, now);
   spared_.clear();
   for (const auto& [id, record] : gateways) {
@@ -126,25 +138,37 @@ void Health::forget_the_old(RealTime now) {
 
 // One tenant's word is not enough, not even for a storm of its own. It would make a few of its
 // guests slow on purpose, and so keep a slow seat of another, whose slips one host then decides.
-bool Health::do_many_hosts_look_slow(RealTime now) const {
+// It can strain the hosts of its own guests too. So all the hosts that it alone accuses are a
+// single fault, unless there is no other tenant to harm.
+bool Health::do_many_hosts_look_slow(bool has_several_tenants, RealTime now) const {
   const RealTime since = now - timings::kStormWindow;
-  size_t slow = 0, most_on_one = 1;
-  std::map<Machine, size_t> on_machine;
+  std::set<HostId> slow;
+  std::map<Tenant, std::vector<HostId>> on_its_word;
   for (const auto& [host, accusations] : hosts_) {
     if (!accusations.any(since)) continue;
     const NodeStatus status = status_of(host);
-    const bool believed = accusations.are_confirmed(since) ||
-                          accusations.are_the_operators(since) || status.overdue ||
-                          status.load.strained_at > since;
+    const bool confirmed = accusations.are_confirmed(since) || accusations.are_the_operators(since);
+    const bool believed = confirmed || status.overdue || status.load.strained_at > since;
     if (!believed || is_lost(status, now)) continue;
-    ++slow;
-    // If the cluster can spare a machine, the hosts of the one that has most are a single fault.
+    slow.insert(host);
+    if (confirmed || !has_several_tenants) continue;
+    for (const Tenant& tenant : accusations.accusers(since)) on_its_word[tenant].push_back(host);
+  }
+  const auto loudest = std::ranges::max_element(
+      on_its_word, {}, [](const auto& entry) { return entry.second.size(); });
+  if (loudest != on_its_word.end()) {
+    for (const HostId& host : std::span(loudest->second).subspan(1)) slow.erase(host);
+  }
+  // If the cluster can spare a machine, the hosts of the one that has most are a single fault.
+  size_t most_on_one = 1;
+  std::map<Machine, size_t> on_machine;
+  for (const HostId& host : slow) {
     const Machine* machine = fleet_.machine_of(host);
     if (machine && fleet_.can_spare_a_machine()) {
       most_on_one = std::max(most_on_one, ++on_machine[*machine]);
     }
   }
-  return are_many(slow - (most_on_one - 1), fleet_.members());
+  return are_many(slow.size() - (most_on_one - 1), fleet_.members());
 }
 
 bool Health::do_many_gateways_look_slow(const Gateways& gateways, RealTime now) const {
@@ -156,11 +180,23 @@ bool Health::do_many_gateways_look_slow(const Gateways& gateways, RealTime now) 
   return are_many(slow, gateways.size());
 }
 
+void Health::find_alarmists(RealTime now) {
+  const RealTime since = now - timings::kStormWindow;
+  alarmists_.clear();
+  std::map<Tenant, size_t> accused;
+  for (const auto& [host, accusations] : hosts_) {
+    if (accusations.are_confirmed(since) || accusations.are_the_operators(since)) continue;
+    for (const Tenant& tenant : accusations.accusers(since)) {
+      if (are_many(++accused[tenant], fleet_.members())) alarmists_.insert(tenant);
+    }
+  }
+}
+
 // Only a storm asks. A process that dies on a live machine closes its link, so one that is merely
 // silent there is most likely waiting for a core or for a lost packet.
 void Health::find_live_machines(const Gateways& gateways, RealTime now) {
   live_machines_.clear();
-  if (storm() != Storm::Phase::kRaging && storm() != Storm::Phase::kLasting) return;
+  if (!is_stormy()) return;
   const auto note = [&](const Machine& machine, const NodeStatus& node) {
     if (now - node.heard_at < cluster::silence_limit(Role::kGateway))
       live_machines_.insert(machine);

@@ -55,6 +55,9 @@ class Health {
   // Its heartbeats have lately shown that it has more to do than it can. Or, in a storm, they have
   // only just stopped, and the rest of its machine is still heard.
   bool is_strained(const HostId& host, RealTime now) const;
+  bool lacks_headroom(const HostId& host, RealTime now) const {
+    return is_overdue(host) || is_strained(host, now);
+  }
   NodeLoad load_of(const HostId& host) const { return status_of(host).load; }
   // It is bad on evidence that no one tenant can make.
   bool is_confirmed_bad(const HostId& host, RealTime now) const;
@@ -64,10 +67,14 @@ class Health {
 
   Storm::Phase storm() const { return storm_.phase(); }
   bool is_storm_raging() const { return storm() == Storm::Phase::kRaging; }
+  // Many nodes still look slow.
+  bool is_stormy() const { return is_storm_raging() || storm() == Storm::Phase::kLasting; }
   // Only then is anything moved for the sake of balance.
   bool is_calm() const { return storm() == Storm::Phase::kCalm; }
   // To a gateway whose own network stalls, hosts all over the cluster seem slow, and to no other.
   bool is_gateways_fault(const Guest& guest, const HostId& slow_seat, RealTime now) const;
+  // It accuses enough hosts for a storm, and nobody confirms that.
+  bool accuses_many_alone(const Tenant& tenant) const { return alarmists_.contains(tenant); }
   // It has accused more hosts than it has seats: its trouble follows it from host to host.
   bool is_restless(const Guest& guest) const;
 
@@ -104,8 +111,9 @@ class Health {
   NodeStatus status_of(const GatewayId& id) const;
   void accuse(const Guest& guest, const HostId& host, RealTime now);
   void forget_the_old(RealTime now);
-  bool do_many_hosts_look_slow(RealTime now) const;
+  bool do_many_hosts_look_slow(bool has_several_tenants, RealTime now) const;
   bool do_many_gateways_look_slow(const Gateways& gateways, RealTime now) const;
+  void find_alarmists(RealTime now);
   void find_live_machines(const Gateways& gateways, RealTime now);
   bool may_be_only_slow(const GatewayId& gateway, const Machine& machine, RealTime now) const;
   void find_starved(const Gateways& gateways, RealTime now);
@@ -118,6 +126,7 @@ class Health {
   std::map<GuestId, std::map<HostId, RealTime>> accused_by_;
 
   Storm storm_;
+  std::set<Tenant> alarmists_;
   std::set<Machine> live_machines_;
   std::set<GatewayId> spared_;
   std::map<GatewayId, Starvation> starved_;

@@ -10,8 +10,9 @@ using Suspicion = Health::Suspicion;
 // How many more learners than the average one machine is given at a time, if others have room.
 constexpr size_t kBuildsOverShare = 2;
 
-// What speaks against a host's machine, least first. Any suspicion weighs more than all of these.
-enum Drawback : unsigned { kNoDrawback, kBusyBuilding, kBesideLeaver, kDrawbacks };
+// What speaks against a host or its machine, least first. Any suspicion weighs more than all of
+// these.
+enum Drawback : unsigned { kNoDrawback, kBusyBuilding, kBesideLeaver, kStrained, kDrawbacks };
 
 Drawback drawback_of(const Fleet& fleet, const placement::Replacement& replacement, Place place) {
   // What ails a host often ails its whole machine, whose other hosts may not have been accused yet.
@@ -33,8 +34,11 @@ placement::Penalty rank_host(const Observation& seen, const Guest& guest,
   const Suspicion suspicion = seen.health.suspicion(place, guest.tenant(), seen.now);
   if (suspicion == Suspicion::kPresent && !urgent) return std::nullopt;
   if (guest.has_forgotten(seen.fleet.host(place).id)) return std::nullopt;
+  // Not in a calm, or a tenant could herd others' replicas by straining hosts.
+  const bool is_strained =
+      seen.health.is_stormy() && seen.health.lacks_headroom(seen.fleet.host(place).id, seen.now);
   return static_cast<unsigned>(suspicion) * kDrawbacks +
-         drawback_of(seen.fleet, replacement, place);
+         (is_strained ? kStrained : drawback_of(seen.fleet, replacement, place));
 }
 
 std::optional<Place> find_host(const Observation& seen, const Guest& guest,

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <variant>
 
 #include "controller/policy/draw_ration.h"
@@ -31,6 +33,17 @@ class ReplacementBudget {
                                                                : timings::kReplacementGap;
   }
 
+  // The account of a lasting storm is small, and a tenant whose guests are slow on every host would
+  // spend it all. So the tenants that wait for it take turns. Call this at every tick.
+  void pass_turn(const std::set<Tenant>& waiting, RealTime now) {
+    if (waiting.empty() || !covers(Shared::kLastingStorm, now)) return;
+    const auto next = turn_ ? waiting.upper_bound(*turn_) : waiting.end();
+    turn_ = next == waiting.end() ? *waiting.begin() : *next;
+  }
+  bool is_turn_of(const Tenant& tenant, const Account& account) const {
+    return account != Account(Shared::kLastingStorm) || turn_.value_or(tenant) == tenant;
+  }
+
   // A guest can make a seat late at will, and must not get a new draw of hosts for it each time.
   bool covers_a_late_seat(const Tenant& tenant, RealTime now) const {
     const auto found = draws_.find(tenant);
@@ -48,6 +61,7 @@ class ReplacementBudget {
  private:
   std::map<Tenant, DrawRation> draws_;
   std::map<Account, RealTime> paid_until_;
+  std::optional<Tenant> turn_;
 };
 
 }  // namespace tercet::controller

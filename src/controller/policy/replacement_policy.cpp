@@ -39,17 +39,40 @@ bool has_its_log(const Guest& guest) {
   return !guest.is(GuestState::kRecovering) && !guest.is(GuestState::kDeposed);
 }
 
-// The seat still votes, or its host is alive and will catch up once it has less to do. Meanwhile a
-// guest whose seat is down is paused, and so gives it less. But a host that is awaited may be dead,
-// and there is no time left to find out.
-bool could_sit_out_a_storm(const Observation& seen, const SeatNeed& wanted) {
-  if (wanted.need == Need::kAwaited) return false;
-  return !wanted.is_urgent() || seen.health.is_strained(wanted.seat, seen.now);
+// Only while no input waits for the seat. A slow seat still votes, and so does a silent one whose
+// host is alive and will catch up once it has less to do. A fresh guest has no inputs yet.
+bool could_sit_out_a_storm(const Observation& seen, const Guest& guest, const SeatNeed& wanted) {
+  if (wanted.need < Need::kSlow) return true;
+  if (guest.assignment().fresh) return seen.health.is_strained(wanted.seat, seen.now);
+  if (guest.is(GuestState::kPaused)) return false;
+  return wanted.need == Need::kSlow ||
+         (wanted.need == Need::kSilent && seen.health.is_strained(wanted.seat, seen.now));
 }
 
-bool waits_for_the_storm(const Observation& seen, const SeatNeed& wanted) {
+bool waits_for_the_storm(const Observation& seen, const Guest& guest, const SeatNeed& wanted) {
   if (seen.health.storm() == Storm::Phase::kClearing) return wanted.need < Need::kSlow;
-  return seen.health.is_storm_raging() && could_sit_out_a_storm(seen, wanted);
+  return seen.health.is_storm_raging() && could_sit_out_a_storm(seen, guest, wanted);
+}
+
+// A build on a host with no headroom, for a seat whose host is alive, may end no sooner than that
+// seat catches up. Unbounded, such builds overload more hosts, whose seats go down in their turn.
+bool may_feed_the_storm(const Observation& seen, const Guest& guest, const AddLearner& add) {
+  constexpr size_t kBuildsWithHeadroom = 2;
+  const std::optional<Learner>& standby = guest.assignment().standby;
+  if (!seen.health.is_stormy() || !seen.health.is_strained(add.serves.seat, seen.now) ||
+      (standby && standby->member.host == add.host)) {
+    return false;
+  }
+  return seen.health.lacks_headroom(add.host, seen.now) ||
+         seen.fleet.host(*seen.fleet.find(add.host)).learners >= kBuildsWithHeadroom;
+}
+
+// Each tenant pays for those builds from its own account, so no tenant waits for another's.
+SeatAction within_budget(const Observation& seen, const Guest& guest, AddLearner add,
+                         const ReplacementBudget& budget) {
+  if (add.paid_from || !may_feed_the_storm(seen, guest, add)) return add;
+  add.paid_from = guest.tenant();
+  return budget.covers(guest.tenant(), seen.now) ? SeatAction(add) : Wait{};
 }
 
 SeatAction decide_start(const Observation& seen, const Guest& guest) {
@@ -57,7 +80,7 @@ SeatAction decide_start(const Observation& seen, const Guest& guest) {
   SeatAction otherwise = Wait{};
   for (const Member& seat : guest.assignment().seats) {
     if (!has_failed_to_start(seen, guest, seat.host)) continue;
-    if (waits_for_the_storm(seen, {seat.host, Need::kStuck})) continue;
+    if (waits_for_the_storm(seen, guest, {seat.host, Need::kStuck})) continue;
     if (const auto place = find_host(seen, guest, seen.replacing(guest, seat.host), false)) {
       return MoveFreshSeat{seat.host, seen.fleet.host(*place).id};
     }
@@ -119,7 +142,7 @@ std::optional<AddLearner> place_learner(const Observation& seen, const Guest& gu
 
 std::optional<ReplacementBudget::Account> account_for(const Observation& seen, const Guest& guest,
                                                       const SeatNeed& wanted) {
-  if (seen.health.storm() == Storm::Phase::kLasting && could_sit_out_a_storm(seen, wanted)) {
+  if (seen.health.storm() == Storm::Phase::kLasting && could_sit_out_a_storm(seen, guest, wanted)) {
     return ReplacementBudget::Shared::kLastingStorm;
   }
   if (wanted.is_urgent()) return std::nullopt;
@@ -134,17 +157,18 @@ SeatAction decide_without_learner(const Observation& seen, const Guest& guest,
                                   const ReplacementHistory& history,
                                   const ReplacementBudget& budget) {
   const SeatNeed wanted = neediest_seat(seen, guest);
-  if (wanted.need == Need::kNone || waits_for_the_storm(seen, wanted)) return Wait{};
+  if (wanted.need == Need::kNone || waits_for_the_storm(seen, guest, wanted)) return Wait{};
   if (wanted.need == Need::kSlow && has_just_left_a_slow_seat(seen, history)) return Wait{};
   const bool is_late = wanted.need == Need::kLate;
   if (is_late && !budget.covers_a_late_seat(guest.tenant(), seen.now)) return Wait{};
   const auto account = account_for(seen, guest, wanted);
   if (account && !budget.covers(*account, seen.now)) return Wait{};
+  if (account && !budget.is_turn_of(guest.tenant(), *account)) return Wait{};
   std::optional<AddLearner> add = place_learner(seen, guest, wanted);
   // Nobody else is moved for a seat that is only late.
   if (!add) return is_late ? SeatAction(Wait{}) : SeekRoom{wanted};
   add->paid_from = account;
-  return *add;
+  return within_budget(seen, guest, *add, budget);
 }
 
 // The seat that the learner was added for, unless another is in trouble and is worse off.
@@ -187,7 +211,7 @@ Failings judge_learner(const Observation& seen, const Guest& guest, const SeatNe
   const HostId& host = guest.assignment().learner->member.host;
   const placement::Place place = *seen.fleet.find(host);
   const auto [state, since] = guest.replica_on(host);
-  const bool can_wait = seen.health.is_storm_raging() && could_sit_out_a_storm(seen, served);
+  const bool can_wait = seen.health.is_storm_raging() && could_sit_out_a_storm(seen, guest, served);
   const bool pressing = served.need >= Need::kSlow && !can_wait;
   const bool surely_down =
       !seen.fleet.host(place).open || seen.now - since > timings::kFirstContact;
@@ -197,12 +221,16 @@ Failings judge_learner(const Observation& seen, const Guest& guest, const SeatNe
                        !spreads_after_swap(seen.fleet, seen.replacing(guest, served.seat), place)};
 }
 
-SeatAction decide_with_learner(const Observation& seen, const Guest& guest) {
+SeatAction decide_with_learner(const Observation& seen, const Guest& guest,
+                               const ReplacementBudget& budget) {
   const SeatNeed served = seat_to_serve(seen, guest);
   const auto [lost, stalled, misplaced] = judge_learner(seen, guest, served);
   if (lost || stalled || misplaced) {
-    if (served.need <= Need::kLate || waits_for_the_storm(seen, served)) return DropLearner{};
-    if (const auto add = place_learner(seen, guest, served)) return *add;
+    if (served.need <= Need::kLate || waits_for_the_storm(seen, guest, served))
+      return DropLearner{};
+    if (const auto add = place_learner(seen, guest, served)) {
+      return within_budget(seen, guest, *add, budget);
+    }
     // A stalled one is better than none, unless it keeps out a seat whose host is back.
     if (lost || misplaced || has_vacated_a_host_that_is_back(seen, guest)) return DropLearner{};
   }
@@ -253,12 +281,18 @@ SeatAction decide_seats(const Observation& seen, const Guest& guest,
   }
   if (needs_its_vacated_seat(seen, guest)) return DropLearner{};
   if (!has_its_log(guest)) return Wait{};
-  return assignment.learner ? decide_with_learner(seen, guest)
+  return assignment.learner ? decide_with_learner(seen, guest, budget)
                             : decide_without_learner(seen, guest, history, budget);
 }
 
 std::optional<placement::Replacement> room_to_make(const Observation& seen, const Guest& guest,
                                                    const SeatNeed& wanted) {
+  // Or one tenant, by stalling many of its seats for a moment, would push others off their hosts.
+  const bool may_pass = wanted.need == Need::kSlow && !guest.is(GuestState::kPaused) &&
+                        seen.health.accuses_many_alone(guest.tenant());
+  if (may_pass && seen.now - guest.replica_on(wanted.seat).since < timings::kSlowBeforeRoom) {
+    return std::nullopt;
+  }
   // A neighbour that is leaving often makes room by that alone. But another tenant's guest may be
   // on the move for ever.
   const auto is_worth_waiting_for = [&](GuestId id) {

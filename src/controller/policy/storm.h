@@ -1,8 +1,9 @@
 // When many nodes look slow at once, the cause is not theirs: the cluster has more load than it can
 // take, or its network is full. Every cure is then more load. A build copies a snapshot, and a
 // change of gateway fences three hosts and sends that guest's clients through a relay. That makes
-// more nodes look slow, and the cluster may never recover. So in a storm, what no dead node forces
-// waits. Health says whether many nodes look slow, and this file says what follows from it in time:
+// more nodes look slow, and the cluster may never recover. So in a storm, what no paused guest
+// forces waits. Health says whether many nodes look slow, and this file says what follows from it
+// in time:
 //
 //   calm --> raging --> clearing --> calm
 //              |           ^
@@ -23,8 +24,8 @@ class Storm {
  public:
   enum class Phase {
     kCalm,
-    kRaging,    // Only what is dead is repaired, and nothing is balanced.
-    kLasting,   // Waiting has not helped, so seats are repaired too, but slowly.
+    kRaging,    // Only what is dead or pauses a guest is repaired, and nothing is balanced.
+    kLasting,   // Waiting has not helped, so slow seats are repaired too, but slowly.
     kClearing,  // All is repaired, but what can wait still does.
   };
 

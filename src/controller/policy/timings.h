@@ -107,6 +107,9 @@ constexpr Duration kFirstContact = 400ms;
 constexpr Duration kReplacementGap = 100ms;
 // A search for room tries over a hundred sets of moves, on the thread that must notice failures.
 constexpr Duration kRoomSearchGap = 200ms;
+// A slow seat of a tenant that alone accuses many hosts moves no other guest until then. Its
+// gateway would not give it up for a shorter stall either.
+constexpr Duration kSlowBeforeRoom = 3s;
 // For three moves, one after the other. A deployment waits as long for them.
 constexpr Duration kRoomLimit = 10s;
 // Between two looks for a seat to move away from another tenant. Ten of them cover 600 hosts.

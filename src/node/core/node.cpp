@@ -160,6 +160,10 @@ Result<> Node::open_admin_port(const Settings& settings) {
   router_.emplace(credentials_ ? credentials_->in_force().hashes : TokenHashes{});
 
   http::Server::Options server{.limits = {.body = settings.largest_request, .connections = 1024}};
+  server.screen = std::bind_front(&Router::screen, &*router_);
+  server.pace = [this](const Request& head, size_t bytes, const http::Responder&) {
+    return router_->pace(head, bytes, loop_.now());
+  };
   // On loopback there is nobody to overhear the token, and browsers are spared a warning.
   if (uses_tls() && !net::is_loopback(options_.admin)) {
     server.tls = credentials_->in_force().for_admin_port;

@@ -1,5 +1,7 @@
 #include "node/core/router.h"
 
+#include <algorithm>
+
 #include "cluster/api/tokens.h"
 #include "common/base/clock.h"
 #include "platform/http/headers.h"
@@ -8,6 +10,24 @@
 
 namespace tercet::node {
 namespace {
+
+// Parsing takes about 0.1 ms a KiB, and a tenant may ask 50 times a second.
+constexpr size_t kLongestTenantJson = 8 << 10;
+constexpr size_t kLongestOperatorJson = 256 << 10;
+constexpr size_t kLongestDetail = 4 << 10;
+// With its head. Anything larger is read only if it is an upload, or is the operator's.
+constexpr size_t kLongestRequest = 128 << 10;
+// For each tenant. To read that much takes the loop about a tenth of its time.
+constexpr uint32_t kUploadMibPerSecond = 64;
+constexpr Duration kLongestWaitToUpload = 10s;
+
+constexpr http::Server::Rejection kUnknownToken{
+    401, "the token is missing, wrong or revoked: use the one in this cluster's cluster.json",
+    "WWW-Authenticate: Bearer\r\n"};
+
+ByteView path_of(const Request& request) {
+  return request.target.substr(0, request.target.find('?'));
+}
 
 // What * stood for, if `path` fits.
 std::optional<ByteView> match(ByteView pattern, ByteView path) {
@@ -40,12 +60,28 @@ void Exchange::reply_printed(Loop& loop, const char* content_type,
           [*this, content_type](const Bytes& printed) { reply_bytes(content_type, printed); });
 }
 
+void Exchange::refuse(uint16_t status, ByteView detail) const {
+  responder.send_problem(status, detail.substr(0, kLongestDetail));
+}
+
 void Exchange::refuse_for_now(ByteView detail) const {
-  responder.send_problem(503, detail, "Retry-After: 1\r\n");
+  responder.send_problem(503, detail.substr(0, kLongestDetail), "Retry-After: 1\r\n");
+}
+
+bool Exchange::has_short_body() const {
+  const size_t longest = tenant ? kLongestTenantJson : kLongestOperatorJson;
+  if (body.size() <= longest) return true;
+  refuse(413, fmt::format("the body is too long: it may be {} KiB", longest >> 10));
+  return false;
 }
 
 void Router::add(std::string method, std::string pattern, Handler handler, Audience audience) {
   routes_.push_back({std::move(method), std::move(pattern), std::move(handler), audience});
+}
+
+void Router::take_uploads(ByteView method, ByteView pattern) {
+  for (Route& route : routes_)
+    route.takes_uploads |= route.method == method && route.pattern == pattern;
 }
 
 std::vector<std::string> Router::describe() const {
@@ -79,14 +115,39 @@ bool Router::Caller::belongs_to(Audience audience) const {
   return !tenant || audience == Audience::kTenantsToo;
 }
 
+std::optional<http::Server::Rejection> Router::screen(const Request& head, size_t size) const {
+  if (size <= kLongestRequest) return std::nullopt;
+  ByteView path = path_of(head);
+  const std::optional<Caller> caller = identify(head.headers, path);
+  if (!caller) return kUnknownToken;
+  const auto takes_it = [&](const Route& route) {
+    return route.takes_uploads && route.method == head.method && match(route.pattern, path) &&
+           caller->belongs_to(route.audience);
+  };
+  if (caller->belongs_to(Audience::kOperator) || std::ranges::any_of(routes_, takes_it)) {
+    return std::nullopt;
+  }
+  return http::Server::Rejection{413, "the body is too long"};
+}
+
+std::optional<RealTime> Router::pace(const Request& head, size_t bytes, RealTime now) {
+  ByteView path = path_of(head);
+  const std::optional<Caller> caller = identify(head.headers, path);
+  if (!caller || !caller->tenant) return now;
+  ByteAllowance<RealTime>& allowance = uploads_[*caller->tenant];
+  if (allowance.turn_of(bytes, kUploadMibPerSecond, now) > now + kLongestWaitToUpload) {
+    return std::nullopt;
+  }
+  return allowance.take(bytes, kUploadMibPerSecond, now);
+}
+
 void Router::handle(const Request& request, const http::Responder& responder) const {
-  const ByteView whole_path = request.target.substr(0, request.target.find('?'));
+  const ByteView whole_path = path_of(request);
   ByteView path = whole_path;
   const std::optional<Caller> caller = identify(request.headers, path);
   if (!caller) {
-    return responder.send_problem(
-        401, "the token is missing, wrong or revoked: use the one in this cluster's cluster.json",
-        "WWW-Authenticate: Bearer\r\n");
+    return responder.send_problem(kUnknownToken.status, kUnknownToken.reason,
+                                  kUnknownToken.headers);
   }
 
   std::string allowed;

@@ -1,12 +1,18 @@
 // The routes of an admin port, and who may use each. A caller is identified before its path is
 // looked at, so no route can be left open by mistake, and a stranger learns of none.
+//
+// The port is served on the node's loop, where a controller also notices failures. So whatever a
+// caller can make it read, parse or print has a small bound. Only uploads are large: they are read
+// at a limited pace, and their handlers must parse them on another thread.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "common/base/byte_allowance.h"
 #include "common/base/json.h"
 #include "common/model/action.h"
 #include "node/core/credentials.h"
@@ -31,18 +37,22 @@ struct Exchange {
   void reply(const T& value) const {
     reply_bytes("application/json", json::print(value));
   }
-  void refuse(uint16_t status, ByteView detail) const { responder.send_problem(status, detail); }
+  // A long `detail` is cut short, since it may repeat what the caller sent.
+  void refuse(uint16_t status, ByteView detail) const;
   // Says that nothing was done, and that asking again may succeed.
   void refuse_for_now(ByteView detail) const;
 
-  // Refuses the request if its body is not a T.
+  // Refuses the request if its body is not a T, or is too long to be parsed on the loop.
   template <class T>
   std::optional<T> parse_body() const {
+    if (!has_short_body()) return std::nullopt;
     Result<T> value = json::parse<T>(body.view());
     if (value) return std::move(*value);
     refuse(400, value.error().message);
     return std::nullopt;
   }
+  // If not, this has answered.
+  bool has_short_body() const;
 };
 
 // The operator may use every route. For viewers, see cluster/api/tokens.h.
@@ -58,6 +68,8 @@ class Router {
   // One segment of `pattern` may be *.
   void add(std::string method, std::string pattern, Handler handler,
            Audience audience = Audience::kOperator);
+  // For a route that has been added: its body may be as large as the port allows.
+  void take_uploads(ByteView method, ByteView pattern);
   void set_hashes(TokenHashes hashes) { hashes_ = std::move(hashes); }
   void admit_tenants(FindTenant find_tenant) { find_tenant_ = std::move(find_tenant); }
 
@@ -65,6 +77,9 @@ class Router {
   std::vector<std::string> describe() const;
 
   void handle(const Request& request, const http::Responder& responder) const;
+  // See http::Server::Screen and Pace.
+  std::optional<http::Server::Rejection> screen(const Request& head, size_t size) const;
+  std::optional<RealTime> pace(const Request& head, size_t bytes, RealTime now);
 
  private:
   struct Route {
@@ -72,6 +87,7 @@ class Router {
     std::string pattern;
     Handler handler;
     Audience audience;
+    bool takes_uploads = false;
   };
 
   struct Caller {
@@ -87,6 +103,7 @@ class Router {
   TokenHashes hashes_;
   FindTenant find_tenant_;
   std::vector<Route> routes_;
+  std::map<std::string, ByteAllowance<RealTime>> uploads_;  // By tenant.
 };
 
 }  // namespace tercet::node

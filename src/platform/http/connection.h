@@ -48,6 +48,8 @@ class Connection {
 class ConnectionOwner {
  public:
   virtual void handle(const Request& request, Responder responder) = 0;
+  // See Server::Screen.
+  virtual std::optional<Server::Rejection> screen(const Request&, size_t) { return std::nullopt; }
   // See Server::Pace.
   virtual std::optional<RealTime> pace(const Request& head, size_t bytes,
                                        const Responder& responder) = 0;

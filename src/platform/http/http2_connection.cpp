@@ -197,6 +197,10 @@ bool Http2Connection::has_its_turn(StreamId stream, Exchange& exchange) {
   if (exchange.turn) return false;
   const size_t size = exchange.request.expected_size();
   if (size <= exchange.paced_bytes + Server::kUnpacedBytes) return true;
+  if (const auto rejection = owner_.screen(exchange.request.view(), size)) {
+    refuse(stream, exchange, {rejection->status, rejection->reason}, rejection->headers);
+    return false;
+  }
   const std::optional<RealTime> turn =
       owner_.pace(exchange.request.view(), size - std::exchange(exchange.paced_bytes, size),
                   {*this, weak_from_this(), static_cast<uint64_t>(stream)});

@@ -35,6 +35,7 @@ class TcpServer final : public Server, private ConnectionOwner {
       : loop_(loop),
         port_(port),
         limits_(within_descriptor_limit(options.limits)),
+        screen_(std::move(options.screen)),
         pace_(std::move(options.pace)),
         hold_(std::move(options.hold)),
         on_accepted_(std::move(options.on_accepted)),
@@ -111,6 +112,10 @@ class TcpServer final : public Server, private ConnectionOwner {
   void handle(const Request& request, Responder responder) override {
     ++counters_.requests;
     handler_(request, std::move(responder));
+  }
+
+  std::optional<Rejection> screen(const Request& head, size_t size) override {
+    return screen_ ? screen_(head, size) : std::nullopt;
   }
 
   std::optional<RealTime> pace(const Request& head, size_t bytes,
@@ -199,6 +204,7 @@ class TcpServer final : public Server, private ConnectionOwner {
   std::unique_ptr<SharedPort> own_port_;
   SharedPort& port_;
   const Limits limits_;
+  const Screen screen_;
   const Pace pace_;
   const net::Hold hold_;
   const Task on_accepted_;

@@ -103,6 +103,15 @@ class Server {
   // A request is large beyond this, with its head.
   static constexpr size_t kUnpacedBytes = 4 << 10;
 
+  struct Rejection {
+    uint16_t status;
+    ByteView reason;  // These two must outlast the server.
+    ByteView headers;
+  };
+  // Asked before `pace`, with the size that the request is known to have. If it gives a rejection,
+  // that is the answer, and no more of the request is kept.
+  using Screen = std::function<std::optional<Rejection>(const Request& head, size_t size)>;
+
   struct Options {
     Limits limits;
     std::shared_ptr<net::Tls> tls;  // From Tls::for_server(), or null for plain HTTP.
@@ -112,6 +121,7 @@ class Server {
     net::Hold hold;
     net::Hold hold_flights;
     Task on_accepted;  // If not null, it is called after each new connection.
+    Screen screen;     // If null, only the limits refuse a request for its size.
   };
 
   static Result<std::unique_ptr<Server>> listen(net::EventLoop& loop, const Address& address,

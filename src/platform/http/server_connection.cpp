@@ -159,6 +159,10 @@ bool ServerConnection::may_read_on(size_t in_hand) {
   if (turn_) return false;
   const size_t size = parser_.expected_size(in_hand);
   if (size <= paced_bytes_ + Server::kUnpacedBytes) return true;
+  if (const auto rejection = owner_.screen(request_in_hand(), size)) {
+    refuse({rejection->status, rejection->reason}, rejection->headers);
+    return false;
+  }
   const std::optional<RealTime> turn =
       owner_.pace(request_in_hand(), size - std::exchange(paced_bytes_, size),
                   {*this, weak_from_this(), requests_taken()});

@@ -46,19 +46,23 @@ class Pressed : public Stage {
 
 using AStorm = Pressed;
 
-TEST_F(AStorm, MovesNothingThoughSeatsGoDownAndGatewaysFalter) {
+TEST_F(AStorm, MovesOnlyTheSeatsThatGoDownThoughGatewaysFalter) {
   saturate(true);
   wait(2s);
-  for (auto& [id, gateway] : gateways) gateway.unreachable = {"h1", "h2", "h3"};
+  EXPECT_EQ(learners_added, 0u);
+  // The other five hosts keep the storm going.
+  for (auto& [id, gateway] : gateways) gateway.unreachable = {"h1"};
+  EXPECT_TRUE(
+      eventually([&] { return !sits_on("guest0", "h1") && !sits_on("guest1", "h1"); }, 300ms));
   cut_from_etcd("g2");
-  ASSERT_TRUE(add("makes-etcd-change"));
+  ASSERT_TRUE(add("makes-etcd-change", {host(36), host(37), host(38)}));
   wait(5s);
   for (const char* id : {"g1", "g3", "g4"}) {
     gateways.at(id).process.loop.pause_for(1100ms);
     wait(2s);
   }
   EXPECT_EQ(handovers(), 0u);
-  EXPECT_EQ(learners_added, 0u);
+  EXPECT_EQ(learners_added, 2u);
 }
 
 TEST_F(AStorm, DoesNotLeaveGuestsOnAGatewayThatIsCutOffFromHostsThatAreWell) {

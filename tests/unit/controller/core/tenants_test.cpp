@@ -89,6 +89,23 @@ TEST_F(Tenants, ManyHostsThatSeveralTenantsFindSlowAreAStormForAll) {
   EXPECT_EQ(learners_added, 0u);
 }
 
+// The first tenant's guests have the lowest ids, and each new seat of theirs is slow again.
+TEST_F(Tenants, TakeTurnsAtTheRepairsOfAStormThatLasts) {
+  start_cluster(60);
+  for (int n = 0; n < 8; ++n) {
+    const std::string name = fmt::format("guest{}", n);
+    deploy_for("old", name, {1 + n, 11 + 2 * n, 12 + 2 * n});
+    ailments[record(name).spec.id] = {kSlow};
+  }
+  for (int n = 0; n < 8; ++n)
+    deploy_for("young", fmt::format("late{}", n), {1 + n, 31 + 2 * n, 32 + 2 * n});
+  for (int n = 1; n <= 8; ++n) hosts.at(host(n).value).slow = true;
+  wait(36s);
+  int repaired = 0;
+  for (int n = 0; n < 8; ++n) repaired += !sits_on(fmt::format("late{}", n), host(1 + n).value);
+  EXPECT_GE(repaired, 2);
+}
+
 TEST_F(Tenants, AHostThatTheControllerMissesTooIsLeftEvenInAStorm) {
   start_cluster(15);
   deploy_shop();

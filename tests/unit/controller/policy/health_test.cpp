@@ -82,13 +82,35 @@ TEST_F(Accusing, OneTenantMakesNoStormNotEvenForItself) {
   EXPECT_TRUE(health.is_calm()) << "a moment's trouble has kept repairs waiting";
 }
 
-TEST_F(Accusing, OneTenantIsBelievedOfHostsThatAreStrainedOrLate) {
+TEST_F(Accusing, TheOnlyTenantIsBelievedOfHostsThatAreStrainedOrLate) {
   for (const int number : {1, 2, 3}) status_of(host(number)).load.strained_at = now;
   status_of(host(4)).overdue = true;
   accuse("a", {1, 2, 3, 4, 5});
   EXPECT_TRUE(health.is_calm());
-  accuse(/*tenant=*/"", 5);
+  status_of(host(5)).load.strained_at = now;
+  observe();
   EXPECT_TRUE(health.is_storm_raging());
+}
+
+// It can strain the hosts of its own guests, and its victim's complaint must not confirm those.
+TEST_F(Accusing, AmongSeveralTenantsTheHostsThatOnlyOneAccusesAreOneFault) {
+  for (int number = 1; number <= 12; ++number) status_of(host(number)).load.strained_at = now;
+  add_guest({30, 31, 32}, "victim");
+  accuse("a", {1, 2, 3, 4, 5, 6, 7, 8});
+  accuse("victim", 9);
+  EXPECT_TRUE(health.is_calm());
+  accuse("b", 10);
+  accuse("c", 11);
+  EXPECT_TRUE(health.is_calm());
+  accuse("d", 12);
+  EXPECT_TRUE(health.is_storm_raging());
+}
+
+TEST_F(Accusing, OneTenantsGuestsOnRungsAreNoStormBecauseTheOtherTenantIsPaused) {
+  add_guest({1, 2, 3}, "victim").report->state = GuestState::kPaused;
+  for (int n = 100; n < 130; n += 3) add_guest({n, n + 1, n + 2}, "a").report->rung = 4;
+  observe();
+  EXPECT_TRUE(health.is_calm());
 }
 
 TEST_F(Accusing, MostTenantsGuestsOnRungsAreAStormThoughNoSeatIsSlow) {

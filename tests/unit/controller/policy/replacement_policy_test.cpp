@@ -40,11 +40,16 @@ struct Shop : PaperCluster {
   }
   void storm() {
     for (int number = 10; number < 19; ++number) set_host(number, 1);
-    for (const int n : {10, 13, 16}) report(add_guest({n, n + 1, n + 2}), n, kSlow);
+    for (const int n : {10, 13, 16}) report(add_guest({n, n + 1, n + 2}, /*tenant=*/""), n, kSlow);
     report(guests.rbegin()->second, 17, kSlow);
     for (const int n : {10, 13, 16, 17}) strain(n);
   }
   void strain(int number) { status_of(host(number)).load.strained_at = now; }
+  void pause_in_a_storm() {
+    storm();
+    strain(1);
+    seat(1, kDown);
+  }
   void vacate_h1() { guest.record.assignment.seats[0].address.clear(); }
 
   Guest& guest = add_guest({1, 2, 3});
@@ -122,12 +127,13 @@ TEST(ReplacementPolicy, HoldsBackOnlyWhatCanWait) {
   expect({
       {"a storm",             "wait",              [](Shop& s) { s.storm(); s.seat(1, kSlow, 1s); }},
       {"down in a storm",     "h4 for down h1",    [](Shop& s) { s.storm(); s.seat(1, kDown); }},
-      {"and strained",        "wait",              [](Shop& s) { s.storm(); s.strain(1); s.seat(1, kDown); }},
+      {"and strained",        "h4 for down h1",    [](Shop& s) { s.storm(); s.strain(1); s.seat(1, kDown); }},
+      {"stalled and strained", "h4 for stuck h1",  [](Shop& s) { s.storm(); s.strain(1); s.seat(1, kStalled); }},
       {"strained, then gone", "h4 for down h1",    [](Shop& s) { s.storm(); s.strain(1); s.status_of(s.host(1)).hung_up = true; s.seat(1, kDown); }},
       {"or then silent",      "h4 for down h1",    [](Shop& s) { s.storm(); s.strain(1); s.status_of(s.host(1)).overdue = true; s.status_of(s.host(1)).heard_at -= 800ms; s.seat(1, kDown); }},
       {"a late heartbeat",    "wait",              [](Shop& s) { s.storm(); s.status_of(s.host(1)).overdue = true; s.seat(1, kSlow, 1s); }},
       {"and inputs wait",     "h4 for awaited h1", [](Shop& s) { s.storm(); s.strain(1); s.status_of(s.host(1)).overdue = true; s.seat(1, kSlow, 1s); s.guest.report->state = GuestState::kPaused; }},
-      {"for a host that is heard", "wait",         [](Shop& s) { s.storm(); s.seat(1, kSlow, 1s); s.guest.report->state = GuestState::kPaused; }},
+      {"for a host that is heard", "h4 for slow h1", [](Shop& s) { s.storm(); s.seat(1, kSlow, 1s); s.guest.report->state = GuestState::kPaused; }},
       {"strained, no storm",  "h4 for down h1",    [](Shop& s) { s.strain(1); s.seat(1, kDown); }},
       {"a drain in a storm",  "wait",              [](Shop& s) { s.storm(); s.draining = {s.host(1)}; }},
       {"just moved",          "wait",              [](Shop& s) { s.history.left_slow_seat_at = s.now - 999ms; s.seat(1, kSlow, 1s); }},
@@ -137,6 +143,19 @@ TEST(ReplacementPolicy, HoldsBackOnlyWhatCanWait) {
       {"other budgets spent", "h4 for slow h1",    [](Shop& s) { s.spend("other"); s.spend(kPlannedMoves); s.spend(kConfirmedFaults); s.seat(1, kSlow, 1s); }},
       {"confirmed, and spent", "wait",             [](Shop& s) { s.spend(kConfirmedFaults); s.seat(1, kSlow, 1s); s.report(s.add_guest({1, 8, 9}, "other"), 1, kSlow); }},
       {"many drains",         "wait",              [](Shop& s) { s.spend(kPlannedMoves); s.draining = {s.host(1)}; }},
+  });
+}
+
+TEST(ReplacementPolicy, BuildsInAStormWhereThereIsHeadroomAndElsewhereWithinTheTenantsBudget) {
+  expect({
+      {"one spare is strained", "h5 for down h1",  [](Shop& s) { s.pause_in_a_storm(); s.strain(4); }},
+      {"and the budget spent", "h5 for down h1",   [](Shop& s) { s.pause_in_a_storm(); s.strain(4); s.spend("acme"); }},
+      {"both are strained",   "h4 for down h1",    [](Shop& s) { s.pause_in_a_storm(); s.strain(4); s.strain(5); }},
+      {"and the budget spent", "wait",             [](Shop& s) { s.pause_in_a_storm(); s.strain(4); s.strain(5); s.spend("acme"); }},
+      {"or only another's",   "h4 for down h1",    [](Shop& s) { s.pause_in_a_storm(); s.strain(4); s.strain(5); s.spend("other"); }},
+      {"or the seat is dead", "h4 for down h1",    [](Shop& s) { s.storm(); s.seat(1, kDown); s.strain(4); s.strain(5); s.spend("acme"); }},
+      {"its learner stalls",  "h5 for down h1",    [](Shop& s) { s.pause_in_a_storm(); s.learner(kStalled); s.spend("acme"); }},
+      {"and no host is better", "wait",            [](Shop& s) { s.pause_in_a_storm(); s.learner(kStalled); s.strain(5); s.spend("acme"); }},
   });
 }
 
@@ -197,6 +216,22 @@ TEST(ReplacementPolicy, GivesAFreshSeatThatDoesNotStartToAnotherHost) {
 }
 
 // clang-format on
+
+TEST(ReplacementPolicy, MovesNoOtherGuestForTheShortStallsOfATenantThatAloneAccusesManyHosts) {
+  Shop shop;
+  for (const int spare : {4, 5}) shop.kill_host(spare);
+  for (const int full : {10, 13}) shop.set_host(full, 0);
+  const auto makes_room = [&](ReplicaState state, Duration lasted) {
+    shop.seat(1, state, lasted);
+    const Observation seen = shop.observe();
+    return room_to_make(seen, shop.guest, neediest_seat(seen, shop.guest)).has_value();
+  };
+  EXPECT_TRUE(makes_room(kSlow, 1s));
+  for (const int n : {10, 13}) shop.report(shop.add_guest({n, n + 1, n + 2}), n, kSlow);
+  EXPECT_FALSE(makes_room(kSlow, 2999ms));
+  EXPECT_TRUE(makes_room(kSlow, 3s));
+  EXPECT_TRUE(makes_room(kDown, 0s));
+}
 
 TEST(HostRanking, SuspicionWeighsMostAndThenTheLeaversMachineAndThenBuilds) {
   PaperCluster cluster(3);
