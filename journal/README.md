@@ -166,3 +166,8 @@ before any code.
 Each entry says how a bug showed, what caused it, how it was mended, which test shows it and what the fix cost. A name in backquotes after
 "Script" is that of the script that first showed it on real processes. Those scripts are not part of the repository; the tests are.
 
+- [Two hung disks stopped a guest that was said to serve](two-hung-disks-look-healthy.md)
+- [A hung disk under a quiet guest blocked the replacement of another seat](hung-disk-blocks-replacement.md)
+- [Idle hosts with hung disks were the first choice for a new replica](hung-spares-prolong-the-pause.md)
+- [Four of the simulator's own checks failed a few seeds](simulator-checks-that-were-wrong.md)
+- [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)

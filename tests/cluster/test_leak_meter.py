@@ -7,6 +7,7 @@ import signal
 import time
 from xml.etree import ElementTree
 
+import faults
 from harness import ClusterTest, request, tercet, wait_until, wasm
 
 
@@ -195,5 +196,8 @@ class Deadlines(ClusterTest):
     def test_the_bench_tells_of_slips_and_rungs(self):
         def bench(*flags):
             return self.cluster.run("bench", "--rate=100", "--duration=1s", "--warmup=0", *flags).stdout
-        self.assertRegex(bench("--slip-burst=0", "--deadline=1ms"), r"slips +\d+, highest rung [1-9]")
+        # A disk in memory can meet even this deadline.
+        with faults.injected(self.cluster, self.cluster.ids("h"), disk_delay_ms=10):
+            told = bench("--slip-burst=0", "--deadline=1ms")
+        self.assertRegex(told, r"slips +\d+, highest rung [1-9]")
         self.assertNotIn("slips", bench("--release=at-once"))

@@ -48,9 +48,10 @@ class SlowBuilds(ClusterTest):
 
     def test_a_learner_is_kept_while_it_replays_a_slow_request(self):
         cluster = self.start(hosts=9)
-        # With these, a learner is given seconds of work in one piece.
+        # With these, a learner is given seconds of work in one piece. On a schedule the guest would
+        # be slowed for asking more than its hosts can do, by up to 45 times on busy cores.
         url = cluster.deploy("shop", "payments", "--on", "h1,h2,h3", "--mips=10000", "--tick=50ms",
-                             "--grace=100ms")
+                             "--grace=100ms", "--release=at-once")
         slow = {"from": 0, "to": 1, "amount": 1, "work": 10_000_000_000}
         keys = [fresh_key(), fresh_key()]
         for key in keys:

@@ -56,6 +56,12 @@ foreach(story key-in-a-rush key-behind-a-backlog blamed-but-not-slowed)
 endforeach()
 # In this seed a deadline falls on the tick that times a request out.
 add_test(NAME sim.deadline-on-a-tick COMMAND simulate --story same-slips --first 3341 --seeds 1)
+# These two seeds draw disks that could not keep up with the snapshots that they draw.
+add_test(NAME sim.passing-queue-on-a-slow-disk
+         COMMAND simulate --story passing-queue --first 7700841 --seeds 1)
+add_test(NAME sim.one-slow-host-on-a-slow-disk
+         COMMAND simulate --story one-slow-host --listen --large --first 7000044 --seeds 1)
+add_test(NAME sim.hung-disks COMMAND simulate --story hung-disks --seeds 100)
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)

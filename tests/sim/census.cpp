@@ -167,7 +167,11 @@ void Census::check_placement() {
     std::vector<HostId> members = members_of(record.assignment);
     for (const Member& seat : record.assignment.seats) {
       if (!seat.is_vacated()) continue;
-      if (!record.assignment.learner || record.assignment.learner->replaces != seat.host) {
+      // A forgotten host has no address that its seat could be given back.
+      const bool is_forgotten = std::ranges::count(record.assignment.forgotten, seat.host) > 0;
+      const bool has_learner =
+          record.assignment.learner && record.assignment.learner->replaces == seat.host;
+      if (!has_learner && !is_forgotten) {
         narration_.violation("guest {} has vacated {} with no learner for it", guest, seat.host);
       }
       std::erase(members, seat.host);

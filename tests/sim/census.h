@@ -21,6 +21,7 @@ class Census {
   const std::map<GuestId, cluster::GuestRecord>& guests() const { return guests_; }
   // Null once it has been stopped.
   const cluster::GuestRecord* find(GuestId guest) const;
+  bool was_stopped(GuestId guest) const { return stopped_.contains(guest); }
 
   // A guest that has accepted inputs got a new seat.
   std::function<void(const cluster::GuestRecord&)> on_swap;

@@ -110,7 +110,11 @@ void Clients::attempt_after(Duration delay, Client& client) {
 
 void Clients::attempt(Client& client) {
   const cluster::GuestRecord* record = census_.find(client.guest);
-  if (!record) return;
+  if (!record) {
+    // An etcd that was restored from an old copy may not list the guest until it is rebuilt.
+    if (client.waiting && !census_.was_stopped(client.guest)) attempt_after(500ms, client);
+    return;
+  }
   std::vector<GatewayNode*> owners;
   for (const Machine& machine : fleet_.machines()) {
     if (machine.role != Role::kGateway || !machine.node) continue;

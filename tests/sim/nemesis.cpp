@@ -22,6 +22,7 @@ const std::vector<Nemesis::Fault> Nemesis::kFaults = {
     {"reset", &Nemesis::reset_links, Aim::kAny},
     {"slow CPU", &Nemesis::slow_cpu, Aim::kAny},
     {"slow disk", &Nemesis::slow_disk, Aim::kHost},
+    {"hung disk", &Nemesis::hang_disk, Aim::kHost},
     {"slow network", &Nemesis::slow_network, Aim::kAny},
     {"bad clock", &Nemesis::upset_clock, Aim::kAny},
     {"wrong calendar", &Nemesis::upset_calendar, Aim::kAny},
@@ -95,6 +96,10 @@ Machine& Nemesis::some_host() {
   if (!guest) return *fleet_.with_role(Role::kHost).front();
   const std::vector<HostId> members = members_of(guest->assignment);
   return fleet_.named(random_.pick(members).value);
+}
+
+Machine& Nemesis::some_seat() {
+  return fleet_.named(random_.pick(some_guest()->assignment.seats).host.value);
 }
 
 Machine& Nemesis::some_gateway() {
@@ -300,6 +305,13 @@ void Nemesis::slow_disk(Machine& host, Duration lasts) {
   FakeLoop::Pace pace = fleet_.plan().pace;
   pace.bulk = random_.spread(5ms, 500ms);
   if (random_.percent(70)) pace.log = pace.bulk;
+  slow(host, pace, lasts);
+}
+
+void Nemesis::hang_disk(Machine& host, Duration lasts) {
+  FakeLoop::Pace pace = fleet_.plan().pace;
+  pace.log = pace.bulk = 4 * lasts;
+  last_waking_ = std::max(last_waking_, simulation_.world.scheduler.now() + 5 * lasts);
   slow(host, pace, lasts);
 }
 

@@ -36,6 +36,8 @@ class Nemesis {
   // It goes on logging.
   void stall_guests(Machine& host, Duration lasts);
   void slow_disk(Machine& host, Duration lasts);
+  // What it is given meanwhile comes back within four times `lasts`, and with no error.
+  void hang_disk(Machine& host, Duration lasts);
   void slow_network(Machine& machine, Duration lasts);
   void retire(Machine& gateway, Duration lasts);
   void flip_bit(Machine& host, GuestId guest);
@@ -45,6 +47,7 @@ class Nemesis {
 
   // Of a random guest: one of its hosts, or its gateway.
   Machine& some_host();
+  Machine& some_seat();  // Never a learner or a standby.
   Machine& some_gateway();
 
  private:

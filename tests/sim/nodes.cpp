@@ -31,6 +31,7 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
   };
   options.bytes_fetched = [this](const std::string& hash) { return agent_->bytes_fetched(hash); };
   options.on_inventory = [this](const InventoryReport& report) { agent_->publish(report); };
+  options.on_disk_hangs = [this](bool hangs) { agent_->announce_hung_disk(hangs); };
   options.on_transfers = [this](uint32_t weight) { agent_->announce_transfers(weight); };
   auto host = host::Host::open(process.loop, process.network, disk, std::move(options));
   TERCET_TRY(host);

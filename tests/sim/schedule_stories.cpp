@@ -22,6 +22,13 @@ Simulation::Setup draw_scheduled_setup(uint64_t seed) {
   return setup;
 }
 
+// For a story that holds that hosts without a fault are never late. A few seeds would ask for
+// snapshots faster than their disks write them, and then every host is.
+void let_disks_keep_up(Simulation::Setup& setup) {
+  Duration& age = setup.fleet.gateway.checkpoint_ages.checkpoint;
+  age = std::max(age, 4 * setup.fleet.pace.bulk);
+}
+
 // One telling of a seed.
 struct Telling {
   Telling(uint64_t seed, bool tracing, const Simulation::Setup& setup)
@@ -179,6 +186,7 @@ uint64_t one_slow_host(uint64_t seed, bool tracing) {
     comparison.narration.say("WITH SEAT {} SLOW", slow_seat ? std::to_string(*slow_seat) : "none");
     // With no host to move to, a replica that falls past the bound rightly pauses delivery.
     Simulation::Setup setup = draw_scheduled_setup(seed);
+    let_disks_keep_up(setup);
     const bool has_spare = seed % 3 != 0;
     if (!has_spare) setup.fleet.hosts = 3;
     Telling telling(seed, tracing, setup);
@@ -305,6 +313,7 @@ uint64_t same_refusals(uint64_t seed, bool tracing) {
 uint64_t passing_queue(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.gateway.reply_timeout = 10s;
+  let_disks_keep_up(setup);
   setup.spec.mips = 4;  // So a thousand rounds take about 2 ms.
   Telling telling(seed, tracing, setup);
   Simulation& run = telling.run;

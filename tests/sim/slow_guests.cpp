@@ -85,7 +85,7 @@ uint64_t learner_starves(uint64_t seed, bool tracing) {
   Nemesis nemesis(run);
   warm_up(run);
   send_burst(run, 100, 4s);
-  nemesis.kill(nemesis.some_host(), kForGood);
+  nemesis.kill(nemesis.some_seat(), kForGood);
   const auto learner = [&] { return assignment_of(run).learner; };
   if (!run.world.scheduler.run_until([&] { return learner().has_value(); }, 1s)) {
     run.narration.violation("no learner");

@@ -140,7 +140,7 @@ uint64_t learners_unreachable(uint64_t seed, bool tracing) {
   Nemesis nemesis(run);
   warm_up(run);
   send_burst(run, 100, 4s);
-  nemesis.kill(nemesis.some_host(), kForGood);
+  nemesis.kill(nemesis.some_seat(), kForGood);
   hinder_learners(run, nemesis, 3, {nemesis.some_gateway().name});
   run.pass(5s);
   return conclude(run, nemesis, 2s);
@@ -173,6 +173,38 @@ uint64_t large_guest_fails_over(uint64_t seed, bool tracing) {
     });
   }
   return conclude(run, nemesis, 2s);
+}
+
+// The disks of one or two seats hang, and perhaps of idle hosts before them. A second seat's host
+// may be killed instead, at once or later.
+uint64_t hung_disks(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_roomy_setup(seed);
+  setup.fleet.gateway.reply_timeout = 10s;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  warm_up(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  const std::vector<HostId> members = members_of(run.census.find(guest)->assignment);
+  uint64_t spares = run.random.below(3);
+  for (Machine* host : run.fleet.with_role(Role::kHost)) {
+    if (spares == 0 || std::ranges::count(members, HostId{host->name}) > 0) continue;
+    --spares;
+    nemesis.hang_disk(*host, 15s);
+  }
+  run.pass(3s);
+  const std::vector<Machine*> seats = seats_of(run, guest);
+  nemesis.hang_disk(*seats[0], 10s);
+  if (seed % 3 == 1) nemesis.hang_disk(*seats[1], 10s);
+  if (seed % 3 == 2) {
+    run.pass(run.random.spread(1ms, 3s));
+    nemesis.kill(*seats[1], kForGood);
+  }
+  expect_replies(run, "replies in spite of hung disks", 2s);
+  run.await("the hung seat to be replaced", 3s, [&] {
+    const std::vector<Member>& now = run.census.find(guest)->assignment.seats;
+    return std::ranges::count(now, HostId{seats[0]->name}, &Member::host) == 0;
+  });
+  return conclude(run, nemesis);
 }
 
 uint64_t no_spare_host(uint64_t seed, bool tracing) {
@@ -355,6 +387,7 @@ constexpr std::array kStories = {
     Story{"gateway-leaves", 10, gateway_leaves},
     Story{"control-lost", 10, control_lost},
     Story{"flipped-bit", 40, flipped_bit},
+    Story{"hung-disks", 0, hung_disks},
     Story{"damaged-log", 0, damaged_log},
     Story{"two-disks-lost", 80, two_disks_lost},
     Story{"slow-tenant", 10, slow_tenant},

@@ -138,7 +138,7 @@ void GatewayAgent::quiesce(const Quiesce& order) {
 void GatewayAgent::leave(Task done) {
   on_left_ = std::move(done);
   leave_timer_->set(context_.loop.now() + kLeaveLimit);
-  uplink_.announce_leaving();
+  uplink_.announce_leaving(true);
   for (const auto& [guest, owned] : owned_) quiesce({guest, owned.assignment.epoch});
   finish_leaving();
 }

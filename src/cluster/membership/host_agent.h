@@ -50,6 +50,9 @@ class HostAgent {
   // For Host::Options::on_transfers.
   void announce_transfers(uint32_t weight) { uplink_.send(TransferWeight{weight}); }
 
+  // For Host::Options::on_disk_hangs.
+  void announce_hung_disk(bool hangs) { uplink_.announce_leaving(hangs); }
+
   // It has its replica configs, and the leading controller can place guests on it.
   bool ready() const;
   // As of the newest call to `set_replica_configs`, which is also made when only this has changed.

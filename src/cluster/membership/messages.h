@@ -51,8 +51,9 @@ struct Effort {
 
 struct Heartbeat {
   Store::Revision revision = 0;  // How far the node has followed etcd.
-  bool leaving = false;          // It is shutting down, and wants no more guests.
-  Duration sent_at{};            // By the node's own clock.
+  // It wants to be rid of its guests: a gateway that is shutting down, or a host whose disk hangs.
+  bool leaving = false;
+  Duration sent_at{};  // By the node's own clock.
   Effort effort;
 
   TERCET_FIELDS(revision, leaving, sent_at, effort)

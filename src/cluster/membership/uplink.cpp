@@ -42,8 +42,8 @@ void Uplink::send(const ToController& message) {
   if (ControllerLink* link = leader()) link->send(message);
 }
 
-void Uplink::announce_leaving() {
-  leaving_ = true;
+void Uplink::announce_leaving(bool leaving) {
+  leaving_ = leaving;
   beat();
 }
 

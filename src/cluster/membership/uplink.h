@@ -52,7 +52,8 @@ class Uplink {
 
   // Dropped if no leader is taking messages.
   void send(const ToController& message);
-  void announce_leaving();
+  // See Heartbeat::leaving.
+  void announce_leaving(bool leaving);
 
   // The leader knows of this process, and answers it.
   bool accepted() const;

@@ -146,6 +146,7 @@ void Leader::follow_node(Role role, const std::string& id) {
       health_.clear({id});
     }
     state_.set_host({id}, record, health_.is_up({id}));
+    if (health_.has_hung_disk({id})) seats_.review_later(state_.fleet().guests_on(HostId{id}));
   }
 }
 

@@ -105,7 +105,8 @@ Status StatusReporter::status(const ControllerRecord& self) const {
                     [](const GuestStatus& guest) -> const std::string& { return guest.spec.name; });
 
   for (const auto& [id, record] : state_.hosts()) {
-    status.hosts.push_back({record, health_.is_up(id), state_.is_draining(id),
+    const bool works = health_.is_up(id) && !health_.has_hung_disk(id);
+    status.hosts.push_back({record, works, state_.is_draining(id),
                             static_cast<uint32_t>(state_.fleet().guests_on(id).size()),
                             kept_.on(id)});
   }

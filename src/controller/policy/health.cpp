@@ -216,7 +216,7 @@ bool Health::is_strained(const HostId& host, RealTime now) const {
 }
 
 bool Health::is_confirmed_bad(const HostId& host, RealTime now) const {
-  if (status_of(host).liveness == Liveness::kDown || is_silent(host)) return true;
+  if (is_down(host) || is_silent(host) || has_hung_disk(host)) return true;
   const auto found = hosts_.find(host);
   return found != hosts_.end() && found->second.are_confirmed(now - timings::kQuarantine);
 }
@@ -224,6 +224,7 @@ bool Health::is_confirmed_bad(const HostId& host, RealTime now) const {
 Health::Suspicion Health::suspicion(placement::Place place, const Tenant& tenant,
                                     RealTime now) const {
   const placement::Fleet::Host& host = fleet_.host(place);
+  if (has_hung_disk(host.id)) return Suspicion::kHungDisk;
   const auto is_accused_within = [&](Duration age) {
     return is_accused(hosts_, host.id, tenant, now - age) ||
            (host.capacity && is_accused(machines_, host.capacity->machine, tenant, now - age));

@@ -26,7 +26,7 @@ class Health {
   using Gateways = std::map<GatewayId, cluster::GatewayRecord>;
   // How lately a host or its machine was accused. A slow host that has been emptied would
   // otherwise be the first choice for the next replica.
-  enum class Suspicion { kNone, kPast, kPresent };
+  enum class Suspicion { kNone, kPast, kPresent, kHungDisk };
 
   Health(Heartbeats heartbeats, const placement::Fleet& fleet)
       : heartbeats_(std::move(heartbeats)), fleet_(fleet) {}
@@ -50,6 +50,8 @@ class Health {
   bool is_up(const HostId& host) const { return status_of(host).liveness == Liveness::kUp; }
   bool is_down(const HostId& host) const { return status_of(host).liveness == Liveness::kDown; }
   bool is_overdue(const HostId& host) const { return status_of(host).overdue; }
+  // By its own word, which can cost it only its own replicas.
+  bool has_hung_disk(const HostId& host) const { return status_of(host).leaving; }
   // Its heartbeat is overdue. In a storm that says too little, and it must have stopped.
   bool is_silent(const HostId& host) const;
   // Its heartbeats have lately shown that it has more to do than it can. Or, in a storm, they have

@@ -31,7 +31,7 @@ Drawback drawback_of(const Fleet& fleet, const placement::Replacement& replaceme
 placement::Penalty rank_host(const Observation& seen, const Guest& guest,
                              const placement::Replacement& replacement, bool urgent, Place place) {
   const Suspicion suspicion = seen.health.suspicion(place, guest.tenant(), seen.now);
-  if (suspicion == Suspicion::kPresent && !urgent) return std::nullopt;
+  if (suspicion >= Suspicion::kPresent && !urgent) return std::nullopt;
   if (guest.has_forgotten(seen.fleet.host(place).id)) return std::nullopt;
   return static_cast<unsigned>(suspicion) * kDrawbacks +
          drawback_of(seen.fleet, replacement, place);
@@ -46,7 +46,8 @@ std::optional<Place> find_host(const Observation& seen, const Guest& guest,
 
 std::optional<std::vector<Place>> find_first_seats(const Observation& seen, const Tenant& tenant,
                                                    const placement::Start& start) {
-  for (const Suspicion most : {Suspicion::kNone, Suspicion::kPast, Suspicion::kPresent}) {
+  for (const Suspicion most :
+       {Suspicion::kNone, Suspicion::kPast, Suspicion::kPresent, Suspicion::kHungDisk}) {
     const auto seats = choose_seats(seen.fleet, start, [&](Place place) {
       return seen.health.suspicion(place, tenant, seen.now) > most;
     });

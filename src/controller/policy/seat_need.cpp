@@ -34,6 +34,10 @@ Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
   const bool vacated =
       std::ranges::find(guest.assignment().seats, seat, &Member::host)->is_vacated();
   if (state == ReplicaState::kDown || vacated || !leaving) return Need::kDown;
+  // An idle seat has no lag, so only its host knows. The guest need not wait to find out.
+  if (seen.health.has_hung_disk(seat)) {
+    return guest.is(GuestState::kPaused) ? Need::kAwaited : Need::kSlow;
+  }
   if (is_held_up(guest) && seen.health.is_overdue(seat)) return Need::kAwaited;
   // A machine that vanishes closes no link, and its seats would all be down at once.
   if (state != ReplicaState::kVoting && lasted >= timings::kSlowConfirmed &&

@@ -14,6 +14,7 @@ enum class Need {
   kStuck,    // It is being rebuilt in place, and gets nowhere.
   kSilent,   // It does not keep up, and the controller misses its host's heartbeat too.
   kAwaited,  // The same, and a second seat is late, so that inputs already wait for this one.
+             // A seat whose disk hangs is this too, if its guest is paused, and is slow if not.
   kDown,
 };
 

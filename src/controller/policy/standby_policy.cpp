@@ -50,6 +50,7 @@ bool needs_standby(const Guest& guest) {
 // Even one that has stalled is likely to be ready before a new replica, once its guest has paused.
 bool has_sound_standby(const Observation& seen, const Guest& guest) {
   return guest.assignment().standby && !is_misplaced(seen, guest) &&
+         !seen.health.has_hung_disk(guest.assignment().standby->member.host) &&
          !has_lasted(seen, guest, ReplicaState::kDown, timings::kFirstContact);
 }
 
@@ -58,6 +59,7 @@ bool should_drop_standby(const Observation& seen, const Guest& guest) {
   if (is_misplaced(seen, guest)) return true;
   return is_untroubled(seen, guest) &&
          (!needs_standby(guest) ||
+          seen.health.has_hung_disk(guest.assignment().standby->member.host) ||
           has_lasted(seen, guest, ReplicaState::kDown, timings::kStandbyPatience) ||
           has_lasted(seen, guest, ReplicaState::kStalled, timings::kStandbyPatience));
 }

@@ -45,6 +45,7 @@ class GroupLog {
   Ticket latest_ticket() const { return block_.empty() ? ticket_ - 1 : ticket_; }
   bool is_durable(Ticket ticket) const { return ticket < ticket_ - committing_; }
 
+  bool is_syncing() const { return committing_; }
   bool can_commit() const { return !committing_ && !block_.empty(); }
   // Starts a sync, after which everything older than `oldest_needed` may go.
   void commit(Ticket oldest_needed);

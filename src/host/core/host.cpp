@@ -58,7 +58,8 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
         report_timer_set_for_ = RealTime::max();
         poll();
       })),
-      housekeeping_timer_(loop.make_timer([this] { do_housekeeping(); })) {
+      housekeeping_timer_(loop.make_timer([this] { do_housekeeping(); })),
+      disk_watch_(loop, disk, log_, std::bind_front(&Host::on_disk_hangs, this)) {
   loop.on_calendar_step(lifetime_.guard([this] { announce_calendar(); }));
 }
 
@@ -379,6 +380,12 @@ void Host::do_housekeeping() {
   }
   poll_all();
   housekeeping_timer_->set(now + kHousekeepingPeriod);
+}
+
+void Host::on_disk_hangs(bool hangs) const {
+  if (stopped_) return;
+  warn(hangs ? "its disk hangs, so its replicas are to be moved" : "its disk answers again");
+  if (options_.on_disk_hangs) options_.on_disk_hangs(hangs);
 }
 
 // After a failed write nothing on the disk can be vouched for, so the replicas must move.

@@ -12,6 +12,7 @@
 #include "common/model/spec.h"
 #include "common/model/trace.h"
 #include "common/runtime/disk.h"
+#include "host/core/disk_watch.h"
 #include "host/core/exporter.h"
 #include "host/core/hosted_replica.h"
 #include "host/core/inventory.h"
@@ -42,6 +43,8 @@ class Host {
     Programs::BytesFetched bytes_fetched;
     // The disk failed. The host has closed its links and will do nothing more.
     std::function<void(const Error&)> on_failure;
+    // The disk has begun to hang, or has ceased to. Optional.
+    std::function<void(bool hangs)> on_disk_hangs;
     // Something that the operator should know of, though the host goes on.
     std::function<void(const std::string&)> on_warning;
     // After the first set_replica_configs(), and whenever the report has changed.
@@ -124,6 +127,7 @@ class Host {
   void commit();
   protocol::Ticket reclaim_log();
   void do_housekeeping();
+  void on_disk_hangs(bool hangs) const;
   void stop(const Error& error);
   void warn(const std::string& message) const;
 
@@ -156,6 +160,7 @@ class Host {
   std::unique_ptr<Timer> report_timer_;
   RealTime report_timer_set_for_ = RealTime::max();
   std::unique_ptr<Timer> housekeeping_timer_;
+  DiskWatch disk_watch_;
   trace::Sink* sink_ = nullptr;
   HostCounters counters_;
   Lifetime lifetime_;

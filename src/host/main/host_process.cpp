@@ -39,6 +39,7 @@ class HostRole final : public node::NodeRole {
     options.on_warning = [this](const std::string& warning) { node_.log().warning(warning); };
     options.on_inventory = [this](const InventoryReport& report) { agent_->publish(report); };
     options.transfer_bytes_per_second = uint64_t{options_.transfer_mib} << 20;
+    options.on_disk_hangs = [this](bool hangs) { agent_->announce_hung_disk(hangs); };
     options.on_transfers = [this](uint32_t weight) { agent_->announce_transfers(weight); };
     // Exiting tells the gateways and the controller at once, and they move the replicas.
     options.on_failure = [this](const Error& error) {

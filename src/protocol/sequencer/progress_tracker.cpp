@@ -10,6 +10,8 @@ namespace {
 
 // No client waits for a guest's first start, so it skips the strictest tries.
 constexpr unsigned kTriesSkippedAtStart = 2;
+// It leaves over half of the longest pause for building a replica and for the swap.
+constexpr Duration kPatience = 900ms;
 
 }  // namespace
 
@@ -171,9 +173,17 @@ Rebuild ProgressTracker::rebuild_order(Slot slot, RealTime now) const {
     const Index stored = (*this)[other].stored();
     if (other != slot && stored > 1 && stored >= order.at_least) able.push_back(other);
   }
-  std::ranges::stable_sort(able, {}, [&](Slot other) {
-    return std::tuple(!(*this)[other].is_admitted(), is_leaving(other), lag(other, now));
-  });
+  const auto doubts = [&](Slot other) {
+    return std::tuple(!(*this)[other].is_admitted(), is_leaving(other), owes_a_sync(other));
+  };
+  std::ranges::stable_sort(able, {},
+                           [&](Slot other) { return std::pair(doubts(other), lag(other, now)); });
+  // A learner may have been given up because its first supplier's disk hangs. The next one must not
+  // begin with the same.
+  if (slot == learner_ && !able.empty()) {
+    const auto best = std::ranges::count(able, doubts(able.front()), doubts);
+    std::rotate(able.begin(), able.begin() + learners_given_up_ % best, able.begin() + best);
+  }
   for (const Slot other : able) order.suppliers.push_back((*this)[other].member());
   // A snapshot that comes too slowly is also in vain, since the log after it is gone by then.
   order.is_urgent =
@@ -189,7 +199,45 @@ Replicator::Due ProgressTracker::supervise(Slot slot, RealTime now) {
   // Delivery may be waiting for it. If not, it can take the time to get close.
   const Duration allowed_lag = all_seats_vote() ? kSlowLag / 3 : kMaxGap / 2;
   if ((*this)[slot].is_following() && is_outdated(slot)) return Replicator::Due::kDismiss;
+  note_arrears(slot, now);
+  if (hangs_the_guest(slot, now)) {
+    TERCET_PROBE("sequencer: gave up a seat that syncs nothing");
+    return Replicator::Due::kMarkDown;
+  }
   return (*this)[slot].supervise(lag(slot, now), allowed_lag, now);
+}
+
+bool ProgressTracker::owes_a_sync(Slot slot) const {
+  const Replicator& seat = (*this)[slot];
+  if (!is_seat(slot) || !seat.is_admitted()) return false;
+  return std::ranges::any_of(order_, [&](Slot each) {
+    const Replicator& other = (*this)[each];
+    const bool owes_entry = seat.synced() < std::min(seat.sent(), other.synced());
+    const bool owes_notice =
+        quorum_.next_seats && other.has_noted(notice_) && !seat.has_noted(notice_);
+    return is_seat(each) && other.is_admitted() && (owes_entry || owes_notice);
+  });
+}
+
+// The wait begins when the other seat is heard, so a gateway's own pause is blamed on nobody.
+void ProgressTracker::note_arrears(Slot slot, RealTime now) {
+  Arrears& arrears = arrears_[slot];
+  const Index synced = (*this)[slot].synced();
+  if (!owes_a_sync(slot)) {
+    arrears = {};
+  } else if (arrears.hung_at == RealTime::max() || synced > arrears.synced) {
+    arrears = {synced, now + kPatience};
+  }
+}
+
+// Lag is measured from the second-fastest seat, so it never shows the second that stops. Yet while
+// that one is admitted nothing is saved, and no swap can be made, since it would have to note it.
+// One seat alone must not be given up so soon: that would pause a guest that it does not hold up.
+// Nor is anything gained before a learner is ready.
+bool ProgressTracker::hangs_the_guest(Slot slot, RealTime now) const {
+  if (!quorum_.next_seats) return false;
+  const Slots hung = slots_where([&](Slot each) { return now >= arrears_[each].hung_at; });
+  return hung[slot] && !Quorum{quorum_.seats}.met_by(admitted() & ~hung);
 }
 
 void ProgressTracker::monitor_catch_ups(RealTime now) {
@@ -203,14 +251,19 @@ void ProgressTracker::monitor_catch_ups(RealTime now) {
 
 RealTime ProgressTracker::next_wake(RealTime now) const {
   RealTime wake = is_held_up(now) ? RealTime::max() : held_up_from_;
-  for (const Slot slot : order_) wake = std::min(wake, (*this)[slot].next_wake(is_seat(slot), now));
+  for (const Slot slot : order_) {
+    wake = std::min(wake, (*this)[slot].next_wake(is_seat(slot), now));
+    if (arrears_[slot].hung_at > now) wake = std::min(wake, arrears_[slot].hung_at);
+  }
   return wake;
 }
 
 void ProgressTracker::note_undecided(std::optional<RealTime> sealed_at) {
-  // It leaves over half of the longest pause for building a replica and for the swap.
-  constexpr Duration kPatience = 900ms;
   held_up_from_ = sealed_at ? *sealed_at + kPatience : RealTime::max();
+}
+
+void ProgressTracker::note_unsaved(std::optional<RealTime> sealed_at) {
+  if (sealed_at) held_up_from_ = std::min(held_up_from_, *sealed_at + kMaxGap);
 }
 
 bool ProgressTracker::leaver_may_recover(RealTime now) const {

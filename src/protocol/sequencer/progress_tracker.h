@@ -92,6 +92,9 @@ class ProgressTracker {
 
   // When the oldest undecided batch was sealed, if there is one.
   void note_undecided(std::optional<RealTime> sealed_at);
+  // The same for the oldest entry that is not saved. Call it after note_undecided(). Batches are
+  // decided ahead of their sync, so disks that all hang show in nothing else.
+  void note_unsaved(std::optional<RealTime> sealed_at);
   // One slow seat holds nothing up. But if a second is late, the median needs the first one's
   // proposal, and delivery has in effect paused long before that seat is down.
   bool is_held_up(RealTime now) const { return now >= held_up_from_; }
@@ -112,6 +115,15 @@ class ProgressTracker {
     }
     return points;
   }
+  // A seat owes a sync that another seat has made.
+  struct Arrears {
+    Index synced = 0;
+    RealTime hung_at = RealTime::max();  // Unless it syncs something by then.
+  };
+
+  bool owes_a_sync(Slot slot) const;
+  void note_arrears(Slot slot, RealTime now);
+  bool hangs_the_guest(Slot slot, RealTime now) const;
   bool leaver_may_recover(RealTime now) const;
   size_t most_log_kept() const;
   bool swap_is_noted() const;
@@ -130,6 +142,7 @@ class ProgressTracker {
   RealTime held_up_from_ = RealTime::max();
   Pace pace_;
   PerSlot<StallMeter> stalls_;
+  PerSlot<Arrears> arrears_;
 };
 
 }  // namespace tercet::protocol

@@ -102,6 +102,7 @@ class Replicator {
   RealTime stage_since() const { return since_; }
   RealTime heard_at() const { return heard_at_; }
   const LogStatus& status() const { return status_; }
+  Index sent() const { return sent_; }
   Index synced() const { return synced_; }
   Index executed() const { return executed_; }
   Index stored() const { return stored_; }

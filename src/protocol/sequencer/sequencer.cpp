@@ -113,6 +113,9 @@ void Sequencer::poll(Now now) {
   const bool is_dated = undecided && log_.contains(undecided->id.index);
   tracker_.note_undecided(is_dated ? std::optional(log_.note(undecided->id.index).when)
                                    : std::nullopt);
+  const bool awaits_disks = tracker_.all_seats_vote() && log_.contains(commit_index_ + 1);
+  tracker_.note_unsaved(awaits_disks ? std::optional(log_.note(commit_index_ + 1).when)
+                                     : std::nullopt);
 
   if (state() == GuestState::kPaused) {
     paused_since_ = paused_since_.value_or(now.real);

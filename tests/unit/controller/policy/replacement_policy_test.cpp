@@ -45,6 +45,7 @@ struct Shop : PaperCluster {
     for (const int n : {10, 13, 16, 17}) strain(n);
   }
   void strain(int number) { status_of(host(number)).load.strained_at = now; }
+  void hang(int number) { status_of(host(number)).leaving = true; }
   void vacate_h1() { guest.record.assignment.seats[0].address.clear(); }
 
   Guest& guest = add_guest({1, 2, 3});
@@ -91,6 +92,15 @@ void expect(std::initializer_list<Row> rows) {
 }
 
 // clang-format off
+
+TEST(ReplacementPolicy, LeavesAndAvoidsAHostWhoseDiskHangs) {
+  expect({
+      {"an idle seat",        "h4 for slow h1",    [](Shop& s) { s.hang(1); }},
+      {"a paused guest",      "h4 for awaited h1", [](Shop& s) { s.hang(1); s.seat(1, kCatchingUp); s.guest.report->state = GuestState::kPaused; }},
+      {"a spare",             "h5 for down h1",    [](Shop& s) { s.hang(4); s.seat(1, kDown); }},
+      {"every spare",         "room for slow h1",  [](Shop& s) { for (int n : {1, 4, 5, 6, 7}) s.hang(n); }},
+  });
+}
 
 TEST(ReplacementPolicy, AddsALearnerByHowBadASeatIs) {
   expect({

@@ -29,6 +29,79 @@ TEST_F(ProgressTrackerTest, AQuorumHasComeAsFarAsItsSecondMember) {
   EXPECT_EQ(saved(), 6u);
 }
 
+class HungDiskTest : public ProgressTrackerTest {
+ protected:
+  HungDiskTest() { admit({"a", "b", "c"}); }
+
+  void prepare_swap() {
+    name_d_to_replace_c();
+    admit({"d"});
+    report("d", {.synced = 10, .executed = 10});
+    ASSERT_TRUE(tracker.prepare_swap(now));
+  }
+
+  // The seats that are given up after so long.
+  std::string given_up_after(Duration time) {
+    for (const Slot each : tracker.slots()) tracker.supervise(each, now);
+    now += time;
+    std::string hosts;
+    for (const Slot each : tracker.slots()) {
+      if (tracker.supervise(each, now) != Replicator::Due::kMarkDown) continue;
+      hosts += tracker[each].member().host.value;
+    }
+    return hosts;
+  }
+};
+
+TEST_F(HungDiskTest, TwoSeatsThatSyncNothingAreKeptUntilALearnerIsReady) {
+  report("c", {.synced = 10, .executed = 10});
+  EXPECT_EQ(given_up_after(1min), "");
+  prepare_swap();
+  EXPECT_EQ(given_up_after(0s), "ab");
+}
+
+TEST_F(HungDiskTest, TwoSeatsThatSyncNothingAreGivenUp) {
+  prepare_swap();
+  report("c", {.synced = 10, .executed = 10});
+  EXPECT_EQ(given_up_after(899ms), "");
+  EXPECT_EQ(given_up_after(1ms), "ab");
+}
+
+TEST_F(HungDiskTest, OneIsGivenUpEarlyOnlyIfItHoldsTheGuestUp) {
+  prepare_swap();
+  for (const char* host : {"b", "c"}) report(host, {.synced = 10, .executed = 10});
+  EXPECT_EQ(given_up_after(1s), "");
+  follower("b").close_session(now);
+  EXPECT_EQ(given_up_after(0s), "a");
+}
+
+TEST_F(HungDiskTest, SeatsThatAreSlowButSyncAreKept) {
+  prepare_swap();
+  report("c", {.synced = 10, .executed = 10});
+  for (Index synced = 1; synced < 10; ++synced) {
+    EXPECT_EQ(given_up_after(800ms), "");
+    for (const char* host : {"a", "b"}) report(host, {.synced = synced, .executed = synced});
+  }
+}
+
+TEST_F(HungDiskTest, TheWaitBeginsWhenAnotherSeatHasSynced) {
+  prepare_swap();
+  EXPECT_EQ(given_up_after(1min), "");
+  report("c", {.synced = 10, .executed = 10});
+  EXPECT_EQ(given_up_after(899ms), "");
+}
+
+TEST_F(HungDiskTest, ASeatThatCannotNoteASwapDoesNotBlockIt) {
+  for (const char* host : {"a", "b"}) report(host, {.synced = 10, .executed = 10});
+  follower("c").close_session(now);
+  prepare_swap();
+  for (const char* host : {"b", "d"}) follower(host).on_noted({assignment.version});
+  EXPECT_FALSE(tracker.swap_is_safe());
+  EXPECT_EQ(given_up_after(900ms), "a");
+  follower("a").close_session(now);
+  EXPECT_TRUE(tracker.swap_is_safe());
+}
+
 TEST_F(ProgressTrackerTest, ASeatCountsOnlyOnceItIsAdmitted) {
   admit({"a", "c"});
   fence("b", intact_log(10));
