@@ -248,7 +248,7 @@ class TlsStream final : public Stream, private Stream::Reader {
     if (!opened.plaintext.empty()) reader_->on_bytes(opened.plaintext);
     if (alive.expired()) return;
     if (failed_) return reader_->on_error(opened.failure);
-    if (opened.ended) on_end();
+    if (opened.ended) end();
   }
 
   void prefetch() const override {
@@ -259,13 +259,21 @@ class TlsStream final : public Stream, private Stream::Reader {
     if (!failed_ && early_.empty()) reader_->on_drained();
   }
 
-  // Many peers close without saying so in TLS. Links and HTTP notice a cut-off message themselves.
+  // Anybody on the way can end the stream below, and a response may end with its connection. So a
+  // server's end counts only if TLS says so (RFC 9112, 9.8). Many clients close without saying so,
+  // but a request always shows where it ends.
   void on_end() override {
     if (!can_fail_now()) {
       closing_ = [this] { on_end(); };
       return;
     }
     if (!established_) return on_error("the peer closed the connection during the TLS handshake");
+    if (ended_) return;
+    if (!SSL_is_server(ssl())) return on_error("the connection was cut without TLS's close_notify");
+    end();
+  }
+
+  void end() {
     if (!failed_ && !std::exchange(ended_, true)) reader_->on_end();
   }
 

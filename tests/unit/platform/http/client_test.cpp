@@ -10,6 +10,7 @@
 #include "platform/net/acceptor.h"
 #include "platform/net/credentials.h"
 #include "platform/net/tcp_stream.h"
+#include "platform/net/tls_stream.h"
 #include "support/loop_test.h"
 #include "support/temporary_folder.h"
 
@@ -213,6 +214,30 @@ TEST_F(ClientTest, ABrokenOrOversizedResponseIsAnError) {
   }
   Client client(loop);
   EXPECT_THAT(ask(client, {"GET", "gopher://x"}), HasSubstr("not an origin"));
+}
+
+TEST_F(ClientTest, ABodyThatEndsWithItsConnectionIsWholeOnlyIfTlsSaysSo) {
+  const test::TemporaryFolder folder;
+  const net::TlsFiles own = *net::issue_certificate(folder.path(), "own", {"127.0.0.1"});
+  const auto tls = *net::Tls::for_server(own);
+  net::Stream* plain = nullptr;
+  acceptor = *net::Acceptor::open(loop, test::kAnyPort, {}, [&](auto stream) {
+    plain = stream.get();
+    peers.emplace_back(net::secure_as_server(loop, std::move(stream), *tls, nullptr));
+  });
+  for (const bool is_cut : {false, true}) {
+    Client client(loop, {.tls = *net::Tls::for_client(own)});
+    std::optional<Bytes> outcome;
+    client.send({"GET", "https://" + acceptor->address()}, 30s,
+                [&](const auto& response) { outcome = response ? response->body : "error"; });
+    ASSERT_TRUE(eventually([&] { return !peers.empty() && peers[0].has_heard("GET"); }));
+    peers[0].stream->write("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\napproved=10");
+    // Anybody on the way can end the TCP stream.
+    is_cut ? plain->finish() : peers[0].stream->finish();
+    ASSERT_TRUE(eventually([&] { return outcome.has_value(); }));
+    EXPECT_EQ(*outcome, is_cut ? "error" : "approved=10");
+    peers.clear();
+  }
 }
 
 TEST_F(ClientTest, AClientMayBeDestroyedInsideItsCallback) {
