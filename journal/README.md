@@ -167,3 +167,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 "Script" is that of the script that first showed it on real processes. Those scripts are not part of the repository; the tests are.
 
 - [A cut HTTPS response looked whole](a-cut-https-response.md): the end of a TCP stream is nobody's word.
+- [TLS held memory that nothing counted](tls-that-nothing-counted.md): answers that piled up, and hellos that claimed to be huge.

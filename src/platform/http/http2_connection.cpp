@@ -299,8 +299,11 @@ void Http2Connection::settle() {
   if (phase_ == Phase::kLingering && client_ended_) close();
   if (phase_ == Phase::kClosed) return;
   if (!is_finished() && !changed_.empty() && has_room()) settle_soon();
+  count_buffered();
+}
 
-  const size_t buffered = request_bytes_ + unsent_bytes();
+void Http2Connection::count_buffered() {
+  const size_t buffered = request_bytes_ + unsent_bytes() + stream_->held();
   if (buffered == buffered_) return;
   if (buffered_ == 0) buffering_since_ = loop_.now();
   owner_.note_buffered(std::exchange(buffered_, buffered), buffered);

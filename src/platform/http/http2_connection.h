@@ -66,6 +66,7 @@ class Http2Connection final : public Connection,
   using Exchanges = std::map<StreamId, Exchange>;
 
   void on_drained() override { settle_soon(); }
+  void on_held_changed() override { shared_from_this()->count_buffered(); }
   void on_end() override;
   void on_error(ByteView) override { close(); }
 
@@ -95,6 +96,7 @@ class Http2Connection final : public Connection,
 
   void settle_soon();
   void settle();
+  void count_buffered();
   void hold_output();
   void write_frames();
   void say_farewell(Http2Error error, ByteView reason);

@@ -123,6 +123,8 @@ void ServerConnection::prefetch_for_answer() const {
 
 void ServerConnection::on_drained() { settle_soon(); }
 
+void ServerConnection::on_held_changed() { shared_from_this()->count_buffered(); }
+
 void ServerConnection::on_end() {
   client_ended_ = true;
   settle_soon();
@@ -291,9 +293,12 @@ void ServerConnection::settle() {
 
   if (reading_ != wants_bytes) stream_->set_reading(reading_ = wants_bytes);
   if (!unparsed_.empty() && !turn_ && has_room()) settle_soon();
+  count_buffered();
+}
 
-  const size_t buffered =
-      parser_.buffered() + unparsed_.size() + out_of_turn_bytes_ + stream_->backlog();
+void ServerConnection::count_buffered() {
+  const size_t buffered = parser_.buffered() + unparsed_.size() + out_of_turn_bytes_ +
+                          stream_->backlog() + stream_->held();
   if (buffered == buffered_) return;
   if (buffered_ == 0) buffering_since_ = loop_.now();
   owner_.note_buffered(std::exchange(buffered_, buffered), buffered);

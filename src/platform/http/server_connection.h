@@ -53,6 +53,7 @@ class ServerConnection final : public Connection,
   void on_bytes(ByteView bytes) override;
   void prefetch() const override;
   void on_drained() override;
+  void on_held_changed() override;
   void on_end() override;
   void on_error(ByteView reason) override;
 
@@ -75,6 +76,7 @@ class ServerConnection final : public Connection,
   void settle_soon();
   // Writes what was gathered, and brings the stream and the owner up to date.
   void settle();
+  void count_buffered();
 
   Loop& loop_;
   ConnectionOwner& owner_;

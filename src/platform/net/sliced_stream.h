@@ -22,6 +22,7 @@ class SlicedStream final : public Stream, private Stream::Reader {
   // The same, but `body` is never copied.
   void write_owned(ByteView head, Bytes body);
   size_t backlog() const override { return waiting_bytes_ + below_->backlog(); }
+  size_t held() const override { return below_->held(); }
   void set_reading(bool reading) override { below_->set_reading(reading); }
   void join(Party party) override { below_->join(party); }
   void prefetch_for_writing() const override {
@@ -36,6 +37,7 @@ class SlicedStream final : public Stream, private Stream::Reader {
     if (reader_) reader_->prefetch();
   }
   void on_drained() override;
+  void on_held_changed() override { reader_->on_held_changed(); }
   void on_end() override { reader_->on_end(); }
   void on_error(ByteView reason) override;
 

@@ -30,6 +30,7 @@ class Stream {
     virtual void prefetch() const {}
     // There was a backlog, and now there is none.
     virtual void on_drained() {}
+    virtual void on_held_changed() {}
     // The peer will send no more, but may still be reading.
     virtual void on_end() { on_error("the peer closed the connection"); }
     // No callback follows.
@@ -47,6 +48,8 @@ class Stream {
   virtual void write(ByteView head, ByteView body = {}) = 0;
   // Bytes written that the kernel has not yet taken.
   virtual size_t backlog() const = 0;
+  // The memory that it takes for what has come and cannot be delivered yet.
+  virtual size_t held() const { return 0; }
   virtual void set_reading(bool reading) = 0;
   // Hints, which a layer may ignore.
   virtual void join(Party) {}

@@ -11,6 +11,8 @@ namespace {
 
 using Context = std::shared_ptr<SSL_CTX>;
 
+constexpr long kLongestClientChain = 16 << 10;
+
 Result<Context> load(const TlsFiles& files) {
   Context context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   if (!context) return fail("cannot set up TLS: {}", take_openssl_error());
@@ -76,6 +78,8 @@ Result<std::shared_ptr<Tls>> Tls::for_server(const TlsFiles& files) {
   TERCET_TRY(context);
   if (!files.authority.empty()) require_certificate(*context);
   SSL_CTX_set_alpn_select_cb(context->get(), choose_protocol, nullptr);
+  // OpenSSL sets aside as much as a stranger says that its certificates take.
+  SSL_CTX_set_max_cert_list(context->get(), kLongestClientChain);
   SSL_CTX_set_tlsext_servername_callback(context->get(), choose_certificate);
   return std::make_shared<Tls>(*context, false);
 }

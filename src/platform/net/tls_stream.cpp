@@ -8,6 +8,7 @@
 
 #include "common/base/check.h"
 #include "common/runtime/lifetime.h"
+#include "platform/net/hello_screen.h"
 #include "platform/net/openssl.h"
 #include "platform/net/poller.h"
 #include "platform/net/shared_buffer.h"
@@ -17,6 +18,12 @@ namespace tercet::net {
 namespace {
 
 constexpr size_t kRecordSize = 16 << 10;
+// About what OpenSSL's buffers take while it is in the middle of a handshake.
+constexpr size_t kHandshakeBytes = 64 << 10;
+// OpenSSL answers some messages by itself, such as a request for a new key, in about 30 bytes. A
+// peer that kept asking and never read would have those answers pile up.
+constexpr size_t kMostOwnWords = 1 << 10;
+constexpr ByteView kClosedInHandshake = "the peer closed the connection during the TLS handshake";
 
 thread_local SharedBuffer outgoing;
 // Plaintext lasts here until any stream decrypts again on this thread.
@@ -75,7 +82,9 @@ struct TlsSession {
   void step_handshake() {
     ciphertext.in = unread;
     const int result = SSL_do_handshake(ssl.get());
-    failure = result == 1 ? "" : describe(SSL_get_error(ssl.get(), result));
+    const int status = SSL_get_error(ssl.get(), result);
+    failure = result == 1 ? "" : describe(status);
+    if (status == SSL_ERROR_ZERO_RETURN) failure = kClosedInHandshake;
     unread = Bytes(std::exchange(ciphertext.in, {}));
   }
 
@@ -106,6 +115,7 @@ class TlsStream final : public Stream, private Stream::Reader {
 
   void accept(std::shared_ptr<HandshakeQueue> queue) {
     queue_ = std::move(queue);
+    screen_.emplace();
     SSL_set_accept_state(ssl());
   }
 
@@ -149,6 +159,8 @@ class TlsStream final : public Stream, private Stream::Reader {
   }
 
   size_t backlog() const override { return early_.size() + below_->backlog(); }
+
+  size_t held() const override { return held_; }
 
   void set_reading(bool reading) override {
     reading_ = reading;
@@ -206,6 +218,8 @@ class TlsStream final : public Stream, private Stream::Reader {
     if (!closing_) send_ciphertext();
     if (!session_->failure.empty()) return on_error(Bytes(session_->failure));
     const auto alive = lifetime_.observe();
+    has_stepped_ = true;
+    if (!hold(SSL_is_init_finished(ssl()) ? 0 : held_by_handshake())) return;
     if (SSL_is_init_finished(ssl())) {
       if (expected_ && !expected_(ssl()))
         return on_error("TLS: another node has that address, or a revoked one");
@@ -228,18 +242,50 @@ class TlsStream final : public Stream, private Stream::Reader {
 
   void on_bytes(ByteView bytes) override {
     if (failed_ || ended_) return;
-    if (!established_) {
-      arrived_ += bytes;
-      last_stamp_ = loop_.poller().receive_stamp;
-      return stepping_ ? set_reading(reading_) : step_handshake();
-    }
+    if (!established_) return take_handshake(bytes);
     if (records_) return deliver(records_->open(bytes, incoming));
     session_->ciphertext.in = bytes;
-    const auto [plaintext, status] = decrypt();
-    const std::string failure = session_->describe(status);
+    const auto [plaintext, status, stopped_short] = decrypt();
+    std::string failure = session_->describe(status);
     session_->ciphertext.in = {};
+    if (!plaintext.empty() && backlog() == 0) own_words_ = 0;
+    own_words_ += session_->ciphertext.out.size();
+    if (own_words_ > kMostOwnWords) {
+      session_->ciphertext.out = Bytes();
+      failure = "TLS: the peer keeps asking things of TLS itself";
+    }
     send_ciphertext();
+    const auto alive = lifetime_.observe();
     deliver({plaintext, status == SSL_ERROR_ZERO_RETURN, failure});
+    if (alive.expired() || failed_ || bytes.empty()) return;
+    hold(SSL_in_init(ssl()) ? kHandshakeBytes : stopped_short ? kRecordSize : 0);
+  }
+
+  void take_handshake(ByteView bytes) {
+    if (closing_) return;
+    if (screen_ && !screen_->pass(bytes))
+      return on_error("TLS: the hello is too long or malformed");
+    heard_in_handshake_ += bytes.size();
+    if (!hold(held_by_handshake())) return;
+    if (screen_ && screen_->awaits_hello()) {
+      session_->unread += bytes;
+      return;
+    }
+    arrived_ += bytes;
+    last_stamp_ = loop_.poller().receive_stamp;
+    stepping_ ? set_reading(reading_) : step_handshake();
+  }
+
+  size_t held_by_handshake() const {
+    return heard_in_handshake_ + (has_stepped_ ? kHandshakeBytes : 0);
+  }
+
+  // False if the reader has destroyed the stream to make room.
+  bool hold(size_t bytes) {
+    if (std::exchange(held_, bytes) == bytes) return true;
+    const auto alive = lifetime_.observe();
+    reader_->on_held_changed();
+    return !alive.expired();
   }
 
   void deliver(const RecordLayer::Opened& opened) {
@@ -267,7 +313,7 @@ class TlsStream final : public Stream, private Stream::Reader {
       closing_ = [this] { on_end(); };
       return;
     }
-    if (!established_) return on_error("the peer closed the connection during the TLS handshake");
+    if (!established_) return on_error(kClosedInHandshake);
     if (ended_) return;
     if (!SSL_is_server(ssl())) return on_error("the connection was cut without TLS's close_notify");
     end();
@@ -285,21 +331,22 @@ class TlsStream final : public Stream, private Stream::Reader {
     if (!std::exchange(failed_, true)) reader_->on_error(reason);
   }
 
-  // Returns the plaintext, and SSL_get_error()'s reason for stopping.
-  std::pair<ByteView, int> decrypt() {
+  struct Decrypted {
+    ByteView plaintext;
+    int status = SSL_ERROR_WANT_READ;  // SSL_get_error()'s reason for stopping.
+    bool stopped_short = false;        // OpenSSL may be keeping a part of a record.
+  };
+
+  Decrypted decrypt() {
     Bytes& room = incoming;
     size_t filled = 0;
-    int status = SSL_ERROR_WANT_READ;
     do {
       if (room.size() < filled + kRecordSize) room.resize(filled + kRecordSize);
       const int size = SSL_read(ssl(), room.data() + filled, kRecordSize);
-      if (size <= 0) {
-        status = SSL_get_error(ssl(), size);
-        break;
-      }
+      if (size <= 0) return {ByteView(room).substr(0, filled), SSL_get_error(ssl(), size), true};
       filled += size;
     } while (!session_->ciphertext.in.empty() || SSL_has_pending(ssl()));
-    return {ByteView(room).substr(0, filled), status};
+    return {ByteView(room).substr(0, filled)};
   }
 
   void encrypt(ByteView bytes) {
@@ -343,6 +390,11 @@ class TlsStream final : public Stream, private Stream::Reader {
   Bytes arrived_;
   std::optional<RealTime> last_stamp_;
   Task closing_;
+  std::optional<HelloScreen> screen_;  // A server's.
+  size_t heard_in_handshake_ = 0;
+  size_t held_ = 0;
+  size_t own_words_ = 0;  // Since the peer last sent data and had taken all that it was sent.
+  bool has_stepped_ = false;
   bool stepping_ = false;
   bool begun_ = false;  // The peer has been answered, which is most of the work.
   bool reading_ = true;
