@@ -68,6 +68,7 @@ void Http2Connection::on_bytes(ByteView bytes) {
   allowance_.refill(loop_.now());
   unaccounted_ += std::ssize(bytes);
   const bool understood = session_.receive(bytes);
+  just_ended_ = 0;
   if (unaccounted_ >= kIgnoredBytesPerWasted) {
     allowance_.take_waste(unaccounted_ / kIgnoredBytesPerWasted);
     unaccounted_ %= kIgnoredBytesPerWasted;
@@ -103,6 +104,7 @@ void Http2Connection::on_end() {
 }
 
 bool Http2Connection::on_frame_begun(size_t size) {
+  if (Exchange* ahead = find(std::exchange(just_ended_, 0))) ahead->is_merged = true;
   unaccounted_ -= static_cast<int64_t>(size);
   return allowance_.take_frame();
 }
@@ -145,7 +147,7 @@ void Http2Connection::on_message_ended(StreamId stream) {
   Exchange* exchange = find(stream);
   if (!exchange) return;
   exchange->is_whole = true;
-  exchange->is_merged = unaccounted_ > 0;
+  just_ended_ = stream;
   exchange->arrived = std::max(exchange->arrived, loop_.received_at());
   changed_.insert(stream);
 }

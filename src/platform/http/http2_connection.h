@@ -121,6 +121,7 @@ class Http2Connection final : public Connection,
   size_t buffered_ = 0;  // As last told to the owner.
   // Bytes received beyond the frames that nghttp2 has told of. It tells of none that it ignores.
   int64_t unaccounted_ = -std::ssize(kHttp2Preface);
+  StreamId just_ended_ = 0;  // By the last frame, while the bytes of one read are taken in.
   uint64_t written_ = 0;
 
   RealTime waiting_since_;

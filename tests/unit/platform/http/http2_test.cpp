@@ -128,6 +128,24 @@ TEST_F(Http2Test, ASlowReplyHoldsUpNoOther) {
   EXPECT_EQ(server->counters().accepted, 1u);
 }
 
+// A merged request may be given the tick before its arrival.
+TEST_F(Http2Test, ARequestIsMergedOnlyIfMoreCameBehindIt) {
+  serve();
+  const Bytes ignored = Frame{Frame::kUnknown, 0, 0, "x"}.print();
+  RawPeer& peer = raw({});
+  size_t sent = 0;
+  const auto send_at_once = [&](const Bytes& frames, size_t requests) {
+    peer.stream->write(frames);
+    sent += requests;
+    ASSERT_TRUE(eventually([&] { return arrivals.size() == sent; }));
+  };
+  send_at_once(ignored + get(1, "/now"), 1);
+  send_at_once(get(3, "/now"), 1);
+  send_at_once(get(5, "/now") + get(7, "/now"), 2);
+  send_at_once(get(9, "/now"), 1);
+  for (size_t each = 0; each < sent; ++each) EXPECT_EQ(arrivals[each].merged, each == 2) << each;
+}
+
 TEST_F(Http2Test, HonestHardUseNeverOverdrawsTheAllowance) {
   serve();
   const Bytes large(kMaxBody, 'b');
