@@ -169,3 +169,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A cut HTTPS response looked whole](a-cut-https-response.md): the end of a TCP stream is nobody's word.
 - [TLS held memory that nothing counted](tls-that-nothing-counted.md): answers that piled up, and hellos that claimed to be huge.
 - [A reply could beat its deadline](a-reply-before-its-deadline.md): a frame that HTTP/2 ignores made every later request look merged.
+- [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.

@@ -11,6 +11,8 @@ constexpr size_t kSliceBytes = 32 << 10;
 constexpr Duration kSlicePeriod = 250us;
 constexpr Duration kAllowancePerByte = 30ns;
 constexpr size_t kMaxWaitingBytes = 64 << 20;
+// One turn of the loop can have more to send than a link's message may carry.
+constexpr size_t kFullFrame = 1 << 20;
 
 }  // namespace
 
@@ -52,7 +54,7 @@ void RelayLink::send(GuestId guest, const RelayMessage& message) {
   const size_t start = unsent_.size();
   encode_to(unsent_, message);
   const size_t size = unsent_.size() - start;
-  if (!must_slice(guest, size)) return flush_soon();
+  if (!must_slice(guest, size)) return unsent_.size() >= kFullFrame ? flush() : flush_soon();
 
   if (to_slice_.empty()) slice_timer_->set(loop_.now());
   to_slice_[guest].messages.push_back(unsent_.substr(start));
@@ -99,7 +101,8 @@ void RelayLink::send_slices() {
 
 void RelayLink::beat() {
   const RealTime now = loop_.now();
-  if (now - heard_at_ > kLost) return lose();
+  // A refusal is sent even if there is no room, so a peer that asks and never reads needs an end.
+  if (now - heard_at_ > kLost || link_->backlog() > 2 * kMaxWaitingBytes) return lose();
   std::erase_if(slices_due_, [now](const auto& each) { return each.second < now - kBeat; });
   flush_soon();
   beat_timer_->set(now + kBeat);

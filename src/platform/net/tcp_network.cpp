@@ -9,7 +9,6 @@
 #include <cstring>
 #include <list>
 
-#include "common/base/check.h"
 #include "platform/net/acceptor.h"
 #include "platform/net/link_register.h"
 #include "platform/net/poller.h"
@@ -52,8 +51,12 @@ class TcpLink final : public Link, private Stream::Reader, private LinkRegister:
   }
 
   void send(Bytes message) override {
-    TERCET_CHECK(message.size() <= kMaxMessage);
-    write(0, std::move(message));
+    if (message.size() <= kMaxMessage) return write(0, std::move(message));
+    // Nothing may follow a gap.
+    spdlog::error("closing a link: a message of {} bytes is too long for it", message.size());
+    if (!stream_) return;
+    close();
+    loop_.defer(lifetime_.guard([this] { on_error("a message is too long"); }));
   }
 
   size_t backlog() const override { return stream_ ? stream_->backlog() : 0; }

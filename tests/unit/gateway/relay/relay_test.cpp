@@ -308,6 +308,29 @@ TEST_F(RelayTest, LargeMessagesThatFillALinkCostANeighbourNoSmallOneEitherWay) {
   EXPECT_FALSE(send("pay", kNeighbour).verdict);
 }
 
+TEST_F(RelayTest, MoreHeldRequestsThanAFrameCanCarryArePassedOnOrRefused) {
+  const Bytes body(7000, 'x');
+  constexpr size_t kSent = 12'000;
+  for (size_t sent = 0; sent < kSent; ++sent) send(body, GuestId{1 + sent % 6});
+  const auto refused = [&] {
+    return std::ranges::count(answers, std::optional(Verdict::kUnavailable), &Heard::verdict);
+  };
+  world.scheduler.run_for(3s);
+  EXPECT_GT(b.submitted.size(), kSent / 2);
+  EXPECT_EQ(b.submitted.size() + refused(), kSent);
+}
+
+TEST_F(RelayTest, MoreRepliesAtOnceThanAFrameCanCarryAllEndInAnAnswer) {
+  constexpr size_t kSent = 12'000;
+  for (size_t sent = 0; sent < kSent; ++sent) send();
+  ASSERT_TRUE(gets(b, kSent));
+  const Bytes body(8000, 'x');
+  for (Submitted& request : b.submitted) reply(b, request, body);
+  verdict_of(answers.back());
+  EXPECT_TRUE(answers[kSent / 2].body == body);
+  EXPECT_EQ(a.relay->counters().unknown, 0u) << "The link stays";
+}
+
 TEST_F(RelayTest, AGatewayThatLeavesIsPassedNoMoreAndAnswersWhatItHas) {
   const Heard& heard = send();
   ASSERT_TRUE(gets(b, 1));

@@ -51,6 +51,17 @@ TEST_P(EitherLinkTest, MessagesOfEverySizeArriveWholeAndInOrder) {
   EXPECT_EQ(dialler.link->backlog(), 0);
 }
 
+TEST_P(EitherLinkTest, AMessageThatIsTooLongCostsItsLinkAndNoMore) {
+  listen(node("h1"));
+  LinkEnd dialler(connect(node("g1")));
+  ASSERT_TRUE(await_accepted());
+  dialler.link->send(Bytes(Link::kMaxMessage + 1, 'x'));
+  dialler.link->send("after the gap");
+  EXPECT_FALSE(dialler.closed);
+  ASSERT_TRUE(eventually([&] { return dialler.closed && accepted[0].closed; }));
+  EXPECT_THAT(accepted[0].heard, ElementsAre());
+}
+
 TEST_P(EitherLinkTest, ThePeerHearsTheLastMessageAndThenTheClose) {
   listen(node("h1"));
   LinkEnd dialler(connect(node("g1")));
