@@ -170,3 +170,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [TLS held memory that nothing counted](tls-that-nothing-counted.md): answers that piled up, and hellos that claimed to be huge.
 - [A reply could beat its deadline](a-reply-before-its-deadline.md): a frame that HTTP/2 ignores made every later request look merged.
 - [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.
+- [A move that never came stopped its guest](a-move-that-never-came.md): only a new epoch ended the wait for one.

@@ -1,8 +1,11 @@
 """Controllers and etcd fail under verified load. Guests serve on, and repairs resume."""
 
+import contextlib
+import subprocess
+
 import faults
 from etcd_peers import EtcdPeers
-from harness import ClusterTest, request, wait_until
+from harness import TERCET, ClusterTest, request, wait_until
 
 
 class ControlFails(ClusterTest):
@@ -34,6 +37,18 @@ class ControlFails(ClusterTest):
                 self.load.await_replies(count=300)
         self.replace_a_host()
         self.verify()
+
+    def test_a_guest_serves_on_if_etcd_does_not_commit_its_move(self):
+        cluster = self.start(hosts=3, gateways=2)
+        url = cluster.deploy("shop", "payments", "--gateway", "g1").rstrip("/") + "/total"
+        with faults.paused(cluster, "e1"):
+            # The leader has not yet noticed, and has the gateway hold the guest's requests back.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                subprocess.run([TERCET, "move", "shop", "g2", "--cluster", cluster.file],
+                               capture_output=True, check=False, timeout=1)
+            for _ in range(20):
+                self.assertEqual(request("GET", url).status, 200)
+        self.assertEqual(cluster.insist("shop", "GET", "/total").status, 200)
 
     def test_a_host_that_dies_while_etcd_is_away_is_replaced_when_it_is_back(self):
         self.start_loaded()

@@ -62,6 +62,7 @@ void GatewayNode::open(cluster::GatewayRecord self, gateway::GatewayOptions opti
           std::bind_front(&Gateway::assign, gateway_.get()),
           std::bind_front(&Gateway::unassign, gateway_.get()),
           std::bind_front(&Gateway::quiesce, gateway_.get()),
+          std::bind_front(&Gateway::resume, gateway_.get()),
           std::bind_front(&Gateway::reports, gateway_.get()),
           std::bind_front(&Gateway::set_cluster_deadline, gateway_.get())});
 }

@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kReportPeriod = 1s;
 constexpr Duration kLeaveLimit = 3s;
+// A move needs etcd and a controller, and a running guest must need neither. The requests that are
+// held back for a move would be refused after 2 s, so the move is given up before that.
+constexpr Duration kMoveLimit = 1500ms;
 
 }  // namespace
 
@@ -128,6 +131,9 @@ void GatewayAgent::quiesce(const Quiesce& order) {
     return true;
   };
   if (!advance(Phase::kServing, Phase::kDraining)) return;
+  std::unique_ptr<Timer>& timer = owned_.at(order.guest).move_timer;
+  timer = context_.loop.make_timer([this, guest = order.guest] { resume(guest); });
+  timer->set(context_.loop.now() + kMoveLimit);
   handler_.quiesce(order.guest, lifetime_.guard([this, order, advance] {
     if (!advance(Phase::kDraining, Phase::kDrained)) return;
     uplink_.send(order);
@@ -135,8 +141,18 @@ void GatewayAgent::quiesce(const Quiesce& order) {
   }));
 }
 
+// If the move is committed after all, it is like any change of gateway that was not planned.
+void GatewayAgent::resume(GuestId guest) {
+  if (is_leaving_ || std::exchange(owned_.at(guest).phase, Phase::kServing) == Phase::kServing)
+    return;
+  context_.log(
+      fmt::format("{}: serving on, since its move did not come", by_id_.at(guest)->spec.name));
+  handler_.resume(guest);
+}
+
 void GatewayAgent::leave(Task done) {
   on_left_ = std::move(done);
+  is_leaving_ = true;
   leave_timer_->set(context_.loop.now() + kLeaveLimit);
   uplink_.announce_leaving();
   for (const auto& [guest, owned] : owned_) quiesce({guest, owned.assignment.epoch});

@@ -22,6 +22,7 @@ class GatewayAgent {
     std::function<void(const GuestSpec&, const Assignment&)> assign;
     std::function<void(GuestId)> release;
     std::function<void(GuestId, Task drained)> quiesce;
+    std::function<void(GuestId)> resume;
     std::function<std::vector<GuestReport>()> reports;
     std::function<void(Duration)> set_cluster_deadline;
     // Optional. The routes are known, and these guests' records have changed, or some gateway's.
@@ -59,12 +60,14 @@ class GatewayAgent {
   struct Owned {
     Assignment assignment;
     Phase phase = Phase::kServing;
+    std::unique_ptr<Timer> move_timer;  // Gives up on a move that does not come.
   };
 
   Route route_of(const GuestRecord& guest) const;
   void follow(const std::vector<Store::Item>& changes);
   void follow_guest(const std::string& name);
   void quiesce(const Quiesce& order);
+  void resume(GuestId guest);
   void report_all();
   void send(std::vector<GuestReport> reports);
   void finish_leaving();
@@ -81,6 +84,7 @@ class GatewayAgent {
   Uplink uplink_;
   std::unique_ptr<Timer> report_timer_;
   Task on_left_;
+  bool is_leaving_ = false;
   std::unique_ptr<Timer> leave_timer_;
   Lifetime lifetime_;
 };

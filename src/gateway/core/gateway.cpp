@@ -113,6 +113,11 @@ void Gateway::quiesce(GuestId guest, Task drained) {
   request_poll(guest);
 }
 
+void Gateway::resume(GuestId guest) {
+  if (GuestFrontend* frontend = frontend_of(guest)) frontend->resume();
+  request_poll(guest);
+}
+
 void Gateway::request_poll(GuestId guest) {
   const auto found = guests_.find(guest);
   if (found == guests_.end() || std::exchange(found->second.poll_requested, true)) return;

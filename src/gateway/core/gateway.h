@@ -44,8 +44,9 @@ class Gateway {
 
   // Holds a guest's new inputs back, to be passed on or refused, and calls `drained` when no
   // client waits on a sealed one: then it can move, or the gateway stop, with no outcome unknown.
-  // It waits half a second at most. Inputs are held back until the guest's next epoch.
+  // It waits half a second at most. Inputs are held back until the guest's next epoch, or resume().
   void quiesce(GuestId guest, Task drained);
+  void resume(GuestId guest);
 
   std::vector<GuestReport> reports() const;
   // The guest's newest voted log output, oldest first.

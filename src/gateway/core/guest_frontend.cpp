@@ -177,6 +177,11 @@ void GuestFrontend::quiesce(Task drained) {
   drain_until_ = loop_.now() + kDrainPatience;
 }
 
+void GuestFrontend::resume() {
+  quiescing_ = false;
+  drained_ = nullptr;
+}
+
 void GuestFrontend::close(ByteView reason) {
   if (options_.pass_on)
     pending_.give_up_unsealed(std::bind_front(options_.pass_on, spec_.id, epoch_));

@@ -35,6 +35,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   // Of a request that the gateway had no time for.
   void count_refusal();
   void quiesce(Task drained);
+  void resume();
   // Passes on the requests that no host has seen, and answers everybody else who still waits.
   void close(ByteView reason);
 

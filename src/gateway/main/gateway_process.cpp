@@ -295,6 +295,7 @@ class GatewayRole final : public node::NodeRole {
                   gateway_.unassign(guest);
                 },
             .quiesce = std::bind_front(&Gateway::quiesce, &gateway_),
+            .resume = std::bind_front(&Gateway::resume, &gateway_),
             .reports = std::bind_front(&Gateway::reports, &gateway_),
             .set_cluster_deadline = std::bind_front(&Gateway::set_cluster_deadline, &gateway_),
             .on_routes = std::bind_front(&GatewayRole::publish_routes, this)};

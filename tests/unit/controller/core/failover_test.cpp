@@ -84,6 +84,22 @@ TEST_F(Failover, APlannedMoveWaitsForWhatIsInFlight) {
   EXPECT_EQ(gateways.at("g1").quiesced.size(), 1u);
 }
 
+TEST_F(Failover, AMoveThatEtcdDoesNotCommitIsGivenUpBeforeAnyRequestIsRefused) {
+  Controller& controller = leader();
+  for (const char* id : {"c1", "c2"}) cut_from_etcd(id);
+  controller.move("shop", {"g2"}, [](auto) {});
+  const Gateway& owner = gateways.at("g1");
+  ASSERT_TRUE(eventually([&] { return !owner.quiesced.empty(); }));
+  EXPECT_TRUE(eventually([&] { return !owner.resumed.empty(); }, 1800ms));
+}
+
+TEST_F(Failover, AMoveThatIsCommittedIsNotGivenUp) {
+  for (const char* to : {"g2", "g1", "g1"})
+    ask<GuestStatus>([&](auto done) { leader().move("shop", {to}, done); });
+  wait(5s);
+  EXPECT_TRUE(gateways.at("g1").resumed.empty() && gateways.at("g2").resumed.empty());
+}
+
 TEST_F(Failover, ALeavingGatewayHandsItsGuestsOver) {
   bool left = false;
   gateways.at("g1").agent->leave([&] { left = true; });

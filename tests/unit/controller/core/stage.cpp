@@ -60,6 +60,7 @@ void Stage::start_gateway(const std::string& id) {
     gateway.quiesced.insert(guest);
     gateway.process.loop.after(10ms, std::move(drained));
   };
+  handler.resume = [&gateway](GuestId guest) { gateway.resumed.insert(guest); };
   handler.reports = [&gateway] {
     std::vector<GuestReport> reports;
     for (const auto& [guest, report] : gateway.reports) reports.push_back(report);
