@@ -171,3 +171,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A reply could beat its deadline](a-reply-before-its-deadline.md): a frame that HTTP/2 ignores made every later request look merged.
 - [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.
 - [A move that never came stopped its guest](a-move-that-never-came.md): only a new epoch ended the wait for one.
+- [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.

@@ -79,11 +79,12 @@ bool Executor::is_starting_or_upgrading() const {
 // runs.
 void Executor::meter(Slice& slice) {
   slice.took = is_excused_ ? 0ns : stopwatch_->elapsed();
+  const Duration computed = is_excused_ ? 0ns : std::min(slice.took, stopwatch_->computed());
   is_excused_ = is_starting_or_upgrading();
   protocol::Follower::Outcome& outcome = slice.outcome;
   outcome.reached = std::min(running_to_, replica_->next_activity().value_or(running_to_));
   outcome.demand.backlog = backlog_;
-  if (overrun_.note(slice.took, outcome.reached)) outcome.overran = outcome.reached;
+  if (overrun_.note(slice.took, computed, outcome.reached)) outcome.overran = outcome.reached;
   outcome.strained = overrun_.is_strained();
 }
 

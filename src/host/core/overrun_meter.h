@@ -13,17 +13,19 @@ class OverrunMeter {
  public:
   explicit OverrunMeter(Duration slice) : longest_(2 * slice) {}
 
-  // A slice has brought the replica to `reached`. One that took much longer than slices do was held
-  // up by its machine, which is not the guest's doing. True if the replica has now fallen behind by
-  // kOverrun, after which it counts from nothing again.
-  bool note(Duration took, VirtualTime reached) {
+  // A slice has brought the replica to `reached`, and had a core for `computed` of the time that it
+  // `took`. Only that part counts towards an overrun, or a neighbour that takes the core in short
+  // turns would make one of any guest's work. A slice that is much longer than slices are was held
+  // up by its machine, which is not the guest's doing either. True if the replica has now fallen
+  // behind by kOverrun, after which it counts from nothing again.
+  bool note(Duration took, Duration computed, VirtualTime reached) {
     const Duration passed = reached - std::exchange(reached_, std::max(reached_, reached));
-    const auto after = [&](Duration behind, int times_slower) {
+    const auto after = [&](Duration behind, Duration work, int times_slower) {
       return std::max(0ns,
-                      behind + times_slower * std::min(took, longest_) - std::max(0ns, passed));
+                      behind + times_slower * std::min(work, longest_) - std::max(0ns, passed));
     };
-    behind_ = after(behind_, 1);
-    behind_if_slower_ = std::min(after(behind_if_slower_, kTimesSlower), kMostRemembered);
+    behind_ = after(behind_, computed, 1);
+    behind_if_slower_ = std::min(after(behind_if_slower_, took, kTimesSlower), kMostRemembered);
     if (behind_ < kOverrun) return false;
     behind_ = 0ns;
     return true;

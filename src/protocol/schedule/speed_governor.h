@@ -6,8 +6,10 @@
 // guest's clock.
 //
 // A neighbour can make one replica say that, so one host's word changes nothing that the guest
-// sees. The guest is slowed by a sixth when a second host says the same, or when a step is late
-// meanwhile, which also takes a second host. It gets each sixth back by a timetable.
+// sees. The guest is slowed by a sixth when a second host says so of the same work, or when a step
+// is late meanwhile, which also takes a second host. Two hosts' words on different work prove
+// nothing: a neighbour may have troubled one and then the other. The guest gets each sixth back by
+// a timetable.
 //
 // A host that is slow because it is busy shows no overrun. A seat there is blamed for the slips in
 // which the guest's computation kept it late (see StragglerWatch), and the first blame has it
@@ -21,7 +23,7 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
+#include <vector>
 
 #include "common/base/ids.h"
 #include "common/model/ladder.h"
@@ -39,10 +41,16 @@ class SpeedGovernor {
   // A replica has overrun, in work that it did at about `made`.
   void on_overrun(const HostId& host, VirtualTime made) {
     if (made <= slowed_at_) return;
-    is_confirmed_ = is_confirmed_ || (has_witness(made, kWitnessMemory) && witness_->host != host);
-    witness_ = {host, made};
+    is_confirmed_ |= std::ranges::any_of(witnesses_, [&](const Witness& other) {
+      return other.host != host && other.is_near(made, kSameWork);
+    });
+    if (witnesses_.size() == kMostWitnesses) witnesses_.erase(witnesses_.begin());
+    witnesses_.push_back({host, made});
   }
-  void on_late_step(VirtualTime step) { is_confirmed_ = is_confirmed_ || has_witness(step, 1s); }
+  void on_late_step(VirtualTime step) {
+    is_confirmed_ |=
+        std::ranges::any_of(witnesses_, [&](const Witness& any) { return any.is_near(step, 1s); });
+  }
   bool wants_slowdown() const { return is_confirmed_; }
 
   // From this tick on. The caller has charged a slip.
@@ -50,7 +58,7 @@ class SpeedGovernor {
     slowed_until_ = std::max(slowed_until_, now) + sixths * recovery_;
     slowed_until_ = std::min(slowed_until_, now + kMostSlowdown * recovery_);
     slowed_at_ = now;
-    witness_.reset();
+    witnesses_.clear();
     is_confirmed_ = false;
   }
   // The caller has charged a slip for this too.
@@ -88,24 +96,24 @@ class SpeedGovernor {
   // far fewer slips than it pays off.
   static constexpr int kRefillsToRecover = 6;
   static constexpr unsigned kMostSlowdown = 40;  // A thousandth of its speed is left.
-  // Long enough for a seat that overran to be replaced, and for its successor to agree.
-  static constexpr Duration kWitnessMemory = 10s;
+  // In the guest's time. A replica that runs at half its guest's speed reports every 4 ms of that.
+  static constexpr Duration kSameWork = 8ms;
+  // A slower host reports on the same work later, when a quicker one has gone on.
+  static constexpr size_t kMostWitnesses = 64;
 
   struct Witness {
     HostId host;
     VirtualTime made;
-  };
 
-  bool has_witness(VirtualTime time, Duration within) const {
-    return witness_ && abs(time - witness_->made) <= within;
-  }
+    bool is_near(VirtualTime time, Duration within) const { return abs(time - made) <= within; }
+  };
 
   const Duration recovery_;
   VirtualTime slowed_until_;
   VirtualTime stragglers_paid_at_;
   VirtualTime bequest_paid_at_;  // A new gateway forgets it, as it does who was blamed.
   VirtualTime slowed_at_;
-  std::optional<Witness> witness_;
+  std::vector<Witness> witnesses_;  // The latest, since the guest was last slowed.
   bool is_confirmed_ = false;
 };
 

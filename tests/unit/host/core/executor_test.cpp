@@ -14,13 +14,16 @@ namespace {
 // Makes every piece of work seem to take the same time.
 class SteadyStopwatch final : public Stopwatch {
  public:
-  explicit SteadyStopwatch(Duration per_reading) : per_reading_(per_reading) {}
+  explicit SteadyStopwatch(Duration per_reading, int cpu_percent = 100)
+      : per_reading_(per_reading), cpu_percent_(cpu_percent) {}
 
   void restart() override { elapsed_ = {}; }
   Duration elapsed() override { return elapsed_ += per_reading_; }
+  Duration computed() override { return elapsed_ * cpu_percent_ / 100; }
 
  private:
   Duration per_reading_;
+  int cpu_percent_;
   Duration elapsed_{};
 };
 
@@ -92,6 +95,20 @@ TEST(Executor, SaysThatAGuestOverranOnlyIfItsCodeTakesLongerThanItsClock) {
   }
 }
 
+TEST(Executor, AGuestThatIsKeptOffItsCoreIsStrainedButDoesNotOverrun) {
+  const protocol::Skip start{{}, VirtualTime(10s)};
+  Executor executor(replica_of("(loop (br 0))"), std::make_unique<SteadyStopwatch>(100us, 10));
+  bool strained = false;
+  Executor::Order order{.plan = {{.actions = {start}, .horizon = start.to + 4ms}}};
+  for (bool unfinished = true; unfinished; order = {}) {
+    const Executor::Slice slice = executor.run(order);
+    EXPECT_FALSE(slice.outcome.overran);
+    strained = strained || slice.outcome.strained;
+    unfinished = slice.unfinished;
+  }
+  EXPECT_TRUE(strained);
+}
+
 TEST(Executor, SaysHowFarItHasComeInTheMiddleOfAPlan) {
   Executor slow = executor_of("(loop (br 0))", kSlowMachine);
   const Executor::Slice first = slow.run({.plan = {{.horizon = VirtualTime(8ms)}}});
@@ -102,7 +119,8 @@ TEST(Executor, SaysHowFarItHasComeInTheMiddleOfAPlan) {
 
 TEST(OverrunMeter, DoesNotBlameTheGuestForASliceThatItsMachineHeldUp) {
   OverrunMeter meter(Executor::kSlice);
-  for (int slice = 1; slice <= 100; ++slice) EXPECT_FALSE(meter.note(2s, VirtualTime(slice * 1ms)));
+  for (int slice = 1; slice <= 100; ++slice)
+    EXPECT_FALSE(meter.note(2s, 2s, VirtualTime(slice * 1ms)));
 }
 
 TEST(Executor, SamplesTheBacklogAtTheSameTimesHoweverItsPlansAreCut) {

@@ -205,8 +205,22 @@ TEST_F(ScheduleTest, OneHostsOverrunsChangeNothing) {
   EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(3s)));
 }
 
+TEST_F(ScheduleTest, OverrunsOnOneHostAfterAnotherChangeNothing) {
+  for (int report = 0; report < 30; ++report) {
+    schedule.on_overrun({std::string(1, "abc"[report % 3])}, at(1s + report * 20ms));
+  }
+  EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(3s)));
+}
+
+TEST_F(ScheduleTest, AHostThatIsFarBehindStillBearsOutAnothersOverrun) {
+  for (int report = 0; report < 30; ++report) schedule.on_overrun({"a"}, at(1s + report * 20ms));
+  schedule.on_overrun({"b"}, at(1s));
+  schedule.on_tick({.can_seal = true}, at(2s));
+  EXPECT_EQ(slips(SlipKind::kOverrun), 1u);
+}
+
 TEST_F(ScheduleTest, ASecondHostsOverrunIsASlipAndCostsASixthOfTheSpeedForTwoMinutes) {
-  schedule.on_overrun({"a"}, at(1s));
+  schedule.on_overrun({"a"}, at(1996ms));
   schedule.on_overrun({"b"}, at(2s));
   schedule.on_tick({.can_seal = true}, at(2s));
   EXPECT_EQ(slips(SlipKind::kOverrun), 1u);
