@@ -171,3 +171,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Idle hosts with hung disks were the first choice for a new replica](hung-spares-prolong-the-pause.md)
 - [Four of the simulator's own checks failed a few seeds](simulator-checks-that-were-wrong.md)
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
+- [A cut HTTPS response looked whole](a-cut-https-response.md): the end of a TCP stream is nobody's word.
+- [TLS held memory that nothing counted](tls-that-nothing-counted.md): answers that piled up, and hellos that claimed to be huge.
+- [A reply could beat its deadline](a-reply-before-its-deadline.md): a frame that HTTP/2 ignores made every later request look merged.
+- [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.
+- [A move that never came stopped its guest](a-move-that-never-came.md): only a new epoch ended the wait for one.
+- [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.
