@@ -177,3 +177,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.
 - [A move that never came stopped its guest](a-move-that-never-came.md): only a new epoch ended the wait for one.
 - [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.
+- [A hot standby killed the gateways](a-hot-standby-killed-the-gateways.md): a learner for a seat that was none, and nodes that believed every record.
