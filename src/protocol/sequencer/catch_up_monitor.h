@@ -43,6 +43,7 @@ class CatchUpMonitor {
   void on_replay(const Replay& replay, RealTime now);
 
   bool has_stalled(RealTime now) const { return due_ && now > *due_; }
+  int leniency() const { return leniency_; }
   bool is_lenient() const { return leniency_ > 1; }
 
  private:

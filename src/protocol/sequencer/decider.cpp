@@ -39,7 +39,9 @@ void Decider::note(const Entry& entry) {
 }
 
 void Decider::open(Slot slot, const HostId& host) {
+  close(slot);
   floors_[slot] = last_.time;
+  proposed_for_[slot] = 0;
   auto hosts = std::make_shared<PerSlot<HostId>>(*hosts_);
   (*hosts)[slot] = host;
   hosts_ = std::move(hosts);
@@ -51,7 +53,8 @@ void Decider::close(Slot slot) {
 }
 
 bool Decider::hear(Slot slot, const Proposal& proposal) {
-  if (proposal.time < floors_[slot]) return false;
+  if (proposal.batch <= proposed_for_[slot] || proposal.time < floors_[slot]) return false;
+  proposed_for_[slot] = proposal.batch;
   floors_[slot] = proposal.time;
   Batch* batch = find(proposal.batch > last_.batch ? undecided_ : history_, proposal.batch);
   if (!batch) return true;

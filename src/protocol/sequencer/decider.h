@@ -36,7 +36,8 @@ class Decider {
   void open(Slot slot, const HostId& host);
   // Forgets what a seat proposed: it may have lost that with its disk.
   void close(Slot slot);
-  // False if no honest seat could have said it.
+  // False if no honest seat could have said it. Neither the batches nor the times of a seat's
+  // proposals ever go back, or a later batch could get the earlier median.
   [[nodiscard]] bool hear(Slot slot, const Proposal& proposal);
   void hear_offer(Slot slot, const Offer& offer) { offers_[slot] = offer; }
 
@@ -61,6 +62,7 @@ class Decider {
   std::shared_ptr<const PerSlot<HostId>> hosts_ = std::make_shared<PerSlot<HostId>>();
   Decision last_;
   PerSlot<VirtualTime> floors_{};
+  PerSlot<Index> proposed_for_{};  // The last batch, since the seat was opened.
   PerSlot<std::optional<Offer>> offers_;
 };
 

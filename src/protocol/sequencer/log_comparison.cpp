@@ -20,13 +20,14 @@ bool less_advanced(const LogStatus& left, const LogStatus& right) {
   return position(left) < position(right);
 }
 
+bool has_runs_in_order(const LogStatus& status) {
+  return std::ranges::is_sorted(status.runs, {}, &trace::EntryId::index);
+}
+
 std::optional<Epoch> epoch_at(const LogStatus& status, Index index) {
   if (index > status.last) return std::nullopt;
-  std::optional<Epoch> epoch;
-  for (const trace::EntryId& run : status.runs) {
-    if (run.index <= index) epoch = run.epoch;
-  }
-  return epoch;
+  const auto next = std::ranges::upper_bound(status.runs, index, {}, &trace::EntryId::index);
+  return next == status.runs.begin() ? std::nullopt : std::optional(std::prev(next)->epoch);
 }
 
 }  // namespace tercet::protocol

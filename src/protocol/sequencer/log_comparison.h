@@ -17,6 +17,8 @@ bool covers_all_saved(std::span<const LogStatus> statuses, size_t seats);
 // whole log that it adopted, so a log shows an epoch only once it has all of that.
 bool less_advanced(const LogStatus& left, const LogStatus& right);
 
+// Every honest status has. With any other, each entry's epoch would take a search through all runs.
+bool has_runs_in_order(const LogStatus& status);
 std::optional<Epoch> epoch_at(const LogStatus& status, Index index);
 
 // How much of a seat's log is right. Empty if the seat cannot go on without a snapshot.

@@ -10,6 +10,8 @@ namespace {
 
 // No client waits for a guest's first start, so it skips the strictest tries.
 constexpr unsigned kTriesSkippedAtStart = 2;
+// How often a replica is looked at while it alone is awaited.
+constexpr Duration kHoldUpPeriod = 50ms;
 
 }  // namespace
 
@@ -22,8 +24,10 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
   for (const Slot slot : order_) {
     if (std::ranges::count(members, (*this)[slot].member().host, &Member::host) > 0) continue;
     replicators_[slot].reset();
+    hold_ups_.forget(slot);
     change.left.set(slot);
   }
+  is_fresh_ = assignment.fresh;
 
   order_.clear();
   const Slots seats_before = std::exchange(quorum_, {}).seats;
@@ -69,6 +73,7 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
       CatchUpMonitor monitor(learners_given_up_);
       if (slot == last_standby && slot == learner_) monitor.carry_over(follower.catch_up());
       follower.catch_up() = monitor;
+      hold_ups_.forget(slot);
     }
   }
   return change;
@@ -203,8 +208,40 @@ void ProgressTracker::monitor_catch_ups(RealTime now) {
 
 RealTime ProgressTracker::next_wake(RealTime now) const {
   RealTime wake = is_held_up(now) ? RealTime::max() : held_up_from_;
-  for (const Slot slot : order_) wake = std::min(wake, (*this)[slot].next_wake(is_seat(slot), now));
+  for (const Slot slot : order_) {
+    wake = std::min(wake, (*this)[slot].next_wake(is_seat(slot), now));
+    if (hold_ups_[slot].is_awaited()) wake = std::min(wake, now + kHoldUpPeriod);
+  }
   return wake;
+}
+
+// A seat that is down or lags is replaced for that, so it is not awaited in this sense.
+void ProgressTracker::watch_hold_ups(std::optional<Index> batch, Slots proposers, RealTime now) {
+  using enum HoldUpWatch::Stake;
+  const SequencerLog& log = shared_.log;
+  const Slots voters = admitted() & quorum_.seats;
+  const bool has_quorum = Quorum{quorum_.seats}.met_by(voters);
+  hold_ups_.observe_guest((size_t{snapshot_mib()} << 20) + log.weight(), has_quorum, now);
+  if (const Index next = pace_.passed() + 1; has_quorum && log.contains(next)) {
+    hold_ups_.note_work(now - log.note(next).when);
+  }
+  for (const Slot slot : order_) {
+    Replicator& follower = (*this)[slot];
+    const auto is_the_last_of = [&](Slots done) {
+      return (quorum_.seats & ~done) == Slots().set(slot);
+    };
+    const bool is_needed = slot == learner_ ? voters.any() && voters != quorum_.seats
+                                            : has_quorum && is_the_last_of(voters);
+    const bool builds = is_needed && state_by_lag(slot, now) == ReplicaState::kCatchingUp;
+    const bool withholds = batch && voters == quorum_.seats && is_the_last_of(proposers) &&
+                           follower.executed() >= *batch;
+    hold_ups_.observe(slot,
+                      {.stake = is_seat(slot) && !is_fresh_ ? kNothing : kItsBuild,
+                       .is_admitted = follower.is_admitted(),
+                       .is_awaited = builds || withholds,
+                       .leniency = follower.catch_up().leniency()},
+                      now);
+  }
 }
 
 void ProgressTracker::note_undecided(std::optional<RealTime> sealed_at) {
@@ -253,6 +290,7 @@ void ProgressTracker::measure_pace(RealTime now) {
 }
 
 ReplicaState ProgressTracker::state(Slot slot, RealTime now) const {
+  if (hold_ups_[slot].is_past_limit()) return ReplicaState::kStalled;
   const ReplicaState state = state_by_lag(slot, now);
   const bool is_between_stalls = state == ReplicaState::kVoting && stalls_[slot].has_lasted(now);
   return is_between_stalls ? ReplicaState::kSlow : state;

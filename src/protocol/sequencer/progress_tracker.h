@@ -9,6 +9,7 @@
 #include "common/model/assignment.h"
 #include "protocol/core/quorum.h"
 #include "protocol/core/tracer.h"
+#include "protocol/sequencer/hold_up_watch.h"
 #include "protocol/sequencer/pace.h"
 #include "protocol/sequencer/replicator.h"
 #include "protocol/sequencer/stall_meter.h"
@@ -96,6 +97,10 @@ class ProgressTracker {
   // proposal, and delivery has in effect paused long before that seat is down.
   bool is_held_up(RealTime now) const { return now >= held_up_from_; }
 
+  // Call it once the epoch has begun, after anything that may have changed who is awaited.
+  // `batch` is the oldest undecided one, if any, and `proposers` have proposed for it.
+  void watch_hold_ups(std::optional<Index> batch, Slots proposers, RealTime now);
+
   void measure_pace(RealTime now);
   const Pace& pace() const { return pace_; }
   Duration lag(Slot slot, RealTime now) const { return pace_.lag((*this)[slot].executed(), now); }
@@ -130,6 +135,8 @@ class ProgressTracker {
   RealTime held_up_from_ = RealTime::max();
   Pace pace_;
   PerSlot<StallMeter> stalls_;
+  HoldUpWatch hold_ups_;
+  bool is_fresh_ = false;
 };
 
 }  // namespace tercet::protocol

@@ -43,14 +43,16 @@ Slots Recovery::fenced_seats() const {
       [&](Slot slot) { return tracker_.is_seat(slot) && tracker_[slot].is_fenced(); });
 }
 
-// With an empty disk for each other seat that an operator has declared gone.
+// With an empty disk for each other seat that an operator has declared gone, or whose log alone was
+// refused. Two refusals are more than one fault explains.
 std::vector<LogStatus> Recovery::statuses(Slots seats, const Assignment& assignment) const {
   std::vector<LogStatus> statuses;
   for (const Slot slot : tracker_.slots()) {
     const Replicator& follower = tracker_[slot];
     if (seats[slot]) {
       statuses.push_back(follower.status());
-    } else if (std::ranges::count(assignment.forgotten, follower.member().host) > 0) {
+    } else if (std::ranges::count(assignment.forgotten, follower.member().host) > 0 ||
+               refused_ == Slots().set(slot)) {
       statuses.emplace_back();
     }
   }
@@ -86,7 +88,8 @@ void Recovery::fetch_most_advanced(Slots seats, RealTime now) {
            (!less_advanced(mine, theirs) && doubted_[other] && !doubted_[one]);
   };
   for (const Slot slot : tracker_.slots()) {
-    if (seats[slot] && (!source_ || is_better(slot, source_->slot))) source_ = {slot, now};
+    if (!seats[slot] || (source_ && !is_better(slot, source_->slot))) continue;
+    source_ = {slot, now, tracker_[slot].status()};
   }
   log_.restart_at(1);
   tracker_[source_.value().slot].send(Fetch{0});
@@ -107,7 +110,7 @@ void Recovery::doubt(Slot slot) {
 
 bool Recovery::on_fetched(Slot slot, Fetched fetched, RealTime now) {
   if (!source_ || source_->slot != slot || source_->has_given_all) return true;
-  const LogStatus& claimed = tracker_[slot].status();
+  const LogStatus& claimed = source_->claimed;
   if (take(std::move(fetched), now)) {
     if (log_.last() < claimed.last) {
       tracker_[slot].send(Fetch{log_.last() + 1});
@@ -120,6 +123,7 @@ bool Recovery::on_fetched(Slot slot, Fetched fetched, RealTime now) {
     if (source_->has_given_all) return true;
   }
   TERCET_PROBE("recovery: refused a log");
+  refused_.set(slot);
   doubt(slot);
   return false;
 }
@@ -155,8 +159,11 @@ bool Recovery::reaches_back_far_enough() const {
   return found;
 }
 
+// A liar could otherwise end its session whenever it is asked, and so never be overdue.
 void Recovery::on_session_closed(Slot slot) {
-  if (source_ && source_->slot == slot) source_.reset();
+  if (!source_ || source_->slot != slot || source_->has_given_all) return;
+  doubt(slot);
+  source_.reset();
 }
 
 ByteView Recovery::why_it_waits() const {

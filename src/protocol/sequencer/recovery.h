@@ -5,6 +5,10 @@
 // must be an unbroken chain of authentic entries, from a place where a log can start to the end
 // that the seat claimed. A seat that gives anything else, or is slow to give it, is *doubted*: the
 // recovery goes on as if that seat had not answered, as soon as the other two are enough.
+//
+// Seats that have restarted are enough only if the third is accounted for. A seat whose log was
+// *refused* has shown that it is the one faulty seat, so it then counts as an empty disk. A seat
+// that is merely slow never does: it may be sound, and hold what an old disk beside it has lost.
 #pragma once
 
 #include <optional>
@@ -36,6 +40,7 @@ class Recovery {
   struct Source {
     Slot slot;
     RealTime asked;
+    LogStatus claimed;  // What it was chosen for. A liar may since have claimed less.
     bool has_given_all = false;
   };
 
@@ -57,6 +62,7 @@ class Recovery {
   std::optional<Source> source_;      // Whose log is being adopted.
   Slots doubted_;                     // At most one.
   size_t doubts_ = 0;
+  Slots refused_;
   bool has_met_a_forgery_ = false;
 };
 

@@ -21,13 +21,15 @@ constexpr Duration kWatchPeriod = 20ms;
 constexpr Duration kProbation = 1s;
 // Longer than it takes to replace a seat, where a host is free.
 constexpr Duration kStuckAfter = 3s;
+// The time that any more would earn could overflow.
+constexpr Work kMostWork{.bytes_fetched = uint64_t{1} << 44, .cpu_time = 1000h};
 
 }  // namespace
 
 // What the follower says.
 
 bool Replicator::hears(Session session, RealTime now) {
-  if (session != Session{shared_.last_session.epoch, session_}) return false;
+  if (session_ == 0 || session != Session{shared_.last_session.epoch, session_}) return false;
   heard_at_ = now;
   return true;
 }
@@ -39,8 +41,10 @@ void Replicator::on_status(LogStatus status, RealTime now) {
   enter(Stage::kFenced, now);
 }
 
-void Replicator::on_work(const Work& work, bool needed, RealTime now) {
+void Replicator::on_work(Work work, bool needed, RealTime now) {
   if (has_caught_up()) return;
+  work.bytes_fetched = std::min(work.bytes_fetched, kMostWork.bytes_fetched);
+  work.cpu_time = std::clamp(work.cpu_time, Duration{}, kMostWork.cpu_time);
   catch_up_.on_work(work, needed, now);
   at_work_ = true;
   const Work before = std::exchange(work_, work);

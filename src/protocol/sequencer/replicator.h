@@ -61,7 +61,7 @@ class Replicator {
   // What the follower says. Nothing counts unless hears() has accepted its session.
   bool hears(Session session, RealTime now);
   void on_status(LogStatus status, RealTime now);
-  void on_work(const Work& work, bool needed, RealTime now);
+  void on_work(Work work, bool needed, RealTime now);
   void on_noted(const Noted& noted) { noted_ = noted.version; }
   // Whether the follower speaks only of entries that it was sent.
   bool is_possible(const Progress& progress) const;
@@ -128,7 +128,7 @@ class Replicator {
   uint64_t named_in_ = 0;
 
   Stage stage_ = Stage::kWaiting;
-  uint64_t session_ = 0;
+  uint64_t session_ = 0;  // Zero while it has none.
   RealTime since_;
   RealTime retry_at_;
   RealTime heard_at_;

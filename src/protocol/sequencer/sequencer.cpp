@@ -9,6 +9,7 @@
 #include "common/base/probe.h"
 #include "protocol/core/limits.h"
 #include "protocol/core/median.h"
+#include "protocol/sequencer/log_comparison.h"
 
 namespace tercet::protocol {
 namespace {
@@ -18,6 +19,18 @@ constexpr Duration kPrunePeriod = 1s;
 constexpr Duration kMaxTimeOwed = 250ms;
 // Longer than it takes to replace a seat.
 constexpr Duration kLoneRefusalPatience = 3s;
+
+// A host may say any time, and sums of such times must not overflow.
+void keep_in_range(VirtualTime& time) { time = std::clamp(time, VirtualTime{}, kEndOfTime); }
+
+void keep_times_in_range(Progress& progress) {
+  std::optional<VirtualTime>& next_activity = progress.demand.next_activity;
+  if (next_activity > kEndOfTime) next_activity.reset();
+  if (next_activity) keep_in_range(*next_activity);
+  if (progress.overran) keep_in_range(*progress.overran);
+  keep_in_range(progress.demand.backlog.at);
+  keep_in_range(progress.reached);
+}
 
 }  // namespace
 
@@ -80,7 +93,11 @@ void Sequencer::receive(const HostId& from, Session session, ToSequencer message
   if (!slot || deposed_ || !tracker_[*slot].hears(session, now)) return;
   Replicator& follower = tracker_[*slot];
   std::visit(Overloaded{
-                 [&](LogStatus& status) { follower.on_status(std::move(status), now); },
+                 [&](LogStatus& status) {
+                   if (status.clock) keep_in_range(status.clock->time);
+                   if (!has_runs_in_order(status)) return convict(*slot, now);
+                   follower.on_status(std::move(status), now);
+                 },
                  [&](Fetched& fetched) {
                    if (!recovery_ || recovery_->on_fetched(*slot, std::move(fetched), now)) return;
                    convict(*slot, now);
@@ -113,6 +130,11 @@ void Sequencer::poll(Now now) {
   const bool is_dated = undecided && log_.contains(undecided->id.index);
   tracker_.note_undecided(is_dated ? std::optional(log_.note(undecided->id.index).when)
                                    : std::nullopt);
+  if (!recovery_) {
+    const auto has_proposed = [&](Slot slot) { return undecided && undecided->proposals[slot]; };
+    tracker_.watch_hold_ups(undecided ? std::optional(undecided->id.index) : std::nullopt,
+                            slots_where(has_proposed), now.real);
+  }
 
   if (state() == GuestState::kPaused) {
     paused_since_ = paused_since_.value_or(now.real);
@@ -295,7 +317,7 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   Replicator& follower = tracker_[slot];
   if (!follower.is_following()) return;
   if (!follower.is_possible(progress)) return convict(slot, now);
-  if (progress.demand.next_activity > kEndOfTime) progress.demand.next_activity.reset();
+  keep_times_in_range(progress);
   const Decider::Batch* undecided = decider_.first_undecided();
   follower.on_progress(progress, undecided ? undecided->anchor : log_[log_.last()].anchor, now);
   // Nothing below may hear of a standby, whose pace would then show in the guest's.
@@ -308,7 +330,13 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   log_.drop_before(tracker_.first_needed(now));
 
   if (!hear_proposals(slot, progress, now)) return convict(slot, now);
-  for (Output& copy : progress.outputs) count_copy(slot, copy, now);
+  for (Output& copy : progress.outputs) {
+    count_copy(slot, copy, now);
+    if (!vote_.is_flooded_by(slot)) continue;
+    TERCET_PROBE("sequencer: too many of a seat's copies waited");
+    forget_votes(slot);
+    return mark_down(slot, now);
+  }
   release_->on_progress(slot, progress, commit_index_, now);
   hear_hashes(slot, progress, now);
 }
@@ -401,6 +429,7 @@ void Sequencer::on_lost(Slot slot, Lost::Cause cause, RealTime now) {
     case Lost::Cause::kSnapshotLost:
       return dismiss(slot, now);
     case Lost::Cause::kRebuilt:
+      dismiss(slot, now);
       follower.catch_up().on_snapshot_installed();
       return follower.fence(now);
     default:

@@ -15,6 +15,11 @@ namespace tercet::protocol {
 
 class OutputVote {
  public:
+  // Of one seat's copies that wait for a second. A liar can invent any number of log lines and
+  // calls. An honest seat is ahead of the others by a window of log at most, and sends its copies
+  // again when it is next admitted.
+  static constexpr size_t kMaxWaitingBytes = 256 << 20;
+
   struct Tally {
     bool passed = false;
     bool disputed = false;  // Some copy differs from this one.
@@ -28,23 +33,26 @@ class OutputVote {
     remove(copies, slot);
     const Slots alike = givers_of(copy, copies).set(slot);
     Slots unlike;
-    for (const auto& [giver, other] : copies) unlike[giver] = !alike[giver];
+    for (const Copy& other : copies) unlike[other.giver] = !alike[other.giver];
     if (!quorum.met_by(alike)) {
-      copies.emplace_back(slot, copy);
+      copies.push_back({slot, copy});
+      waiting_bytes_[slot] += weight_of(copy);
       return {.disputed = unlike.any()};
     }
+    for (const Copy& other : copies) waiting_bytes_[other.giver] -= weight_of(other.output);
     ballots_.erase(ballot);
     return {.passed = true, .outvoted = unlike};
   }
+  bool is_flooded_by(Slot slot) const { return waiting_bytes_[slot] > kMaxWaitingBytes; }
 
   // The copies that pass now that the quorum has changed, in the order in which they were made.
   std::vector<std::pair<Slot, Output>> passing(const Quorum& quorum) const {
     std::vector<std::pair<Slot, Output>> copies;
     for (const auto& [key, ballot] : ballots_) {
       const auto winner = std::ranges::find_if(ballot, [&, &all = ballot](const auto& each) {
-        return quorum.met_by(givers_of(each.second, all));
+        return quorum.met_by(givers_of(each.output, all));
       });
-      if (winner != ballot.end()) copies.push_back(*winner);
+      if (winner != ballot.end()) copies.emplace_back(winner->giver, winner->output);
     }
     std::ranges::sort(copies, {}, [](const auto& copy) {
       return std::tuple(copy.second.at, copy.second.kind, copy.second.id);
@@ -56,31 +64,52 @@ class OutputVote {
     for (auto& [key, ballot] : ballots_) remove(ballot, slot);
   }
 
-  // Forgets the copies for which `wanted(kind, id)` no longer holds.
+  // Forgets the copies for which `wanted(kind, id)` no longer holds. Each of the others lets go of
+  // the frame that it came in, which may be far larger than the copy.
   template <class Wanted>
   void prune(Wanted wanted) {
     absl::erase_if(ballots_, [&](const auto& item) {
       return item.second.empty() || !wanted(item.first.first, item.first.second);
     });
+    waiting_bytes_ = {};
+    for (auto& [key, ballot] : ballots_) {
+      for (Copy& copy : ballot) {
+        waiting_bytes_[copy.giver] += weight_of(copy.output);
+        if (!std::exchange(copy.shares_a_frame, false)) continue;
+        copy.output.payload = SharedBytes(Bytes(copy.output.payload.view()));
+      }
+    }
   }
   bool empty() const { return ballots_.empty(); }
 
  private:
   using Key = std::pair<OutputKind, uint64_t>;
+  struct Copy {
+    Slot giver = 0;
+    Output output;
+    bool shares_a_frame = true;
+  };
   // The second copy nearly always passes, so a reply allocates nothing here.
-  using Copies = absl::InlinedVector<std::pair<Slot, Output>, 1>;
+  using Copies = absl::InlinedVector<Copy, 1>;
 
+  // With its share of a table that may be half empty.
+  static size_t weight_of(const Output& copy) {
+    return 2 * (sizeof(Key) + sizeof(Copies)) + copy.payload.size();
+  }
   static Slots givers_of(const Output& output, const Copies& copies) {
     Slots givers;
-    for (const auto& [slot, copy] : copies) givers[slot] = copy == output;
+    for (const Copy& copy : copies) givers[copy.giver] = copy.output == output;
     return givers;
   }
-  static void remove(Copies& copies, Slot slot) {
-    const auto own = std::ranges::find(copies, slot, &Copies::value_type::first);
-    if (own != copies.end()) copies.erase(own);
+  void remove(Copies& copies, Slot slot) {
+    const auto own = std::ranges::find(copies, slot, &Copy::giver);
+    if (own == copies.end()) return;
+    waiting_bytes_[slot] -= weight_of(own->output);
+    copies.erase(own);
   }
 
   absl::flat_hash_map<Key, Copies> ballots_;
+  PerSlot<size_t> waiting_bytes_{};
 };
 
 }  // namespace tercet::protocol

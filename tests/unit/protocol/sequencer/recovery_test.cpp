@@ -232,6 +232,47 @@ TEST_F(RecoveryTest, GoesOnWithoutALiarOnceTheOthersAreEnough) {
   EXPECT_EQ(asked_within(100ms), "b");
 }
 
+TEST_F(RecoveryTest, HoldsASourceToTheClaimThatItWasChosenFor) {
+  ask_a_for(9);
+  fence("a", intact_log(1));
+  EXPECT_TRUE(give("a", entries(1, 1)));
+  EXPECT_FALSE(recovery.advance(assignment, now));
+}
+
+// After a loss of all power, the longest log has lost its beginning.
+TEST_F(RecoveryTest, TakesASeatWhoseLogWasRefusedForAnEmptyDisk) {
+  fence("a", restarted_log(6));
+  fence("b", restarted_log(5));
+  fence("c", restarted_log(4));
+  ASSERT_EQ(asked(), "a");
+  ASSERT_FALSE(give("a", entries(3, 6)));
+  close_session("a");
+  fence("a", restarted_log(6));
+  ASSERT_EQ(asked(), "b");
+  EXPECT_TRUE(give("b", entries(1, 5)));
+  EXPECT_TRUE(recovery.advance(assignment, now));
+}
+
+TEST_F(RecoveryTest, NeverTakesASlowSeatForAnEmptyDisk) {
+  fence("a", restarted_log(6));
+  fence("b", restarted_log(5));
+  fence("c", restarted_log(5));
+  ASSERT_EQ(asked(), "a");
+  EXPECT_EQ(asked_within(1h), "");
+  close_session("a");
+  EXPECT_EQ(asked_within(1h), "");
+}
+
+TEST_F(RecoveryTest, DoesNotGoOnWhenOneLogIsRefusedAndAnotherDiskIsLost) {
+  fence("a", restarted_log(6));
+  fence("b", restarted_log(5));
+  fence("c", wiped_disk());
+  ASSERT_EQ(asked(), "a");
+  ASSERT_FALSE(give("a", entries(3, 6)));
+  close_session("a");
+  EXPECT_EQ(asked_within(1h), "");
+}
+
 TEST_F(RecoveryTest, GoesOnWithoutASourceThatNeverGivesItsLog) {
   ask_a_for(5);
   EXPECT_EQ(asked_within(400ms), "");

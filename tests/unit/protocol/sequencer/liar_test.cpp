@@ -1,0 +1,233 @@
+// A whole sequencer, whose seat a says whatever a test likes. The other hosts are honest.
+#include "fixture.h"
+#include "protocol/sequencer/sequencer.h"
+
+namespace tercet::protocol {
+namespace {
+
+class Gateway final : public Sequencer::Effects {
+ public:
+  void send(const Member& to, Session session, const ToFollower& message) override {
+    links.send(to, session, message);
+    if (const auto* append = std::get_if<Append>(&message)) last_sent = append->entry.index;
+  }
+  InputId first_awaited() const override { return 0; }
+  bool awaits(OutputKind, uint64_t) const override { return true; }
+  void on_voted(Output) override {}
+  void on_adopted(ByteView) override { ++adopted; }
+  CalendarVote calendar_vote(const Assignment&) const override { return {}; }
+
+  RecordingTransport links;
+  Index last_sent = 0;
+  size_t adopted = 0;
+};
+
+class OneLiar : public testing::Test {
+ protected:
+  static constexpr Index kSaved = 20;
+  static constexpr Duration kStep = 20ms;
+
+  OneLiar() { poll(); }
+
+  void poll() { sequencer.poll({now, WallTime()}); }
+  void say(const std::string& host, ToSequencer message, std::optional<Session> session = {}) {
+    sequencer.receive({host}, session.value_or(gateway.links.last_session(host)),
+                      std::move(message), now);
+  }
+  // The first entries of the log that the last gateway sealed.
+  static Fetched entries(Index last) {
+    const LogAuthenticator authenticator("the log key", GuestId{1});
+    Fetched fetched;
+    for (Index index = 1; index <= last; ++index) {
+      Entry entry{.index = index, .epoch = {1}, .anchor = at(index * 8ms)};
+      authenticator.sign(entry, index == 1 ? Digest{} : fetched.entries.back().mac);
+      fetched.entries.push_back(entry);
+    }
+    return fetched;
+  }
+  // Answers any Fetch in full.
+  void give_log(const std::string& host) {
+    poll();
+    if (!gateway.links.take<Fetch>(host).empty()) say(host, entries(kSaved));
+    poll();
+  }
+  void run_all(const std::string& host, std::vector<Proposal> proposals = {}) {
+    const Index last = gateway.last_sent;
+    say(host, Progress{.synced = last, .executed = last, .proposals = std::move(proposals)});
+    poll();
+  }
+  void recover_with(std::initializer_list<std::string> voters) {
+    for (const char* host : {"a", "b", "c"}) say(host, intact_log(kSaved));
+    give_log("a");
+    for (const std::string& host : voters) run_all(host);
+    for (const std::string& host : voters) run_all(host);  // As each does when it is admitted.
+  }
+  Proposal seal_a_batch() {
+    now += kStep;
+    const Entry& entry = sequencer.seal({SharedBytes(Bytes("pay 100")), 1}, now);
+    return {entry.index, entry.anchor};
+  }
+  // It ends its session, and follows again from the next.
+  void lose_place(const std::string& host) {
+    say(host, Lost{});
+    now += 250ms;
+    poll();
+    say(host, intact_log(kSaved));
+    poll();
+  }
+  // The host claims 200 MiB a second and all of a core, until it is called stalled.
+  Duration claim_work(const std::string& host, Duration at_most) {
+    const RealTime began = now;
+    while (state_of(host) != ReplicaState::kStalled && now - began < at_most) {
+      now += kStep;
+      work_ = {work_.bytes_fetched + (4 << 20), work_.cpu_time + kStep};
+      say(host, work_);
+      poll();
+    }
+    return now - began;
+  }
+  ReplicaState state_of(const std::string& host) const {
+    const std::vector<ReplicaReport> replicas = sequencer.report(now).replicas;
+    return std::ranges::find(replicas, HostId{host}, &ReplicaReport::host)->state;
+  }
+  uint64_t convictions() const { return sequencer.report(now).counters.divergences; }
+
+  RealTime now{100s};
+  Gateway gateway;
+  Assignment assignment{
+      .version = 1, .epoch = {2}, .seats = {member("a"), member("b"), member("c")}, .fresh = false};
+  Sequencer sequencer{{.id = {1}}, assignment, "the log key", {}, gateway};
+
+ private:
+  Work work_;
+};
+
+// It is chosen for a long log, has itself fenced again, and then claims and gives a short one.
+TEST_F(OneLiar, CannotRollItsGuestBackByANewSession) {
+  say("a", intact_log(1 << 30));
+  say("b", intact_log(kSaved));
+  say("c", intact_log(kSaved));
+  poll();
+  ASSERT_EQ(gateway.links.take<Fetch>("a").size(), 1u);
+  say("a", Lost{Lost::Cause::kRebuilt});
+  say("a", intact_log(1));
+  say("a", entries(1));
+  now += 1s;
+  give_log("b");
+  EXPECT_EQ(gateway.adopted, kSaved);
+}
+
+TEST_F(OneLiar, CannotHoldUpARecoveryByANewSessionWheneverItIsAsked) {
+  say("a", intact_log(1 << 30));
+  say("b", intact_log(kSaved));
+  say("c", intact_log(kSaved));
+  for (int round = 0; round < 100 && gateway.adopted == 0; ++round) {
+    now += kStep;
+    give_log("b");
+    say("a", Lost{Lost::Cause::kRebuilt});
+    say("a", intact_log(1 << 30));
+  }
+  EXPECT_EQ(gateway.adopted, kSaved);
+}
+
+TEST_F(OneLiar, IsNotHeardBetweenTwoSessions) {
+  recover_with({"a", "b", "c"});
+  say("a", Lost{});
+  say("a", Lost{Lost::Cause::kDiverged}, Session{assignment.epoch, 0});
+  EXPECT_EQ(convictions(), 0u);
+}
+
+// With c's proposals, the second batch would be due before the first.
+TEST_F(OneLiar, IsConvictedOfProposingForTwoBatchesInTheWrongOrder) {
+  recover_with({"a", "b", "c"});
+  const Proposal first = seal_a_batch(), second = seal_a_batch();
+  const VirtualTime late = second.time + 320ms;
+  run_all("c", {first, second});
+  run_all("a", {second, {first.batch, late}});
+  run_all("b", {{first.batch, late}, {second.batch, late}});
+  EXPECT_EQ(convictions(), 1u);
+}
+
+TEST_F(OneLiar, IsConvictedOfProposingAgainForAnEarlierBatch) {
+  recover_with({"a", "b", "c"});
+  const Proposal first = seal_a_batch(), second = seal_a_batch();
+  const VirtualTime late = second.time + 320ms;
+  run_all("a", {first, second, {first.batch, late}});
+  run_all("b", {{first.batch, late}, {second.batch, late}});
+  run_all("c", {first, second});
+  EXPECT_EQ(convictions(), 1u);
+}
+
+TEST_F(OneLiar, CannotFillTheGatewayWithOutputsThatNobodySeconds) {
+  recover_with({"a", "b", "c"});
+  const SharedBytes line(Bytes(1 << 20, 'x'));
+  Progress progress{.synced = gateway.last_sent, .executed = gateway.last_sent};
+  for (uint64_t id = 1; id <= 300; ++id)
+    progress.outputs.push_back({OutputKind::kLog, id, {}, line});
+  say("a", progress);
+  EXPECT_EQ(state_of("a"), ReplicaState::kDown);
+}
+
+// The time of the next entry would overflow, which the undefined-behaviour sanitizer reports.
+TEST_F(OneLiar, CannotKeepEntriesFromItsGuestByAnAbsurdTime) {
+  recover_with({"a", "b", "c"});
+  const Index last = gateway.last_sent;
+  say("a",
+      Progress{.synced = last, .executed = last, .demand = {.next_activity = VirtualTime::min()}});
+  now += kStep;
+  sequencer.seal_if_needed(now);
+  EXPECT_GT(gateway.last_sent, last);
+}
+
+TEST_F(OneLiar, IsConvictedOfAStatusWhoseRunsAreOutOfOrder) {
+  LogStatus status = intact_log(kSaved);
+  status.runs = {{9, {1}}, {1, {1}}};
+  say("a", status);
+  EXPECT_EQ(convictions(), 1u);
+}
+
+TEST_F(OneLiar, CannotPauseItsGuestByClaimingToCatchUp) {
+  recover_with({"a", "b", "c"});
+  lose_place("a");
+  EXPECT_LT(claim_work("a", 1min), 1s);
+}
+
+TEST_F(OneLiar, CannotPauseItsGuestUnderANewGatewayEither) {
+  recover_with({"b", "c"});
+  EXPECT_LT(claim_work("a", 1min), 1500ms);
+}
+
+TEST_F(OneLiar, GainsNoTimeByVotingForAnInstant) {
+  recover_with({"a", "b", "c"});
+  for (int round = 0; round < 3 && state_of("a") != ReplicaState::kStalled; ++round) {
+    run_all("a");
+    ASSERT_EQ(state_of("a"), ReplicaState::kVoting);
+    lose_place("a");
+    claim_work("a", 300ms);
+  }
+  EXPECT_EQ(state_of("a"), ReplicaState::kStalled);
+}
+
+TEST_F(OneLiar, CannotPauseItsGuestByKeepingBackTheProposalThatAMedianNeeds) {
+  recover_with({"a", "b", "c"});
+  const Proposal batch = seal_a_batch();
+  run_all("a");
+  run_all("b", {batch});
+  run_all("c", {{batch.batch, batch.time + 64ms}});
+  EXPECT_LT(claim_work("a", 1min), 1s);
+}
+
+TEST_F(OneLiar, CannotPauseAGuestForEverAsItsLearner) {
+  recover_with({"a", "b", "c"});
+  sequencer.on_link_lost(member("a"), now);
+  assignment.learner = {member("d"), {"a"}, ++assignment.version};
+  sequencer.reassign(assignment, now);
+  poll();
+  say("d", intact_log(0));
+  const Duration borne = claim_work("d", 10min);
+  EXPECT_GT(borne, 10s);
+  EXPECT_LT(borne, 20s);
+}
+
+}  // namespace
+}  // namespace tercet::protocol
