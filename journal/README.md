@@ -178,3 +178,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A move that never came stopped its guest](a-move-that-never-came.md): only a new epoch ended the wait for one.
 - [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.
 - [A hot standby killed the gateways](a-hot-standby-killed-the-gateways.md): a learner for a seat that was none, and nodes that believed every record.
+- [One host rolled a guest back to its birth](one-host-rolled-a-guest-back.md): a recovery checked a log against a later claim than the one it was chosen for.
+- [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
+- [One host killed its gateway](one-host-killed-its-gateway.md): proposals out of order tripped a check.
+- [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word.
