@@ -166,3 +166,4 @@ before any code.
 Each entry says how a bug showed, what caused it, how it was mended, which test shows it and what the fix cost. A name in backquotes after
 "Script" is that of the script that first showed it on real processes. Those scripts are not part of the repository; the tests are.
 
+- [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.

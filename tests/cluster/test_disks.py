@@ -116,6 +116,62 @@ class OneRequestAtATime(ClusterTest):
         self.assertEqual(self.balance(), 1_000_007)
 
 
+class Rot(ClusterTest):
+    """Files rot under hosts that go on running."""
+
+    def setUp(self):
+        self.start(hosts=4)
+        self.cluster.deploy("shop", "payments", "--env=STATE_MIB=2", "--on=h1,h2,h3")
+        self.cluster.insist("shop", "POST", "/transfer", TRANSFER)
+        for host in ("h1", "h2", "h3"):
+            wait_until(f"{host} has a snapshot of the filling", lambda host=host: any(
+                self.filling(path) for path in self.cluster.data_dir(host).glob("snapshot-*")))
+
+    @staticmethod
+    def filling(path):
+        """Where the pages of random bytes are, which the guest never changes."""
+        contents = path.read_bytes()
+        is_stored = b"TercetSn" in contents[:2 * 4096]
+        return [at for at in range(0, len(contents), 4096)
+                if is_stored and len(set(contents[at:at + 4096])) == 256]
+
+    @staticmethod
+    def rot(path, offset):
+        with path.open("r+b") as file:
+            file.seek(offset)
+            before = file.read(16)
+            file.seek(offset)
+            file.write(bytes(byte ^ 0xff for byte in before))
+        return lambda: not path.exists() or path.read_bytes()[offset:offset + 16] == before
+
+    def rot_snapshot(self, host):
+        [path] = self.cluster.data_dir(host).glob("snapshot-*")
+        pages = self.filling(path)
+        return self.rot(path, pages[len(pages) // 2])
+
+    def assert_nothing_is_lost(self):
+        self.assertEqual(self.cluster.insist("shop", "GET", "/balance/1").json["balance"], 1_000_007)
+
+    def test_suppliers_that_meet_rot_mend_it_from_their_replicas(self):
+        self.rot_snapshot("h2")
+        self.rot_snapshot("h3")
+        self.cluster.kill("h1")
+        wait_until("h4 has the seat", lambda: "h4" in self.cluster.seats("shop"))
+        self.assert_nothing_is_lost()
+
+    def test_every_kind_of_file_is_mended_unasked_and_then_outlasts_a_restart(self):
+        mended = []
+        for host in ("h1", "h2", "h3"):
+            folder = self.cluster.data_dir(host)
+            mended += [self.rot_snapshot(host), self.rot(min(folder.glob("log-*")), 60),
+                       self.rot(min(folder.glob("module-*")), 60)]
+        wait_until("all is mended", lambda: all(is_mended() for is_mended in mended), 60)
+        self.assertGreaterEqual(self.cluster.metrics("h1")["tercet_host_damage_found_total"], 2)
+        self.cluster.kill(*self.cluster.nodes)
+        self.cluster.up()
+        self.assert_nothing_is_lost()
+
+
 class FullDisk(ClusterTest):
     def test_a_host_with_no_room_for_a_snapshot_exits_and_nothing_has_diverged(self):
         cluster = self.start(hosts=4)

@@ -33,6 +33,9 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               passing-queue ladder-outlives noisy-standby large-guest-fails-over)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
+foreach(story rot-in-turn rot-meets-a-transfer)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
+endforeach()
 # In this seed the hosts recover just as a slip ends on the top rung.
 add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)
 # In these two a gateway calls a sound seat slow just as it is cut off.

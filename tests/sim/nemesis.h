@@ -38,6 +38,8 @@ class Nemesis {
   void slow_disk(Machine& host, Duration lasts);
   void slow_network(Machine& machine, Duration lasts);
   void retire(Machine& gateway, Duration lasts);
+  void black_out(Machine&, Duration lasts);
+  void drain(Machine& host, Duration lasts);
   void flip_bit(Machine& host, GuestId guest);
   // One entry, in its memory.
   void damage_log(Machine& host, Duration);
@@ -66,7 +68,6 @@ class Nemesis {
   template <class Order>
   void instruct(Order order);
 
-  void black_out(Machine&, Duration lasts);
   void cut_one_path(Machine& machine, Duration lasts);
   void strand(Machine& gateway, Duration lasts);
   void split(Machine&, Duration lasts);
@@ -82,7 +83,6 @@ class Nemesis {
   void corrupt(Machine& host, Duration);
   void damage(protocol::Entry& entry);
   void damage_frames(Machine& host, Duration lasts);
-  void drain(Machine& host, Duration lasts);
   void move_guest(Machine&, Duration);
   void churn(Machine&, Duration);
   void upgrade(Machine&, Duration);

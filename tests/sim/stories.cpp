@@ -15,6 +15,7 @@
 #include "sim/many_tenants.h"
 #include "sim/noisy_neighbour.h"
 #include "sim/restores_story.h"
+#include "sim/rot_stories.h"
 #include "sim/scenes.h"
 #include "sim/schedule_stories.h"
 #include "sim/slow_guests.h"
@@ -356,6 +357,8 @@ constexpr std::array kStories = {
     Story{"control-lost", 10, control_lost},
     Story{"flipped-bit", 40, flipped_bit},
     Story{"damaged-log", 0, damaged_log},
+    Story{"rot-in-turn", 0, rot_in_turn},
+    Story{"rot-meets-a-transfer", 0, rot_meets_a_transfer},
     Story{"two-disks-lost", 80, two_disks_lost},
     Story{"slow-tenant", 10, slow_tenant},
     Story{"noisy-neighbour", 100, noisy_neighbour},

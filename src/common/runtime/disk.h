@@ -21,6 +21,11 @@ class File {
   virtual Result<uint64_t> size() = 0;
   // Fills all of `into`, or fails.
   virtual Result<> read(uint64_t offset, std::span<char> into) = 0;
+  // The same, from the disk itself: a copy in the page cache would hide what has rotted there. Only
+  // for an opening of the file that no other thread uses.
+  virtual Result<> reread(uint64_t offset, std::span<char> into) { return read(offset, into); }
+  // It has lost its name, so a restart would not find it.
+  virtual bool is_removed() { return false; }
   // A crash may lose or tear whatever was written since the last sync().
   virtual Result<> write(uint64_t offset, ByteView bytes) = 0;
   // The same, for much that can wait: it does not crowd the disk's queue at the next sync().

@@ -210,6 +210,14 @@ void PagedMemory::take_copies(std::vector<Delta>& into) {
   std::ranges::move(std::exchange(copies_, {}), std::back_inserter(into));
 }
 
+void PagedMemory::copy_again(PageId id, Delta& present) {
+  const size_t page = id - first_page_;
+  if (page >= page_count()) return;
+  states_[page] |= kDiffers;
+  present.pages.push_back(id);
+  present.data.append(data_ + page * kPageSize, kPageSize);
+}
+
 Digest PagedMemory::commit(Delta& delta) {
   size_t pages = freeze(true);
   thaw(pages);

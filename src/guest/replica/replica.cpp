@@ -271,6 +271,16 @@ std::optional<Digest> Replica::continue_checkpoint(size_t most_pages, std::vecto
   return hash;
 }
 
+Delta Replica::copy_again(std::span<const PageId> pages) {
+  Delta present;
+  for (const PageId page : pages) {
+    for (memory::PagedMemory* memory : parts_->memories.all()) {
+      if (memory->owns(page)) memory->copy_again(page, present);
+    }
+  }
+  return present;
+}
+
 bool Replica::is_settled() const {
   return parts_->engine && !parts_->engine->supervisor().is_busy();
 }

@@ -1,5 +1,7 @@
 #include "host/core/group_log.h"
 
+#include <algorithm>
+
 #include "common/base/codec.h"
 #include "common/runtime/offload.h"
 
@@ -87,7 +89,8 @@ void GroupLog::commit(Ticket oldest_needed) {
     first_needed = segments_.front().segment;
   }
 
-  const bool aged = loop_.now() - segment_since_ > kMaxSegmentAge;
+  const bool aged = loop_.now() - segment_since_ > kMaxSegmentAge ||
+                    (is_damaged() && segments_.back().segment == damaged_);
   committing_ = true;
   ++syncs_;
   bytes_written_ += block_.size();
@@ -127,7 +130,45 @@ void GroupLog::note_segment(storage::Segment segment, Ticket ticket) {
 
 GroupLog::Ticket GroupLog::overdue_before(size_t live_bytes) const {
   const size_t allowed = 2 + 4 * live_bytes / segment_size_;
-  return segments_.size() > allowed ? segments_[segments_.size() - allowed].first : 0;
+  const Ticket overdue =
+      segments_.size() > allowed ? segments_[segments_.size() - allowed].first : 0;
+  if (!is_damaged()) return overdue;
+  const auto sound = std::ranges::upper_bound(segments_, damaged_, {}, &SegmentStart::segment);
+  return sound == segments_.end() ? overdue : std::max(overdue, sound->first);
+}
+
+// A segment is opened on the log's lane, where it cannot be renamed meanwhile, and read on another,
+// where no commit waits for it.
+std::vector<DiskScrubber::Step> GroupLog::scrubs(const Task& on_damage) {
+  using Scrub = std::shared_ptr<storage::SegmentScrub>;
+  std::vector<DiskScrubber::Step> steps;
+  for (const SegmentStart& start : segments_) {
+    steps.emplace_back([this, on_damage, segment = start.segment,
+                        opened = std::make_shared<Scrub>()](const DiskScrubber::Done& done) {
+      if (segment < segments_.front().segment) return done(0, true);
+      if (*opened) return scrub(*opened, on_damage, done);
+      offload(
+          loop_, Lane::kLog, [log = log_, segment] { return log->scrub(segment); },
+          lifetime_.guard([opened, done](Scrub scrub) {
+            *opened = std::move(scrub);
+            done(0, !*opened);
+          }));
+    });
+  }
+  return steps;
+}
+
+void GroupLog::scrub(const std::shared_ptr<storage::SegmentScrub>& scrub, const Task& on_damage,
+                     const DiskScrubber::Done& done) {
+  offload(
+      loop_, Lane::kBulk, [scrub] { return scrub->step(); },
+      lifetime_.guard([this, scrub, on_damage, done](uint64_t bytes) {
+        if (scrub->is_damaged() && scrub->segment() >= segments_.front().segment) {
+          damaged_ = std::max(damaged_, scrub->segment());
+          on_damage();
+        }
+        done(bytes, scrub->is_finished());
+      }));
 }
 
 }  // namespace tercet::host

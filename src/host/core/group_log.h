@@ -9,6 +9,7 @@
 #include "common/model/holding.h"
 #include "common/runtime/lifetime.h"
 #include "common/runtime/loop.h"
+#include "host/core/disk_scrubber.h"
 #include "host/storage/write_ahead_log.h"
 #include "protocol/follower/log_record.h"
 
@@ -45,7 +46,7 @@ class GroupLog {
   Ticket latest_ticket() const { return block_.empty() ? ticket_ - 1 : ticket_; }
   bool is_durable(Ticket ticket) const { return ticket < ticket_ - committing_; }
 
-  bool can_commit() const { return !committing_ && !block_.empty(); }
+  bool can_commit() const { return !committing_ && (!block_.empty() || is_damaged()); }
   // Starts a sync, after which everything older than `oldest_needed` may go.
   void commit(Ticket oldest_needed);
   // Whether the last commit began one.
@@ -58,6 +59,12 @@ class GroupLog {
   // Writes older than this pin far more of the disk than the `live_bytes` that the followers need.
   Ticket overdue_before(size_t live_bytes) const;
 
+  // One for each segment. A restart would lose all that comes after a damaged block. So damage
+  // makes the next commit begin a segment, and every write before that overdue.
+  std::vector<DiskScrubber::Step> scrubs(const Task& on_damage);
+  // Until the damaged segment is discarded.
+  bool is_damaged() const { return !segments_.empty() && segments_.front().segment <= damaged_; }
+
   uint64_t syncs() const { return syncs_; }
   uint64_t bytes_written() const { return bytes_written_; }
 
@@ -68,6 +75,8 @@ class GroupLog {
   };
 
   void discard_before(storage::Segment first_needed);
+  void scrub(const std::shared_ptr<storage::SegmentScrub>& scrub, const Task& on_damage,
+             const DiskScrubber::Done& done);
   void note_segment(storage::Segment segment, Ticket ticket);
 
   Loop& loop_;
@@ -76,6 +85,7 @@ class GroupLog {
   std::shared_ptr<storage::WriteAheadLog> log_;
   std::deque<SegmentStart> segments_;
   RealTime segment_since_;
+  storage::Segment damaged_ = 0;  // The newest that was found so.
 
   Bytes block_;
   std::shared_ptr<Bytes> committed_ = std::make_shared<Bytes>();

@@ -202,7 +202,7 @@ bool Host::greet(Connections::iterator connection, const SharedBytes& message) {
 bool Host::supply_snapshot(Connections::iterator connection) {
   const auto [guest, at_least] = *connection->wanted;
   HostedReplica* hosted = replica_of(guest);
-  if (!hosted || !hosted->snapshots().reader() ||
+  if (!hosted || !hosted->snapshots().reader() || hosted->snapshots().is_damaged() ||
       hosted->snapshots().checkpoint().index < at_least) {
     return false;
   }
@@ -213,10 +213,9 @@ bool Host::supply_snapshot(Connections::iterator connection) {
   connection->wanted.reset();
   connection->upload.emplace(loop_, *connection->link, transfers_, *hosted->snapshots().reader(),
                              counters_.snapshot_bytes_supplied,
-                             [this, connection, id = guest](const Error& error) {
+                             [this, connection, id = guest](const Error&) {
                                TERCET_PROBE("host: its snapshot was unreadable when asked for");
-                               if (HostedReplica* owner = replica_of(id))
-                                 owner->lose_snapshot(error);
+                               if (suspects_.insert(id).second) scrub_snapshot_now(id, 0);
                                close(connection);
                              });
   return true;
@@ -341,7 +340,7 @@ bool Host::lets_frames_gather(RealTime now) {
 }
 
 void Host::commit() {
-  const bool reclaims = log_.has_new_segment() || loop_.now() >= reclaim_at_;
+  const bool reclaims = log_.has_new_segment() || log_.is_damaged() || loop_.now() >= reclaim_at_;
   log_.commit(reclaims ? reclaim_log() : 0);
 }
 
@@ -381,10 +380,72 @@ void Host::do_housekeeping() {
   housekeeping_timer_->set(now + kHousekeepingPeriod);
 }
 
+// Rot.
+
+std::vector<DiskScrubber::Step> Host::scrubs() {
+  std::vector<DiskScrubber::Step> steps = log_.scrubs([this] {
+    TERCET_PROBE("host: found its log rotted");
+    note_damage("the log");
+    request_poll();
+  });
+  for (const GuestId guest : inventory_.guests()) {
+    steps.emplace_back(
+        [this, guest, slot = std::make_shared<uint32_t>()](const DiskScrubber::Done& done) {
+          scrub_snapshot(guest, *slot, storage::SnapshotFile::Look::kAtDisk,
+                         [slot, done](const SnapshotStore::Scrubbed& scrubbed) {
+                           *slot = scrubbed.next_slot.value_or(0);
+                           done(scrubbed.bytes, !scrubbed.next_slot);
+                         });
+        });
+  }
+  const auto fetch_again = [this](const std::string& hash, const Lifetime& asker) {
+    note_damage("module " + hash);
+    const auto put = [this, hash](SharedBytes wasm) { modules_.put(hash, std::move(wasm)); };
+    options_.fetch(hash, asker.guard(put), asker.observe());
+  };
+  std::ranges::move(modules_.scrubs(fetch_again), std::back_inserter(steps));
+  return steps;
+}
+
+void Host::scrub_snapshot(GuestId guest, uint32_t first_slot, storage::SnapshotFile::Look look,
+                          std::function<void(const SnapshotStore::Scrubbed&)> done) {
+  SnapshotStore* snapshots = inventory_.snapshots_of(guest);
+  if (!snapshots || stopped_) return done({});
+  const auto take = [this, guest,
+                     done = std::move(done)](Result<SnapshotStore::Scrubbed> scrubbed) {
+    if (!scrubbed) return stop(scrubbed.error());
+    if (scrubbed->found_damage) {
+      TERCET_PROBE("host: found a snapshot rotted");
+      note_damage(fmt::format("the snapshot of guest {}", guest));
+    }
+    if (HostedReplica* hosted = replica_of(guest)) hosted->mend_snapshot(scrubbed->wanted);
+    done(*scrubbed);
+  };
+  snapshots->scrub(first_slot, look, lifetime_.guard(take));
+}
+
+// A transfer has met damage. Its guest may be paused until that is mended, and all the rest too.
+void Host::scrub_snapshot_now(GuestId guest, uint32_t first_slot) {
+  scrub_snapshot(guest, first_slot, storage::SnapshotFile::Look::kAtCache,
+                 [this, guest](const SnapshotStore::Scrubbed& scrubbed) {
+                   if (scrubbed.next_slot) return scrub_snapshot_now(guest, *scrubbed.next_slot);
+                   suspects_.erase(guest);
+                 });
+}
+
+void Host::note_damage(const std::string& file) {
+  ++counters_.damage_found;
+  if (loop_.now() - 1s < warned_of_damage_at_) return;
+  warned_of_damage_at_ = loop_.now();
+  warn(fmt::format("{} is damaged on the disk, and will be written again. The disk may be failing",
+                   file));
+}
+
 // After a failed write nothing on the disk can be vouched for, so the replicas must move.
 void Host::stop(const Error& error) {
   if (std::exchange(stopped_, true)) return;
   TERCET_PROBE("host: its disk failed");
+  scrubber_.stop();
   loop_.defer(lifetime_.guard([this, error] {
     listener_.reset();
     connections_.clear();

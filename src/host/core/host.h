@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,7 @@ struct HostCounters {
   uint64_t syncs = 0;
   uint64_t log_bytes = 0;
   uint64_t snapshot_bytes_supplied = 0;
+  uint64_t damage_found = 0;  // How often a part of a file was not as it had been written.
 };
 
 class Host {
@@ -124,6 +126,11 @@ class Host {
   void commit();
   protocol::Ticket reclaim_log();
   void do_housekeeping();
+  std::vector<DiskScrubber::Step> scrubs();
+  void scrub_snapshot(GuestId guest, uint32_t first_slot, storage::SnapshotFile::Look look,
+                      std::function<void(const SnapshotStore::Scrubbed&)> done);
+  void scrub_snapshot_now(GuestId guest, uint32_t first_slot);
+  void note_damage(const std::string& file);
   void stop(const Error& error);
   void warn(const std::string& message) const;
 
@@ -156,6 +163,9 @@ class Host {
   std::unique_ptr<Timer> report_timer_;
   RealTime report_timer_set_for_ = RealTime::max();
   std::unique_ptr<Timer> housekeeping_timer_;
+  DiskScrubber scrubber_{loop_, [this] { return scrubs(); }};
+  std::set<GuestId> suspects_;  // Whose snapshots are being scrubbed at full speed.
+  RealTime warned_of_damage_at_ = RealTime::min();
   trace::Sink* sink_ = nullptr;
   HostCounters counters_;
   Lifetime lifetime_;

@@ -125,8 +125,9 @@ bool HostedReplica::may_continue_checkpoint(RealTime now) const {
 void HostedReplica::start_slice(RealTime now) {
   if (!executor_ || running_ || awaits_module_) return;
   if (!unfinished_ && !outruns_its_disk()) order_.plan = follower_.next_plan();
+  if (!damaged_pages_.empty() && !is_putting_back_) order_damaged_pages();
   if (!unfinished_ && !order_.plan && !order_.repeat_open_outputs && order_.scrub_fraction == 0 &&
-      !order_.corrupt_with && !may_continue_checkpoint(now)) {
+      order_.damaged_pages.empty() && !order_.corrupt_with && !may_continue_checkpoint(now)) {
     return;
   }
   schedule_scrub(now, kScrubStep);
@@ -166,6 +167,7 @@ void HostedReplica::on_slice(Executor::Slice slice) {
   }
   if (!slice.checkpointing || !slice.outcome.hashes.empty()) checkpointing_since_.reset();
   if (slice.checkpointing && !checkpointing_since_) checkpointing_since_ = context_.loop.now();
+  if (!slice.present.pages.empty()) put_back(std::move(slice.present));
   for (SnapshotPieces& pieces : slice.pieces) feed_.add(std::move(pieces));
   follower_.on_outcome(std::move(slice.outcome));
 }
@@ -197,6 +199,7 @@ void HostedReplica::discard_replica() {
   running_ = unfinished_ = awaits_module_ = false;
   checkpointing_since_.reset();
   feed_.forget();
+  damaged_pages_.clear();
 }
 
 void HostedReplica::retire() {
@@ -248,7 +251,7 @@ void HostedReplica::adopt(std::unique_ptr<replica::Replica> replica) {
   executor_ = std::make_shared<Executor>(std::move(replica), context_.loop.make_stopwatch(),
                                          context_.pages_at_once);
   scrubbed_at_ = context_.loop.now();
-  note_snapshot_size();
+  note_snapshot();
   follower_.on_replica_ready();
   context_.request_poll(*this);
 }
@@ -301,13 +304,37 @@ void HostedReplica::prepare(const std::optional<Upgrade>& upgrade) {
 
 void HostedReplica::store(const Checkpoint& checkpoint) {
   feed_.store(checkpoint, [this, checkpoint] {
-    note_snapshot_size();
+    note_snapshot();
     follower_.on_stored(checkpoint);
   });
 }
 
-void HostedReplica::note_snapshot_size() {
+void HostedReplica::note_snapshot() {
   follower_.set_snapshot_size(snapshots_->reader() ? snapshots_->reader()->size() : 0);
+  // Most damage is mended without a new snapshot.
+  const bool is_mending = is_putting_back_ || !damaged_pages_.empty();
+  follower_.set_snapshot_damaged(snapshots_->is_damaged() && !is_mending);
+}
+
+void HostedReplica::mend_snapshot(std::span<const PageId> pages) {
+  if (executor_) damaged_pages_.insert(pages.begin(), pages.end());
+  note_snapshot();
+  context_.request_poll(*this);
+}
+
+void HostedReplica::order_damaged_pages() {
+  while (!damaged_pages_.empty() && order_.damaged_pages.size() < Executor::kPagesAtOnce) {
+    order_.damaged_pages.push_back(damaged_pages_.extract(damaged_pages_.begin()).value());
+  }
+}
+
+void HostedReplica::put_back(Delta present) {
+  is_putting_back_ = true;
+  snapshots_->mend(std::move(present), lifetime_.guard([this](const Result<>& written) {
+    if (!written) return context_.on_disk_failure(written.error());
+    is_putting_back_ = false;
+    mend_snapshot({});
+  }));
 }
 
 void HostedReplica::lose_snapshot(const Error& error) {

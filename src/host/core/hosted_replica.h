@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "host/core/executor.h"
 #include "host/core/gateway_link.h"
@@ -60,8 +61,9 @@ class HostedReplica final : private protocol::Follower::Effects {
 
   // Has the memory of a replica that nothing else wakes looked at too.
   void do_housekeeping(RealTime now);
-  // The snapshot on disk proved to be damaged.
-  void lose_snapshot(const Error& error);
+  // These pages of the snapshot on disk are damaged. The replica runs on, and gives back those that
+  // it has not changed since. The others are in its next snapshot, which it asks for.
+  void mend_snapshot(std::span<const PageId> pages);
   bool corrupt(uint64_t entropy);
   // Before it is destroyed, has its memory freed off the loop.
   void retire();
@@ -78,7 +80,10 @@ class HostedReplica final : private protocol::Follower::Effects {
   void store(const Checkpoint& checkpoint) override;
   void repeat_open_outputs() override { order_.repeat_open_outputs = true; }
 
-  void note_snapshot_size();
+  void note_snapshot();
+  void lose_snapshot(const Error& error);
+  void order_damaged_pages();
+  void put_back(Delta present);
   protocol::Work measure_work();
   void prepare(const std::optional<Upgrade>& upgrade);
   void adopt_revision();
@@ -119,6 +124,8 @@ class HostedReplica final : private protocol::Follower::Effects {
   RealTime scrubbed_at_;
   std::optional<RealTime> checkpointing_since_;
   SnapshotFeed feed_;
+  std::set<PageId> damaged_pages_;  // Yet to be asked of the replica.
+  bool is_putting_back_ = false;
 
   std::string loading_module_;  // The last that was asked for.
   protocol::Work loading_;      // The furthest that its module was seen to have come.

@@ -124,6 +124,12 @@ std::vector<GuestId> Inventory::guests() const {
   return guests;
 }
 
+SnapshotStore* Inventory::snapshots_of(GuestId guest) const {
+  const auto found = replicas_.find(guest);
+  const bool has_one = found != replicas_.end() && found->second.snapshots->reader();
+  return has_one ? found->second.snapshots.get() : nullptr;
+}
+
 protocol::Ticket Inventory::write_notice(GuestId guest, const SwapNotice& notice) {
   Replica& replica = replicas_.at(guest);
   replica.notice = notice;

@@ -43,6 +43,8 @@ class Inventory {
   // The guest may not serve. `log` is its follower's, if it was running.
   void keep(GuestId guest, std::optional<protocol::FollowerLog> log = std::nullopt);
   std::vector<GuestId> guests() const;
+  // Null if the disk holds no snapshot of it.
+  SnapshotStore* snapshots_of(GuestId guest) const;
   // For a guest that runs.
   protocol::Ticket write_notice(GuestId guest, const SwapNotice& notice);
   // Whether any replica here may need this module.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/hash.h"
+#include "common/base/sha256_stream.h"
 #include "common/model/spec.h"
 #include "common/runtime/offload.h"
 
@@ -24,12 +25,10 @@ Result<Bytes> read_part(File& file, uint64_t offset, uint64_t size) {
 }
 
 // A copy that reads well is synced all the same, for a process that died may have left it so.
-Result<> write_module(Disk& disk, const std::string& hash, ByteView wasm) {
+Result<> write_module(Disk& disk, const std::string& hash, ByteView wasm, bool is_damaged) {
   const auto file = disk.open(name_of(hash));
   TERCET_TRY(file);
-  const Result<Bytes> found = read_part(**file, 0, wasm.size() + 1);
-  TERCET_TRY(found);
-  if (*found != wasm) {
+  if (is_damaged || read_part(**file, 0, wasm.size() + 1).value_or("") != wasm) {
     TERCET_TRY((*file)->trickle(0, wasm));
     TERCET_TRY((*file)->truncate(wasm.size()));
   }
@@ -38,6 +37,28 @@ Result<> write_module(Disk& disk, const std::string& hash, ByteView wasm) {
 }
 
 Bytes nothing() { return {}; }
+
+struct ModuleScrub {
+  void step(Disk& disk, const std::string& hash) {
+    constexpr uint64_t kAtOnce = 256 << 10;
+    const auto file = disk.open(name_of(hash));
+    // A lack of descriptors passes.
+    is_finished = !file;
+    if (!file) return;
+    const uint64_t size = std::max(read, (*file)->size().value_or(0));
+    Bytes part(std::min(kAtOnce, size - read), '\0');
+    is_damaged = !(*file)->reread(read, part);
+    stream.add(part);
+    read += part.size();
+    is_finished = is_damaged || read == size;
+    is_damaged = is_damaged || (is_finished && to_hex(stream.finish()) != hash);
+  }
+
+  Sha256Stream stream;
+  uint64_t read = 0;
+  bool is_finished = false;
+  bool is_damaged = false;
+};
 
 }  // namespace
 
@@ -52,16 +73,18 @@ Result<> ModuleShelf::read_disk() {
 
 void ModuleShelf::put(const std::string& hash, SharedBytes wasm) {
   hashes_.insert(hash);
-  enqueue({[&disk = disk_, hash, wasm = std::move(wasm)]() mutable {
-    return write_module(disk, hash, std::exchange(wasm, {}).view()).map(nothing);
+  const bool is_damaged = damaged_.contains(hash);
+  enqueue({[&disk = disk_, hash, wasm = std::move(wasm), is_damaged]() mutable {
+    return write_module(disk, hash, std::exchange(wasm, {}).view(), is_damaged).map(nothing);
   }});
+  damaged_.erase(hash);
 }
 
 void ModuleShelf::load(const std::string& hash, std::function<void(SharedBytes)> done) {
   if (!hashes_.contains(hash)) return done({});
   const auto work = [&disk = disk_, hash] {
     return disk.open(name_of(hash))
-        .and_then([](const auto& file) { return read_part(*file, 0, kMaxModuleSize); })
+        .map([](const auto& file) { return read_part(*file, 0, kMaxModuleSize).value_or(""); })
         .map([&](Bytes wasm) { return to_hex(sha256(wasm)) == hash ? std::move(wasm) : Bytes(); });
   };
   enqueue({work, [done = std::move(done)](Bytes wasm) { done(SharedBytes(std::move(wasm))); }});
@@ -72,8 +95,28 @@ void ModuleShelf::remove_unless(const std::function<bool(const std::string& hash
     const auto at = next++;
     if (is_needed(*at)) continue;
     enqueue({[&disk = disk_, name = name_of(*at)] { return disk.remove(name).map(nothing); }});
+    damaged_.erase(*at);
     hashes_.erase(at);
   }
+}
+
+std::vector<DiskScrubber::Step> ModuleShelf::scrubs(const OnDamage& on_damage) {
+  std::vector<DiskScrubber::Step> steps;
+  for (const std::string& hash : hashes_) {
+    steps.emplace_back([this, hash, on_damage,
+                        scrub = std::make_shared<ModuleScrub>()](const DiskScrubber::Done& done) {
+      if (!hashes_.contains(hash) || damaged_.contains(hash)) return done(0, true);
+      const auto work = [&disk = disk_, hash, scrub] {
+        scrub->step(disk, hash);
+        return Bytes();
+      };
+      enqueue({work, [this, hash, on_damage, scrub, done, before = scrub->read](const Bytes&) {
+                 if (scrub->is_damaged && hashes_.contains(hash)) on_damage(hash, damaged_[hash]);
+                 done(scrub->read - before, scrub->is_finished);
+               }});
+    });
+  }
+  return steps;
 }
 
 void ModuleShelf::read(const std::string& hash, uint64_t offset, size_t size,

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "common/runtime/disk.h"
 #include "common/runtime/lifetime.h"
 #include "common/runtime/loop.h"
+#include "host/core/disk_scrubber.h"
 
 namespace tercet::host {
 
@@ -27,6 +29,9 @@ class ModuleShelf {
   // Gives all of the module, or nothing unless its copy has that hash.
   void load(const std::string& hash, std::function<void(SharedBytes)> done);
   void remove_unless(const std::function<bool(const std::string& hash)>& is_needed);
+  // One for each module. `on_damage` is to put() a sound copy, for as long as `asker` lives.
+  using OnDamage = std::function<void(const std::string& hash, const Lifetime& asker)>;
+  std::vector<DiskScrubber::Step> scrubs(const OnDamage& on_damage);
 
   std::vector<std::string> hashes() const { return {hashes_.begin(), hashes_.end()}; }
   // Gives fewer than `size` bytes at the end, and none if it has none or is busy. Nothing is
@@ -46,7 +51,8 @@ class ModuleShelf {
   Disk& disk_;
   const std::function<void(const Error&)> on_disk_failure_;
   std::set<std::string> hashes_;  // As the disk will be when the jobs are done.
-  std::deque<Job> jobs_;          // One at a time, so that a removal cannot overtake a write.
+  std::map<std::string, Lifetime> damaged_;
+  std::deque<Job> jobs_;  // One at a time, so that a removal cannot overtake a write.
   Lifetime lifetime_;
 };
 

@@ -80,6 +80,7 @@ void SnapshotStore::enqueue(Work work, Done done) {
 void SnapshotStore::start_next() {
   cpu_->offload(Lane::kBulk, std::move(jobs_.front().work), [self = shared_from_this()] {
     if (self->erasures_ == 0) self->reader_ = reader_of(self->file_.get());
+    self->is_damaged_ = self->file_ && self->file_->is_damaged();
     const Task done = std::move(self->jobs_.front().done);
     self->jobs_.pop_front();
     if (!self->jobs_.empty()) self->start_next();
@@ -133,6 +134,28 @@ void SnapshotStore::restore(SharedProgram program, const GuestSpec& spec, Shared
           if (!*piece) return restorer.finish(program, reader->checkpoint().hash);
           TERCET_TRY(restorer.apply(**piece));
         }
+      },
+      std::move(done));
+}
+
+void SnapshotStore::scrub(uint32_t first_slot, storage::SnapshotFile::Look look,
+                          std::function<void(Result<Scrubbed>)> done) {
+  enqueue(
+      [this, first_slot, look]() -> Result<Scrubbed> {
+        Scrubbed scrubbed;
+        if (!file_) return scrubbed;
+        TERCET_TRY(change_file([&](auto& file) {
+          return file.scrub(first_slot, look).map([&](auto step) { scrubbed = std::move(step); });
+        }));
+        return scrubbed;
+      },
+      std::move(done));
+}
+
+void SnapshotStore::mend(Delta present, std::function<void(Result<>)> done) {
+  enqueue(
+      [this, present = std::move(present)] {
+        return file_ ? change_file([&](auto& file) { return file.mend(present); }) : Result<>();
       },
       std::move(done));
 }

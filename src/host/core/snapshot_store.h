@@ -37,6 +37,8 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   // Of all its jobs so far.
   Duration cpu_time() const { return cpu_->used(); }
 
+  // See SnapshotFile.
+  bool is_damaged() const { return reader_ && is_damaged_; }
   bool is_busy() const { return !jobs_.empty(); }
 
   // See SnapshotFile. What is staged is forgotten when a replica is next restored or imported.
@@ -46,6 +48,10 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   // `origin` is for a restored guest that has no snapshot.
   void restore(SharedProgram program, const GuestSpec& spec, SharedBytes origin,
                std::function<void(Restored)> done);
+  using Scrubbed = storage::SnapshotFile::Scrubbed;
+  void scrub(uint32_t first_slot, storage::SnapshotFile::Look look,
+             std::function<void(Result<Scrubbed>)> done);
+  void mend(Delta present, std::function<void(Result<>)> done);
   void erase(std::function<void(Result<>)> done);
 
   // The snapshot is written and restored as it comes, and replaces the old one only if it hashes
@@ -68,6 +74,7 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
 
   const std::unique_ptr<CpuMeter> cpu_;
   std::optional<storage::SnapshotReader> reader_;
+  bool is_damaged_ = false;
   size_t erasures_ = 0;   // Queued. For the loop, the file is gone already.
   std::deque<Job> jobs_;  // The first is running.
 

@@ -105,6 +105,8 @@ class HostRole final : public node::NodeRole {
     metrics.counter("tercet_host_log_bytes_total", "Bytes written to the log.", counters.log_bytes);
     metrics.counter("tercet_host_snapshot_bytes_supplied_total",
                     "Bytes of snapshots sent to other hosts.", counters.snapshot_bytes_supplied);
+    metrics.counter("tercet_host_damage_found_total", "Damaged parts of files that were found.",
+                    counters.damage_found);
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/base/hash.h"
 #include "host/storage/file_name.h"
 
 namespace tercet::storage {
@@ -14,6 +15,46 @@ constexpr size_t kPagesPerRead = 32;
 constexpr std::string_view kCurrent = "snapshot";
 constexpr std::string_view kIncoming = "incoming";
 constexpr std::array kPrefixes = {kCurrent, kIncoming};
+
+constexpr uint32_t kSlotsPerScrub = 64;
+
+// A page that the snapshot needs, as levels[depth][at] of its layout.
+struct NeededPage {
+  StoredPage page;
+  size_t depth = 0;
+  size_t at = 0;
+};
+
+// Those in the slots that one step checks. Sets `next_slot` to the first one beyond.
+std::vector<NeededPage> places_from(const SnapshotLayout& layout, uint32_t first_slot,
+                                    std::optional<uint32_t>& next_slot) {
+  std::vector<NeededPage> places;
+  for (size_t depth = 0; depth < layout.levels.size(); ++depth) {
+    for (size_t at = 0; at < layout.levels[depth].size(); ++at) {
+      const StoredPage& page = layout.levels[depth][at];
+      if (page.slot < first_slot) continue;
+      if (page.slot - first_slot < kSlotsPerScrub) {
+        places.push_back({page, depth, at});
+      } else if (!next_slot || page.slot < *next_slot) {
+        next_slot = page.slot;
+      }
+    }
+  }
+  std::ranges::sort(places, {}, [](const NeededPage& place) { return place.page.slot; });
+  return places;
+}
+
+// Empty if they cannot be read.
+Bytes look_at(File& file, SnapshotFile::Look look, uint64_t first_slot, size_t slots = 1) {
+  Bytes content(slots * kPageSize, '\0');
+  const uint64_t offset = first_slot * kPageSize;
+  const bool at_disk = look == SnapshotFile::Look::kAtDisk;
+  return (at_disk ? file.reread(offset, content) : file.read(offset, content)) ? content : Bytes();
+}
+
+bool is_content_of(const StoredPage& page, ByteView content) {
+  return content.size() == kPageSize && checksum(content) == page.checksum;
+}
 
 }  // namespace
 
@@ -88,6 +129,94 @@ Result<> SnapshotFile::advance(const Checkpoint& next, std::span<const Delta> de
   if (is_new_file) TERCET_TRY(disk_.sync_names());
   earlier_.emplace_back(layout_);
   layout_ = std::make_shared<SnapshotLayout>(std::move(*sealed));
+  if (damaged_.empty()) return {};
+  auto before = std::exchange(damaged_, {});
+  for (const StoredPage& page : layout_->levels[0]) damaged_.insert(before.extract(page.slot));
+  return {};
+}
+
+Result<SnapshotFile::Scrubbed> SnapshotFile::scrub(uint32_t first_slot, Look look) {
+  Scrubbed scrubbed;
+  if (checkpoint().is_genesis()) return scrubbed;
+  auto own = disk_.open(file_name(kCurrent, layout_->guest.value));
+  // A lack of descriptors passes.
+  if (!own) return scrubbed;
+  if (layout_->file->is_removed()) {
+    TERCET_TRY(copy_to(std::move(*own)));
+    return Scrubbed{.next_slot = 0, .found_damage = true};
+  }
+
+  bool has_written = false;
+  if (const Bytes root = first_slot == 0 ? layout_->root_page() : "";
+      !root.empty() && look_at(**own, look, layout_->root_slot()) != root) {
+    TERCET_TRY(layout_->file->write(layout_->root_slot() * kPageSize, root));
+    has_written = scrubbed.found_damage = true;
+  }
+
+  const std::vector<NeededPage> places = places_from(*layout_, first_slot, scrubbed.next_slot);
+  const size_t slots = places.empty() ? 0 : places.back().page.slot + 1 - first_slot;
+  const Bytes all = look_at(**own, look, first_slot, slots);
+  scrubbed.bytes = slots * kPageSize;
+  for (const auto& [page, depth, at] : places) {
+    const Bytes found = all.empty() ? look_at(**own, look, page.slot)
+                                    : all.substr((page.slot - first_slot) * kPageSize, kPageSize);
+    const bool was_known = damaged_.erase(page.slot) > 0;
+    if (is_content_of(page, found)) continue;
+    scrubbed.found_damage |= !was_known;
+    // The disk and the page cache may differ, and either may be right.
+    Bytes content = layout_->remembered(depth, at);
+    if (content.empty()) {
+      content = look_at(**own, look == Look::kAtDisk ? Look::kAtCache : Look::kAtDisk, page.slot);
+    }
+    const Result<bool> is_mended = put_back(page, content);
+    TERCET_TRY(is_mended);
+    has_written |= *is_mended;
+    if (*is_mended || depth > 0) continue;
+    damaged_[page.slot] = page;
+    if (at < layout_->root.pages) scrubbed.wanted.push_back(page.id);
+  }
+  if (has_written) TERCET_TRY(layout_->file->sync());
+  return scrubbed;
+}
+
+Result<> SnapshotFile::mend(const Delta& present) {
+  const std::span pages = layout_->pages();
+  for (size_t at = 0; at < present.pages.size(); ++at) {
+    const auto page = std::ranges::lower_bound(pages, present.pages[at], {}, &StoredPage::id);
+    if (page == pages.end() || !damaged_.contains(page->slot)) continue;
+    const auto is_mended =
+        put_back(*page, ByteView(present.data).substr(at * kPageSize, kPageSize));
+    TERCET_TRY(is_mended);
+    if (*is_mended) damaged_.erase(page->slot);
+  }
+  return layout_->file->sync();
+}
+
+// False if that is not the page's content.
+Result<bool> SnapshotFile::put_back(const StoredPage& page, ByteView content) {
+  if (!is_content_of(page, content)) return false;
+  TERCET_TRY(layout_->file->trickle(uint64_t{page.slot} * kPageSize, content));
+  return true;
+}
+
+// Something has deleted or replaced the file, which is still open here. What cannot be read of it
+// is left for the next scrub() to find.
+Result<> SnapshotFile::copy_to(std::shared_ptr<File> named) {
+  const auto size = layout_->file->size();
+  TERCET_TRY(size);
+  TERCET_TRY(named->truncate(0));
+  for (uint64_t slot = kRootSlots; slot < *size / kPageSize; ++slot) {
+    TERCET_TRY(named->trickle(slot * kPageSize, look_at(*layout_->file, Look::kAtCache, slot)));
+  }
+  TERCET_TRY(named->sync());
+  TERCET_TRY(named->write(layout_->root_slot() * kPageSize, layout_->root_page()));
+  TERCET_TRY(named->sync());
+  TERCET_TRY(disk_.sync_names());
+  SnapshotLayout copy = *layout_;
+  copy.file = std::move(named);
+  layout_ = std::make_shared<SnapshotLayout>(std::move(copy));
+  earlier_.clear();
+  if (draft_) draft_->rebase(layout_);
   return {};
 }
 

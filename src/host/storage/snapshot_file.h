@@ -2,6 +2,7 @@
 // Calls block, and one thread at a time may use each object.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -54,15 +55,35 @@ class SnapshotFile {
   // Does no I/O.
   std::unique_ptr<SnapshotReader> read() const;
 
+  // A reader reads through the page cache, and a restart may have to read the disk itself.
+  enum class Look { kAtDisk, kAtCache };
+  struct Scrubbed {
+    std::optional<uint32_t> next_slot;  // Empty at the end of the file.
+    uint64_t bytes = 0;
+    bool found_damage = false;   // That was not known before.
+    std::vector<PageId> wanted;  // Damaged pages of the state, for mend().
+  };
+  // Checks the next 256 KiB of the snapshot, and mends what it can by itself. It fails only if a
+  // write does, and the file must then be opened again.
+  Result<Scrubbed> scrub(uint32_t first_slot, Look look);
+  // Takes those of these pages that are damaged here, and have not changed since checkpoint().
+  Result<> mend(const Delta& present);
+  // Something that scrub() found has been neither mended, nor replaced by a later checkpoint.
+  bool is_damaged() const { return !damaged_.empty(); }
+
  private:
   friend class SnapshotWriter;
 
   SnapshotFile(Disk& disk, SnapshotLayout layout);
 
+  Result<> copy_to(std::shared_ptr<File> named);
+  Result<bool> put_back(const StoredPage& page, ByteView content);
+
   Disk& disk_;
   SharedLayout layout_;
   std::vector<std::weak_ptr<const SnapshotLayout>> earlier_;  // Readers may still hold these.
   std::optional<SnapshotDraft> draft_;
+  std::map<uint32_t, StoredPage> damaged_;  // By slot.
 };
 
 // Writes a snapshot that comes from another host. The old file stands until finish() succeeds.

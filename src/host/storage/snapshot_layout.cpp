@@ -10,7 +10,8 @@
 namespace tercet::storage {
 namespace {
 
-constexpr uint32_t kRootSlots = 2;
+// A larger one holds inputs that wait, and is replaced when the guest has taken them.
+constexpr size_t kLargestSpareCore = 1 << 20;
 // In place of a slot, for a page that has become all zeros. An upgrade leaves many.
 constexpr uint32_t kNowhere = 0;
 constexpr size_t kEntriesInRoot = 128;
@@ -32,6 +33,10 @@ std::span<const StoredPage> entries_in(const StoredPages& level, size_t at) {
   return rest.first(std::min(rest.size(), kEntriesInPage));
 }
 
+Bytes page_of(std::span<const StoredPage> entries) {
+  return padded({reinterpret_cast<const char*>(entries.data()), entries.size_bytes()});
+}
+
 // How many of these, from the first on, lie side by side in the file.
 size_t length_of_run(std::span<const StoredPage> pages) {
   size_t length = 1;
@@ -40,11 +45,7 @@ size_t length_of_run(std::span<const StoredPage> pages) {
 }
 
 Result<> write_root(const SnapshotLayout& layout) {
-  Bytes blocks;
-  const Chain chain = append_preamble(blocks, kSnapshotFormat, layout.guest.value, 0);
-  append_block(blocks, chain, encode(layout.root));
-  TERCET_CHECK(blocks.size() <= kPageSize);
-  TERCET_TRY(layout.file->write(offset_of(layout.root.number % kRootSlots), padded(blocks)));
+  TERCET_TRY(layout.file->write(offset_of(layout.root_slot()), layout.root_page()));
   return layout.file->sync();
 }
 
@@ -123,10 +124,15 @@ Result<SnapshotLayout> SnapshotLayout::open(Disk& disk, const std::string& name,
   auto levels = read_index(*layout.file, layout.root, *size / kPageSize);
   TERCET_TRY(levels);
   if (levels->empty()) {
-    // A damaged snapshot counts as none. Its number is kept, so that the next root outranks it.
+    // A damaged snapshot counts as none, and is left as it is until another replaces it. Its number
+    // is kept, so that the next root outranks it.
     layout.root = {.number = layout.root.number};
-  } else {
-    layout.levels = std::move(*levels);
+    TERCET_TRY(disk.sync_names());
+    return layout;
+  }
+  layout.levels = std::move(*levels);
+  if (layout.root.core_size <= kLargestSpareCore) {
+    layout.spare_core = SharedBytes(layout.read(layout.core()).value_or(""));
   }
   // The root, or the file's name, may be in the page cache alone: see WriteAheadLog::settle_tail.
   TERCET_TRY(write_root(layout));
@@ -140,11 +146,26 @@ Result<Bytes> SnapshotLayout::read(std::span<const StoredPage> wanted) const {
   return content;
 }
 
+Bytes SnapshotLayout::root_page() const {
+  Bytes blocks;
+  const Chain chain = append_preamble(blocks, kSnapshotFormat, guest.value, 0);
+  append_block(blocks, chain, encode(root));
+  TERCET_CHECK(blocks.size() <= kPageSize);
+  return padded(blocks);
+}
+
+Bytes SnapshotLayout::remembered(size_t depth, size_t at) const {
+  if (depth > 0) return page_of(entries_in(levels[depth - 1], at));
+  if (at < root.pages || spare_core.empty()) return {};
+  return padded(spare_core.view().substr((at - root.pages) * kPageSize, kPageSize));
+}
+
 SnapshotDraft::SnapshotDraft(SharedLayout base)
     : base_(std::move(base)),
       next_slot_(kRootSlots),
       core_(base_->core().begin(), base_->core().end()),
-      core_size_(base_->root.core_size) {
+      core_size_(base_->root.core_size),
+      spare_core_(base_->spare_core) {
   keep_clear_of(*base_);
 }
 
@@ -195,6 +216,7 @@ Result<> SnapshotDraft::add(const Delta& delta) {
 
 Result<> SnapshotDraft::add_core(ByteView core) {
   core_size_ = core.size();
+  spare_core_ = SharedBytes(Bytes(core.size() <= kLargestSpareCore ? core : ""));
   core_.clear();
   for (PageId at = 0; at < pages_for(core.size(), kPageSize); ++at) core_.push_back({.id = at});
   return write(core_, padded(core));
@@ -225,14 +247,13 @@ Result<StoredPages> SnapshotDraft::write_level(const StoredPages& level, size_t 
       continue;
     }
     above.push_back({.id = at});
-    const ByteView content(reinterpret_cast<const char*>(entries.data()), entries.size_bytes());
-    TERCET_TRY(write(std::span(above).last(1), padded(content)));
+    TERCET_TRY(write(std::span(above).last(1), page_of(entries)));
   }
   return above;
 }
 
 Result<SnapshotLayout> SnapshotDraft::seal(const Checkpoint& checkpoint) {
-  SnapshotLayout next{.file = base_->file, .guest = base_->guest};
+  SnapshotLayout next{.file = base_->file, .guest = base_->guest, .spare_core = spare_core_};
   StoredPages& all = next.levels[0] = merge_pages();
   next.root = {base_->root.number + 1, checkpoint, core_size_, static_cast<uint32_t>(all.size())};
   all.insert(all.end(), core_.begin(), core_.end());

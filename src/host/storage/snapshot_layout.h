@@ -3,7 +3,7 @@
 // The problem: a busy guest changes 2 MiB of its 150 every second or two. A file to which those are
 // appended has to be compacted now and then, and the old one deleted. Both hold up the log, which
 // shares the disk, for tens of milliseconds. So the file is a row of *slots* of one page each, and
-// a new page goes to a slot that no snapshot uses any more. Nothing is ever copied or deleted.
+// a new page goes to a slot that no snapshot uses any more. Nothing is copied or deleted.
 //
 //   slot 0, 1     the roots of the last two snapshots, written in turn
 //   slot 2, ...   pages of the state, pages of the core, and pages of the index, in any order
@@ -14,7 +14,8 @@
 //
 // Invariants:
 //
-//   1. No slot is written while the newest root, or any reader, can reach it.
+//   1. No slot is written while the newest root, or any reader, can reach it, except to put back
+//      the very bytes that it should hold.
 //   2. All that a root reaches is durable before the root is written.
 #pragma once
 
@@ -32,6 +33,7 @@
 namespace tercet::storage {
 
 constexpr FileKind kSnapshotFormat{"TercetSn", 5};
+constexpr uint32_t kRootSlots = 2;
 
 struct StoredPage {
   PageId id = 0;  // Of a page of the core or the index, its position there.
@@ -63,12 +65,19 @@ struct SnapshotLayout {
   uint64_t live_bytes() const { return levels[0].size() * kPageSize; }
   // Fails if any is damaged.
   Result<Bytes> read(std::span<const StoredPage> wanted) const;
+  uint32_t root_slot() const { return root.number % kRootSlots; }
+  // What that slot holds.
+  Bytes root_page() const;
+  // What the slot of levels[depth][at] holds. Empty for a page of the state, or of a large core.
+  Bytes remembered(size_t depth, size_t at) const;
 
   std::shared_ptr<File> file;
   GuestId guest;
   SnapshotRoot root;
   // The first lists pages() and then core(). Each further one lists the pages of the one before.
   std::vector<StoredPages> levels{1};
+  // Unless it is large. A replica could not give it again, for its clock has moved on.
+  SharedBytes spare_core;
 };
 using SharedLayout = std::shared_ptr<const SnapshotLayout>;
 
@@ -79,6 +88,8 @@ class SnapshotDraft {
 
   // An earlier snapshot of the same file, which somebody is still reading.
   void keep_clear_of(const SnapshotLayout& layout);
+  // The same snapshot as before, in a copy of the file.
+  void rebase(SharedLayout base) { base_ = std::move(base); }
   Result<> add(const Delta& delta);
   // Durably makes it the file's snapshot.
   Result<SnapshotLayout> seal(const Checkpoint& checkpoint);
@@ -97,6 +108,7 @@ class SnapshotDraft {
   StoredPages changed_;         // In the order in which they came.
   StoredPages core_;
   uint32_t core_size_;
+  SharedBytes spare_core_;
 };
 
 }  // namespace tercet::storage

@@ -31,6 +31,23 @@ Result<SharedBytes> read_all(File& file) {
 
 }  // namespace
 
+uint64_t SegmentScrub::step() {
+  constexpr uint64_t kAtOnce = 256 << 10;
+  const uint64_t size = std::min(kAtOnce, end_ - read_);
+  unchecked_.resize(unchecked_.size() + size);
+  is_damaged_ = !file_->reread(read_, std::span(unchecked_).last(size));
+  read_ += size;
+  ByteView rest = unchecked_;
+  while (const std::optional<Block> block = parse_block(rest, chain_)) {
+    chain_ = block->chain;
+    rest.remove_prefix(block->size());
+  }
+  const bool is_whole = rest.size() >= kBlockHeaderSize && claimed_block_size(rest) <= rest.size();
+  is_damaged_ = is_damaged_ || is_whole || (read_ == end_ && !rest.empty());
+  unchecked_.erase(0, unchecked_.size() - rest.size());
+  return size;
+}
+
 Result<std::unique_ptr<WriteAheadLog>> WriteAheadLog::open(Disk& disk, Options options,
                                                            const Visitor& visit) {
   const auto segments = list_numbers(disk, kPrefix);
@@ -79,6 +96,7 @@ Result<bool> WriteAheadLog::replay(Segment segment, const Visitor& visit) {
     chain_ = block->chain;
     end_ += block->size();
   }
+  ends_[segment] = end_;
   buffer_ = bytes->view().substr(last_write, end_ - last_write);
   return true;
 }
@@ -112,6 +130,7 @@ Result<> WriteAheadLog::append(ByteView block) {
 
   const uint64_t offset = end_;
   end_ += buffer_.size();
+  ends_[current_] = end_;
   if (end_ > written_) {
     const uint64_t wanted = end_ + std::clamp(written_, kLeastGrowth, kMaxGrowth);
     written_ = std::max(end_, std::min<uint64_t>(wanted, options_.segment_size));
@@ -146,8 +165,16 @@ Result<> WriteAheadLog::discard_before(Segment first_needed) {
   return {};
 }
 
+std::shared_ptr<SegmentScrub> WriteAheadLog::scrub(Segment segment) {
+  if (failure_ || !ends_.contains(segment)) return nullptr;
+  auto file = disk_.open(name_of(segment));
+  if (!file) return nullptr;
+  return std::make_shared<SegmentScrub>(segment, std::move(*file), ends_.at(segment));
+}
+
 // Each is durable before the next begins: a gap among the names would end the replay.
 Result<> WriteAheadLog::discard_oldest() {
+  ends_.erase(oldest_);
   const std::string name = name_of(oldest_++);
   const bool spare = spares_ < (busy_ ? kSparesWhenBusy : kSparesWhenQuiet);
   TERCET_TRY(spare ? disk_.rename(name, name_of(current_ + ++spares_)) : disk_.remove(name));

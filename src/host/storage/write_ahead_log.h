@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -15,6 +16,29 @@ namespace tercet::storage {
 
 // Segments are numbered in the order written.
 using Segment = uint64_t;
+
+// Reads one segment again, as far as it had been written, on any one thread.
+class SegmentScrub {
+ public:
+  SegmentScrub(Segment segment, std::unique_ptr<File> file, uint64_t end)
+      : segment_(segment), file_(std::move(file)), end_(end) {}
+
+  // Checks the next 256 KiB, and returns how many bytes that was. Once the segment is discarded,
+  // its file may be reused and so seem damaged.
+  uint64_t step();
+  bool is_finished() const { return is_damaged_ || read_ == end_; }
+  bool is_damaged() const { return is_damaged_; }
+  Segment segment() const { return segment_; }
+
+ private:
+  Segment segment_;
+  std::unique_ptr<File> file_;
+  uint64_t end_;
+  uint64_t read_ = 0;
+  Bytes unchecked_;  // The last of what was read. It begins with a block.
+  Chain chain_ = 0;
+  bool is_damaged_ = false;
+};
 
 class WriteAheadLog {
  public:
@@ -37,6 +61,9 @@ class WriteAheadLog {
   // The segments before `first_needed` may be reused or removed, oldest first.
   Result<> discard_before(Segment first_needed);
 
+  // Null if the segment has been discarded, or cannot be opened just now.
+  std::shared_ptr<SegmentScrub> scrub(Segment segment);
+
  private:
   WriteAheadLog(Disk& disk, Options options) : disk_(disk), options_(options) {}
 
@@ -52,6 +79,7 @@ class WriteAheadLog {
 
   Segment oldest_ = 1;
   Segment current_ = 0;
+  std::map<Segment, uint64_t> ends_;  // Of the segments from the oldest to the current one.
   Segment spares_ = 0;  // Discarded files, already named as the segments after the current one.
   bool busy_ = false;   // The segment before the current one was filled.
 

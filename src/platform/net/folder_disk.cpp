@@ -46,6 +46,28 @@ class FolderFile final : public File {
     return {};
   }
 
+  Result<> reread(uint64_t offset, std::span<char> into) override {
+    constexpr size_t kSector = SectorBuffer::kSector;
+    set_direct(true);
+    if (!is_direct_) return read(offset, into);
+    const size_t skipped = offset % kSector;
+    std::vector<SectorBuffer::Sector> sectors((skipped + into.size() + kSector - 1) / kSector);
+    const ssize_t size = TEMP_FAILURE_RETRY(
+        ::pread(file_.get(), sectors.data(), sectors.size() * kSector, offset - skipped));
+    if (size < 0 && errno == EINVAL) return read(offset, into);
+    TERCET_TRY(check(size >= 0, "read", path_));
+    if (static_cast<size_t>(size) < skipped + into.size()) {
+      return fail("{} ends early, before byte {}", path_.string(), offset + into.size());
+    }
+    std::copy_n(reinterpret_cast<const char*>(sectors.data()) + skipped, into.size(), into.data());
+    return {};
+  }
+
+  bool is_removed() override {
+    struct stat status;
+    return ::fstat(file_.get(), &status) == 0 && status.st_nlink == 0;
+  }
+
   Result<> write(uint64_t offset, ByteView bytes) override {
     set_direct(false);
     return write_all(offset, bytes);
@@ -97,7 +119,7 @@ class FolderFile final : public File {
   }
 
  private:
-  // Only write_tail() turns it on, so a file that threads share is never changed here.
+  // Only write_tail() and reread() turn it on, so a file that threads share is never changed here.
   void set_direct(bool direct) {
     if (direct == is_direct_) return;
     sectors_.forget();

@@ -13,6 +13,9 @@ class SectorBuffer {
  public:
   // No disk's is larger.
   static constexpr size_t kSector = 4096;
+  struct alignas(kSector) Sector {
+    char bytes[kSector];
+  };
   static constexpr uint64_t start_of(uint64_t offset) { return offset / kSector * kSector; }
 
   // What the last write left between the start of this offset's sector and the offset. Empty if
@@ -24,10 +27,6 @@ class SectorBuffer {
   void forget() { size_ = 0; }
 
  private:
-  struct alignas(kSector) Sector {
-    char bytes[kSector];
-  };
-
   std::vector<Sector> sectors_;
   uint64_t start_ = 0;  // Of the last write,
   size_t size_ = 0;     // and its length.

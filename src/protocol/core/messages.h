@@ -170,7 +170,7 @@ struct BacklogSample {
 struct GuestDemand {
   std::optional<VirtualTime> next_activity;  // When it needs its horizon moved.
   BacklogSample backlog;
-  bool has_run = false;  // Since its last checkpoint.
+  bool has_run = false;  // Since its last checkpoint. A seat that needs a new snapshot says so too.
   Lifecycle lifecycle = Lifecycle::kStartingUp;
   bool replay_is_long = false;  // From its last snapshot.
   // What a snapshot at its last checkpoint had, or would have had. A replica that has been restored

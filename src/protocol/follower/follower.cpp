@@ -219,6 +219,8 @@ void Follower::report(RealTime now) {
   progress.overran = std::exchange(overran_, std::nullopt);
   progress.strained = std::exchange(strained_, false);
   progress.prepared = prepared_;
+  // A snapshot follows any activity, within kSnapshotAge.
+  progress.demand.has_run |= is_snapshot_damaged_;
   timer_.on_reported();
   effects_.send(session_, std::move(progress));
 }
@@ -409,6 +411,11 @@ void Follower::on_installed(const Checkpoint& checkpoint) {
   start_from(checkpoint);
   relearn_agreements();
   give_up_session(Lost::Cause::kRebuilt);
+}
+
+void Follower::set_snapshot_damaged(bool is_damaged) {
+  is_snapshot_damaged_ = is_damaged;
+  if (is_damaged) timer_.report_by(kAtOnce);
 }
 
 void Follower::on_snapshot_lost() {

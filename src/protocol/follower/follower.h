@@ -102,6 +102,8 @@ class Follower {
   void on_stored(const Checkpoint& checkpoint);
   void on_installed(const Checkpoint& checkpoint);
   void on_snapshot_lost();
+  // While it is, the follower asks for a new one.
+  void set_snapshot_damaged(bool is_damaged);
   void set_snapshot_size(uint64_t bytes) { stored_mib_ = static_cast<uint16_t>(bytes >> 20); }
 
   Tracer& tracer() { return tracer_; }
@@ -168,6 +170,7 @@ class Follower {
   bool strained_ = false;
   uint64_t prepared_ = 0;
   uint16_t stored_mib_ = 0;
+  bool is_snapshot_damaged_ = false;
   Outbox outbox_;
   CheckpointVerifier verifier_;
 };

@@ -29,6 +29,11 @@ class FakeDisk::FakeFile final : public File {
     return {};
   }
 
+  bool is_removed() override {
+    return std::ranges::none_of(disk_.visible_,
+                                [&](const auto& file) { return file.second == inode_; });
+  }
+
   Result<> write(uint64_t offset, ByteView bytes) override {
     TERCET_TRY(disk_.admit_change());
     // So that a story can give large writes a cost: see FakeLoop::Pace.
@@ -190,6 +195,15 @@ bool FakeDisk::rot() {
   inode.visible[place] ^= bit;
   inode.durable[place] ^= bit;
   return true;
+}
+
+void FakeDisk::rot(const std::string& name, uint64_t offset, size_t length) {
+  Inode& inode = *visible_.at(name);
+  for (Bytes* content : {&inode.visible, &inode.durable}) {
+    for (size_t at = offset; at < std::min(offset + length, content->size()); ++at) {
+      (*content)[at] ^= 0x10;
+    }
+  }
 }
 
 uint64_t FakeDisk::bytes_used() const {

@@ -40,6 +40,8 @@ class FakeDisk final : public Disk {
   void restore(const Image& image);
   // Flips one bit of one file, likelier near its start. False if there is nothing to flip.
   bool rot();
+  // Flips a bit in each of these bytes, as far as the file has them.
+  void rot(const std::string& name, uint64_t offset, size_t length = 1);
 
   uint64_t bytes_used() const;
 

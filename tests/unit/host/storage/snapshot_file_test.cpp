@@ -169,6 +169,62 @@ TEST_F(SnapshotFileTest, ADamagedPageIsAnErrorEvenAfterLaterSnapshots) {
   EXPECT_FALSE(read_all(*file->read()));
 }
 
+// Returns the pages that it wants.
+std::vector<PageId> scrub_all(SnapshotFile& file) {
+  std::vector<PageId> wanted;
+  for (std::optional<uint32_t> slot = 0; slot;) {
+    const auto scrubbed = file.scrub(*slot, SnapshotFile::Look::kAtDisk).value();
+    wanted.insert(wanted.end(), scrubbed.wanted.begin(), scrubbed.wanted.end());
+    slot = scrubbed.next_slot;
+  }
+  return wanted;
+}
+
+TEST_F(SnapshotFileTest, ScrubbingMendsAllButThePagesOfTheStateByItself) {
+  const Delta delta = make_delta('a', 0, 300);
+  advance(delta);
+  EXPECT_THAT(scrub_all(*file), testing::IsEmpty());
+  disk.rot(disk.list().value().at(0), 0, disk.bytes_used());
+  EXPECT_EQ(scrub_all(*file), delta.pages);
+  ASSERT_TRUE(file->mend(delta));
+  EXPECT_FALSE(file->is_damaged());
+  disk.lose_power();
+  reopen();
+  EXPECT_TRUE(holds_state());
+}
+
+TEST_F(SnapshotFileTest, ScrubbingTakesAPageThatHasChangedOnlyWithTheNextSnapshot) {
+  advance(make_delta('a', 0, 1));
+  disk.rot(disk.list().value().at(0), disk.bytes_used() - 1);
+  EXPECT_THAT(scrub_all(*file), testing::ElementsAre(0));
+  ASSERT_TRUE(file->mend(make_delta('b', 0, 1)));
+  advance(make_delta('c', 1, 1));
+  EXPECT_TRUE(file->is_damaged());
+  advance(make_delta('b', 0, 1));
+  EXPECT_FALSE(file->is_damaged());
+  EXPECT_TRUE(holds_state());
+}
+
+TEST_F(SnapshotFileTest, ScrubbingBringsBackADeletedFileWithWhatWasStaged) {
+  advance(make_delta('a', 0, 200));
+  const Delta staged = make_delta('b', 100, 200);
+  ASSERT_TRUE(file->stage({&staged, 1}) && SnapshotFile::remove(disk, kGuest));
+  state.apply(staged);
+  EXPECT_THAT(scrub_all(*file), testing::IsEmpty());
+  advance(make_delta('c', 0, 1));
+  disk.lose_power();
+  reopen();
+  EXPECT_TRUE(holds_state());
+}
+
+TEST_F(SnapshotFileTest, OpeningLeavesADamagedFileAsItIs) {
+  advance(make_delta('a', 0, 200));
+  disk.rot(disk.list().value().at(0), disk.bytes_used() - 1);
+  const sim::FakeDisk::Image damaged = disk.image();
+  reopen();
+  EXPECT_TRUE(disk.image() == damaged);
+}
+
 TEST_F(SnapshotFileTest, TheOldFileStandsUntilAWriterFinishes) {
   advance(make_delta('a', 0, 3));
   const auto writer = SnapshotWriter::create(disk, kGuest).value();

@@ -43,6 +43,27 @@ TEST_F(WriteAheadLogTest, ReplaysBlocksOfAnySizeAfterAPowerLoss) {
   EXPECT_THAT(reopen(), ElementsAre("one", "", large, "two"));
 }
 
+TEST_F(WriteAheadLogTest, ScrubbingFindsDamageToAnyByteThatAReplayReads) {
+  reopen({});
+  for (const Bytes& block : {Bytes("one"), Bytes(600'000, 'x'), Bytes("two")}) {
+    log->commit(block).value();
+  }
+  const auto is_damaged = [&] {
+    const auto scrub = log->scrub(1);
+    while (!scrub->is_finished()) scrub->step();
+    return scrub->is_damaged();
+  };
+  const auto [name, content] = *disk.image().begin();
+  const size_t end = content.find("two") + 3;
+  for (const size_t first : {size_t{0}, end / 2, end - 50}) {
+    for (size_t at = first; at < first + 100; ++at) {
+      disk.rot(name, at);
+      EXPECT_EQ(is_damaged(), at < end) << at;
+      disk.rot(name, at);
+    }
+  }
+}
+
 TEST_F(WriteAheadLogTest, AnIdleHostClaimsLittle) {
   reopen({});
   EXPECT_EQ(disk.bytes_used(), 0);

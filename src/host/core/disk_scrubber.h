@@ -1,0 +1,48 @@
+// Reads all of a host's files again, round after round, so that rot is mended while there is still
+// something to mend it from.
+//
+// The problem: a host reads its files only when it restarts or supplies a snapshot, and a page that
+// the guest never changes is never written again. Over months, rot would gather unseen on all three
+// of a guest's disks, and the first drain or loss of power would find no sound copy.
+//
+// This only sets the pace. Each kind of file checks and mends itself, from what the host holds
+// elsewhere: a snapshot from the running replica, the log from the followers, a module from etcd.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "common/runtime/lifetime.h"
+#include "common/runtime/loop.h"
+
+namespace tercet::host {
+
+class DiskScrubber {
+ public:
+  // A round begins this long after the last one began, or when that has ended.
+  static constexpr Duration kPeriod = 15s;
+  // The log shares the disk, and its syncs must not wait.
+  static constexpr uint64_t kBytesPerSecond = 8 << 20;
+
+  using Done = std::function<void(uint64_t bytes_read, bool is_finished)>;
+  // Checks the next part of one file. It is called until it has finished.
+  using Step = std::function<void(const Done&)>;
+
+  DiskScrubber(Loop& loop, std::function<std::vector<Step>()> list_files);
+
+  void stop();
+
+ private:
+  void step();
+
+  Loop& loop_;
+  const std::function<std::vector<Step>()> list_files_;
+  const std::unique_ptr<Timer> timer_;
+  std::deque<Step> files_;  // What is left of this round.
+  RealTime round_began_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::host

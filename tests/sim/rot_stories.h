@@ -1,0 +1,14 @@
+// Rot on the disks of hosts that go on running.
+#pragma once
+
+#include <cstdint>
+
+namespace tercet::sim {
+
+// Each seat's files rot in turn, as far apart as a host is said to need to mend them. Then a host
+// is drained or lost, or every machine loses power.
+uint64_t rot_in_turn(uint64_t seed, bool tracing);
+// All three snapshots rot at once, and a host is lost or drained before any has been read again.
+uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing);
+
+}  // namespace tercet::sim
