@@ -182,3 +182,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
 - [One host killed its gateway](one-host-killed-its-gateway.md): proposals out of order tripped a check.
 - [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word.
+- [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
