@@ -166,3 +166,9 @@ before any code.
 Each entry says how a bug showed, what caused it, how it was mended, which test shows it and what the fix cost. A name in backquotes after
 "Script" is that of the script that first showed it on real processes. Those scripts are not part of the repository; the tests are.
 
+- [A refused upgrade and a crash lost confirmed commits](refused-upgrade-loses-a-payment.md): a charge that the journal did not record.
+- [An undone `--force` let one request halt the guest](undone-force-lets-a-request-halt-the-guest.md): two savepoints are needed at once.
+- [A held guest dropped inputs that had their 202](held-guest-drops-saved-inputs.md): only the gateway knows who may be refused.
+- [A guest that was never idle for a day hung its hosts](busy-day-hangs-the-host.md): a span that was cut to 24 hours.
+- [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
+- [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.

@@ -1,5 +1,7 @@
 # JavaScript
 
+The tuning and the engine of this page [have since been replaced](javascript-wrong-answers.md).
+
 Hono on QuickJS took 720,000 instructions for a request, through a bridge that was written by hand, and served 274 requests a second. The target was 1,000.
 
 ## What was tried

@@ -103,20 +103,26 @@ static inline bool tercet_was_found(int result) {
 }
 
 static inline int tercet_try_get(tercet_text key, tercet_text* value) {
-  for (size_t size = 0;;) {
-    tercet_reserve(&tercet_value, size + 1);
-    const int result = tercet_host_store_get(tercet_writes.data, tercet_writes.size, key.data,
-                                             key.size, tercet_value.data, tercet_value.capacity);
-    if (result < 0) return result;
-    size = (size_t)result;
-    if (size >= tercet_value.capacity) continue;
-    tercet_value.data[size] = '\0';
-    *value = tercet_text_of(tercet_value.data, size);
-    return 0;
+  tercet_reserve(&tercet_value, 1);
+  const int result = tercet_host_store_get(tercet_writes.data, tercet_writes.size, key.data,
+                                           key.size, tercet_value.data, tercet_value.capacity - 1);
+  if (result < 0) return result;
+  const size_t size = (size_t)result;
+  if (size >= tercet_value.capacity) {
+    // The key may be the last value, so that stays as it is until the host has read the key again.
+    tercet_buffer larger = {NULL, 0, 0};
+    tercet_reserve(&larger, size + 1);
+    tercet_host_store_get(tercet_writes.data, tercet_writes.size, key.data, key.size, larger.data,
+                          size);
+    free(tercet_value.data);
+    tercet_value = larger;
   }
+  tercet_value.data[size] = '\0';
+  *value = tercet_text_of(tercet_value.data, size);
+  return 0;
 }
 
-// The value is followed by a zero byte, and lasts until the next get.
+// The value is followed by a zero byte, and lasts until the next get. It may be the key of that.
 static inline bool tercet_get(tercet_text key, tercet_text* value) {
   return tercet_was_found(tercet_try_get(key, value));
 }

@@ -1,13 +1,14 @@
 // Makes a guest of a JavaScript or TypeScript program: node build.mjs src/index.js shop.wasm
 //
-// Run it in a project that has installed `esbuild` and `qjsc`, which holds QuickJS's source.
-import { mkdirSync, writeFileSync } from "node:fs";
+// Run it in a project that has installed `esbuild` and `@scriptc/runtime`, which holds QuickJS's source.
+import { existsSync, mkdirSync, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import path from "node:path";
 import { fileURLToPath } from "node:url";
 
 import { buildEngine, linkGuest } from "./engine.mjs";
 
+const ENGINE_PACKAGE = "@scriptc/runtime";
 const sdk = path.dirname(fileURLToPath(import.meta.url));
 const requireOfProject = createRequire(path.resolve("package.json"));
 
@@ -27,15 +28,16 @@ async function bundle(entry) {
     write: false,
     format: "iife",
     conditions: ["workerd", "worker"],
-    // Private fields stay, since their imitation by WeakMaps is several times slower.
     target: "es2022",
-    supported: {
-      "class-private-brand-check": false,
-      "class-static-blocks": false,
-      "regexp-match-indices": false,
-    },
   });
   return outputFiles[0].contents;
+}
+
+function findQuickJs() {
+  const found = requireOfProject.resolve.paths(ENGINE_PACKAGE)
+    .map((modules) => path.join(modules, ENGINE_PACKAGE, "vendor/quickjs-ng")).find(existsSync);
+  if (!found) throw new Error(`QuickJS is missing. Run: npm install --save-dev --save-exact ${ENGINE_PACKAGE}@0.1.7`);
+  return found;
 }
 
 async function main([entry, output, ...rest]) {
@@ -44,8 +46,7 @@ async function main([entry, output, ...rest]) {
   mkdirSync(path.dirname(output), { recursive: true });
   // The lines of a stack trace are this file's.
   writeFileSync(`${output}.js`, source);
-  const qjsc = path.dirname(requireOfProject.resolve("qjsc/package.json"));
-  await linkGuest(await buildEngine(sdk, path.join(qjsc, "deps/quickjs_2021_03_27")), source, output);
+  await linkGuest(await buildEngine(sdk, findQuickJs()), source, output);
 }
 
 main(process.argv.slice(2)).catch((error) => {

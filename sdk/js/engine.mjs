@@ -6,11 +6,13 @@ import os from "node:os";
 import path from "node:path";
 import { promisify } from "node:util";
 
-const QUICKJS_SOURCES = ["quickjs.c", "libregexp.c", "libunicode.c", "libbf.c", "cutils.c"];
+import { mend } from "./mends.mjs";
+
+const QUICKJS_SOURCES = ["quickjs.c", "libregexp.c", "libunicode.c", "dtoa.c"];
 const TARGET = ["--target=wasm32-wasi", "-mbulk-memory", "-msign-ext", "-mnontrapping-fptoint"];
 // With a plain -O2, clang would also run wasm-opt wherever that happens to be installed.
 const COMPILE = ["-c", "-Xclang", "-O2", "-ftls-model=local-exec", "-funsigned-char", "-DNDEBUG"];
-const QUICKJS = ["-w", "-fwrapv", "-D_GNU_SOURCE", "-DCONFIG_BIGNUM", '-DCONFIG_VERSION="2021"'];
+const QUICKJS = ["-w", "-fwrapv", "-D_GNU_SOURCE"];
 const LINK = ["-Wl,--stack-first,-z,stack-size=1048576,--strip-debug"];
 
 async function clang(...options) {
@@ -22,23 +24,6 @@ async function clang(...options) {
   }
 }
 
-// This release takes a class's field that is named `get` or `set` for the start of an accessor.
-function mendParser(source) {
-  const endOfName = /(s->token\.val == '\(')(\) \{\s+is_non_reserved_ident = TRUE;)/g;
-  return source.replace(endOfName, "$1 || s->token.val == '=' || s->token.val == ';'$2");
-}
-
-// See tuning/tuning.h.
-function tune(source, sdk) {
-  const tuning = filesIn(sdk, "tuning").map((file) => fs.readFileSync(file, "utf8")).join("");
-  for (const [, name] of tuning.matchAll(/^REPLACES\((\w+)\)/gm)) {
-    const definition = new RegExp(`^(\\w[\\w *]*[ *])${name}(\\([^)]*\\))\\s*\\{`, "m");
-    if (!definition.test(source)) throw new Error(`This QuickJS has no ${name}: use qjsc 0.3.0`);
-    source = source.replace(definition, `$1${name}$2;\n$1stock_${name}$2 {`);
-  }
-  return `${source}\n#include ${JSON.stringify(path.join(sdk, "tuning/tuning.h"))}\n`;
-}
-
 const filesIn = (...folder) =>
   fs.readdirSync(path.join(...folder)).sort().map((name) => path.join(...folder, name));
 const objectIn = (folder, source) => path.join(folder, `${path.parse(source).name}.o`);
@@ -47,8 +32,7 @@ const objectsIn = (folder, except) =>
 
 async function compileInto(folder, sdk, quickjs) {
   const mended = path.join(folder, "quickjs.c");
-  const stock = fs.readFileSync(path.join(quickjs, "quickjs.c"), "utf8");
-  fs.writeFileSync(mended, tune(mendParser(stock), sdk));
+  fs.writeFileSync(mended, mend(fs.readFileSync(path.join(quickjs, "quickjs.c"), "utf8")));
   const theirs = [mended, ...QUICKJS_SOURCES.slice(1).map((name) => path.join(quickjs, name))];
   const compile = (options) => (source) =>
     clang(...COMPILE, "-isystem", quickjs, ...options, source, "-o", objectIn(folder, source));
@@ -63,9 +47,9 @@ async function compileInto(folder, sdk, quickjs) {
 
 // Returns the folder of the results, which is named by all that they were made of.
 export async function buildEngine(sdk, quickjs) {
-  const ownFiles = [...filesIn(sdk, "native"), ...filesIn(sdk, "tuning")];
+  const ownFiles = filesIn(sdk, "native");
   const hash = createHash("sha256");
-  const others = ["engine.mjs", "../tercet.h", "../tercet_store.h"].map((name) => path.join(sdk, name));
+  const others = ["engine.mjs", "mends.mjs", "../tercet.h", "../tercet_store.h"].map((name) => path.join(sdk, name));
   for (const file of [...ownFiles, ...others, path.join(quickjs, "quickjs.c")]) hash.update(fs.readFileSync(file));
   const cache = path.join(process.env.XDG_CACHE_HOME || path.join(os.homedir(), ".cache"), "tercet");
   const engine = path.join(cache, `quickjs-${hash.digest("hex").slice(0, 16)}`);

@@ -29,6 +29,30 @@ class Halts(ClusterTest):
         wait_until("it has halted", lambda: self.cluster.guest("mortal")["state"] == "halted")
         self.assertRefused(self.try_deploy(), "already exists")
 
+    def test_an_input_that_has_had_its_202_is_delivered_once_when_its_guest_is_revived(self):
+        self.deploy("mortal", "mortal")
+
+        def post(path, headers=None):
+            return request("POST", self.cluster.guest("mortal")["url"] + path, headers=headers)
+
+        def revive():
+            self.cluster.run("upgrade", "mortal", "--force")
+            wait_until("it serves", lambda: self.cluster.guest("mortal")["state"] == "serving")
+
+        def save_one_before_the_halt():
+            url, key = self.cluster.guest("mortal")["url"], fresh_key()
+            request("POST", url + "/doze")
+            status = request("POST", url, headers=key | ASYNC).status
+            wait_until("it is held", lambda: self.cluster.guest("mortal")["state"] == "halted")
+            return key if status == 202 else revive()
+
+        key = wait_until("an input is saved", save_one_before_the_halt)
+        self.assertProblem(post("/", fresh_key() | ASYNC), 503)
+        self.assertProblem(post("/", key), 409)
+        revive()
+        self.assertEqual(self.cluster.insist("mortal", "POST", "/", headers=fresh_key()).body, b"2")
+        self.assertEqual(self.cluster.insist("mortal", "POST", "/", headers=key).body, b"1")
+
     def test_a_guest_that_never_waits_is_deployed(self):
         self.deploy("busy", "spinner", "--mips=1")
 

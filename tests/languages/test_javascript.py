@@ -12,7 +12,6 @@ import uuid
 from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
 
 SOURCES = pathlib.Path(__file__).parent / "javascript"
-ENGINE = SOURCES.parents[2] / "guests/languages/ledger-hono/node_modules/qjsc/deps/quickjs_2021_03_27"
 
 
 class JavaScript(ClusterTest):
@@ -39,10 +38,12 @@ class JavaScript(ClusterTest):
             with self.subTest(case):
                 self.assertEqual(self.get(f"/standard?case={case}").json, expected)
 
-    def test_the_engines_own_tests_pass_with_the_functions_that_we_replace(self):
-        for name in ("language", "builtin", "closure", "loop"):
-            source = (ENGINE / f"tests/test_{name}.js").read_bytes()
-            self.assertEqual(request("POST", self.url + "/evaluate", source).body, b'"done"', name)
+    def test_generated_programs_give_the_same_as_in_node(self):
+        """TERCET_PROGRAMS="FIRST COUNT" tries others."""
+        seeds = os.environ.get("TERCET_PROGRAMS", "1 300").split()
+        for program in json.loads(subprocess.check_output(["node", SOURCES / "generator.js", *seeds])):
+            reply = request("POST", self.url + "/evaluate", program["source"])
+            self.assertEqual((reply.status, reply.json), (200, program["seen"]), f"seed {program['seed']}")
 
     def test_a_request_and_its_reply_arrive_whole(self):
         for size in (0, 100, 1 << 20):
@@ -93,7 +94,7 @@ class JavaScript(ClusterTest):
 
     def test_a_handler_that_fails_costs_its_request_and_says_why(self):
         for path, said in (("/throw", "SyntaxError"), ("/reject", "rejected later"), ("/huge", "over 1 MiB"),
-                           ("/nothing", "must return a Response"), ("/recurse", "stack overflow")):
+                           ("/nothing", "must return a Response"), ("/recurse", "Maximum call stack")):
             self.assertEqual(self.get(path).body, b"Internal Server Error\n")
             self.await_log(said)
         self.assertEqual(self.get("/stray").status, 200)

@@ -138,7 +138,12 @@ void Clients::submit(Client& client, GatewayNode& gateway) {
   gateway.gateway().submit(client.guest, {key, {"POST", "/", "", body}},
                            asks_saved ? gateway::Await::kSaved : gateway::Await::kReply,
                            [this, &client, &loop = gateway.process.loop,
+                            was_saved = client.errand.acknowledged.has_value(),
                             answered = std::make_shared<bool>()](const gateway::Answer& answer) {
+                             if (was_saved && answer.reply.response.status == 503)
+                               narration_.violation(
+                                   "{:x} was acknowledged, and is said to be dropped",
+                                   client.errand.order.token);
                              if (std::exchange(*answered, true))
                                narration_.violation("one request got two answers");
                              if (!loop.stopped()) hear_when_due(client, answer, loop);
@@ -160,7 +165,7 @@ void Clients::hear(Client& client, const gateway::Answer& answer) {
   if (on_answer) on_answer(errand, answer);
   const uint16_t status = answer.reply.response.status;
   if (status == 400 || status == 410) return hear_key_refused(client, status);
-  if (status == 503) {
+  if (status == 409 || status == 503) {
     history_of(client.guest).note_held(errand);
     return try_again(client);
   }

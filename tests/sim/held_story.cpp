@@ -120,7 +120,8 @@ class Ordeal {
 
   void crash_after(Duration nap) { await_answer("the last reply", send_fatal_request(nap)); }
 
-  // It says so, and a new request gets 503: neither a reply nor a 202.
+  // It says so, and a new request gets 503: neither a reply nor a 202. It gets 409 only if an
+  // earlier try went unanswered, and so may be kept.
   void demand_that_it_is_held() {
     const Errand* probe = nullptr;
     bool is_refused = false;
@@ -131,9 +132,10 @@ class Ordeal {
     run_.clients.on_answer = [&](const Errand& errand, const gateway::Answer& answer) {
       if (&errand != probe) return;
       const bool is_reply = answer.verdict == gateway::Verdict::kReplied;
-      is_refused |= is_reply && answer.reply.response.status == 503;
-      if (answer.verdict == gateway::Verdict::kSaved ||
-          (is_reply && answer.reply.response.status != 503)) {
+      const uint16_t status = answer.reply.response.status;
+      const bool refuses = status == 503 || (status == 409 && errand.attempts_not_refused > 1);
+      is_refused |= is_reply && refuses;
+      if (answer.verdict == gateway::Verdict::kSaved || (is_reply && !refuses)) {
         run_.narration.violation("guest {} is held, and took {:x}", guest_, errand.order.token);
       }
     };

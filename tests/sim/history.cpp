@@ -54,10 +54,9 @@ bool History::meets_trouble(const Errand& errand) const {
   });
 }
 
-// An input that has had its 202 may still find the guest held, and be delivered only as a repeat.
 std::optional<Instant> History::sure_of_delivery(const Errand& errand) const {
   if (errand.is_orphaned) return std::nullopt;
-  return meets_trouble(errand) ? errand.answered : errand.acknowledged;
+  return errand.acknowledged;
 }
 
 void History::note_held(const Errand& errand) const {

@@ -37,7 +37,7 @@ class History {
   void inherit_upgrades(const History& original, Instant began);
   void note_reply(Errand& errand, const Response& response, Instant now);
   void note_call(uint64_t number, ByteView body);
-  // It got the 503 of a guest that is held.
+  // It got the 409 or the 503 of a guest that is held.
   void note_held(const Errand& errand) const;
   const Errand& errand_behind(ByteView call) const;
 

@@ -4,6 +4,9 @@
 
 #define EXPORT(name) __attribute__((export_name(#name)))
 
+// Below the 1 MiB with which it is linked.
+enum { kMostStack = 768 << 10 };
+
 static tercet_text result;
 
 EXPORT(allocate) char* allocate_source(size_t size) { return calloc(size + 1, 1); }
@@ -12,11 +15,14 @@ EXPORT(result_size) size_t result_size(void) { return result.size; }
 
 // The result is the bytecode if this returns true, and otherwise the error.
 EXPORT(compile) bool compile(const char* source, size_t size) {
-  JSContext* js = JS_NewContext(JS_NewRuntime());
+  JSRuntime* runtime = JS_NewRuntime();
+  JS_SetMaxStackSize(runtime, kMostStack);
+  JSContext* js = JS_NewContext(runtime);
   const JSValue program =
       JS_Eval(js, source, size, "bundle.js", JS_EVAL_FLAG_STRICT | JS_EVAL_FLAG_COMPILE_ONLY);
   if (!JS_IsException(program)) {
-    result.data = (const char*)JS_WriteObject(js, &result.size, program, JS_WRITE_OBJ_BYTECODE);
+    result.data = (const char*)JS_WriteObject(js, &result.size, program,
+                                              JS_WRITE_OBJ_BYTECODE | JS_WRITE_OBJ_STRIP_SOURCE);
     return true;
   }
   const JSValue global = JS_GetGlobalObject(js);

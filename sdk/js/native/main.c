@@ -1,5 +1,6 @@
 // The guest's main loop. It runs the bundled program, and then gives each of Tercet's events to the
 // hook that web/serve.js has set for it. After each, all promises that can settle do.
+#include <malloc.h>
 #include <math.h>
 #include <stdio.h>
 
@@ -33,7 +34,7 @@ NATIVE(wake_at) {
 // The hooks catch what a handler throws, so this is for a program that fails to start.
 static _Noreturn void die_of_exception(JSContext* js) {
   const JSValue error = JS_GetException(js);
-  const JSValue stack = JS_IsError(js, error) ? JS_GetPropertyStr(js, error, "stack") : JS_NULL;
+  const JSValue stack = JS_IsError(error) ? JS_GetPropertyStr(js, error, "stack") : JS_NULL;
   fprintf(stderr, "Uncaught %s\n%s", JS_ToCString(js, error),
           JS_IsString(stack) ? JS_ToCString(js, stack) : "");
   exit(1);
@@ -46,7 +47,6 @@ static void finish_task(JSContext* js, JSValue result) {
   for (int ran; (ran = JS_ExecutePendingJob(JS_GetRuntime(js), &failed));) {
     if (ran < 0) die_of_exception(failed);
   }
-  collect_young_cycles(JS_GetRuntime(js));
 }
 
 static void call_hook(JSContext* js, JSValueConst hook, int count, JSValue* arguments) {
@@ -56,7 +56,7 @@ static void call_hook(JSContext* js, JSValueConst hook, int count, JSValue* argu
 }
 
 static void track_rejection(JSContext* js, JSValueConst promise, JSValueConst reason,
-                            JS_BOOL is_handled, __attribute__((unused)) void* unused) {
+                            bool is_handled, __attribute__((unused)) void* unused) {
   JSValueConst arguments[] = {promise, reason, JS_NewBool(js, is_handled)};
   JS_FreeValue(js, JS_Call(js, on_rejection, JS_UNDEFINED, 3, arguments));
 }
@@ -80,8 +80,32 @@ static void dispatch(JSContext* js, const tercet_event* event) {
       (JSValue[]){id, new_string(js, event->method), new_string(js, event->target), lines, body});
 }
 
+// Running out of memory is a trap, so that Tercet takes the request back. An exception would leave
+// it half done.
+static void* or_trap(void* memory) {
+  if (memory) return memory;
+  fputs("JavaScript has run out of memory. Deploy it with a larger --memory-mib.\n", stderr);
+  __builtin_trap();
+}
+
+#define UNUSED __attribute__((unused))
+static void* allocate(UNUSED void* user, size_t size) { return or_trap(malloc(size)); }
+static void* allocate_zeros(UNUSED void* user, size_t count, size_t size) {
+  return or_trap(calloc(count, size));
+}
+static void* reallocate(UNUSED void* user, void* block, size_t size) {
+  return or_trap(realloc(block, size));
+}
+static void deallocate(UNUSED void* user, void* block) { free(block); }
+static size_t size_of_block(const void* block) { return malloc_usable_size((void*)block); }
+
 static JSContext* start(const char* guest_name) {
-  JSRuntime* runtime = JS_NewRuntime();
+  static const JSMallocFunctions kAllocator = {.js_calloc = allocate_zeros,
+                                               .js_malloc = allocate,
+                                               .js_free = deallocate,
+                                               .js_realloc = reallocate,
+                                               .js_malloc_usable_size = size_of_block};
+  JSRuntime* runtime = JS_NewRuntime2(&kAllocator, NULL);
   JS_SetMaxStackSize(runtime, kMostStack);
   JS_SetHostPromiseRejectionTracker(runtime, track_rejection, NULL);
   JSContext* js = JS_NewContext(runtime);

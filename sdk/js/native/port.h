@@ -1,25 +1,20 @@
-// What QuickJS needs of a C library and WASI's lacks. It is included before each of its sources.
+// It is included before each of QuickJS's sources.
 #ifndef TERCET_JS_PORT_H
 #define TERCET_JS_PORT_H
 
-#include <fenv.h>
+// The C library's headers need `__wasi__`, so they come first.
+#include <errno.h>
 #include <malloc.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/time.h>
+#include <time.h>
+#include <unistd.h>
 
-// That name selects an engine with no threads and no computed goto, which WebAssembly lacks too.
+// Built for WASI, QuickJS never checks its stack, and deep recursion would be a trap and not an
+// exception. The other name selects an engine that does check, with no threads and no computed
+// goto, which WebAssembly lacks.
+#undef __wasi__
 #define EMSCRIPTEN
-#define CONFIG_STACK_CHECK
-
-// WebAssembly only rounds to the nearest, and toFixed() needs the other two ways to break a tie.
-#define FE_DOWNWARD 1
-#define FE_UPWARD 2
-int port_set_rounding(int direction);
-#define fesetround port_set_rounding
-
-// Rounds in that direction, and writes integers without the cost of the general function.
-int port_snprintf(char* buffer, size_t size, const char* format, ...);
-#define snprintf port_snprintf
 
 #endif  // TERCET_JS_PORT_H

@@ -22,9 +22,6 @@ void define_digest_functions(JSContext* js, JSValueConst native);
 void define_file_functions(JSContext* js, JSValueConst native);
 void define_store_functions(JSContext* js, JSValueConst native);
 
-// See tuning/young_cycles.h.
-void collect_young_cycles(JSRuntime* runtime);
-
 // The bytes of a JavaScript value, which are let go at the end of the variable's scope.
 typedef struct {
   JSContext* js;  // Null unless `text` is a string's.

@@ -50,13 +50,22 @@ struct CallResult {
   TERCET_FIELDS(call, response)
 };
 
+// An input's batch and its place in that batch, as one number that sorts in delivery order.
+using InputId = uint64_t;
+
+// From Format::kThird on, a halted guest keeps its requests for the program that revives it. With
+// this its gateway says that one of them has had no 202 and will get none, so it may get 503.
+struct Dismissal {
+  InputId request = 0;
+
+  TERCET_FIELDS(request)
+};
+
 // A batch is encoded Inputs, back to back.
-using Input = std::variant<ClientInput, CallResult>;
+using Input = std::variant<ClientInput, CallResult, Dismissal>;
 // The numbers of the calls whose results a batch holds.
 std::vector<uint64_t> calls_answered_in(ByteView batch);
 
-// An input's batch and its place in that batch, as one number that sorts in delivery order.
-using InputId = uint64_t;
 constexpr size_t kMaxBatchInputs = 1 << 12;
 constexpr InputId input_id(Index batch, size_t place) { return batch * kMaxBatchInputs + place; }
 constexpr Index batch_of(InputId input) { return input / kMaxBatchInputs; }

@@ -20,6 +20,10 @@ constexpr Response kKeyTooNew = TERCET_PROBLEM(
 constexpr Response kTooManyRepeats =
     TERCET_PROBLEM(409, "Conflict", "idempotency_error",
                    "The first request with this key is still unanswered. Repeat it later.");
+constexpr Response kKept = TERCET_PROBLEM(
+    409, "Conflict", "idempotency_error",
+    "The first request with this key is saved, and waits for the guest to be revived. Repeat it "
+    "later, with the same key.");
 constexpr Response kKeyTooOld = TERCET_PROBLEM(
     410, "Gone", "idempotency_error",
     "The Idempotency-Key is older than the replies that are remembered, so this request was not "
@@ -50,7 +54,7 @@ constexpr Response kHalted = TERCET_PROBLEM(503, "Service Unavailable", "api_err
 // Whether it is one of those that are not remembered under the request's key, and so never
 // replayed.
 inline bool is_refusal(const Response& response) {
-  static constexpr Response kRefusals[] = {kKeyTooNew,    kTooManyRepeats, kKeyTooOld,
+  static constexpr Response kRefusals[] = {kKeyTooNew,    kTooManyRepeats, kKept,  kKeyTooOld,
                                            kOtherRequest, kOtherCaller,    kHalted};
   return std::ranges::count(kRefusals, response.body, &Response::body) > 0;
 }

@@ -148,8 +148,14 @@ bool GuestFrontend::takes_results(RealTime now) const {
   return !why || why == protocol::Congestion::kBacklog;
 }
 
+// In an older format the replicas refuse every request to a halted guest by themselves.
+bool GuestFrontend::has_dismissals() const {
+  return halt_voted_ && pending_.has_dismissals() &&
+         std::max(spec_.format, sequencer_.format()) >= Format::kThird;
+}
+
 bool GuestFrontend::has_inputs_for(RealTime tick) const {
-  return (!quiescing_ && pending_.has_inputs_for(tick)) ||
+  return (!quiescing_ && pending_.has_inputs_for(tick)) || has_dismissals() ||
          (calls_.has_results_for(tick) && takes_results(tick));
 }
 
@@ -164,7 +170,8 @@ void GuestFrontend::seal(RealTime now) {
   const RealTime tick = round_down(now, spec_.timing.tick);
   if (!has_inputs_for(tick) || !sequencer_.takes_batch(now)) return sequencer_.seal_if_needed(now);
 
-  const auto results = takes_results(tick) ? calls_.take_results(tick) : OutboundCalls::Results{};
+  auto results = takes_results(tick) ? calls_.take_results(tick) : OutboundCalls::Results{};
+  if (has_dismissals()) results.count += pending_.take_dismissals(results.inputs);
   // Those who are already in may be waiting for these results.
   if (quiescing_) pending_.hold_back();
   auto batch = pending_.take_batch(tick, results.inputs, results.count);
@@ -233,7 +240,7 @@ std::optional<RealTime> GuestFrontend::next_tick(std::optional<RealTime> for_egr
 
   RealTime next = sequencer_.next_wake(now).value_or(RealTime::max());
   const auto by = [&](RealTime time) { next = std::min(next, time); };
-  if (pending_.has_unsealed() || calls_.has_results()) by(now);
+  if (pending_.has_unsealed() || calls_.has_results() || has_dismissals()) by(now);
   if (for_egress) by(*for_egress);
   if (drained_) by(drain_until_);
   if (const auto sealed = pending_.oldest_sealed()) by(*sealed + options_.reply_timeout);
@@ -279,6 +286,7 @@ void GuestFrontend::on_voted(Output output) {
       break;
     case OutputKind::kHalt:
       halt_voted_ = true;
+      notice_halt();
       break;
     case OutputKind::kUpgrade:
       voted_upgrade_ = output.id;

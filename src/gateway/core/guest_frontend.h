@@ -68,6 +68,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void set_members(std::vector<Member> members);
   RealTime note_arrival(RealTime received);
   bool takes_results(RealTime now) const;
+  bool has_dismissals() const;
   bool has_inputs_for(RealTime tick) const;
   void seal(RealTime now);
   void notice_halt();

@@ -9,8 +9,9 @@ namespace tercet::gateway {
 namespace {
 
 constexpr size_t kFullBatchBytes = 2 << 20;
-// The rest of a batch's places are kept for the results of calls.
+// The rest of a batch's places are kept for the results of calls, and for dismissals.
 constexpr size_t kMaxBatchClients = kMaxBatchInputs / 2;
+constexpr size_t kMaxBatchDismissals = kMaxBatchInputs / 4;
 constexpr size_t kMaxReserve = 64 << 10;
 
 }  // namespace
@@ -152,6 +153,7 @@ void PendingRequests::sealed_as(const protocol::Entry& entry, RealTime now) {
   batch.sealed_inputs = entry.inputs;
   last_sealed_ = entry.index;
   if (batch.acknowledges) unacknowledged_.push_back(entry.index);
+  if (!acknowledging_) note_unacknowledged(batch);
   drop_answered();
 }
 
@@ -249,6 +251,22 @@ void PendingRequests::stop_acknowledging() {
   for (Batch& batch : unsealed_) await_replies(batch);
   for (const Index index : unacknowledged_) await_replies(*find(index));
   std::erase_if(unacknowledged_, [&](Index index) { return !find(index)->acknowledges; });
+  for (const Batch& batch : sealed_) note_unacknowledged(batch);
+}
+
+void PendingRequests::note_unacknowledged(const Batch& batch) {
+  for (size_t place = 0; place < batch.clients.size(); ++place) {
+    const Client& client = batch.clients[place];
+    if (client.respond && !client.has_reply) to_dismiss_.push_back(input_id(batch.id.index, place));
+  }
+}
+
+size_t PendingRequests::take_dismissals(Bytes& inputs) {
+  size_t count = 0;
+  for (; !to_dismiss_.empty() && count < kMaxBatchDismissals; to_dismiss_.pop_front(), ++count) {
+    encode_to(inputs, Input(Dismissal{to_dismiss_.front()}));
+  }
+  return count;
 }
 
 std::optional<RealTime> PendingRequests::oldest_sealed() const {
@@ -270,6 +288,7 @@ void PendingRequests::abandon_sealed(RealTime sealed_before, ByteView reason) {
 void PendingRequests::drop_answered() {
   while (!sealed_.empty() && sealed_.front().waiting == 0) sealed_.pop_front();
   overdue_.forget_before(first_awaited());
+  while (!to_dismiss_.empty() && to_dismiss_.front() < first_awaited()) to_dismiss_.pop_front();
 }
 
 }  // namespace tercet::gateway

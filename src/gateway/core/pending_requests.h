@@ -66,9 +66,13 @@ class PendingRequests {
   bool acknowledge_next(Index saved, RealTime leave_at,
                         const std::function<void(const trace::Acknowledged&)>& trace);
 
-  // The guest has halted, so that an input is saved no longer means that it will be delivered.
-  // From now on clients get the replica's reply instead, unless that has gone by already.
+  // The guest has halted, so clients are no longer told that their inputs are saved. From now on
+  // they get the replica's reply instead, unless that has gone by already.
   void stop_acknowledging();
+  // From then on: whether the replicas have yet to hear of some client that it will get no 202.
+  bool has_dismissals() const { return !to_dismiss_.empty(); }
+  // Appends some of those as inputs, and returns how many.
+  size_t take_dismissals(Bytes& inputs);
 
   // When the client that has waited longest was sealed.
   std::optional<RealTime> oldest_sealed() const;
@@ -117,6 +121,7 @@ class PendingRequests {
   const Batch* find(Index batch) const;
   Batch* find(Index batch) { return const_cast<Batch*>(std::as_const(*this).find(batch)); }
   void drop_answered();
+  void note_unacknowledged(const Batch& batch);
   void answer_all(Batch batch, const Answer& answer);
 
   UsageMeter& usage_;
@@ -124,6 +129,7 @@ class PendingRequests {
   std::deque<Batch> sealed_;
   std::deque<Index> unacknowledged_;
   bool acknowledging_ = true;
+  std::deque<InputId> to_dismiss_;  // Of clients in `sealed_`, in order.
   Index last_sealed_ = 0;
   OverdueRequests overdue_;
   Index last_overdue_ = 0;

@@ -11,12 +11,19 @@ constexpr size_t kLeastSparePages = 64;
 }  // namespace
 
 Result<> UndoLog::restore(State state) {
-  if (state.pages_in_use < state.copied.size() || state.pages_in_use > UINT32_MAX) {
+  if (state.pages_in_use < state.outer.value.copied.size() + state.copied.size() ||
+      state.pages_in_use > UINT32_MAX) {
     return fail("the undo log is malformed");
   }
   TERCET_TRY(copies_.set_capacity(std::max(copies_.capacity(), state.pages_in_use * kPageSize)));
   copies_.grow_to(state.pages_in_use * kPageSize);
   watch(state.is_recording ? this : nullptr);
+  TERCET_TRY(note_watched(state));
+  state_ = std::move(state);
+  return {};
+}
+
+Result<> UndoLog::note_watched(const State& state) {
   for (const auto* pages : {&state.copied, &state.zeros}) {
     for (const PageId page : *pages) {
       PagedMemory* owner = owner_of(page);
@@ -24,7 +31,6 @@ Result<> UndoLog::restore(State state) {
       TERCET_TRY(owner->note_watched(page));
     }
   }
-  state_ = std::move(state);
   return {};
 }
 
@@ -40,6 +46,20 @@ void UndoLog::end() {
   watch(nullptr);
 }
 
+void UndoLog::nest() {
+  state_.outer.value = {std::exchange(state_.copied, {}), std::exchange(state_.zeros, {})};
+  watch(this);
+}
+
+void UndoLog::unnest() {
+  state_.copied = std::exchange(state_.outer.value.copied, {});
+  state_.zeros = std::exchange(state_.outer.value.zeros, {});
+  keep_only(std::max(kLeastSparePages, state_.copied.size()));
+  state_.is_recording = true;
+  watch(this);
+  TERCET_CHECK(note_watched(state_).has_value());
+}
+
 bool UndoLog::undo(size_t most_pages) {
   if (std::exchange(state_.is_recording, false)) watch(nullptr);
   for (; most_pages > 0 && size() > 0; --most_pages) {
@@ -47,7 +67,7 @@ bool UndoLog::undo(size_t most_pages) {
     std::vector<PageId>& pages = is_zeros ? state_.zeros : state_.copied;
     const PageId page = pages.back();
     pages.pop_back();
-    const ByteView content = is_zeros ? "" : copies_.read(pages.size() * kPageSize, kPageSize);
+    const ByteView content = is_zeros ? "" : copies_.read(next_copy() * kPageSize, kPageSize);
     TERCET_CHECK(owner_of(page)->put_page(page, content).has_value());
   }
   return size() == 0;
@@ -55,8 +75,8 @@ bool UndoLog::undo(size_t most_pages) {
 
 void UndoLog::before_first_write(PageId page, ByteView content) {
   if (is_zero_page(content.data())) return state_.zeros.push_back(page);
-  make_room(state_.copied.size() + 1);
-  copies_.write(state_.copied.size() * kPageSize, content);
+  make_room(next_copy() + 1);
+  copies_.write(next_copy() * kPageSize, content);
   state_.copied.push_back(page);
 }
 
@@ -67,17 +87,23 @@ void UndoLog::watch(Watcher* watcher) {
 void UndoLog::forget(size_t spare_pages) {
   state_.copied.clear();
   state_.zeros.clear();
-  if (state_.pages_in_use <= spare_pages) return;
-  state_.pages_in_use = spare_pages;
-  copies_.discard(spare_pages * kPageSize);
+  state_.outer = {};
+  keep_only(spare_pages);
 }
 
-// Its capacity falls short only once an upgrade has raised the guest's limits.
+void UndoLog::keep_only(size_t pages) {
+  if (state_.pages_in_use <= pages) return;
+  state_.pages_in_use = pages;
+  copies_.discard(pages * kPageSize);
+}
+
+// Its capacity falls short only once an upgrade has raised the guest's limits, or after nest().
 void UndoLog::make_room(size_t pages) {
   if (pages <= state_.pages_in_use) return;
   state_.pages_in_use = pages;
   if (pages * kPageSize > copies_.capacity()) {
-    TERCET_CHECK(copies_.set_capacity(2 * pages * kPageSize).has_value());
+    TERCET_CHECK(copies_.set_capacity(2 * pages * kPageSize).has_value() ||
+                 copies_.set_capacity(pages * kPageSize).has_value());
   }
   copies_.grow_to(pages * kPageSize);
 }

@@ -6,22 +6,32 @@
 
 #include <vector>
 
+#include "common/base/format.h"
 #include "guest/memory/paged_memory.h"
 
 namespace tercet::memory {
 
 class UndoLog final : private PagedMemory::Watcher {
  public:
+  // What it had when nest() was called. Those copies lie before the others.
+  struct Outer {
+    std::vector<PageId> copied;
+    std::vector<PageId> zeros;
+
+    TERCET_FIELDS(copied, zeros)
+  };
   struct State {
     bool is_recording = false;
     std::vector<PageId> copied;  // In the order of their copies.
     std::vector<PageId> zeros;   // These need none.
     uint64_t pages_in_use = 0;   // By copies, stale ones included.
+    Since<Format::kThird, Outer> outer;
 
-    TERCET_FIELDS(is_recording, copied, zeros, pages_in_use)
+    TERCET_FIELDS(is_recording, copied, zeros, pages_in_use, outer)
   };
 
-  // The memories must outlive it. The span of `copies` must be as large as the others' together.
+  // The memories must outlive it. The span of `copies` must be as large as the others' together,
+  // and twice that for nest().
   UndoLog(std::vector<PagedMemory*> watched, PagedMemory& copies)
       : watched_(std::move(watched)), copies_(copies) {}
   UndoLog(const UndoLog&) = delete;
@@ -38,6 +48,10 @@ class UndoLog final : private PagedMemory::Watcher {
   void begin();
   // Forgets what it has.
   void end();
+  // While it records: sets aside what it has, and records from now on. Only once.
+  void nest();
+  // Once all since nest() is undone: goes on as if that had never been called.
+  void unnest();
   // Stops recording, and puts back up to `most_pages`. True if that leaves none.
   bool undo(size_t most_pages);
 
@@ -45,7 +59,11 @@ class UndoLog final : private PagedMemory::Watcher {
   void before_first_write(PageId page, ByteView content) override;
   void watch(Watcher* watcher);
   void forget(size_t spare_pages);
+  void keep_only(size_t pages);
   void make_room(size_t pages);
+  Result<> note_watched(const State& state);
+  // Where the copy of the next page to be listed would lie.
+  size_t next_copy() const { return state_.outer.value.copied.size() + state_.copied.size(); }
   PagedMemory* owner_of(PageId page) const;
 
   const std::vector<PagedMemory*> watched_;

@@ -24,8 +24,17 @@ class Clock {
     return base_time_ + Duration(since / mips_ * 1000 + since % mips_ * 1000 / mips_);
   }
 
-  // The first count at which it is `time` or later. For a time that is days away, an earlier count.
-  uint64_t count_at(VirtualTime time) const { return base_count_ + worth(time - base_time_); }
+  // The first count at which it is `time` or later, or the largest if there is none. A guest that
+  // is never idle makes no jump, so the span since the last may be its whole life.
+  uint64_t count_at(VirtualTime time) const {
+    const uint64_t span = time > base_time_ ? (time - base_time_).count() : 0;
+    uint64_t count = 0;
+    const bool overflows =
+        __builtin_mul_overflow(span / 1000, mips_, &count) ||
+        __builtin_add_overflow(count, (span % 1000 * mips_ + 999) / 1000, &count) ||
+        __builtin_add_overflow(count, base_count_, &count);
+    return overflows ? UINT64_MAX : count;
+  }
 
   // The fewest instructions that take `span`, or a day if that is less.
   uint64_t worth(Duration span) const {

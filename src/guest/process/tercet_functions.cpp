@@ -42,6 +42,10 @@ EventContent content_of(const GuestEvent& event) {
                  [](const CallResult& result) {
                    const auto& [status, headers, body] = result.response;
                    return EventContent{EventContent::kCallResult, status, {"", "", headers, body}};
+                 },
+                 // Only a forged backup gives a guest one of these.
+                 [](const Dismissal&) {
+                   return EventContent{EventContent::kRequest, 0, {}};
                  }},
       Decoder(event.input.view()).take<Input>());
 }

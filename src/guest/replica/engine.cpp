@@ -33,8 +33,9 @@ struct Engine::Core {
   KeyTable::State keys;
   RandomStreams::State streams;
   Plain plain;
+  Since<Format::kThird, KeptRequests::State> kept;
 
-  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, plain)
+  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, plain, kept)
 };
 
 Result<std::unique_ptr<Engine>> Engine::open(Executables& executables, const GuestSpec& spec,
@@ -66,6 +67,7 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       key_hasher_(spec, core.keys.inherited_seed),
       supervisor_(spec, executables, memories, *this),
       inbox_(core.inbox),
+      kept_(core.kept.value),
       requests_(core.requests),
       keys_(spec, memories, std::move(core.keys)),
       streams_(spec.seed, std::move(core.streams)),
@@ -75,8 +77,20 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
 }
 
 Bytes Engine::save() const {
-  return encode(Core{format_, supervisor_.state(), inbox_.state(), requests_.state(), keys_.state(),
-                     streams_.state(), plain_});
+  return encode(Core{format_,
+                     supervisor_.state(),
+                     inbox_.state(),
+                     requests_.state(),
+                     keys_.state(),
+                     streams_.state(),
+                     plain_,
+                     {kept_.state()}});
+}
+
+void Engine::raise_format(Format format) {
+  // The older formats' journals may lack what a refused upgrade charged.
+  if (format_ < Format::kThird && format >= Format::kThird) supervisor_.note_interruption();
+  format_ = std::max(format_, format);
 }
 
 void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
@@ -153,7 +167,7 @@ VirtualTime Engine::next_step() const {
   if (supervisor_.is_busy()) [[unlikely]] {
     return supervisor_.is_serving() ? next_step_to_finish() : supervisor_.next_step();
   }
-  if (process().phase() == Phase::kRunning || takes_up_aside()) return now;
+  if (process().phase() == Phase::kRunning || takes_up_kept() || takes_up_aside()) return now;
   const VirtualTime event = takes_input_next() ? inbox_.next_time() : process().deadline();
   return std::max(now, std::min(event, streams_.inherits_until()));
 }
@@ -181,6 +195,10 @@ bool Engine::takes_up_aside() const {
   return inbox_.has_aside() && process().phase() != Phase::kSleeping && takes_requests();
 }
 
+bool Engine::takes_up_kept() const {
+  return !kept_.empty() && process().phase() == Phase::kWaiting && takes_requests();
+}
+
 bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   if (has_answers_due()) {
     give_due_answer(time);
@@ -189,6 +207,8 @@ bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
     step_to_finish(time, horizon, limit);
   } else if (process().phase() == Phase::kRunning) {
     supervisor_.run(horizon, limit);
+  } else if (takes_up_kept()) [[unlikely]] {
+    take_kept(time);
   } else if (takes_up_aside()) [[unlikely]] {
     inbox_.put_back_first();
     look_ahead();
@@ -243,6 +263,15 @@ ExportedCore Engine::export_core() {
 // A restored guest carries out what waits, however old its key is by then. So a request that this
 // guest is going to refuse for its key's age is left out: it may have been carried out before.
 void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
+  Bytes requests;
+  size_t count = 0;
+  for (const KeptRequests::Kept& request : kept_.state()) {
+    core.streams.waiting.push_back(streams.seed_of(request.stream));
+    requests += request.encoded.view();
+    if (++count % kMaxBatchInputs == 0) core.batches.emplace_back(std::exchange(requests, {}));
+  }
+  if (!requests.empty()) core.batches.emplace_back(std::move(requests));
+
   Inbox::State waiting = inbox_.state();
   waiting.batches.insert(waiting.batches.begin(), waiting.aside.begin(), waiting.aside.end());
   for (const Inbox::Batch& batch : waiting.batches) {
@@ -250,6 +279,7 @@ void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
     Bytes kept;
     for (Inbox inbox({.batches = {batch}}); inbox.peek() != nullptr;) {
       const Inbox::Taken taken = *inbox.take();
+      if (std::holds_alternative<Dismissal>(taken.input)) continue;
       if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
         const RandomStreams::Seed seed = streams.seed_of(streams.next_request());
         if (batch_of(taken.id) != kImportedBatch && !request->key.empty() &&
@@ -279,11 +309,13 @@ bool Engine::is_about_to_crash() {
   return supervisor_.plain().stage == Supervisor::Stage::kReplaying;
 }
 
-Bytes Engine::core_from(ExportedCore exported, KeyTable::State keys) {
+Bytes Engine::core_from(ExportedCore exported, KeyTable::State keys, Format format) {
   constexpr Response kUnknown{
       .body = "the guest was restored from a backup, so the outcome of this call is unknown"};
   const std::vector<uint64_t> open_calls = exported.streams.call_numbers();
-  Core core{.supervisor = {.plain = {.was_ready = exported.was_ready},
+  // The release that knew two formats began every restored guest in the first.
+  Core core{.format = format >= Format::kThird ? format : Format::kFirst,
+            .supervisor = {.plain = {.was_ready = exported.was_ready},
                            .process = std::move(exported.process)},
             .requests = std::move(exported.requests),
             .keys = std::move(keys),
@@ -426,6 +458,7 @@ void Engine::give_due_answer(VirtualTime now) {
   Owed& owed = plain_.owed;
   if (owed.repeats.empty() && plain_.crashed != 0) {
     answer(std::exchange(plain_.crashed, 0), problem::kCrashed, now);
+    plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
     return;
   }
   if (owed.repeats.empty()) {
@@ -459,6 +492,9 @@ void Engine::take_input(VirtualTime now) {
   if (std::holds_alternative<ClientInput>(taken->input)) {
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
+  if (const auto* dismissal = std::get_if<Dismissal>(&taken->input)) {
+    return dismiss(dismissal->request, now);
+  }
   take_result(std::get<CallResult>(taken->input), std::move(taken->encoded));
 }
 
@@ -475,22 +511,37 @@ void Engine::take_result(const CallResult& result, SharedBytes encoded) {
 void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                           VirtualTime now) {
   const RandomStreams::Stream stream = streams_.next_request();
-  if (key && settle_by_key(id, *key, now)) return;
-  if (is_halted()) return send(id, problem::kHalted, now);
+  // A request that came with a backup was saved in time, however long the backup has lain.
+  if (key && settle_by_key(id, *key, /*is_judged=*/batch_of(id) == kImportedBatch, now)) return;
+  if (is_halted() && format_ < Format::kThird) return send(id, problem::kHalted, now);
+  if (is_halted()) return kept_.add({id, key, stream, std::move(encoded)});
   streams_.begin(stream, now);
   supervisor_.give_request({requests_.open(id, key), std::move(encoded)});
 }
 
+// Its key was young enough when it came, however long the guest has been held since.
+void Engine::take_kept(VirtualTime now) {
+  KeptRequests::Kept request = kept_.take_first();
+  process().charge(cost::kInput + cost::of_bytes(request.encoded.size()));
+  if (request.key && settle_by_key(request.id, *request.key, /*is_judged=*/true, now)) return;
+  streams_.begin(request.stream, now);
+  supervisor_.give_request({requests_.open(request.id, request.key), std::move(request.encoded)});
+}
+
+// A client who collects the reply to a request that is kept must not hear that it was dropped.
+void Engine::dismiss(InputId id, VirtualTime now) {
+  const std::optional<KeptRequests::Kept> request = kept_.remove(id);
+  if (!request) return;
+  send(id, request->key && kept_.has(*request->key) ? problem::kKept : problem::kHalted, now);
+}
+
 // False if the key is new, so that the request is the guest's to answer.
-bool Engine::settle_by_key(InputId id, const Key& key, VirtualTime now) {
+bool Engine::settle_by_key(InputId id, const Key& key, bool is_judged, VirtualTime now) {
   const OpenRequests::Open* unanswered = requests_.find(key);
   Bytes response;
   KeyTable::Finding finding =
       unanswered ? KeyTable::compare(*unanswered->key, key) : keys_.find(key, now, response);
-  // A request that came with a backup was saved in time, however long the backup has lain.
-  if (finding == KeyTable::Finding::kNew && batch_of(id) != kImportedBatch) {
-    finding = keys_.judge_age(key, now);
-  }
+  if (finding == KeyTable::Finding::kNew && !is_judged) finding = keys_.judge_age(key, now);
   switch (finding) {
     case KeyTable::Finding::kNew:
       return false;

@@ -13,6 +13,7 @@
 #include "common/model/lifecycle.h"
 #include "guest/replica/exported_core.h"
 #include "guest/replica/inbox.h"
+#include "guest/replica/kept_requests.h"
 #include "guest/replica/key_table.h"
 #include "guest/replica/log_tail.h"
 #include "guest/replica/memories.h"
@@ -40,7 +41,7 @@ class Engine final : private Supervisor::Effects {
   void skip_to(VirtualTime time);
   std::optional<VirtualTime> oldest_waiting() const;
   void set_clocks(const ClockSetting& clocks);
-  void raise_format(Format format) { format_ = std::max(format_, format); }
+  void raise_format(Format format);
   std::vector<Output> open_outputs() const;
   // `fits` says whether its limits are allowed.
   void upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits);
@@ -50,6 +51,7 @@ class Engine final : private Supervisor::Effects {
 
   uint64_t instructions() const { return process().instructions(); }
   const Inbox& inbox() const { return inbox_; }
+  const KeptRequests& kept() const { return kept_; }
   // guest::kNever if there is none, given no more deliveries.
   VirtualTime next_step() const;
   // As the Process's.
@@ -65,7 +67,7 @@ class Engine final : private Supervisor::Effects {
   // As Replica's.
   bool is_about_to_crash();
   // What open() takes. `exported` has been checked, and its process imported.
-  static Bytes core_from(ExportedCore exported, KeyTable::State keys);
+  static Bytes core_from(ExportedCore exported, KeyTable::State keys, Format format);
   // Once it has been opened from that. It refuses what only an engine can judge.
   Result<> finish_import();
 
@@ -110,6 +112,7 @@ class Engine final : private Supervisor::Effects {
   std::optional<uint64_t> call(const Call& call) override;
   void log(ByteView text) override;
   guest::Draw draw() override;
+  Format format() const override { return format_; }
   void tell_tenant(ByteView text, VirtualTime at) override;
   void on_contained(uint64_t request) override;
   void on_memory_lost() override;
@@ -124,6 +127,7 @@ class Engine final : private Supervisor::Effects {
   bool takes_requests() const;
   bool takes_input_next() const;
   bool takes_up_aside() const;
+  bool takes_up_kept() const;
 
   // False if others should have the thread now, whatever is left of the budget.
   bool step(VirtualTime time, VirtualTime horizon, uint64_t limit);
@@ -140,9 +144,11 @@ class Engine final : private Supervisor::Effects {
   void take_result_or_set_aside(VirtualTime now);
   void take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                     VirtualTime now);
+  void take_kept(VirtualTime now);
+  void dismiss(InputId id, VirtualTime now);
   void take_result(const CallResult& result, SharedBytes encoded);
   void export_inbox(RandomStreams streams, ExportedCore& core) const;
-  bool settle_by_key(InputId id, const Key& key, VirtualTime now);
+  bool settle_by_key(InputId id, const Key& key, bool is_judged, VirtualTime now);
 
   bool answer(uint64_t request, const Response& response, VirtualTime at);
   void send(InputId id, const Response& response, VirtualTime at);
@@ -159,6 +165,7 @@ class Engine final : private Supervisor::Effects {
   KeyHasher key_hasher_;
   Supervisor supervisor_;
   Inbox inbox_;
+  KeptRequests kept_;
   OpenRequests requests_;
   KeyTable keys_;
   RandomStreams streams_;

@@ -6,16 +6,20 @@
 #include "guest/replica/key_table.h"
 
 namespace tercet::replica {
+namespace {
+
+// Each memory has room among the page ids for the most that any upgrade could ask.
+constexpr size_t kSpan = size_t{Memories::kMaxGuestMebibytes} << 20;
+constexpr PageId kFirstKeyPage = kSpan / kPageSize;
+constexpr PageId kFirstHistoryPage = 2 * kFirstKeyPage;
+constexpr PageId kFirstFilePage = 3 * kFirstKeyPage;
+constexpr PageId kFirstUndoPage = 8 * kFirstKeyPage;
+
+}  // namespace
 
 static_assert(files::Volume::memory_for(1) <= ReplicaMemory::kFilePagesPerMib);
 
 Result<Memories> Memories::reserve(const GuestSpec& spec) {
-  // Each has room among the page ids for the most that any upgrade could ask.
-  constexpr size_t kSpan = size_t{kMaxGuestMebibytes} << 20;
-  constexpr PageId kFirstKeyPage = kSpan / kPageSize;
-  constexpr PageId kFirstHistoryPage = 2 * kFirstKeyPage;
-  constexpr PageId kFirstFilePage = 3 * kFirstKeyPage;
-  constexpr PageId kFirstUndoPage = 8 * kFirstKeyPage;
   const memory::PageHasher hasher(spec.seed);
   auto guest = memory::PagedMemory::reserve(ReplicaMemory(spec).guest, 0, hasher, kSpan);
   TERCET_TRY(guest);
@@ -61,6 +65,11 @@ void Memories::discard_free_blocks() const {
     while (end < pages && !volume.is_in_use(end)) ++end;
     files->discard(first * kPageSize, end * kPageSize);
   }
+}
+
+ByteView Memories::file_page(PageId page) const {
+  const size_t offset = size_t{page - kFirstFilePage} * kPageSize;
+  return files->contains(offset, kPageSize) ? files->read(offset, kPageSize) : ByteView();
 }
 
 Result<> Memories::apply(const Delta& delta) {

@@ -25,6 +25,9 @@ struct Memories {
   // What deleted files have left. A file that carried a program's state is as large as that state.
   void discard_free_blocks() const;
 
+  // What a page of the files holds now. Empty stands for zeros.
+  ByteView file_page(PageId page) const;
+
   // Those that a process writes to.
   std::vector<memory::PagedMemory*> undoable() const { return {guest.get(), files.get()}; }
   std::array<memory::PagedMemory*, 5> all() const {

@@ -231,10 +231,12 @@ std::optional<VirtualTime> Replica::next_activity() const {
 }
 
 size_t Replica::backlog(VirtualTime before) const {
-  return parts_->engine->inbox().bytes_before(before);
+  return parts_->engine->inbox().bytes_before(before) + parts_->engine->kept().bytes();
 }
 
-size_t Replica::bytes_set_aside() const { return parts_->engine->inbox().aside_bytes(); }
+size_t Replica::bytes_set_aside() const {
+  return parts_->engine->inbox().aside_bytes() + parts_->engine->kept().bytes();
+}
 
 std::optional<VirtualTime> Replica::oldest_waiting() const {
   return parts_->engine->oldest_waiting();

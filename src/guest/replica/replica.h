@@ -78,7 +78,8 @@ class Replica {
 
   // Bytes of delivered inputs that the guest has not taken, of those due before this time.
   size_t backlog(VirtualTime before = VirtualTime::max()) const;
-  // Of those, the requests that it has passed over on its way to a call's result.
+  // Of those, the requests that it has passed over on its way to a call's result, or that
+  // found it halted.
   size_t bytes_set_aside() const;
   // When the first untaken input was delivered, or the last skip ended. Empty if there is none.
   std::optional<VirtualTime> oldest_waiting() const;

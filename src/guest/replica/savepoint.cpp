@@ -96,6 +96,7 @@ class Savepoint::Player final : public guest::Outside {
 Result<> Savepoint::restore(State state) {
   process_ = std::move(state.process);
   journal_ = std::move(state.journal);
+  outer_ = std::move(state.outer.value);
   return undo_.restore(std::move(state.undo));
 }
 
@@ -106,8 +107,24 @@ void Savepoint::set(const guest::Process& process) {
   undo_.begin();
 }
 
+void Savepoint::nest(const guest::Process& process, uint64_t suspect) {
+  end_journal();
+  outer_ = {std::exchange(process_, process.save()), std::exchange(journal_, {}), suspect};
+  undo_.nest();
+}
+
+uint64_t Savepoint::unnest() {
+  if (!outer_) return 0;
+  Outer outer = *std::exchange(outer_, std::nullopt);
+  process_ = std::move(outer.process);
+  journal_ = std::move(outer.journal);
+  undo_.unnest();
+  return outer.suspect;
+}
+
 void Savepoint::drop() {
   if (process_.empty()) return;
+  outer_.reset();
   process_.clear();
   journal_ = {};
   undo_.end();
@@ -147,13 +164,40 @@ void Savepoint::append(const guest::Process& process, Record record, ByteView in
   journal_.records.append(reinterpret_cast<const char*>(&record), sizeof record).append(input);
 }
 
-bool Savepoint::undo_some() { return undo_.undo(kPagesAtOnce); }
+bool Savepoint::undo_some() {
+  const memory::UndoLog::State& undo = undo_.state();
+  if (undo.is_recording && journal_.replay_end > 0) {
+    for (const auto* pages : {&undo.copied, &undo.zeros}) {
+      for (const PageId page : *pages) {
+        if (memories_.files->owns(page)) undone_files_.emplace(page, memories_.file_page(page));
+      }
+    }
+  }
+  return undo_.undo(kPagesAtOnce);
+}
+
+void Savepoint::before_first_write(PageId page, ByteView content) {
+  undone_files_.try_emplace(page, content);
+}
+
+void Savepoint::put_files_forward() {
+  for (const auto& [page, content] : std::exchange(undone_files_, {})) {
+    TERCET_CHECK(memories_.files->put_page(page, content).has_value());
+  }
+}
 
 Result<Bytes> Savepoint::replay(const Open& open) {
   const Bytes records = journal_.records.substr(0, journal_.replay_end);
   Bytes saved = process_;
-  drop();
+  if (!outer_) drop();
   if (records.empty()) return saved;
+  memories_.files->set_watcher(this);
+  Result<Bytes> replayed = play(open, saved, records);
+  memories_.files->set_watcher(nullptr);
+  return replayed;
+}
+
+Result<Bytes> Savepoint::play(const Open& open, ByteView saved, ByteView records) {
   Player player(records);
   const auto process = open(player, saved);
   TERCET_TRY(process);

@@ -6,6 +6,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <optional>
 
 #include "guest/memory/undo_log.h"
 #include "guest/process/process.h"
@@ -13,7 +15,7 @@
 
 namespace tercet::replica {
 
-class Savepoint {
+class Savepoint final : private memory::PagedMemory::Watcher {
  public:
   // Opens a process from what one has saved.
   using Open =
@@ -26,21 +28,35 @@ class Savepoint {
 
     TERCET_FIELDS(records, ends_at, replay_end)
   };
+  // The way back to before a request, while an upgrade that has cut it short may yet be undone.
+  struct Outer {
+    Bytes process;
+    Journal journal;
+    uint64_t suspect = 0;
+
+    TERCET_FIELDS(process, journal, suspect)
+  };
   struct State {
     Bytes process;
     Journal journal;
     memory::UndoLog::State undo;
+    Since<Format::kThird, std::optional<Outer>> outer;
 
-    TERCET_FIELDS(process, journal, undo)
+    TERCET_FIELDS(process, journal, undo, outer)
   };
 
-  explicit Savepoint(Memories& memories) : undo_(memories.undoable(), *memories.undo) {}
+  explicit Savepoint(Memories& memories)
+      : memories_(memories), undo_(memories.undoable(), *memories.undo) {}
 
-  State state() const { return {process_, journal_, undo_.state()}; }
+  State state() const { return {process_, journal_, undo_.state(), {outer_}}; }
   Result<> restore(State state);
 
   // The process as it is now, with no journal.
   void set(const guest::Process& process);
+  // The same, but the present savepoint is kept for the request `suspect`.
+  void nest(const guest::Process& process, uint64_t suspect);
+  // After replay(): takes up the savepoint that was kept, and returns its suspect. Or else zero.
+  uint64_t unnest();
   void drop();
   size_t pages_kept() const { return undo_.size(); }
 
@@ -59,16 +75,27 @@ class Savepoint {
   // Once all is undone: the saved process as it was set, or else as it was before the last request.
   // It drops the savepoint. A replay fails only on a replica that has gone wrong.
   Result<Bytes> replay(const Open& open);
+  // One of these must follow. A replay that fails stops short of commits that clients have heard
+  // of, so the first makes the files what they were before anything was undone.
+  void put_files_forward();
+  void keep_files() { undone_files_.clear(); }
 
  private:
   struct Record;
   class Player;
 
   void append(const guest::Process& process, Record record, ByteView input);
+  static Result<Bytes> play(const Open& open, ByteView saved, ByteView records);
+  void before_first_write(PageId page, ByteView content) override;
 
+  Memories& memories_;
   Journal journal_;
   Bytes process_;
   memory::UndoLog undo_;
+  std::optional<Outer> outer_;
+  // What the pages of files held that undoing or replaying has written since. Those two take no
+  // virtual time, so this is empty at every snapshot.
+  std::map<PageId, Bytes> undone_files_;
 };
 
 }  // namespace tercet::replica

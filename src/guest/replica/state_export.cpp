@@ -140,7 +140,7 @@ bool is_valid_batch(const SharedBytes& batch) {
   Decoder decoder(batch.view());
   for (size_t count = 0; !decoder.at_end(); ++count) {
     const size_t before = decoder.rest().size();
-    decoder.take<Input>();
+    if (std::holds_alternative<Dismissal>(decoder.take<Input>())) return false;
     if (count == kMaxBatchInputs || before - decoder.rest().size() > kMaxInputSize) return false;
   }
   return decoder.ok() && !batch.empty();
@@ -230,7 +230,7 @@ class ExportReader {
     TERCET_TRY(process);
     core.process = std::move(*process);
     keys_.inherit(core.key_seed, core.forgotten);
-    return Engine::core_from(std::move(core), keys_.state());
+    return Engine::core_from(std::move(core), keys_.state(), spec_.format);
   }
 
  private:

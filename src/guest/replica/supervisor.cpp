@@ -191,6 +191,10 @@ void Supervisor::go_back(VirtualTime at) {
   const Result<Bytes> saved =
       savepoint_.replay(std::bind_front(&Supervisor::open_process, this, spec_));
   const uint64_t suspect = std::exchange(plain_.suspect, 0);
+  if (!saved && effects_.format() >= Format::kThird) {
+    return give_up_going_back(saved.error().message, at);
+  }
+  savepoint_.keep_files();
   const Result<> is_back = saved.and_then(
       [&](const Bytes& process) { return replace_process(spec_, process, suspect); });
   const Stage stage = std::exchange(plain_.stage, Stage::kServing);
@@ -208,8 +212,19 @@ void Supervisor::go_back(VirtualTime at) {
     effects_.on_contained(suspect);
   }
   if (!is_back && suspect != 0 && spec_.restart_on_crash) return restart();
-  if (!is_back) return halt(is_back.error().message, at);
+  if (!is_back) {
+    savepoint_.drop();
+    return halt(is_back.error().message, at);
+  }
   memories_.discard_beyond_guest();
+  plain_.suspect = savepoint_.unnest();
+}
+
+// It becomes a crash that cannot be undone, and leaves the files as any such crash does.
+void Supervisor::give_up_going_back(ByteView reason, VirtualTime at) {
+  savepoint_.put_files_forward();
+  effects_.tell_tenant(fmt::format("[tercet: the guest cannot be taken back: {}.]\n", reason), at);
+  spec_.restart_on_crash ? restart() : halt(reason, at);
 }
 
 // Upgrades.
@@ -222,17 +237,24 @@ bool Supervisor::order(Upgrade upgrade, VirtualTime at) {
 
 void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
   plain_.order->failure = std::move(why);
+  // The process may be running, and is charged for the outputs that tell of the refusal.
+  if (effects_.format() >= Format::kThird) note_interruption();
   end_upgrade(at);
 }
 
 void Supervisor::begin_upgrade() {
   plain_.was_ready = was_ready();
-  plain_.suspect = 0;
+  const uint64_t suspect = std::exchange(plain_.suspect, 0);
   plain_.is_trial = true;
   plain_.pages_charged = 0;
   plain_.order->from = process_->now();
   plain_.order->until = process_->now() + kTrialLimit;
-  savepoint_.set(*process_);
+  // If a forced upgrade is undone, the request in hand may still crash the old program.
+  if (suspect != 0 && effects_.format() >= Format::kThird) {
+    savepoint_.nest(*process_, suspect);
+  } else {
+    savepoint_.set(*process_);
+  }
   const bool saves = process_->saves() && !plain_.order->upgrade.force;
   plain_.stage = saves ? Stage::kSaving : Stage::kClearing;
   if (!saves) return;

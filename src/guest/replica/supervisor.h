@@ -25,6 +25,8 @@ class Supervisor {
 
   class Effects : public guest::Outside {
    public:
+    // The engine's, on which what a replica does may depend.
+    virtual Format format() const = 0;
     virtual void tell_tenant(ByteView text, VirtualTime at) = 0;
     // The guest is as if it had never taken this request.
     virtual void on_contained(uint64_t request) = 0;
@@ -142,6 +144,7 @@ class Supervisor {
   void report_halt(ByteView consequence);
   void halt(ByteView reason, VirtualTime at);
   void go_back(VirtualTime at);
+  void give_up_going_back(ByteView reason, VirtualTime at);
 
   guest::Phase phase_in_trial() const;
   void step_trial(VirtualTime time, VirtualTime horizon, uint64_t limit);

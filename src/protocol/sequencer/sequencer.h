@@ -106,6 +106,8 @@ class Sequencer {
 
   void set_trace_sink(trace::Sink* sink);
   const Tracer& tracer() const { return tracer_; }
+  // Of the entries that it seals now.
+  Format format() const;
 
  private:
   void begin_epoch(Now now);
@@ -118,7 +120,6 @@ class Sequencer {
   bool is_frozen(RealTime now) const { return release_->freezes_guest(position(now)); }
   std::optional<RealTime> next_entry_due(RealTime now) const;
   std::optional<RealTime> upgrade_due(RealTime now) const;
-  Format format() const;
   Entry next_entry(VirtualTime anchor) const;
   const Entry& append(Entry entry, Sealing sealing);
   void decide();

@@ -51,6 +51,7 @@ void SoloGuest::submit(const ClientInput& input, gateway::Await await, gateway::
     return respond({Verdict::kSaved});
   }
   clients_.emplace(id, Client{loop_.now() + kReplyTimeout, std::move(respond)});
+  if (has_halted(replica_->lifecycle())) deliver(Dismissal{id});
 }
 
 InputId SoloGuest::deliver(const Input& input) {
@@ -98,6 +99,7 @@ void SoloGuest::release(const Output& output) {
     case OutputKind::kUpgrade:
       return;
     case OutputKind::kHalt:
+      for (const auto& [id, client] : clients_) deliver(Dismissal{id});
       return observer_.on_halt(payload);
   }
 }

@@ -1,5 +1,8 @@
 // Computes for WORK instructions, and then traps or exits if DEATH says so. Otherwise it counts
 // requests, until one asks for /trap. That makes a call first, so that it cannot be undone.
+// After /doze it traps a second later, and takes no request meanwhile.
+#include <unistd.h>
+
 #include "common/burn.h"
 #include "common/setting.h"
 #include "tercet.h"
@@ -18,5 +21,9 @@ int main(void) {
       __builtin_trap();
     }
     tercet_reply(event.id, 200, TERCET_TEXT(""), tercet_text_of(&count, 1));
+    if (tercet_equals(event.target, "/doze")) {
+      sleep(1);
+      __builtin_trap();
+    }
   }
 }

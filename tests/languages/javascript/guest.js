@@ -8,6 +8,7 @@ import { transact } from "tercet";
 import { run } from "./standard.js";
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+const AsyncFunction = (async () => {}).constructor;
 const recurse = (depth) => 1 + recurse(depth + 1);
 
 function codeOf(action) {
@@ -24,7 +25,7 @@ let saving = "well";
 
 const paths = {
   standard: async (_, query) => Response.json(await run(query.get("case"))),
-  evaluate: async (request) => Response.json(new Function(await request.text())() ?? "done"),
+  evaluate: async (request) => Response.json(await new AsyncFunction(await request.text())()),
   count: () => Response.json(++count),
   env: (_, __, env) => Response.json([env.SETTING, process.env.SETTING]),
   uuid: () => Response.json(crypto.randomUUID()),

@@ -224,7 +224,7 @@ export const cases = {
     return objects.map((object) => [JSON.stringify(object), object.inherited ?? null]);
   },
 
-  // Cycles are collected after every timer. Those that an old object still refers to must survive.
+  // Cycles that an older object still refers to must survive.
   async cycles() {
     const kept = times(20, () => ({ number: -1 }));
     const notes = new WeakMap();
@@ -283,6 +283,73 @@ export const cases = {
       () => [copy.own, copy.own.a, copy.instance, "method" in copy.instance, Object.getOwnPropertyDescriptor(copy, "got").value],
       ...[null, "text", { f() {} }, Symbol(), new WeakMap(), Promise.resolve()].map((value) => () => structuredClone(value)),
     );
+  },
+
+  // Only its closures refer to an async function whose timer has been cleared.
+  async abandonedFunctions() {
+    const readers = [];
+    async function hold(payment) {
+      let timer;
+      const expiry = new Promise((resolve) => (timer = setTimeout(resolve, 1e6)));
+      readers.push(() => payment);
+      clearTimeout(timer);
+      await expiry;
+    }
+    for (let id = 0; id < 20; id++) {
+      hold({ id, card: `card-${id}` });
+      await sleep(0);
+      times(2000, () => ({})).forEach((node) => (node.self = node));
+    }
+    return readers.map((read) => read());
+  },
+
+  // Each key is last referred to by a cycle that is younger than itself.
+  async weakKeys() {
+    const arrivals = new WeakMap();
+    const found = [];
+    for (let id = 0; id < 200; id++) {
+      const request = { id };
+      arrivals.set(request, id);
+      await sleep(0);
+      const receipt = { request };
+      receipt.self = receipt;
+      found.push(arrivals.get(request));
+    }
+    return found;
+  },
+
+  continuedLoops() {
+    const payees = [];
+    for (let at = 0; at < 4; at++) {
+      payees.push(() => at);
+      if (at % 2 === 0) continue;
+    }
+    return payees.map((payee) => payee());
+  },
+
+  numbersAsKeys: () => [3.5 * 2, Number(7n), 1e12 % 1000 + 7, Math.sqrt(49)].map((seven) => [new Set(times(100, (n) => n)).has(seven), new Map([...times(100, (n) => [-n, 0]), [seven, 1]]).get(7)]),
+
+  radixes: () => [2 ** 53, 2 ** 64, -(2 ** 60), 255.5, 0.25].map((number) => [2, 8, 16, 32].map((radix) => number.toString(radix))),
+
+  impossibleDates: () => ["2024-13-45", "2024-00-10", "2024-01-00", "2024-1-45", "2024-01-32", "Jan 5 99 GMT", "5 Jan 2024 10:00 GMT", "2024-01-01T25:00:00Z", "2024-01-01T10:61:00Z", "2024-02-29"].map((text) => `${Date.parse(text)}`),
+
+  optionalCalls() {
+    const account = { balance: 5, read() { return this?.balance; } };
+    return outcomes(() => (account?.read)?.(), () => (account?.read)(), () => account.none?.() ?? null);
+  },
+
+  returnInADestructuring() {
+    const closed = [];
+    const items = { [Symbol.iterator]: () => ({ next: () => ({}), return: () => (closed.push("closed"), {}) }) };
+    const takers = [
+      function* () { const [first = yield 1] = items; },
+      function* () { const [first = 1 + (yield 1)] = items; },
+      function* () { const [{ first = yield 1 }] = [{}]; },
+      function* () { for (const item of items) { const { first = yield 1 } = {}; } },
+      function* () { try { const [first, second] = [yield 1, yield 2]; } finally { closed.push("finally"); } },
+      function* () { [{}[yield 1]] = items; },
+    ];
+    return outcomes(...takers.map((take) => take()).map((taking) => () => [taking.next(), taking.return(2), closed.length]));
   },
 
   newerLanguage() {

@@ -40,5 +40,39 @@ TEST_F(Halts, ANewGatewayAcknowledgesNothingThoughTheReplicasAreSlowToRepeatTheH
   EXPECT_EQ(repeated, 200);
 }
 
+// A held guest keeps whatever its gateway does not dismiss.
+class HaltsInTheThirdFormat : public Halts {
+ protected:
+  HaltsInTheThirdFormat() { spec.format = assignment.format = Format::kThird; }
+};
+
+TEST_F(HaltsInTheThirdFormat, TheInputsOfTheFatalBatchGetTheirTrueOutcomes) {
+  post("before");
+  post("fatal", "/trap");
+  post("after");
+  world.scheduler.run_for(1s);
+  post("after");
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(statuses, (std::deque<uint16_t>{200, 502, 503, 503}));
+}
+
+TEST_F(HaltsInTheThirdFormat, AnInputThatHasHadIts202IsNeverSaidToBeDropped) {
+  kill_host(2);
+  world.scheduler.run_for(1s);
+  post("fatal", "/trap");
+  post("saved");
+  world.scheduler.run_for(1s);
+  ASSERT_EQ(statuses, (std::deque<uint16_t>{202, 202}));
+  start_host(2);
+  ASSERT_TRUE(reaches(GuestState::kHalted));
+  for (Machine& machine : std::span(machines).first(3)) machine.process->loop.pace.guest = 300ms;
+  start_gateway();
+  const uint16_t& collected = post("saved");
+  const uint16_t& fresh = post("fresh");
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(collected, 409);
+  EXPECT_EQ(fresh, 503);
+}
+
 }  // namespace
 }  // namespace tercet::gateway

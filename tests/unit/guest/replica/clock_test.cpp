@@ -1,6 +1,8 @@
 #include "guest/process/clock.h"
 #include "common/base/codec.h"
 
+#include "guest/process/clock.h"
+
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {
@@ -146,6 +148,18 @@ TEST(Clock, ASkipHidesWhenTheInputsInItCame) {
   };
   EXPECT_THAT(outputs_after(100ms), testing::SizeIs(1));
   EXPECT_EQ(outputs_after(100ms), outputs_after(1s));
+}
+
+TEST(Clock, FindsTheCountOfAnyTimeHoweverLongAgoItLastJumped) {
+  for (const uint32_t mips : {1u, 832u, guest::Clock::kMaxMips}) {
+    const guest::Clock clock(mips);
+    for (const Duration age : {Duration(24h) + 1ns, Duration(24h * 365 * 50) + 999ns}) {
+      const VirtualTime time(age);
+      EXPECT_GE(clock.at(clock.count_at(time)), time);
+      EXPECT_LT(clock.at(clock.count_at(time) - 1), time);
+    }
+  }
+  EXPECT_EQ(guest::Clock(guest::Clock::kMaxMips).count_at(guest::kNever), UINT64_MAX);
 }
 
 }  // namespace

@@ -22,9 +22,10 @@ T or_throw(Result<T> result) {
 std::shared_ptr<const Program> program_named(const std::string& name) {
   static std::map<std::string, std::shared_ptr<const Program>> programs;
   if (!programs.contains(name)) {
-    const char* folder = name == "cashier" || name == "puppet" || name == "server"
-                             ? "tests/unit/guest/replica"
-                             : "guests";
+    const char* folder =
+        name == "cashier" || name == "puppet" || name == "server" || name == "storekeeper"
+            ? "tests/unit/guest/replica"
+            : "guests";
     const Bytes binary = or_throw(read_file(fmt::format(BUILD_FOLDER "/{}/{}.wasm", folder, name)));
     programs[name] = or_throw(load_program(binary));
   }

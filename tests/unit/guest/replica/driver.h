@@ -11,7 +11,7 @@
 
 namespace tercet::replica {
 
-// One of guests/, or "cashier", "puppet" or "server".
+// One of guests/, or "cashier", "puppet", "server" or "storekeeper".
 std::shared_ptr<const Program> program_named(const std::string& name);
 
 GuestSpec usual_spec(std::vector<std::string> env = {});

@@ -26,5 +26,14 @@ TEST(GuestFiles, RefuseAWholeWriteThatDoesNotFit) {
   EXPECT_EQ(driver.ask({"/append/48576"}).number(), 1 << 20);
 }
 
+TEST(GuestFiles, InCTheKeyOfAGetMayBeTheValueOfTheLast) {
+  // Some of these are just what the buffer of the first value holds.
+  for (const size_t size : {1, 255, 256, 257, 258, 259, 100'000}) {
+    const Received reply = Driver("storekeeper").ask({fmt::format("/{}", size)});
+    EXPECT_EQ(reply.status, 200) << size;
+    EXPECT_TRUE(reply.body == Bytes(size, 'v')) << size;
+  }
+}
+
 }  // namespace
 }  // namespace tercet::replica

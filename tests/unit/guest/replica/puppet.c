@@ -75,6 +75,12 @@ static int64_t obey(const tercet_event* event, const char* command, int64_t numb
   ON("calendar") return read_clock(CLOCK_REALTIME);
   ON("random") return getentropy(&result, sizeof result), result;
   ON("burn") return burn(number), tercet_now() - start;
+  ON("stamp") return burn(number), count = tercet_now();
+  ON("wary") {
+    burn(number);
+    result = tercet_now() - start;
+    if (result < atoi(event->body.data)) burn(number);
+  }
   ON("sleep") return nanosleep(&(struct timespec){0, number}, NULL), tercet_now() - start;
   ON("open") return fopen("/etc/passwd", "r") != NULL;
   ON("append") {
@@ -111,6 +117,8 @@ static int64_t obey(const tercet_event* event, const char* command, int64_t numb
   }
   if (tercet_equals(event->body, "after a call")) call_issuer();
   if (tercet_equals(event->body, "after a mess")) make_a_mess();
+  if (tercet_equals(event->body, "after a nap")) usleep(100000);
+  if (tercet_equals(event->body, "after a mess and a nap")) make_a_mess(), usleep(200000);
   ON("env") return setting(event->body.data, 0, 0, UINT32_MAX);
   ON("spin") for (;;) burn(1000);
   ON("stray") tercet_reply(event->id, 200, none, tercet_text_of((const char*)-16, 32));

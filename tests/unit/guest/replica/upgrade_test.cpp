@@ -231,5 +231,89 @@ TEST(Upgrade, ThatFailsTakesThatRoomBack) {
   EXPECT_EQ(driver.ask({"/allocate/8000000"}).number(), 0);
 }
 
+GuestSpec in_format(Format format, std::vector<std::string> env = {}) {
+  GuestSpec spec = usual_spec(std::move(env));
+  spec.format = format;
+  return spec;
+}
+
+// Has an upgrade refused while the guest works on this request.
+Received ask_during_a_refusal(Driver& driver, const Sent& request) {
+  GuestSpec impossible = usual_spec();
+  impossible.memory_mib = 5000;
+  const InputId id = driver.send(request);
+  driver.run_for(50us);
+  EXPECT_FALSE(driver.reply_to(id));
+  EXPECT_NE(driver.upgrade(impossible), "");
+  driver.run_for(1ms);
+  return driver.reply_to(id).value();
+}
+
+TEST(Upgrade, ThatIsRefusedChangesNoAnsweredRequestInALaterReplay) {
+  Driver driver("puppet", in_format(Format::kThird));
+  driver.ask({"/count"});
+  const int64_t stamp = ask_during_a_refusal(driver, {"/stamp/100000"}).number();
+  EXPECT_EQ(driver.ask({"/trap"}).status, 500);
+  EXPECT_EQ(driver.ask({"/count"}).number(), stamp + 1);
+}
+
+// In the second format a refusal spoils the journal, which is one way to make a replay fail.
+InputId crash_with_a_spoilt_journal(Driver& driver) {
+  driver.ask({"/wary/100000"});
+  const int64_t undisturbed = driver.ask({"/wary/100000"}).number();
+  ask_during_a_refusal(driver, {"/wary/100000", std::to_string(undisturbed + 2000)});
+  EXPECT_EQ(driver.ask({"/append/10"}).number(), 10);
+  const InputId crash = driver.send({"/trap", "after a nap"});
+  driver.run_for(1ms);
+  return crash;
+}
+
+TEST(Upgrade, AReplayThatFailsLeavesTheFilesAsTheyWereAtTheCrash) {
+  for (const bool restarts : {false, true}) {
+    GuestSpec spec = in_format(Format::kSecond);
+    spec.restart_on_crash = restarts;
+    Driver driver("puppet", spec);
+    const InputId crash = crash_with_a_spoilt_journal(driver);
+    driver.replica().raise_format(Format::kThird);
+    driver.run_for(1s);
+    driver.restore();
+    EXPECT_EQ(driver.reply_to(crash).value().status, 502);
+    EXPECT_THAT(driver.log(), HasSubstr("cannot be taken back"));
+    if (!restarts) {
+      ASSERT_EQ(driver.upgrade(spec, /*force=*/true), "");
+    }
+    EXPECT_EQ(driver.ask({"/append/10"}).number(), 20);
+  }
+}
+
+TEST(Upgrade, InTheSecondFormatAReplayThatFailsLeavesNoOrphanToAnswer) {
+  GuestSpec spec = in_format(Format::kSecond);
+  spec.restart_on_crash = true;
+  Driver driver("puppet", spec);
+  const InputId crash = crash_with_a_spoilt_journal(driver);
+  driver.run_for(1s);
+  EXPECT_EQ(driver.reply_to(crash).value().status, 500);
+  EXPECT_EQ(driver.ask({"/count"}).number(), 1);
+}
+
+TEST(Upgrade, ByForceThatIsUndoneStillLetsACrashCostOnlyItsRequest) {
+  for (const char* failing : {"START=mess,trap", "START=call,mess,sleep,trap"}) {
+    Driver driver("puppet", in_format(Format::kThird));
+    driver.ask({"/append/10"});
+    const InputId crash = driver.send({"/trap", "after a mess and a nap"});
+    driver.run_for(10ms);
+    driver.order_upgrade(usual_spec({failing}), driver.now(), /*force=*/true);
+    for (int moment = 0; moment < 60; ++moment) {
+      driver.run_for(500us);
+      driver.restore();
+    }
+    EXPECT_THAT(driver.upgrade(usual_spec({failing}), /*force=*/true), HasSubstr("trapped"));
+    ASSERT_FALSE(driver.reply_to(crash));
+    EXPECT_EQ(driver.ask({"/count"}).number(), 2);
+    EXPECT_EQ(driver.reply_to(crash).value().status, 500);
+    EXPECT_EQ(driver.ask({"/append/10"}).number(), 20);
+  }
+}
+
 }  // namespace
 }  // namespace tercet::replica

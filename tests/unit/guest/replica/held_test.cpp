@@ -1,0 +1,97 @@
+// What becomes of the requests that find a guest held.
+#include "unit/guest/replica/driver.h"
+
+namespace tercet::replica {
+namespace {
+
+GuestSpec third() {
+  GuestSpec spec = usual_spec();
+  spec.format = Format::kThird;
+  spec.key_lifetime = 1h;
+  return spec;
+}
+
+class Held : public testing::Test {
+ protected:
+  Held() {
+    driver.ask({"/count", "", "answered"});
+    driver.ask({"/trap", "after a call"});
+  }
+
+  // As a gateway does for a client that waits for the reply.
+  uint16_t status_of(const Sent& request) {
+    const InputId id = driver.send(request);
+    driver.deliver(Dismissal{id});
+    driver.run_for(10ms);
+    return driver.reply_to(id).value().status;
+  }
+  void revive() {
+    ASSERT_EQ(driver.upgrade(third(), /*force=*/true), "");
+    driver.run_for(100ms);
+  }
+
+  Driver driver{"puppet", third()};
+};
+
+TEST_F(Held, RequestsAreKeptAndDeliveredOnceInTheirOrderWhenTheGuestIsRevived) {
+  const InputId first = driver.send({"/count", "", "first"});
+  const InputId repeat = driver.send({"/count", "", "first"});
+  const InputId second = driver.send({"/count"});
+  driver.run_for(1s);
+  driver.restore();
+  EXPECT_NE(driver.upgrade(usual_spec({"START=trap"}), /*force=*/true), "");
+  EXPECT_FALSE(driver.reply_to(first));
+  revive();
+  EXPECT_EQ(driver.reply_to(first).value().number(), 1);
+  EXPECT_TRUE(driver.reply_to(repeat).value().replayed);
+  EXPECT_EQ(driver.reply_to(second).value().number(), 2);
+  EXPECT_EQ(driver.ask({"/count"}).number(), 3);
+  EXPECT_EQ(driver.replica().backlog(), 0);
+}
+
+TEST_F(Held, OnlyARequestThatWillNeverBeDeliveredGets503) {
+  driver.send({"/count", "", "saved"});
+  EXPECT_EQ(status_of({"/count", "", "fresh"}), 503);
+  EXPECT_EQ(status_of({"/count"}), 503);
+  driver.restore();
+  EXPECT_EQ(status_of({"/count", "", "saved"}), 409);
+  EXPECT_EQ(status_of({"/count", "", "answered"}), 200);
+  revive();
+  EXPECT_EQ(status_of({"/count", "", "saved"}), 200);
+  EXPECT_EQ(driver.ask({"/count"}).number(), 2);
+}
+
+TEST_F(Held, AKeptRequestIsDeliveredHoweverOldItsKeyHasGrown) {
+  const InputId kept = driver.send({"/count", "", uuid_at(driver.now())});
+  driver.run_for(48h);
+  revive();
+  EXPECT_EQ(driver.reply_to(kept).value().status, 200);
+}
+
+TEST_F(Held, KeptRequestsAreABacklogThatDoesNotAge) {
+  driver.send({"/count", Bytes(1000, 'x')});
+  driver.run_for(1s);
+  EXPECT_GT(driver.replica().backlog(), 1000);
+  EXPECT_EQ(driver.replica().oldest_waiting(), std::nullopt);
+  EXPECT_EQ(driver.replica().next_activity(), std::nullopt);
+}
+
+TEST_F(Held, ABackupHasTheKeptRequestsAndTheirRandomBytes) {
+  const Sent draw{"/random", "", "draw"};
+  driver.send(draw);
+  for (size_t count = 0; count < kMaxBatchInputs; ++count) driver.send({"/count"});
+  driver.run_for(1s);
+  driver.deliver(Dismissal{0});
+  GuestSpec spec = third();
+  spec.seed = "other";
+  Driver copy("puppet", spec, driver.replica().export_state().value());
+  copy.run_for(1s);
+  ASSERT_EQ(copy.upgrade(third(), /*force=*/true), "");
+  revive();
+  EXPECT_EQ(copy.ask({"/count"}).number(), kMaxBatchInputs + 1);
+  EXPECT_TRUE(copy.ask(draw).replayed);
+  EXPECT_EQ(copy.ask(draw).body, driver.ask(draw).body);
+}
+
+}  // namespace
+}  // namespace tercet::replica
