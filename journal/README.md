@@ -183,3 +183,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [One host killed its gateway](one-host-killed-its-gateway.md): proposals out of order tripped a check.
 - [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word.
 - [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
+- [A refused upgrade and a crash lost confirmed commits](refused-upgrade-loses-a-payment.md): a charge that the journal did not record.
+- [An undone `--force` let one request halt the guest](undone-force-lets-a-request-halt-the-guest.md): two savepoints are needed at once.
+- [A held guest dropped inputs that had their 202](held-guest-drops-saved-inputs.md): only the gateway knows who may be refused.
+- [A guest that was never idle for a day hung its hosts](busy-day-hangs-the-host.md): a span that was cut to 24 hours.
+- [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
+- [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
