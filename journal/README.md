@@ -166,6 +166,28 @@ before any code.
 Each entry says how a bug showed, what caused it, how it was mended, which test shows it and what the fix cost. A name in backquotes after
 "Script" is that of the script that first showed it on real processes. Those scripts are not part of the repository; the tests are.
 
+- [Two hung disks stopped a guest that was said to serve](two-hung-disks-look-healthy.md)
+- [A hung disk under a quiet guest blocked the replacement of another seat](hung-disk-blocks-replacement.md)
+- [Idle hosts with hung disks were the first choice for a new replica](hung-spares-prolong-the-pause.md)
+- [Four of the simulator's own checks failed a few seeds](simulator-checks-that-were-wrong.md)
+- [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
+- [A cut HTTPS response looked whole](a-cut-https-response.md): the end of a TCP stream is nobody's word.
+- [TLS held memory that nothing counted](tls-that-nothing-counted.md): answers that piled up, and hellos that claimed to be huge.
+- [A reply could beat its deadline](a-reply-before-its-deadline.md): a frame that HTTP/2 ignores made every later request look merged.
+- [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.
+- [A move that never came stopped its guest](a-move-that-never-came.md): only a new epoch ended the wait for one.
+- [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.
 - [A hot standby killed the gateways](a-hot-standby-killed-the-gateways.md): a learner for a seat that was none, and nodes that believed every record.
 - [A tenant's JSON stalled the leader](a-tenants-json-stalled-the-leader.md): what a caller can make an admin port read, parse and print.
 - [A storm left guests paused](a-storm-left-guests-paused.md): a seat for which inputs wait is always replaced, and one tenant makes no storm.
+- [One host rolled a guest back to its birth](one-host-rolled-a-guest-back.md): a recovery checked a log against a later claim than the one it was chosen for.
+- [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
+- [One host killed its gateway](one-host-killed-its-gateway.md): proposals out of order tripped a check.
+- [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word.
+- [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
+- [A refused upgrade and a crash lost confirmed commits](refused-upgrade-loses-a-payment.md): a charge that the journal did not record.
+- [An undone `--force` let one request halt the guest](undone-force-lets-a-request-halt-the-guest.md): two savepoints are needed at once.
+- [A held guest dropped inputs that had their 202](held-guest-drops-saved-inputs.md): only the gateway knows who may be refused.
+- [A guest that was never idle for a day hung its hosts](busy-day-hangs-the-host.md): a span that was cut to 24 hours.
+- [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
+- [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.

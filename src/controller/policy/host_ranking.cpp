@@ -32,7 +32,7 @@ Drawback drawback_of(const Fleet& fleet, const placement::Replacement& replaceme
 placement::Penalty rank_host(const Observation& seen, const Guest& guest,
                              const placement::Replacement& replacement, bool urgent, Place place) {
   const Suspicion suspicion = seen.health.suspicion(place, guest.tenant(), seen.now);
-  if (suspicion == Suspicion::kPresent && !urgent) return std::nullopt;
+  if (suspicion >= Suspicion::kPresent && !urgent) return std::nullopt;
   if (guest.has_forgotten(seen.fleet.host(place).id)) return std::nullopt;
   // Not in a calm, or a tenant could herd others' replicas by straining hosts.
   const bool is_strained =
@@ -50,7 +50,8 @@ std::optional<Place> find_host(const Observation& seen, const Guest& guest,
 
 std::optional<std::vector<Place>> find_first_seats(const Observation& seen, const Tenant& tenant,
                                                    const placement::Start& start) {
-  for (const Suspicion most : {Suspicion::kNone, Suspicion::kPast, Suspicion::kPresent}) {
+  for (const Suspicion most :
+       {Suspicion::kNone, Suspicion::kPast, Suspicion::kPresent, Suspicion::kHungDisk}) {
     const auto seats = choose_seats(seen.fleet, start, [&](Place place) {
       return seen.health.suspicion(place, tenant, seen.now) > most;
     });

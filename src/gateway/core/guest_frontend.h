@@ -35,6 +35,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   // Of a request that the gateway had no time for.
   void count_refusal();
   void quiesce(Task drained);
+  void resume();
   // Passes on the requests that no host has seen, and answers everybody else who still waits.
   void close(ByteView reason);
 
@@ -68,6 +69,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void set_members(std::vector<Member> members);
   RealTime note_arrival(RealTime received);
   bool takes_results(RealTime now) const;
+  bool has_dismissals() const;
   bool has_inputs_for(RealTime tick) const;
   void seal(RealTime now);
   void notice_halt();

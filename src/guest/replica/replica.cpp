@@ -231,10 +231,12 @@ std::optional<VirtualTime> Replica::next_activity() const {
 }
 
 size_t Replica::backlog(VirtualTime before) const {
-  return parts_->engine->inbox().bytes_before(before);
+  return parts_->engine->inbox().bytes_before(before) + parts_->engine->kept().bytes();
 }
 
-size_t Replica::bytes_set_aside() const { return parts_->engine->inbox().aside_bytes(); }
+size_t Replica::bytes_set_aside() const {
+  return parts_->engine->inbox().aside_bytes() + parts_->engine->kept().bytes();
+}
 
 std::optional<VirtualTime> Replica::oldest_waiting() const {
   return parts_->engine->oldest_waiting();
@@ -269,6 +271,16 @@ std::optional<Digest> Replica::continue_checkpoint(size_t most_pages, std::vecto
   const Digest hash = memories.hash(core);
   if (parts_->copying) pieces.push_back({.core = std::move(core)});
   return hash;
+}
+
+Delta Replica::copy_again(std::span<const PageId> pages) {
+  Delta present;
+  for (const PageId page : pages) {
+    for (memory::PagedMemory* memory : parts_->memories.all()) {
+      if (memory->owns(page)) memory->copy_again(page, present);
+    }
+  }
+  return present;
 }
 
 bool Replica::is_settled() const {

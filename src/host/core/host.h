@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,7 @@
 #include "common/model/spec.h"
 #include "common/model/trace.h"
 #include "common/runtime/disk.h"
+#include "host/core/disk_watch.h"
 #include "host/core/exporter.h"
 #include "host/core/hosted_replica.h"
 #include "host/core/inventory.h"
@@ -28,6 +30,7 @@ struct HostCounters {
   uint64_t syncs = 0;
   uint64_t log_bytes = 0;
   uint64_t snapshot_bytes_supplied = 0;
+  uint64_t damage_found = 0;  // How often a part of a file was not as it had been written.
 };
 
 class Host {
@@ -42,6 +45,8 @@ class Host {
     Programs::BytesFetched bytes_fetched;
     // The disk failed. The host has closed its links and will do nothing more.
     std::function<void(const Error&)> on_failure;
+    // The disk has begun to hang, or has ceased to. Optional.
+    std::function<void(bool hangs)> on_disk_hangs;
     // Something that the operator should know of, though the host goes on.
     std::function<void(const std::string&)> on_warning;
     // After the first set_replica_configs(), and whenever the report has changed.
@@ -124,6 +129,12 @@ class Host {
   void commit();
   protocol::Ticket reclaim_log();
   void do_housekeeping();
+  void on_disk_hangs(bool hangs) const;
+  std::vector<DiskScrubber::Step> scrubs();
+  void scrub_snapshot(GuestId guest, uint32_t first_slot, storage::SnapshotFile::Look look,
+                      std::function<void(const SnapshotStore::Scrubbed&)> done);
+  void scrub_snapshot_now(GuestId guest, uint32_t first_slot);
+  void note_damage(const std::string& file);
   void stop(const Error& error);
   void warn(const std::string& message) const;
 
@@ -156,6 +167,10 @@ class Host {
   std::unique_ptr<Timer> report_timer_;
   RealTime report_timer_set_for_ = RealTime::max();
   std::unique_ptr<Timer> housekeeping_timer_;
+  DiskWatch disk_watch_;
+  DiskScrubber scrubber_{loop_, [this] { return scrubs(); }};
+  std::set<GuestId> suspects_;  // Whose snapshots are being scrubbed at full speed.
+  RealTime warned_of_damage_at_ = RealTime::min();
   trace::Sink* sink_ = nullptr;
   HostCounters counters_;
   Lifetime lifetime_;
