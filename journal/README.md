@@ -191,3 +191,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A guest that was never idle for a day hung its hosts](busy-day-hangs-the-host.md): a span that was cut to 24 hours.
 - [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
 - [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
+- [An old etcd undid upgrades](an-old-etcd-undid-upgrades.md): the hosts refuse older settings, and the leader takes the newer ones back from them.
+- [A name taken in a rebuild](a-name-taken-in-a-rebuild.md): what a seal covers, and what is believed without one.
+- [An old etcd shut out its witnesses](an-old-etcd-shut-out-its-witnesses.md): hosts that are newer than the copy, and the names of guests that are.

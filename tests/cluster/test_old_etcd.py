@@ -6,7 +6,8 @@ import json
 import shutil
 
 import faults
-from harness import ClusterTest, request, wait_until
+import modules
+from harness import ClusterTest, request, tercet, wait_until, wasm
 
 TRANSFER = {"from": 0, "to": 1, "amount": 7}
 
@@ -158,3 +159,50 @@ class OldEtcd(ClusterTest):
         self.cluster.down()
         self.cluster.up()
         wait_until("all are gone", lambda: not self.snapshots(guest))
+
+    def upgrade_and_restore_etcd(self, alone):
+        second = self.cluster.folder / "second.wasm"
+        second.write_bytes(modules.enlarged(wasm("payments").read_bytes(), 1 << 20))
+        module = self.cluster.report("upgrade", "older", second, "--memory-mib=16")["module"]
+        self.pay("older")
+        self.restore_etcd("old", alone)
+        self.await_guests("older")
+        self.pay("older")
+        return module
+
+    def test_an_upgrade_since_the_copy_is_not_undone_by_a_change_of_one_variable(self):
+        module = self.upgrade_and_restore_etcd(alone=True)
+        guest = self.cluster.report("upgrade", "older", "--env=EDITION=2")
+        self.assertEqual((guest["module"], guest["revision"]), (module, 2))
+        self.pay("older")
+
+    def test_a_guest_that_was_upgraded_since_the_copy_outlives_a_host(self):
+        module = self.upgrade_and_restore_etcd(alone=False)
+        self.assertEqual(self.cluster.guest("older")["module"], module)
+        self.cluster.kill(self.cluster.seats("older")[0])
+        self.pay("older")
+
+    def test_hosts_that_joined_since_the_copy_are_let_in_and_show_that_it_is_old(self):
+        self.cluster.up(hosts=10)
+        for host in self.cluster.ids("h"):
+            if host not in ("h1", "h2", "h3", "h8", "h9", "h10"):
+                self.cluster.run("drain", host)
+        # These two miss the word to delete, so together they hold a whole, stale ledger.
+        self.cluster.kill("h1", "h2")
+        wait_until("they are replaced", lambda: not {"h1", "h2"} & set(self.cluster.seats("older")))
+        self.cluster.run("drain", "h3")
+        self.pay("older")
+        self.restore_etcd("old")
+        wait_until("status shows them", lambda: self.keepers("older") >= {"h8", "h9", "h10"})
+        guest = wait_until("it says why", lambda: "etcd is older" in (
+            guest := self.cluster.guest("older"))["reason"] and guest)
+        self.assertProblem(request("GET", guest["url"] + "/balance/1"), 503)
+
+    def test_no_other_tenant_takes_the_name_of_a_guest_that_is_newer_than_the_copy(self):
+        self.deploy_newer()
+        self.restore_etcd("old")
+        wait_until("status shows them", lambda: len(self.keepers("newer")) == 3)
+        file = self.cluster.folder / "mal.json"
+        self.cluster.run("token", "mal", "--out", file)
+        self.assertRefused(tercet("deploy", "newer", wasm("payments"), "--cluster", file, check=False),
+                           "taken")

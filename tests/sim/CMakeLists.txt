@@ -33,6 +33,8 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               passing-queue ladder-outlives noisy-standby large-guest-fails-over)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
+add_test(NAME sim.etcd-older-than-upgrade
+         COMMAND simulate --story etcd-older-than-upgrade --seeds 100)
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
 foreach(story rot-in-turn rot-meets-a-transfer)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)

@@ -116,4 +116,37 @@ uint64_t etcd_restored(uint64_t seed, bool tracing) {
   return run.narration.fingerprint();
 }
 
+uint64_t etcd_older_than_upgrade(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = setup.fleet.labels = 6;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  const auto upgrade = [&](Duration time) {
+    run.upgrade(guest, run.random);
+    run.send_traffic(time);
+    run.pass(time);
+  };
+  warm_up(run);
+  if (run.random.percent(40)) upgrade(run.random.spread(5ms, 3s));
+  const Etcd::Copy old = run.world.etcd.copy();
+  const Guests of_old = run.census.guests();
+  run.pass(3s);
+  for (uint64_t upgrades = run.random.between(1, 3); upgrades > 0; --upgrades) upgrade(4s);
+  run.await("the upgrades to end", 60s, [&] { return !run.census.find(guest)->spec.upgrade; });
+  run.pass(kCalm);
+  if (!has_same_seats(of_old, *run.census.find(guest))) return conclude(run, nemesis);
+
+  restore(run, old);
+  run.await("the guest to serve on", 10s, [&] { return run.healthy(guest); });
+  nemesis.kill(*seats_of(run, guest)[0], kForGood);
+  run.pass(100ms);
+  run.await("a new seat", 10s, [&] { return run.healthy(guest); });
+  upgrade(4s);
+  nemesis.heal();
+  run.may_keep_replicas = true;
+  run.demand_progress();
+  return run.narration.fingerprint();
+}
+
 }  // namespace tercet::sim

@@ -459,6 +459,7 @@ constexpr std::array kStories = {
     Story{"hostile-host", 0, hostile_host},
     Story{"hostile-host-in-recovery", 0, hostile_host_in_recovery},
     Story{"etcd-restored", 0, etcd_restored},
+    Story{"etcd-older-than-upgrade", 0, etcd_older_than_upgrade},
     Story{"etcd-lost", 0, etcd_lost},
     Story{"learner-stalls", 0, learner_stalls},
     Story{"learners-unreachable", 0, learners_unreachable},

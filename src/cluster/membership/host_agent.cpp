@@ -11,6 +11,7 @@ HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_rep
       set_replica_configs_(std::move(set_replica_configs)),
       disk_(std::move(disk)),
       disk_id_key_(keys::disk_id({self.id})),
+      vouched_key_(keys::vouched({self.id})),
       mirror_(context_, keys::replica_configs({self.id}),
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       publisher_(context_, {self.id}, mirror_),

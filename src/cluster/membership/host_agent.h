@@ -23,7 +23,7 @@ class HostAgent {
   // Of the other hosts on this machine: see TransferWeight.
   using OnTransfers = std::function<void(uint32_t weight)>;
 
-  // What the leader may ask of the host's disk in a rebuild.
+  // What the leader may ask of the host's disk when etcd is lost or old.
   struct DiskReader {
     // Empty if the host cannot say yet.
     std::function<std::optional<std::vector<Holding>>()> holdings;
@@ -57,6 +57,8 @@ class HostAgent {
   bool ready() const;
   // As of the newest call to `set_replica_configs`, which is also made when only this has changed.
   Store::Item disk_id() const { return mirror_.get(disk_id_key_); }
+  // Likewise. See keys::vouched().
+  bool is_vouched_for() const { return mirror_.get(vouched_key_).value.has_value(); }
 
  private:
   void follow(const std::vector<Store::Item>& changes);
@@ -68,6 +70,7 @@ class HostAgent {
   const SetReplicaConfigs set_replica_configs_;
   const DiskReader disk_;
   const std::string disk_id_key_;
+  const std::string vouched_key_;
   std::map<std::string, PlacementRecord> placements_;  // By key.
   Mirror mirror_;
   InventoryPublisher publisher_;

@@ -63,7 +63,7 @@ bool HostRights::may_follow(const std::string& prefix) const {
 }
 
 bool HostRights::may_read_key(const std::string& key) const {
-  return key == keys::kHosts + host_.value || key == keys::kRebuilding;
+  return key == keys::kHosts + host_.value || key == keys::kRebuilding || key == keys::kAllListed;
 }
 
 // Whether a condition holds tells of its key, so each must be on a key that is written.

@@ -67,6 +67,8 @@ inline const std::string kSpecSuffix = ".spec";
 inline std::string own_kept(const HostId& host) { return replica_configs(host) + "kept"; }
 // Written by the host itself: see host/main/disk_identity.h.
 inline std::string disk_id(const HostId& host) { return replica_configs(host) + "deed"; }
+// Written by the leader, once the host has shown a replica config with this cluster's seal.
+inline std::string vouched(const HostId& host) { return replica_configs(host) + "vouched"; }
 
 // Nobody follows these: they are read when needed.
 inline const std::string kChunks = "/tercet/chunks/";

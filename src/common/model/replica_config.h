@@ -50,7 +50,10 @@ struct ReplicaConfig {
   // Whether a replica that has served under `earlier` may serve under this.
   bool follows(const ReplicaConfig& earlier) const {
     const bool same_epoch = epoch == earlier.epoch && epoch_nonce == earlier.epoch_nonce;
-    return lineage.continues(earlier.lineage) &&
+    // Settings from before an upgrade would have the host delete the module that the replica runs.
+    const bool forgets_an_upgrade = spec.revision < earlier.spec.revision &&
+                                    lineage.forced_recoveries == earlier.lineage.forced_recoveries;
+    return lineage.continues(earlier.lineage) && !forgets_an_upgrade &&
            (epoch > earlier.epoch || (same_epoch && version >= earlier.version));
   }
 

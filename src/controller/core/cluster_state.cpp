@@ -46,12 +46,13 @@ Lineage lineage_after(const GuestRecord& record, const Assignment& next) {
   return lineage;
 }
 
-ConfigRecord replica_config_of(const GuestRecord& record, const HostId& host, ByteView seal_key) {
+ConfigRecord replica_config_of(const GuestRecord& record, const HostId& host, ByteView seal_key,
+                               ByteView spec_hash) {
   const Assignment& assignment = record.assignment;
   ReplicaConfig config{record.spec,        assignment.epoch, assignment.version,
                        record.epoch_nonce, record.lineage,   assignment.seat_hosts(),
                        record.suspended};
-  config.seal = seal_of(seal_key, host, KeptReplica::under(config));
+  config.seal = seal_of(seal_key, host, config, spec_hash, assignment.format);
   return {std::move(config), record.spec_checksum};
 }
 
@@ -349,15 +350,18 @@ void ClusterState::write(const GuestRecord* before, GuestRecord* after) {
     writes.push_back({key, print_record(PlacementRecord{.tombstone = tombstone})});
     writes.push_back({key + keys::kSpecSuffix, std::nullopt});
   }
+  Bytes spec_hash;
   for (const HostId& host : new_hosts) {
     const bool has_spec = old_hosts.contains(host) && !is_revised;
     if (has_spec && before->lineage == after->lineage &&
+        before->assignment.format == after->assignment.format &&
         before->assignment.epoch == after->assignment.epoch &&
         !drops_learner(before->assignment, after->assignment)) {
       continue;
     }
+    if (spec_hash.empty()) spec_hash = sha256(*stored_spec);
     const std::string key = keys::replica_config(host, spec.id);
-    const ConfigRecord config = replica_config_of(*after, host, context_.seal_key);
+    const ConfigRecord config = replica_config_of(*after, host, context_.seal_key, spec_hash);
     writes.push_back({key, print_record(PlacementRecord{.config = config})});
     if (!has_spec) writes.push_back({key + keys::kSpecSuffix, stored_spec});
   }
@@ -419,8 +423,11 @@ void ClusterState::forget_host(const HostId& host) {
   set_host(host, std::nullopt, false);
   chain_.append({{keys::kHosts + host.value, std::nullopt},
                  {keys::kKept + host.value, std::nullopt},
-                 {keys::own_kept(host), std::nullopt}});
+                 {keys::own_kept(host), std::nullopt},
+                 {keys::vouched(host), std::nullopt}});
 }
+
+void ClusterState::vouch_for(const HostId& host) { chain_.append({{keys::vouched(host), "{}"}}); }
 
 void ClusterState::reinstate(GuestId id, const HostId& seat) {
   Guest& guest = guests_.at(id);

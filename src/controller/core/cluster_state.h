@@ -58,6 +58,8 @@ class ClusterState {
   bool is_draining(const HostId& host) const { return draining_.contains(host); }
   void set_draining(const HostId& host, bool draining, bool up);
   void forget_host(const HostId& host);
+  // Its disk is this cluster's, even if this etcd has never heard of it.
+  void vouch_for(const HostId& host);
   // Gives a forgotten seat its replica config again.
   void reinstate(GuestId id, const HostId& seat);
 

@@ -128,6 +128,9 @@ Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deplo
     if (tenancy_.names.is_held_from(spec.name, spec.tenant)) {
       return refuse(Kind::kConflict, "another tenant has only just given up {}", spec.name);
     }
+    if (tenancy_.kept.is_held_from(spec)) {
+      return refuse(Kind::kConflict, "hosts keep another tenant's guest of that name");
+    }
     TERCET_TRY(tenancy_.quotas.check(spec));
   }
   return tenancy_.shares.inheritance_of(spec);

@@ -12,6 +12,7 @@
 #include "controller/core/defragmenter.h"
 #include "controller/core/failure_detector.h"
 #include "controller/core/held_names.h"
+#include "controller/core/kept_specs.h"
 #include "controller/core/module_store.h"
 #include "controller/core/slip_shares.h"
 #include "controller/core/standby_keeper.h"
@@ -27,6 +28,7 @@ class Deployer {
     HeldNames& names;
     SlipShares& shares;
     const DeadlineKeeper& deadlines;
+    const KeptSpecs& kept;
   };
 
   Deployer(const cluster::Context& context, const FailureDetector& detector, ClusterState& state,

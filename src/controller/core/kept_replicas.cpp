@@ -52,8 +52,9 @@ void KeptReplicas::read_reports() {
     const HostId host{item.key.substr(keys::kKept.size())};
     const KeptRecord record = context_.read<KeptRecord>(item).value_or(KeptRecord{});
     for (const KeptReplica& replica : record.replicas) {
-      if (replica.seal == seal_of(context_.seal_key, host, replica))
-        kept_[replica.guest][host] = replica;
+      if (!is_sealed(context_.seal_key, host, replica)) continue;
+      kept_[replica.guest][host] = replica;
+      if (vouched_.insert(host).second) state_.vouch_for(host);
     }
   }
 }

@@ -42,6 +42,7 @@ class KeptReplicas {
   // Each has had an epoch for keeping a replica under the present one. An honest host needs no
   // second.
   std::set<std::pair<GuestId, HostId>> obliged_;
+  std::set<HostId> vouched_;
 };
 
 }  // namespace tercet::controller

@@ -34,8 +34,10 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       names_(context, mirror, chain_),
       shares_(context, mirror, chain_, state_, quotas_),
       deadlines_(context, mirror, chain_, state_),
-      deployer_(context, detector, state_, modules_, {quotas_, names_, shares_, deadlines_},
-                health_, defragmenter_, standbys_, actions_),
+      kept_specs_(context, mirror, detector, state_, modules_),
+      deployer_(context, detector, state_, modules_,
+                {quotas_, names_, shares_, deadlines_, kept_specs_}, health_, defragmenter_,
+                standbys_, actions_),
       kept_(context, mirror, state_),
       rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_}),
       sweeper_(context, state_),
@@ -48,8 +50,8 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
   detector.begin_term(term, {.on_change = std::bind_front(&Leader::follow_node, this),
                              .on_reports = std::bind_front(&Leader::take_reports, this),
                              .on_quiesced = std::bind_front(&Leader::take_quiesced, this),
-                             .on_holdings = std::bind_front(&Rebuilder::on_holdings, &rebuilder_),
-                             .on_chunk = std::bind_front(&Rebuilder::on_chunk, &rebuilder_),
+                             .on_holdings = std::bind_front(&Leader::take_holdings, this),
+                             .on_chunk = std::bind_front(&Leader::take_chunk, this),
                              .on_transfers = std::bind_front(&TransferTally::hear, &transfers_)});
   for (const Store::Item& item : mirror.under(keys::kHosts)) {
     follow_node(Role::kHost, item.key.substr(keys::kHosts.size()));
@@ -113,6 +115,7 @@ void Leader::tick() {
   if (decides()) {
     seats_.assess();
     formats_.tick();
+    kept_specs_.tick();
     kept_.tick();
     rebuilder_.tick();
     gateways_.tick();
@@ -171,6 +174,16 @@ void Leader::take_reports(const Hello& from, const Reports& reports, RealTime ma
 void Leader::take_quiesced(const Hello& from, const Quiesce& quiesced) {
   const Guest* guest = find_owned(from, quiesced.guest);
   if (guest && guest->assignment().epoch == quiesced.epoch) gateways_.on_quiesced(*guest);
+}
+
+void Leader::take_holdings(const HostId& from, const Holdings& holdings) {
+  rebuilder_.on_holdings(from, holdings);
+  kept_specs_.on_holdings(from, holdings);
+}
+
+void Leader::take_chunk(const HostId& from, const Chunk& chunk) {
+  rebuilder_.on_chunk(from, chunk);
+  kept_specs_.on_chunk(from, chunk);
 }
 
 // Hosts first: a gateway that is told of a learner calls it at once.

@@ -10,6 +10,7 @@
 #include "controller/core/format_raiser.h"
 #include "controller/core/gateway_reconciler.h"
 #include "controller/core/kept_replicas.h"
+#include "controller/core/kept_specs.h"
 #include "controller/core/rebuilder.h"
 #include "controller/core/seat_reconciler.h"
 #include "controller/core/standby_keeper.h"
@@ -53,6 +54,8 @@ class Leader {
   void follow_node(Role role, const std::string& id);
   void take_reports(const cluster::Hello& from, const cluster::Reports& reports, RealTime made_at);
   void take_quiesced(const cluster::Hello& from, const cluster::Quiesce& quiesced);
+  void take_holdings(const HostId& from, const cluster::Holdings& holdings);
+  void take_chunk(const HostId& from, const cluster::Chunk& chunk);
   const Guest* find_owned(const cluster::Hello& by, GuestId id) const;
   void tell_followers(const std::vector<Store::Write>& writes, Store::Revision revision);
   bool has_heard_everybody() const;
@@ -83,6 +86,7 @@ class Leader {
   HeldNames names_;
   SlipShares shares_;
   DeadlineKeeper deadlines_;
+  KeptSpecs kept_specs_;
   Deployer deployer_;
   KeptReplicas kept_;
   Rebuilder rebuilder_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/membership/keys.h"
+#include "cluster/membership/record_checks.h"
 #include "common/base/hash.h"
 #include "common/base/probe.h"
 #include "controller/policy/gateway_policy.h"
@@ -57,9 +58,7 @@ void Rebuilder::on_holdings(const HostId& from, const Holdings& holdings) {
   if (!round_ || holdings.nonce != round_->nonce || !round_->awaited.erase(from)) return;
   round_->answered.insert(from);
   for (const Holding& holding : holdings.replicas) {
-    const GuestSpec& spec = holding.config.spec;
-    round_->guests[spec.id][from] = holding;
-    round_->last_of_name[spec.name] = std::max(round_->last_of_name[spec.name], spec.id);
+    round_->claims[holding.config.spec.id][from] = holding;
   }
   for (const std::string& module : holdings.modules) round_->module_holders[module].push_back(from);
 }
@@ -87,16 +86,32 @@ void Rebuilder::cancel(const Refusal& why) {
 
 // Deciding.
 
+void Rebuilder::weigh(Round& round) {
+  for (auto& [guest, claims] : round.claims) {
+    const Testimony& testimony = round.guests[guest] =
+        weigh_claims(context_.seal_key, std::move(claims));
+    for (const HostId& host : testimony.discredited) {
+      context_.log(
+          fmt::format("what {} says of guest {} is false: it counts as lost", host, guest));
+    }
+    if (!testimony.is_proven) continue;
+    GuestId& last = round.last_of_name[newest_config(testimony.holdings).spec.name];
+    last = std::max(last, guest);
+  }
+}
+
 // No guest is written while another waits for a module. It might replace a lost seat meanwhile, and
 // take a pair of hosts that the other needs.
 void Rebuilder::conclude(Round round) {
   RebuildReport report{.answered = {round.answered.begin(), round.answered.end()}};
   std::map<GuestId, Revival> revivals;
   bool may_write = !round.order.dry_run;
-  for (const auto& [guest, holdings] : round.guests) {
+  weigh(round);
+  for (const auto& [guest, testimony] : round.guests) {
     if (parts_.state.find(guest)) continue;
-    parts_.chain.note_guest_id(guest);
-    const GuestSpec& spec = newest_config(holdings).spec;
+    if (testimony.is_proven || round.order.forced.contains(guest))
+      parts_.chain.note_guest_id(guest);
+    const GuestSpec& spec = newest_config(testimony.holdings).spec;
     RebuildVerdict& verdict =
         report.guests.emplace_back(RebuildVerdict{guest, spec.name, spec.tenant});
     Result<Revival> revival = judge(round, guest);
@@ -139,13 +154,21 @@ void Rebuilder::expect_another_round(const RebuildReport& report) {
 }
 
 Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
-  const Evidence evidence{round.guests.at(guest), round.answered, round.order.lost};
+  const Testimony& testimony = round.guests.at(guest);
+  std::set<HostId> lost = round.order.lost;
+  lost.insert(testimony.discredited.begin(), testimony.discredited.end());
+  const Evidence evidence{testimony.holdings, round.answered, lost};
   const WallTime now = context_.loop.wall_time();
-  const GuestId namesake = round.last_of_name.at(newest_config(evidence.holdings).spec.name);
-  Result<Revival> proven =
-      namesake == guest
-          ? prove(evidence, now)
-          : fail("the later guest {} has its name, so it has probably been stopped", namesake);
+  Result<Revival> proven = fail(
+      "its settings rest on the word of one host, with no seal that covers them. Start its other "
+      "hosts");
+  if (testimony.is_proven) {
+    const GuestId namesake = round.last_of_name.at(newest_config(evidence.holdings).spec.name);
+    proven =
+        namesake == guest
+            ? prove(evidence, now)
+            : fail("the later guest {} has its name, so it has probably been stopped", namesake);
+  }
   if (proven) return proven;
   if (round.order.forced.contains(guest)) return guess(evidence, now);
   return fail(
@@ -158,6 +181,10 @@ Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
 Result<> Rebuilder::check_fits(const Round& round, const Revival& revival) const {
   const ClusterState& state = parts_.state;
   const GuestSpec& spec = revival.spec;
+  GuestRecord record{.spec = spec};
+  for (const HostId& seat : revival.seats) record.assignment.seats.push_back({seat});
+  TERCET_TRY(check_name("guest", spec.name));
+  TERCET_TRY(check_guest(spec.name, record));
   if (state.find(spec.name)) {
     return fail("another guest has its name. To have this one instead, stop that one");
   }
@@ -209,7 +236,7 @@ void Rebuilder::drop_unbegun_upgrade(Round& round, GuestSpec& spec) {
   const std::vector<HostId>& holders = round.module_holders[next.module];
   const bool is_to_be_had = retriever_.require(next.module, spec.tenant, holders).has_value();
   if (is_to_be_had || holders.size() >= kQuorum) return;
-  if (std::ranges::any_of(round.guests.at(spec.id), has_begun)) return;
+  if (std::ranges::any_of(round.guests.at(spec.id).holdings, has_begun)) return;
   TERCET_PROBE("rebuild: dropped an upgrade that had not begun");
   spec.upgrade.reset();
 }

@@ -14,6 +14,7 @@
 
 #include "controller/core/action_log.h"
 #include "controller/core/module_retriever.h"
+#include "controller/core/testimony.h"
 #include "controller/policy/evidence.h"
 
 namespace tercet::controller {
@@ -51,11 +52,13 @@ class Rebuilder {
     RealTime deadline;
     std::set<HostId> awaited;
     std::set<HostId> answered;
-    std::map<GuestId, std::map<HostId, Holding>> guests;
+    std::map<GuestId, std::map<HostId, Holding>> claims;
+    std::map<GuestId, Testimony> guests;  // Once the claims have been weighed.
     std::map<std::string, std::vector<HostId>> module_holders;
     std::map<std::string, GuestId> last_of_name;
   };
 
+  void weigh(Round& round);
   void conclude(Round round);
   void declare_all_listed();
   void expect_another_round(const RebuildReport& report);

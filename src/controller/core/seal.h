@@ -1,18 +1,23 @@
-// What a host says that it keeps can suspend a guest, and only the disks may know of what a
-// restored etcd has lost. So each replica config bears the controllers' seal, which the host hands
-// back with its report. A host can then claim only what it was once told.
+// What a host says that it keeps can suspend a guest, or bring one back, and only the disks may
+// know of what etcd has lost. So each replica config bears the controllers' seal, which the host
+// hands back. A host can then claim only what it was once told.
+//
+// A seal's first half covers the config's place in its guest's history, which is all that a report
+// of kept replicas holds. Since format 3 a second half covers the rest: the settings and the seats.
+// The first half then differs too, so that the second cannot be left off.
 #pragma once
 
-#include "common/base/codec.h"
-#include "common/base/hash.h"
+#include "common/base/bytes.h"
 #include "common/model/replica_config.h"
 
 namespace tercet::controller {
 
-inline Bytes seal_of(ByteView key, const HostId& host, const KeptReplica& replica) {
-  constexpr size_t kSize = 16;
-  const Bytes sealed = encode(host, replica.guest, replica.epoch, replica.version, replica.lineage);
-  return to_hex(keyed_hash(key, sealed).substr(0, kSize));
-}
+enum class Sealed { kNot, kPlaceOnly, kWhole };
+
+// `spec_hash` is the SHA-256 of the config's encoded spec.
+Bytes seal_of(ByteView key, const HostId& host, const ReplicaConfig& config, ByteView spec_hash,
+              Format format);
+bool is_sealed(ByteView key, const HostId& host, const KeptReplica& replica);
+Sealed how_sealed(ByteView key, const HostId& host, const ReplicaConfig& config);
 
 }  // namespace tercet::controller

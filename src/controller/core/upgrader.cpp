@@ -29,6 +29,13 @@ bool has_taken_over(const UpgradeOrder& order, const GuestRecord& record) {
   return std::ranges::count(record.upgrade_nonces, nonce_of(order)) != 0;
 }
 
+// KeptSpecs mends that, unless etcd was lost before any seat had heard how the upgrade ended.
+bool is_behind(const Guest& guest) {
+  const GuestSpec& spec = guest.record.spec;
+  return guest.report && !spec.upgrade && guest.report->upgrade.failure.empty() &&
+         guest.report->upgrade.number > spec.revision;
+}
+
 tl::unexpected<Refusal> was_stopped(const UpgradeOrder& order) {
   return refuse(Kind::kNotFound, "{} was stopped meanwhile", order.from.name);
 }
@@ -39,6 +46,13 @@ void Upgrader::start(UpgradeOrder order, Done<GuestStatus> done) {
   const auto is_rival = [&](const Caller& other) { return other.order.from.id == order.from.id; };
   if (std::ranges::count_if(callers_, is_rival) >= kMaxCallersOfGuest) {
     return done(refuse(Kind::kNotYet, "{} is being upgraded already", order.from.name));
+  }
+  if (const Guest* guest = state_.find(order.from.id);
+      guest && is_behind(*guest) && order.wasm.empty()) {
+    return done(refuse(Kind::kUndone,
+                       "{} runs a later revision than etcd knows, so this would bring back old "
+                       "code: name its module, and every setting that has been changed",
+                       order.from.name));
   }
   const SharedBytes wasm(std::move(order.wasm));
   const Place caller = callers_.emplace(callers_.end());

@@ -11,9 +11,6 @@
 namespace tercet::controller {
 namespace {
 
-// etcd may have counted on after the hosts last heard from it, but not this far.
-constexpr uint64_t kLeap = 1 << 20;
-
 using Hosts = std::vector<HostId>;
 
 // A replica config or a notice, by its place in the guest's history.

@@ -11,6 +11,9 @@
 
 namespace tercet::controller {
 
+// etcd may have counted on after the hosts last heard from it, but not this far.
+constexpr uint64_t kLeap = 1 << 20;
+
 struct Evidence {
   const std::map<HostId, Holding>& holdings;  // Of one guest. Not empty.
   const std::set<HostId>& answered;           // Whether or not they hold it.

@@ -180,6 +180,8 @@ constexpr Duration kFormatLook = 1s;
 
 // In a rebuild. A host that takes longer to answer counts as away for that round.
 constexpr Duration kDiskQuestionPatience = 2s;
+// Between two questions to one host about the replicas that it keeps.
+constexpr Duration kKeptQuestionGap = 500ms;
 // After the last round, hosts may bring their disks for this long: time for an operator to start
 // one that was missed, and no standing leave for a host that is pointed at the wrong etcd.
 constexpr Duration kRebuildOpen = 10min;

@@ -8,6 +8,7 @@ namespace tercet::host {
 namespace {
 
 constexpr Duration kRetry = 250ms;
+constexpr int kMostUnanswered = 10s / kRetry;
 
 Bytes with_checksum(ByteView disk_id) {
   return fmt::format("{} {:016x}\n", disk_id, checksum(disk_id));
@@ -16,10 +17,10 @@ Bytes with_checksum(ByteView disk_id) {
 }  // namespace
 
 DiskIdentity::DiskIdentity(cluster::Context context, const std::filesystem::path& data_dir,
-                           std::function<void(const Error&)> on_refused)
+                           Handler handler)
     : context_(std::move(context)),
       file_(data_dir / "deed"),
-      on_refused_(std::move(on_refused)),
+      handler_(std::move(handler)),
       retry_(context_.loop.make_timer([this] { enrol(); })) {
   const Bytes line = read_file(file_).value_or("");
   const Bytes disk_id = line.substr(0, line.find(' '));
@@ -55,7 +56,20 @@ void DiskIdentity::enrol() {
   context_.store.list(cluster::keys::kRebuilding, [this](const Result<Store::Listing>& listing) {
     if (!listing) return retry();
     if (!listing->items.empty()) return write(held_);
-    if (!has_matched_) on_refused_(mismatch());
+    ask_to_be_vouched_for();
+  });
+}
+
+void DiskIdentity::ask_to_be_vouched_for() {
+  context_.store.list(cluster::keys::kAllListed, [this](const Result<Store::Listing>& listing) {
+    if (has_matched_) return;
+    if (listing && !listing->items.empty()) {
+      if (!handler_.testify() || handler_.is_vouched_for()) return write(held_);
+    } else if (listing) {
+      return handler_.on_refused(mismatch());
+    }
+    unanswered_ += handler_.is_heard_by_leader();
+    unanswered_ > kMostUnanswered ? handler_.on_refused(mismatch()) : retry();
   });
 }
 

@@ -57,8 +57,12 @@ class HostRole final : public node::NodeRole {
       effort.busiest = host_->take_busiest();
       return effort;
     };
-    disk_identity_.emplace(context, options_.data_dir,
-                           std::bind_front(&node::Node::give_up, &node_));
+    disk_identity_.emplace(
+        context, options_.data_dir,
+        DiskIdentity::Handler{.on_refused = std::bind_front(&node::Node::give_up, &node_),
+                              .testify = std::bind_front(&HostRole::testify, this),
+                              .is_heard_by_leader = [this] { return agent_->ready(); },
+                              .is_vouched_for = [this] { return agent_->is_vouched_for(); }});
     agent_.emplace(
         context, self(), std::bind_front(&HostRole::adopt_when_safe, this),
         cluster::HostAgent::DiskReader{std::bind_front(&Host::holdings, host_.get()),
@@ -161,6 +165,11 @@ class HostRole final : public node::NodeRole {
           return exchange.refuse(413, "the guest's state is too large for a backup");
       }
     });
+  }
+
+  bool testify() {
+    host_->set_replica_configs({}, {});
+    return host_->counters().kept_replicas > 0;
   }
 
   // Else a revoked node could reach the replicas after each restart.

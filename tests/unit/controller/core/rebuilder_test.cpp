@@ -1,5 +1,8 @@
 #include "cluster/membership/keys.h"
+#include "common/base/codec.h"
 #include "common/base/hash.h"
+#include "controller/core/seal.h"
+#include "controller/policy/evidence.h"
 #include "controller/policy/timings.h"
 #include "unit/controller/core/stage.h"
 
@@ -115,6 +118,85 @@ TEST_F(Rebuild, StopsLettingUnknownDisksInAfterAWhileEvenUnderAnotherLeader) {
   kill(leader_id());
   EXPECT_TRUE(eventually([&] { return count_keys(cluster::keys::kRebuilding) == 0; },
                          timings::kRebuildOpen + 10s));
+}
+
+// Bob's guest is on h4 to h6. The intruder has h7, and a guest of its own there.
+class Forgery : public Rebuild, public testing::WithParamInterface<Format> {
+ protected:
+  void SetUp() override {
+    Rebuild::SetUp();
+    keep({.id = {7}, .name = "shop", .tenant = "bob"}, kFree);
+    keep({.id = {8}, .name = "evil", .tenant = "mal"}, {{"h7"}, {"h1"}, {"h4"}});
+    for (auto& [id, host] : hosts) {
+      for (Holding& holding : host.holdings) seal({id}, holding.config);
+    }
+  }
+
+  static void seal(const HostId& host, ReplicaConfig& config) {
+    config.seal = seal_of("", host, config, sha256(encode(config.spec)), GetParam());
+  }
+  Holding& intruders() { return hosts.at("h7").holdings.at(0); }
+  static void take_bobs_name(GuestSpec& spec) {
+    spec.name = "shop";
+    spec.tenant = "bob";
+  }
+  void expect_both_back() {
+    for (const RebuildVerdict& verdict : rebuild()) {
+      EXPECT_EQ(verdict.kind == Verdict::kRebuilt, verdict.guest.value <= 8) << verdict.reason;
+    }
+    EXPECT_EQ(leader().guest_status("shop").value_or(GuestStatus{}).spec.id.value, 7u);
+    EXPECT_EQ(leader().guest_status("evil").value_or(GuestStatus{}).spec.tenant, "mal");
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seals, Forgery, testing::Values(Format::kSecond, Format::kThird));
+
+TEST_P(Forgery, OfANameUnderALaterVersionCountsAsALostDisk) {
+  take_bobs_name(intruders().config.spec);
+  ++intruders().config.version;
+  expect_both_back();
+}
+
+TEST_P(Forgery, OfANameInTheNewestConfigThatAnyDiskHasIsNotBelieved) {
+  ++intruders().config.version;
+  seal({"h7"}, intruders().config);
+  take_bobs_name(intruders().config.spec);
+  expect_both_back();
+}
+
+TEST_P(Forgery, OfAWholeGuestTakesNoNameAndNoIds) {
+  GuestSpec spec{.id = {UINT64_MAX}, .timing = {.rule = TimingRule::kNone}};
+  take_bobs_name(spec);
+  keep(spec, {{"h7"}});
+  expect_both_back();
+  EXPECT_GT(deploy("later")->spec.id.value, 8u);
+}
+
+TEST_P(Forgery, OfANoticeNeitherSeatsAHostTwiceNorUsesUpTheEpochs) {
+  const ReplicaConfig& config = intruders().config;
+  intruders().notice = {{UINT64_MAX - kLeap - 1}, config.version, config.seats, {"h1"}, {"h7"}};
+  expect_both_back();
+  EXPECT_LT(record("evil").assignment.epoch.value, UINT64_MAX / 2);
+}
+
+TEST_P(Forgery, IsNotSuspectedOfOneDiskThatHeardOfLaterSettingsUnderAWholeSeal) {
+  ++intruders().config.version;
+  intruders().config.spec.env = {"LATER=1"};
+  seal({"h7"}, intruders().config);
+  expect_both_back();
+  EXPECT_EQ(record("evil").spec.env.size(), GetParam() == Format::kThird ? 1u : 0u);
+}
+
+// It missed its tombstone, and then started under an old copy of etcd.
+TEST_F(Rebuild, AFormerSeatWithTheHighestEpochIsLeftOutUnlessItHasLoggedUnderIt) {
+  keep({.id = {7}, .name = "shop"}, kFree);
+  Holding& former = hosts.at("h7").holdings.emplace_back(hosts.at("h4").holdings.at(0));
+  former.config.seats[0] = {"h7"};
+  former.config.epoch = former.last_epoch = {9};
+  for (const HostId& seat : kFree) ++hosts.at(seat.value).holdings.at(0).config.lineage.swaps;
+  EXPECT_THAT(rebuild().at(0).reason, HasSubstr("different copies of etcd"));
+  former.last_epoch = {2};
+  EXPECT_EQ(rebuild().at(0).seats, kFree);
 }
 
 }  // namespace

@@ -1,0 +1,60 @@
+// The settings of the replicas that hosts keep without serving them, and what follows from those
+// when etcd has been restored from an old copy.
+//
+// A guest that was upgraded since the copy gets its settings and its modules back from its hosts.
+// They refuse to serve it until then: see ReplicaConfig::follows(). Otherwise no new replica could
+// load its state, and its next upgrade would bring back the old code.
+//
+// A guest that is newer than the copy keeps its names, or another tenant could be sent its callers.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "controller/core/module_retriever.h"
+
+namespace tercet::controller {
+
+class KeptSpecs {
+ public:
+  KeptSpecs(const cluster::Context& context, const cluster::Mirror& mirror,
+            FailureDetector& detector, ClusterState& state, ModuleStore& modules);
+
+  void tick();
+  void on_holdings(const HostId& from, const cluster::Holdings& holdings);
+  void on_chunk(const HostId& from, const cluster::Chunk& chunk) {
+    retriever_.on_chunk(from, chunk);
+  }
+
+  // Whether a kept guest of another tenant has its name or its host name.
+  bool is_held_from(const GuestSpec& spec) const;
+
+ private:
+  struct Witness {
+    Store::Revision reported = 0;  // Its report of kept replicas, when it was last asked.
+    uint64_t nonce = 0;
+    bool has_answered = false;
+    RealTime asked_at = RealTime::min();
+    std::set<GuestId> guests;  // In that report.
+    std::vector<Holding> holdings;
+  };
+
+  void ask_hosts();
+  void weigh();
+  void restore(const Guest& guest, GuestSpec spec);
+  void retrieve_modules();
+
+  const cluster::Context& context_;
+  const cluster::Mirror& mirror_;
+  FailureDetector& detector_;
+  ClusterState& state_;
+  ModuleRetriever retriever_;
+  std::map<HostId, Witness> witnesses_;
+  bool has_news_ = false;
+  std::map<GuestId, GuestSpec> unlisted_;
+  RealTime next_retrieval_;
+};
+
+}  // namespace tercet::controller

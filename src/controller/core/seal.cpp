@@ -1,0 +1,43 @@
+#include "controller/core/seal.h"
+
+#include "common/base/codec.h"
+#include "common/base/hash.h"
+
+namespace tercet::controller {
+namespace {
+
+constexpr size_t kBytesInAHalf = 16;
+
+Bytes half_of(ByteView key, ByteView sealed) {
+  return to_hex(keyed_hash(key, sealed).substr(0, kBytesInAHalf));
+}
+
+Bytes place_of(const HostId& host, const KeptReplica& replica) {
+  return encode(host, replica.guest, replica.epoch, replica.version, replica.lineage);
+}
+
+// Each use has a key of its own, so that no half passes for another.
+Bytes first_half(ByteView key, ByteView place) { return half_of(keyed_hash(key, "place"), place); }
+
+}  // namespace
+
+Bytes seal_of(ByteView key, const HostId& host, const ReplicaConfig& config, ByteView spec_hash,
+              Format format) {
+  const Bytes place = place_of(host, KeptReplica::under(config));
+  if (format < Format::kThird) return half_of(key, place);
+  const Bytes rest = encode(config.epoch_nonce, config.seats, config.suspended, spec_hash);
+  return first_half(key, place) + half_of(keyed_hash(key, "whole"), place + rest);
+}
+
+bool is_sealed(ByteView key, const HostId& host, const KeptReplica& replica) {
+  const Bytes place = place_of(host, replica);
+  return replica.seal == half_of(key, place) || replica.seal.starts_with(first_half(key, place));
+}
+
+Sealed how_sealed(ByteView key, const HostId& host, const ReplicaConfig& config) {
+  if (config.seal == seal_of(key, host, config, {}, Format::kFirst)) return Sealed::kPlaceOnly;
+  const Bytes whole = seal_of(key, host, config, sha256(encode(config.spec)), Format::kThird);
+  return config.seal == whole ? Sealed::kWhole : Sealed::kNot;
+}
+
+}  // namespace tercet::controller

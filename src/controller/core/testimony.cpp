@@ -1,0 +1,110 @@
+#include "controller/core/testimony.h"
+
+#include <algorithm>
+#include <optional>
+#include <tuple>
+
+#include "common/base/codec.h"
+#include "controller/core/seal.h"
+#include "controller/policy/evidence.h"
+
+namespace tercet::controller {
+namespace {
+
+using Holdings = std::map<HostId, Holding>;
+
+// An old copy of etcd hands out high epochs for a lineage that has been left behind.
+auto age_of(const ReplicaConfig& config) {
+  return std::tuple(config.lineage.forced_recoveries, config.lineage.swaps, config.epoch,
+                    config.version);
+}
+
+bool are_seats_of(const GuestSpec& spec, const std::vector<HostId>& seats) {
+  return seats.size() == spec.timing.seats() &&
+         std::set(seats.begin(), seats.end()).size() == seats.size();
+}
+
+// Without a whole seal, settings are only as new as the second newest disk that has them.
+std::optional<GuestSpec> newest_believed(const Holdings& holdings,
+                                         const std::map<HostId, Sealed>& seals) {
+  std::map<Bytes, std::vector<const ReplicaConfig*>> by_spec;
+  const ReplicaConfig* newest = nullptr;
+  const auto consider = [&](const ReplicaConfig* config) {
+    if (!newest || age_of(*config) > age_of(*newest)) newest = config;
+  };
+  for (const auto& [host, holding] : holdings) {
+    by_spec[encode(holding.config.spec)].push_back(&holding.config);
+    if (seals.at(host) == Sealed::kWhole) consider(&holding.config);
+  }
+  for (auto& [spec, configs] : by_spec) {
+    std::ranges::sort(configs, std::greater(), [](const auto* each) { return age_of(*each); });
+    if (configs.size() > 1) consider(configs[1]);
+  }
+  return newest ? std::optional(newest->spec) : std::nullopt;
+}
+
+// No seal covers a notice or a log's end. Numbers near their largest would leave none for later.
+bool is_plausible(const Holding& holding) {
+  const ReplicaConfig& config = holding.config;
+  const auto is_near = [](uint64_t number, uint64_t sealed) {
+    return number <= sealed || number - sealed < kLeap;
+  };
+  if (!are_seats_of(config.spec, config.seats)) return false;
+  if (!is_near(holding.last_epoch.value, config.epoch.value)) return false;
+  const std::optional<SwapNotice>& notice = holding.notice;
+  return !notice ||
+         (is_near(notice->epoch.value, config.epoch.value) &&
+          is_near(notice->version, config.version) && are_seats_of(config.spec, notice->seats) &&
+          std::ranges::count(notice->seats, notice->leaver) == 1 &&
+          std::ranges::count(notice->seats, notice->learner) == 0);
+}
+
+// A former seat that missed its tombstone takes any replica config of an old copy of etcd, and then
+// has the highest epoch. That says nothing of the guest unless it has logged something since.
+void put_former_seats_in_their_place(Holdings& holdings) {
+  const ReplicaConfig latest = std::ranges::max_element(holdings, {}, [](const auto& item) {
+                                 return age_of(item.second.config);
+                               })->second.config;
+  for (auto& [host, holding] : holdings) {
+    ReplicaConfig& config = holding.config;
+    const bool is_former = config.lineage != latest.lineage &&
+                           latest.lineage.continues(config.lineage) &&
+                           std::ranges::count(latest.seats, host) == 0;
+    const bool seems_later =
+        std::pair(config.epoch, config.version) >= std::pair(latest.epoch, latest.version);
+    if (!is_former || !seems_later || holding.last_epoch > latest.epoch) continue;
+    config.epoch = holding.last_epoch;
+    config.version = 0;
+    holding.notice.reset();
+  }
+}
+
+}  // namespace
+
+Testimony weigh_claims(ByteView seal_key, Holdings claims) {
+  std::map<HostId, Sealed> seals;
+  for (const auto& [host, claim] : claims) seals[host] = how_sealed(seal_key, host, claim.config);
+  const bool has_a_seal =
+      std::ranges::any_of(seals, [](const auto& item) { return item.second != Sealed::kNot; });
+
+  Testimony testimony{.holdings = claims};
+  const auto discredit_unless = [&](const auto& holds) {
+    std::erase_if(testimony.holdings, [&](const auto& item) {
+      return !holds(item.first, item.second) && testimony.discredited.insert(item.first).second;
+    });
+  };
+  discredit_unless([&](const HostId& host, const Holding&) {
+    return !has_a_seal || seals.at(host) != Sealed::kNot;
+  });
+  const std::optional<GuestSpec> spec = newest_believed(testimony.holdings, seals);
+  if (spec) {
+    for (auto& [host, holding] : testimony.holdings) holding.config.spec = *spec;
+  }
+  discredit_unless([](const HostId&, const Holding& holding) { return is_plausible(holding); });
+  if (testimony.holdings.empty()) return {.holdings = std::move(claims)};
+  testimony.is_proven = spec.has_value();
+  put_former_seats_in_their_place(testimony.holdings);
+  return testimony;
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,26 @@
+// What may be believed of what hosts say that their disks hold of one guest.
+//
+// An intruder on one host can write anything there. If that were believed, it could give its own
+// guest another tenant's name, and be sent that tenant's callers after a rebuild. So settings are
+// believed only under a whole seal, or from two disks. The second way is for replica configs from
+// before format 3, and for a cluster that has lost its `seal.key` too.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "common/model/holding.h"
+
+namespace tercet::controller {
+
+struct Testimony {
+  // Not empty. If `is_proven`, they all have the newest settings that may be believed.
+  std::map<HostId, Holding> holdings;
+  std::set<HostId> discredited;  // What these said cannot be true. They count as lost disks.
+  bool is_proven = false;
+};
+
+// `claims` is not empty.
+Testimony weigh_claims(ByteView seal_key, std::map<HostId, Holding> claims);
+
+}  // namespace tercet::controller
