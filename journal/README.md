@@ -189,3 +189,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A guest that was never idle for a day hung its hosts](busy-day-hangs-the-host.md): a span that was cut to 24 hours.
 - [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
 - [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
+- [Behind HAProxy, a gateway's death made clients pay twice](haproxy-refuses-a-paid-stream.md)
+- [nginx sent a second request at a guest's word](nginx-obeyed-a-guests-redirect.md)
+- [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
+- [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)
+- [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md)

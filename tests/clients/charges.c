@@ -42,12 +42,18 @@ static void list_counts(const tercet_event* request) {
   reply(request, 200);
 }
 
+static void redirect(const tercet_event* request) {
+  tercet_reply(request->id, 200, TERCET_TEXT("X-Accel-Redirect: /g/shop/counts\r\n"),
+               TERCET_TEXT("its own"));
+}
+
 int main(void) {
   tercet_event request;
   while (tercet_next(&request, TERCET_FOREVER)) {
     if (tercet_equals(request.target, "/v1/charges")) charge(&request);
     if (tercet_equals(request.target, "/v1/refunds")) count(&request);
     if (tercet_equals(request.target, "/counts")) list_counts(&request);
+    if (tercet_equals(request.target, "/redirect")) redirect(&request);
     if (tercet_equals(request.target, "/v1/topups")) __builtin_trap();
     if (tercet_equals(request.target, "/v1/payouts")) return 0;
   }

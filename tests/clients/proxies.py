@@ -59,7 +59,8 @@ class Proxy:
         return [program("nginx"), "-e", "stderr", "-c", file, "-g", "daemon off;"]
 
     def configure_haproxy(self, changes):
-        file = self.write("haproxy.cfg", changes | {"bind :443": f"bind {self.address}:{PORT}"})
+        file = self.write("haproxy.cfg", changes | {"bind :443": f"bind {self.address}:{PORT}",
+                                                    "/run/haproxy/": f"{self.folder}/"})
         return [program("haproxy"), "-db", "-f", file]
 
     def check_runs(self):

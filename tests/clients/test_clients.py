@@ -150,3 +150,26 @@ class Clients(ClusterTest):
         for kind in self.proxies:
             wait_until(f"{kind} has no gateway", lambda: self.raised_by(kind, ["ordinary"]) ==
                        {"ordinary": ["StripeAPIError", 503, "api_error"]})
+
+    def test_a_later_request_of_a_connection_gets_504_too(self):
+        """To close it, or to refuse its stream, would tell the client that it may send it again."""
+        self.await_guest("shop")
+
+        def pay_after_another_request(proxy, version):
+            common = [version, "-s", "-H", f"Authorization: Bearer {TOKEN}", "-o", "/dev/null"]
+            return subprocess.run(
+                ["curl", *common, proxy.origin + "/health", "--next", *common, "-w", "%{http_code}",
+                 "-d", "description=7", proxy.origin + "/g/shop/v1/refunds"],
+                env=self.environment, stdout=subprocess.PIPE, text=True, check=False).stdout
+
+        with concurrent.futures.ThreadPoolExecutor(4) as pool:
+            waiting = [pool.submit(pay_after_another_request, proxy, version)
+                       for proxy in self.proxies.values() for version in ("--http1.1", "--http2")]
+            wait_until("the guest has them all", lambda: self.counts() == {7: len(waiting)})
+            self.cluster.kill("g1", "g2", "g3")
+            self.assertEqual([each.result() for each in waiting], ["504"] * len(waiting))
+
+    def test_a_guest_cannot_have_a_proxy_send_another_request(self):
+        self.await_guest("shop")
+        for proxy in self.proxies.values():
+            self.assertEqual(self.ask(proxy, "/g/shop/redirect", token=TOKEN).body, b"its own")

@@ -5,9 +5,10 @@ import pathlib
 import shutil
 import signal
 import subprocess
+import time
 
 import faults
-from harness import TERCET, ClusterTest, fresh_key, request, wait_until, wasm
+from harness import BUILD, TERCET, ClusterTest, fresh_key, request, wait_until, wasm
 
 TRANSFER = {"from": 0, "to": 1, "amount": 7}
 
@@ -51,6 +52,44 @@ class UnderLoad(RebuildTest):
         cluster.send(signal.SIGCONT, "g1")
         self.assertEqual(self.rebuild(), {})
         self.verify()
+
+
+class HalfwayThroughAnUpgrade(RebuildTest):
+    def test_hosts_of_the_last_release_are_not_shut_out(self):
+        old = BUILD / "last-release"
+        cluster = self.start(nodes_build=old, hosts=3, gateways=1)
+        cluster.deploy("shop")
+        self.assertEqual(cluster.insist("shop", "POST", "/transfer", TRANSFER).status, 200)
+        before = cluster.status()["format"]
+        commands = {node: pathlib.Path(f"/proc/{cluster.pid(node)}/cmdline").read_text().split("\0")[1:-1]
+                    for node in cluster.nodes}
+        etcd = pathlib.Path(f"/proc/{cluster.pid('e1')}/cmdline").read_text().split("\0")[:-1]
+        cluster.kill(*cluster.nodes)
+        self.lose_etcd()
+
+        def start(*command):
+            process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            self.addCleanup(process.wait)
+            self.addCleanup(process.kill)
+            return process
+
+        start(*etcd)
+        for node in ("c1", "g1"):
+            start(TERCET, *commands[node])
+        wait_until("it has a leader", lambda: cluster.run("status", check=False).returncode == 0)
+        time.sleep(3)  # The leader looks at the formats once a second.
+        rebuild = start(TERCET, "rebuild", "--cluster", cluster.file, "--hosts=3", "--wait=0s")
+        hosts = {}
+
+        def is_rebuilt():
+            for host in cluster.ids("h"):  # As a service manager would.
+                if host not in hosts or hosts[host].poll() is not None:
+                    hosts[host] = start(old / "tercet", *commands[host])
+            return rebuild.poll() is not None
+        wait_until("the rebuild ends", is_rebuilt)
+        self.assertEqual(rebuild.returncode, 0)
+        self.assertEqual(cluster.insist("shop", "GET", "/total").json["seq"], 2)
+        wait_until("it has its old format", lambda: cluster.status()["format"] == before)
 
 
 class AtRest(RebuildTest):

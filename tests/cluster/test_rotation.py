@@ -190,6 +190,22 @@ class UnderLoad(RotationTest):
         self.verify()
 
 
+class ScheduledBackups(RotationTest):
+    def test_they_go_on_under_a_new_token(self):
+        cluster = self.start(hosts=3)
+        cluster.deploy("shop")
+        folder = cluster.folder / "backups"
+        command = [TERCET, "backup", "--all", folder, "--every=200ms", "--keep=1000", "--cluster", cluster.file]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as schedule:
+            try:
+                wait_until("there is a backup", lambda: list(folder.glob("*/*.backup")))
+                self.rotate("token")
+                before = len(list(folder.glob("*/*.backup")))
+                wait_until("there are more", lambda: len(list(folder.glob("*/*.backup"))) > before + 1)
+            finally:
+                schedule.kill()
+
+
 class AdminPorts(RotationTest):
     def test_those_under_tls_show_the_new_certificate(self):
         # That is loopback, but nodes do not take it for such.

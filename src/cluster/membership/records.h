@@ -190,8 +190,9 @@ struct QuotaRecord : Quota {};
 // See controller/core/held_names.h.
 struct HeldNameRecord {
   std::string tenant;
+  std::vector<HostId> unheard;  // Its last guest's seats, until too few may still run it.
 
-  TERCET_FIELDS(tenant)
+  TERCET_FIELDS(tenant, unheard)
 };
 
 // Both exist for each record above. Parsing refuses a format that this program

@@ -40,7 +40,7 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
 
 void CommandHandler::remove(const Guest& guest) {
   parts_.shares.give_back(guest);
-  parts_.names.hold(guest.name(), guest.tenant());
+  parts_.names.hold(guest);
   parts_.state.remove(guest.id());
 }
 

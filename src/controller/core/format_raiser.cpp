@@ -10,12 +10,26 @@ namespace tercet::controller {
 
 using namespace cluster;
 
-FormatRaiser::FormatRaiser(const Context& context, const Mirror& mirror, ClusterState& state)
-    : context_(context), mirror_(mirror), state_(state) {}
+FormatRaiser::FormatRaiser(const Context& context, const Mirror& mirror, ClusterState& state,
+                           const Rebuilder& rebuilder)
+    : context_(context), mirror_(mirror), state_(state), rebuilder_(rebuilder) {}
 
 void FormatRaiser::tick() {
+  if (may_await_old_hosts()) {
+    // A new host may have joined first. No guest has used what it raised the format to.
+    if (state_.format() > Format::kFirst && rebuilder_.is_open()) state_.set_format(Format::kFirst);
+    return;
+  }
   if (number_of(state_.format()) < context_.formats.newest) raise_cluster();
   raise_one_guest();
+}
+
+// An etcd that has never listed a guest may replace one that was lost halfway through an upgrade.
+// The hosts that have the guests then register only in a rebuild, and a newer format than they know
+// would shut them out of it.
+bool FormatRaiser::may_await_old_hosts() const {
+  if (!state_.guests().empty() || rebuilder_.are_all_listed()) return false;
+  return state_.hosts().empty() || rebuilder_.is_open();
 }
 
 void FormatRaiser::raise_cluster() {

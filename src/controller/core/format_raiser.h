@@ -2,16 +2,19 @@
 #pragma once
 
 #include "controller/core/cluster_state.h"
+#include "controller/core/rebuilder.h"
 
 namespace tercet::controller {
 
 class FormatRaiser {
  public:
-  FormatRaiser(const cluster::Context& context, const cluster::Mirror& mirror, ClusterState& state);
+  FormatRaiser(const cluster::Context& context, const cluster::Mirror& mirror, ClusterState& state,
+               const Rebuilder& rebuilder);
 
   void tick();
 
  private:
+  bool may_await_old_hosts() const;
   void raise_cluster();
   Format newest_known_to_all() const;
   void raise_one_guest();
@@ -19,6 +22,7 @@ class FormatRaiser {
   const cluster::Context& context_;
   const cluster::Mirror& mirror_;
   ClusterState& state_;
+  const Rebuilder& rebuilder_;
   RealTime next_look_;
 };
 

@@ -7,23 +7,32 @@ namespace tercet::controller {
 
 using namespace cluster;
 
-HeldNames::HeldNames(const Context& context, const Mirror& mirror, CommitChain& chain)
-    : context_(context), chain_(chain) {
+HeldNames::HeldNames(const Context& context, const Mirror& mirror, CommitChain& chain,
+                     Health::Heartbeats heartbeats)
+    : context_(context), chain_(chain), heartbeats_(std::move(heartbeats)) {
   for (const Store::Item& item : mirror.under(keys::kHeldNames)) {
     if (const auto record = context.read<HeldNameRecord>(item)) {
-      enter(item.key.substr(keys::kHeldNames.size()), record->tenant);
+      enter(item.key.substr(keys::kHeldNames.size()), *record);
     }
   }
 }
 
-void HeldNames::enter(const std::string& name, const Tenant& tenant) {
+void HeldNames::enter(const std::string& name, const HeldNameRecord& record) {
+  const Tenant& tenant = record.tenant;
+  unheard_.erase(name);
+  if (record.unheard.size() >= kQuorum) unheard_[name] = {record.unheard, context_.loop.now()};
   if (const auto old = by_name_.extract(name)) holds_.erase(old.mapped());
   by_name_[name] = holds_.insert({tenant, context_.loop.now() + timings::kNameHold, name}).first;
 }
 
-void HeldNames::hold(const std::string& name, const Tenant& tenant) {
-  enter(name, tenant);
-  chain_.append({{keys::kHeldNames + name, print_record(HeldNameRecord{tenant})}});
+void HeldNames::hold(const Guest& guest) {
+  const Tenant& tenant = guest.tenant();
+  HeldNameRecord record{tenant};
+  for (const HostId& seat : guest.assignment().seat_hosts()) {
+    if (!guest.assignment().fresh && !guest.has_forgotten(seat)) record.unheard.push_back(seat);
+  }
+  enter(guest.name(), record);
+  chain_.append({{keys::kHeldNames + guest.name(), print_record(record)}});
   const auto oldest = holds_.lower_bound({tenant, RealTime::min()});
   if (std::distance(oldest, holds_.lower_bound({tenant, RealTime::max()})) > kMostOfTenant) {
     release(std::string(oldest->name));
@@ -34,6 +43,7 @@ void HeldNames::release(const std::string& name) {
   const auto hold = by_name_.extract(name);
   if (!hold) return;
   holds_.erase(hold.mapped());
+  unheard_.erase(name);
   chain_.append({{keys::kHeldNames + name, std::nullopt}});
 }
 
@@ -42,10 +52,41 @@ bool HeldNames::is_held_from(const std::string& name, const Tenant& tenant) cons
   return hold != by_name_.end() && hold->second->tenant != tenant;
 }
 
+// A process whose link has closed is gone, and the next one reads etcd before it serves.
+std::vector<HostId> HeldNames::may_still_serve_on(const std::string& name) const {
+  const auto found = unheard_.find(name);
+  if (found == unheard_.end()) return {};
+  std::vector<HostId> silent;
+  for (const HostId& seat : found->second.seats) {
+    const NodeStatus host = heartbeats_(Role::kHost, seat.value);
+    const bool is_heard = host.liveness == Liveness::kUp && !host.overdue;
+    if (host.incarnation != 0 && !is_heard && !host.hung_up) silent.push_back(seat);
+  }
+  return silent.size() >= kQuorum ? silent : std::vector<HostId>();
+}
+
+// A host that is still up so long after the stop has followed etcd past it.
+void HeldNames::forget_those_who_heard() {
+  for (auto next = unheard_.begin(); next != unheard_.end();) {
+    const auto at = next++;
+    auto& [name, unheard] = *at;
+    std::erase_if(unheard.seats, [since = unheard.since, this](const HostId& seat) {
+      const NodeStatus host = heartbeats_(Role::kHost, seat.value);
+      return host.incarnation == 0 ||
+             (host.liveness == Liveness::kUp && host.heard_at > since + 2 * timings::kMaxEtcdLag);
+    });
+    if (unheard.seats.size() >= kQuorum) continue;
+    const HeldNameRecord record{by_name_.at(name)->tenant};
+    chain_.append({{keys::kHeldNames + name, print_record(record)}});
+    unheard_.erase(at);
+  }
+}
+
 // A few at a time, since all that a new leader has read end together.
 void HeldNames::tick() {
   constexpr size_t kMostInSweep = 256;
   const RealTime now = context_.loop.now();
+  forget_those_who_heard();
   if (now < next_sweep_) return;
   next_sweep_ = now + timings::kNameSweepPeriod;
   std::vector<std::string> ended;

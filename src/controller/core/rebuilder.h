@@ -42,6 +42,9 @@ class Rebuilder {
   // Meanwhile no guest may start: it could take the name, or two hosts, of one that is to come
   // back.
   bool is_under_way() const { return round_ || context_.loop.now() < under_way_until_; }
+  // Hosts may join with the disks that they have.
+  bool is_open() const { return open_until_.has_value(); }
+  bool are_all_listed() const { return are_all_listed_; }
 
  private:
   struct Round {

@@ -82,18 +82,21 @@ Result<> back_up_all(const client::Cluster& cluster, const BackupArguments& opti
               counted(failures, "guest was", "guests were"));
 }
 
-Result<> run(const client::Cluster& cluster, const BackupArguments& options) {
+Result<> run(const std::function<Result<client::Cluster>()>& open, const BackupArguments& options) {
+  const Result<client::Cluster> cluster = open();
+  TERCET_TRY(cluster);
   if (options.folder.empty() ? options.file.empty() || options.every > 0ns
                              : !options.name.empty()) {
     return fail("give either NAME and FILE, or --all FOLDER, which --every and --keep go with");
   }
-  if (options.folder.empty()) return back_up(cluster, options.name, options.file, options.json);
-  if (options.every <= 0ns) return back_up_all(cluster, options);
+  if (options.folder.empty()) return back_up(*cluster, options.name, options.file, options.json);
+  if (options.every <= 0ns) return back_up_all(*cluster, options);
   while (true) {
     const RealTime began = real_now();
-    if (const Result<> round = back_up_all(cluster, options); !round) {
-      fmt::print(stderr, "tercet: {}\n", round.error().message);
-    }
+    // The cluster's file is read again, since a rotation may have changed its token or authority.
+    const Result<> round =
+        open().and_then([&](const client::Cluster& now) { return back_up_all(now, options); });
+    if (!round) fmt::print(stderr, "tercet: {}\n", round.error().message);
     std::this_thread::sleep_for(began + options.every - real_now());
   }
 }
@@ -115,7 +118,7 @@ void add_backup(Command root) {
       .hide_default();
   scheduled.option("--keep", &options.keep, "How many backups of each guest are kept there")
       .between(1, 1'000'000);
-  cluster_action(command, [&](const client::Cluster& cluster) { return run(cluster, options); });
+  command.action([&options, open = add_cluster_option(command)] { return run(open, options); });
 }
 
 }  // namespace tercet::cli

@@ -134,6 +134,46 @@ TEST_F(Tenancy, ANameThatWasGivenUpIsKeptFromOthersUnderAnyLeader) {
   EXPECT_EQ(count_keys(cluster::keys::kHeldNames), 0u);
 }
 
+class AStoppedGuest : public Tenancy {
+ protected:
+  AStoppedGuest() {
+    start_cluster(6);
+    EXPECT_TRUE(deploy("shop", {{"h1"}, {"h2"}, {"h3"}}));
+  }
+
+  void freeze(std::initializer_list<const char*> ids) {
+    for (const char* id : ids) hosts.at(id).process.loop.pause_for(1min);
+  }
+};
+
+TEST_F(AStoppedGuest, KeepsItsNameUnderAnyLeaderWhileTwoSeatsMayNotHaveHeard) {
+  freeze({"h1", "h2"});
+  ASSERT_TRUE(stop("shop"));
+  wait(2s);
+  EXPECT_THAT(refusal_of({.name = "shop"}, false), HasSubstr("h1 and h2"));
+  change_leader();
+  EXPECT_THAT(refusal_of({.name = "shop"}, false), HasSubstr("may still serve"));
+  wait(1min);
+  EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
+}
+
+TEST_F(AStoppedGuest, GivesUpItsNameIfItsHostsFallSilentOnlyLater) {
+  ASSERT_TRUE(stop("shop"));
+  wait(20s);
+  freeze({"h1", "h2"});
+  change_leader();
+  wait(3s);
+  EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
+}
+
+TEST_F(AStoppedGuest, GivesUpItsNameIfOnlyOneSeatIsSilentAndOneIsDead) {
+  freeze({"h1"});
+  kill("h2");
+  ASSERT_TRUE(stop("shop"));
+  wait(2s);
+  EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
+}
+
 TEST_F(Tenancy, NoTenantCanHoardNamesOrPushAnothersOut) {
   start_cluster(3);
   ASSERT_EQ(refusal_of({.name = "bobs", .tenant = "bob"}), "");
