@@ -3,7 +3,13 @@ project(tercet VERSION 0.1.0 LANGUAGES C CXX)
 
 option(BUILD_TESTING "Add the tests and benchmarks (needs tests/packages.txt)" ON)
 option(TERCET_WERROR "Make warnings errors. Turn it off if a newer compiler finds more" ON)
+# The sanitizers find bad accesses and races, though so far very few. They are off because nodes are
+# several times slower under them. `make asan` and `make tsan` turn them on, as CI does. See
+# journal/lints-and-sanitizers.md.
 set(TERCET_SANITIZE "" CACHE STRING "What -fsanitize= gets: address,undefined or thread")
+# The fuzzers find inputs that crash a parser: once widened, one found a crash within seconds. They
+# are off because they need clang and a build of their own. `make fuzz` turns them on: run it after
+# changing a parser. See journal/checking-modules-in-a-child.md.
 option(TERCET_FUZZ "Build the libFuzzer targets (needs clang)" OFF)
 
 include(cmake/Toolchain.cmake)

@@ -37,14 +37,29 @@ enum class ReleaseRule : uint8_t {
 };
 
 struct Timing {
+  // The other two rules are off because they leak. They gain only a control for `tercet leak`,
+  // which shows that an attack can decode anything at all: use them for nothing else. Their gain in
+  // speed is not recorded in journal/measuring-the-leak.md.
   TimingRule rule = TimingRule::kAnchored;
+  // `--release at-once` saves the wait for the deadline: on ten machines its p99 was 31 to 36 ms,
+  // where the first schedule's was 185. It is off because a reply's time then shows the hosts'
+  // pace. Turn it on only for a guest with nothing to hide from its neighbours, or to measure. See
+  // journal/a-deadline-that-the-cluster-measures.md.
   ReleaseRule release = ReleaseRule::kScheduled;
-  Duration tick = 8ms;    // How often inputs are sealed. Whole milliseconds.
-  Duration delay = 0ms;   // From a batch's sealing to its anchor: slack for a slow network.
+  Duration tick = 8ms;  // How often inputs are sealed. Whole milliseconds.
+  // From a batch's sealing to its anchor: slack for a slow network. Between machines with round
+  // trips of 2 to 3 ms, 8 ms of it cut the outputs that missed their tick from 79% to 38%, under an
+  // earlier rule of release. It is off because every reply takes that much longer. Raise it if
+  // medians are late on healthy hosts. See journal/tick-delay-and-grace.md.
+  Duration delay = 0ms;
   Duration grace = 25ms;  // How late a seat may be in logging, and still propose the anchor.
   // From a step to its outputs' release: for the way down, the sync, the run and the way up. Unless
   // an operator has fixed it, the guest only begins with this one, and then follows its cluster's.
   Duration deadline = 12ms;
+  // `--deadline` gains a latency that never changes, which was not measured. It is off because a
+  // guess of 10 ms was missed on 0.4 to 15% of steps, where the budget allows 0.02%. Turn it on for
+  // a benchmark, or with a figure from `tercet deadline`. See
+  // journal/a-deadline-that-the-cluster-measures.md.
   bool deadline_is_fixed = false;
   uint32_t slip_burst = 64;    // How many slips a guest may owe and still let go of a rung,
   Duration slip_refill = 20s;  // and how long each takes to pay off.
@@ -85,18 +100,36 @@ struct GuestSpec {
   uint32_t key_limit = 300'000;                 // How many idempotency keys keep their replies,
   uint32_t key_history = 5'000'000;             // how many older ones are still recognised,
   Duration key_lifetime = 24h;                  // and for how long both are.
-  std::vector<std::string> allowed_calls;       // Origins that it may call, as "https://host:port".
-  std::string caller_token_hash;                // See caller_token_hashes().
+  // Origins that it may call, as "https://host:port". There are none by default, since a guest
+  // could call a host's port and time the refusal. List the partners that it needs. There is no
+  // gain to measure. See journal/what-a-tenant-may-ask.md.
+  std::vector<std::string> allowed_calls;
+  // See caller_token_hashes(). With a token the gateway turns strangers away before they cost the
+  // guest anything; that saving was not measured. It is off because only the tenant can give
+  // callers a token. Turn it on unless the guest is public or checks its callers itself. It has no
+  // journal entry; journal/credentials-of-a-repeat.md says how tokens bear on keys.
+  std::string caller_token_hash;
   // A repeated key must come with the same credentials. Beside the usual headers,
   std::vector<std::string> credential_headers;  // these hold credentials,
   std::vector<std::string> ignored_headers;     // and these do not.
   std::string host_name;  // If not empty, every request for this host is its own.
 
   // After a crash that no replay can undo, it starts again on its files. Otherwise it is held.
+  // It gains a guest that serves on by itself: 63 of 1,000 crashes of one concurrent server could
+  // once not be undone. It is off because the guest's memory is lost, and a ledger may be there.
+  // Turn it on if all that matters is in its files or its store. See
+  // journal/taken-when-first-read.md.
   bool restart_on_crash = false;
-  bool listen = false;  // Its requests come on a socket, as HTTP/1.1.
+  // Its requests come on a socket, as HTTP/1.1, so an ordinary server runs unchanged. It is off
+  // because a guest on the SDK has no socket, and costs less: a transfer in Go took 787,000
+  // instructions with `net/http`'s server, and 442,000 with the SDK's. Turn it on for a server that
+  // you cannot change. See journal/a-socket-with-no-connection.md.
+  bool listen = false;
 
-  bool protect = false;  // Against `tercet stop`.
+  // `tercet stop` refuses it, which guards its state against a slip of the hand. That was not
+  // measured, and has no journal entry. It is off so that a trial guest goes with one command. Turn
+  // it on for a guest that holds real money.
+  bool protect = false;
   // For a guest that was restored, the SHA-256 of the state that it starts from. That is in etcd,
   // as a module would be, until its seats have a snapshot.
   std::string origin;

@@ -11,6 +11,10 @@
 namespace tercet::controller {
 
 struct ControllerProcessOptions : node::NodeOptions {
+  // These let tenants have their guests call partners, and take host names. Both are empty by
+  // default: a call to a host's port would time that host, and a name could be another's. List the
+  // partners and the domains that tenants need. There is no gain to measure. See
+  // journal/what-a-tenant-may-ask.md.
   std::vector<std::string> tenant_calls;
   std::vector<std::string> tenant_domains;
   api::Pacing pacing;

@@ -12,10 +12,18 @@ namespace tercet::host {
 struct HostProcessOptions : node::NodeOptions {
   std::string data_dir;
   uint32_t slots = 12;
+  // These two budgets keep placement from giving a host more than it can hold or run: a guest that
+  // counted for 2 MiB could once take 300. They are off, at zero, because they count the worst
+  // case, which would leave a small machine nearly empty. Set both wherever tenants are not
+  // trusted. What they gain in service was not measured. See journal/what-a-replica-takes.md.
   uint32_t memory_mib = 0;
   uint32_t mips = 0;
   uint32_t threads = 0;
   uint32_t transfer_mib = 200;
+  // Does without seccomp and Landlock. It gains a host where they cannot be had, or under a tool
+  // that they break; no gain in speed was measured. It is off because an intruder on a host then
+  // has all its user's rights. Turn it on only if the host refuses to start confined. See
+  // journal/confining-a-host.md.
   bool unconfined = false;
 };
 

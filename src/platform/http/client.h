@@ -41,6 +41,9 @@ class Client {
     Duration idle = 30s;     // An unused connection is closed after this long.
     // By prior knowledge, for send() alone. The server then says how many requests share a
     // connection.
+    // It saves about a seventh of the CPU for busy guests, and nothing for quiet ones
+    // (docs/performance.md; it has no journal entry). It is off because not every server speaks it.
+    // Turn it on to measure a gateway, with `tercet bench --http2`.
     bool http2 = false;
 
     net::Faults* faults = nullptr;

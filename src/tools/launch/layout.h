@@ -22,10 +22,18 @@ struct ClusterSettings {
   uint32_t slots = 12;
   uint32_t port = 8080;  // Of the first gateway; the others follow. 0 for any free ports.
   uint32_t etcd_members = 1;
-  uint32_t machines = 1;      // How many machines the nodes claim to be spread over.
-  uint32_t transfer_mib = 0;  // There is no network to protect.
+  uint32_t machines = 1;  // How many machines the nodes claim to be spread over.
+  // A limit keeps snapshots from crowding out other traffic, and makes a copy take 5 ms a MiB where
+  // it took 3. It is off because there is no network to protect. Set it to see what real machines
+  // would do. See journal/a-fourth-replica.md.
+  uint32_t transfer_mib = 0;
   std::string bind = "127.0.0.1";
+  // As in NodeOptions, which says what it gains, why it is off and when to turn it on. So is
+  // `insecure`. See journal/a-hosts-turn.md.
   bool no_tls = false;
+  // Gateways serve HTTPS, at 32 us a request where they took 14. It is off so that curl works on
+  // loopback with no authority to trust. Turn it on to try clients and proxies as they will really
+  // run. See journal/what-http-costs.md.
   bool client_tls = false;
   bool insecure = false;
   // Only controllers read these, as they start.
