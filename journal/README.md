@@ -172,3 +172,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.
 - [A move that never came stopped its guest](a-move-that-never-came.md): only a new epoch ended the wait for one.
 - [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.
+- [A hop's allowance ran ahead without bound](a-hop-ran-ahead.md): replies piled up, and one guest's flood dated another's requests.
+- [A planned move refused uploads](a-move-refused-uploads.md): the new owner charged all that had waited at once.

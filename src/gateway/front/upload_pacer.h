@@ -27,14 +27,36 @@ class UploadPacer {
     return allowance.take(bytes, rate, now);
   }
 
+  // For a request that another gateway has read and passed on, `waited` after it arrived there.
+  // It cannot wait for its turn, so it is refused if that is too far off.
+  bool admit_passed(const GuestSpec* guest, size_t bytes, Duration waited, RealTime now) {
+    if (!guest || waited < kHeldUp) return take(guest, bytes, now, kPassedAhead).has_value();
+    const std::lock_guard lock(mutex_);
+    ByteAllowance<RealTime>& allowance = held_up_[guest->id];
+    if (allowance.turn_of(bytes, guest->bandwidth_mib, now) > now + kHeldUpAhead) return false;
+    allowance.take(bytes, guest->bandwidth_mib, now);
+    return true;
+  }
+
   void forget(GuestId guest) {
     const std::lock_guard lock(mutex_);
     guests_.erase(guest);
+    held_up_.erase(guest);
   }
 
  private:
+  // Each gateway holds a guest's uploads to its allowance. What several pass on together may be
+  // this far beyond it.
+  static constexpr Duration kPassedAhead = 250ms;
+  // Requests that waited for a move or for a link come all at once, although they were sent within
+  // the allowance. They have one of their own, with room for the 2 s that they may have waited at
+  // the old owner and the 2 s on their way. So they do not take the turns of new ones either.
+  static constexpr Duration kHeldUp = 50ms;
+  static constexpr Duration kHeldUpAhead = 4s;
+
   std::mutex mutex_;
   std::unordered_map<GuestId, ByteAllowance<RealTime>> guests_;
+  std::unordered_map<GuestId, ByteAllowance<RealTime>> held_up_;
   ByteAllowance<RealTime> strays_;
 };
 

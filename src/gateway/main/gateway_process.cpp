@@ -26,9 +26,6 @@ namespace {
 // How long clients get to take their last replies when the gateway stops.
 constexpr Duration kLastReplies = 2s;
 constexpr Duration kLongestHop = 500ms;
-// Each gateway holds a guest's uploads to its allowance of bytes. What several pass on together has
-// been read already, and so cannot wait: this far beyond the allowance, its owner refuses it.
-constexpr Duration kPassedBytesAhead = 250ms;
 constexpr uint32_t kMaxThreads = 64;
 // The most clients that a server takes, and the links and files beside them.
 constexpr size_t kDescriptors = 1 << 15;
@@ -225,12 +222,10 @@ class GatewayRole final : public node::NodeRole {
       if (!route.spec) return std::nullopt;
       return Relay::Owner{route.epoch, route.local, route.owner_relay};
     };
-    const auto admits = [this](GuestId guest, size_t bytes) {
+    const auto admits = [this](GuestId guest, size_t bytes, Duration waited) {
       if (bytes <= http::Server::kUnpacedBytes) return true;
       const GuestSpec* spec = agent_->find(guest).spec;
-      return clients_->uploads()
-          .take(spec, bytes, node_.loop().now(), kPassedBytesAhead)
-          .has_value();
+      return clients_->uploads().admit_passed(spec, bytes, waited, node_.loop().now());
     };
     const auto set_watchful = [this](bool is_watchful) {
       vigil_.reset();

@@ -52,7 +52,7 @@ void Relay::pass_on(GuestId guest, Epoch ended, const ClientInput& input, Await 
 void Relay::take(const PassedRequest& request, Respond respond) {
   ++counters_.taken;
   note_activity();
-  if (!handler_.admits(request.guest, size_of(request.input))) {
+  if (!handler_.admits(request.guest, size_of(request.input), loop_.now() - request.due)) {
     return respond(
         {.verdict = Verdict::kRateLimited, .reason = "over the guest's allowance of bytes"});
   }

@@ -28,7 +28,8 @@ class Relay {
     // Gateway::submit.
     std::function<void(GuestId, const ClientInput&, Await, Respond, Arrival)> submit;
     // Whether a local guest's allowance of bytes has room for a request from another gateway.
-    std::function<bool(GuestId, size_t bytes)> admits;
+    // `waited` is how long ago the request counts as having arrived.
+    std::function<bool(GuestId, size_t bytes, Duration waited)> admits;
     // Optional. While true, the loop must read its links as soon as they have news.
     std::function<void(bool)> set_watchful;
     // Gateway::withdraw.

@@ -11,6 +11,9 @@ constexpr size_t kSliceBytes = 32 << 10;
 constexpr Duration kSlicePeriod = 250us;
 constexpr Duration kAllowancePerByte = 30ns;
 constexpr size_t kMaxWaitingBytes = 64 << 20;
+// A reply waits for its time at the other end, and a request at its owner. A guest that sent more
+// than is allowed for would have more and more wait there, for longer and longer.
+constexpr Duration kFurthestAhead = 1s;
 // One turn of the loop can have more to send than a link's message may carry.
 constexpr size_t kFullFrame = 1 << 20;
 
@@ -33,6 +36,10 @@ bool RelayLink::is_usable() const {
 }
 
 bool RelayLink::has_room(GuestId guest, size_t size) const {
+  const auto busy = slices_due_.find(guest);
+  const bool is_far_ahead =
+      busy != slices_due_.end() && busy->second > loop_.now() + allowance_ + kFurthestAhead;
+  if (is_far_ahead && size > kLargestUnsliced / 2) return false;
   const size_t ahead = must_slice(guest, size) ? bytes_to_slice_ : 0;
   return unsent_.size() + link_->backlog() + ahead <= kMaxWaitingBytes;
 }

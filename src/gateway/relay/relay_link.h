@@ -34,7 +34,8 @@ class RelayLink {
 
   // The peer has been heard lately, and takes requests.
   bool is_usable() const;
-  // For a message of about this size. Others' large messages keep no small one out.
+  // For a message of about this size. Others' large messages keep no small one out. A large one
+  // also needs room in its guest's allowance.
   bool has_room(GuestId guest, size_t size) const;
   Duration lag() const { return clock_.lag(); }
 

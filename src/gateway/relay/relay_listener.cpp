@@ -1,6 +1,11 @@
 #include "gateway/relay/relay_listener.h"
 
 namespace tercet::gateway {
+namespace {
+
+constexpr Duration kOrderMemory = 5s;
+
+}  // namespace
 
 Result<Address> RelayListener::listen(Network& network, const Address& address, std::string url) {
   auto listener = network.listen(address, [this](auto link) { accept(std::move(link)); });
@@ -30,11 +35,18 @@ void RelayListener::accept(std::unique_ptr<Link> link) {
 
 void RelayListener::take(uint64_t caller, PassedRequest request) {
   Caller& from = callers_.at(caller);
-  // A correction of the clock must not date a request before one that was sent ahead of it.
+  if (const RealTime now = loop_.now(); now - from.tidied_at > kOrderMemory) {
+    from.tidied_at = now;
+    std::erase_if(from.guests,
+                  [now](const auto& each) { return each.second.latest_due < now - kOrderMemory; });
+  }
+  // A correction of the clock must not date a request before one that was sent ahead of it. That is
+  // for each guest alone, or one whose requests are far ahead would hold back all the others'.
+  Order& order = from.guests[request.guest];
   const Duration lag = from.link->lag();
-  if (std::exchange(from.lag, lag) > lag) from.earliest_due = from.latest_due;
-  request.due = std::max(request.due + lag, from.earliest_due);
-  from.latest_due = std::max(from.latest_due, request.due);
+  if (std::exchange(order.lag, lag) > lag) order.earliest_due = order.latest_due;
+  request.due = std::max(request.due + lag, order.earliest_due);
+  order.latest_due = std::max(order.latest_due, request.due);
 
   ++owed_;
   take_(request, [this, caller, guest = request.guest, number = request.number](

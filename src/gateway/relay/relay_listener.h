@@ -29,11 +29,16 @@ class RelayListener {
   bool owes_answers() const { return owed_ > 0; }
 
  private:
-  struct Caller {
-    std::unique_ptr<RelayLink> link;
+  // Of one guest's requests over one link.
+  struct Order {
     Duration lag{};
     RealTime latest_due = RealTime::min();
     RealTime earliest_due = RealTime::min();
+  };
+  struct Caller {
+    std::unique_ptr<RelayLink> link;
+    std::map<GuestId, Order> guests;
+    RealTime tidied_at;
   };
 
   void accept(std::unique_ptr<Link> link);

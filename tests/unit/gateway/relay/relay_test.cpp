@@ -70,7 +70,7 @@ class RelayTest : public testing::Test {
     node.relay.emplace(
         node.process.loop, node.process.network, node.id, kAllowance,
         Relay::Handler{
-            find, submit, [&node](GuestId, size_t) { return node.admits; }, nullptr,
+            find, submit, [&node](GuestId, size_t, Duration) { return node.admits; }, nullptr,
             [&node](const Withdrawal& withdrawal) { node.withdrawals.push_back(withdrawal); }});
     node.relay->listen(node.id + ":1", "http://" + node.id).value();
   }
@@ -308,6 +308,39 @@ TEST_F(RelayTest, LargeMessagesThatFillALinkCostANeighbourNoSmallOneEitherWay) {
   EXPECT_FALSE(send("pay", kNeighbour).verdict);
 }
 
+TEST_F(RelayTest, AGuestsLargeMessagesRunOnlyASecondAheadOfItsAllowanceEitherWay) {
+  warm_up();
+  const Bytes large(kMaxBody, 'x');
+  // 100 MiB a second, which the link carries, is three times the allowance.
+  for (int sent = 0; sent < 100; ++sent) {
+    send(large);
+    world.scheduler.run_for(10ms);
+  }
+  world.scheduler.run_for(100ms);
+  EXPECT_GT(b.submitted.size(), 50u);
+  for (const Submitted& request : b.submitted)
+    EXPECT_LT(request.counts_at - request.came_at, 1100ms);
+
+  for (Submitted& request : b.submitted) {
+    reply(b, request, large);
+    world.scheduler.run_for(10ms);
+  }
+  world.scheduler.run_for(100ms);
+  for (const Heard& heard : answers) EXPECT_LT(heard.leaves_at.value_or(now()) - now(), 1s);
+}
+
+TEST_F(RelayTest, ACorrectionOfTheClockHoldsNoGuestBackBehindAnothersRequests) {
+  world.fabric.slow_down("a", {1ms, 0ns});
+  warm_up();
+  for (int sent = 0; sent < 20; ++sent) send(Bytes(kMaxBody, 'x'));
+  ASSERT_TRUE(gets(b, 20));
+  world.fabric.slow_down("a", {0ns, 0ns});
+  world.scheduler.run_for(10ms);
+  send("pay", kNeighbour);
+  ASSERT_TRUE(gets(b, 21));
+  EXPECT_LT(b.submitted.back().counts_at - now(), 2 * kAllowance);
+}
+
 TEST_F(RelayTest, MoreHeldRequestsThanAFrameCanCarryArePassedOnOrRefused) {
   const Bytes body(7000, 'x');
   constexpr size_t kSent = 12'000;
@@ -322,7 +355,7 @@ TEST_F(RelayTest, MoreHeldRequestsThanAFrameCanCarryArePassedOnOrRefused) {
 
 TEST_F(RelayTest, MoreRepliesAtOnceThanAFrameCanCarryAllEndInAnAnswer) {
   constexpr size_t kSent = 12'000;
-  for (size_t sent = 0; sent < kSent; ++sent) send();
+  for (size_t sent = 0; sent < kSent; ++sent) send("pay", GuestId{1 + sent % 6});
   ASSERT_TRUE(gets(b, kSent));
   const Bytes body(8000, 'x');
   for (Submitted& request : b.submitted) reply(b, request, body);
