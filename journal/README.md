@@ -174,3 +174,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.
 - [A hop's allowance ran ahead without bound](a-hop-ran-ahead.md): replies piled up, and one guest's flood dated another's requests.
 - [A planned move refused uploads](a-move-refused-uploads.md): the new owner charged all that had waited at once.
+- [One tenant's calls stalled the gateway](calls-stalled-the-gateway.md): calls that fail at once, a partner that never ends, and calls that never end.

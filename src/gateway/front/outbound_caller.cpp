@@ -5,10 +5,16 @@
 #include "common/base/codec.h"
 #include "common/base/hash.h"
 #include "platform/http/headers.h"
+#include "platform/http/server.h"
 #include "platform/net/address.h"
 
 namespace tercet::front {
 namespace {
+
+// A loop that has had no break for half a tick has no time to spare.
+constexpr Duration kBusy = 4ms;
+// About as many as a machine has ports for, to one origin.
+constexpr size_t kMostConnections = 20'000;
 
 // With its origin spelt as at deployment. Each spelling would get connections of its own, so a
 // guest could use up the gateway's descriptors.
@@ -54,10 +60,20 @@ void report(const Result<Response>& response, const std::function<void(const Res
 }  // namespace
 
 OutboundCaller::OutboundCaller(net::EventLoop& loop, std::shared_ptr<net::Tls> tls)
-    : loop_(loop), tls_(tls ? std::move(tls) : net::Tls::for_client({}).value_or(nullptr)) {}
+    : loop_(loop),
+      tls_(tls ? std::move(tls) : net::Tls::for_client({}).value_or(nullptr)),
+      most_connections_(std::min(http::descriptors_for_calls(), kMostConnections)),
+      // The rest is for unused connections, so that closing them all is rare.
+      turns_(loop, most_connections_ / 4 * 3,
+             [&loop] { return loop.poller().busy_for(loop.now()) < kBusy; }) {}
 
 http::Client& OutboundCaller::client_of(const std::string& tenant) {
-  const http::Client::Options options{.tls = tls_, .body = kMaxBody, .idle = kIdle};
+  // The core thread has no guests' clients, so their parties are free for tenants.
+  const http::Client::Options options{.tls = tls_,
+                                      .body = kMaxBody,
+                                      .idle = kIdle,
+                                      .party = net::party_of(GuestId{clients_.size()}),
+                                      .connection_count = &connections_};
   return clients_.try_emplace(tenant, loop_, options).first->second;
 }
 
@@ -75,20 +91,41 @@ void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& c
   entry->second.handler = std::move(handler);
   if (!is_new) return ask_for_room(entry->second);
   vigil_.emplace(loop_.poller());
-  const Request& request = call.request;
-  client_of(spec.tenant)
-      .send(
-          {request.method, *url, outbound_headers(call), request.body},
-          std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout),
-          [this, id](const Result<Response>& response) {
-            report(response, under_way_.extract(id).mapped().handler.on_end);
-            if (under_way_.empty()) vigil_.reset();
-          },
-          [this, id](Task read_on) {
-            UnderWay& large = under_way_.at(id);
-            large.read_on = std::move(read_on);
-            ask_for_room(large);
-          });
+  const Duration timeout = std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout);
+  const Bytes headers = outbound_headers(call);
+  const Request request{call.request.method, *url, headers, call.request.body};
+  if (turns_.take(spec.id)) return send(id, spec.tenant, request, timeout);
+  const auto begin = [this, id, tenant = spec.tenant, kept = SharedBytes(encode(request)),
+                      timeout](Duration waited) {
+    send(id, tenant, decode<Request>(kept.view()).value(), timeout - waited);
+  };
+  const auto give_up = [this, id] {
+    end(id, fail("the gateway had no room for the call in time"));
+  };
+  turns_.await(spec.id, {begin, give_up, timeout});
+}
+
+void OutboundCaller::send(const CallId& id, const std::string& tenant, const Request& request,
+                          Duration timeout) {
+  if (connections_ >= most_connections_) {
+    for (auto& [name, client] : clients_) client.close_unused_connections();
+  }
+  client_of(tenant).send(
+      request, timeout,
+      [this, id](const Result<Response>& response) {
+        turns_.end(id.guest);
+        end(id, response);
+      },
+      [this, id](Task read_on) {
+        UnderWay& large = under_way_.at(id);
+        large.read_on = std::move(read_on);
+        ask_for_room(large);
+      });
+}
+
+void OutboundCaller::end(const CallId& id, const Result<Response>& response) {
+  report(response, under_way_.extract(id).mapped().handler.on_end);
+  if (under_way_.empty()) vigil_.reset();
 }
 
 void OutboundCaller::ask_for_room(const UnderWay& call) {

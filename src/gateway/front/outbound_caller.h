@@ -9,6 +9,7 @@
 #include "common/model/spec.h"
 #include "common/runtime/lifetime.h"
 #include "gateway/core/options.h"
+#include "gateway/front/call_turns.h"
 #include "platform/http/client.h"
 #include "platform/net/poller.h"
 
@@ -23,8 +24,7 @@ class OutboundCaller {
 
   // GatewayOptions::place_call. A call that is refused, fails or times out ends with status 0.
   // If the same call is under way for an earlier epoch, it is not sent again: this handler takes
-  // the other's place. A guest's replica limits how many calls it has open, so there is no limit
-  // here.
+  // the other's place. A call may have to wait for its turn, and its timeout runs meanwhile.
   void place(const GuestSpec& spec, uint64_t number, const Call& call,
              gateway::CallHandler handler);
 
@@ -47,10 +47,15 @@ class OutboundCaller {
   };
 
   http::Client& client_of(const std::string& tenant);
+  void send(const CallId& id, const std::string& tenant, const Request& request, Duration timeout);
+  void end(const CallId& id, const Result<Response>& response);
   static void ask_for_room(const UnderWay& call);
 
   net::EventLoop& loop_;
   const std::shared_ptr<net::Tls> tls_;
+  const size_t most_connections_;
+  size_t connections_ = 0;  // The clients count them, so it must outlive those.
+  CallTurns turns_;
   std::map<CallId, UnderWay> under_way_;
   std::optional<net::Poller::Vigil> vigil_;  // While any is.
   // Tenants share no connection, or one could confuse a server into giving it another's response.

@@ -23,7 +23,7 @@ ClientThread::ClientThread(Surroundings surroundings)
     : routes_(surroundings.routes),
       batcher_(loop_, routes_, channel_,
                {std::move(surroundings.wake_core),
-                std::bind_front(&net::Poller::busy_for, &surroundings.core_poller),
+                std::bind_front(&net::Poller::pressed_for, &surroundings.core_poller),
                 std::bind_front(&net::Poller::set_resting, &loop_.poller())}),
       front_(routes_, std::bind_front(&ClientThread::submit, this), departures_.hold()),
       load_timer_(loop_.make_punctual_timer([this] { measure_load(); })) {

@@ -16,7 +16,7 @@ namespace tercet::gateway {
 class IntakeLimit {
  public:
   struct CoreLoad {
-    Duration busy_for{};  // Without a break.
+    Duration busy_for{};  // See Poller::pressed_for().
     size_t untaken_bytes = 0;
   };
 

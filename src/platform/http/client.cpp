@@ -71,6 +71,13 @@ struct Client::Parts {
       return net::secure_as_client(loop, net::dial(loop, origin->server, priority), *tls,
                                    origin->server.host, protocol);
     };
+    if (options.party) {
+      dial = [dial, party = *options.party] {
+        std::unique_ptr<net::Stream> stream = dial();
+        stream->join(party);
+        return stream;
+      };
+    }
     if (!options.faults) return dial;
     return [this, dial] { return options.faults->afflict(options.peer, dial); };
   }
@@ -114,6 +121,10 @@ void Client::send(const Request& request, Duration timeout, Done done, OnLarge o
 
 void Client::open_ahead(ByteView origin, size_t count) {
   parts_->pool_for(origin).open_ahead(count);
+}
+
+void Client::close_unused_connections() {
+  for (auto& [origin, pool] : parts_->pools) pool->tidy(parts_->loop.now() + parts_->options.idle);
 }
 
 std::unique_ptr<Client::Download> Client::download(const Request& request,

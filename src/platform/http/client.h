@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/base/result.h"
@@ -46,6 +47,9 @@ class Client {
     net::Faults* faults = nullptr;
     std::string peer;  // What `faults` knows the servers as.
     net::Priority priority = net::Priority::kOrdinary;
+    std::optional<net::Party> party;  // Of its sockets, in place of the priority's.
+    // If not null, it counts the connections of HTTP/1.1 for send(). Clients may share it.
+    size_t* connection_count = nullptr;
   };
 
   // The response's views last only for the call. After an error the outcome is unknown.
@@ -80,6 +84,8 @@ class Client {
   // The next `count` requests to this origin each open a connection, even if another is free.
   // HTTP/2 ignores it.
   void open_ahead(ByteView origin, size_t count);
+
+  void close_unused_connections();
 
   // For a response that comes piece by piece, on a connection of its own and with no timeout.
   std::unique_ptr<Download> download(const Request& request, DownloadHandler handler);

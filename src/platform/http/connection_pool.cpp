@@ -32,9 +32,11 @@ class ConnectionPool::Connection final : public ClientConnection {
         list_(&pool.idle_),
         in_handshake_(pool.is_secure_) {
     if (in_handshake_) ++pool_.handshakes_;
+    if (size_t* count = pool_.options_.connection_count) ++*count;
   }
   ~Connection() override {
     if (in_handshake_) --pool_.handshakes_;
+    if (size_t* count = pool_.options_.connection_count) --*count;
   }
 
   Connections::iterator place;

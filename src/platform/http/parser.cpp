@@ -9,12 +9,17 @@ namespace {
 
 thread_local net::SharedBuffer heads;
 
+// Interim responses, chunks' extensions and empty lines count towards no other limit. A server that
+// sent them without end would keep its client's loop busy. A body may take as much again in
+// framing.
+constexpr int64_t kMostPadding = 16 << 10;
+
 Parser& parser_of(llhttp_t* state) { return *static_cast<Parser*>(state->data); }
 
 }  // namespace
 
 Parser::Parser(Side side, size_t head_limit, size_t body_limit)
-    : head_limit_(head_limit), body_limit_(body_limit) {
+    : side_(side), head_limit_(head_limit), body_limit_(body_limit) {
   llhttp_init(&state_, side == Side::kRequests ? HTTP_REQUEST : HTTP_RESPONSE, settings());
   state_.data = this;
 }
@@ -53,7 +58,16 @@ const llhttp_settings_t* Parser::settings() {
 Parser::Step Parser::advance(ByteView& input) {
   const char* start = input.empty() ? "" : input.data();
   const llhttp_errno_t outcome = llhttp_execute(&state_, start, input.size());
-  input.remove_prefix(outcome == HPE_PAUSED ? llhttp_get_error_pos(&state_) - start : input.size());
+  const size_t taken = outcome == HPE_PAUSED ? llhttp_get_error_pos(&state_) - start : input.size();
+  input.remove_prefix(taken);
+  if (side_ == Side::kResponses) {
+    padding_ += static_cast<int64_t>(taken);
+    if (padding_ > kMostPadding && fault_.status == 0) {
+      fault_ = {400, "Too much was sent that is neither head nor body"};
+      return Step::kError;
+    }
+    if (outcome == HPE_PAUSED && reached_ == Step::kMessage && status() >= 200) padding_ = 0;
+  }
   if (outcome == HPE_OK && inside_message_) body_.append(std::exchange(body_in_input_, {}));
   return conclude(outcome);
 }
@@ -119,12 +133,14 @@ int Parser::add_to_target(ByteView bytes) {
 int Parser::add_to_headers(ByteView bytes) {
   head_size_ += bytes.size();
   if (head_size_ > head_limit_) return refuse(431, "The headers are too long");
+  if (status() >= 200) padding_ -= std::ssize(bytes);
   if (!inside_body_) append_to_head(bytes);
   return 0;
 }
 
 int Parser::add_to_body(ByteView bytes) {
   if (body().size() + bytes.size() > body_limit_) return refuse(413, "The body is too long");
+  padding_ -= 2 * std::ssize(bytes);
   if (body().empty()) {
     body_in_input_ = bytes;
   } else {

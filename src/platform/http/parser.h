@@ -67,6 +67,7 @@ class Parser {
   Step conclude(llhttp_errno_t outcome);
 
   llhttp_t state_;
+  const Side side_;
   const size_t head_limit_;
   const size_t body_limit_;
 
@@ -75,6 +76,8 @@ class Parser {
   size_t head_size_ = 0;    // With the trailers, which are counted and not kept.
   ByteView body_in_input_;  // A body that comes in one piece is never copied.
   Bytes body_;
+  // Since the last final response: the bytes taken, less its head and twice its body.
+  int64_t padding_ = 0;
 
   Step reached_ = Step::kNeedsMore;
   Fault fault_;

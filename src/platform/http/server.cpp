@@ -20,12 +20,16 @@ constexpr int kMaxUnsentInKernel = 128 << 10;
 constexpr size_t kSparedDescriptors = 4000;
 constexpr Duration kDrainPoll = 5ms;
 
-// Clients must leave descriptors for the node's links and files.
+size_t descriptor_limit() {
+  rlimit files{};
+  return getrlimit(RLIMIT_NOFILE, &files) == 0 ? files.rlim_cur : SIZE_MAX;
+}
+
+// Clients must leave descriptors for the node's links, files and calls.
+size_t spared_descriptors() { return std::min(descriptor_limit() / 2, kSparedDescriptors); }
+
 Limits within_descriptor_limit(Limits limits) {
-  if (rlimit files; getrlimit(RLIMIT_NOFILE, &files) == 0) {
-    const size_t spared = std::min<size_t>(files.rlim_cur / 2, kSparedDescriptors);
-    limits.connections = std::min<size_t>(limits.connections, files.rlim_cur - spared);
-  }
+  limits.connections = std::min(limits.connections, descriptor_limit() - spared_descriptors());
   return limits;
 }
 
@@ -214,6 +218,10 @@ class TcpServer final : public Server, private ConnectionOwner {
 };
 
 }  // namespace
+
+size_t descriptors_for_calls() {
+  return descriptor_limit() - within_descriptor_limit({}).connections - spared_descriptors() / 2;
+}
 
 Result<std::unique_ptr<Server>> Server::listen(net::EventLoop& loop, const Address& address,
                                                Options options, Handler handler) {

@@ -66,6 +66,10 @@ struct Limits {
   Duration reply = 30s;    // For a client that has stopped taking its replies.
 };
 
+// How many connections this process may open itself, beside one port's usual number of clients and
+// the node's own links and files.
+size_t descriptors_for_calls();
+
 struct ServerCounters {
   uint64_t connections = 0;  // Now.
   uint64_t buffered_bytes = 0;

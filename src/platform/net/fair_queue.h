@@ -28,6 +28,7 @@ class FairQueue {
     // If it is waiting already, it keeps its place.
     void line_up(RealTime now);
     void join(Party party);
+    Party party() const { return line_->party; }
 
    private:
     friend class FairQueue;

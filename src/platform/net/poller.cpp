@@ -111,22 +111,27 @@ void Poller::wait_for_bulk(RealTime deadline, RealTime curfew) {
 void Poller::serve(RealTime now, RealTime curfew) {
   const RealTime latest = std::min(now + kSpell, curfew);
   while (has_undelivered() && now < latest && !resting_) {
-    static_cast<Watch&>(queue_.take()).deliver();
+    auto& watch = static_cast<Watch&>(queue_.take());
+    const bool is_urgent = watch.party() == Party::kUrgent;
+    watch.deliver();
     receive_stamp.reset();
     peer_has_ended = false;
     unready_at = RealTime::max();
     const RealTime began = std::exchange(now, real_now());
     queue_.charge(now - began);
+    if (const RealTime since = pressed_since_; !is_urgent && since < now) {
+      pressed_since_.store(std::min(now, since + 2 * (now - began)), std::memory_order_relaxed);
+    }
   }
 }
 
 void Poller::doze(RealTime until) {
   if (sleeper_.exchange(kDozing) != kRung) {
     const timespec at = to_timespec(until);
-    awake_since_ = RealTime::max();
+    set_awake_since(RealTime::max());
     syscall(SYS_futex, &sleeper_, FUTEX_WAIT_BITSET_PRIVATE, kDozing, &at, nullptr,
             FUTEX_BITSET_MATCH_ANY);
-    awake_since_ = real_now();
+    set_awake_since(real_now());
   }
   sleeper_.exchange(kAwake);
 }
@@ -136,14 +141,14 @@ RealTime Poller::collect(RealTime deadline) {
   bool sleep = !has_undelivered() && deadline > collected_until_;
   if (sleep) {
     set_alarm(deadline);
-    awake_since_ = RealTime::max();
+    set_awake_since(RealTime::max());
   }
   for (;; sleep = false) {
     const int outcome = epoll_wait(set_.get(), events_.data(), events_.size(), sleep ? -1 : 0);
     TERCET_CHECK(outcome >= 0 || errno == EINTR);
     const size_t count = std::max(outcome, 0);
     const RealTime now = real_now();
-    if (sleep) awake_since_ = now;
+    if (sleep) set_awake_since(now);
     for (const epoll_event& event : std::span(events_).first(count)) {
       if (event.data.ptr == &alarm_) {
         collected_until_ = std::max(collected_until_, std::min(alarm_at_, now));

@@ -110,6 +110,9 @@ class Poller {
   bool is_resting() const { return resting_; }
   // For how long its loop has had work without a break. Any thread may ask.
   Duration busy_for(RealTime now) const { return now - std::min(now, awake_since_.load()); }
+  // The same, less twice the time that went to sockets that are not urgent. Those get only what the
+  // loop's other work leaves, so while they get half, that work is not behind.
+  Duration pressed_for(RealTime now) const { return now - std::min(now, pressed_since_.load()); }
   // Ends the current wait or doze, or else the next. Any thread may call.
   void wake();
 
@@ -141,6 +144,7 @@ class Poller {
   // Lines up all that is ready, and returns the time.
   RealTime collect(RealTime deadline);
   void serve(RealTime now, RealTime curfew);
+  void set_awake_since(RealTime time) { pressed_since_ = awake_since_ = time; }
 
   Descriptor set_;
   Descriptor bell_;
@@ -155,6 +159,7 @@ class Poller {
   bool takes_only_bulk_ = false;
   std::list<Watch*> aside_;  // Ready, but not yet in the queue.
   std::atomic<RealTime> awake_since_ = RealTime::max();
+  std::atomic<RealTime> pressed_since_ = RealTime::max();
   bool resting_ = false;
   std::array<epoll_event, 256> events_;
   std::array<char, 64 << 10> buffer_;

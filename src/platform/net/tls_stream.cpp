@@ -23,6 +23,8 @@ constexpr size_t kHandshakeBytes = 64 << 10;
 // OpenSSL answers some messages by itself, such as a request for a new key, in about 30 bytes. A
 // peer that kept asking and never read would have those answers pile up.
 constexpr size_t kMostOwnWords = 1 << 10;
+// What needs no answer, such as tickets, still takes the loop's time. A record of data is less.
+constexpr size_t kMostBytesWithoutData = 64 << 10;
 constexpr ByteView kClosedInHandshake = "the peer closed the connection during the TLS handshake";
 
 thread_local SharedBuffer outgoing;
@@ -250,9 +252,10 @@ class TlsStream final : public Stream, private Stream::Reader {
     session_->ciphertext.in = {};
     if (!plaintext.empty() && backlog() == 0) own_words_ = 0;
     own_words_ += session_->ciphertext.out.size();
-    if (own_words_ > kMostOwnWords) {
+    bytes_without_data_ = plaintext.empty() ? bytes_without_data_ + bytes.size() : 0;
+    if (own_words_ > kMostOwnWords || bytes_without_data_ > kMostBytesWithoutData) {
       session_->ciphertext.out = Bytes();
-      failure = "TLS: the peer keeps asking things of TLS itself";
+      failure = "TLS: the peer keeps talking to TLS itself";
     }
     send_ciphertext();
     const auto alive = lifetime_.observe();
@@ -394,6 +397,7 @@ class TlsStream final : public Stream, private Stream::Reader {
   size_t heard_in_handshake_ = 0;
   size_t held_ = 0;
   size_t own_words_ = 0;  // Since the peer last sent data and had taken all that it was sent.
+  size_t bytes_without_data_ = 0;
   bool has_stepped_ = false;
   bool stepping_ = false;
   bool begun_ = false;  // The peer has been answered, which is most of the work.

@@ -1,1 +1,1 @@
-tercet_unit_test(front tercet::gateway::front)
+tercet_unit_test(front tercet::gateway::front tercet::fakes)

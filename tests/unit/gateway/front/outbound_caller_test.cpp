@@ -1,5 +1,7 @@
 #include "gateway/front/outbound_caller.h"
 
+#include <sys/resource.h>
+
 #include "platform/http/headers.h"
 #include "platform/http/server.h"
 #include "support/loop_test.h"
@@ -135,6 +137,29 @@ TEST_F(OutboundCallerTest, OneGuestsStuckCallsLeaveRoomForAnothers) {
   place_stuck_calls();
   spec.id = {43};
   EXPECT_EQ(place({"GET", url}).status, 201);
+}
+
+TEST_F(OutboundCallerTest, HungCallsLeaveDescriptorsAndRoomForAnotherGuest) {
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{1024, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  OutboundCaller tight(loop);
+  for (spec.id = {1}; spec.id.value <= 5; ++spec.id.value) {
+    for (size_t number = 0; number < 256; ++number) {
+      tight.place(spec, number, {60s, {"GET", url + "/never"}}, {[](const Response&) {}});
+    }
+    run_for(20ms);
+  }
+  for (uint64_t number = 0; number < 3; ++number) {
+    std::optional<uint16_t> status;
+    tight.place(spec, number, {5s, {"GET", url}},
+                {[&](const Response& response) { status = response.status; }});
+    EXPECT_TRUE(eventually([&] { return status.has_value(); }));
+    EXPECT_EQ(status, 201);
+  }
+  EXPECT_LE(issuer->counters().accepted, 256u);
+  setrlimit(RLIMIT_NOFILE, &usual);
 }
 
 TEST_F(OutboundCallerTest, CallsThatAnEarlierEpochLeftUnderWayFailNoNewOne) {

@@ -216,6 +216,26 @@ TEST_F(ClientTest, ABrokenOrOversizedResponseIsAnError) {
   EXPECT_THAT(ask(client, {"GET", "gopher://x"}), HasSubstr("not an origin"));
 }
 
+TEST_F(ClientTest, AServerThatPadsItsResponseWithoutEndIsGivenUp) {
+  const auto times = [](int count, ByteView text) {
+    Bytes all;
+    while (count-- > 0) all += text;
+    return all;
+  };
+  const Bytes chunked = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
+  for (const Bytes& words :
+       {times(1000, "HTTP/1.1 102 Processing\r\n\r\n"), chunked + "1" + times(20'000, ";a"),
+        times(20'000, "\r\n"), "HTTP/1.1 200 " + times(20'000, "OK"),
+        "HTTP/1.1 200 OK\r\nA:" + times(40'000, " "), chunked + times(40'000, "0")}) {
+    Client client(loop);
+    EXPECT_THAT(ask(client, {"GET", scripted_server(words, false)}, 5s), HasSubstr("neither head"))
+        << words.substr(0, 60);
+  }
+  Client client(loop);
+  const Bytes streamed = chunked + times(50'000, "5\r\nsmall\r\n") + "0\r\n\r\n";
+  EXPECT_EQ(ask(client, {"GET", scripted_server(streamed, false)}).size(), 250'000u);
+}
+
 TEST_F(ClientTest, ABodyThatEndsWithItsConnectionIsWholeOnlyIfTlsSaysSo) {
   const test::TemporaryFolder folder;
   const net::TlsFiles own = *net::issue_certificate(folder.path(), "own", {"127.0.0.1"});

@@ -37,8 +37,8 @@ struct HandClient {
     SSL_write(ssl.get(), text.data(), static_cast<int>(text.size()));
     return step();
   }
-  Bytes ask_for_new_key() {
-    SSL_key_update(ssl.get(), SSL_KEY_UPDATE_REQUESTED);
+  Bytes ask_for_new_key(int whether = SSL_KEY_UPDATE_REQUESTED) {
+    SSL_key_update(ssl.get(), whether);
     return step();
   }
 
@@ -98,6 +98,15 @@ TEST_F(TlsLimits, AClientThatKeepsAskingForNewKeysAndNothingElseIsClosed) {
   serve();
   HandClient& client = shake_hands();
   for (int asked = 0; asked < 1000; ++asked) client.line.stream->write(client.ask_for_new_key());
+  EXPECT_TRUE(soon([&] { return client.line.closed; }));
+}
+
+TEST_F(TlsLimits, SoIsOneThatKeepsChangingItsOwnKey) {
+  serve();
+  HandClient& client = shake_hands();
+  for (int changed = 0; changed < 5000; ++changed) {
+    client.line.stream->write(client.ask_for_new_key(SSL_KEY_UPDATE_NOT_REQUESTED));
+  }
   EXPECT_TRUE(soon([&] { return client.line.closed; }));
 }
 

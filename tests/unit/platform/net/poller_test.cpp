@@ -46,6 +46,21 @@ TEST(PollerTest, ASocketDoesNotQueueBehindAnotherPartysCrowd) {
   }
 }
 
+TEST(PollerTest, ALoopThatIsKeptBusyByOrdinarySocketsIsNotPressed) {
+  for (const Party party : {Party::kOrdinary, Party::kUrgent}) {
+    Poller poller;
+    poller.doze(real_now());
+    RealTime last_began;
+    const Busy socket(poller, party, [&] {
+      last_began = real_now();
+      std::this_thread::sleep_for(20ms);
+    });
+    for (int turn = 0; turn < 20; ++turn) poller.wait(real_now());
+    EXPECT_GE(poller.busy_for(last_began), 380ms);
+    EXPECT_EQ(poller.pressed_for(last_began) >= 380ms, party == Party::kUrgent);
+  }
+}
+
 TEST(PollerTest, AWakeEndsADozeWhetherItComesBeforeOrDuring) {
   Poller poller;
   poller.wake();

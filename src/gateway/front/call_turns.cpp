@@ -1,0 +1,81 @@
+#include "gateway/front/call_turns.h"
+
+#include <algorithm>
+
+namespace tercet::front {
+namespace {
+
+// Long enough for a loop with nothing else to do to have a break.
+constexpr Duration kRest = 500us;
+constexpr Duration kTidyPeriod = 10s;
+constexpr size_t kReserveShares = 64;
+
+}  // namespace
+
+CallTurns::CallTurns(Loop& loop, size_t places, std::function<bool()> has_time)
+    : loop_(loop),
+      reserve_(places / 4),
+      free_places_(places),
+      has_time_(std::move(has_time)),
+      timer_(loop.make_timer([this] { serve(); })) {}
+
+bool CallTurns::take(GuestId guest) {
+  if (const RealTime now = loop_.now(); now - tidied_at_ > kTidyPeriod) {
+    tidied_at_ = now;
+    std::erase_if(lines_, [now](const auto& each) {
+      const Line& line = each.second;
+      return line.under_way == 0 && line.waiting.empty() && line.usual.is_full(now);
+    });
+  }
+  Line& line = lines_[guest];
+  return line.waiting.empty() && take_turn(line);
+}
+
+bool CallTurns::take_turn(Line& line) {
+  const size_t unreserved = free_places_ - std::min(free_places_, reserve_);
+  const size_t of_reserve = (free_places_ + kReserveShares - 1) / kReserveShares;
+  if (line.under_way >= std::max(2 * unreserved, of_reserve)) return false;
+  if (!line.usual.take(loop_.now()) && !has_time_()) return false;
+  ++line.under_way;
+  --free_places_;
+  return true;
+}
+
+void CallTurns::await(GuestId guest, Request request) {
+  std::list<Waiting>& waiting = lines_[guest].waiting;
+  if (queue_.empty()) timer_->set(loop_.now() + kRest);
+  if (waiting.empty()) queue_.push_back(guest);
+  const auto call = waiting.insert(waiting.end(), {std::move(request), loop_.now()});
+  call->deadline = loop_.make_timer([this, guest, &waiting, call] {
+    const Task give_up = std::move(call->request.give_up);
+    if (waiting.size() == 1) queue_.remove(guest);
+    waiting.erase(call);
+    give_up();
+  });
+  call->deadline->set(call->since + call->request.timeout);
+}
+
+void CallTurns::end(GuestId guest) {
+  --lines_.at(guest).under_way;
+  ++free_places_;
+}
+
+// A guest that has had a turn goes to the back, and one that is passed over keeps its place.
+void CallTurns::serve() {
+  for (auto next = queue_.begin(); next != queue_.end();) {
+    const GuestId guest = *next;
+    Line& line = lines_.at(guest);
+    if (!take_turn(line)) {
+      ++next;
+      continue;
+    }
+    const Waiting call = std::move(line.waiting.front());
+    line.waiting.pop_front();
+    if (!line.waiting.empty()) queue_.push_back(guest);
+    next = queue_.erase(next);
+    call.request.begin(loop_.now() - call.since);
+  }
+  if (!queue_.empty()) timer_->set(loop_.now() + kRest);
+}
+
+}  // namespace tercet::front

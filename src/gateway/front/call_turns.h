@@ -1,0 +1,69 @@
+// When each of the guests' calls may begin.
+//
+// Calls take the core thread's time and the gateway's descriptors, which all guests share. Six
+// guests that retry 256 calls each at a closed port would take all of the first. Calls that a
+// partner never answers would take all of the second.
+//
+// So a guest may begin kUsualRate calls a second whatever its neighbours do, and more only while
+// the loop keeps having breaks. And it may have under way at most twice the places that are still
+// free, not counting a quarter that is in reserve. Of that, it may have a 64th of what is left. So
+// hundreds of guests can be stuck, and leave room for the next. Other calls wait, each guest's in
+// their order, and the guests take turns.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+
+#include "common/base/ids.h"
+#include "common/base/token_bucket.h"
+#include "common/runtime/loop.h"
+
+namespace tercet::front {
+
+class CallTurns {
+ public:
+  static constexpr uint32_t kUsualRate = 50;
+  static constexpr uint32_t kUsualBurst = 16;
+
+  struct Request {
+    std::function<void(Duration waited)> begin;  // Followed by end(), later.
+    Task give_up;                                // In its place, once `timeout` has passed.
+    Duration timeout{};
+  };
+
+  // At most `places` are under way. `has_time` says whether the loop has had a break lately.
+  CallTurns(Loop& loop, size_t places, std::function<bool()> has_time);
+
+  // True if a call may begin at once. Otherwise it must await().
+  bool take(GuestId guest);
+  void await(GuestId guest, Request request);
+  void end(GuestId guest);
+
+ private:
+  struct Waiting {
+    Request request;
+    RealTime since;
+    std::unique_ptr<Timer> deadline;
+  };
+  struct Line {
+    TokenBucket usual{Duration(1s) / kUsualRate, kUsualBurst};
+    size_t under_way = 0;
+    std::list<Waiting> waiting;  // A replica bounds them.
+  };
+
+  bool take_turn(Line& line);
+  void serve();
+
+  Loop& loop_;
+  const size_t reserve_;
+  size_t free_places_;
+  const std::function<bool()> has_time_;
+  std::map<GuestId, Line> lines_;
+  std::list<GuestId> queue_;  // Each guest whose line has any that wait, in turn.
+  RealTime tidied_at_;
+  const std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace tercet::front
