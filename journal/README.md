@@ -175,3 +175,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A hop's allowance ran ahead without bound](a-hop-ran-ahead.md): replies piled up, and one guest's flood dated another's requests.
 - [A planned move refused uploads](a-move-refused-uploads.md): the new owner charged all that had waited at once.
 - [One tenant's calls stalled the gateway](calls-stalled-the-gateway.md): calls that fail at once, a partner that never ends, and calls that never end.
+- [A frame's date could have reversed bounds](reversed-bounds-of-a-frames-date.md): two readings of the clock, in either order.

@@ -22,7 +22,7 @@ class FrameDater {
   RealTime date(Duration sent_at, std::optional<RealTime> earliest, RealTime latest) {
     if (!earliest) transit_ = latest.time_since_epoch() - sent_at;
     if (!earliest || !transit_) return latest;
-    return std::clamp(RealTime(sent_at + *transit_), *earliest, latest);
+    return std::min(std::max(RealTime(sent_at + *transit_), *earliest), latest);
   }
 
  private:

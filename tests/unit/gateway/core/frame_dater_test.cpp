@@ -23,6 +23,11 @@ TEST_F(DatingFrames, AHostCannotClaimATimeAtWhichItsFrameHadNotCome) {
   EXPECT_EQ(dater.date(900ms, RealTime(8ms), RealTime(14ms)), RealTime(14ms));
 }
 
+// Without a stamp from the kernel the two bounds are readings of the clock, in either order.
+TEST_F(DatingFrames, NoFrameIsDatedAfterTheLatestEvenIfTheEarliestIs) {
+  EXPECT_EQ(dater.date(103ms, RealTime(15ms), RealTime(14ms)), RealTime(14ms));
+}
+
 TEST_F(DatingFrames, ANetworkThatSlowsDownIsFollowed) {
   EXPECT_EQ(dater.date(110ms, std::nullopt, RealTime(14ms)), RealTime(14ms));
   EXPECT_EQ(dater.date(118ms, RealTime(16ms), RealTime(23ms)), RealTime(22ms));
