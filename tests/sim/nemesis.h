@@ -36,8 +36,12 @@ class Nemesis {
   // It goes on logging.
   void stall_guests(Machine& host, Duration lasts);
   void slow_disk(Machine& host, Duration lasts);
+  // What it is given meanwhile comes back within four times `lasts`, and with no error.
+  void hang_disk(Machine& host, Duration lasts);
   void slow_network(Machine& machine, Duration lasts);
   void retire(Machine& gateway, Duration lasts);
+  void black_out(Machine&, Duration lasts);
+  void drain(Machine& host, Duration lasts);
   void flip_bit(Machine& host, GuestId guest);
   // One entry, in its memory.
   void damage_log(Machine& host, Duration);
@@ -45,6 +49,7 @@ class Nemesis {
 
   // Of a random guest: one of its hosts, or its gateway.
   Machine& some_host();
+  Machine& some_seat();  // Never a learner or a standby.
   Machine& some_gateway();
 
  private:
@@ -66,7 +71,6 @@ class Nemesis {
   template <class Order>
   void instruct(Order order);
 
-  void black_out(Machine&, Duration lasts);
   void cut_one_path(Machine& machine, Duration lasts);
   void strand(Machine& gateway, Duration lasts);
   void split(Machine&, Duration lasts);
@@ -82,7 +86,6 @@ class Nemesis {
   void corrupt(Machine& host, Duration);
   void damage(protocol::Entry& entry);
   void damage_frames(Machine& host, Duration lasts);
-  void drain(Machine& host, Duration lasts);
   void move_guest(Machine&, Duration);
   void churn(Machine&, Duration);
   void upgrade(Machine&, Duration);

@@ -15,6 +15,7 @@
 #include "sim/many_tenants.h"
 #include "sim/noisy_neighbour.h"
 #include "sim/restores_story.h"
+#include "sim/rot_stories.h"
 #include "sim/scenes.h"
 #include "sim/schedule_stories.h"
 #include "sim/slow_guests.h"
@@ -140,7 +141,7 @@ uint64_t learners_unreachable(uint64_t seed, bool tracing) {
   Nemesis nemesis(run);
   warm_up(run);
   send_burst(run, 100, 4s);
-  nemesis.kill(nemesis.some_host(), kForGood);
+  nemesis.kill(nemesis.some_seat(), kForGood);
   hinder_learners(run, nemesis, 3, {nemesis.some_gateway().name});
   run.pass(5s);
   return conclude(run, nemesis, 2s);
@@ -172,6 +173,69 @@ uint64_t large_guest_fails_over(uint64_t seed, bool tracing) {
              std::ranges::count(now.seats, HostId{seat.name}, &Member::host) == 0;
     });
   }
+  return conclude(run, nemesis, 2s);
+}
+
+// The disks of one or two seats hang, and perhaps of idle hosts before them. A second seat's host
+// may be killed instead, at once or later.
+uint64_t hung_disks(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_roomy_setup(seed);
+  setup.fleet.gateway.reply_timeout = 10s;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  warm_up(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  const std::vector<HostId> members = members_of(run.census.find(guest)->assignment);
+  uint64_t spares = run.random.below(3);
+  for (Machine* host : run.fleet.with_role(Role::kHost)) {
+    if (spares == 0 || std::ranges::count(members, HostId{host->name}) > 0) continue;
+    --spares;
+    nemesis.hang_disk(*host, 15s);
+  }
+  run.pass(3s);
+  const std::vector<Machine*> seats = seats_of(run, guest);
+  nemesis.hang_disk(*seats[0], 10s);
+  if (seed % 3 == 1) nemesis.hang_disk(*seats[1], 10s);
+  if (seed % 3 == 2) {
+    run.pass(run.random.spread(1ms, 3s));
+    nemesis.kill(*seats[1], kForGood);
+  }
+  expect_replies(run, "replies in spite of hung disks", 2s);
+  run.await("the hung seat to be replaced", 3s, [&] {
+    const std::vector<Member>& now = run.census.find(guest)->assignment.seats;
+    return std::ranges::count(now, HostId{seats[0]->name}, &Member::host) == 0;
+  });
+  return conclude(run, nemesis);
+}
+
+// A hot host that has two guests gives up its busiest, if that has a seat there.
+uint64_t hot_host_among_standbys(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.large_guests = true;
+  setup.fleet.hosts = setup.fleet.labels = 9;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  Machine& standby = await_standby(run, guest);
+  const bool is_seat = run.random.percent(50);
+  Machine& hot = is_seat ? *seats_of(run, guest)[0] : standby;
+  const auto has_a_replica = [&](const Machine& host) {
+    const std::vector<Member> members = run.census.find(guest)->assignment.members();
+    return std::ranges::count(members, HostId{host.name}, &Member::host) > 0;
+  };
+  std::vector<HostId> neighbours_seats{{hot.name}};
+  for (const Machine* host : run.fleet.with_role(Role::kHost)) {
+    if (neighbours_seats.size() < kSeats && !has_a_replica(*host))
+      neighbours_seats.push_back({host->name});
+  }
+  run.deploy("neighbour", {}, neighbours_seats);
+  run.await("the neighbour to serve", 10s, [&] {
+    return run.census.guests().size() == 2 && run.healthy(run.census.guests().rbegin()->first);
+  });
+  hot.host()->overheat(guest);
+  run.send_traffic(20s);
+  run.pass(20s);
+  if (is_seat) run.await("the seat to leave", 30s, [&] { return !has_a_replica(hot); });
   return conclude(run, nemesis, 2s);
 }
 
@@ -355,13 +419,17 @@ constexpr std::array kStories = {
     Story{"gateway-leaves", 10, gateway_leaves},
     Story{"control-lost", 10, control_lost},
     Story{"flipped-bit", 40, flipped_bit},
+    Story{"hung-disks", 0, hung_disks},
     Story{"damaged-log", 0, damaged_log},
+    Story{"rot-in-turn", 0, rot_in_turn},
+    Story{"rot-meets-a-transfer", 0, rot_meets_a_transfer},
     Story{"two-disks-lost", 80, two_disks_lost},
     Story{"slow-tenant", 10, slow_tenant},
     Story{"noisy-neighbour", 100, noisy_neighbour},
     Story{"noisy-neighbour-calls", 0, noisy_neighbour_with_calls},
     Story{"noisy-standby", 0, noisy_standby},
     Story{"large-guest-fails-over", 0, large_guest_fails_over},
+    Story{"hot-host", 0, hot_host_among_standbys},
     Story{"one-slow-host", 0, one_slow_host},
     Story{"slow-replicas", 0, slow_replicas},
     Story{"same-slips", 0, same_slips},
