@@ -11,6 +11,7 @@ Found by: the audit of commit 9f02c04a
 **The mend.**
 
 - Only the thread's CPU time counts towards an overrun. The simulator's stopwatch tells the two times apart as well.
+- A replica that is as far behind only for want of a core still says so, and its seat is replaced as before. That is no word against the guest.
 - Whether a step was *loaded* still goes by the wall clock. So a host that is slow because it is busy is still [a straggler](stragglers.md).
 - A neighbour can still slow a core through its caches. So two hosts agree only if their overruns lie within 8 ms of each other on the guest's clock. A late step bears out one host's word as before.
 
@@ -18,5 +19,6 @@ The guest now keeps all its speed in the script.
 
 **The tests.** `Executor.AGuestThatIsKeptOffItsCoreIsStrainedButDoesNotOverrun` and `ScheduleTest.OverrunsOnOneHostAfterAnotherChangeNothing`.
 
-**The cost.** Two more system calls for each slice of a guest. A seat on a host that is short of CPU is no longer replaced for an overrun, but only once it is late, slow or a straggler.
+**The cost.** Two more system calls for each slice of a guest.
 A guest that overruns on one host at a time is slowed at its first late step, and no longer when that seat's successor agrees.
+An attacker whose slowest host has half a core is no longer slowed for that. In six simulated hours of `key-through-one-host` (odd seeds to 11), it got 43 to 56 bits of the key in each, where it got 31 to 56. On a host that is busy in other ways it got 43 and 70, before and after.

@@ -86,6 +86,8 @@ void Executor::meter(Slice& slice) {
   outcome.reached = std::min(running_to_, replica_->next_activity().value_or(running_to_));
   outcome.demand.backlog = backlog_;
   if (overrun_.note(slice.took, computed, outcome.reached)) outcome.overran = outcome.reached;
+  // See Progress::overran.
+  if (!outcome.overran && overrun_.is_kept_behind()) outcome.overran = VirtualTime{};
   outcome.strained = overrun_.is_strained();
 }
 

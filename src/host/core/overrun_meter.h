@@ -26,6 +26,9 @@ class OverrunMeter {
     };
     behind_ = after(behind_, computed, 1);
     behind_if_slower_ = std::min(after(behind_if_slower_, took, kTimesSlower), kMostRemembered);
+    behind_by_the_wall_ = after(behind_by_the_wall_, took, 1);
+    is_kept_behind_ = behind_by_the_wall_ >= kOverrun;
+    if (is_kept_behind_) behind_by_the_wall_ = 0ns;
     if (behind_ < kOverrun) return false;
     behind_ = 0ns;
     return true;
@@ -33,6 +36,8 @@ class OverrunMeter {
   // Whether it would now be behind by kOverrun on a host a third as fast. Only then can the guest's
   // work account for a seat that is late on such a host.
   bool is_strained() const { return behind_if_slower_ >= kOverrun; }
+  // Whether the last slice has put it behind by kOverrun, if the time without a core counts too.
+  bool is_kept_behind() const { return is_kept_behind_; }
 
  private:
   // A third of the shortest deadline.
@@ -45,6 +50,8 @@ class OverrunMeter {
   VirtualTime reached_;
   Duration behind_{};
   Duration behind_if_slower_{};
+  Duration behind_by_the_wall_{};
+  bool is_kept_behind_ = false;
 };
 
 }  // namespace tercet::host

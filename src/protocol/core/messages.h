@@ -200,7 +200,8 @@ struct Progress {
   std::vector<Checkpoint> hashes;
   bool owes_outputs = false;  // Some that it has made are yet to be sent.
   // Where the guest's own work has put the replica behind the guest's clock, if it has since the
-  // last report.
+  // last report. Zero if that was only for want of a core, which has the seat replaced, but says
+  // nothing against the guest.
   std::optional<VirtualTime> overran;
   bool strained = false;  // It would have overrun on a host a third as fast, since the last report.
   uint64_t prepared = 0;  // The last upgrade whose module its host has loaded.

@@ -291,7 +291,7 @@ void Follower::accept(Outcome outcome) {
     outbox_.add(std::move(output));
   }
   outbox_.trim(admitted());
-  if (outcome.overran && admitted()) overran_ = outcome.overran;
+  if (outcome.overran && admitted()) overran_ = std::max(overran_, outcome.overran);
   if (outcome.strained && admitted()) strained_ = true;
   if (outcome.reached > reached_) {
     // What is due at one deadline is complete, though the guest computes on.

@@ -38,7 +38,7 @@ class SpeedGovernor {
   explicit SpeedGovernor(const Timing& timing)
       : recovery_(kRefillsToRecover * timing.slip_refill) {}
 
-  // A replica has overrun, in work that it did at about `made`.
+  // A replica has overrun, in work that it did at about `made`. See Progress::overran for zero.
   void on_overrun(const HostId& host, VirtualTime made) {
     if (made <= slowed_at_) return;
     is_confirmed_ |= std::ranges::any_of(witnesses_, [&](const Witness& other) {

@@ -98,15 +98,16 @@ TEST(Executor, SaysThatAGuestOverranOnlyIfItsCodeTakesLongerThanItsClock) {
 TEST(Executor, AGuestThatIsKeptOffItsCoreIsStrainedButDoesNotOverrun) {
   const protocol::Skip start{{}, VirtualTime(10s)};
   Executor executor(replica_of("(loop (br 0))"), std::make_unique<SteadyStopwatch>(100us, 10));
-  bool strained = false;
+  bool strained = false, was_kept_behind = false;
   Executor::Order order{.plan = {{.actions = {start}, .horizon = start.to + 4ms}}};
   for (bool unfinished = true; unfinished; order = {}) {
     const Executor::Slice slice = executor.run(order);
-    EXPECT_FALSE(slice.outcome.overran);
+    EXPECT_EQ(slice.outcome.overran.value_or(VirtualTime{}), VirtualTime{});
+    was_kept_behind = was_kept_behind || slice.outcome.overran;
     strained = strained || slice.outcome.strained;
     unfinished = slice.unfinished;
   }
-  EXPECT_TRUE(strained);
+  EXPECT_TRUE(strained && was_kept_behind);
 }
 
 TEST(Executor, SaysHowFarItHasComeInTheMiddleOfAPlan) {

@@ -212,6 +212,11 @@ TEST_F(ScheduleTest, OverrunsOnOneHostAfterAnotherChangeNothing) {
   EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(3s)));
 }
 
+TEST_F(ScheduleTest, HostsThatWereOnlyShortOfACoreSayNothingAgainstTheGuest) {
+  for (const char* host : {"a", "b"}) schedule.on_overrun({host}, VirtualTime{});
+  EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(1s)));
+}
+
 TEST_F(ScheduleTest, AHostThatIsFarBehindStillBearsOutAnothersOverrun) {
   for (int report = 0; report < 30; ++report) schedule.on_overrun({"a"}, at(1s + report * 20ms));
   schedule.on_overrun({"b"}, at(1s));
