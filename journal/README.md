@@ -177,6 +177,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.
 - [A move that never came stopped its guest](a-move-that-never-came.md): only a new epoch ended the wait for one.
 - [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.
+- [A hop's allowance ran ahead without bound](a-hop-ran-ahead.md): replies piled up, and one guest's flood dated another's requests.
+- [A planned move refused uploads](a-move-refused-uploads.md): the new owner charged all that had waited at once.
+- [One tenant's calls stalled the gateway](calls-stalled-the-gateway.md): calls that fail at once, a partner that never ends, and calls that never end.
+- [A frame's date could have reversed bounds](reversed-bounds-of-a-frames-date.md): two readings of the clock, in either order.
 - [A hot standby killed the gateways](a-hot-standby-killed-the-gateways.md): a learner for a seat that was none, and nodes that believed every record.
 - [One host rolled a guest back to its birth](one-host-rolled-a-guest-back.md): a recovery checked a log against a later claim than the one it was chosen for.
 - [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
