@@ -182,6 +182,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [One tenant's calls stalled the gateway](calls-stalled-the-gateway.md): calls that fail at once, a partner that never ends, and calls that never end.
 - [A frame's date could have reversed bounds](reversed-bounds-of-a-frames-date.md): two readings of the clock, in either order.
 - [A hot standby killed the gateways](a-hot-standby-killed-the-gateways.md): a learner for a seat that was none, and nodes that believed every record.
+- [A tenant's JSON stalled the leader](a-tenants-json-stalled-the-leader.md): what a caller can make an admin port read, parse and print.
+- [A storm left guests paused](a-storm-left-guests-paused.md): a seat for which inputs wait is always replaced, and one tenant makes no storm.
 - [One host rolled a guest back to its birth](one-host-rolled-a-guest-back.md): a recovery checked a log against a later claim than the one it was chosen for.
 - [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
 - [One host killed its gateway](one-host-killed-its-gateway.md): proposals out of order tripped a check.
