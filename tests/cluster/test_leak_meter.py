@@ -1,6 +1,5 @@
 """The operator sees each guest's slips, budget and bound. A tenant sees nothing of hosts."""
 
-import itertools
 import json
 import math
 import signal
@@ -30,6 +29,25 @@ class LeakMeter(ClusterTest):
         finally:
             self.cluster.send(signal.SIGCONT, "h1", "h2")
 
+    def lose_and_regain_the_quorum(self, name):
+        before = self.cluster.guest(name)["slips"]
+        self.cluster.kill("h1", "h2")
+        wait_until("it has slipped", lambda: self.cluster.guest(name)["slips"] > before)
+        self.cluster.up()
+        wait_until("it serves again", lambda: self.cluster.guest(name)["state"] == "serving")
+
+    def test_no_number_of_moves_and_lost_gateways_suspends_a_guest(self):
+        """If each were charged as two slips, ten would suspend it."""
+        url = self.deploy("shop", "probe", "--slip-burst=0", "--slip-refill=1h", "--gateway=g1")
+        for _ in range(10):
+            self.cluster.run("move", "shop", "g2")
+            self.cluster.kill("g2")
+            self.cluster.up()
+            self.cluster.await_whole()
+            self.cluster.run("move", "shop", "g1")
+        self.assertFalse(self.cluster.guest("shop")["suspended"])
+        self.assertEqual(request("GET", url).status, 200)
+
     def test_slips_count_from_the_deployment_whatever_the_gateway(self):
         url = self.deploy("shop", "probe", "--gateway=g1", "--slip-refill=1h")
         self.cluster.insist("shop", "GET", "/")  # Or the stall may only lengthen the start's slip.
@@ -43,7 +61,10 @@ class LeakMeter(ClusterTest):
 
         self.cluster.run("move", "shop", "g2")
         after = self.cluster.guest("shop")
-        self.assertGreaterEqual(after["slips"], before["slips"] + 2)
+        excused = sum(count["slips"] for count in after["slips_by_kind"]
+                      if count["kind"] in ("new-gateway", "resumption"))
+        self.assertEqual(excused, 2)
+        self.assertGreaterEqual(after["slips"], before["slips"])
         self.assertLessEqual({"new-gateway", "resumption"},
                              {count["kind"] for count in after["slips_by_kind"]})
         self.assertEqual(after["slips_left"], after["slip_budget"] - after["slips"] - 1)
@@ -64,14 +85,14 @@ class LeakMeter(ClusterTest):
     def test_the_operator_is_told_why_a_guest_is_suspended(self):
         """A refill of an hour leaves room for 19 slips beyond the budget."""
         url = self.deploy("shop", "probe", "--slip-burst=0", "--slip-refill=1h", "--gateway=g1")
-        for gateway in itertools.cycle(("g2", "g1")):
+        while True:
             guest = self.cluster.guest("shop")
             owed = guest["slips"] + 1  # Its start is one too.
             self.assertEqual((guest["suspended"], guest["slips_left"]), (owed >= 19, 0), guest)
             self.assertEqual(math.ceil(guest["debt_s"] / 3600), owed)
             if guest["suspended"]:
                 break
-            self.cluster.run("move", "shop", gateway)
+            self.lose_and_regain_the_quorum("shop")
         self.assertIn("refuses requests, because it is suspended", guest["reason"])
         self.assertRegex(self.cluster.run("status").stdout, r"shop .* suspended")
         self.assertEqual(self.cluster.metrics(guest["gateway"])['tercet_guest_suspended{guest="shop"}'], 1)

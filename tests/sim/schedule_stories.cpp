@@ -343,8 +343,8 @@ uint64_t ladder_outlives(uint64_t seed, bool tracing) {
   run.pass(600ms);
   run.await("the guest to serve again", 10s, [&] { return run.healthy(telling.guest); });
   const GuestReport after = run.report_of(telling.guest).value();
-  // A change of gateway is two slips, of an hour each.
-  if (after.rung < before.rung || after.slip_debt < before.slip_debt + 119min ||
+  // A slip takes an hour to pay off. The failure forgives none, and adds none.
+  if (after.rung < before.rung || abs(after.slip_debt - before.slip_debt) > 1min ||
       after.deadline != before.deadline) {
     run.narration.violation("a new gateway took it from rung {} to {}", before.rung, after.rung);
   }

@@ -41,6 +41,16 @@ struct Learner {
   TERCET_FIELDS(member, replaces, named_in)
 };
 
+// What the controller tells an epoch's gateway of how the guest came to it. It is set from
+// format 3.
+struct Takeover {
+  // No host or tenant can have brought it about, so the guest's debt does not grow by it.
+  bool is_excused = false;
+
+  bool operator==(const Takeover&) const = default;
+  TERCET_FIELDS(is_excused)
+};
+
 struct Assignment {
   // Rises with every change to this record.
   uint64_t version = 0;
@@ -69,6 +79,7 @@ struct Assignment {
   std::vector<HostId> forgotten;
   // Every node knows it, so the log and the state may use it.
   Format format = Format::kFirst;
+  Takeover takeover;
 
   std::vector<HostId> seat_hosts() const {
     std::vector<HostId> hosts;
@@ -86,7 +97,7 @@ struct Assignment {
 
   bool operator==(const Assignment&) const = default;
   TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, gateway_machine, seats, learner,
-                standby, fresh, forced, forgotten, format)
+                standby, fresh, forced, forgotten, format, takeover)
 };
 
 enum class ReplicaState : uint8_t {

@@ -52,7 +52,7 @@ constexpr Duration kStragglerRefill = 20min;
 
 // Where a guest stands. Each entry of its log carries this, so that it outlives a gateway.
 struct LadderState {
-  uint64_t slips = 0;   // Since it was deployed, its start included.
+  uint64_t slips = 0;   // Those charged since it was deployed, its start included.
   VirtualTime paid_at;  // When all of them will have been paid off.
   Rung rung = 0;
   VirtualTime held_until;  // It keeps that rung until then.

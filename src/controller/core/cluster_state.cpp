@@ -141,6 +141,11 @@ void ClusterState::reassign(GuestId id, Assignment assignment) {
   advance(guest, guest.record, std::move(assignment));
 }
 
+void ClusterState::hand_over(GuestId id, const GatewayId& gateway, const Takeover& takeover) {
+  Guest& guest = guests_.at(id);
+  advance(guest, guest.record, handed_to(gateway, guest.assignment()), takeover);
+}
+
 void ClusterState::revise(GuestRecord record, Assignment assignment) {
   Guest& guest = guests_.at(record.spec.id);
   count_modules(record.spec, 1);
@@ -187,7 +192,8 @@ void ClusterState::set_format(Format format) {
 
 uint64_t ClusterState::draw_nonce() const { return checksum(context_.loop.random_bytes(8)); }
 
-void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignment) {
+void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignment,
+                           const Takeover& takeover) {
   record.lineage = lineage_after(record, assignment);
   assignment.version = record.assignment.version + 1;
   if (assignment.learner) assignment.standby.reset();
@@ -201,6 +207,7 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
     guest.standby = {.since = context_.loop.now()};
   }
   if (assignment.epoch != record.assignment.epoch) {
+    if (assignment.format >= Format::kThird) assignment.takeover = takeover;
     record.epoch_nonce = draw_nonce();
     record.rebuilds_before_epoch = record.rebuilds;
     guest.epoch_since = context_.loop.now();

@@ -38,6 +38,7 @@ class ClusterState {
   // Gives `assignment` the next version. A learner takes the place of any standby, and if it is on
   // the same host it keeps that replica.
   void reassign(GuestId id, Assignment assignment);
+  void hand_over(GuestId id, const GatewayId& gateway, const Takeover& takeover);
   // For a record whose spec has changed. Hosts and the gateway are told.
   void revise(cluster::GuestRecord record, Assignment assignment);
   // Either way the guest begins a new epoch.
@@ -75,7 +76,8 @@ class ClusterState {
 
  private:
   Guest& admit(cluster::GuestRecord record);
-  void advance(Guest& guest, cluster::GuestRecord record, Assignment assignment);
+  void advance(Guest& guest, cluster::GuestRecord record, Assignment assignment,
+               const Takeover& takeover = {});
   uint64_t draw_nonce() const;
   void count_modules(const GuestSpec& spec, int change);
   void enter(const Guest& guest);

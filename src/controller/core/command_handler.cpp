@@ -59,7 +59,7 @@ void CommandHandler::move(const std::string& name, const GatewayId& gateway, Don
   parts_.actions.note(by, {.verb = "move", .subject = name, .detail = "to " + gateway.value});
   if (guest.assignment().gateway == gateway)
     return parts_.waiters.add(guest.id(), {}, std::move(done));
-  parts_.gateways.move(guest, gateway);
+  parts_.gateways.move(guest, gateway, Handover::Cause::kOrdered);
   parts_.waiters.add(guest.id(), {guest.assignment().epoch.value + 1}, std::move(done));
 }
 

@@ -11,6 +11,7 @@ using Cause = Handover::Cause;
 std::string_view describe(Cause cause) {
   switch (cause) {
     case Cause::kPlanned:
+    case Cause::kOrdered:
       return "as planned";
     case Cause::kGatewayGone:
       return "since that process is gone";
@@ -43,9 +44,9 @@ void GatewayReconciler::review(const Guest& guest) {
   if (const auto handover = review_gateway(state_.observe(health_), guest)) apply(*handover);
 }
 
-void GatewayReconciler::move(const Guest& guest, const GatewayId& to) {
+void GatewayReconciler::move(const Guest& guest, const GatewayId& to, Cause cause) {
   const Assignment& assignment = guest.assignment();
-  moves_[guest.id()] = {to, assignment.epoch, context_.loop.now() + timings::kQuiesceLimit};
+  moves_[guest.id()] = {to, assignment.epoch, context_.loop.now() + timings::kQuiesceLimit, cause};
   detector_.send(Role::kGateway, assignment.gateway.value,
                  cluster::Quiesce{guest.id(), assignment.epoch});
 }
@@ -57,7 +58,9 @@ void GatewayReconciler::on_quiesced(const Guest& guest) {
   const bool as_planned = move && seen.takes_guests_of(move.mapped().to, guest.tenant());
   const auto to = as_planned ? move.mapped().to
                              : choose_gateway(seen, guest.tenant(), guest.assignment().seats);
-  if (to) apply({guest.id(), *to, Cause::kPlanned});
+  const bool is_ordered = (move && move.mapped().cause == Cause::kOrdered) ||
+                          health_.is_leaving(guest.assignment().gateway);
+  if (to) apply({guest.id(), *to, is_ordered ? Cause::kOrdered : Cause::kPlanned});
 }
 
 void GatewayReconciler::tick() {
@@ -72,7 +75,7 @@ void GatewayReconciler::tick() {
   under_way.reserve(moves_.size());
   for (const auto& [guest, pending] : moves_) under_way.push_back({guest, pending.to});
   if (const auto next = rebalancer_.poll(seen, under_way))
-    move(*state_.find(next->guest), next->to);
+    move(*state_.find(next->guest), next->to, Cause::kPlanned);
 }
 
 void GatewayReconciler::finish_overdue_moves() {
@@ -92,7 +95,7 @@ void GatewayReconciler::apply(const Handover& handover) {
   context_.log(fmt::format("{}: from {} to {}, {}", guest.name(), guest.assignment().gateway,
                            handover.to, describe(handover.cause)));
   if (handover.cause == Cause::kCutOff) rebalancer_.on_gateway_cut_off(guest.assignment().gateway);
-  state_.reassign(guest.id(), state_.handed_to(handover.to, guest.assignment()));
+  state_.hand_over(guest.id(), handover.to, {.is_excused = handover.is_excused()});
 }
 
 }  // namespace tercet::controller

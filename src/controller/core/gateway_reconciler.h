@@ -21,7 +21,7 @@ class GatewayReconciler {
   // Acts on the guest's latest report.
   void review(const Guest& guest);
   // Lets the guest's gateway finish what is in flight first.
-  void move(const Guest& guest, const GatewayId& to);
+  void move(const Guest& guest, const GatewayId& to, Handover::Cause cause);
   void on_quiesced(const Guest& guest);
   void tick();
 
@@ -30,6 +30,7 @@ class GatewayReconciler {
     GatewayId to;
     Epoch from;
     RealTime deadline;
+    Handover::Cause cause;
   };
 
   void apply(const Handover& handover);

@@ -12,7 +12,8 @@ namespace tercet::controller {
 // A new epoch on `to`, at once.
 struct Handover {
   enum class Cause {
-    kPlanned,
+    kPlanned,  // To even out the load.
+    kOrdered,  // An operator has moved the guest, or is stopping its gateway.
     kGatewayGone,
     kGatewayRestarted,
     kDeposed,  // A host knows of a later epoch.
@@ -23,6 +24,12 @@ struct Handover {
   GatewayId to;
   Cause cause = Cause::kPlanned;
 
+  // Whether no host or tenant can bring it about. They can depose a gateway or seem cut off from
+  // it, and the load for which guests are moved is theirs too.
+  bool is_excused() const {
+    return cause == Cause::kOrdered || cause == Cause::kGatewayGone ||
+           cause == Cause::kGatewayRestarted;
+  }
   bool operator==(const Handover&) const = default;
 };
 

@@ -75,6 +75,7 @@ class Health {
 
   // It is up, and is not shutting down.
   bool is_available(const GatewayId& gateway) const;
+  bool is_leaving(const GatewayId& gateway) const { return status_of(gateway).leaving; }
   // It has registered, and has not yet had its chance to call.
   bool is_expected(const GatewayId& gateway) const;
   RealTime up_since(const GatewayId& gateway) const { return status_of(gateway).up_since; }

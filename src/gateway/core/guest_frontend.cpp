@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kUnsealedPatience = 2s;
 // A guest may put its replies off for long, and its new inputs wait meanwhile.
 constexpr Duration kDrainPatience = 500ms;
+// A tick that comes this late is no mere lack of CPU, which a tenant could bring about.
+constexpr Duration kFreeze = 200ms;
 constexpr size_t kBulkBytes = 64 << 10;
 constexpr size_t kMaxLogBytes = 256 << 10;
 
@@ -197,6 +199,10 @@ void GuestFrontend::acknowledge_before(VirtualTime anchor, RealTime leave_at) {
 void GuestFrontend::tick(RealTime now) {
   const RealTime tick = round_down(now, spec_.timing.tick);
   if (std::exchange(last_tick_, tick) == tick) return;
+  const bool was_frozen = now - std::exchange(tick_due_, std::nullopt).value_or(now) > kFreeze;
+  if (protocol::Schedule* schedule = sequencer_.schedule(); schedule && was_frozen) {
+    schedule->on_thawed(sequencer_.clock().anchor(now));
+  }
   sequencer_.on_tick(now);
   egress_->on_tick(now);
   const bool was_free = sequencer_.can_seal() && sequencer_.tick_is_free(now);
@@ -223,7 +229,9 @@ std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
   if (std::exchange(reported_, signature) != signature && options_.on_report) {
     options_.on_report(report(now.real));
   }
-  return next_tick(for_egress, now.real);
+  const std::optional<RealTime> next = next_tick(for_egress, now.real);
+  if (!tick_due_ || *tick_due_ > now.real) tick_due_ = next;
+  return next;
 }
 
 std::optional<RealTime> GuestFrontend::next_tick(std::optional<RealTime> for_egress, RealTime now) {

@@ -95,6 +95,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   const std::unique_ptr<Egress> egress_;
 
   RealTime last_tick_;
+  std::optional<RealTime> tick_due_;
   std::optional<RealTime> unsent_tick_;  // It was sealed, and the egress is to hear when it left.
   uint64_t late_inputs_ = 0;
 

@@ -43,9 +43,15 @@ void Schedule::adopt(const Entry& entry) {
 
 // Nothing is seen of a new guest before it first serves, so its start is one slip, paid in advance.
 // Any other's clock may jump to this tick.
-void Schedule::begin_epoch(Entry& first) {
+void Schedule::begin_epoch(Entry& first, bool is_excused) {
   is_starting_ = first.index == 1;
-  budget_.charge(is_starting_ ? SlipKind::kResumption : SlipKind::kNewGateway, first.anchor);
+  is_excused_ = is_excused && !is_starting_;
+  budget_.count(is_starting_ ? SlipKind::kResumption : SlipKind::kNewGateway, first.anchor,
+                is_excused_);
+  if (is_excused_) excused_before_ = first.anchor;
+  // The clients have waited out the outage, and would wait out the rung again for each request and
+  // each call. If the hosts are still late, that is a new slip, for which the guest has budget.
+  if (is_excused_ && first.anchor >= budget_.within_burst_at()) outputs_.inherit({});
   first.withholds = freezes_guest(first.anchor);
   first.skips |= frontier_.is_frozen();
   first.ladder = state(first.anchor);
@@ -58,7 +64,7 @@ void Schedule::stamp(Entry& entry) {
   const bool has_its_last_tick = entry.anchor == suspended_in_ && !entry.skips;
   entry.withholds = freezes_guest(entry.anchor) && (frontier_.is_frozen() || !has_its_last_tick);
   if (entry.skips && !entry.withholds && !frontier_.is_frozen()) {
-    budget_.charge(SlipKind::kClockJump, entry.anchor);
+    budget_.count(SlipKind::kClockJump, entry.anchor, entry.anchor == thawed_in_);
   }
   if (!entry.upgrade.empty()) budget_.charge(SlipKind::kUpgrade, entry.anchor);
   timetable_.on_sealed(entry.anchor, entry.inputs.size());
@@ -87,7 +93,7 @@ std::optional<VirtualTime> Schedule::needs_entry_for(VirtualTime now) const {
 }
 
 LadderState Schedule::state(VirtualTime now) const {
-  return {.slips = slips_before_epoch_ + budget_.slips(),
+  return {.slips = slips_before_epoch_ + budget_.charged(),
           .paid_at = budget_.paid_at(),
           .rung = outputs_.held_rung(now),
           .held_until = outputs_.hold().until,
@@ -195,8 +201,10 @@ std::optional<VirtualTime> Schedule::next_tick(const Hosts& hosts, VirtualTime n
 void Schedule::notice_quorum(const Hosts& hosts, VirtualTime now) {
   can_seal_ = hosts.can_seal;
   has_sealed_ = true;
-  if (!is_starting_) budget_.charge(can_seal_ ? SlipKind::kResumption : SlipKind::kQuorumLost, now);
-  is_starting_ = false;
+  if (!is_starting_) {
+    budget_.count(can_seal_ ? SlipKind::kResumption : SlipKind::kQuorumLost, now, is_excused_);
+  }
+  is_starting_ = is_excused_ = false;
   if (can_seal_) return outputs_.resume_at(now);
   const Duration stop = std::min(budget_.owed(now) * kStopPerSlipOwed, kLongestStop);
   stopped_until_ = round_up(now + stop, timing_.tick);
@@ -323,11 +331,12 @@ VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held, Vi
   return due;
 }
 
+// A batch that the last gateway left undecided is late by the outage.
 void Schedule::charge(VirtualTime step, const PendingSlip& slip, VirtualTime now) {
+  budget_.count(slip.kind, now, step < excused_before_);
   if (slip.kind == SlipKind::kLongEnd) {
-    return budget_.charge_long_end(SlipKind::kLateMedian, now, slip.until);
+    return budget_.note_size(slip.kind, slip.until, static_cast<uint32_t>(SlipKind::kLateMedian));
   }
-  budget_.charge(slip.kind, now);
   if (slip.kind != SlipKind::kLateMedian) return;
   const uint32_t on_no_grid = sizes_of_a_late_median(timing_) - 1;
   budget_.note_size(slip.kind, step,

@@ -20,7 +20,8 @@
 // Invariants:
 //
 //   1. The hosts are looked at only on a tick. Whatever is then seen of them is charged as a slip
-//      before it has any effect, and each slip has one of the sizes in kSlipTypes.
+//      before it has any effect, and each slip has one of the sizes in kSlipTypes. What a gateway's
+//      failure or an operator brings about is a slip too, but is excused.
 //   2. All else here follows from the slips, the guest's program and its clients' arrivals.
 //   3. Nothing leaves while the guest is suspended, and it is given no input and no time.
 //
@@ -64,10 +65,13 @@ class Schedule {
   void adopt(const Entry& entry);
   // Then the epoch's first entry, and after it each other one, just before it is sealed. These
   // write into the entry where the guest stands, and whether it is frozen.
-  void begin_epoch(Entry& first);
+  void begin_epoch(Entry& first, bool is_excused = false);  // See Takeover.
   void stamp(Entry& entry);
   // The guest's time for which it needs an entry, even if the guest is idle.
   std::optional<VirtualTime> needs_entry_for(VirtualTime now) const;
+
+  // The gateway itself has been frozen until this tick, so a jump of the clock is no host's doing.
+  void on_thawed(VirtualTime now) { thawed_in_ = now; }
 
   // What the hosts do.
 
@@ -196,6 +200,9 @@ class Schedule {
   std::optional<Blame> blame_;  // Until it is charged.
   bool has_sealed_ = false;
   bool is_starting_ = false;
+  bool is_excused_ = false;  // Until the epoch's first resumption.
+  VirtualTime excused_before_;
+  std::optional<VirtualTime> thawed_in_;
 };
 
 }  // namespace tercet::protocol

@@ -7,8 +7,15 @@
 namespace tercet::protocol {
 
 void SlipBudget::charge(SlipKind kind, VirtualTime now, uint8_t cause) {
+  count(kind, now, /*is_excused=*/false, cause);
+}
+
+void SlipBudget::count(SlipKind kind, VirtualTime now, bool is_excused, uint8_t cause) {
   TERCET_CHECK(now == round_down(now, timing_.tick));
-  paid_at_ = std::max(paid_at_, now) + timing_.slip_refill;
+  if (!is_excused) {
+    paid_at_ = std::max(paid_at_, now) + timing_.slip_refill;
+    ++charged_;
+  }
   ++slips_;
   ++by_kind_[static_cast<size_t>(kind)];
   if (tracer_) tracer_->trace(trace::Slipped{kind, now, cause});

@@ -8,7 +8,8 @@
 //
 //   slip_burst + slips_to_suspension() + t / slip_refill
 //
-// slips have been observed.
+// slips have been observed, beside those that are *excused*. Those come of a gateway's failure or
+// of an operator's command, which the bound leaves out.
 #pragma once
 
 #include <array>
@@ -26,6 +27,8 @@ class SlipBudget {
 
   // A slip begins on this tick. `cause` is only for the trace.
   void charge(SlipKind kind, VirtualTime now, uint8_t cause = 0);
+  // The same, but one that no host or tenant can have brought about is only counted, and not owed.
+  void count(SlipKind kind, VirtualTime now, bool is_excused, uint8_t cause = 0);
   // The size of the last slip of that kind has become known. A kind of one size needs no such call.
   void note_size(SlipKind kind, VirtualTime at, uint32_t size) const;
   // A slip of that kind, whose size said only "long", ends at `at`. That tells a second tick.
@@ -48,6 +51,7 @@ class SlipBudget {
 
   // Since this object was made.
   uint64_t slips() const { return slips_; }
+  uint64_t charged() const { return charged_; }
   uint64_t slips_of(SlipKind kind) const { return by_kind_[static_cast<size_t>(kind)]; }
 
  private:
@@ -55,6 +59,7 @@ class SlipBudget {
   VirtualTime paid_at_;
   const Tracer* tracer_;
   uint64_t slips_ = 0;
+  uint64_t charged_ = 0;
   std::array<uint64_t, kSlipKinds> by_kind_{};
 };
 

@@ -11,7 +11,9 @@ class AtOncePolicy final : public ReleasePolicy {
   AtOncePolicy(const Timing& timing, const Dependencies& parts)
       : timing_(timing), backpressure_(parts.log, parts.tracker) {}
 
-  void begin_epoch(Entry& first) override { backpressure_.begin_epoch(first.index); }
+  void begin_epoch(Entry& first, const Takeover&) override {
+    backpressure_.begin_epoch(first.index);
+  }
   void on_progress(Slot, const Progress&, Index saved, RealTime now) override {
     backpressure_.observe(saved, now);
     backpressure_.observe_backlog();
@@ -49,9 +51,9 @@ class ScheduledPolicy final : public ReleasePolicy {
   Schedule* schedule() override { return &schedule_; }
 
   void adopt(const Entry& entry) override { schedule_.adopt(entry); }
-  void begin_epoch(Entry& first) override {
+  void begin_epoch(Entry& first, const Takeover& takeover) override {
     backpressure_.begin_epoch(first.index);
-    schedule_.begin_epoch(first);
+    schedule_.begin_epoch(first, takeover.is_excused);
     is_first_epoch_ = first.index == 1;
     has_begun_ = true;
   }

@@ -39,7 +39,7 @@ class ReleasePolicy {
   // The entries of the adopted log, the epoch's first, and each later one just before it is sealed.
   // `next_activity` is when the guest is expected to need time.
   virtual void adopt(const Entry&) {}
-  virtual void begin_epoch(Entry& first) = 0;
+  virtual void begin_epoch(Entry& first, const Takeover& takeover) = 0;
   virtual void stamp(Entry&, std::optional<VirtualTime> /*next_activity*/, RealTime /*now*/) {}
   // The guest's time for which it needs an entry, even if the guest is idle.
   virtual std::optional<VirtualTime> needs_entry_for(RealTime /*now*/) const {

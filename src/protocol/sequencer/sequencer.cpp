@@ -189,7 +189,7 @@ void Sequencer::begin_epoch(Now now) {
     first.skips = first.anchor - horizon > kMaxGap;
     timekeeper_.set_clocks(first, vote, clock_.offset(), release_->slowdown(now.real));
   }
-  release_->begin_epoch(first);
+  release_->begin_epoch(first, assignment_.takeover);
   epoch_start_ = append(std::move(first), {now.real}).index;
   recovery_.reset();
 }

@@ -91,6 +91,23 @@ TEST_F(Failover, ALeavingGatewayHandsItsGuestsOver) {
   EXPECT_TRUE(left);
 }
 
+TEST_F(Failover, ANewEpochIsExcusedOnlyIfNoHostCanHaveBroughtItAbout) {
+  const auto is_excused = [&] { return record("shop").assignment.takeover.is_excused; };
+  ASSERT_TRUE(ask<GuestStatus>([&](auto done) { leader().move("shop", {"g2"}, done); }));
+  EXPECT_TRUE(is_excused()) << "an operator's move";
+
+  for (const char* host : {"h4", "h5", "h6", "h7", "h8", "h9"}) kill(host);
+  wait(5s);
+  gateways.at("g2").unreachable = {"h1", "h2", "h3"};
+  ASSERT_TRUE(reaches("g1", 2s));
+  EXPECT_FALSE(is_excused()) << "hosts can shut a gateway out";
+
+  gateways.at("g2").unreachable = {};
+  kill("g1");
+  ASSERT_TRUE(reaches("g2", 1s));
+  EXPECT_TRUE(is_excused()) << "a dead gateway";
+}
+
 TEST_F(Failover, ABusyGatewayShedsGuestsToAnIdleOne) {
   kill("g2");
   wait(1s);
@@ -104,6 +121,9 @@ TEST_F(Failover, ABusyGatewayShedsGuestsToAnIdleOne) {
   }
   EXPECT_EQ(gateways.at("g2").guests.size(), 2u);
   EXPECT_EQ(gateways.at("g1").quiesced.size() + gateways.at("g2").quiesced.size(), 2u);
+  for (const auto& [guest, assignment] : gateways.at("g2").guests) {
+    EXPECT_FALSE(assignment.takeover.is_excused) << "tenants make the load";
+  }
 }
 
 TEST_F(Failover, AnotherControllerTakesOverAndMovesNothing) {

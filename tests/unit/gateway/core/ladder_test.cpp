@@ -54,6 +54,96 @@ TEST_F(Ladder, AChangeOfGatewayIsTwoSlips) {
   EXPECT_EQ(report().counters.slips, 2u) << "the new gateway, and the tick on which it first seals";
 }
 
+class GatewayFailures : public Ladder {
+ protected:
+  GatewayFailures() { spec.timing.slip_refill = 1h; }
+
+  void fail_over() {
+    gateway_process->loop.stop();
+    world.scheduler.run_for(700ms);
+    assignment.takeover.is_excused = true;
+    start_gateway();
+    ASSERT_TRUE(reaches(GuestState::kServing));
+  }
+};
+
+TEST_F(GatewayFailures, AreNotChargedToTheGuest) {
+  for (int failure = 0; failure < 100; ++failure) {
+    send_steadily(20ms);
+    fail_over();
+    ASSERT_LT(time_a_call(), 100ms);
+  }
+  EXPECT_LE(report().slip_debt, spec.timing.slip_refill) << "its start";
+}
+
+TEST_F(GatewayFailures, LeaveLaterSlipsToBeCharged) {
+  fail_over();
+  stall_under_load(20ms);
+  send_steadily(500ms);
+  EXPECT_EQ(report().slips, 1u);
+  for (const size_t host : {0, 1}) kill_host(host);
+  world.scheduler.run_for(1s);
+  for (const size_t host : {0, 1}) start_host(host);
+  send_steadily(1s);
+  EXPECT_GE(report().slips, 3u) << "the quorum is lost, and returns";
+}
+
+TEST_F(GatewayFailures, DoNotCostAHighRungAgain) {
+  for (int stall = 0; stall < 5; ++stall) {
+    ASSERT_TRUE(comes_to([](const GuestReport& guest) { return guest.rung == 0; }));
+    stall_under_load(1800ms);
+    send_steadily(400ms);
+  }
+  ASSERT_GT(wait_on(spec.timing, report().rung), 1500ms);
+  fail_over();
+  EXPECT_LT(time_a_call(), 100ms);
+}
+
+// Its one request keeps it busy for ten seconds, so its clock must jump.
+class GatewayFailuresOfABusyGuest : public GatewayFailures {
+ protected:
+  GatewayFailuresOfABusyGuest() {
+    spec.env = {"WORK=10000000"};
+    spec.mips = 1;
+  }
+};
+
+TEST_F(GatewayFailuresOfABusyGuest, IncludeAFreezeThatIsTooShortToMoveIt) {
+  send();
+  world.scheduler.run_for(100ms);
+  gateway_process->loop.pause_for(400ms);
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(report().counters.slips_by_kind[static_cast<size_t>(SlipKind::kClockJump)], 1u);
+  EXPECT_EQ(report().slips, 0u);
+}
+
+// Every batch waits for its proposals.
+class GatewayFailuresWithNoOffers : public GatewayFailures {
+ protected:
+  GatewayFailuresWithNoOffers() {
+    spec.timing.grace = 10ms;
+    spec.timing.deadline = 76ms;
+  }
+};
+
+TEST_F(GatewayFailuresWithNoOffers, ExcuseTheBatchesThatTheyLeaveUndecided) {
+  send_steadily(100ms);
+  world.fabric.slow_down("h1", {40ms, 0ms});
+  world.fabric.slow_down("h2", {40ms, 0ms});
+  send_steadily(20ms);
+  const uint64_t before = report().slips;
+  gateway_process->loop.stop();
+  for (const size_t host : {1, 2}) {
+    kill_host(host);
+    world.fabric.slow_down(name(host), {0ms, 0ms});
+    start_host(host);
+  }
+  fail_over();
+  time_a_call();
+  EXPECT_GT(report().counters.slips_by_kind[static_cast<size_t>(SlipKind::kLateMedian)], 0u);
+  EXPECT_EQ(report().slips, before);
+}
+
 class LadderWithNoBurst : public Ladder {
  protected:
   LadderWithNoBurst() { spec.timing.slip_burst = 0; }
