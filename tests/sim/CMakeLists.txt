@@ -33,6 +33,10 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               passing-queue ladder-outlives noisy-standby large-guest-fails-over)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
+add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
+foreach(story rot-in-turn rot-meets-a-transfer)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
+endforeach()
 # In this seed the hosts recover just as a slip ends on the top rung.
 add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)
 # In these two a gateway calls a sound seat slow just as it is cut off.
@@ -56,6 +60,12 @@ foreach(story key-in-a-rush key-behind-a-backlog blamed-but-not-slowed)
 endforeach()
 # In this seed a deadline falls on the tick that times a request out.
 add_test(NAME sim.deadline-on-a-tick COMMAND simulate --story same-slips --first 3341 --seeds 1)
+# These two seeds draw disks that could not keep up with the snapshots that they draw.
+add_test(NAME sim.passing-queue-on-a-slow-disk
+         COMMAND simulate --story passing-queue --first 7700841 --seeds 1)
+add_test(NAME sim.one-slow-host-on-a-slow-disk
+         COMMAND simulate --story one-slow-host --listen --large --first 7000044 --seeds 1)
+add_test(NAME sim.hung-disks COMMAND simulate --story hung-disks --seeds 100)
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)

@@ -31,11 +31,19 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
   };
   options.bytes_fetched = [this](const std::string& hash) { return agent_->bytes_fetched(hash); };
   options.on_inventory = [this](const InventoryReport& report) { agent_->publish(report); };
+  options.on_disk_hangs = [this](bool hangs) { agent_->announce_hung_disk(hangs); };
   options.on_transfers = [this](uint32_t weight) { agent_->announce_transfers(weight); };
   auto host = host::Host::open(process.loop, process.network, disk, std::move(options));
   TERCET_TRY(host);
   host_ = std::move(*host);
   host_->set_trace_sink(&sink);
+  context_.measure_effort = [this] {
+    cluster::Effort effort;
+    if (!overheated_) return effort;
+    effort.busy = 2 * (process.loop.now() - overheated_->first);
+    effort.busiest = overheated_->second;
+    return effort;
+  };
   agent_ = std::make_unique<cluster::HostAgent>(
       context_, std::move(self), std::bind_front(&host::Host::set_replica_configs, host_.get()),
       cluster::HostAgent::DiskReader{std::bind_front(&host::Host::holdings, host_.get()),
@@ -62,6 +70,7 @@ void GatewayNode::open(cluster::GatewayRecord self, gateway::GatewayOptions opti
           std::bind_front(&Gateway::assign, gateway_.get()),
           std::bind_front(&Gateway::unassign, gateway_.get()),
           std::bind_front(&Gateway::quiesce, gateway_.get()),
+          std::bind_front(&Gateway::resume, gateway_.get()),
           std::bind_front(&Gateway::reports, gateway_.get()),
           std::bind_front(&Gateway::set_cluster_deadline, gateway_.get())});
 }

@@ -4,12 +4,16 @@
 #include <set>
 
 #include "cluster/membership/keys.h"
+#include "cluster/membership/record_checks.h"
 
 namespace tercet::cluster {
 namespace {
 
 constexpr Duration kReportPeriod = 1s;
 constexpr Duration kLeaveLimit = 3s;
+// A move needs etcd and a controller, and a running guest must need neither. The requests that are
+// held back for a move would be refused after 2 s, so the move is given up before that.
+constexpr Duration kMoveLimit = 1500ms;
 
 }  // namespace
 
@@ -97,6 +101,13 @@ void GatewayAgent::follow_guest(const std::string& name) {
     auto spec = spec_named(record->spec_checksum, mirror_.get(keys::kSpecs + name).value);
     if (!spec) return;  // Until the watch brings it.
     record->spec = std::move(*spec);
+    if (const Result<> sound = check_guest(name, *record); !sound) {
+      return context_.log(
+          fmt::format("{}: its record in etcd is ignored: {}", name, sound.error().message));
+    }
+    if (!drop_unsound_extras(record->assignment).empty()) {
+      context_.log(fmt::format("{}: its learner or standby makes no sense, and is ignored", name));
+    }
   }
   const bool ours = record && record->assignment.gateway == id_ &&
                     record->assignment.gateway_incarnation == uplink_.incarnation();
@@ -128,6 +139,9 @@ void GatewayAgent::quiesce(const Quiesce& order) {
     return true;
   };
   if (!advance(Phase::kServing, Phase::kDraining)) return;
+  std::unique_ptr<Timer>& timer = owned_.at(order.guest).move_timer;
+  timer = context_.loop.make_timer([this, guest = order.guest] { resume(guest); });
+  timer->set(context_.loop.now() + kMoveLimit);
   handler_.quiesce(order.guest, lifetime_.guard([this, order, advance] {
     if (!advance(Phase::kDraining, Phase::kDrained)) return;
     uplink_.send(order);
@@ -135,10 +149,20 @@ void GatewayAgent::quiesce(const Quiesce& order) {
   }));
 }
 
+// If the move is committed after all, it is like any change of gateway that was not planned.
+void GatewayAgent::resume(GuestId guest) {
+  if (is_leaving_ || std::exchange(owned_.at(guest).phase, Phase::kServing) == Phase::kServing)
+    return;
+  context_.log(
+      fmt::format("{}: serving on, since its move did not come", by_id_.at(guest)->spec.name));
+  handler_.resume(guest);
+}
+
 void GatewayAgent::leave(Task done) {
   on_left_ = std::move(done);
+  is_leaving_ = true;
   leave_timer_->set(context_.loop.now() + kLeaveLimit);
-  uplink_.announce_leaving();
+  uplink_.announce_leaving(true);
   for (const auto& [guest, owned] : owned_) quiesce({guest, owned.assignment.epoch});
   finish_leaving();
 }

@@ -78,7 +78,8 @@ class Replica {
 
   // Bytes of delivered inputs that the guest has not taken, of those due before this time.
   size_t backlog(VirtualTime before = VirtualTime::max()) const;
-  // Of those, the requests that it has passed over on its way to a call's result.
+  // Of those, the requests that it has passed over on its way to a call's result, or that
+  // found it halted.
   size_t bytes_set_aside() const;
   // When the first untaken input was delivered, or the last skip ended. Empty if there is none.
   std::optional<VirtualTime> oldest_waiting() const;
@@ -102,6 +103,9 @@ class Replica {
   // Reads some pages, and appends what there is of the delta. The last part gives the hash, and
   // only then may another checkpoint or snapshot begin.
   std::optional<Digest> continue_checkpoint(size_t most_pages, std::vector<Delta>& pieces);
+  // These pages of its last snapshot have been lost. Gives them as they are now, and puts them in
+  // its next delta too.
+  Delta copy_again(std::span<const PageId> pages);
 
   // False while it lacks a module, or is in the middle of an upgrade or of recovering from a crash.
   bool is_settled() const;

@@ -29,6 +29,7 @@ Executor::Slice Executor::run(Order order) {
   if (order.program)
     TERCET_CHECK(replica_->provide(*replica_->missing_module(), order.program).has_value());
   if (order.corrupt_with) replica_->corrupt(*order.corrupt_with);
+  if (!order.damaged_pages.empty()) slice.present = replica_->copy_again(order.damaged_pages);
   if (order.repeat_open_outputs) slice.outcome.outputs = replica_->open_outputs();
   if (order.plan) {
     plan_ = std::move(order.plan);
@@ -79,11 +80,12 @@ bool Executor::is_starting_or_upgrading() const {
 // runs.
 void Executor::meter(Slice& slice) {
   slice.took = is_excused_ ? 0ns : stopwatch_->elapsed();
+  const Duration computed = is_excused_ ? 0ns : std::min(slice.took, stopwatch_->computed());
   is_excused_ = is_starting_or_upgrading();
   protocol::Follower::Outcome& outcome = slice.outcome;
   outcome.reached = std::min(running_to_, replica_->next_activity().value_or(running_to_));
   outcome.demand.backlog = backlog_;
-  if (overrun_.note(slice.took, outcome.reached)) outcome.overran = outcome.reached;
+  if (overrun_.note(slice.took, computed, outcome.reached)) outcome.overran = outcome.reached;
   outcome.strained = overrun_.is_strained();
 }
 

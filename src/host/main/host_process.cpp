@@ -39,6 +39,7 @@ class HostRole final : public node::NodeRole {
     options.on_warning = [this](const std::string& warning) { node_.log().warning(warning); };
     options.on_inventory = [this](const InventoryReport& report) { agent_->publish(report); };
     options.transfer_bytes_per_second = uint64_t{options_.transfer_mib} << 20;
+    options.on_disk_hangs = [this](bool hangs) { agent_->announce_hung_disk(hangs); };
     options.on_transfers = [this](uint32_t weight) { agent_->announce_transfers(weight); };
     // Exiting tells the gateways and the controller at once, and they move the replicas.
     options.on_failure = [this](const Error& error) {
@@ -105,6 +106,8 @@ class HostRole final : public node::NodeRole {
     metrics.counter("tercet_host_log_bytes_total", "Bytes written to the log.", counters.log_bytes);
     metrics.counter("tercet_host_snapshot_bytes_supplied_total",
                     "Bytes of snapshots sent to other hosts.", counters.snapshot_bytes_supplied);
+    metrics.counter("tercet_host_damage_found_total", "Damaged parts of files that were found.",
+                    counters.damage_found);
   }
 
  private:

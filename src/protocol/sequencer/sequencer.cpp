@@ -130,6 +130,9 @@ void Sequencer::poll(Now now) {
   const bool is_dated = undecided && log_.contains(undecided->id.index);
   tracker_.note_undecided(is_dated ? std::optional(log_.note(undecided->id.index).when)
                                    : std::nullopt);
+  const bool awaits_disks = tracker_.all_seats_vote() && log_.contains(commit_index_ + 1);
+  tracker_.note_unsaved(awaits_disks ? std::optional(log_.note(commit_index_ + 1).when)
+                                     : std::nullopt);
   if (!recovery_) {
     const auto has_proposed = [&](Slot slot) { return undecided && undecided->proposals[slot]; };
     tracker_.watch_hold_ups(undecided ? std::optional(undecided->id.index) : std::nullopt,
