@@ -167,3 +167,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 "Script" is that of the script that first showed it on real processes. Those scripts are not part of the repository; the tests are.
 
 - [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
+- [The end of a long pause flooded the hosts](a-long-pause-flooded-the-hosts.md): each of its checkpoints copied all the inputs that waited.

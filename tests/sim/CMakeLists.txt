@@ -36,6 +36,7 @@ endforeach()
 foreach(story rot-in-turn rot-meets-a-transfer)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
+add_test(NAME sim.long-pause COMMAND simulate --story long-pause --seeds 20)
 # In this seed the hosts recover just as a slip ends on the top rung.
 add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)
 # In these two a gateway calls a sound seat slow just as it is cut off.

@@ -199,6 +199,40 @@ uint64_t no_spare_host(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
+// Inputs are saved all through a pause, and are delivered together when it ends.
+uint64_t long_pause(uint64_t seed, bool tracing) {
+  constexpr int kLarge = 4;
+  constexpr size_t kSize = 70'000;
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = 3;
+  setup.fleet.gateway.checkpoint_ages = {};
+  setup.spec.memory_mib = 8;
+  setup.spec.mips = 200;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  const std::vector<Machine*> seats = seats_of(run, guest);
+  nemesis.kill(*seats[0], kForGood);
+  run.pass(100ms);
+  for (int sent = 0; sent < 100; ++sent) {
+    const Errand& errand = run.clients.send(
+        guest, kTallyCount, 0, {.asks_saved = true, .padding = sent < kLarge ? kSize : 0});
+    run.await("an input to be saved", 1s, [&] { return !!errand.acknowledged; });
+    run.pass(600ms);
+  }
+  const auto written = [] { return probe_count("disk: wrote 64 KiB") << 16; };
+  const uint64_t before = written();
+  const size_t log = seats[1]->host()->host().log_of(guest)->weight();
+  nemesis.heal();
+  run.await("the pause to end", 10s, [&] { return run.healthy(guest); });
+  run.pass(3s);
+  // Each host writes at most a few snapshots that hold those inputs.
+  if (written() - before > kSeats * 3 * log) {
+    run.narration.violation("{} bytes of log made the hosts write {}", log, written() - before);
+  }
+  return conclude(run, nemesis);
+}
+
 uint64_t change_gateways(bool planned, uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_setup(seed));
   Nemesis nemesis(run);
@@ -351,6 +385,7 @@ constexpr std::array kStories = {
     Story{"learner-starves", 10, learner_starves},
     Story{"host-lost", 80, host_lost},
     Story{"no-spare-host", 20, no_spare_host},
+    Story{"long-pause", 0, long_pause},
     Story{"forced-recovery", 20, forced_recovery},
     Story{"gateway-lost", 60, gateway_lost},
     Story{"gateway-leaves", 10, gateway_leaves},

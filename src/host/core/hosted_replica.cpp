@@ -124,6 +124,8 @@ bool HostedReplica::may_continue_checkpoint(RealTime now) const {
 
 void HostedReplica::start_slice(RealTime now) {
   if (!executor_ || running_ || awaits_module_) return;
+  // One plan can hold many checkpoints.
+  if (unfinished_ && outruns_its_disk()) return;
   if (!unfinished_ && !outruns_its_disk()) order_.plan = follower_.next_plan();
   if (!damaged_pages_.empty() && !is_putting_back_) order_damaged_pages();
   if (!unfinished_ && !order_.plan && !order_.repeat_open_outputs && order_.scrub_fraction == 0 &&

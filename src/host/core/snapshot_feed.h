@@ -1,6 +1,10 @@
 // Takes the pieces of one replica's snapshots to its store. Those of a large snapshot are written
 // as they come, ahead of the agreement on it, so that the host need not hold a second copy of the
 // guest.
+//
+// A replica may pass any number of checkpoints before it hears of an agreement, and each can hold
+// all the inputs that wait. So only three are held: the oldest, which is the next to be agreed, and
+// the two newest. Another one is folded into the next, and is never stored by itself.
 #pragma once
 
 #include <deque>
@@ -25,7 +29,8 @@ class SnapshotFeed {
 
   // In order.
   void add(SnapshotPieces pieces);
-  // All of its pieces have been added. `on_stored` is called only if all goes well.
+  // All of its pieces have been added. `on_stored` is called only if all goes well, and not if a
+  // later checkpoint has taken this one's place.
   void store(const Checkpoint& checkpoint, Task on_stored);
   // The replica is gone, and with it whatever was not given to store().
   void forget() { held_.clear(); }
@@ -34,15 +39,18 @@ class SnapshotFeed {
   size_t unwritten() const { return unwritten_; }
   // Whole, agreed snapshots that wait for it.
   size_t unstored() const { return unstored_; }
+  // Bytes that wait for an agreement.
+  size_t held() const;
 
  private:
+  void fold_into_next(size_t at);
   void stage_if_worthwhile();
   std::function<void(Result<>)> count_write(const std::vector<Delta>& deltas, Task then);
 
   SnapshotStore& store_;
   const size_t worth_staging_;
   const std::function<void(Result<>)> on_written_;
-  std::deque<SnapshotPieces> held_;  // One for each checkpoint that is not yet agreed.
+  std::deque<SnapshotPieces> held_;  // Of checkpoints that have not been given to the store.
   size_t unwritten_ = 0;
   size_t unstored_ = 0;
   Lifetime lifetime_;

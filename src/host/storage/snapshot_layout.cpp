@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "common/base/check.h"
 #include "common/base/codec.h"
@@ -179,7 +180,13 @@ void SnapshotDraft::keep_clear_of(const SnapshotLayout& layout) {
   }
 }
 
+void SnapshotDraft::forget_change(PageId id) {
+  const auto earlier = changed_.extract(id);
+  if (earlier && earlier.mapped().slot != kNowhere) freed_.insert(earlier.mapped().slot);
+}
+
 uint32_t SnapshotDraft::take_slot() {
+  if (!freed_.empty()) return freed_.extract(freed_.begin()).value();
   while (next_slot_ < is_taken_.size() && is_taken_[next_slot_]) ++next_slot_;
   return next_slot_++;
 }
@@ -204,12 +211,16 @@ Result<> SnapshotDraft::add(const Delta& delta) {
   if (!delta.core.empty()) TERCET_TRY(add_core(delta.core));
   // The pages between one page of zeros and the next are written together.
   for (size_t first = 0, end = 0; first < delta.pages.size(); first = ++end) {
+    StoredPages run;
     for (; end < delta.pages.size() && !is_zero_page(&delta.data[end * kPageSize]); ++end) {
-      changed_.push_back({.id = delta.pages[end]});
+      run.push_back({.id = delta.pages[end]});
     }
-    TERCET_TRY(write(std::span(changed_).last(end - first),
-                     ByteView(delta.data).substr(first * kPageSize)));
-    if (end < delta.pages.size()) changed_.push_back({.id = delta.pages[end], .slot = kNowhere});
+    TERCET_TRY(write(run, ByteView(delta.data).substr(first * kPageSize)));
+    if (end < delta.pages.size()) run.push_back({.id = delta.pages[end], .slot = kNowhere});
+    for (const StoredPage& page : run) {
+      forget_change(page.id);
+      changed_[page.id] = page;
+    }
   }
   return {};
 }
@@ -217,6 +228,9 @@ Result<> SnapshotDraft::add(const Delta& delta) {
 Result<> SnapshotDraft::add_core(ByteView core) {
   core_size_ = core.size();
   spare_core_ = SharedBytes(Bytes(core.size() <= kLargestSpareCore ? core : ""));
+  if (std::exchange(has_own_core_, true)) {
+    for (const StoredPage& page : core_) freed_.insert(page.slot);
+  }
   core_.clear();
   for (PageId at = 0; at < pages_for(core.size(), kPageSize); ++at) core_.push_back({.id = at});
   return write(core_, padded(core));
@@ -224,13 +238,10 @@ Result<> SnapshotDraft::add_core(ByteView core) {
 
 // The base's pages, with the last change of each.
 StoredPages SnapshotDraft::merge_pages() {
-  std::ranges::reverse(changed_);
-  std::ranges::stable_sort(changed_, {}, &StoredPage::id);
-  const auto is_same_page = [](const auto& one, const auto& other) { return one.id == other.id; };
-  changed_.erase(std::unique(changed_.begin(), changed_.end(), is_same_page), changed_.end());
-  StoredPages pages;
-  pages.reserve(changed_.size() + base_->pages().size() + core_.size());
-  std::ranges::set_union(changed_, base_->pages(), std::back_inserter(pages), {}, &StoredPage::id,
+  StoredPages changed, pages;
+  for (const auto& [id, page] : changed_) changed.push_back(page);
+  pages.reserve(changed.size() + base_->pages().size() + core_.size());
+  std::ranges::set_union(changed, base_->pages(), std::back_inserter(pages), {}, &StoredPage::id,
                          &StoredPage::id);
   std::erase_if(pages, [](const StoredPage& page) { return page.slot == kNowhere; });
   return pages;

@@ -20,7 +20,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -81,7 +83,8 @@ struct SnapshotLayout {
 };
 using SharedLayout = std::shared_ptr<const SnapshotLayout>;
 
-// The next snapshot of a file, while it is being written.
+// The next snapshot of a file, while it is being written. A page or a core that it is given again
+// frees the slots of the earlier one, so it never takes more than one state's worth.
 class SnapshotDraft {
  public:
   explicit SnapshotDraft(SharedLayout base);
@@ -96,6 +99,7 @@ class SnapshotDraft {
 
  private:
   uint32_t take_slot();
+  void forget_change(PageId id);
   // `content` has a page for each of `pages`, whose slots and checksums this fills in.
   Result<> write(std::span<StoredPage> pages, ByteView content);
   Result<> add_core(ByteView core);
@@ -105,7 +109,9 @@ class SnapshotDraft {
   SharedLayout base_;
   std::vector<bool> is_taken_;  // By slot.
   uint32_t next_slot_;          // All before it are taken.
-  StoredPages changed_;         // In the order in which they came.
+  std::set<uint32_t> freed_;    // But for these.
+  std::map<PageId, StoredPage> changed_;
+  bool has_own_core_ = false;
   StoredPages core_;
   uint32_t core_size_;
   SharedBytes spare_core_;

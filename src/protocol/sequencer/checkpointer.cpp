@@ -76,9 +76,10 @@ std::optional<VirtualTime> Checkpointer::next_checkpoint() const {
   return checkpoint_due_ ? checkpoint_due_ : snapshot_due_;
 }
 
-std::optional<VirtualTime> Checkpointer::due() const {
-  if (!unannounced_) return next_checkpoint();
-  return std::min(announcement_due_, next_checkpoint().value_or(announcement_due_));
+std::optional<VirtualTime> Checkpointer::due(bool may_mark) const {
+  const std::optional<VirtualTime> next = may_mark ? next_checkpoint() : std::nullopt;
+  if (!unannounced_) return next;
+  return std::min(announcement_due_, next.value_or(announcement_due_));
 }
 
 // A snapshot is stored only under a hash that was agreed for that very checkpoint, and a later
@@ -92,11 +93,11 @@ bool Checkpointer::wants_snapshot(VirtualTime anchor) const {
          snapshot_due_.value_or(VirtualTime::max()) <= anchor;
 }
 
-void Checkpointer::stamp(Entry& entry) const {
+void Checkpointer::stamp(Entry& entry, bool may_mark) const {
   entry.agreed = unannounced_;
   const VirtualTime by =
       entry.anchor + (entry.is_batch() ? ages_.checkpoint / kLeewaysPerAge : 0ns);
-  entry.checkpoint = next_checkpoint().value_or(VirtualTime::max()) <= by;
+  entry.checkpoint = may_mark && next_checkpoint().value_or(VirtualTime::max()) <= by;
   entry.compares_only = entry.checkpoint && !wants_snapshot(by);
 }
 

@@ -45,9 +45,11 @@ class Checkpointer {
   }
 
   // The anchor from which on it needs an entry. Empty while the guest is idle.
-  std::optional<VirtualTime> due() const;
+  // Without `may_mark`, a checkpoint stays due until later.
+  std::optional<VirtualTime> due(bool may_mark = true) const;
   // Puts in an entry that is being sealed any checkpoint that is due, and any new agreement.
-  void stamp(Entry& entry) const;
+  void stamp(Entry& entry, bool may_mark = true) const;
+  Index last_marked() const { return marked_; }
 
   // False if every seat has now given a hash, and no two are the same.
   [[nodiscard]] bool hear(Slot slot, const Checkpoint& hash, const Quorum& quorum);

@@ -192,7 +192,7 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
   };
   if (!unannounced_.empty()) return tick_after(unannounced_.front().batch);
 
-  VirtualTime anchor = checkpointer_.due().value_or(VirtualTime::max());
+  VirtualTime anchor = checkpointer_.due(takes_checkpoints()).value_or(VirtualTime::max());
   const auto cover = [&](std::optional<VirtualTime> time) {
     if (time) anchor = std::min(anchor, round_down(*time, timing_.tick));
   };
@@ -201,6 +201,13 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
   cover(release_->needs_entry_for(now));
   if (anchor == VirtualTime::max()) return std::nullopt;
   return std::max(tick_after(log_.last()), clock_.tick_for(anchor));
+}
+
+// No replica can pass a batch that is undecided. When a pause ends, all that waited is delivered at
+// once, and so each checkpoint of the pause would hold another copy of all the inputs before it.
+bool Sequencer::takes_checkpoints() const {
+  const Decider::Batch* undecided = decider_.first_undecided();
+  return !undecided || checkpointer_.last_marked() <= undecided->id.index;
 }
 
 std::optional<RealTime> Sequencer::upgrade_due(RealTime now) const {
@@ -248,7 +255,7 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
     forecast_.expect_work(entry.index, entry.anchor);
   }
   release_->stamp(entry, activity, now);
-  checkpointer_.stamp(entry);
+  checkpointer_.stamp(entry, takes_checkpoints());
   // The log may come to start here, and whoever adopts it must know the last decision.
   if (entry.checkpoint && entry.decisions.empty()) entry.decisions = {decider_.last_decision()};
   timekeeper_.set_clocks(entry, effects_.calendar_vote(assignment_), clock_.offset(),

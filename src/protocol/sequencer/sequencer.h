@@ -117,6 +117,7 @@ class Sequencer {
   ReleasePolicy::Position position(RealTime now) const;
   bool is_frozen(RealTime now) const { return release_->freezes_guest(position(now)); }
   std::optional<RealTime> next_entry_due(RealTime now) const;
+  bool takes_checkpoints() const;
   std::optional<RealTime> upgrade_due(RealTime now) const;
   Format format() const;
   Entry next_entry(VirtualTime anchor) const;

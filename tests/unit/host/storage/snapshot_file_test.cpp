@@ -107,6 +107,18 @@ TEST_F(SnapshotFileTest, WhatIsStagedCountsOnlyOnceItIsSealed) {
   EXPECT_TRUE(holds_state());
 }
 
+TEST_F(SnapshotFileTest, WhatIsStagedAgainTakesNoMoreRoom) {
+  for (char mark = 'a'; mark < 'z'; ++mark) {
+    const Delta staged = make_delta(mark, 0, 20);
+    ASSERT_TRUE(file->stage({&staged, 1}));
+    state.apply(staged);
+  }
+  advance(make_delta('z', 10, 20));
+  EXPECT_LE(disk.bytes_used(), 45 * kPageSize);
+  reopen();
+  EXPECT_TRUE(holds_state());
+}
+
 TEST_F(SnapshotFileTest, ReusesItsSlotsOnceTheirLastReaderHasGone) {
   advance(make_delta('a', 0, 600));
   auto upload = file->read();
