@@ -13,6 +13,7 @@
 #include "common/model/spec.h"
 #include "common/model/trace.h"
 #include "common/runtime/disk.h"
+#include "host/core/disk_watch.h"
 #include "host/core/exporter.h"
 #include "host/core/hosted_replica.h"
 #include "host/core/inventory.h"
@@ -44,6 +45,8 @@ class Host {
     Programs::BytesFetched bytes_fetched;
     // The disk failed. The host has closed its links and will do nothing more.
     std::function<void(const Error&)> on_failure;
+    // The disk has begun to hang, or has ceased to. Optional.
+    std::function<void(bool hangs)> on_disk_hangs;
     // Something that the operator should know of, though the host goes on.
     std::function<void(const std::string&)> on_warning;
     // After the first set_replica_configs(), and whenever the report has changed.
@@ -126,6 +129,7 @@ class Host {
   void commit();
   protocol::Ticket reclaim_log();
   void do_housekeeping();
+  void on_disk_hangs(bool hangs) const;
   std::vector<DiskScrubber::Step> scrubs();
   void scrub_snapshot(GuestId guest, uint32_t first_slot, storage::SnapshotFile::Look look,
                       std::function<void(const SnapshotStore::Scrubbed&)> done);
@@ -163,6 +167,7 @@ class Host {
   std::unique_ptr<Timer> report_timer_;
   RealTime report_timer_set_for_ = RealTime::max();
   std::unique_ptr<Timer> housekeeping_timer_;
+  DiskWatch disk_watch_;
   DiskScrubber scrubber_{loop_, [this] { return scrubs(); }};
   std::set<GuestId> suspects_;  // Whose snapshots are being scrubbed at full speed.
   RealTime warned_of_damage_at_ = RealTime::min();
