@@ -7,6 +7,7 @@ import path from "node:path";
 import { fileURLToPath } from "node:url";
 
 import { buildEngine, linkGuest } from "./engine.mjs";
+import { SYNTAX } from "./mends.mjs";
 
 const ENGINE_PACKAGE = "@scriptc/runtime";
 const sdk = path.dirname(fileURLToPath(import.meta.url));
@@ -28,7 +29,7 @@ async function bundle(entry) {
     write: false,
     format: "iife",
     conditions: ["workerd", "worker"],
-    target: "es2022",
+    ...SYNTAX,
   });
   return outputFiles[0].contents;
 }

@@ -31,9 +31,10 @@ const objectsIn = (folder, except) =>
   filesIn(folder).filter((file) => file.endsWith(".o") && path.basename(file) !== except);
 
 async function compileInto(folder, sdk, quickjs) {
-  const mended = path.join(folder, "quickjs.c");
-  fs.writeFileSync(mended, mend(fs.readFileSync(path.join(quickjs, "quickjs.c"), "utf8")));
-  const theirs = [mended, ...QUICKJS_SOURCES.slice(1).map((name) => path.join(quickjs, name))];
+  for (const name of QUICKJS_SOURCES) {
+    fs.writeFileSync(path.join(folder, name), mend(name, fs.readFileSync(path.join(quickjs, name), "utf8")));
+  }
+  const theirs = QUICKJS_SOURCES.map((name) => path.join(folder, name));
   const compile = (options) => (source) =>
     clang(...COMPILE, "-isystem", quickjs, ...options, source, "-o", objectIn(folder, source));
   await Promise.all([

@@ -1,19 +1,34 @@
-// Where QuickJS gives a wrong answer, the build mends a copy of its source. Each mend has a case in
-// tests/languages/javascript/standard.js. A pattern must match just once, which ties it to one release.
-const MENDS = {
-  // In `for (let ...; ...; ...)` it jumps past the step that gives the next turn its own variables.
-  continue: [
-    /(emit_label\(s, label_body\);)(\s+if \(js_parse_statement\(s\)\)\s+goto fail;)(?=\s+\/\* close the closures before the next)/g,
-    "$1 break_entry.label_cont = new_label(s);$2 emit_label(s, break_entry.label_cont);",
-  ],
-  // A number that can be no day or month is taken for the year, even after a year: "2024-00-10" is in 2000.
-  "Date.parse": [/if \(val < 1 \|\| val > 31\) \{/g, "$& if (has_year) return false;"],
-};
+// Where QuickJS gives a wrong answer, the build mends a copy of its source, or gives it other code.
+// Each mend has a case in tests/languages/javascript/standard.js. web/language.js has one more.
 
-export function mend(source) {
-  for (const [name, [pattern, replacement]] of Object.entries(MENDS)) {
+// For esbuild. When a `for await` is left early, QuickJS does not wait for the iterator to close.
+export const SYNTAX = { target: "es2022", supported: { "for-await": false } };
+
+// A pattern must match just once, which ties it to one release.
+const MENDS = [
+  // In `for (let ...; ...; ...)`, `continue` jumps past the step that gives the next turn its own variables.
+  {
+    file: "quickjs.c",
+    pattern: /(emit_label\(s, label_body\);)(\s+if \(js_parse_statement\(s\)\)\s+goto fail;)(?=\s+\/\* close the closures before the next)/g,
+    replacement: "$1 break_entry.label_cont = new_label(s);$2 emit_label(s, break_entry.label_cont);",
+  },
+  // In a date, a number that can be no day or month is taken for the year, even after a year: "2024-00-10" is in 2000.
+  { file: "quickjs.c", pattern: /if \(val < 1 \|\| val > 31\) \{/g, replacement: "$& if (has_year) return false;" },
+  // Doubles lie twice as far apart above a power of two, so its shortest digits may be the next above the nearest.
+  {
+    file: "dtoa.c",
+    pattern: /\/\* remove useless trailing zero digits \*\//g,
+    replacement: `if (P_found && m == 1ULL << 52 && mant + 1 < mant_max1) {
+                    mpb_set_u64(tmp1, mant);
+                    mant += mul_pow_round_to_d(&e1, tmp1, radix1, radix_shift, E - P, JS_RNDN) != m || e1 != e;
+                  } $&`,
+  },
+];
+
+export function mend(name, source) {
+  for (const { pattern, replacement } of MENDS.filter(({ file }) => file === name)) {
     if (source.match(pattern)?.length !== 1) {
-      throw new Error(`The mend of ${name} does not fit this QuickJS. Use the release that \`tercet new\` names.`);
+      throw new Error(`A mend does not fit this QuickJS's ${name}. Use the release that \`tercet new\` names.`);
     }
     source = source.replace(pattern, replacement);
   }

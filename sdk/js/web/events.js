@@ -20,12 +20,14 @@ export class EventTarget {
   #listeners = [];
 
   addEventListener(type, callback, options) {
-    if (!this.#find(type, callback)) this.#listeners.push({ type, callback, once: options?.once });
+    if (!callback || options?.signal?.aborted || this.#find(type, callback)) return;
+    const added = { type, callback, once: options?.once };
+    this.#listeners.push(added);
+    options?.signal?.addEventListener("abort", () => this.#remove(added));
   }
 
   removeEventListener(type, callback) {
-    const found = this.#find(type, callback);
-    this.#listeners = this.#listeners.filter((listener) => listener !== found);
+    this.#remove(this.#find(type, callback));
   }
 
   dispatchEvent(event) {
@@ -41,6 +43,10 @@ export class EventTarget {
       }
     }
     return true;
+  }
+
+  #remove(unwanted) {
+    this.#listeners = this.#listeners.filter((listener) => listener !== unwanted);
   }
 
   #find(type, callback) {

@@ -1,4 +1,6 @@
 // The names that a program finds defined. docs/javascript.md lists them.
+import "./language.js";
+
 import { structuredClone } from "./clone.js";
 import { console, reportError } from "./console.js";
 import { crypto } from "./crypto.js";

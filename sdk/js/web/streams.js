@@ -71,8 +71,16 @@ export class ReadableStream {
 
   async *[Symbol.asyncIterator]() {
     const reader = this.getReader();
-    for (let read; !(read = await reader.read()).done; ) yield read.value;
-    reader.releaseLock();
+    let isLeftEarly = false;
+    try {
+      for (let read; !(read = await reader.read()).done; isLeftEarly = false) {
+        isLeftEarly = true;
+        yield read.value;
+      }
+    } finally {
+      reader.releaseLock();
+      if (isLeftEarly) await this.cancel();
+    }
   }
 
   #end(ending) {

@@ -36,9 +36,9 @@ export const setTimeout = (callback, delay, ...parameters) => add(callback, dela
 export const setInterval = (callback, delay, ...parameters) => add(callback, delay, parameters, true);
 
 export function clearTimeout(id) {
-  const timer = byId.get(id);
+  const timer = byId.get(typeof id === "string" ? Number(id) : id);
   if (!timer) return;
-  byId.delete(id);
+  byId.delete(timer.id);
   const last = heap.pop();
   if (last !== timer) settle(last, timer.at);
 }

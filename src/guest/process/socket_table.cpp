@@ -73,9 +73,11 @@ size_t SocketTable::event_bytes() const {
 
 bool SocketTable::is_within_limits() const {
   const Census now = census();
-  return size() <= 2 * kMaxConnections && events_.size() <= kMaxEvents &&
-         now.request_bytes <= kMaxBytes + 2 * kMaxBody && now.reply_bytes <= kMaxBytes &&
-         event_bytes() <= kMaxBytes;
+  // The guest has seen nothing of such a request, so it has written nothing to it.
+  const auto has_reply = [](const Delivery& each) { return each.exchange.reply.size() > 0; };
+  return size() <= 2 * kMaxConnections && std::ranges::none_of(overtaken_, has_reply) &&
+         events_.size() <= kMaxEvents && now.request_bytes <= kMaxBytes + 2 * kMaxBody &&
+         now.reply_bytes <= kMaxBytes && event_bytes() <= kMaxBytes;
 }
 
 void SocketTable::give_request(Socket socket, uint64_t number, const Request& request,

@@ -4,6 +4,7 @@
 
 #include "common/base/codec.h"
 #include "common/model/problems.h"
+#include "guest/process/message_rules.h"
 
 namespace tercet::replica {
 namespace {
@@ -13,6 +14,20 @@ namespace cost = guest::cost;
 
 // An encoded Reply is this many bytes of `replayed`, and then its Response.
 constexpr size_t kFlagSize = 1;
+
+constexpr Response kUnknown{
+    .body = "the guest was restored from a backup, so the outcome of this call is unknown"};
+
+// Empty if there is none.
+ByteView idempotency_key_in(ByteView headers) {
+  constexpr ByteView kName = "idempotency-key:";
+  while (!headers.empty()) {
+    const ByteView line = headers.substr(0, headers.find('\n'));
+    if (guest::same_name(line.substr(0, kName.size()), kName)) return line.substr(kName.size());
+    headers.remove_prefix(std::min(line.size() + 1, headers.size()));
+  }
+  return {};
+}
 
 uint64_t nanoseconds_of(VirtualTime time) { return time.time_since_epoch().count(); }
 
@@ -127,7 +142,7 @@ std::optional<VirtualTime> Engine::oldest_waiting() const {
 
 void Engine::set_clocks(const ClockSetting& clocks) {
   supervisor_.set_clocks(clocks);
-  keys_.set_clocks(clocks);
+  keys_.set_clocks(clocks, format_);
 }
 
 Lifecycle Engine::lifecycle() const {
@@ -222,7 +237,7 @@ bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
 void Engine::wake(VirtualTime time) {
   const bool has_waited = time > process().now();
   process().jump_to(time);
-  if (time >= streams_.inherits_until()) return streams_.expire(time);
+  if (time >= streams_.inherits_until()) return streams_.expire(time, requests_.size() > 0);
   if (takes_input_next())
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
   // A timer that was overdue at a restore is inherited work, and so is a pause in a request.
@@ -256,8 +271,30 @@ ExportedCore Engine::export_core() {
   core.requests.forget_clients();
   RandomStreams streams = streams_;
   core.streams = streams.export_begun_work(process().now());
+  if (format_ >= Format::kThird) core.interrupted = export_interrupted(streams);
   export_inbox(std::move(streams), core);
   return core;
+}
+
+std::vector<RandomStreams::Interrupted> Engine::export_interrupted(
+    const RandomStreams& streams) const {
+  const auto& heritage = streams.state().heritage.value;
+  std::vector<RandomStreams::Interrupted> all;
+  const std::vector<Output>& calls = plain_.calls.outputs();
+  for (const RandomStreams::OpenCall& open : streams.state().calls) {
+    const auto found = std::ranges::find(calls, open.number, &Output::id);
+    // One that came with a backup has no payload, and is in the heritage.
+    const auto call = found == calls.end() ? std::nullopt : decode<Call>(found->payload.view());
+    if (call) all.push_back({open, likeness_of(call->request)});
+  }
+  if (heritage) all.insert(all.end(), heritage->interrupted.rbegin(), heritage->interrupted.rend());
+  all.resize(std::min(all.size(), kMaxInterrupted));
+  return all;
+}
+
+RandomStreams::Likeness Engine::likeness_of(const Request& call) const {
+  const ByteView key = idempotency_key_in(call.headers);
+  return {key_hasher_.fingerprint({call.method, call.target, call.body, key}), !key.empty()};
 }
 
 // A restored guest carries out what waits, however old its key is by then. So a request that this
@@ -310,8 +347,6 @@ bool Engine::is_about_to_crash() {
 }
 
 Bytes Engine::core_from(ExportedCore exported, KeyTable::State keys, Format format) {
-  constexpr Response kUnknown{
-      .body = "the guest was restored from a backup, so the outcome of this call is unknown"};
   const std::vector<uint64_t> open_calls = exported.streams.call_numbers();
   // The release that knew two formats began every restored guest in the first.
   Core core{.format = format >= Format::kThird ? format : Format::kFirst,
@@ -319,7 +354,8 @@ Bytes Engine::core_from(ExportedCore exported, KeyTable::State keys, Format form
                            .process = std::move(exported.process)},
             .requests = std::move(exported.requests),
             .keys = std::move(keys),
-            .streams = RandomStreams::import_state(std::move(exported.streams)),
+            .streams = RandomStreams::import_state(std::move(exported.streams),
+                                                   std::move(exported.interrupted), format),
             .plain = {.calls = OpenCalls(exported.last_call, open_calls),
                       .crashed = exported.crashed,
                       .has_orphans = exported.has_orphans,
@@ -495,16 +531,20 @@ void Engine::take_input(VirtualTime now) {
   if (const auto* dismissal = std::get_if<Dismissal>(&taken->input)) {
     return dismiss(dismissal->request, now);
   }
-  take_result(std::get<CallResult>(taken->input), std::move(taken->encoded));
+  take_result(std::get<CallResult>(taken->input), taken->id, std::move(taken->encoded), now);
 }
 
-void Engine::take_result(const CallResult& result, SharedBytes encoded) {
+void Engine::take_result(const CallResult& result, InputId id, SharedBytes encoded,
+                         VirtualTime now) {
   const uint64_t call = result.call;
   if (!plain_.calls.close(call)) return;
   if (is_halted() || call <= plain_.orphaned_calls) return streams_.drop_calls(call, call);
   // A server that replays its answer gives it new headers, such as the date.
   const Response& response = result.response;
-  streams_.begin_result(call, key_hasher_.fingerprint({encode(response.status), response.body}));
+  const bool is_of_restore = batch_of(id) == kImportedBatch && response.status == kUnknown.status &&
+                             response.body == kUnknown.body;
+  streams_.begin_result(call, key_hasher_.fingerprint({encode(response.status), response.body}),
+                        is_of_restore, now);
   supervisor_.give_result({call, std::move(encoded)});
 }
 
@@ -584,7 +624,8 @@ std::optional<uint64_t> Engine::call(const Call& call) {
   const Request& request = call.request;
   const Digest key = streams_.open_call(
       plain_.calls.last_number() + 1,
-      key_hasher_.fingerprint({request.method, request.target, request.body}), now);
+      key_hasher_.fingerprint({request.method, request.target, request.body}),
+      streams_.awaits_repeats() ? likeness_of(request) : RandomStreams::Likeness{}, now);
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
   if (!is_trial()) emit(output);
   process().charge(cost::kCall);

@@ -146,7 +146,9 @@ class Engine final : private Supervisor::Effects {
                     VirtualTime now);
   void take_kept(VirtualTime now);
   void dismiss(InputId id, VirtualTime now);
-  void take_result(const CallResult& result, SharedBytes encoded);
+  void take_result(const CallResult& result, InputId id, SharedBytes encoded, VirtualTime now);
+  RandomStreams::Likeness likeness_of(const Request& call) const;
+  std::vector<RandomStreams::Interrupted> export_interrupted(const RandomStreams& streams) const;
   void export_inbox(RandomStreams streams, ExportedCore& core) const;
   bool settle_by_key(InputId id, const Key& key, bool is_judged, VirtualTime now);
 

@@ -15,6 +15,9 @@ namespace tercet::replica {
 
 // The batch of an input that came with a backup. No log has it, and no client waits for its reply.
 constexpr Index kImportedBatch = 0;
+// Twice the calls that may be open, since a restored guest may be backed up before it repeats its
+// own.
+constexpr size_t kMaxInterrupted = 512;
 
 struct ExportedCore {
   Bytes process;  // From Process::export_state().
@@ -32,6 +35,8 @@ struct ExportedCore {
   uint64_t last_call = 0;
   uint64_t orphaned_calls = 0;
   RandomStreams::Exported streams;  // It lists the open calls too.
+  // A part of its own in a backup, and only from Format::kThird on.
+  std::vector<RandomStreams::Interrupted> interrupted;
 
   TERCET_FIELDS(process, was_ready, halt_reason, key_seed, forgotten, requests, crashed,
                 has_orphans, batches, last_call, orphaned_calls, streams)

@@ -22,7 +22,8 @@ KeyTable::KeyTable(const GuestSpec& spec, const Memories& memories, State state)
       history_(spec, *memories.key_history, std::move(state.history)),
       forgotten_(state.forgotten),
       index_(count_),
-      inherited_seed_(std::move(state.inherited_seed)) {
+      inherited_seed_(std::move(state.inherited_seed)),
+      restored_at_(state.restored_at.value) {
   std::memcpy(&index_secret_, guest::derive_secret(spec.seed, "key index").data(),
               sizeof index_secret_);
   static_assert(KeyIndex::kBytesPerKey <= ReplicaMemory::kIndexBytesPerKey);
@@ -50,11 +51,28 @@ KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now, Bytes& respons
 
 KeyTable::Finding KeyTable::judge_age(const Key& key, VirtualTime now) const {
   if (key.stamp == kNoStamp) return Finding::kNew;
-  // The guest that this one was restored from may have taken it after the backup. That goes by the
-  // voted calendar, so a controller's wrong one shuts no fresh key out.
-  const bool predates_restore = !inherited_seed_.empty() && key.stamp <= stamp_at({});
-  if (predates_restore || key.stamp < stamp_at(now - lifetime_)) return Finding::kTooOld;
+  if (predates_restore(key.stamp, now) || key.stamp < stamp_at(now - lifetime_))
+    return Finding::kTooOld;
   return key.stamp > stamp_at(now + kMaxClockLead) ? Finding::kTooNew : Finding::kNew;
+}
+
+// The guest that this one was restored from may have taken such a key after the backup. That goes
+// by the voted calendar, so a controller's wrong one shuts no fresh key out.
+//
+// If the calendar steps back, it is wrong either now or was then, so the keys of a lifetime before
+// the restore stay shut out too. That ends in time: a calendar that was a year ahead at the restore
+// must not shut fresh keys out a year later.
+bool KeyTable::predates_restore(Stamp stamp, VirtualTime now) const {
+  if (inherited_seed_.empty()) return false;
+  return stamp <= stamp_at({}) ||
+         (restored_at_ && stamp <= *restored_at_ && stamp >= *restored_at_ - lifetime_ / 1ms &&
+          clocks_.measured(now) < 2 * lifetime_);
+}
+
+void KeyTable::set_clocks(const ClockSetting& clocks, Format format) {
+  clocks_ = clocks;
+  if (format >= Format::kThird && !inherited_seed_.empty() && !restored_at_)
+    restored_at_ = stamp_at({});
 }
 
 void KeyTable::set_limits(const GuestSpec& spec, VirtualTime now) {

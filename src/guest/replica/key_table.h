@@ -32,8 +32,9 @@ class KeyTable {
     ForgottenKeys::State forgotten;
     std::optional<ClockSetting> clocks;  // Empty for a new guest.
     Bytes inherited_seed;                // Empty unless the guest was restored: see KeyHasher.
+    Since<Format::kThird, std::optional<Stamp>> restored_at;  // By the first calendar to be voted.
 
-    TERCET_FIELDS(records, count, history, forgotten, clocks, inherited_seed)
+    TERCET_FIELDS(records, count, history, forgotten, clocks, inherited_seed, restored_at)
   };
 
   enum class Finding : uint8_t { kNew, kRepeat, kOtherCaller, kOtherRequest, kTooOld, kTooNew };
@@ -51,11 +52,11 @@ class KeyTable {
   // `memories` must outlive the table, and hold the pages that go with `state`.
   KeyTable(const GuestSpec& spec, const Memories& memories, State state);
   State state() const {
-    return {records_.state(),   count_,  history_.state(),
-            forgotten_.state(), clocks_, inherited_seed_};
+    return {records_.state(), count_,          history_.state(), forgotten_.state(),
+            clocks_,          inherited_seed_, {restored_at_}};
   }
 
-  void set_clocks(const ClockSetting& clocks) { clocks_ = clocks; }
+  void set_clocks(const ClockSetting& clocks, Format format);
 
   // Its memories must have the capacity for them. What lower limits leave no room for is forgotten
   // and freed at once, since placement counts only what the limits allow.
@@ -103,6 +104,7 @@ class KeyTable {
   Record record_at(uint64_t position) const;
   Duration age_of(const Record& record, VirtualTime now) const;
   bool has_expired(const Record& record, VirtualTime now) const;
+  bool predates_restore(Stamp stamp, VirtualTime now) const;
   Stamp stamp_at(VirtualTime time) const;
   void forget_oldest(VirtualTime now);
 
@@ -119,6 +121,7 @@ class KeyTable {
   KeyIndex index_;
   Digest index_secret_;
   Bytes inherited_seed_;
+  std::optional<Stamp> restored_at_;
 };
 
 }  // namespace tercet::replica

@@ -53,50 +53,105 @@ RandomStreams::Stream RandomStreams::next_request() {
 
 void RandomStreams::begin(const Stream& request, VirtualTime now) {
   if (request.seed) {
-    state_.inherits_until = now + kInheritanceLimit;
+    inherit_from(now);
   } else {
     stop_inheriting();
   }
   state_.current = request;
+  if (Heritage* left = heritage()) {
+    left->is_in_hand = request.seed.has_value();
+    left->last_result = 0;
+  }
 }
 
-void RandomStreams::begin_result(uint64_t call, uint64_t content) {
+void RandomStreams::inherit_from(VirtualTime now) {
+  state_.inherits_until = now + kInheritanceLimit;
+  if (Heritage* left = heritage()) left->ends_at = now + kLongestInheritance;
+}
+
+void RandomStreams::begin_result(uint64_t call, uint64_t content, bool is_of_restore,
+                                 VirtualTime now) {
   const auto found = std::ranges::find(state_.calls, call, &OpenCall::number);
   TERCET_CHECK(found != state_.calls.end());
   state_.current = {.seed = derive(found->seed, Purpose::kResult, content)};
   state_.calls.erase(found);
+  Heritage* left = heritage();
+  if (!left || !state_.inherits_until) return;
+  left->last_result = call;
+  left->is_in_hand = std::erase(left->calls, call) > 0;
+  if (left->is_in_hand) {
+    state_.inherits_until =
+        std::max(*state_.inherits_until, std::min(now + kInheritanceLimit, left->ends_at));
+  }
+  for (Interrupted& each : left->interrupted) each.has_ended |= each.call.number == call;
+  // The original heard a real result too, and went on from that.
+  std::erase_if(left->interrupted, [&](const Interrupted& each) {
+    return each.call.number == call && !is_of_restore;
+  });
 }
 
 void RandomStreams::begin_new_work() {
   if (state_.inherits_until) state_.current.seed = renewed(seed_of(state_.current));
+  if (Heritage* left = heritage()) left->is_in_hand = false;
 }
 
 guest::Draw RandomStreams::draw(VirtualTime now) {
   return {std::bit_cast<guest::Secret>(current_seed(now)), state_.current.draws++};
 }
 
-Digest RandomStreams::open_call(uint64_t number, uint64_t content, VirtualTime now) {
+Digest RandomStreams::open_call(uint64_t number, uint64_t content, const Likeness& likeness,
+                                VirtualTime now) {
   // Each result begins a new stream, so only a few hundred calls are ever made under one seed.
   const auto place = static_cast<uint32_t>(state_.current.calls++);
-  const Seed seed = derive(current_seed(now), Purpose::kCall, content, place);
+  Seed seed = derive(current_seed(now), Purpose::kCall, content, place);
+  if (Heritage* left = heritage()) {
+    const std::optional<Seed> repeated = take_interrupted(likeness);
+    seed = repeated.value_or(seed);
+    if (repeated || left->is_in_hand) left->calls.push_back(number);
+  }
   state_.calls.push_back({number, seed});
   return derive(seed, Purpose::kKey, 0).first;
+}
+
+// Without a key of the guest's, a like call from other work may be another deed: a second order of
+// the same amount, say. Under the first one's key the partner would not carry it out.
+std::optional<Seed> RandomStreams::take_interrupted(const Likeness& likeness) {
+  Heritage& left = *heritage();
+  const auto found = std::ranges::find_if(left.interrupted, [&](const Interrupted& each) {
+    return each.has_ended && each.likeness.hash == likeness.hash &&
+           (each.likeness.has_own_key || (each.call.number == left.last_result && left.is_in_hand));
+  });
+  if (found == left.interrupted.end()) return std::nullopt;
+  const Seed seed = found->call.seed;
+  left.interrupted.erase(found);
+  return seed;
 }
 
 void RandomStreams::drop_calls(uint64_t first, uint64_t last) {
   std::erase_if(state_.calls,
                 [&](const OpenCall& call) { return call.number >= first && call.number <= last; });
+  if (Heritage* left = heritage()) {
+    std::erase_if(left->calls, [&](uint64_t call) { return call >= first && call <= last; });
+  }
 }
 
 // Open calls keep their seeds until their results have had a chance to come.
-void RandomStreams::expire(VirtualTime now) {
+void RandomStreams::expire(VirtualTime now, bool has_open_requests) {
+  if (const Heritage* left = heritage();
+      left && now < left->ends_at &&
+      (!left->calls.empty() || (left->is_in_hand && has_open_requests))) {
+    state_.inherits_until = std::min(now + kInheritanceLimit, left->ends_at);
+    return;
+  }
   if (!state_.awaits_first_input || state_.calls.empty()) return stop_inheriting();
   begin_new_work();
   state_.inherits_until = now + kInheritanceLimit;
 }
 
 void RandomStreams::extend_inheritance(Duration skipped) {
-  if (state_.inherits_until) *state_.inherits_until += skipped;
+  if (!state_.inherits_until) return;
+  *state_.inherits_until += skipped;
+  if (Heritage* left = heritage()) left->ends_at += skipped;
 }
 
 void RandomStreams::stop_inheriting() {
@@ -104,6 +159,7 @@ void RandomStreams::stop_inheriting() {
   begin_new_work();
   for (OpenCall& call : state_.calls) call.seed = renewed(call.seed);
   state_.inherits_until.reset();
+  if (Heritage* left = heritage()) *left = {};
 }
 
 RandomStreams::Exported RandomStreams::export_begun_work(VirtualTime now) {
@@ -111,13 +167,23 @@ RandomStreams::Exported RandomStreams::export_begun_work(VirtualTime now) {
   return {seed, state_.current.draws, state_.current.calls, state_.calls};
 }
 
-RandomStreams::State RandomStreams::import_state(Exported exported) {
+RandomStreams::State RandomStreams::import_state(Exported exported,
+                                                 std::vector<Interrupted> interrupted,
+                                                 Format format) {
+  std::optional<Heritage> heritage;
+  if (format >= Format::kThird) {
+    heritage = Heritage{.ends_at = VirtualTime(kLongestInheritance),
+                        .is_in_hand = true,
+                        .calls = exported.call_numbers(),
+                        .interrupted = std::move(interrupted)};
+  }
   std::ranges::reverse(exported.waiting);
   return {.current = {.seed = exported.seed, .draws = exported.draws, .calls = exported.calls},
           .calls = std::move(exported.open_calls),
           .inherited = std::move(exported.waiting),
           .inherits_until = VirtualTime(kInheritanceLimit),
-          .awaits_first_input = true};
+          .awaits_first_input = true,
+          .heritage = {std::move(heritage)}};
 }
 
 Seed RandomStreams::seed_of(const Stream& stream) const {
@@ -126,7 +192,7 @@ Seed RandomStreams::seed_of(const Stream& stream) const {
 
 // The engine stops the inheritance on time if the guest is waiting. This is for one that is not.
 const Seed& RandomStreams::current_seed(VirtualTime now) {
-  if (now >= inherits_until()) expire(now);
+  if (now >= inherits_until()) expire(now, /*has_open_requests=*/false);
   return state_.current.seed.emplace(seed_of(state_.current));
 }
 

@@ -17,6 +17,9 @@
 // bytes and keys again, in whatever order it is done, until the guest makes another call or hears
 // another answer than the original did. All other work has seeds that the original never had.
 //
+// A call that was open in the backup ends as unknown, which the original never heard. If the guest
+// then repeats it, the repeat gets the seed of that call, and so the chain is the original's again.
+//
 // A guest may handle an event on behalf of another request, as when one waits for a lock. So no new
 // request reaches it while it uses inherited seeds: see holds_requests_back() and
 // stop_inheriting().
@@ -26,6 +29,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/base/format.h"
 #include "common/base/hash.h"
 #include "common/base/time.h"
 #include "guest/process/outside.h"
@@ -38,6 +42,10 @@ class RandomStreams {
   // last request is taken. A large guest is given no input for many seconds, while its hosts write
   // their first snapshots.
   static constexpr Duration kInheritanceLimit = 5s;
+  // From Format::kThird on it has this long, while one of its calls or requests is open. New
+  // requests wait for its calls, so there must be an end even for a guest that polls a partner for
+  // ever.
+  static constexpr Duration kLongestInheritance = 2min;
 
   struct Seed {
     Digest first;
@@ -60,6 +68,32 @@ class RandomStreams {
 
     TERCET_FIELDS(number, seed)
   };
+  // What tells the repeat of a call from another call.
+  struct Likeness {
+    uint64_t hash = 0;  // Of the method, the URL, the body and the guest's own Idempotency-Key.
+    // If not, only a call that follows the result at once is taken for a repeat.
+    bool has_own_key = false;
+
+    TERCET_FIELDS(hash, has_own_key)
+  };
+  // A call that was open in the backup, and has not been repeated.
+  struct Interrupted {
+    OpenCall call;
+    Likeness likeness;
+    bool has_ended = false;  // The guest has heard that its outcome is unknown.
+
+    TERCET_FIELDS(call, likeness, has_ended)
+  };
+  // Of a guest that was restored in Format::kThird or later.
+  struct Heritage {
+    VirtualTime ends_at;
+    bool is_in_hand = false;      // `current` has an inherited seed,
+    std::vector<uint64_t> calls;  // and so have these.
+    uint64_t last_result = 0;     // The call whose result began `current`, if any did.
+    std::vector<Interrupted> interrupted;
+
+    TERCET_FIELDS(ends_at, is_in_hand, calls, last_result, interrupted)
+  };
   struct State {
     Stream current;
     std::vector<OpenCall> calls;  // In the order of their numbers.
@@ -69,8 +103,9 @@ class RandomStreams {
     // Empty unless `current` or `calls` may have inherited seeds.
     std::optional<VirtualTime> inherits_until;
     bool awaits_first_input = false;  // It has been restored, and has heard nothing since.
+    Since<Format::kThird, std::optional<Heritage>> heritage;
 
-    TERCET_FIELDS(current, calls, requests, inherited, inherits_until, awaits_first_input)
+    TERCET_FIELDS(current, calls, requests, inherited, inherits_until, awaits_first_input, heritage)
   };
   // What a backup holds.
   struct Exported {
@@ -90,14 +125,19 @@ class RandomStreams {
   // Call it for each request that leaves the inbox, and begin() if the guest is to see that one.
   Stream next_request();
   void begin(const Stream& request, VirtualTime now);
-  // `content` is a hash of the status and the body.
-  void begin_result(uint64_t call, uint64_t content);
+  // `content` is a hash of the status and the body. `is_of_restore` says that the restore made it
+  // up.
+  void begin_result(uint64_t call, uint64_t content, bool is_of_restore, VirtualTime now);
   // For work that no event has begun, such as a timer's. It only matters after a restore.
   void begin_new_work();
 
   guest::Draw draw(VirtualTime now);
   // Returns the call's key. `content` is a hash of the method, the URL and the body.
-  Digest open_call(uint64_t number, uint64_t content, VirtualTime now);
+  // `likeness` is needed only while awaits_repeats().
+  Digest open_call(uint64_t number, uint64_t content, const Likeness& likeness, VirtualTime now);
+  bool awaits_repeats() const {
+    return state_.heritage.value && !state_.heritage.value->interrupted.empty();
+  }
   // For calls whose results the guest will not be given.
   void drop_calls(uint64_t first, uint64_t last);
 
@@ -107,12 +147,10 @@ class RandomStreams {
   }
   // When expire() is due.
   VirtualTime inherits_until() const { return state_.inherits_until.value_or(VirtualTime::max()); }
-  void expire(VirtualTime now);
+  void expire(VirtualTime now, bool has_open_requests);
   // Call it for each input that the guest comes to, other than those of its backup.
   void note_new_input(VirtualTime now) {
-    if (std::exchange(state_.awaits_first_input, false) && state_.inherits_until) {
-      state_.inherits_until = now + kInheritanceLimit;
-    }
+    if (std::exchange(state_.awaits_first_input, false) && state_.inherits_until) inherit_from(now);
   }
   // Time that the guest was not given does not count.
   void extend_inheritance(Duration skipped);
@@ -122,9 +160,12 @@ class RandomStreams {
   // Without `waiting`, which takes one seed_of(next_request()) for each.
   Exported export_begun_work(VirtualTime now);
   Seed seed_of(const Stream& stream) const;
-  static State import_state(Exported exported);
+  static State import_state(Exported exported, std::vector<Interrupted> interrupted, Format format);
 
  private:
+  Heritage* heritage() { return state_.heritage.value ? &*state_.heritage.value : nullptr; }
+  void inherit_from(VirtualTime now);
+  std::optional<Seed> take_interrupted(const Likeness& likeness);
   const Seed& current_seed(VirtualTime now);
   Seed renewed(const Seed& seed) const;
 

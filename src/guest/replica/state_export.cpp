@@ -5,6 +5,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/compression.h"
+#include "common/model/replica_memory.h"
 #include "guest/process/message_rules.h"
 
 namespace tercet::replica {
@@ -13,6 +14,14 @@ namespace {
 constexpr size_t kPartSize = 1 << 20;
 // The core is the one large part, for it holds the inputs that wait.
 constexpr size_t kMaxPartSize = 96 << 20;
+// A list ends with the item that takes it past kPartSize. Decoded, it may take ten times its bytes.
+constexpr size_t kMaxListSize = 3 * kPartSize;
+// A host holds a few copies of the core while it starts a replica. So the core may weigh a third of
+// what the replica counts for, or else twice the backlog at which a gateway refuses requests.
+constexpr size_t kCopiesOfTheCore = 3;
+constexpr size_t kLeastRoomForTheCore = 32 << 20;
+// What a waiting input or a batch takes in memory, beside its bytes.
+constexpr size_t kWeightOfAnItem = 64;
 constexpr Duration kMaxAge = 24h * 36'500;
 constexpr uint64_t kMaxCount = uint64_t{1} << 62;
 
@@ -42,8 +51,8 @@ struct ExportedRun {
 };
 
 // The core comes last, so a state that is cut off has none. Runs and then keys come oldest first.
-using ExportedPart =
-    std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun>;
+using ExportedPart = std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore,
+                                  ExportedRun, std::vector<RandomStreams::Interrupted>>;
 
 class ExportWriter {
  public:
@@ -128,7 +137,7 @@ bool is_valid(const OpenRequests::State& state) {
   uint64_t last = 0;
   for (const OpenRequests::Open& request : state.requests) {
     if (request.number <= std::exchange(last, request.number)) return false;
-    if (request.key && !is_valid(*request.key)) return false;
+    if ((request.key && !is_valid(*request.key)) || !request.repeats.empty()) return false;
   }
   return last <= state.last_number && state.last_number < kMaxCount &&
          state.requests.size() <= OpenRequests::kMaxRequests + 1;
@@ -224,13 +233,31 @@ class ExportReader {
     return {};
   }
 
-  Result<Bytes> finish(ExportedCore core) {
+  Result<> add(std::vector<RandomStreams::Interrupted> calls) {
+    if (calls.size() > kMaxInterrupted) return fail("its open calls are malformed");
+    interrupted_ = std::move(calls);
+    return {};
+  }
+
+  // `size` is that of its part.
+  Result<Bytes> finish(ExportedCore core, size_t size) {
     TERCET_TRY(check(core));
+    TERCET_TRY(
+        check_room(size + kWeightOfAnItem * (core.streams.waiting.size() + core.batches.size())));
+    core.interrupted = std::move(interrupted_);
     auto process = guest::Process::import_state(core.process, spec_);
     TERCET_TRY(process);
     core.process = std::move(*process);
     keys_.inherit(core.key_seed, core.forgotten);
     return Engine::core_from(std::move(core), keys_.state(), spec_.format);
+  }
+
+  Result<> check_room(size_t weight) const {
+    const size_t counted = size_t{ReplicaMemory(spec_).total_mib()} << 20;
+    if (weight <= std::max(kLeastRoomForTheCore, counted / kCopiesOfTheCore)) return {};
+    return fail(
+        "what waits in it takes {} MiB, which is too much for so small a guest: raise --memory-mib",
+        weight >> 20);
   }
 
  private:
@@ -253,6 +280,7 @@ class ExportReader {
   const GuestSpec& spec_;
   Memories& memories_;
   KeyTable keys_;
+  std::vector<RandomStreams::Interrupted> interrupted_;
   size_t file_pages_ = 0;
   size_t runs_ = 0;
   bool has_keys_ = false;
@@ -267,6 +295,7 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool
   const files::Volume volume(*memories.files);
   writer.add_pages(*memories.files, true, [&](size_t page) { return volume.is_in_use(page); });
   writer.add_keys(engine.keys(), engine.supervisor().process().now());
+  if (!core.interrupted.empty()) writer.add(core.interrupted);
   writer.add(std::move(core));
   return std::move(writer).finish();
 }
@@ -276,18 +305,25 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
   for (Decoder frames(state); !frames.at_end();) {
     const auto frame = frames.take<ByteView>();
     if (!frames.ok()) break;
-    const Result<Bytes> encoded = decompress(frame, kMaxPartSize);
+    Result<Bytes> encoded = decompress(frame, kMaxPartSize);
     TERCET_TRY(encoded);
-    auto part = decode<ExportedPart>(*encoded);
+    const size_t size = encoded->size();
+    TERCET_TRY(reader.check_room(size));
+    auto part = decode<ExportedPart>(std::exchange(*encoded, {}));
     if (!part) return fail("a part is malformed");
+    const bool is_list =
+        !std::holds_alternative<ExportedCore>(*part) && !std::holds_alternative<ExportedRun>(*part);
+    if (is_list && size > kMaxListSize) return fail("a part is too large");
     if (const auto* pages = std::get_if<ExportedPages>(&*part)) {
       TERCET_TRY(reader.add(*pages));
     } else if (const auto* keys = std::get_if<std::vector<ExportedKey>>(&*part)) {
       TERCET_TRY(reader.add(*keys));
     } else if (const auto* run = std::get_if<ExportedRun>(&*part)) {
       TERCET_TRY(reader.add(*run));
+    } else if (auto* calls = std::get_if<std::vector<RandomStreams::Interrupted>>(&*part)) {
+      TERCET_TRY(reader.add(std::move(*calls)));
     } else if (frames.at_end()) {
-      return reader.finish(std::get<ExportedCore>(std::move(*part)));
+      return reader.finish(std::get<ExportedCore>(std::move(*part)), size);
     } else {
       return fail("something follows its last part");
     }

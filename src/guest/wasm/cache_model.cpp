@@ -87,6 +87,7 @@ CacheModel::Saved CacheModel::save() const {
 }
 
 bool CacheModel::restore(const Saved& saved) {
+  if (saved.touched_pages.size() > kCodeBase / kPageSize / 8) return false;
   touched_pages_ = saved.touched_pages;
   return copy_if_it_fits(saved.first_level, first_level_) &&
          copy_if_it_fits(saved.second_level, second_level_) &&

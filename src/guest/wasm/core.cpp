@@ -48,6 +48,7 @@ std::vector<uint32_t> indices_of(const std::vector<bool>& flags) {
 }
 
 bool restore_dropped(DroppedSegments& dropped, const std::vector<uint32_t>& indices, size_t count) {
+  if (indices.size() > count) return false;
   for (const uint32_t index : indices) {
     if (index >= count) return false;
     dropped.add(index);

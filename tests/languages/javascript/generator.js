@@ -1,7 +1,13 @@
 // Makes programs of closures, loops, async functions, generators, timers and collections. Each is the
 // body of an async function that returns a list of what it saw, which must not depend on the engine.
 //
-// Run by Node with a first seed and a count, it prints each program beside what Node makes of it.
+// Run by Node with a first seed and a count, it prints each program as a guest's build would pass it on, beside
+// what Node makes of the original.
+import { createRequire } from "node:module";
+
+import { SYNTAX } from "../../../sdk/js/mends.mjs";
+
+const esbuild = createRequire(new URL("../../../guests/languages/ledger-hono/", import.meta.url))("esbuild");
 
 function programOf(seed) {
   let state = Math.imul(seed, 2654435761) >>> 0;
@@ -108,6 +114,7 @@ const [first, count] = process.argv.slice(2).map(Number);
 const results = [];
 for (let seed = first; seed < first + count; seed++) {
   const source = programOf(seed);
-  results.push({ seed, source, seen: await new AsyncFunction(source)() });
+  const { code } = await esbuild.transform(`async function program() { ${source} }`, SYNTAX);
+  results.push({ seed, source: `${code} return program();`, seen: await new AsyncFunction(source)() });
 }
 console.log(JSON.stringify(results));

@@ -352,6 +352,52 @@ export const cases = {
     return outcomes(...takers.map((take) => take()).map((taking) => () => [taking.next(), taking.return(2), closed.length]));
   },
 
+  patterns: () => [/^[A-Z]{3}$/iu.test("EUR"), /[^A-Z]/iu.test("EUR"), "DE89 3704".replace(/[^A-Z0-9]/giu, ""), [.../x(a*)?/.exec("x")]],
+
+  dates: () => ["2026-12-31T23:59:59.999999Z", "Wed, 06 Jan 2027 05:15:30 EST", "2024-02-29 23:59:59Z"].map((text) => new Date(text).toISOString()),
+
+  shortestNumbers: () => [0.0000363297885749489, ...times(2000, () => below(1 << 24) / (1 + below(1 << 24)) / 10 ** below(8))].map(String),
+
+  async cancellations() {
+    const seen = [];
+    clearTimeout(`${+setTimeout(() => seen.push("timer"), 1)}`);
+    const [controller, target] = [new AbortController(), new EventTarget()];
+    const listen = (name) => target.addEventListener("x", () => seen.push(name), { signal: controller.signal });
+    listen("before");
+    target.dispatchEvent(new Event("x"));
+    controller.abort();
+    listen("after");
+    target.dispatchEvent(new Event("x"));
+    const stream = new ReadableStream({ pull: (source) => source.enqueue(1), cancel: () => seen.push("cancelled") });
+    for await (const _ of stream) break;
+    await sleep(30);
+    return [seen, stream.locked];
+  },
+
+  powersOfTwo: () => times(2098, (at) => `${Number(`${2n ** BigInt(Math.max(at - 1074, 0)) * 5n ** BigInt(Math.max(1074 - at, 0))}e${Math.min(at - 1074, 0)}`)}`),
+
+  unsignedIntegers: () => [0, 8, 31, 32, 35, 64, 96].map((bits) => [-1n, -813876383n, 2n ** 32n - 1n, 2n ** 64n - 1n, -(2n ** 70n)].map((n) => `${BigInt.asUintN(bits, n)}`)),
+
+  async loopsThatAreLeft() {
+    const seen = [];
+    async function* rows() {
+      try {
+        yield* [1, 2];
+      } finally {
+        await sleep(0);
+        seen.push("closed");
+      }
+    }
+    const leavers = [
+      async () => { for await (const _ of rows()) break; },
+      async () => { for await (const _ of rows()) return; },
+      async () => { for await (const _ of rows()) throw new Error(); },
+      async () => { outer: for (const _ of [1]) for await (const _ of rows()) continue outer; },
+    ];
+    for (const leave of leavers) seen.push(await outcomeOf(leave) ?? "left");
+    return seen;
+  },
+
   newerLanguage() {
     class Odd {
       get;

@@ -3,8 +3,10 @@
 #include "common/base/compression.h"
 #include "common/base/files.h"
 #include "driver.h"
+#include "guest/process/socket_table.h"
 #include "guest/replica/exported_core.h"
 #include "guest/replica/key_history.h"
+#include "guest/wasm/cache_model.h"
 
 namespace tercet::replica {
 namespace {
@@ -110,6 +112,24 @@ TEST_F(Backups, RefuseAnUnknownUuidFromBeforeTheRestore) {
   EXPECT_EQ(copy.ask({.target = "/count", .key = uuid_at(VirtualTime(kLater - 1ms))}).status, 410);
   EXPECT_EQ(copy.ask({.target = "/count", .key = uuid_at(VirtualTime(kLater + 1ms))}).number(), 2);
   EXPECT_EQ(copy.ask({.target = "/count", .key = "plain"}).number(), 3);
+}
+
+TEST_F(Backups, GoOnRefusingItWhenTheCalendarStepsBack) {
+  GuestSpec spec = later_spec();
+  spec.format = Format::kThird;
+  Driver copy("puppet", spec, state());
+  const auto status_after = [&](Duration step, Duration dated) {
+    copy.replica().set_clocks({spec.born + step});
+    copy.restore();
+    return copy.ask({.target = "/count", .key = uuid_at(VirtualTime(kLater + dated))}).status;
+  };
+  EXPECT_EQ(status_after(0s, -1s), 410);
+  EXPECT_EQ(status_after(-1min, -1s), 410);
+  EXPECT_EQ(status_after(-1min, 1s), 200);
+  // It was a year ahead at the restore.
+  EXPECT_EQ(status_after(-24h * 365, -24h * 365 + 1s), 200);
+  copy.run_for(24h * 365 - 1h);
+  EXPECT_EQ(status_after(-24h * 365, -1h), 200);
 }
 
 TEST_F(Backups, HoldRequestsThatWereTakenOrWaitingAndAnswerThemUnderTheirKeys) {
@@ -288,6 +308,80 @@ TEST_F(Backups, CannotForgeACoreThatBreaksTheEngine) {
   EXPECT_EQ(refusal_with_core([](ExportedCore&) {}), "");
   for (const auto& forge : forgeries)
     EXPECT_THAT(refusal_with_core(forge), HasSubstr("is refused"));
+}
+
+GuestSpec smallest(GuestSpec spec) {
+  spec.memory_mib = 4;
+  spec.data_mib = 1;
+  spec.key_limit = spec.key_history = 1000;
+  return spec;
+}
+
+class SmallBackups : public testing::Test {
+ protected:
+  std::string refusal_with(const std::function<void(ExportedCore&)>& forge) {
+    std::vector<Bytes> parts = parts_of(original_.replica().export_state().value());
+    auto core = decode<ExportedCore>(parts.back().substr(1)).value();
+    forge(core);
+    parts.back() = parts.back().front() + encode(core);
+    const Result<> fits =
+        check_fits(*program_named("puppet"), smallest(later_spec()), state_of(parts));
+    return fits ? "" : fits.error().message;
+  }
+
+  Driver original_{"puppet", smallest(usual_spec())};
+};
+
+TEST_F(SmallBackups, HoldAllThatAGatewayLetsWait) {
+  for (int count = 0; count < 24; ++count) original_.send({"/count", Bytes(kMaxBody, 'x')});
+  for (int count = 0; count < 30'000; ++count) original_.send({"/count"});
+  EXPECT_EQ(refusal_with([](ExportedCore&) {}), "");
+}
+
+TEST_F(SmallBackups, CannotForgeMoreWaitingRequestsThanTheGuestCountsFor) {
+  for (const auto& [size, count] :
+       {std::pair(size_t{0}, kMaxBatchInputs), std::pair(kMaxBody / 2, size_t{1})}) {
+    Bytes batch;
+    for (size_t at = 0; at < count; ++at) encode_to(batch, Sent{"/", Bytes(size, 'x')}.input());
+    const size_t waiting = 120 * count;
+    EXPECT_THAT(refusal_with([&](ExportedCore& core) {
+                  core.batches.assign(120, SharedBytes(batch));
+                  core.streams.waiting.resize(waiting);
+                }),
+                HasSubstr("too much for so small a guest"));
+  }
+}
+
+TEST_F(SmallBackups, CannotForgeRepeatsOrTouchedPages) {
+  EXPECT_THAT(refusal_with([](ExportedCore& core) {
+                core.requests = {1, {{.number = 1, .repeats = std::vector<InputId>(1 << 20)}}};
+              }),
+              HasSubstr("open requests"));
+  EXPECT_FALSE(wasm::CacheModel().restore({.touched_pages = std::vector<uint8_t>(8 << 20)}));
+}
+
+TEST_F(Backups, CannotForgeALongListOfKeys) {
+  original_.ask({"/count", "", "key"});
+  EXPECT_THAT(refusal_with([](std::vector<Bytes>& parts) {
+                constexpr size_t kCopies = 200'000;
+                Bytes& keys = parts.end()[-2];
+                const Bytes one = keys.substr(2);
+                keys = keys.front() + encode(kCopies);
+                for (size_t count = 0; count < kCopies; ++count) keys += one;
+              }),
+              HasSubstr("too large"));
+}
+
+TEST(BackupsOfAServer, CannotForgeAReplyToARequestThatItHasNotSeen) {
+  const auto is_possible = [](ByteView written) {
+    guest::ReplyParser reply;
+    reply.feed(written);
+    // No connection, and one overtaken request.
+    const Bytes table = encode(0u, false, 1u, ByteView("GET"), 0u, false, 1u, reply, 0u, true);
+    return decode<guest::SocketTable>(table).value().is_within_limits();
+  };
+  EXPECT_TRUE(is_possible(""));
+  EXPECT_FALSE(is_possible("HTTP/1.1 200 OK\r\n\r\nbody"));
 }
 
 TEST_F(Backups, HoldNothingOfADeletedFile) {

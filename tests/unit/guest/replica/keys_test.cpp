@@ -302,7 +302,7 @@ TEST(Uuids, AreNeverNewTwiceWhateverTheCalendarDoes) {
     now += 1us * (random() % 2000);
     if (random() % 50 == 0) {
       error = 1s * (random() % 2000) - 1000s;
-      table.set_clocks({spec.born + error});
+      table.set_clocks({spec.born + error}, Format::kThird);
     }
     const Key key = hasher({.key = uuid_at(now + error, i)});
     if (table.find(key, now, response) == KeyTable::Finding::kNew) {

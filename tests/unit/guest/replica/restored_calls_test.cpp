@@ -29,6 +29,7 @@ class RestoredCalls : public testing::TestWithParam<bool> {
     if (GetParam()) spec.env.emplace_back("OWN_KEYS=1");
     spec.seed = std::to_string(++lives_);
     spec.born += lives_ * 1h;
+    spec.format = format_;
     return {Driver("cashier", spec, backup)};
   }
 
@@ -66,6 +67,7 @@ class RestoredCalls : public testing::TestWithParam<bool> {
   }
 
   std::vector<std::string> env_;
+  Format format_ = Format::kThird;
   int lives_ = 0;
   std::map<Bytes, std::string> deeds_by_key_;
   std::multiset<std::string> deeds_;  // What the partner has carried out.
@@ -142,14 +144,92 @@ TEST_P(RestoredCalls, OfANewRequestThatQueuesInsideTheGuestHaveNewKeys) {
 }
 
 TEST_P(RestoredCalls, HoldANewRequestBackOnlySoLong) {
+  for (const auto& [format, limit] :
+       {std::pair(Format::kSecond, RandomStreams::kInheritanceLimit),
+        std::pair(Format::kThird, RandomStreams::kLongestInheritance)}) {
+    format_ = format;
+    Life original = start();
+    original.order("A");
+    Life copy = start(original.back_up());
+    copy.order("X");
+    copy.driver.run_for(limit - 1ms);
+    EXPECT_EQ(copy.driver.outputs_of(OutputKind::kCall).size(), 1);
+    copy.driver.run_for(10ms);
+    EXPECT_EQ(copy.driver.outputs_of(OutputKind::kCall).size(), 2);
+  }
+}
+
+TEST_P(RestoredCalls, OfNewTimersHoldNoRequestBackForLong) {
+  env_ = {fmt::format("SWEEP_NS={}", Duration(1s).count())};
+  Life original = start();
+  original.driver.run_for(1ms);
+  Life copy = start(original.back_up());
+  answer_all(copy);
+  copy.driver.run_for(1500ms);
+  copy.order("X");
+  copy.driver.run_for(RandomStreams::kInheritanceLimit + 1s);
+  EXPECT_EQ(copy.driver.replica().backlog(), 0);
+}
+
+TEST_P(RestoredCalls, KeepTheirKeysHoweverLongAPartnerTakesOverACall) {
+  Life original = start();
+  for (const char* name : {"A", "B"}) original.order(name);
+  const Bytes backup = original.back_up();
+  original.order("L");
+  answer_all(original);
+
+  Life copy = start(backup);
+  copy.order("X");
+  do {
+    copy.driver.run_for(55s);
+  } while (answer_once(copy));
+  expect_charged_once("ABLX");
+}
+
+TEST_P(RestoredCalls, ThatFollowTheRepeatOfAnOpenCallAreCarriedOutOnce) {
+  env_ = {"REPEATS=1"};
+  Life original = start();
+  for (const char* name : {"A", "B"}) original.order(name);
+  original.driver.run_for(1ms);
+  const Bytes backup = original.back_up();
+  answer_all(original);
+
+  Life copy = start(backup);
+  Life copy_of_copy = start(copy.back_up());
+  copy.driver.run_for(1ms);
+  Life later_copy_of_copy = start(copy.back_up());
+  for (Life* life : {&copy, &copy_of_copy, &later_copy_of_copy}) {
+    answer_all(*life, /*in_reverse=*/true);
+    EXPECT_EQ(life->answered, 4);
+  }
+  expect_charged_once("AB");
+}
+
+TEST_P(RestoredCalls, ThatAreLikeAnOpenCallOfOtherWorkHaveTheirOwnKeys) {
+  env_ = {"ONE_BY_ONE=1"};
   Life original = start();
   original.order("A");
+  original.driver.run_for(1ms);
   Life copy = start(original.back_up());
-  copy.order("X");
-  copy.driver.run_for(RandomStreams::kInheritanceLimit - 1ms);
-  EXPECT_EQ(copy.driver.outputs_of(OutputKind::kCall).size(), 1);
-  copy.driver.run_for(10ms);
-  EXPECT_EQ(copy.driver.outputs_of(OutputKind::kCall).size(), 2);
+  answer_all(original);
+  answer_all(copy);
+  copy.order("A");
+  answer_all(copy);
+  expect_charged_once("AA");
+}
+
+TEST_P(RestoredCalls, OfABackupOfTheSecondFormatKeepTheirKeysInTheThird) {
+  format_ = Format::kSecond;
+  Life original = start();
+  original.order("A");
+  const Bytes backup = original.back_up();
+  answer_all(original);
+  for (const Format format : {Format::kSecond, Format::kThird}) {
+    format_ = format;
+    Life copy = start(backup);
+    answer_all(copy);
+  }
+  expect_charged_once("A");
 }
 
 TEST_P(RestoredCalls, OfAnOverdueTimerKeepTheirKeysAndOfLaterOnesDoNot) {

@@ -1,0 +1,8 @@
+// Mends of the language's library that need no change to QuickJS. ../mends.mjs has those that do.
+
+// QuickJS's own gives a negative number for many: BigInt.asUintN(64, -1n) is -1n.
+const { asIntN } = BigInt;
+BigInt.asUintN = function asUintN(bits, value) {
+  const signed = asIntN(bits, value);
+  return signed < 0n ? signed + (1n << BigInt(Math.trunc(bits))) : signed;
+};
