@@ -203,3 +203,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
 - [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)
 - [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md)
+- [A restore charged a partner twice](restore-charges-twice.md): a repeat rejoins the chain of seeds, and a slow call does not end it.
+- [A restore can still charge a timer's work twice](restore-charges-a-timer-twice.md): why a host cannot know what a timer is for.
+- [A calendar that stepped back undid a restore's 410](stepped-calendar-undoes-a-restores-410.md): the restore was dated by the present calendar.
+- [A forged backup took far more memory than it counted for](forged-backup-outgrows-its-room.md): the core is weighed against the guest.
+- [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
