@@ -34,10 +34,10 @@ bool is_sealed(ByteView key, const HostId& host, const KeptReplica& replica) {
   return replica.seal == half_of(key, place) || replica.seal.starts_with(first_half(key, place));
 }
 
-Sealed how_sealed(ByteView key, const HostId& host, const ReplicaConfig& config) {
-  if (config.seal == seal_of(key, host, config, {}, Format::kFirst)) return Sealed::kPlaceOnly;
+SealCovers how_sealed(ByteView key, const HostId& host, const ReplicaConfig& config) {
+  if (config.seal == seal_of(key, host, config, {}, Format::kFirst)) return SealCovers::kPlaceOnly;
   const Bytes whole = seal_of(key, host, config, sha256(encode(config.spec)), Format::kThird);
-  return config.seal == whole ? Sealed::kWhole : Sealed::kNot;
+  return config.seal == whole ? SealCovers::kWhole : SealCovers::kNothing;
 }
 
 }  // namespace tercet::controller

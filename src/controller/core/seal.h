@@ -12,12 +12,12 @@
 
 namespace tercet::controller {
 
-enum class Sealed { kNot, kPlaceOnly, kWhole };
+enum class SealCovers { kNothing, kPlaceOnly, kWhole };
 
 // `spec_hash` is the SHA-256 of the config's encoded spec.
 Bytes seal_of(ByteView key, const HostId& host, const ReplicaConfig& config, ByteView spec_hash,
               Format format);
 bool is_sealed(ByteView key, const HostId& host, const KeptReplica& replica);
-Sealed how_sealed(ByteView key, const HostId& host, const ReplicaConfig& config);
+SealCovers how_sealed(ByteView key, const HostId& host, const ReplicaConfig& config);
 
 }  // namespace tercet::controller

@@ -26,7 +26,7 @@ bool are_seats_of(const GuestSpec& spec, const std::vector<HostId>& seats) {
 
 // Without a whole seal, settings are only as new as the second newest disk that has them.
 std::optional<GuestSpec> newest_believed(const Holdings& holdings,
-                                         const std::map<HostId, Sealed>& seals) {
+                                         const std::map<HostId, SealCovers>& seals) {
   std::map<Bytes, std::vector<const ReplicaConfig*>> by_spec;
   const ReplicaConfig* newest = nullptr;
   const auto consider = [&](const ReplicaConfig* config) {
@@ -34,7 +34,7 @@ std::optional<GuestSpec> newest_believed(const Holdings& holdings,
   };
   for (const auto& [host, holding] : holdings) {
     by_spec[encode(holding.config.spec)].push_back(&holding.config);
-    if (seals.at(host) == Sealed::kWhole) consider(&holding.config);
+    if (seals.at(host) == SealCovers::kWhole) consider(&holding.config);
   }
   for (auto& [spec, configs] : by_spec) {
     std::ranges::sort(configs, std::greater(), [](const auto* each) { return age_of(*each); });
@@ -82,10 +82,10 @@ void put_former_seats_in_their_place(Holdings& holdings) {
 }  // namespace
 
 Testimony weigh_claims(ByteView seal_key, Holdings claims) {
-  std::map<HostId, Sealed> seals;
+  std::map<HostId, SealCovers> seals;
   for (const auto& [host, claim] : claims) seals[host] = how_sealed(seal_key, host, claim.config);
-  const bool has_a_seal =
-      std::ranges::any_of(seals, [](const auto& item) { return item.second != Sealed::kNot; });
+  const bool has_a_seal = std::ranges::any_of(
+      seals, [](const auto& item) { return item.second != SealCovers::kNothing; });
 
   Testimony testimony{.holdings = claims};
   const auto discredit_unless = [&](const auto& holds) {
@@ -94,7 +94,7 @@ Testimony weigh_claims(ByteView seal_key, Holdings claims) {
     });
   };
   discredit_unless([&](const HostId& host, const Holding&) {
-    return !has_a_seal || seals.at(host) != Sealed::kNot;
+    return !has_a_seal || seals.at(host) != SealCovers::kNothing;
   });
   const std::optional<GuestSpec> spec = newest_believed(testimony.holdings, seals);
   if (spec) {
