@@ -211,3 +211,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A calendar that stepped back undid a restore's 410](stepped-calendar-undoes-a-restores-410.md): the restore was dated by the present calendar.
 - [A forged backup took far more memory than it counted for](forged-backup-outgrows-its-room.md): the core is weighed against the guest.
 - [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
+- [A standby stranded a guest](a-standby-stranded-a-guest.md): the one host that could take a seat was the one that no search looked at.
+- [Standbys shut out new guests](standbys-shut-out-new-guests.md): room that no quota had counted.
+- [A restore was unpacked before its quota](a-restore-was-unpacked-before-its-quota.md): 5 MiB took 3 GiB.
+- [A tenant grew etcd](a-tenant-grew-etcd.md): a flag that the tests had and the manual lacked, and what a full etcd said.
+- [A standby was spent on a healthy seat](a-standby-was-spent-on-a-healthy-seat.md): a ready learner goes to the seat that is slow now.
+- [A diverged seat ignored the standby](a-diverged-seat-ignored-the-standby.md): a copy of 1 GiB, beside a replica that was ready.

@@ -1,6 +1,8 @@
 """Controllers and etcd fail under verified load. Guests serve on, and repairs resume."""
 
 import contextlib
+import pathlib
+import re
 import subprocess
 
 import faults
@@ -65,6 +67,29 @@ class ControlFails(ClusterTest):
             wait_until("the leader gives up on etcd", lambda: "etcd does not answer" in cluster.run(
                 "drain", "h1", "--undo", check=False).stderr)
         cluster.deploy("shop")
+
+    def test_a_command_says_that_etcd_is_full(self):
+        cluster = self.start(hosts=3, no_tls=True)
+        etcd = self.flags_of_etcd()["advertise-client-urls"] + "/v3/maintenance/"
+        member = request("POST", etcd + "status", {}).json["header"]["member_id"]
+        alarm = {"memberID": member, "alarm": "NOSPACE"}
+        request("POST", etcd + "alarm", alarm | {"action": "ACTIVATE"})
+        self.assertRefused(cluster.run("drain", "h1", "--undo", check=False), "space exceeded")
+        self.assertRefused(cluster.run("drain", "h1", "--undo", check=False), "space exceeded")
+        request("POST", etcd + "alarm", alarm | {"action": "DEACTIVATE"})
+        wait_until("it can write", lambda: cluster.run("drain", "h1", "--undo", check=False).returncode == 0)
+
+    def test_operators_are_told_to_run_etcd_as_these_tests_do(self):
+        self.start(hosts=3)
+        manual = (pathlib.Path(__file__).parents[2] / "docs/cluster.md").read_text()
+        command = re.search(r"etcd --name.*?```", manual, re.S)[0]
+        flags = self.flags_of_etcd()
+        for name in ("auto-compaction-retention", "snapshot-count", "heartbeat-interval", "election-timeout"):
+            self.assertIn(f"--{name} {flags[name]} ", command)
+
+    def flags_of_etcd(self):
+        line = pathlib.Path(f"/proc/{self.cluster.pid('e1')}/cmdline").read_text()
+        return dict(re.findall(r"--([a-z-]+)=([^\0]*)", line))
 
     def test_a_host_or_gateway_that_restarts_serves_nothing_until_etcd_is_back(self):
         cluster = self.start(hosts=3)  # None is spare, so the guest needs the one that restarts.

@@ -1,5 +1,6 @@
 """A tenant chooses its limits within its quota, and sees its own use."""
 
+import base64
 import json
 import time
 
@@ -45,6 +46,18 @@ class Quotas(ClusterTest):
         self.assertEqual(lines["--max-memory-mib"]["used"], 700)
         self.assertEqual(self.cluster.run("quota", "ann").stdout, ann("quota").stdout)
         self.assertRefused(ann("quota", "bob", check=False), "only its own")
+
+    def test_a_restore_that_is_over_the_quota_is_refused_before_its_state_is_unpacked(self):
+        self.admit("eve")
+        token = json.loads((self.cluster.folder / "eve.json").read_text())["token"]
+        url = self.cluster.nodes[self.cluster.leader()]["admin_url"] + "/v1/uploads/a"
+        # Whoever unpacked this would say that it is damaged.
+        self.assertEqual(request("PUT", url + ".0", b"no state", token=token).status, 204)
+        module = base64.b64encode(wasm("payments").read_bytes()).decode()
+        reply = request("POST", url + "/restore", {"name": "big", "memory_mib": 1600, "wasm": module},
+                        token=token)
+        self.assertProblem(reply, 403)
+        self.assertIn("--max-guest-memory-mib", reply.json["detail"])
 
     def test_deployments_beyond_the_ration_are_told_to_wait(self):
         bob = self.admit("bob", "--max-deployments=1")

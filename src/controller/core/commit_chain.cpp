@@ -56,7 +56,8 @@ void CommitChain::fail_waiters() {
   for (size_t at = 0; at < steps_.size(); ++at) {
     if (const Done<> done = std::exchange(steps_[at].done, {})) {
       done(refuse(Refusal::Kind::kUnavailable,
-                  "etcd did not confirm the change: see `tercet status` before you repeat it"));
+                  "etcd did not confirm the change{}: see `tercet status` before you repeat it",
+                  why_not()));
     }
   }
 }
@@ -74,6 +75,10 @@ GuestId CommitChain::take_guest_id() {
     pulse_.last_guest.value += checksum(context_.loop.random_bytes(8)) >> 32;
   }
   return {++pulse_.last_guest.value};
+}
+
+std::string CommitChain::why_not() const {
+  return last_error_.empty() ? "" : fmt::format(" ({})", last_error_);
 }
 
 bool CommitChain::stalled() const {
@@ -105,6 +110,7 @@ void CommitChain::send_next() {
 // Repeating a transaction is safe: its condition lets at most one copy through.
 void CommitChain::send() {
   context_.store.commit(*in_flight_, lifetime_.guard([this](const Result<Store::Outcome>& outcome) {
+    last_error_ = outcome ? "" : outcome.error().message;
     if (!outcome) return retry_->set(context_.loop.now() + timings::kEtcdRetry);
     outcome->committed ? finish(outcome->revision) : inquire();
   }));

@@ -46,6 +46,8 @@ class CommitChain {
   bool stalled() const;
   // And for so long that callers should wait no more.
   bool stuck() const;
+  // The error of the last commit, in brackets after a space, if it had one. etcd may only be full.
+  std::string why_not() const;
   // Since etcd last confirmed a commit. While all is well, it confirms one with every pulse.
   Duration silence() const { return context_.loop.now() - confirmed_at_; }
   // No other controller had been elected by then: the last commit that held was sent at that time.
@@ -74,6 +76,7 @@ class CommitChain {
   RealTime sent_at_;
   RealTime confirmed_at_;
   RealTime led_at_;
+  std::string last_error_;
   std::unique_ptr<Timer> retry_;
   Lifetime lifetime_;
 };

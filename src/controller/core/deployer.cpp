@@ -218,6 +218,43 @@ Outcome<std::vector<placement::Place>> Deployer::find_seats(const Deployment& de
   return seats;
 }
 
+// A standby makes way for any replacement, so the room of one that no quota counts is spare room.
+bool Deployer::takes_room_for_replacements(placement::Demand demand,
+                                           const std::vector<placement::Place>& seats) {
+  const auto takes = [&] { return takes_spare_room(state_.fleet(), GuestId{}, {demand, seats}); };
+  return takes() && standbys_.holds_without(StandbyKeeper::Yield::kUncounted, takes);
+}
+
+bool Deployer::leaves_enough_room(const GuestSpec& spec,
+                                  const std::vector<placement::Place>& seats) {
+  const placement::Demand demand = start_of(spec).demand;
+  return !takes_room_for_replacements(demand, seats) &&
+         !(has_raised_limits(spec) &&
+           lacks_room_for_standby(state_.fleet(), GuestId{}, {demand, seats}));
+}
+
+// Or one tenant's guests, by growing, would take a third more than its quota, and shut others out.
+// No standby is given up for a guest that would be refused all the same.
+std::optional<std::vector<placement::Place>> Deployer::take_room_of_uncounted_standbys(
+    const GuestSpec& spec, const StandbyKeeper::Search& search) {
+  placement::Fleet& fleet = state_.fleet();
+  const placement::Demand demand = start_of(spec).demand;
+  std::vector<placement::Place> seats;
+  const auto find_all_places = [&] {
+    std::vector<placement::Place> places = seats = search();
+    if (seats.empty() || takes_spare_room(fleet, GuestId{}, {demand, seats})) places.clear();
+    if (places.empty() || !has_raised_limits(spec)) return places;
+    fleet.put(GuestId{}, {demand, seats});
+    const auto standby = choose_learner(fleet, {GuestId{}});
+    fleet.erase(GuestId{});
+    standby ? places.push_back(*standby) : places.clear();
+    return places;
+  };
+  if (!standbys_.make_way({demand}, find_all_places, StandbyKeeper::Yield::kUncounted))
+    return std::nullopt;
+  return seats;
+}
+
 void Deployer::place(const std::string& name) {
   const Pending& pending = pending_.at(name);
   const Deployment& deployment = pending.deployment;
@@ -234,6 +271,10 @@ void Deployer::place(const std::string& name) {
       standbys_.make_way({demand}, search)) {
     seats = find_seats(deployment, inherited->hosts);
   }
+  if (!deployment.by.tenant.empty() && !detector_.awaits(Role::kHost) &&
+      !(seats && leaves_enough_room(deployment.spec, *seats))) {
+    if (auto freed = take_room_of_uncounted_standbys(deployment.spec, search)) seats = *freed;
+  }
   if (!seats) {
     if (may_wait && detector_.awaits(Role::kHost)) return;
     if (may_wait && deployment.on.empty() &&
@@ -242,8 +283,7 @@ void Deployer::place(const std::string& name) {
     }
     return finish(name, tl::unexpected(seats.error()));
   }
-  if (!deployment.by.tenant.empty() &&
-      takes_spare_room(state_.fleet(), GuestId{}, {demand, *seats})) {
+  if (!deployment.by.tenant.empty() && takes_room_for_replacements(demand, *seats)) {
     if (may_wait && detector_.awaits(Role::kHost)) return;
     return finish(name, room_is_spare());
   }

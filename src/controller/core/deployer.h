@@ -60,6 +60,11 @@ class Deployer {
   void place(const std::string& name);
   Outcome<std::vector<placement::Place>> find_seats(const Deployment& deployment,
                                                     const std::vector<HostId>& last_hosts);
+  bool takes_room_for_replacements(placement::Demand demand,
+                                   const std::vector<placement::Place>& seats);
+  bool leaves_enough_room(const GuestSpec& spec, const std::vector<placement::Place>& seats);
+  std::optional<std::vector<placement::Place>> take_room_of_uncounted_standbys(
+      const GuestSpec& spec, const StandbyKeeper::Search& search);
   void finish(const std::string& name, Outcome<GuestId> outcome);
 
   const cluster::Context& context_;

@@ -38,6 +38,10 @@ void Election::stand(const Store::Item& seen, PulseRecord pulse) {
   const auto count = [this, pulse](const Result<Store::Outcome>& outcome) {
     standing_ = false;
     if (outcome && outcome->committed) return on_elected_(pulse, outcome->revision);
+    if (!outcome && context_.loop.now() >= next_complaint_) {
+      next_complaint_ = context_.loop.now() + 1min;
+      context_.log("cannot stand for election: " + outcome.error().message);
+    }
     not_before_ = context_.loop.now() + (outcome ? timings::kPulsePeriod : timings::kEtcdRetry);
     if (outcome) mirror_.refresh();
   };

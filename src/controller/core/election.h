@@ -32,6 +32,7 @@ class Election {
   const OnElected on_elected_;
   Store::Revision seen_ = 0;
   RealTime seen_at_;
+  RealTime next_complaint_ = RealTime::min();
   RealTime not_before_;
   bool standing_ = false;
   Lifetime lifetime_;

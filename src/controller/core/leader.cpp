@@ -91,8 +91,10 @@ void Leader::end() {
 
 Outcome<> Leader::check_writable() const {
   if (!chain_.stuck()) return {};
-  return refuse(Refusal::Kind::kUnavailable,
-                "etcd does not answer, so nothing can be changed: guests serve on meanwhile");
+  return refuse(
+      Refusal::Kind::kUnavailable,
+      "etcd does not answer or refuses{}, so nothing can be changed: guests serve on meanwhile",
+      chain_.why_not());
 }
 
 bool Leader::decides() const { return ready_ && !deposed_ && !chain_.stalled(); }

@@ -5,6 +5,7 @@
 #include "common/base/probe.h"
 #include "controller/policy/heat_policy.h"
 #include "controller/policy/host_ranking.h"
+#include "controller/policy/standby_policy.h"
 
 namespace tercet::controller {
 namespace {
@@ -139,6 +140,7 @@ void SeatReconciler::reconcile(GuestId id) {
     health_.hear_of_failed_build(*guest, host, seen.now);
     history.build_failed = true;
   }
+  take_room_for_forgotten_seat(*guest);
   SeatAction action = decide_seats(seen, *guest, history, budget_);
   if (const auto* seek = std::get_if<SeekRoom>(&action);
       seek && (take_room_of_standbys(*guest, seek->wanted) || preempt_for(*guest, seek->wanted))) {
@@ -154,6 +156,23 @@ bool SeatReconciler::take_room_of_standbys(const Guest& guest, const SeatNeed& w
     const auto place = find_host(seen, guest, last_resort(seen, guest, wanted), wanted.is_urgent());
     return place ? std::vector{*place} : std::vector<placement::Place>();
   });
+}
+
+// A search for a learner leaves out the forgotten host, which may be the only one that will do.
+void SeatReconciler::take_room_for_forgotten_seat(const Guest& guest) {
+  const Observation seen = state_.observe(health_);
+  if (!guest.current_report() || guest.assignment().learner) return;
+  for (const HostId& seat : guest.assignment().forgotten) {
+    const auto place = seen.fleet.find(seat);
+    if (!place || !seen.fleet.host(*place).open) continue;
+    const auto search = [&] {
+      const bool will_do = can_be_learner(seen.fleet, seen.replacing(guest, seat), *place);
+      return will_do ? std::vector{*place} : std::vector<placement::Place>();
+    };
+    const bool has_a_host = !search().empty() || has_sound_standby(seen, guest) ||
+                            find_host(seen, guest, seen.replacing(guest, seat), true);
+    if (!has_a_host && standbys_.make_way(seen.fleet.footprint(guest.id()), search)) return;
+  }
 }
 
 bool SeatReconciler::preempt_for(const Guest& guest, const SeatNeed& wanted) {
@@ -215,6 +234,8 @@ void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
 void SeatReconciler::apply(const Guest& guest, const RetargetLearner& retarget) {
   Assignment assignment = guest.assignment();
   assignment.learner->replaces = retarget.seat;
+  // That seat may yet recover, and then keeps its place like any other.
+  troubled_.at(guest.id()).stand_in = assignment.learner->member.host;
   reassign(guest, std::move(assignment));
 }
 

@@ -36,6 +36,7 @@ class SeatReconciler {
   void pass_turn();
   void keep_headroom();
   bool take_room_of_standbys(const Guest& guest, const SeatNeed& wanted);
+  void take_room_for_forgotten_seat(const Guest& guest);
   bool preempt_for(const Guest& guest, const SeatNeed& wanted);
 
   void apply(const Guest&, const seat_action::Wait&) {}

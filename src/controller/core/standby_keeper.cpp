@@ -81,26 +81,41 @@ void StandbyKeeper::drop(const Guest& guest, std::string_view why) {
   state_.reassign(guest.id(), std::move(assignment));
 }
 
-bool StandbyKeeper::make_way(const Footprint& has, const Search& search) {
-  const placement::Demand demand = has.demand;
-  std::vector<Place> all = has.seats;  // `has` may be in the fleet, which changes below.
-  placement::Fleet& fleet = state_.fleet();
-  std::map<GuestId, Footprint> with_standbys;
-  for (const auto& [id, footprint] : fleet.guests()) {
-    if (footprint.standby) with_standbys[id] = footprint;
+std::map<GuestId, Footprint> StandbyKeeper::with_standbys(Yield yield) const {
+  std::map<GuestId, Footprint> guests;
+  for (const auto& [id, footprint] : state_.fleet().guests()) {
+    if (!footprint.standby) continue;
+    if (yield == Yield::kAll || !has_raised_limits(state_.find(id)->record.spec))
+      guests[id] = footprint;
   }
-  if (with_standbys.empty()) return false;
-  for (auto [id, footprint] : with_standbys) {
+  return guests;
+}
+
+bool StandbyKeeper::holds_without(Yield yield, const std::function<bool()>& check) {
+  placement::Fleet& fleet = state_.fleet();
+  const std::map<GuestId, Footprint> guests = with_standbys(yield);
+  for (auto [id, footprint] : guests) {
     footprint.standby.reset();
     fleet.put(id, std::move(footprint));
   }
-  const std::vector<Place> found = search();
-  for (const auto& [id, footprint] : with_standbys) fleet.put(id, footprint);
-  if (found.empty()) return false;
+  const bool holds = check();
+  for (const auto& [id, footprint] : guests) fleet.put(id, footprint);
+  return holds;
+}
+
+bool StandbyKeeper::make_way(const Footprint& has, const Search& search, Yield yield) {
+  const placement::Demand demand = has.demand;
+  std::vector<Place> all = has.seats;  // `has` may be in the fleet, which changes below.
+  const placement::Fleet& fleet = state_.fleet();
+  const std::map<GuestId, Footprint> guests = with_standbys(yield);
+  std::vector<Place> found;
+  if (guests.empty() || !holds_without(yield, [&] { return !(found = search()).empty(); })) {
+    return false;
+  }
 
   all.insert(all.end(), found.begin(), found.end());
   const auto is_wanted = [&](Place place) { return std::ranges::count(all, place) > 0; };
-  for (const auto& [id, footprint] : with_standbys) {
+  for (const auto& [id, footprint] : guests) {
     const Place place = *footprint.standby;
     const bool takes_a_pair = is_wanted(place) && std::ranges::any_of(footprint.seats, is_wanted);
     const bool takes_room = std::ranges::count(found, place) > 0 && !fleet.host(place).fits(demand);

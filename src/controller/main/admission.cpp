@@ -10,6 +10,7 @@
 #include "common/base/compression.h"
 #include "common/base/json.h"
 #include "controller/core/host_name.h"
+#include "controller/core/quotas.h"
 #include "controller/main/module_check.h"
 #include "node/core/credentials.h"
 #include "platform/net/address.h"
@@ -118,6 +119,16 @@ Result<Deployment> prepare(const api::DeployRequest& asked, const api::ModuleUpl
   TERCET_TRY(wasm);
   deployment.wasm = std::move(*wasm);
   return deployment;
+}
+
+// A backup of a few megabytes unpacks to all that its guest's limits allow. The deployer checks the
+// whole quota, but only after that.
+Outcome<> check_may_unpack(const GuestSpec& spec, const Applicant& applicant) {
+  for (const auto& [kind, most, used] : applicant.quota) {
+    if (kind->scope != QuotaKind::Scope::kEachGuest || kind->amount(spec) <= most) continue;
+    return over_quota(spec.tenant, *kind, kind->amount(spec), most);
+  }
+  return {};
 }
 
 // It may keep what the operator has given it.
@@ -238,6 +249,7 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
   if (!deployment) return refuse(Kind::kInvalid, "{}", deployment.error().message);
   if (asked.caller_token.empty()) deployment->spec.caller_token_hash = provenance.caller_token_hash;
   deployment->origin = origin;
+  TERCET_TRY(check_may_unpack(deployment->spec, applicant));
   const Outcome<size_t> program_size =
       check_module(deployment->wasm, deployment->spec, origin ? ByteView(*origin) : "");
   TERCET_TRY(program_size);

@@ -20,6 +20,7 @@ struct HouseRules {
 struct Applicant {
   std::optional<std::string> tenant;  // Empty for the operator.
   HouseRules rules;
+  std::vector<QuotaUse> quota;  // A tenant's, for a restore.
 };
 
 Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual);

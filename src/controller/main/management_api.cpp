@@ -295,10 +295,16 @@ void ManagementApi::deploy(const node::Exchange& exchange, std::shared_ptr<const
 
 void ManagementApi::check_and_deploy(const node::Exchange& exchange,
                                      std::shared_ptr<const Bytes> origin) {
+  const Outcome<std::vector<QuotaUse>> quota =
+      origin && exchange.tenant ? controller_.quota_of(*exchange.tenant) : std::vector<QuotaUse>();
   offload(
       node_.loop(), Lane::kBulk,
-      [body = exchange.body, applicant = Applicant{exchange.tenant, rules_},
-       origin = std::move(origin)] { return admit(body.view(), applicant, origin); },
+      [body = exchange.body, tenant = exchange.tenant, rules = rules_, quota,
+       origin = std::move(origin)] {
+        return quota.and_then([&](const std::vector<QuotaUse>& uses) {
+          return admit(body.view(), {tenant, rules, uses}, origin);
+        });
+      },
       [this,
        exchange =
            node::Exchange{

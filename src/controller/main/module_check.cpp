@@ -61,7 +61,8 @@ void write_or_exit(ByteView bytes) {
   _exit(1);
 }
 
-// A state may unpack to all that its guest's limits allow. Those have yet to be checked.
+// A state may unpack to all that its guest's limits allow. Admission has held a tenant's to its
+// quota.
 net::ProcessLimits limits_for(const GuestSpec& spec, ByteView origin) {
   constexpr size_t kLargestReplica = size_t{16} << 30;
   net::ProcessLimits limits = kLimits;

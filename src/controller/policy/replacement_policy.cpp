@@ -198,7 +198,7 @@ bool has_proven_its_recovery(const Observation& seen, const Guest& guest,
 // A learner that is ready must not be spent on a seat that works, while another seat does not.
 bool is_needed_elsewhere(const Observation& seen, const Guest& guest) {
   return need_of(seen, guest, guest.assignment().learner->replaces).need < Need::kSlow &&
-         neediest_seat(seen, guest).need > Need::kSlow;
+         neediest_seat(seen, guest).need >= Need::kSlow;
 }
 
 // In a storm, a learner that is ready takes a slow seat only to end a pause.

@@ -48,6 +48,14 @@ Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
   if (state == ReplicaState::kSlow && lasted >= slowness_to_bear(seen, guest, seat)) {
     return Need::kSlow;
   }
+  // A seat that diverged is rebuilt by copying, which is what a standby is there to spare its
+  // guest.
+  const bool has_ready_standby =
+      guest.assignment().standby && guest.standby.state == ReplicaState::kStandingBy;
+  if (state == ReplicaState::kCatchingUp && guest.is(GuestState::kPaused) && has_ready_standby &&
+      lasted >= timings::kStandbyHeadStart) {
+    return Need::kStuck;
+  }
   const bool planned =
       seen.draining.contains(seat) || find_crowded_seat(seen.fleet, guest.id()) == leaving;
   if (planned) return Need::kPlanned;

@@ -145,6 +145,38 @@ TEST_F(Standbys, CountInAHostsMemoryAndMakeWayForASeatThatIsDown) {
   EXPECT_EQ(fail_over(standby_of("one").empty() ? "one" : "two", 0), "h7");
 }
 
+// By the placement rule the forgotten host is the only one that can take the seat.
+TEST_F(Standbys, MakeWayForAForgottenSeatWhoseHostHasComeBack) {
+  start_cluster(5);
+  deploy_sized("big", kLarge, {{"h1"}, {"h2"}, {"h3"}});
+  deploy_sized("shop", 0, {{"h3"}, {"h4"}, {"h5"}});
+  kill("h5");
+  wait(1s);
+  ASSERT_TRUE(ask([&](auto done) { leader().forget("h5", done); }));
+  // The other guest's id is the lower, so it is the first to be given the host that comes back.
+  swaps_held = hosts.at("h1").slow = true;
+  wait(200ms);
+  start_host("h5");
+  ASSERT_TRUE(eventually([&] { return record("big").assignment.learner.has_value(); }));
+  hosts.at("h1").slow = false;
+  EXPECT_TRUE(eventually([&] { return status("shop").state == GuestState::kServing; }));
+}
+
+TEST_F(Standbys, ThatNoQuotaCountsMakeWayForATenantsNewGuests) {
+  start_cluster(13, 2, 1, /*slots=*/2);
+  const auto start = [&](const std::string& tenant, const std::string& name) {
+    return try_deploy({.spec = {.name = name, .tenant = tenant}, .wasm = "module", .by = {tenant}});
+  };
+  for (const char* name : {"a", "b", "c", "d", "e"}) {
+    snapshot_mib[start("ann", name).value().spec.id] = 0;
+  }
+  for (auto& [guest, mib] : snapshot_mib) mib = 70;
+  wait(5s);
+  for (const char* name : {"a", "b", "c", "d", "e"}) ASSERT_NE(standby_of(name), "");
+  EXPECT_TRUE(start("bob", "shop"));
+  EXPECT_TRUE(start("bob", "till"));
+}
+
 TEST_F(Standbys, MakeWayForTheOperatorsChoiceOfHosts) {
   start_cluster(9);
   deploy_sized("shop", kLarge, {{"h1"}, {"h2"}, {"h3"}});

@@ -208,9 +208,18 @@ TEST(ReplacementPolicy, SeesALearnerThroughOrGivesItUp) {
       {"its host drains",     "h5 for down h1",    [](Shop& s) { s.seat(1, kDown); s.learner(kCatchingUp); s.draining = {s.host(4)}; }},
       {"another is worse",    "retarget to h2",    [](Shop& s) { s.seat(1, kSlow, 1s); s.seat(2, kDown); s.learner(kCatchingUp); }},
       {"ready, and needed more", "retarget to h2", [](Shop& s) { s.seat(2, kDown); s.learner(kVoting); s.guest.report->wants_swap = true; }},
+      {"ready, and another is slow", "retarget to h2", [](Shop& s) { s.seat(2, kSlow, 50ms); s.learner(kVoting); s.history.stand_in = s.host(4); s.guest.report->wants_swap = true; }},
       {"ready, and both need it", "promote",       [](Shop& s) { s.seat(1, kSlow, 1s); s.seat(2, kDown); s.learner(kVoting); s.guest.report->wants_swap = true; }},
       {"it has the last copy", "drop",             [](Shop& s) { s.vacate_h1(); s.learner(kCatchingUp); s.seat(1, kDown); s.seat(2, kCatchingUp); s.seat(3, kCatchingUp); }},
       {"a recovery waits",    "drop",              [](Shop& s) { s.vacate_h1(); s.learner(kCatchingUp); s.guest.report->state = GuestState::kRecovering; }},
+  });
+}
+
+TEST(ReplacementPolicy, CallsAReadyStandbyForASeatThatIsBeingRebuiltInPlace) {
+  expect({
+      {"inputs wait",         "h5 for stuck h1",   [](Shop& s) { s.add_standby(s.guest, 5); s.seat(1, kCatchingUp, 100ms); s.guest.report->state = GuestState::kPaused; }},
+      {"for a moment",        "wait",              [](Shop& s) { s.add_standby(s.guest, 5); s.seat(1, kCatchingUp, 99ms); s.guest.report->state = GuestState::kPaused; }},
+      {"it is not ready",     "wait",              [](Shop& s) { s.add_standby(s.guest, 5); s.guest.standby.state = kCatchingUp; s.seat(1, kCatchingUp, 100ms); s.guest.report->state = GuestState::kPaused; }},
   });
 }
 

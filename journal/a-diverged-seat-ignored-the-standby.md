@@ -1,0 +1,13 @@
+# A diverged seat ignored the standby
+
+Script: `flipped-bit-pauses-a-large-guest`. Found by: the audit of commit 9f02c04a.
+
+**How it showed.** One bit flipped in a seat of a guest of 1 GiB. Delivery paused for 2.2 s, although its standby was ready.
+
+**Cause.** The gateway rebuilds such a seat in place, and reports it as catching up. The controller left every such seat alone.
+
+**Mend.** If the guest is paused and its standby is ready, the standby is called after 0.1 s. Whichever is ready first has the seat.
+
+**Test.** `ReplacementPolicy.CallsAReadyStandbyForASeatThatIsBeingRebuiltInPlace`.
+
+**Cost.** The guest then needs a new standby.

@@ -1,0 +1,13 @@
+# A standby stranded a guest
+
+Script: `standby-strands-a-guest`. Found by: the audit of commit 9f02c04a.
+
+**How it showed.** A guest lost a host, which the operator forgot and brought back empty. Another guest's standby got there first, and the first guest stayed paused for good.
+
+**Cause.** A standby makes way when a search for a learner's host succeeds without it. That search leaves out a forgotten seat's own host, which is not given a learner but has its seat back.
+
+**Mend.** When such a host is up and no other will do, the standbys that keep the seat from it make way too. That holds also while the guest is recovering.
+
+**Test.** `Standbys.MakeWayForAForgottenSeatWhoseHostHasComeBack`.
+
+**Cost.** The other guest is without a standby until a host has room.
