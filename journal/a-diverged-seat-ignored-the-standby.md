@@ -7,6 +7,7 @@ Script: `flipped-bit-pauses-a-large-guest`. Found by: the audit of commit 9f02c0
 **Cause.** The gateway rebuilds such a seat in place, and reports it as catching up. The controller left every such seat alone.
 
 **Mend.** If the guest is paused and its standby is ready, the standby is called after 0.1 s. Whichever is ready first has the seat.
+At first that held for any seat that was catching up, and `simulate --large` then found standbys spent on sound seats that were replaying for a new gateway. So the seat must have voted in this epoch.
 
 **Test.** `ReplacementPolicy.CallsAReadyStandbyForASeatThatIsBeingRebuiltInPlace`.
 

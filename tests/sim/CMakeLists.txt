@@ -50,6 +50,8 @@ add_test(NAME sim.standby-goes-where-needed
 add_test(NAME sim.standby-called-while-busy COMMAND simulate --large --first 103179 --seeds 1)
 # In this one a standby is called on before it is built, and is then starved.
 add_test(NAME sim.standby-starves-once-called COMMAND simulate --large --first 103113 --seeds 1)
+add_test(NAME sim.large-learner-starves
+         COMMAND simulate --large --story learner-starves --first 7000001 --seeds 200)
 # In this one a guest with a long `delay` owes a 202 while delivery is paused.
 add_test(NAME sim.saved-in-a-pause COMMAND simulate --first 22142 --seeds 1)
 # In this one a disk rots, its host meets another fault, and only then does it restart.

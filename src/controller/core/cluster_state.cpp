@@ -221,6 +221,11 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
   record.lineage = lineage_after(record, assignment);
   assignment.version = record.assignment.version + 1;
   if (assignment.learner) assignment.standby.reset();
+  if (const auto& standby = assignment.standby;
+      standby &&
+      std::ranges::count(record.assignment.seats, standby->member.host, &Member::host) > 0) {
+    guest.former_seat = standby->member.host;
+  }
   const std::optional<Learner>& before = record.assignment.extra();
   if (auto& extra = assignment.learner ? assignment.learner : assignment.standby;
       extra && extra->named_in == 0) {
@@ -264,8 +269,10 @@ bool ClusterState::take(const GuestReport& report, RealTime made_at) {
   for (const ReplicaReport& replica : report.replicas) {
     const auto before = guest.replicas.find(replica.host);
     const bool same = before != guest.replicas.end() && before->second.state == replica.state;
+    const bool has_voted = replica.state == ReplicaState::kVoting ||
+                           (before != guest.replicas.end() && before->second.has_voted);
     replicas[replica.host] =
-        same ? before->second : Guest::ReplicaStatus{replica.state, context_.loop.now()};
+        same ? before->second : Guest::ReplicaStatus{replica.state, context_.loop.now(), has_voted};
   }
   guest.replicas = std::move(replicas);
   if (guest.assignment().standby && report.version == guest.assignment().version &&

@@ -244,6 +244,10 @@ void SeatReconciler::apply(const Guest& guest, const PromoteLearner&) {
   const auto promoted = *std::exchange(assignment.learner, std::nullopt);
   context_.log(fmt::format("{}: {} takes the seat of {}", guest.name(), promoted.member.host,
                            promoted.replaces));
+  if (should_keep_leaver(state_.observe(health_), guest)) {
+    TERCET_PROBE("controller: kept a leaver as a standby");
+    assignment.standby = {seat_on(assignment, promoted.replaces)};
+  }
   seat_on(assignment, promoted.replaces) = promoted.member;
   ReplacementHistory& history = troubled_.at(guest.id());
   history.build_failed = false;

@@ -51,7 +51,9 @@ bool StandbyKeeper::review(const Observation& seen, const Guest& guest) {
         guest.standby.state == ReplicaState::kDown) {
       health_.hear_of_late_seat(guest, guest.assignment().standby->member.host, seen.now);
     }
+    const bool was_a_seat = guest.assignment().standby->member.host == guest.former_seat;
     drop(guest, "which is of no use");
+    if (was_a_seat) retry_at_.erase(guest.id());
   }
   if (!should_add_standby(seen, guest) || retry_at_.contains(guest.id()) ||
       building_.size() >= most_builds(seen.fleet)) {

@@ -17,6 +17,7 @@ struct Guest {
   struct ReplicaStatus {
     ReplicaState state = ReplicaState::kCatchingUp;
     RealTime since;
+    bool has_voted = false;  // At some time in this epoch.
   };
 
   // As the last gateway that had the guest's log reported it.
@@ -38,7 +39,8 @@ struct Guest {
   std::optional<GuestReport> report;         // The latest of this epoch.
   std::map<HostId, ReplicaStatus> replicas;  // How long each has been as that report says,
   ReplicaStatus standby;                     // and its standby, if it has one.
-  std::optional<Ladder> ladder;              // These two outlast an epoch.
+  std::optional<Ladder> ladder;              // These three outlast an epoch.
+  std::optional<HostId> former_seat;         // The last that became its standby.
   std::string halt_reason;
   uint32_t requests_per_second = 0;
   uint64_t sampled_requests = 0;

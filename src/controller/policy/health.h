@@ -49,6 +49,7 @@ class Health {
 
   bool is_up(const HostId& host) const { return status_of(host).liveness == Liveness::kUp; }
   bool is_down(const HostId& host) const { return status_of(host).liveness == Liveness::kDown; }
+  bool has_hung_up(const HostId& host) const { return status_of(host).hung_up; }
   bool is_overdue(const HostId& host) const { return status_of(host).overdue; }
   // By its own word, which can cost it only its own replicas.
   bool has_hung_disk(const HostId& host) const { return status_of(host).leaving; }

@@ -25,7 +25,7 @@ bool has_just_left_a_slow_seat(const Observation& seen, const ReplacementHistory
 }
 
 bool has_failed_to_start(const Observation& seen, const Guest& guest, const HostId& seat) {
-  const auto [state, since] = guest.replica_on(seat);
+  const auto [state, since, has_voted] = guest.replica_on(seat);
   return state == ReplicaState::kStalled ||
          (state == ReplicaState::kDown && seen.now - since >= timings::kFirstContact);
 }
@@ -210,7 +210,7 @@ bool keeps_its_seat_for_now(const Observation& seen, const Guest& guest) {
 Failings judge_learner(const Observation& seen, const Guest& guest, const SeatNeed& served) {
   const HostId& host = guest.assignment().learner->member.host;
   const placement::Place place = *seen.fleet.find(host);
-  const auto [state, since] = guest.replica_on(host);
+  const auto [state, since, has_voted] = guest.replica_on(host);
   const bool can_wait = seen.health.is_storm_raging() && could_sit_out_a_storm(seen, guest, served);
   const bool pressing = served.need >= Need::kSlow && !can_wait;
   const bool surely_down =

@@ -28,7 +28,7 @@ bool is_held_up(const Guest& guest) {
 }
 
 Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
-  const auto [state, since] = guest.replica_on(seat);
+  const auto [state, since, has_voted] = guest.replica_on(seat);
   const Duration lasted = seen.now - since;
   const auto leaving = seen.replacing(guest, seat).leaving;
   const bool vacated =
@@ -53,7 +53,7 @@ Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
   const bool has_ready_standby =
       guest.assignment().standby && guest.standby.state == ReplicaState::kStandingBy;
   if (state == ReplicaState::kCatchingUp && guest.is(GuestState::kPaused) && has_ready_standby &&
-      lasted >= timings::kStandbyHeadStart) {
+      has_voted && lasted >= timings::kStandbyHeadStart) {
     return Need::kStuck;
   }
   const bool planned =

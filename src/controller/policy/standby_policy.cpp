@@ -17,8 +17,11 @@ bool has_lasted(const Observation& seen, const Guest& guest, ReplicaState state,
 bool is_misplaced(const Observation& seen, const Guest& guest) {
   const placement::Place place = *seen.fleet.footprint(guest.id()).standby;
   const HostId& host = seen.fleet.host(place).id;
+  // A seat that was given up for its silence has a moment to come back.
+  const bool is_awaited = host == guest.former_seat && !seen.health.has_hung_up(host) &&
+                          seen.now - guest.standby.since < timings::kLeaverPatience;
   return seen.draining.contains(host) || !spreads_after_swap(seen.fleet, {guest.id()}, place) ||
-         (seen.health.is_down(host) && guest.standby.state == ReplicaState::kDown);
+         (seen.health.is_down(host) && guest.standby.state == ReplicaState::kDown && !is_awaited);
 }
 
 bool is_untroubled(const Observation& seen, const Guest& guest) {
@@ -49,9 +52,25 @@ bool needs_standby(const Guest& guest) {
 
 // Even one that has stalled is likely to be ready before a new replica, once its guest has paused.
 bool has_sound_standby(const Observation& seen, const Guest& guest) {
-  return guest.assignment().standby && !is_misplaced(seen, guest) &&
-         !seen.health.has_hung_disk(guest.assignment().standby->member.host) &&
+  const std::optional<Learner>& standby = guest.assignment().standby;
+  if (!standby || is_misplaced(seen, guest)) return false;
+  const HostId& host = standby->member.host;
+  if (host == guest.former_seat && seen.health.is_overdue(host)) return false;
+  return !seen.health.has_hung_disk(host) &&
          !has_lasted(seen, guest, ReplicaState::kDown, timings::kFirstContact);
+}
+
+// A host that has only been silent for a while has the whole state, and a new standby would take a
+// second for each 50 MiB. But one that is slow and heard would be no better next time, and two bad
+// hosts must not pass a seat to and fro.
+bool should_keep_leaver(const Observation& seen, const Guest& guest) {
+  const Assignment& assignment = guest.assignment();
+  const HostId& leaver = assignment.learner->replaces;
+  const bool is_cut_off = guest.has_forgotten(leaver) ||
+                          std::ranges::find(assignment.seats, leaver, &Member::host)->is_vacated();
+  return needs_standby(guest) && !is_cut_off && seen.health.is_overdue(leaver) &&
+         !seen.health.has_hung_up(leaver) && !seen.draining.contains(leaver) &&
+         assignment.learner->member.host != guest.former_seat;
 }
 
 bool should_drop_standby(const Observation& seen, const Guest& guest) {

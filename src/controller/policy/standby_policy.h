@@ -26,6 +26,8 @@ bool needs_standby(const Guest& guest);
 
 // It has a standby that is worth calling on, for any seat.
 bool has_sound_standby(const Observation& seen, const Guest& guest);
+// Whether the seat that its learner is about to take should stay on as its standby.
+bool should_keep_leaver(const Observation& seen, const Guest& guest);
 bool should_drop_standby(const Observation& seen, const Guest& guest);
 // Whether it lacks one, and this is a good time to build one.
 bool should_add_standby(const Observation& seen, const Guest& guest);

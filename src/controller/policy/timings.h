@@ -116,9 +116,11 @@ constexpr Duration kRoomLimit = 10s;
 constexpr Duration kSeparationGap = 200ms;
 // After a search for a standby's host that failed, or a standby that was given up.
 constexpr Duration kStandbyRetry = 1s;
-// A seat that is catching up has this long before a ready standby is called in its place. Under a
-// new gateway, sound seats are admitted a moment apart.
+// A seat that has fallen back to catching up has this long before a ready standby is called in its
+// place. It may only have begun a new session.
 constexpr Duration kStandbyHeadStart = 100ms;
+// A former seat that stands by is kept this long although its host is still silent.
+constexpr Duration kLeaverPatience = 1s;
 // A standby that has stalled is kept this long. It may recover, and another costs a whole snapshot.
 constexpr Duration kStandbyPatience = 10s;
 // A host repeats what it says of its transfers every second, unless it is gone.

@@ -19,6 +19,9 @@ constexpr int kPerCpuTime = 4;
 // the guest's own pace, or, once it is chasing the guest, a quarter more than that.
 constexpr int kPerTimeGained = 4;
 
+// Another host can do so much again within the longest pause, but only if it is asked in time.
+constexpr Duration kCheapToRepeat = 1s;
+
 constexpr unsigned kStrictTries = 3;
 constexpr unsigned kMostDoublings = 6;
 // A replica that keeps starting over is busy, but gets nowhere.
@@ -41,7 +44,7 @@ CatchUpMonitor::CatchUpMonitor(unsigned given_up)
 
 void CatchUpMonitor::carry_over(const CatchUpMonitor& as_standby) {
   seen_.cpu_time = as_standby.seen_.cpu_time;
-  head_start_ = as_standby.invested_;
+  if (as_standby.invested_ > kCheapToRepeat) head_start_ = as_standby.invested_;
 }
 
 void CatchUpMonitor::begin(RealTime now) {

@@ -29,8 +29,8 @@ class CatchUpMonitor {
   CatchUpMonitor() : CatchUpMonitor(0) {}
 
   // For a standby that is called on while it is still being built. The processor time that it has
-  // had so far would have to be spent again, so it starts with that much more, but earns no more by
-  // it.
+  // had so far would have to be spent again, so if that is much it starts with as much more. It
+  // earns no more by it.
   void carry_over(const CatchUpMonitor& as_standby);
   // Starts the clock, unless it has been started.
   void begin(RealTime now);

@@ -94,6 +94,24 @@ TEST_F(Standbys, StandByAgainWhenASlowSeatRecovers) {
   EXPECT_EQ(standby_of("shop"), ready);
 }
 
+TEST_F(Standbys, AreMadeOfASeatThatWasSilentForAWhileButNotTwiceInARow) {
+  start_cluster(9);
+  deploy_sized("shop", kLarge, {{"h1"}, {"h2"}, {"h3"}});
+  const auto pause = [&](const std::string& host) {
+    hosts.at(host).process.loop.pause_for(1800ms);
+    wait(1600ms);
+    hosts.at(host).slow = true;
+    ASSERT_TRUE(eventually([&] { return !sits_on("shop", host); }));
+    hosts.at(host).slow = false;
+    wait(3s);
+  };
+  pause("h1");
+  EXPECT_EQ(standby_of("shop"), "h1");
+  pause("h2");
+  EXPECT_TRUE(sits_on("shop", "h1"));
+  EXPECT_THAT(standby_of("shop"), testing::Not(testing::AnyOf("", "h2")));
+}
+
 TEST_F(Standbys, AreOnAFourthMachineOrNowhere) {
   for (int n = 1; n <= 9; ++n) machine_of[fmt::format("h{}", n)] = fmt::format("m{}", n % 3);
   start_cluster(9);

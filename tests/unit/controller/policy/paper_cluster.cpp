@@ -56,7 +56,8 @@ void PaperCluster::add_standby(Guest& guest, int on) {
 }
 
 void PaperCluster::report(Guest& guest, int on, ReplicaState state, Duration lasted) {
-  guest.replicas[host(on)] = {state, now - lasted};
+  Guest::ReplicaStatus& replica = guest.replicas[host(on)];
+  replica = {state, now - lasted, replica.has_voted || state == ReplicaState::kVoting};
 }
 
 void PaperCluster::move(GuestId guest, const GatewayId& to) {

@@ -219,6 +219,7 @@ TEST(ReplacementPolicy, CallsAReadyStandbyForASeatThatIsBeingRebuiltInPlace) {
   expect({
       {"inputs wait",         "h5 for stuck h1",   [](Shop& s) { s.add_standby(s.guest, 5); s.seat(1, kCatchingUp, 100ms); s.guest.report->state = GuestState::kPaused; }},
       {"for a moment",        "wait",              [](Shop& s) { s.add_standby(s.guest, 5); s.seat(1, kCatchingUp, 99ms); s.guest.report->state = GuestState::kPaused; }},
+      {"a new epoch",         "wait",              [](Shop& s) { s.add_standby(s.guest, 5); s.guest.replicas.erase(s.host(1)); s.guest.report->state = GuestState::kPaused; }},
       {"it is not ready",     "wait",              [](Shop& s) { s.add_standby(s.guest, 5); s.guest.standby.state = kCatchingUp; s.seat(1, kCatchingUp, 100ms); s.guest.report->state = GuestState::kPaused; }},
   });
 }

@@ -67,6 +67,7 @@ TEST_F(CatchUp, AnUnfinishedStandbyIsWaitedForAsLongAsItsWorkIsWorth) {
     return lasts([&] { compute(5); });
   };
   EXPECT_LE(starves_once_called(300ms), 1200ms);
+  EXPECT_LE(starves_once_called(600ms), 900ms);
   EXPECT_GT(starves_once_called(20s), 20s);
 }
 
