@@ -208,3 +208,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A calendar that stepped back undid a restore's 410](stepped-calendar-undoes-a-restores-410.md): the restore was dated by the present calendar.
 - [A forged backup took far more memory than it counted for](forged-backup-outgrows-its-room.md): the core is weighed against the guest.
 - [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
+- [Repeating a failed overlap ended the token that was in use](repeated-overlap-ends-the-token.md)
+- [A guest that is down to two seats cannot be backed up](no-backup-with-a-seat-down.md): open.

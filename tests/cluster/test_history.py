@@ -75,6 +75,12 @@ class History(ClusterTest):
         self.cluster.run("token", "cat", "--end-overlap")
         self.assertEqual((first.is_admitted(), second.is_admitted()), (False, True))
 
+    def test_an_overlap_that_is_begun_again_ends_no_token(self):
+        tokens = [Tenant(self.cluster, "cid")] + [Tenant(self.cluster, "cid", "--overlap") for _ in range(3)]
+        self.assertEqual([token.is_admitted() for token in tokens], [True] * 4)
+        self.cluster.run("token", "cid", "--end-overlap")
+        self.assertEqual([token.is_admitted() for token in tokens], [False, False, False, True])
+
     def test_callers_change_their_token_with_no_refusal_and_no_restart(self):
         dan, eve = Tenant(self.cluster, "dan"), Tenant(self.cluster, "eve")
         self.deploy("vault", "payments", "--tenant=dan", "--caller-token-file", self.secret("old", "sesame\n"))

@@ -142,8 +142,10 @@ struct ModuleRecord {
 struct TenantRecord {
   std::string token_hash;
   std::string former_token_hash;  // It works too, while the tenant changes over.
+  // So do these, if an overlap was begun again before it had ended. The newest comes first.
+  std::vector<std::string> older_token_hashes;
 
-  TERCET_FIELDS(token_hash, former_token_hash)
+  TERCET_FIELDS(token_hash, former_token_hash, older_token_hashes)
 };
 
 struct BookRecord {

@@ -222,7 +222,18 @@ void Controller::set_token(const std::string& tenant, const TokenChange& change,
   std::vector<std::string> hashes =
       change.applied_to({before.token_hash, before.former_token_hash});
   hashes.resize(2);
-  const TenantRecord after{hashes[0], hashes[1]};
+  TenantRecord after{hashes[0], hashes[1]};
+  // The controller draws each token, so the last one may never have reached anybody, and the tenant
+  // may still be using the one before.
+  if (change.kind == TokenChange::Kind::kOverlap && !before.former_token_hash.empty()) {
+    constexpr size_t kMostOlderTokens = 14;
+    if (before.older_token_hashes.size() >= kMostOlderTokens) {
+      return done(refuse(Refusal::Kind::kConflict,
+                         "too many tokens of {} overlap: end the overlap first", tenant));
+    }
+    after.older_token_hashes = before.older_token_hashes;
+    after.older_token_hashes.insert(after.older_token_hashes.begin(), before.former_token_hash);
+  }
   const auto on_stored = [this, tenant, after, done](const Outcome<>& outcome) {
     if (outcome) note_tokens(tenant, after);
     done(outcome);
@@ -248,6 +259,7 @@ void Controller::note_tokens(const std::string& tenant, const TenantRecord& toke
   for (const std::string& hash : {tokens.token_hash, tokens.former_token_hash}) {
     if (!hash.empty()) tenants_[hash] = tenant;
   }
+  for (const std::string& hash : tokens.older_token_hashes) tenants_[hash] = tenant;
   tokens_[tenant] = tokens;
 }
 
