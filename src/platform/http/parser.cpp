@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "platform/http/headers.h"
+#include "platform/http/text.h"
 #include "platform/net/shared_buffer.h"
 
 namespace tercet::http {
@@ -15,6 +17,20 @@ thread_local net::SharedBuffer heads;
 constexpr int64_t kMostPadding = 16 << 10;
 
 Parser& parser_of(llhttp_t* state) { return *static_cast<Parser*>(state->data); }
+
+// llhttp misses a "chunked" that a tab follows, and hands over a body in any other coding as it is.
+// Empty if there is another.
+std::optional<bool> is_chunked(ByteView headers) {
+  bool chunked = false;
+  while (const auto header = take_header(headers)) {
+    if (!header->is("transfer-encoding")) continue;
+    const bool is_one_word = header->value.find(',') == ByteView::npos;
+    if (!is_one_word || chunked) return std::nullopt;
+    chunked = lists_token(header->value, "chunked");
+    if (!chunked && !lists_token(header->value, "identity")) return std::nullopt;
+  }
+  return chunked;
+}
 
 }  // namespace
 
@@ -152,8 +168,13 @@ int Parser::add_to_body(ByteView bytes) {
 int Parser::end_head() {
   if (state_.http_major != 1) return refuse(505, "Only HTTP/1.1 and HTTP/1.0 are spoken here");
   state_.upgrade = 0;  // An offer to change protocol is ignored.
-  if (no_body_) {
+  const bool is_response = side_ == Side::kResponses;
+  if (no_body_ || (is_response && !can_have_body(status()))) {
     state_.flags |= F_SKIPBODY;
+  } else if (is_response && (state_.flags & F_TRANSFER_ENCODING)) {
+    const std::optional<bool> chunked = is_chunked(headers());
+    if (!chunked) return refuse(400, "The body has a transfer coding that was not asked for");
+    if (*chunked) state_.flags |= F_CHUNKED;
   } else if ((state_.flags & F_CONTENT_LENGTH) && state_.content_length > body_limit_) {
     return refuse(413, "The body is too long");
   }

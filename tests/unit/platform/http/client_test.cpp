@@ -206,6 +206,29 @@ TEST_F(ClientTest, EveryWayOfEndingABodyIsUnderstood) {
   }
 }
 
+TEST_F(ClientTest, AStatusThatHasNoBodyHasNoneWhateverItsHeadersSay) {
+  for (const char* status : {"204 No Content", "304 Not Modified"}) {
+    for (const char* header : {"Content-Length: 99999999999", "Transfer-Encoding: chunked"}) {
+      Client client(loop);
+      const Bytes words = fmt::format("HTTP/1.1 {}\r\n{}\r\n\r\n", status, header);
+      EXPECT_EQ(ask(client, {"GET", scripted_server(words, false)}, 5s), "") << words;
+    }
+  }
+}
+
+TEST_F(ClientTest, NoTransferCodingIsTakenForTheBody) {
+  const auto ask_with = [&](ByteView coding) {
+    Client client(loop);
+    const Bytes words = fmt::format(
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: {}\r\n\r\n4\r\nbody\r\n0\r\n\r\n", coding);
+    return ask(client, {"GET", scripted_server(words, true)});
+  };
+  for (const char* coding : {"chunked\t", "Chunked ", "\tchunked"})
+    EXPECT_EQ(ask_with(coding), "body");
+  for (const char* coding : {"gzip", "gzip, chunked"})
+    EXPECT_THAT(ask_with(coding), HasSubstr("error: "));
+}
+
 TEST_F(ClientTest, ABrokenOrOversizedResponseIsAnError) {
   for (const char* words : {"", "nonsense", "HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\nbo",
                             "HTTP/1.0 200 OK\r\n\r\nfar too long"}) {
