@@ -2,7 +2,7 @@
 
 import collections
 
-from harness import ClusterTest, Outside, wait_until
+from harness import ClusterTest, Outside, fresh_key, wait_until
 
 
 class Calls(ClusterTest):
@@ -42,3 +42,58 @@ class Calls(ClusterTest):
         reply = self.cluster.insist("shop", "POST", "/charge", {"card": 1, "amount": 5})
         self.assertEqual(reply.status, 200)
         self.assertEqual(len(self.keys["/second"]), 1)
+
+
+class CallsThatChangeGateway(ClusterTest):
+    def setUp(self):
+        self.start(hosts=3, gateways=2)
+        self.keys = []
+        self.outside = self.enterContext(Outside(is_held=lambda _, key, __: not self.keys.append(key)))
+
+    def test_a_card_is_not_declined_because_the_bank_is_still_at_work_on_the_first_sending(self):
+        bank = self.outside
+
+        class Handler(Outside.Handler):
+            def do_POST(handler):  # pylint: disable=no-self-argument
+                if not self.keys or bank.answering.is_set():
+                    super().do_POST()
+                    return
+                handler.rfile.read(int(handler.headers["Content-Length"]))
+                handler.wfile.write(b"HTTP/1.1 409 Conflict\r\nContent-Length: 0\r\n\r\n")
+                self.keys.append(handler.headers["Idempotency-Key"])
+
+        bank.RequestHandlerClass = Handler
+        self.cluster.deploy("shop", "checkout", f"--env=ISSUER_URL={bank.origin}/", "--gateway=g1",
+                            "--env=TIMEOUT_MS=60000", "--allow-call", bank.origin)
+        key = fresh_key()
+
+        def charge(headers):
+            return self.cluster.insist("shop", "POST", "/charge", {"card": 1, "amount": 5}, headers)
+
+        self.assertEqual(charge({**key, "Prefer": "respond-async"}).status, 202)
+        wait_until("the bank is at work", lambda: self.keys)
+        self.cluster.run("move", "shop", "g2")
+        wait_until("the bank has answered 409", lambda: len(self.keys) > 1)
+        bank.answering.set()
+        wait_until("the charge has ended", lambda: charge(key).status != 409)
+        self.assertEqual(charge(key).status, 200)
+        self.assertEqual(len(set(self.keys)), 1)
+
+    def test_a_call_that_was_open_when_an_upgrade_took_its_origin_away_gets_its_result(self):
+        cluster, origin = self.cluster, self.outside.origin
+        cluster.deploy("shop", "dialler", f"--env=ORIGIN={origin}", "--gateway=g1",
+                       "--allow-call", origin)
+
+        def outcomes_after(count):
+            wait_until(f"{count} calls have ended",
+                       lambda: sum(cluster.insist("shop", "GET", "/").json.values()) == count)
+            return cluster.insist("shop", "GET", "/").json
+
+        cluster.insist("shop", "POST", "/dial")
+        wait_until("the call has come", lambda: self.keys)
+        cluster.run("upgrade", "shop", "--allow-call", "http://127.0.0.1:9")
+        cluster.run("move", "shop", "g2")
+        self.outside.answering.set()
+        self.assertEqual(outcomes_after(1), {"answered": 1, "failed": 0})
+        cluster.insist("shop", "POST", "/dial")
+        self.assertEqual(outcomes_after(2), {"answered": 1, "failed": 1})

@@ -133,3 +133,21 @@ class UnderLoad(ClusterTest):
         with faults.killed(self.cluster, "g2"):
             self.load.await_replies(["g1", "g3"])
         self.verify()
+
+
+class AGatewayThatIsBehind(ClusterTest):
+    def test_a_token_that_was_revoked_meanwhile_does_not_get_through_it(self):
+        cluster = self.start(hosts=3, gateways=2)
+        old, new = "the-old-token-which-has-leaked", "the-new-token-which-has-not-yet"
+        cluster.deploy("shop", "payments", "--gateway=g1", "--caller-token", old)
+
+        def ask(gateway, token):
+            return request("GET", cluster.nodes[gateway]["url"] + "/g/shop/total", token=token).status
+
+        wait_until("the other gateway passes requests on", lambda: ask("g2", old) == 200)
+        (cluster.folder / "token").write_text(new)
+        cluster.run("inject", "g2", "--cut-etcd")
+        cluster.run("inject", "c1", "--cut", "both", "--peer", "g2")
+        cluster.run("caller-token", "shop", cluster.folder / "token")
+        wait_until("the owner has heard", lambda: ask("g1", new) == 200)
+        self.assertEqual(ask("g2", old), 503)

@@ -68,7 +68,8 @@ GatewayAgent::Route GatewayAgent::find(GuestId guest) const {
 GatewayAgent::Route GatewayAgent::route_of(const GuestRecord& guest) const {
   Route route{.spec = &guest.spec,
               .local = owned_.contains(guest.spec.id),
-              .epoch = guest.assignment.epoch};
+              .epoch = guest.assignment.epoch,
+              .format = guest.assignment.format};
   const auto relay = relays_.find(guest.assignment.gateway);
   if (guest.assignment.gateway != id_ && relay != relays_.end()) route.owner_relay = relay->second;
   return route;

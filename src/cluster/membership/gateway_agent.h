@@ -35,6 +35,7 @@ class GatewayAgent {
     bool local = false;               // This process owns it.
     std::string_view owner_relay;     // Else its gateway's. Empty while it is between gateways.
     Epoch epoch;
+    Format format = Format::kFirst;  // The assignment's.
   };
 
   GatewayAgent(Context context, GatewayRecord self, Handler handler);

@@ -119,6 +119,7 @@ struct Arrival {
   bool merged = false;
   bool opens_connection = false;  // It is the first on an HTTP/1 connection.
   uint32_t request = 0;           // Tells it from the others that its connection has under way.
+  uint64_t token = 0;  // Marks the callers' token that it came with. Zero if that is not known.
 };
 
 }  // namespace tercet

@@ -106,12 +106,14 @@ struct GuestSpec {
   std::optional<Revision> first_revision;
   std::optional<Upgrade> upgrade;  // It has been ordered, and its outcome is not known yet.
   std::vector<RetiredModule> retired;
+  // The origins that its last upgrade took away. A call that was open then may be sent there again.
+  Since<Format::kThird, std::vector<std::string>> former_calls;
 
   TERCET_FIELDS(format, id, name, tenant, module, program_size, env, seed, born, timing, slip_debt,
                 straggler_debt, mips, memory_mib, rate_limit, key_limit, key_history, key_lifetime,
                 allowed_calls, caller_token_hash, credential_headers, ignored_headers,
                 bandwidth_mib, data_mib, data_path, host_name, restart_on_crash, revision,
-                first_revision, upgrade, retired, protect, origin, listen)
+                first_revision, upgrade, retired, protect, origin, listen, former_calls)
 };
 
 // All that a replica may have to load.

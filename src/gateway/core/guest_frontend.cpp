@@ -295,6 +295,7 @@ void GuestFrontend::on_voted(Output output) {
       break;
     case OutputKind::kUpgrade:
       voted_upgrade_ = output.id;
+      voted_upgrade_at_ = output.at;
       break;
   }
   egress_->take(std::move(output));
@@ -309,7 +310,7 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
     case OutputKind::kReply:
       return reply(output, leave_at);
     case OutputKind::kCall:
-      return calls_.place(output.id, output.payload.view());
+      return calls_.place(output.id, output.payload.view(), age_of_call(output.at));
     case OutputKind::kLog:
       return keep_log_line(output);
     case OutputKind::kUpgrade:
@@ -317,6 +318,15 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
     case OutputKind::kHalt:
       halt_reason_ = output.payload.view();
   }
+}
+
+// Replicas repeat the end of the last upgrade ahead of their open calls. One that failed has
+// another number than the revision.
+OutboundCalls::Age GuestFrontend::age_of_call(VirtualTime made) const {
+  using enum OutboundCalls::Age;
+  if (!sequencer_.is_inherited(made)) return kNew;
+  return voted_upgrade_ == spec_.revision && made < voted_upgrade_at_ ? kFormerRevision
+                                                                      : kInherited;
 }
 
 void GuestFrontend::reply(const Output& output, RealTime leave_at) {

@@ -74,6 +74,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void seal(RealTime now);
   void notice_halt();
   void release(const Output& output, RealTime leave_at);
+  OutboundCalls::Age age_of_call(VirtualTime made) const;
   void reply(const Output& output, RealTime leave_at);
   void acknowledge_before(VirtualTime anchor, RealTime leave_at);
   void keep_log_line(const Output& output);
@@ -109,6 +110,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   // Replicas repeat the end of the log for a new gateway, and newer lines may overtake that.
   NumberSet voted_log_lines_;
   uint64_t voted_upgrade_ = 0;
+  VirtualTime voted_upgrade_at_;
   UpgradeOutcome upgrade_;  // Once released.
   bool halt_voted_ = false;
   std::optional<std::string> halt_reason_;  // Once released, and so after its last log lines.

@@ -17,6 +17,7 @@ struct CallHandler {
   std::function<void(const Response&)> on_end;
   // Optional. The response is large, and no more of it is read until `read_on` is called.
   std::function<void(Task read_on)> on_large;
+  bool may_have_been_sent = false;  // By an earlier epoch.
 };
 
 struct GatewayOptions {

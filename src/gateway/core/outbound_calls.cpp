@@ -1,5 +1,8 @@
 #include "gateway/core/outbound_calls.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "common/base/codec.h"
 
 namespace tercet::gateway {
@@ -21,18 +24,24 @@ void OutboundCalls::note_logged(ByteView inputs) {
   for (const uint64_t number : calls_answered_in(inputs)) settled_.insert(number);
 }
 
-void OutboundCalls::place(uint64_t number, ByteView encoded_call) {
+void OutboundCalls::place(uint64_t number, ByteView encoded_call, Age age) {
   const auto call = decode<Call>(encoded_call);
   if (!call) return add_result(number, {.body = "the call is malformed"});
   if (!options_.place_call) {
     return add_result(number, {.body = "this gateway makes no outbound calls"});
   }
-  options_.place_call(spec_, number, *call,
-                      {lifetime_.guard(std::bind_front(&OutboundCalls::add_result, this, number)),
-                       lifetime_.guard(std::bind_front(&OutboundCalls::await_room, this, number))});
+  CallHandler handler{lifetime_.guard(std::bind_front(&OutboundCalls::add_result, this, number)),
+                      lifetime_.guard(std::bind_front(&OutboundCalls::await_room, this, number)),
+                      age != Age::kNew};
+  if (age != Age::kFormerRevision)
+    return options_.place_call(spec_, number, *call, std::move(handler));
+  GuestSpec as_it_was = spec_;
+  std::ranges::copy(spec_.former_calls.value, std::back_inserter(as_it_was.allowed_calls));
+  options_.place_call(as_it_was, number, *call, std::move(handler));
 }
 
 void OutboundCalls::await_room(uint64_t number, Task read_on) {
+  being_read_.erase(number);  // If the call has been sent again.
   awaiting_room_[number] = std::move(read_on);
   read_on_while_there_is_room();
 }

@@ -40,7 +40,12 @@ class OutboundCalls {
   bool awaits(uint64_t number) const { return !settled_.contains(number); }
   void note_voted(uint64_t number) { settled_.insert(number); }
   // When a voted call is due to leave.
-  void place(uint64_t number, ByteView encoded_call);
+  enum class Age {
+    kNew,
+    kInherited,       // An earlier epoch may have sent it,
+    kFormerRevision,  // and it was made before the upgrade that is in force.
+  };
+  void place(uint64_t number, ByteView encoded_call, Age age = Age::kNew);
 
   bool has_results() const { return !results_.empty(); }
   size_t waiting_bytes() const { return waiting_bytes_; }

@@ -45,14 +45,14 @@ void CallTurns::await(GuestId guest, Request request) {
   std::list<Waiting>& waiting = lines_[guest].waiting;
   if (queue_.empty()) timer_->set(loop_.now() + kRest);
   if (waiting.empty()) queue_.push_back(guest);
-  const auto call = waiting.insert(waiting.end(), {std::move(request), loop_.now()});
+  const auto call = waiting.insert(waiting.end(), {std::move(request)});
   call->deadline = loop_.make_timer([this, guest, &waiting, call] {
     const Task give_up = std::move(call->request.give_up);
     if (waiting.size() == 1) queue_.remove(guest);
     waiting.erase(call);
     give_up();
   });
-  call->deadline->set(call->since + call->request.timeout);
+  call->deadline->set(loop_.now() + call->request.timeout);
 }
 
 void CallTurns::end(GuestId guest) {
@@ -73,7 +73,7 @@ void CallTurns::serve() {
     line.waiting.pop_front();
     if (!line.waiting.empty()) queue_.push_back(guest);
     next = queue_.erase(next);
-    call.request.begin(loop_.now() - call.since);
+    call.request.begin();
   }
   if (!queue_.empty()) timer_->set(loop_.now() + kRest);
 }

@@ -28,8 +28,8 @@ class CallTurns {
   static constexpr uint32_t kUsualBurst = 16;
 
   struct Request {
-    std::function<void(Duration waited)> begin;  // Followed by end(), later.
-    Task give_up;                                // In its place, once `timeout` has passed.
+    Task begin;    // Followed by end(), later.
+    Task give_up;  // In its place, once `timeout` has passed.
     Duration timeout{};
   };
 
@@ -44,7 +44,6 @@ class CallTurns {
  private:
   struct Waiting {
     Request request;
-    RealTime since;
     std::unique_ptr<Timer> deadline;
   };
   struct Line {

@@ -41,15 +41,23 @@ Result<Wishes> read_wishes(ByteView headers, Bytes& scratch) {
   return wishes;
 }
 
-bool is_allowed(const GuestSpec& spec, ByteView headers) {
-  if (spec.caller_token_hash.empty()) return true;
+constexpr uint64_t kNoToken = 2;
+
+// It only tells apart tokens that some gateway has accepted, so a short one will do.
+uint64_t mark_of(const std::string& token_hash) { return checksum(token_hash) | 1; }
+
+// For Arrival::token. Empty if the caller may not call the guest.
+std::optional<uint64_t> check_token(const GuestSpec& spec, ByteView headers) {
+  if (spec.caller_token_hash.empty()) return kNoToken;
   const std::optional<ByteView> token = http::bearer_token(headers);
-  if (!token) return false;
+  if (!token) return std::nullopt;
   const std::string hash = to_hex(sha256(*token));
-  return std::ranges::any_of(caller_token_hashes(spec), [&](const std::string& known) {
-    return hash.size() == known.size() &&
-           CRYPTO_memcmp(hash.data(), known.data(), hash.size()) == 0;
-  });
+  const bool is_known =
+      std::ranges::any_of(caller_token_hashes(spec), [&](const std::string& known) {
+        return hash.size() == known.size() &&
+               CRYPTO_memcmp(hash.data(), known.data(), hash.size()) == 0;
+      });
+  return is_known ? std::optional(mark_of(hash)) : std::nullopt;
 }
 
 // The token was for the gateway. Passed on, it would be written to three hosts' logs.
@@ -84,6 +92,7 @@ struct Route {
   Directory::Location location;
   const GuestSpec* guest = nullptr;  // If it is here, and the caller may call it.
   ByteView rest;                     // Of the target, after the guest's name.
+  uint64_t token = 0;
 };
 
 // Only those who may call a guest can use up its share of the gateway.
@@ -97,12 +106,20 @@ Route route_and_join(const Directory& directory, const Request& request,
     route = {.location = directory.locate(name), .rest = path.substr(name.size())};
   }
   const auto* here = std::get_if<Directory::Here>(&route.location);
-  if (here && is_allowed(*here->spec, request.headers)) route.guest = here->spec;
+  if (const auto token = here ? check_token(*here->spec, request.headers) : std::nullopt) {
+    route.guest = here->spec;
+    route.token = *token;
+  }
   responder.join(route.guest ? net::party_of(route.guest->id) : net::Party::kStrays);
   return route;
 }
 
 }  // namespace
+
+bool accepts_token(const GuestSpec& spec, uint64_t token) {
+  return spec.caller_token_hash.empty() ||
+         std::ranges::count(caller_token_hashes(spec), token, mark_of) > 0;
+}
 
 void Caller::operator()(const gateway::Answer& answer) const {
   switch (answer.verdict) {
@@ -124,10 +141,10 @@ const GuestSpec* Front::identify(const Request& head, const http::Responder& res
 }
 
 void Front::handle(const Request& request, http::Responder responder) {
-  auto [location, guest, rest] = route_and_join(directory_, request, responder);
+  auto [location, guest, rest, token] = route_and_join(directory_, request, responder);
   if (guest) {
     if (!rest.starts_with('/')) rest = target_.assign("/").append(rest);
-    return submit(*guest, {request.method, rest, request.headers, request.body},
+    return submit(*guest, {request.method, rest, request.headers, request.body}, token,
                   std::move(responder));
   }
   if (request.target == kHealth && std::holds_alternative<Directory::Unknown>(location)) {
@@ -170,7 +187,8 @@ void Front::refuse(http::Responder responder, uint16_t status, ByteView detail, 
          });
 }
 
-void Front::submit(const GuestSpec& spec, const Request& request, http::Responder responder) {
+void Front::submit(const GuestSpec& spec, const Request& request, uint64_t token,
+                   http::Responder responder) {
   const Result<Wishes> wishes = read_wishes(request.headers, key_);
   if (!wishes) return refuse(responder, 400, wishes.error().message);
 
@@ -179,7 +197,8 @@ void Front::submit(const GuestSpec& spec, const Request& request, http::Responde
                           spec.caller_token_hash.empty() ? nullptr : is_callers_token);
   // Without a key the reply could never be fetched, so the preference is not applied.
   const bool early = wishes->respond_async && !wishes->key.empty();
-  const Arrival arrival = responder.arrival();
+  Arrival arrival = responder.arrival();
+  arrival.token = token;
   submit_(spec.id, {wishes->key, {request.method, request.target, headers_, request.body}},
           early ? gateway::Await::kSaved : gateway::Await::kReply, {std::move(responder)}, arrival);
 }

@@ -35,6 +35,10 @@ class Directory {
   virtual bool is_healthy() const { return true; }
 };
 
+// Whether a request with this Arrival::token may call the guest. The gateway that read the request
+// may have had older settings, if it is cut off from etcd.
+bool accepts_token(const GuestSpec& spec, uint64_t token);
+
 // The client of one request. It can stand wherever a gateway::Respond is wanted.
 struct Caller {
   http::Responder responder;
@@ -62,7 +66,8 @@ class Front {
   void answer(http::Responder responder, std::function<void(const http::Responder&)> write);
   void refuse(http::Responder responder, uint16_t status, ByteView detail, ByteView headers = {});
   // `request.target` is now below the guest's URL.
-  void submit(const GuestSpec& spec, const Request& request, http::Responder responder);
+  void submit(const GuestSpec& spec, const Request& request, uint64_t token,
+              http::Responder responder);
 
   const Directory& directory_;
   Submit submit_;

@@ -49,6 +49,12 @@ Bytes outbound_headers(const Call& call) {
   return headers;
 }
 
+// The server is still at work on the first sending, or has not looked at this one. Passed to the
+// guest, that would be taken for a refusal of a payment that goes through.
+bool tells_only_of_this_sending(uint16_t status) {
+  return status == 408 || status == 409 || status == 425 || status == 429 || status == 503;
+}
+
 void report(const Result<Response>& response, const std::function<void(const Response&)>& done) {
   if (!response) return done({.body = response.error().message});
   Bytes headers;
@@ -79,7 +85,12 @@ http::Client& OutboundCaller::client_of(const std::string& tenant) {
 
 void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& call,
                            gateway::CallHandler handler) {
-  const Result<std::string> url = allowed_url(spec, call.request);
+  const bool may_have_been_sent = handler.may_have_been_sent;
+  Result<std::string> url = allowed_url(spec, call.request);
+  if (!url && may_have_been_sent && spec.revision > 0) {
+    url = fail("the outcome is unknown: the call may have been sent before an upgrade, but now {}",
+               url.error().message);
+  }
   if (!url) {
     return loop_.defer(lifetime_.guard([error = url.error(), done = std::move(handler.on_end)] {
       report(tl::unexpected(error), done);
@@ -94,15 +105,42 @@ void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& c
   const Duration timeout = std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout);
   const Bytes headers = outbound_headers(call);
   const Request request{call.request.method, *url, headers, call.request.body};
-  if (turns_.take(spec.id)) return send(id, spec.tenant, request, timeout);
-  const auto begin = [this, id, tenant = spec.tenant, kept = SharedBytes(encode(request)),
-                      timeout](Duration waited) {
-    send(id, tenant, decode<Request>(kept.view()).value(), timeout - waited);
+  if (!may_have_been_sent && turns_.take(spec.id)) return send(id, spec.tenant, request, timeout);
+  entry->second.kept =
+      Kept{spec.tenant, encode(request), loop_.now() + timeout, may_have_been_sent};
+  send_in_turn(id);
+}
+
+void OutboundCaller::send_in_turn(const CallId& id) {
+  const Kept& kept = under_way_.at(id).kept.value();
+  const auto begin = [this, id, &kept] {
+    send(id, kept.tenant, decode<Request>(kept.request).value(), kept.deadline - loop_.now());
   };
+  if (turns_.take(id.guest)) return begin();
   const auto give_up = [this, id] {
     end(id, fail("the gateway had no room for the call in time"));
   };
-  turns_.await(spec.id, {begin, give_up, timeout});
+  turns_.await(id.guest, {begin, give_up, kept.deadline - loop_.now()});
+}
+
+void OutboundCaller::take_response(const CallId& id, const Result<Response>& response) {
+  turns_.end(id.guest);
+  UnderWay& call = under_way_.at(id);
+  const bool is_repeat = call.kept && call.kept->is_repeat;
+  if (!is_repeat || !response || !tells_only_of_this_sending(response->status)) {
+    return end(id, response);
+  }
+  Kept& kept = call.kept.value();
+  const RealTime again = loop_.now() + kept.pause;
+  if (again >= kept.deadline) {
+    return end(id, fail("the outcome is unknown: the call was sent again after a change of "
+                        "gateway, and its server kept answering that with {}",
+                        response->status));
+  }
+  call.read_on = nullptr;
+  kept.pause = std::min(2 * kept.pause, kLongestPause);
+  if (!kept.timer) kept.timer = loop_.make_timer([this, id] { send_in_turn(id); });
+  kept.timer->set(again);
 }
 
 void OutboundCaller::send(const CallId& id, const std::string& tenant, const Request& request,
@@ -110,17 +148,13 @@ void OutboundCaller::send(const CallId& id, const std::string& tenant, const Req
   if (connections_ >= most_connections_) {
     for (auto& [name, client] : clients_) client.close_unused_connections();
   }
-  client_of(tenant).send(
-      request, timeout,
-      [this, id](const Result<Response>& response) {
-        turns_.end(id.guest);
-        end(id, response);
-      },
-      [this, id](Task read_on) {
-        UnderWay& large = under_way_.at(id);
-        large.read_on = std::move(read_on);
-        ask_for_room(large);
-      });
+  client_of(tenant).send(request, timeout,
+                         std::bind_front(&OutboundCaller::take_response, this, id),
+                         [this, id](Task read_on) {
+                           UnderWay& large = under_way_.at(id);
+                           large.read_on = std::move(read_on);
+                           ask_for_room(large);
+                         });
 }
 
 void OutboundCaller::end(const CallId& id, const Result<Response>& response) {

@@ -220,19 +220,22 @@ class GatewayRole final : public node::NodeRole {
     const auto find = [this](GuestId guest) -> std::optional<Relay::Owner> {
       const cluster::GatewayAgent::Route route = agent_->find(guest);
       if (!route.spec) return std::nullopt;
-      return Relay::Owner{route.epoch, route.local, route.owner_relay};
+      return Relay::Owner{route.epoch, route.local, route.owner_relay, route.format};
     };
     const auto admits = [this](GuestId guest, size_t bytes, Duration waited) {
       if (bytes <= http::Server::kUnpacedBytes) return true;
       const GuestSpec* spec = agent_->find(guest).spec;
       return clients_->uploads().admit_passed(spec, bytes, waited, node_.loop().now());
     };
+    const auto accepts = [this](GuestId guest, uint64_t token) {
+      return front::accepts_token(*agent_->find(guest).spec, token);
+    };
     const auto set_watchful = [this](bool is_watchful) {
       vigil_.reset();
       if (is_watchful) vigil_.emplace(node_.loop().poller());
     };
-    return {find, std::bind_front(&Gateway::submit, &gateway_), admits, set_watchful,
-            std::bind_front(&Gateway::withdraw, &gateway_)};
+    return {find,         std::bind_front(&Gateway::submit, &gateway_),   admits,
+            set_watchful, std::bind_front(&Gateway::withdraw, &gateway_), accepts};
   }
 
   Result<> listen_for_gateways() {

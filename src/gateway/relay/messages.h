@@ -53,6 +53,15 @@ struct RelaySlice {
   TERCET_FIELDS(guest, is_last, bytes)
 };
 
-using RelayMessage = std::variant<PassedRequest, PassedAnswer, RelaySlice, Withdrawal>;
+// From format 3 on, so that the owner checks the callers' token too.
+struct RequestWithToken {
+  PassedRequest request;
+  uint64_t token = 0;  // Arrival's.
+
+  TERCET_FIELDS(request, token)
+};
+
+using RelayMessage =
+    std::variant<PassedRequest, PassedAnswer, RelaySlice, Withdrawal, RequestWithToken>;
 
 }  // namespace tercet::gateway

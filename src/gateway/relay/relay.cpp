@@ -49,7 +49,7 @@ void Relay::pass_on(GuestId guest, Epoch ended, const ClientInput& input, Await 
   if (!owner || held_.contains(guest) || !dispatch(errand, input)) hold(std::move(errand), input);
 }
 
-void Relay::take(const PassedRequest& request, Respond respond) {
+void Relay::take(const PassedRequest& request, uint64_t token, Respond respond) {
   ++counters_.taken;
   note_activity();
   if (!handler_.admits(request.guest, size_of(request.input), loop_.now() - request.due)) {
@@ -60,7 +60,8 @@ void Relay::take(const PassedRequest& request, Respond respond) {
                 .await = request.await,
                 .arrival = {.connection = request.connection,
                             .time = request.due,
-                            .request = request.request},
+                            .request = request.request,
+                            .token = token},
                 .pass_after = request.epoch,
                 .respond = std::move(respond)};
   if (held_.contains(request.guest) || !dispatch(errand, request.input)) {
@@ -78,6 +79,12 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
   }
   if (owner->is_local) {
     if (owner->epoch <= errand.submit_after) return false;
+    if (errand.arrival.token != 0 && !handler_.accepts(errand.guest, errand.arrival.token)) {
+      errand.respond(
+          {.verdict = Verdict::kUnavailable,
+           .reason = "the guest's gateway does not accept the token that this one does"});
+      return true;
+    }
     handler_.submit(errand.guest, input, errand.await, std::move(errand.respond), errand.arrival);
     return true;
   }
@@ -92,6 +99,7 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
                 .due = errand.arrival.time,
                 .await = errand.await,
                 .input = input},
+               owner->format >= Format::kThird ? errand.arrival.token : 0,
                std::move(errand.respond));
   return true;
 }

@@ -6,6 +6,7 @@
 #include <map>
 #include <string>
 
+#include "common/base/format.h"
 #include "gateway/relay/relay_listener.h"
 #include "gateway/relay/relay_peer.h"
 
@@ -22,6 +23,7 @@ class Relay {
     Epoch epoch;
     bool is_local = false;
     ByteView address;  // Else of its gateway's relay. Empty while it is between gateways.
+    Format format = Format::kFirst;  // Its assignment's.
   };
   struct Handler {
     std::function<std::optional<Owner>(GuestId)> find;
@@ -34,6 +36,8 @@ class Relay {
     std::function<void(bool)> set_watchful;
     // Gateway::withdraw.
     std::function<void(const Withdrawal&)> withdraw;
+    // Whether a local guest may be called with this Arrival::token.
+    std::function<bool(GuestId, uint64_t token)> accepts;
   };
 
   // `id` is this gateway's. `allowance` is for each way of a hop.
@@ -75,7 +79,7 @@ class Relay {
     size_t bytes = 0;
   };
 
-  void take(const PassedRequest& request, Respond respond);
+  void take(const PassedRequest& request, uint64_t token, Respond respond);
   // False if it must wait. Otherwise it has been moved from.
   bool dispatch(Errand& errand, const ClientInput& input);
   void hold(Errand errand, const ClientInput& input);

@@ -38,7 +38,7 @@ bool RelayPeer::prepare() {
   return false;
 }
 
-void RelayPeer::pass_on(PassedRequest request, Respond respond) {
+void RelayPeer::pass_on(PassedRequest request, uint64_t token, Respond respond) {
   const size_t size = size_of(request.input);
   if (!link_->has_room(request.guest, size) ||
       unanswered_of_[request.guest] == kMaxUnansweredOfGuest) {
@@ -53,7 +53,8 @@ void RelayPeer::pass_on(PassedRequest request, Respond respond) {
                       Unanswered{request.guest,
                                  {.connection = request.connection, .request = request.request},
                                  std::move(respond)});
-  link_->send(request.guest, request);
+  if (token == 0) return link_->send(request.guest, request);
+  link_->send(request.guest, RequestWithToken{request, token});
 }
 
 // A withdrawal takes each hop of its request once, so it cannot go round in a loop.

@@ -190,6 +190,7 @@ void Sequencer::begin_epoch(Now now) {
                      now.real);
     first.anchor = clock_.anchor(now.real);
     first.skips = first.anchor - horizon > kMaxGap;
+    inherited_until_ = std::max(first.anchor, horizon);
     timekeeper_.set_clocks(first, vote, clock_.offset(), release_->slowdown(now.real));
   }
   release_->begin_epoch(first);

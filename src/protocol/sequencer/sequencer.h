@@ -84,6 +84,8 @@ class Sequencer {
 
   // Every entry up to here is saved, that is, synced on two seats.
   Index commit_index() const { return commit_index_; }
+  // Whether an earlier epoch may have released an output that the guest made then.
+  bool is_inherited(VirtualTime made) const { return made <= inherited_until_; }
   bool deposed() const { return deposed_; }
   const EpochClock& clock() const { return clock_; }
   // Null unless the guest's releases are scheduled.
@@ -159,6 +161,7 @@ class Sequencer {
   ProgressTracker tracker_;
   std::optional<Recovery> recovery_;  // Until the epoch has begun,
   Index epoch_start_ = 0;             // with this entry.
+  VirtualTime inherited_until_ = VirtualTime::min();
   Index commit_index_ = 0;
 
   EpochClock clock_;

@@ -12,9 +12,9 @@ class CallTurnsTest : public testing::Test {
   ~CallTurnsTest() override { process.loop.stop(); }
 
   void call(uint64_t guest, size_t count = 1, Duration timeout = 60s) {
-    const auto begin = [this, guest](Duration) { ++begun[guest]; };
+    const auto begin = [this, guest] { ++begun[guest]; };
     while (count-- > 0) {
-      turns.take({guest}) ? begin(0ns) : turns.await({guest}, {begin, [this] { ++lost; }, timeout});
+      turns.take({guest}) ? begin() : turns.await({guest}, {begin, [this] { ++lost; }, timeout});
     }
   }
 

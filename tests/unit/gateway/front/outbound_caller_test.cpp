@@ -16,6 +16,7 @@ class OutboundCallerTest : public test::LoopTest {
   void serve(const Request& request, http::Responder responder) {
     heard.emplace_back(request.headers);
     if (request.target == "/never") return;
+    if (request.target == "/busy" && heard.size() <= busy_for) return responder.send({busy_status});
     if (request.target == "/largest") return responder.send({200, "", Bytes(kMaxBody, 'x')});
     responder.send(
         {201, "X-Code: 7\r\n", request.target == "/big" ? Bytes(kMaxBody + 1, 'x') : "approved"});
@@ -23,9 +24,11 @@ class OutboundCallerTest : public test::LoopTest {
 
   http::OwnedResponse place(const Request& request, uint64_t number = 1, Duration timeout = 30s) {
     std::optional<http::OwnedResponse> outcome;
-    caller.place(spec, number, {timeout, request, key}, {[&](const Response& response) {
-                   outcome = {response.status, Bytes(response.headers), Bytes(response.body)};
-                 }});
+    caller.place(spec, number, {timeout, request, key},
+                 {[&](const Response& response) {
+                    outcome = {response.status, Bytes(response.headers), Bytes(response.body)};
+                  },
+                  nullptr, may_have_been_sent});
     EXPECT_TRUE(eventually([&] { return outcome.has_value(); }));
     return outcome.value();
   }
@@ -43,6 +46,9 @@ class OutboundCallerTest : public test::LoopTest {
   }
 
   std::vector<Bytes> heard;
+  size_t busy_for = SIZE_MAX;  // Requests.
+  uint16_t busy_status = 409;
+  bool may_have_been_sent = false;
   std::unique_ptr<http::Server> issuer = *http::Server::listen(
       loop, test::kAnyPort, {}, std::bind_front(&OutboundCallerTest::serve, this));
   const std::string url = "http://" + issuer->address();
@@ -62,6 +68,24 @@ TEST_F(OutboundCallerTest, ARepeatedCallHasTheSameKeyAndNoOtherHas) {
   EXPECT_EQ(key_of(0), key_of(1));
   EXPECT_NE(key_of(0), key_of(2));
   EXPECT_EQ(key_of(2), R"("tercet-00000000000000000000000000000002")");
+}
+
+TEST_F(OutboundCallerTest, ACallThatMayHaveBeenSentIsRepeatedUntilItsServerSaysHowItEnded) {
+  for (const uint16_t status : {409, 429, 503}) {
+    busy_status = status;
+    busy_for = 3;
+    heard.clear();
+    may_have_been_sent = false;
+    EXPECT_EQ(place({"POST", url + "/busy"}).status, status);
+    may_have_been_sent = true;
+    EXPECT_EQ(place({"POST", url + "/busy"}).status, 201);
+    EXPECT_EQ(key_of(1), key_of(3));
+  }
+}
+
+TEST_F(OutboundCallerTest, IfItNeverDoesTheOutcomeIsUnknown) {
+  may_have_been_sent = true;
+  EXPECT_EQ(place({"POST", url + "/busy"}, 1, 500ms).status, 0);
 }
 
 TEST_F(OutboundCallerTest, AGuestsOwnKeyIsSentAsWrittenInPlaceOfOurs) {

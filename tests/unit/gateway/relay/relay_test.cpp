@@ -9,6 +9,7 @@ namespace {
 
 constexpr GuestId kShop{1};
 constexpr GuestId kNeighbour{2};
+constexpr uint64_t kRevokedToken = 13;
 constexpr Duration kAllowance = Relay::kUsualAllowance;
 constexpr Duration kLeastDelay = sim::Fabric::Latency{}.least;
 // The clock's estimate is that of the fastest frame, and stands still within a tolerance.
@@ -56,10 +57,10 @@ class RelayTest : public testing::Test {
   }
 
   void start(Node& node) {
-    const auto find = [&node](GuestId) -> std::optional<Relay::Owner> {
+    const auto find = [this, &node](GuestId) -> std::optional<Relay::Owner> {
       if (node.owner.empty()) return std::nullopt;
       node.address = node.owner + ":1";
-      return Relay::Owner{node.epoch, node.owner == node.id, node.address};
+      return Relay::Owner{node.epoch, node.owner == node.id, node.address, format};
     };
     const auto submit = [&](GuestId guest, const ClientInput& input, Await await, Respond respond,
                             Arrival arrival) {
@@ -71,7 +72,8 @@ class RelayTest : public testing::Test {
         node.process.loop, node.process.network, node.id, kAllowance,
         Relay::Handler{
             find, submit, [&node](GuestId, size_t, Duration) { return node.admits; }, nullptr,
-            [&node](const Withdrawal& withdrawal) { node.withdrawals.push_back(withdrawal); }});
+            [&node](const Withdrawal& withdrawal) { node.withdrawals.push_back(withdrawal); },
+            [](GuestId, uint64_t shown) { return shown != kRevokedToken; }});
     node.relay->listen(node.id + ":1", "http://" + node.id).value();
   }
   static void kill(Node& node) {
@@ -92,7 +94,7 @@ class RelayTest : public testing::Test {
       if (answer.leave_at) heard.leaves_at = a.instant_of(*answer.leave_at, world);
     };
     a.relay->pass_on(guest, {}, {"key", {"POST", "/", "Authorization: x\r\n", body}}, Await::kSaved,
-                     respond, {7, a.process.loop.now()});
+                     respond, {.connection = 7, .time = a.process.loop.now(), .token = token});
     return heard;
   }
   static void reply(Node& node, Submitted& request, ByteView body = "paid") {
@@ -125,6 +127,8 @@ class RelayTest : public testing::Test {
   }
 
   sim::World world;
+  Format format = Format::kThird;
+  uint64_t token = 11;
   Node a{world, "a"}, b{world, "b"}, c{world, "c"};
   std::deque<Heard> answers;
 };
@@ -275,6 +279,19 @@ TEST_F(RelayTest, AGuestThatHasStoppedIsRefusedWithoutAWait) {
   const sim::Instant sent = now();
   EXPECT_EQ(verdict_of(send()), Verdict::kUnavailable);
   EXPECT_LT(now() - sent, 10ms);
+}
+
+TEST_F(RelayTest, TheOwnerChecksTheCallersTokenTooEvenAfterASecondHop) {
+  token = kRevokedToken;
+  EXPECT_EQ(verdict_of(send()), Verdict::kUnavailable);
+  tell(b, "c", 2);
+  tell(c, "c", 2);
+  EXPECT_EQ(verdict_of(send()), Verdict::kUnavailable);
+  EXPECT_TRUE(b.submitted.empty() && c.submitted.empty());
+
+  format = Format::kSecond;
+  send();
+  EXPECT_TRUE(gets(c, 1)) << "An older gateway would not understand a request with its token";
 }
 
 TEST_F(RelayTest, TheOwnerHoldsPassedBytesToTheGuestsAllowance) {
