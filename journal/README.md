@@ -182,11 +182,16 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [One tenant's calls stalled the gateway](calls-stalled-the-gateway.md): calls that fail at once, a partner that never ends, and calls that never end.
 - [A frame's date could have reversed bounds](reversed-bounds-of-a-frames-date.md): two readings of the clock, in either order.
 - [A hot standby killed the gateways](a-hot-standby-killed-the-gateways.md): a learner for a seat that was none, and nodes that believed every record.
+- [A tenant's JSON stalled the leader](a-tenants-json-stalled-the-leader.md): what a caller can make an admin port read, parse and print.
+- [A storm left guests paused](a-storm-left-guests-paused.md): a seat for which inputs wait is always replaced, and one tenant makes no storm.
 - [One host rolled a guest back to its birth](one-host-rolled-a-guest-back.md): a recovery checked a log against a later claim than the one it was chosen for.
 - [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
 - [One host killed its gateway](one-host-killed-its-gateway.md): proposals out of order tripped a check.
 - [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word.
+- [Failures of gateways suspended an honest guest](gateway-failures-suspended-a-guest.md): each change of gateway was charged as two slips.
+- [A gateway that was lost on a high rung cost that rung too](a-lost-gateway-cost-a-rung.md): the new gateway made every reply wait the rung out again.
 - [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
+- [The end of a long pause flooded the hosts](a-long-pause-flooded-the-hosts.md): each of its checkpoints copied all the inputs that waited.
 - [A refused upgrade and a crash lost confirmed commits](refused-upgrade-loses-a-payment.md): a charge that the journal did not record.
 - [An undone `--force` let one request halt the guest](undone-force-lets-a-request-halt-the-guest.md): two savepoints are needed at once.
 - [A held guest dropped inputs that had their 202](held-guest-drops-saved-inputs.md): only the gateway knows who may be refused.
@@ -197,3 +202,13 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A call that was sent again looked refused](a-repeated-call-looked-refused.md): the bank's 409 was about the second sending, and the card was charged.
 - [An upgrade and a move failed a call that was carried out](an-open-call-lost-its-origin.md): the new gateway judged an old call by the new settings.
 - [A gateway that was cut off took a revoked token](a-stale-gateway-took-a-revoked-token.md): only the first gateway checked it.
+- [Behind HAProxy, a gateway's death made clients pay twice](haproxy-refuses-a-paid-stream.md)
+- [nginx sent a second request at a guest's word](nginx-obeyed-a-guests-redirect.md)
+- [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
+- [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)
+- [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md)
+- [A restore charged a partner twice](restore-charges-twice.md): a repeat rejoins the chain of seeds, and a slow call does not end it.
+- [A restore can still charge a timer's work twice](restore-charges-a-timer-twice.md): why a host cannot know what a timer is for.
+- [A calendar that stepped back undid a restore's 410](stepped-calendar-undoes-a-restores-410.md): the restore was dated by the present calendar.
+- [A forged backup took far more memory than it counted for](forged-backup-outgrows-its-room.md): the core is weighed against the guest.
+- [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
