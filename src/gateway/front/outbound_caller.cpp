@@ -55,10 +55,14 @@ bool tells_only_of_this_sending(uint16_t status) {
   return status == 408 || status == 409 || status == 425 || status == 429 || status == 503;
 }
 
-void report(const Result<Response>& response, const std::function<void(const Response&)>& done) {
+// The guest did not repeat the call, and must not get another response because its gateway did.
+bool tells_of_a_repeat(const http::Header& header) { return header.is("idempotent-replayed"); }
+
+void report(const Result<Response>& response, const std::function<void(const Response&)>& done,
+            bool is_repeat = false) {
   if (!response) return done({.body = response.error().message});
   Bytes headers;
-  http::append_end_to_end(headers, response->headers);
+  http::append_end_to_end(headers, response->headers, is_repeat ? tells_of_a_repeat : nullptr);
   if (headers.size() > kMaxHeaders) return done({.body = "the response's headers are too long"});
   done({response->status, headers, response->body});
 }
@@ -158,7 +162,8 @@ void OutboundCaller::send(const CallId& id, const std::string& tenant, const Req
 }
 
 void OutboundCaller::end(const CallId& id, const Result<Response>& response) {
-  report(response, under_way_.extract(id).mapped().handler.on_end);
+  const UnderWay call = std::move(under_way_.extract(id).mapped());
+  report(response, call.handler.on_end, call.kept && call.kept->is_repeat);
   if (under_way_.empty()) vigil_.reset();
 }
 

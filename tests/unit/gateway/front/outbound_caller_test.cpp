@@ -16,6 +16,7 @@ class OutboundCallerTest : public test::LoopTest {
   void serve(const Request& request, http::Responder responder) {
     heard.emplace_back(request.headers);
     if (request.target == "/never") return;
+    if (request.target == "/again") return responder.send({200, "Idempotent-Replayed: true\r\n"});
     if (request.target == "/busy" && heard.size() <= busy_for) return responder.send({busy_status});
     if (request.target == "/largest") return responder.send({200, "", Bytes(kMaxBody, 'x')});
     responder.send(
@@ -86,6 +87,12 @@ TEST_F(OutboundCallerTest, ACallThatMayHaveBeenSentIsRepeatedUntilItsServerSaysH
 TEST_F(OutboundCallerTest, IfItNeverDoesTheOutcomeIsUnknown) {
   may_have_been_sent = true;
   EXPECT_EQ(place({"POST", url + "/busy"}, 1, 500ms).status, 0);
+}
+
+TEST_F(OutboundCallerTest, AGuestIsNotToldOfAReplayThatItsGatewayAskedFor) {
+  EXPECT_THAT(place({"POST", url + "/again"}).headers, HasSubstr("Replayed"));
+  may_have_been_sent = true;
+  EXPECT_THAT(place({"POST", url + "/again"}).headers, testing::Not(HasSubstr("Replayed")));
 }
 
 TEST_F(OutboundCallerTest, AGuestsOwnKeyIsSentAsWrittenInPlaceOfOurs) {
