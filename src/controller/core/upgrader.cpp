@@ -33,6 +33,14 @@ tl::unexpected<Refusal> was_stopped(const UpgradeOrder& order) {
   return refuse(Kind::kNotFound, "{} was stopped meanwhile", order.from.name);
 }
 
+std::vector<std::string> origins_taken_away(const GuestSpec& spec, const Revision& by) {
+  std::vector<std::string> origins = spec.allowed_calls;
+  std::erase_if(origins, [&](const std::string& origin) {
+    return by.format < Format::kThird || std::ranges::count(by.allowed_calls, origin) > 0;
+  });
+  return origins;
+}
+
 }  // namespace
 
 void Upgrader::start(UpgradeOrder order, Done<GuestStatus> done) {
@@ -164,13 +172,8 @@ void Upgrader::conclude(const Guest& guest, const UpgradeOutcome& outcome) {
   if (!outcome.is_of(order)) record.upgraded.failure = "etcd was behind the guest: try again";
   const bool stands = record.upgraded.failure.empty();
   retire(record.spec, stands ? record.spec.module : tried.module, outcome.number);
-  if (stands) {
-    std::vector<std::string>& former = record.spec.former_calls.value = record.spec.allowed_calls;
-    std::erase_if(former, [&](const std::string& origin) {
-      return tried.format < Format::kThird || std::ranges::count(tried.allowed_calls, origin) > 0;
-    });
-    record.spec = revised(record.spec, tried);
-  }
+  if (stands) record.spec.former_calls = {origins_taken_away(record.spec, tried)};
+  if (stands) record.spec = revised(record.spec, tried);
   std::vector<uint64_t>& nonces = record.upgrade_nonces;
   if (stands) nonces.push_back(order.nonce);
   if (nonces.size() > kNoncesKept) nonces.erase(nonces.begin());
