@@ -190,3 +190,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A guest that was never idle for a day hung its hosts](busy-day-hangs-the-host.md): a span that was cut to 24 hours.
 - [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
 - [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
+- [A flipped index understated a log](a-flipped-index-understated-a-log.md): no checksum covered where a log starts.

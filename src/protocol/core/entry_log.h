@@ -50,6 +50,9 @@ class EntryLog {
     for (; !empty() && first_ < index; ++first_) lines_.pop_front();
   }
 
+  // Keeps the entries. For when first() has been damaged.
+  void renumber_from(Index first) { first_ = first; }
+
   // Empties the log, so that the next entry is `first`.
   void restart_at(Index first) {
     TERCET_CHECK(first > 0);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/core/authenticator.h"
+
 namespace tercet::protocol {
 namespace {
 
@@ -41,6 +43,17 @@ void DurableLog::lose_entries_from(Index damaged) {
   entries_.drop_after(damaged - 1);
   synced_ = std::min(synced_, damaged - 1);
   entries_.whole = intact_ = false;
+}
+
+bool DurableLog::check_numbering() {
+  const Index first = entries_.first();
+  const Index repeated = !entries_.empty() ? entries_[first].index
+                         : snapshot_       ? snapshot_->index
+                                           : first;
+  if (repeated == first || (!entries_.empty() && is_damaged(entries_[first]))) return true;
+  entries_.renumber_from(repeated);
+  intact_ = false;
+  return false;
 }
 
 bool DurableLog::can_follow(Index keep) const {

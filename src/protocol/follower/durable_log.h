@@ -36,6 +36,10 @@ class DurableLog {
   // That entry is damaged. The log is now neither intact nor whole, like that of a damaged disk.
   void lose_entries_from(Index damaged);
 
+  // No checksum covers the number at which the log starts, but its first entry repeats that, and so
+  // does its snapshot. False if it was damaged: it is right again, and the log is no longer intact.
+  [[nodiscard]] bool check_numbering();
+
   // Whether the log can go on from entry `keep`.
   bool can_follow(Index keep) const;
   // Drops the entries after `keep`. The sequencer's own log ends at `end`.

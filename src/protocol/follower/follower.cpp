@@ -68,6 +68,7 @@ std::optional<Lost> Follower::refusal(Session session, const ToFollower& message
 
 void Follower::receive(Session session, ToFollower message, const Arrival& arrival) {
   session_ = session;
+  if (!check_numbering() && !std::holds_alternative<Fence>(message)) return;
   timer_.set_gateway_lead(arrival.gateway_lead);
   std::visit([&](auto& chosen) { handle(chosen, arrival); }, message);
   if (stage_ >= Stage::kFollowing) followed_ = {session.epoch, timer_.lead()};
@@ -181,6 +182,7 @@ void Follower::on_synced(Ticket ticket) {
   if (unsynced_notice_ && unsynced_notice_->first <= ticket) {
     effects_.send(session_, std::exchange(unsynced_notice_, std::nullopt)->second);
   }
+  check_numbering();
   const Index before = log_.synced();
   log_.on_synced(ticket);
   if (proposer_.has_synced_proposals()) timer_.report_by(kAtOnce);
@@ -245,6 +247,7 @@ Index Follower::last_to_plan() const {
 }
 
 std::optional<ApplyPlan> Follower::next_plan() {
+  check_numbering();
   while (cursor_ && held_.empty() && cursor_->read() < last_to_plan()) {
     const Index through = std::min(last_to_plan(), cursor_->read() + kMaxPlanEntries);
     const Index first_read = cursor_->read() + 1, first_played = cursor_->next_to_play();
@@ -328,11 +331,17 @@ void Follower::on_memory_corrupt() {
   if (log_.snapshot()) restart_replica();
 }
 
+bool Follower::check_numbering() {
+  if (log_.check_numbering()) return true;
+  on_memory_corrupt();
+  return false;
+}
+
 // Entries are checked whenever they are about to be used, so that a bit that has flipped in this
 // host's memory is neither run nor offered to a new gateway. False if one has.
 bool Follower::check_entries(Index first, Index last) {
   for (Index index = std::max(first, log().first()); index <= last; ++index) {
-    if (!is_damaged(log()[index])) continue;
+    if (log()[index].index == index && !is_damaged(log()[index])) continue;
     TERCET_PROBE("follower: found its log damaged");
     log_.lose_entries_from(index);
     relearn_agreements();
@@ -399,6 +408,7 @@ void Follower::start_from(const Checkpoint& checkpoint) {
 }
 
 void Follower::on_stored(const Checkpoint& checkpoint) {
+  check_numbering();
   if (!log_.snapshot()) return;
   // Only a forced recovery can have taken an agreed checkpoint's entry out of the log.
   if (!log().contains(checkpoint)) return on_snapshot_lost();

@@ -131,6 +131,7 @@ class Follower {
   void learn_agreements(Index first);
   void relearn_agreements();
   void verify_checkpoints();
+  bool check_numbering();
   bool check_entries(Index first, Index last);
   void forget_replica();
   void restart_replica();

@@ -93,6 +93,35 @@ TEST_F(FollowerWithABatch, OffersNoDamagedEntryToANewGateway) {
   EXPECT_EQ(std::tuple(status.last, status.intact, status.whole), std::tuple(1, false, false));
 }
 
+// No checksum covers the index of the log's first entry.
+class FollowerWithAFlippedIndex : public FollowerWithABatch,
+                                  public testing::WithParamInterface<int> {
+ protected:
+  FollowerWithAFlippedIndex() {
+    // NOLINTNEXTLINE(*-const-cast)
+    const_cast<FollowerLog&>(seat.log()).renumber_from(1 ^ Index{1} << GetParam());
+  }
+};
+
+TEST_P(FollowerWithAFlippedIndex, TellsANewGatewayWhereItsLogReallyEnds) {
+  const LogStatus status = status_for_a_new_gateway();
+  EXPECT_EQ(std::tuple(status.runs.at(0).index, status.last, status.intact),
+            std::tuple(1, 2, false));
+}
+
+TEST_P(FollowerWithAFlippedIndex, TakesNoEntryInTheWrongPlace) {
+  append({.index = seat.log().last() + 1, .anchor = at(16ms)});
+  EXPECT_TRUE(has_given_up());
+  EXPECT_EQ(seat.log().last(), 2);
+}
+
+TEST_P(FollowerWithAFlippedIndex, RunsNothingFromTheWrongPlace) {
+  EXPECT_FALSE(seat.next_plan());
+  EXPECT_TRUE(has_given_up());
+}
+
+INSTANTIATE_TEST_SUITE_P(Bits, FollowerWithAFlippedIndex, testing::Values(0, 1, 40, 63));
+
 TEST_F(FollowerWithABatch, RunsNoBatchThatWasDamagedWhileItWaited) {
   (*inputs)[4] = '9';
   append({.index = 3, .anchor = at(16ms), .decisions = {{2, at(8ms)}}});
