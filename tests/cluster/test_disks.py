@@ -3,9 +3,12 @@
 There are only three hosts, so the one that returns cannot be replaced: it must catch up.
 """
 
+import pathlib
 import random
 import resource
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import faults
 from harness import ClusterTest, fresh_key, request, tercet, wait_until
@@ -170,6 +173,41 @@ class Rot(ClusterTest):
         self.cluster.kill(*self.cluster.nodes)
         self.cluster.up()
         self.assert_nothing_is_lost()
+
+
+class ShortOfMemory(ClusterTest):
+    def test_hosts_that_cannot_restore_for_a_while_serve_again_by_themselves(self):
+        hosts = ("h1", "h2", "h3")
+        cluster = self.start(hosts=3)
+        cluster.deploy("shop")
+        cluster.insist("shop", "POST", "/transfer", TRANSFER)
+        cluster.run("backup", "shop", cluster.folder / "shop.backup")
+
+        def log(host):
+            return (cluster.folder / f"logs/{host}.log").read_text()
+
+        def limit_address_space(host, more):
+            pages = int(pathlib.Path(f"/proc/{cluster.pid(host)}/statm").read_text().split()[0])
+            hard = resource.prlimit(cluster.pid(host), resource.RLIMIT_AS)[1]
+            soft = pages * resource.getpagesize() + more if more else hard
+            resource.prlimit(cluster.pid(host), resource.RLIMIT_AS, (soft, hard))
+
+        # They restore nothing until etcd answers.
+        with ThreadPoolExecutor() as background:
+            with faults.paused(cluster, "e1"):
+                cluster.kill(*hosts)
+                started = background.submit(cluster.up)
+                for host in hosts:
+                    wait_until(f"{host} has started", lambda host=host: log(host).count("started") == 2)
+                    limit_address_space(host, 200 << 20)
+            started.result()
+        for host in hosts:
+            wait_until(f"{host} is short", lambda host=host: "address space" in log(host))
+        # Until the gateway has heard from each that it has no snapshot to supply.
+        time.sleep(3)
+        for host in hosts:
+            limit_address_space(host, 0)
+        self.assertEqual(cluster.insist("shop", "GET", "/balance/1").json["balance"], 1_000_007)
 
 
 class FullDisk(ClusterTest):

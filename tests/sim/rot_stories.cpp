@@ -109,4 +109,23 @@ uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
+uint64_t restores_fail(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_setup_of_one_guest(seed));
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  warm_up(run);
+  come_to_rest(run);
+  const std::vector<Machine*> seats = seats_of(run, guest);
+  if (run.random.percent(50)) nemesis.kill(nemesis.some_gateway(), 100ms);
+  for (Machine* host : seats) {
+    run.fleet.kill(*host);
+    run.fleet.start(*host);
+    host->disk.fails_to_read = true;
+  }
+  run.send_traffic(1s);
+  run.pass(run.random.spread(500ms, 20s));
+  for (Machine* host : seats) host->disk.fails_to_read = false;
+  return conclude(run, nemesis);
+}
+
 }  // namespace tercet::sim

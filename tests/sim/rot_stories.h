@@ -10,5 +10,7 @@ namespace tercet::sim {
 uint64_t rot_in_turn(uint64_t seed, bool tracing);
 // All three snapshots rot at once, and a host is lost or drained before any has been read again.
 uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing);
+// Every machine restarts, and for a while no host can restore its snapshot, which is sound.
+uint64_t restores_fail(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

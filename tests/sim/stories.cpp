@@ -458,6 +458,7 @@ constexpr std::array kStories = {
     Story{"damaged-log", 0, damaged_log},
     Story{"rot-in-turn", 0, rot_in_turn},
     Story{"rot-meets-a-transfer", 0, rot_meets_a_transfer},
+    Story{"restores-fail", 0, restores_fail},
     Story{"two-disks-lost", 80, two_disks_lost},
     Story{"slow-tenant", 10, slow_tenant},
     Story{"noisy-neighbour", 100, noisy_neighbour},

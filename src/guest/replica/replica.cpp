@@ -339,6 +339,7 @@ Result<std::unique_ptr<Replica>> Restorer::finish(std::shared_ptr<const Program>
   TERCET_TRY(parts);
   // The hash comes first, so that nothing below need doubt what it decodes.
   if (core_.empty() || (*parts)->memories.hash(core_) != expected) {
+    had_another_hash_ = true;
     return fail("the snapshot does not have the agreed hash");
   }
   return Replica::open(std::move(*parts), std::move(program), spec_, core_);

@@ -161,8 +161,11 @@ class Restorer {
   // Fails unless the state hashes to `expected`.
   Result<std::unique_ptr<Replica>> finish(std::shared_ptr<const Program> program,
                                           const Digest& expected);
+  // That is why it failed, and not, say, for a lack of memory.
+  bool had_another_hash() const { return had_another_hash_; }
 
  private:
+  bool had_another_hash_ = false;
   GuestSpec spec_;
   Result<std::unique_ptr<Replica::Parts>> parts_;
   Bytes core_;

@@ -183,6 +183,7 @@ void HostedReplica::schedule_scrub(RealTime now, Duration at_least_every) {
 void HostedReplica::do_housekeeping(RealTime now) {
   schedule_scrub(now, kIdleScrubStep);
   adopt_revision();
+  if (failed_restore_ && now >= failed_restore_->retry_at && !installing_) restore_again();
 }
 
 bool HostedReplica::corrupt(uint64_t entropy) {
@@ -242,7 +243,7 @@ void HostedReplica::restore_from(SharedBytes origin) {
   const auto take = [this, &loop = context_.loop,
                      wanted = replica_lifetime_.observe()](SnapshotStore::Restored replica) {
     if (!wanted.expired())
-      return replica ? adopt(std::move(*replica)) : lose_snapshot(replica.error());
+      return replica ? adopt(std::move(*replica)) : on_restore_failed(replica.error());
     if (replica) free_off_loop(loop, std::move(*replica));
   };
   snapshots_->restore(program_, spec_, std::move(origin), take);
@@ -253,6 +254,7 @@ void HostedReplica::adopt(std::unique_ptr<replica::Replica> replica) {
   executor_ = std::make_shared<Executor>(std::move(replica), context_.loop.make_stopwatch(),
                                          context_.pages_at_once);
   scrubbed_at_ = context_.loop.now();
+  failed_restores_ = 0;
   note_snapshot();
   follower_.on_replica_ready();
   context_.request_poll(*this);
@@ -267,7 +269,7 @@ void HostedReplica::complete(const std::string& module, std::unique_ptr<replica:
         *replay_cpu_, Lane::kBulk,
         [module, held, program] { return (*held)->provide(module, program); },
         replica_lifetime_.guard([this, held](const Result<>& opened) {
-          opened ? adopt(std::move(*held)) : lose_snapshot(opened.error());
+          opened ? adopt(std::move(*held)) : on_restore_failed({opened.error()});
         }));
   });
 }
@@ -339,18 +341,44 @@ void HostedReplica::put_back(Delta present) {
   }));
 }
 
-void HostedReplica::lose_snapshot(const Error& error) {
-  context_.warn(fmt::format("lost the snapshot of guest {}: {}", spec_.name, error.message));
+// Another host's snapshot is the quickest way on. But all three hosts may have been short of
+// memory, or unable to read, so this one is kept, and is tried again until either works.
+void HostedReplica::on_restore_failed(const SnapshotStore::RestoreError& failure) {
+  context_.warn(fmt::format("{} guest {}: {}",
+                            failure.is_damaged ? "lost the snapshot of" : "cannot yet restore",
+                            spec_.name, failure.error.message));
+  const Duration wait = 1s * (1 << std::min(failed_restores_++, 3u));
+  if (snapshots_->reader()) failed_restore_ = {failure.is_damaged, context_.loop.now() + wait};
   follower_.on_snapshot_lost();
   context_.request_poll(*this);
+}
+
+void HostedReplica::restore_again() {
+  installing_ = true;
+  snapshots_->restore(program_, spec_, {}, lifetime_.guard([this](SnapshotStore::Restored replica) {
+    installing_ = false;
+    if (!replica) return on_restore_failed(replica.error());
+    TERCET_PROBE("host: restored a snapshot at a later try");
+    adopt_installed(snapshots_->checkpoint(), std::move(*replica));
+  }));
+}
+
+void HostedReplica::adopt_installed(const Checkpoint& checkpoint,
+                                    std::unique_ptr<replica::Replica> replica) {
+  failed_restore_.reset();
+  follower_.on_installed(checkpoint);
+  adopt(std::move(replica));
 }
 
 void HostedReplica::install_snapshot(const protocol::Rebuild& order) {
   if (download_) download_->set_urgent(order.is_urgent);
   if (installing_ || (order.suppliers.empty() && order.at_least > Checkpoint{}.index)) return;
+  // Genesis may need a backup's state, which etcd lets go of once the seats have snapshots.
+  if (order.suppliers.empty() && failed_restore_ && !failed_restore_->is_damaged) return;
   installing_ = true;
   if (!order.suppliers.empty()) return download(order);
 
+  failed_restore_.reset();
   snapshots_->erase(lifetime_.guard([this](Result<> erased) {
     if (!erased) return context_.on_disk_failure(erased.error());
     installing_ = false;
@@ -369,8 +397,7 @@ void HostedReplica::download(const protocol::Rebuild& order) {
   handler.on_received = [this](size_t bytes) { downloaded_ += bytes; };
   handler.on_done = [this, end](const Checkpoint& checkpoint, auto replica) {
     end();
-    follower_.on_installed(checkpoint);
-    adopt(std::move(replica));
+    adopt_installed(checkpoint, std::move(replica));
   };
   const auto await_program = [this](const std::function<void(SharedProgram)>& take) {
     when_loaded([this, take] { take(program_); });

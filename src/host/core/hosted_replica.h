@@ -81,7 +81,8 @@ class HostedReplica final : private protocol::Follower::Effects {
   void repeat_open_outputs() override { order_.repeat_open_outputs = true; }
 
   void note_snapshot();
-  void lose_snapshot(const Error& error);
+  void on_restore_failed(const SnapshotStore::RestoreError& failure);
+  void restore_again();
   void order_damaged_pages();
   void put_back(Delta present);
   protocol::Work measure_work();
@@ -93,6 +94,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   void restore_from(SharedBytes origin);
   void download(const protocol::Rebuild& order);
   void adopt(std::unique_ptr<replica::Replica> replica);
+  void adopt_installed(const Checkpoint& checkpoint, std::unique_ptr<replica::Replica> replica);
   void complete(const std::string& module, std::unique_ptr<replica::Replica> replica);
   bool outruns_its_disk() const;
   bool may_continue_checkpoint(RealTime now) const;
@@ -115,6 +117,13 @@ class HostedReplica final : private protocol::Follower::Effects {
   std::map<HostId, RealTime> receivers_;  // Until when each may ask for its snapshot.
   bool installing_ = false;
   std::unique_ptr<Download> download_;
+  // Until it has a replica again, from its own snapshot or from another host's.
+  struct FailedRestore {
+    bool is_damaged = false;
+    RealTime retry_at;
+  };
+  std::optional<FailedRestore> failed_restore_;
+  unsigned failed_restores_ = 0;  // In a row.
 
   std::shared_ptr<Executor> executor_;
   Executor::Order order_;  // For the next slice.

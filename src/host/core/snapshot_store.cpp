@@ -11,6 +11,21 @@ std::optional<storage::SnapshotReader> reader_of(const storage::SnapshotFile* fi
   return *file->read();
 }
 
+SnapshotStore::Restored restore_from(storage::SnapshotReader& reader, const SharedProgram& program,
+                                     const GuestSpec& spec) {
+  using RestoreError = SnapshotStore::RestoreError;
+  replica::Restorer restorer(spec);
+  const auto classify = [&](const Error& error) {
+    return RestoreError{error, restorer.had_another_hash()};
+  };
+  for (;;) {
+    const auto piece = reader.next();
+    if (!piece) return tl::unexpected(RestoreError{piece.error(), true});
+    if (!*piece) return restorer.finish(program, reader.checkpoint().hash).map_error(classify);
+    TERCET_TRY(restorer.apply(**piece).map_error(classify));
+  }
+}
+
 }  // namespace
 
 class SnapshotStore::Import {
@@ -125,15 +140,9 @@ void SnapshotStore::restore(SharedProgram program, const GuestSpec& spec, Shared
         if (file_) file_->forget_staged();
         auto reader = reader_of(file_.get());
         // The origin is freed here, and not with this job on the loop.
-        if (!reader)
-          return replica::Replica::start(program, spec, std::exchange(origin, {}).view());
-        replica::Restorer restorer(spec);
-        for (;;) {
-          const auto piece = reader->next();
-          TERCET_TRY(piece);
-          if (!*piece) return restorer.finish(program, reader->checkpoint().hash);
-          TERCET_TRY(restorer.apply(**piece));
-        }
+        if (reader) return restore_from(*reader, program, spec);
+        return replica::Replica::start(program, spec, std::exchange(origin, {}).view())
+            .map_error([](const Error& error) { return RestoreError{error}; });
       },
       std::move(done));
 }

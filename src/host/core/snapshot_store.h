@@ -16,7 +16,11 @@ namespace tercet::host {
 
 class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
  public:
-  using Restored = Result<std::unique_ptr<replica::Replica>>;
+  struct RestoreError {
+    Error error;
+    bool is_damaged = false;  // If not, the snapshot may be sound, and the host short of memory.
+  };
+  using Restored = tl::expected<std::unique_ptr<replica::Replica>, RestoreError>;
 
   // A snapshot on its way here from another host.
   class Import;

@@ -24,6 +24,7 @@ class FakeDisk::FakeFile final : public File {
   Result<uint64_t> size() override { return inode_->visible.size(); }
 
   Result<> read(uint64_t offset, std::span<char> into) override {
+    if (disk_.fails_to_read) return fail("the disk cannot be read");
     if (offset + into.size() > inode_->visible.size()) return fail("read past the end of a file");
     inode_->visible.copy(into.data(), into.size(), offset);
     return {};

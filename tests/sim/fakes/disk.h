@@ -45,6 +45,7 @@ class FakeDisk final : public Disk {
 
   uint64_t bytes_used() const;
 
+  bool fails_to_read = false;
   // Called when a process removes a file that exists.
   std::function<void(const std::string& name)> on_remove;
 
