@@ -192,3 +192,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
 - [A flipped index understated a log](a-flipped-index-understated-a-log.md): no checksum covered where a log starts.
 - [A short lack of memory paused a guest for good](a-short-lack-of-memory-paused-for-good.md): a failed restore was never tried again.
+- [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk.

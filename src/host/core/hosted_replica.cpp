@@ -393,7 +393,11 @@ void HostedReplica::download(const protocol::Rebuild& order) {
     installing_ = false;
     download_.reset();
   };
-  Download::Handler handler{.on_no_supplier = end, .on_disk_failure = context_.on_disk_failure};
+  const auto give_up = [this, end] {
+    download_room_ = download_->next_room();
+    end();
+  };
+  Download::Handler handler{.on_no_supplier = give_up, .on_disk_failure = context_.on_disk_failure};
   handler.on_received = [this](size_t bytes) { downloaded_ += bytes; };
   handler.on_done = [this, end](const Checkpoint& checkpoint, auto replica) {
     end();
@@ -405,7 +409,7 @@ void HostedReplica::download(const protocol::Rebuild& order) {
   when_loaded([] {});  // So that it loads meanwhile.
   download_ =
       std::make_unique<Download>(context_.loop, context_.network, context_.transfers, *snapshots_,
-                                 await_program, spec_, order, std::move(handler));
+                                 await_program, spec_, order, std::move(handler), download_room_);
 }
 
 }  // namespace tercet::host

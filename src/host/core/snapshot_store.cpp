@@ -1,5 +1,7 @@
 #include "host/core/snapshot_store.h"
 
+#include <algorithm>
+
 #include "common/base/codec.h"
 #include "host/core/snapshot_parts.h"
 
@@ -44,6 +46,7 @@ class SnapshotStore::Import {
     }
     const auto delta = decode<Delta>(*piece);
     if (!delta) return abort(ImportFault::kBadSnapshot, {"a piece is malformed"});
+    if (!is_next(*delta)) return abort(ImportFault::kBadSnapshot, {"a piece is out of order"});
     if (auto fit = restorer_->apply(*delta); !fit)
       return abort(ImportFault::kBadSnapshot, fit.error());
     if (auto added = writer_->add(*delta); !added) return abort(ImportFault::kDisk, added.error());
@@ -66,6 +69,14 @@ class SnapshotStore::Import {
   void free_replica() { restorer_.reset(); }
 
  private:
+  // As a SnapshotReader gives them: the core in the first, and each page once, in order.
+  bool is_next(const Delta& piece) {
+    const bool is_first = !std::exchange(has_core_, true);
+    if (is_first ? piece.core.empty() : !piece.core.empty() || piece.pages.empty()) return false;
+    return std::ranges::all_of(
+        piece.pages, [this](uint64_t page) { return std::exchange(next_page_, page + 1) <= page; });
+  }
+
   tl::unexpected<ImportError> abort(ImportFault fault, Error error) {
     error_ = {fault, std::move(error)};
     return tl::unexpected(*error_);
@@ -73,6 +84,8 @@ class SnapshotStore::Import {
 
   GuestSpec spec_;
   PartJoiner joiner_;
+  bool has_core_ = false;
+  uint64_t next_page_ = 0;
   std::unique_ptr<storage::SnapshotWriter> writer_;
   std::optional<replica::Restorer> restorer_;
   std::optional<ImportError> error_;

@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/base/probe.h"
+#include "common/model/replica_memory.h"
 #include "protocol/core/frame.h"
 
 namespace tercet::host {
@@ -18,6 +19,12 @@ struct TransferHeader {
 
   TERCET_FIELDS(checkpoint, core_size)
 };
+
+// Its pages, and the inputs that can wait in its core.
+uint64_t room_for(const GuestSpec& spec) {
+  const ReplicaMemory memory(spec);
+  return memory.checkpoint() + memory.undo() + protocol::kMaxTailBytes + ReplicaMemory::kBuffers;
+}
 
 }  // namespace
 
@@ -60,7 +67,7 @@ void Upload::read_next() {
 
 Download::Download(Loop& loop, Network& network, TransferBudget& budget, SnapshotStore& snapshots,
                    AwaitProgram await_program, const GuestSpec& spec, protocol::Rebuild order,
-                   Handler handler)
+                   Handler handler, uint64_t room)
     : loop_(loop),
       network_(network),
       snapshots_(snapshots),
@@ -68,6 +75,7 @@ Download::Download(Loop& loop, Network& network, TransferBudget& budget, Snapsho
       spec_(spec),
       order_(std::move(order)),
       handler_(std::move(handler)),
+      room_(std::max(room, room_for(spec))),
       patience_(loop.make_timer([this] { try_next_supplier(); })),
       share_(budget),
       pace_(loop.make_timer([this] { acknowledge_what_is_due(); })) {
@@ -88,7 +96,7 @@ void Download::try_next_supplier() {
 
   attempt_.renew();
   checkpoint_.reset();
-  parts_queued_ = 0;
+  received_ = parts_queued_ = 0;
   acknowledgements_due_.clear();
   import_ = snapshots_.begin_import(spec_);
   link_ = network_.connect(supplier.address, the_node(Role::kHost, supplier.host.value));
@@ -113,13 +121,16 @@ void Download::on_message(SharedBytes message) {
     // Genesis needs no MAC, so no state may come under its name.
     const Index least = std::max(order_.at_least, Checkpoint{}.index + 1);
     if (!header || header->checkpoint.index < least) return try_next_supplier();
+    if (header->core_size > room_) return refuse_as_too_large();
     checkpoint_ = header->checkpoint;
     handler_.on_received(header->core_size);
     return expect_message(header->core_size * kPatiencePerCoreByte);
   }
   if (!message.empty()) {
-    ++parts_queued_;
     const size_t size = message.size();
+    received_ += size;
+    if (received_ > room_) return refuse_as_too_large();
+    if (++parts_queued_ + acknowledgements_due_.size() > kPartsInFlight) return try_next_supplier();
     handler_.on_received(size);
     snapshots_.import_part(import_, std::move(message),
                            attempt_.guard([this, size](SnapshotStore::Imported<> added) {
@@ -130,6 +141,11 @@ void Download::on_message(SharedBytes message) {
     await_program_(attempt_.guard([this](SharedProgram program) { finish(std::move(program)); }));
   }
   expect_message();
+}
+
+void Download::refuse_as_too_large() {
+  was_too_large_ = true;
+  try_next_supplier();
 }
 
 void Download::on_part_imported(size_t size) {

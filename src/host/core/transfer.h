@@ -46,8 +46,16 @@ class Upload {
 };
 
 // Tries each supplier in turn. Any callback may destroy it.
+//
+// Nothing of a snapshot can be checked until all of it is here, so a liar could send pages until
+// the disk or the memory was full. A supplier is therefore given up when it has sent more than the
+// guest's limits allow.
 class Download {
  public:
+  // A true snapshot may be larger, from an earlier revision's limits. Each Download that has come
+  // to nothing after it refused one as too large gives the next twice the room.
+  uint64_t next_room() const { return was_too_large_ ? 2 * room_ : room_; }
+
   struct Handler {
     std::function<void(const Checkpoint&, std::unique_ptr<replica::Replica>)> on_done;
     std::function<void(size_t bytes)> on_received;  // This one may not.
@@ -60,7 +68,7 @@ class Download {
 
   Download(Loop& loop, Network& network, TransferBudget& budget, SnapshotStore& snapshots,
            AwaitProgram await_program, const GuestSpec& spec, protocol::Rebuild order,
-           Handler handler);
+           Handler handler, uint64_t room = 0);
 
   void set_urgent(bool is_urgent) { share_.set_urgent(is_urgent); }
   // Before it is destroyed unfinished, has what it has received freed off the loop.
@@ -69,6 +77,7 @@ class Download {
  private:
   void try_next_supplier();
   void on_message(SharedBytes message);
+  void refuse_as_too_large();
   void on_part_imported(size_t size);
   void acknowledge_what_is_due();
   void finish(SharedProgram program);
@@ -82,6 +91,8 @@ class Download {
   const GuestSpec& spec_;
   const protocol::Rebuild order_;
   const Handler handler_;
+  const uint64_t room_;
+  bool was_too_large_ = false;
   const std::unique_ptr<Timer> patience_;
   TransferBudget::Share share_;
   const std::unique_ptr<Timer> pace_;
@@ -90,6 +101,7 @@ class Download {
   std::unique_ptr<Link> link_;
   std::optional<Checkpoint> checkpoint_;
   std::shared_ptr<SnapshotStore::Import> import_;
+  uint64_t received_ = 0;
   size_t parts_queued_ = 0;
   std::deque<RealTime> acknowledgements_due_;
   Lifetime attempt_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/base/codec.h"
 #include "common/base/files.h"
 #include "sim/fakes/world.h"
 
@@ -76,6 +77,78 @@ TEST(Download, TakesTheNextSupplierWhenASnapshotLacksTheAgreedHash) {
   EXPECT_GT(wrong.bytes_sent, state.data.size());
   EXPECT_GT(right.bytes_sent, state.data.size());
   EXPECT_EQ(snapshots->checkpoint(), agreed);
+}
+
+// A supplier that sends `part(0)`, `part(1)` and so on, for as long as it is listened to.
+class EndlessSupplier : public testing::Test {
+ protected:
+  // Of what it was allowed to send. The download must end by itself.
+  uint64_t count_bytes(const std::function<Bytes(PageId)>& part, PageId at_once = 1) {
+    uint64_t sent = 0;
+    PageId parts = 0;
+    std::unique_ptr<Link> link;
+    const auto answer = [&](const SharedBytes&) {
+      if (parts == 0) link->send(encode(Checkpoint{.index = 2}, uint32_t{4}));
+      for (PageId more = 0; more < at_once && sent < kFarTooMuch; ++more) {
+        Bytes next = part(parts++);
+        sent += next.size();
+        link->send(std::move(next));
+      }
+    };
+    const auto listener = liar.network.listen("h1:1", [&](std::unique_ptr<Link> accepted) {
+      link = std::move(accepted);
+      link->start({answer, [] {}});
+    });
+    bool has_ended = false;
+    const Download download(
+        process.loop, process.network, budget, *snapshots, [](const auto&) {}, spec,
+        {2, {{{"h1"}, "h1:1"}}},
+        {.on_received = [](size_t) {}, .on_no_supplier = [&] { has_ended = true; }});
+    EXPECT_TRUE(world.scheduler.run_until([&] { return has_ended; }));
+    next_room = download.next_room();
+    return sent;
+  }
+
+  static Bytes pages_from(PageId first, ByteView core) {
+    Delta piece{.core = Bytes(core), .data = Bytes(32 * kPageSize, 'x')};
+    for (PageId page = first; page < first + 32; ++page) piece.pages.push_back(page);
+    return encode(piece) + '\0';
+  }
+
+  // Its limits come to 16 MiB of keys, and 128 MiB for the core.
+  const GuestSpec spec{.id = {1}, .memory_mib = 1, .data_mib = 1, .key_limit = 1, .key_history = 1};
+  static constexpr uint64_t kRoom = 152 << 20;
+  static constexpr uint64_t kFarTooMuch = 200 << 20;
+  sim::World world;
+  sim::FakeDisk disk;
+  sim::Process liar{world, "h1"};
+  sim::Process process{world, "h2"};
+  TransferBudget budget{process.loop, 0, [](uint32_t) {}};
+  std::shared_ptr<SnapshotStore> snapshots =
+      std::make_shared<SnapshotStore>(process.loop, disk, spec.id, nullptr);
+  uint64_t next_room = 0;
+};
+
+TEST_F(EndlessSupplier, IsGivenUpWhenItRepeatsAPage) {
+  EXPECT_LT(count_bytes([](PageId part) { return pages_from(0, part ? "" : "core"); }), 1 << 20);
+}
+
+TEST_F(EndlessSupplier, IsGivenUpWhenItRepeatsTheCore) {
+  EXPECT_LT(count_bytes([](PageId part) { return pages_from(32 * part, "core"); }), 1 << 20);
+}
+
+TEST_F(EndlessSupplier, IsGivenUpWhenItHasSentMorePagesThanTheGuestCanHave) {
+  EXPECT_LT(count_bytes([](PageId part) { return pages_from(32 * part, part ? "" : "core"); }),
+            kRoom);
+  EXPECT_GT(next_room, kRoom);
+}
+
+TEST_F(EndlessSupplier, IsGivenUpWhenItsPieceNeverEnds) {
+  EXPECT_LT(count_bytes([](PageId) { return Bytes(1 << 20, 1); }), kRoom);
+}
+
+TEST_F(EndlessSupplier, IsGivenUpWhenItWaitsForNoAcknowledgement) {
+  EXPECT_LT(count_bytes([](PageId) { return Bytes(1000, 1); }, 1000), 20 << 20);
 }
 
 struct Rates {
