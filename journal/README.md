@@ -205,6 +205,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [An old etcd undid upgrades](an-old-etcd-undid-upgrades.md): the hosts refuse older settings, and the leader takes the newer ones back from them.
 - [A name taken in a rebuild](a-name-taken-in-a-rebuild.md): what a seal covers, and what is believed without one.
 - [An old etcd shut out its witnesses](an-old-etcd-shut-out-its-witnesses.md): hosts that are newer than the copy, and the names of guests that are.
+- [A flipped index understated a log](a-flipped-index-understated-a-log.md): no checksum covered where a log starts.
+- [A short lack of memory paused a guest for good](a-short-lack-of-memory-paused-for-good.md): a failed restore was never tried again.
+- [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk.
 - [Behind HAProxy, a gateway's death made clients pay twice](haproxy-refuses-a-paid-stream.md)
 - [nginx sent a second request at a guest's word](nginx-obeyed-a-guests-redirect.md)
 - [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
