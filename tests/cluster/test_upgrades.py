@@ -24,6 +24,22 @@ class Upgrades(ClusterTest):
         self.assertEqual(request("POST", url + "/transfer", TRANSFER, key).body, first.body)
         self.assertEqual(request("GET", url + "/balance/1").json, {"seq": 2, "balance": 1000005, "held": 0})
 
+    def test_repeats_get_their_replies_after_the_callers_token_is_turned_on_and_off(self):
+        url = self.deploy("guarded", "probe")
+        before, during = fresh_key(), fresh_key()
+
+        def ask(key, token="secret"):
+            return request("POST", url, headers=key, token=token)
+        first = ask(before)
+        self.cluster.run("upgrade", "guarded", "--caller-token=secret")
+        wait_until("the token is checked", lambda: ask(fresh_key(), None).status == 401)
+        self.assertEqual(ask(before).body, first.body)
+        second = ask(during)
+        self.cluster.run("upgrade", "guarded", "--no-caller-token")
+        wait_until("it is not", lambda: ask(fresh_key(), None).status == 200)
+        self.assertEqual((ask(before).body, ask(during).body), (first.body, second.body))
+        self.assertProblem(ask(during, None), 422)
+
     def test_force_replaces_a_guest_that_loops_or_is_held(self):
         url = self.deploy("stuck", "spinner", "--mips=1")
         self.cluster.run("upgrade", "stuck", wasm("mortal"), "--force", "--mips=100")

@@ -6,6 +6,7 @@
 
 #include "common/base/hash.h"
 #include "common/base/overloaded.h"
+#include "common/model/checked_key.h"
 #include "gateway/front/idempotency_key.h"
 #include "platform/http/headers.h"
 
@@ -180,7 +181,14 @@ void Front::submit(const GuestSpec& spec, const Request& request, http::Responde
   // Without a key the reply could never be fetched, so the preference is not applied.
   const bool early = wishes->respond_async && !wishes->key.empty();
   const Arrival arrival = responder.arrival();
-  submit_(spec.id, {wishes->key, {request.method, request.target, headers_, request.body}},
+  const bool is_checked =
+      !spec.caller_token_hash.empty() && !wishes->key.empty() && spec.format >= Format::kThird;
+  const Bytes checked =
+      is_checked ? CheckedKey::join(wishes->key, http::bearer_token(request.headers).value_or(""))
+                 : "";
+  submit_(spec.id,
+          {is_checked ? checked : wishes->key,
+           {request.method, request.target, headers_, request.body}},
           early ? gateway::Await::kSaved : gateway::Await::kReply, {std::move(responder)}, arrival);
 }
 

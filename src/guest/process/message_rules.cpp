@@ -45,10 +45,11 @@ bool is_reserved(ByteView name) {
                              [&](ByteView reserved) { return same_name(name, reserved); });
 }
 
-bool is_allowed_line(ByteView line) {
+bool is_allowed_line(ByteView line, bool may_be_replayed) {
   const size_t colon = line.find(':');
   const ByteView name = line.substr(0, colon);
-  return colon != ByteView::npos && is_token(name) && !is_reserved(name) &&
+  return colon != ByteView::npos && is_token(name) &&
+         (!is_reserved(name) || (may_be_replayed && same_name(name, "idempotent-replayed"))) &&
          std::ranges::none_of(line.substr(colon),
                               [](unsigned char c) { return (c < ' ' && c != '\t') || c == 0x7f; });
 }
@@ -62,12 +63,14 @@ bool has_value(ByteView line) {
 }
 
 // A server may take an empty key, or two of them, for none.
-MessageVerdict check_headers_and_body(ByteView headers, ByteView body, bool may_have_key) {
+MessageVerdict check_headers_and_body(ByteView headers, ByteView body, bool may_have_key,
+                                      bool may_be_replayed) {
   if (!fits(headers, body)) return MessageVerdict::kTooLarge;
   while (!headers.empty()) {
     const size_t end = headers.find("\r\n");
     const ByteView line = headers.substr(0, end);
-    if (end == ByteView::npos || !is_allowed_line(line)) return MessageVerdict::kBadHeaders;
+    if (end == ByteView::npos || !is_allowed_line(line, may_be_replayed))
+      return MessageVerdict::kBadHeaders;
     if (is_key_line(line) && !(std::exchange(may_have_key, false) && has_value(line))) {
       return MessageVerdict::kBadHeaders;
     }
@@ -91,11 +94,12 @@ bool may_be_in_reply(ByteView name) {
   return !is_reserved(name) && !same_name(name, "idempotency-key");
 }
 
-MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body) {
+MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body, Format format) {
   const bool bodiless = status == 204 || status == 304;
   if (status < 200 || status > 599 || (bodiless && !body.empty()))
     return MessageVerdict::kBadStatus;
-  return check_headers_and_body(headers, body, /*may_have_key=*/false);
+  return check_headers_and_body(headers, body, /*may_have_key=*/false,
+                                /*may_be_replayed=*/format >= Format::kThird);
 }
 
 MessageVerdict check_call(const Call& call) {
@@ -105,7 +109,8 @@ MessageVerdict check_call(const Call& call) {
       call.timeout > kLongestCall) {
     return MessageVerdict::kBadCall;
   }
-  return check_headers_and_body(request.headers, request.body, /*may_have_key=*/true);
+  return check_headers_and_body(request.headers, request.body, /*may_have_key=*/true,
+                                /*may_be_replayed=*/false);
 }
 
 }  // namespace tercet::guest

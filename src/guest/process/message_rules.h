@@ -7,6 +7,7 @@
 
 #include <cstdint>
 
+#include "common/base/format.h"
 #include "common/model/exchange.h"
 
 namespace tercet::guest {
@@ -33,7 +34,10 @@ bool same_name(ByteView left, ByteView right);
 // False for the name of a header that only Tercet may give a reply.
 bool may_be_in_reply(ByteView name);
 
-MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body);
+// From Format::kThird on a reply may have Idempotent-Replayed, which its gateway takes out. A guest
+// that passes on a call's result finds that header there only after a change of gateway.
+MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body,
+                           Format format = Format::kFirst);
 MessageVerdict check_call(const Call& call);
 
 }  // namespace tercet::guest

@@ -101,7 +101,7 @@ void charge_for_checking(ProcessContext& context, size_t size) {
 Value reply(ProcessContext& context, Arguments arguments) {
   const ByteView headers = context.view(arguments[2], arguments[3]);
   const ByteView body = context.view(arguments[4], arguments[5]);
-  MessageVerdict verdict = check_reply(arguments[1], headers, body);
+  MessageVerdict verdict = check_reply(arguments[1], headers, body, context.format);
   if (verdict == MessageVerdict::kAccepted &&
       !context.outside.reply(arguments[0], {static_cast<uint16_t>(arguments[1]), headers, body})) {
     verdict = MessageVerdict::kUnknownRequest;

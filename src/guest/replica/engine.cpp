@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
+#include "common/model/checked_key.h"
 #include "common/model/problems.h"
 #include "guest/process/message_rules.h"
 
@@ -106,6 +107,7 @@ void Engine::raise_format(Format format) {
   // The older formats' journals may lack what a refused upgrade charged.
   if (format_ < Format::kThird && format >= Format::kThird) supervisor_.note_interruption();
   format_ = std::max(format_, format);
+  look_ahead();
 }
 
 void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
@@ -514,7 +516,7 @@ void Engine::look_ahead() {
   next_key_.reset();
   const auto* request = std::get_if<ClientInput>(inbox_.peek());
   if (request == nullptr) return;
-  if (!request->key.empty()) keys_.prefetch(next_key_.emplace(key_hasher_(*request)));
+  if (!request->key.empty()) keys_.prefetch(next_key_.emplace(key_hasher_(*request, format_)));
   arena_.prefetch();
 }
 
@@ -525,7 +527,8 @@ void Engine::take_input(VirtualTime now) {
   if (!taken) return;
   if (batch_of(taken->id) != kImportedBatch) streams_.note_new_input(now);
   process().charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
-  if (std::holds_alternative<ClientInput>(taken->input)) {
+  if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
+    note_checked_token(CheckedKey::split(request->key).token_hash);
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
   if (const auto* dismissal = std::get_if<Dismissal>(&taken->input)) {
@@ -552,7 +555,8 @@ void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes
                           VirtualTime now) {
   const RandomStreams::Stream stream = streams_.next_request();
   // A request that came with a backup was saved in time, however long the backup has lain.
-  if (key && settle_by_key(id, *key, /*is_judged=*/batch_of(id) == kImportedBatch, now)) return;
+  const bool is_judged = batch_of(id) == kImportedBatch;
+  if (key && settle_by_key(id, *key, encoded.view(), is_judged, now)) return;
   if (is_halted() && format_ < Format::kThird) return send(id, problem::kHalted, now);
   if (is_halted()) return kept_.add({id, key, stream, std::move(encoded)});
   streams_.begin(stream, now);
@@ -563,7 +567,9 @@ void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes
 void Engine::take_kept(VirtualTime now) {
   KeptRequests::Kept request = kept_.take_first();
   process().charge(cost::kInput + cost::of_bytes(request.encoded.size()));
-  if (request.key && settle_by_key(request.id, *request.key, /*is_judged=*/true, now)) return;
+  if (request.key &&
+      settle_by_key(request.id, *request.key, request.encoded.view(), /*is_judged=*/true, now))
+    return;
   streams_.begin(request.stream, now);
   supervisor_.give_request({requests_.open(request.id, request.key), std::move(request.encoded)});
 }
@@ -575,12 +581,36 @@ void Engine::dismiss(InputId id, VirtualTime now) {
   send(id, request->key && kept_.has(*request->key) ? problem::kKept : problem::kHalted, now);
 }
 
+void Engine::note_checked_token(ByteView hash) {
+  constexpr size_t kMostTokens = 8;
+  constexpr size_t kHashSize = 32;
+  std::vector<Bytes>& tokens = plain_.checked_tokens.value;
+  if (hash.size() != kHashSize || format_ < Format::kThird || std::ranges::count(tokens, hash) > 0)
+    return;
+  if (tokens.size() == kMostTokens) tokens.erase(tokens.begin());
+  tokens.emplace_back(hash);
+}
+
+KeyTable::Finding Engine::look_up(const Key& key, VirtualTime now, Bytes& response) const {
+  const OpenRequests::Open* unanswered = requests_.find(key);
+  return unanswered ? KeyTable::compare(*unanswered->key, key) : keys_.find(key, now, response);
+}
+
 // False if the key is new, so that the request is the guest's to answer.
-bool Engine::settle_by_key(InputId id, const Key& key, bool is_judged, VirtualTime now) {
+bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged,
+                           VirtualTime now) {
   const OpenRequests::Open* unanswered = requests_.find(key);
   Bytes response;
-  KeyTable::Finding finding =
-      unanswered ? KeyTable::compare(*unanswered->key, key) : keys_.find(key, now, response);
+  KeyTable::Finding finding = look_up(key, now, response);
+  if (finding == KeyTable::Finding::kOtherCaller && format_ >= Format::kThird) [[unlikely]] {
+    const auto input = std::get<ClientInput>(Decoder(encoded).take<Input>());
+    Key former = key;
+    for (const uint64_t credentials :
+         key_hasher_.former_credentials(input, plain_.checked_tokens.value)) {
+      former.credentials = credentials;
+      if (finding == KeyTable::Finding::kOtherCaller) finding = look_up(former, now, response);
+    }
+  }
   if (finding == KeyTable::Finding::kNew && !is_judged) finding = keys_.judge_age(key, now);
   switch (finding) {
     case KeyTable::Finding::kNew:

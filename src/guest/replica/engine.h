@@ -100,9 +100,11 @@ class Engine final : private Supervisor::Effects {
     Digest deliveries;
     Digest outputs;
     Since<Format::kSecond, uint64_t> crashes;
+    Since<Format::kThird, std::vector<Bytes>> checked_tokens;  // The last few: see CheckedKey.
 
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
-                  resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes)
+                  resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes,
+                  checked_tokens)
   };
   struct Core;
 
@@ -150,7 +152,9 @@ class Engine final : private Supervisor::Effects {
   RandomStreams::Likeness likeness_of(const Request& call) const;
   std::vector<RandomStreams::Interrupted> export_interrupted(const RandomStreams& streams) const;
   void export_inbox(RandomStreams streams, ExportedCore& core) const;
-  bool settle_by_key(InputId id, const Key& key, bool is_judged, VirtualTime now);
+  void note_checked_token(ByteView hash);
+  KeyTable::Finding look_up(const Key& key, VirtualTime now, Bytes& response) const;
+  bool settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged, VirtualTime now);
 
   bool answer(uint64_t request, const Response& response, VirtualTime at);
   void send(InputId id, const Response& response, VirtualTime at);

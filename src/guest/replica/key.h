@@ -4,6 +4,8 @@
 #include <absl/hash/hash.h>
 
 #include <cstdint>
+#include <span>
+#include <vector>
 
 #include "common/base/hash.h"
 #include "common/model/credential_headers.h"
@@ -41,18 +43,34 @@ class KeyHasher {
   // `inherited_seed` is empty unless the guest was restored.
   explicit KeyHasher(const GuestSpec& spec, ByteView inherited_seed = {});
 
-  Key operator()(const ClientInput& input) const;
+  Key operator()(const ClientInput& input, Format format = Format::kFirst) const;
+  // What else the same caller's credentials may have been recorded as: in an earlier format, or
+  // before the check of its token was turned on or off. `checked_tokens` are the hashes of those
+  // that gateways have checked.
+  std::vector<uint64_t> former_credentials(const ClientInput& input,
+                                           std::span<const Bytes> checked_tokens) const;
   // It stays the same across a restore, as a key's does.
   uint64_t fingerprint(std::initializer_list<ByteView> texts) const {
     return fingerprinter_(texts);
   }
 
  private:
-  uint64_t hash_credentials(ByteView headers) const;
+  // The parts of a request's credentials. They are summed, so that their order does not matter.
+  struct Credentials {
+    uint64_t others = 0;
+    uint64_t plain_token = 0;  // Of the header with a bearer token, as earlier formats hashed it.
+    Bytes token_hash;          // Empty if there is no bearer token.
+  };
+
+  Credentials credentials_in(ByteView headers, Format format) const;
+  uint64_t of_token(ByteView hash) const { return fingerprinter_({"bearer token", hash}); }
+  // The same for all of a guest's tokens, since one may replace another.
+  uint64_t of_checked_token() const { return fingerprinter_({"checked token"}); }
 
   guest::Secret name_secret_;
   Fingerprinter fingerprinter_;
   CredentialHeaders credential_headers_;
+  bool compares_tokens_ = false;  // The tenant may have said to ignore that header.
 };
 
 // A tenant who has a backup can choose names, so a table must not take them as they are.

@@ -22,6 +22,10 @@ struct Replica::Parts {
   Bytes core;
   bool copying = false;
   bool is_imported = false;
+  // Of the core at the last checkpoint or restore, until the guest does something. One that does
+  // has another checkpoint soon, at which the seats compare their cores.
+  std::optional<Digest> idle_core;
+  double scrubbed = 0;  // Rounds, since that was compared.
 };
 
 namespace {
@@ -176,11 +180,13 @@ Result<> Replica::provide(const std::string& module,
   if (parts.is_imported) TERCET_TRY((*engine)->finish_import());
   parts.engine = std::move(*engine);
   parts.core = {};
+  parts.idle_core = parts.memories.hasher.bytes(parts.engine->save());
   return {};
 }
 
 void Replica::upgrade(Upgrade order, VirtualTime time) {
   const Result<> fits = check_limits(revised(spec(), order.to));
+  parts_->idle_core.reset();
   parts_->engine->upgrade(std::move(order), time, fits);
 }
 
@@ -195,6 +201,7 @@ Replica::~Replica() = default;
 void Replica::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
   const bool wakes = !std::exchange(is_woken_, true);
   if (wakes) prefetcher_.prefetch_for_intake(inputs.view());
+  parts_->idle_core.reset();
   parts_->engine->deliver(batch, time, std::move(inputs));
   if (!wakes) return;
   // The first key's lines arrive meanwhile.
@@ -212,18 +219,36 @@ void Replica::survey() {
 
 bool Replica::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs) {
   is_woken_ = false;
+  if (parts_->idle_core && parts_->engine->next_step() < horizon) parts_->idle_core.reset();
   return parts_->engine->run(horizon, budget, outputs);
 }
 
-void Replica::skip_to(VirtualTime time) { parts_->engine->skip_to(time); }
+void Replica::skip_to(VirtualTime time) {
+  change_idly([&] { parts_->engine->skip_to(time); });
+}
+
+bool Replica::is_core_unchanged() const {
+  return parts_->idle_core == parts_->memories.hasher.bytes(parts_->engine->save());
+}
+
+// A core that has gone wrong keeps the old digest, and so is still found.
+void Replica::change_idly(const std::function<void()>& change) {
+  const bool was_sound = parts_->idle_core && is_core_unchanged();
+  change();
+  if (was_sound) parts_->idle_core = parts_->memories.hasher.bytes(parts_->engine->save());
+}
 
 Lifecycle Replica::lifecycle() const { return parts_->engine->lifecycle(); }
 
 uint64_t Replica::crashes() const { return parts_->engine->crashes(); }
 
-void Replica::raise_format(Format format) { parts_->engine->raise_format(format); }
+void Replica::raise_format(Format format) {
+  change_idly([&] { parts_->engine->raise_format(format); });
+}
 
-void Replica::set_clocks(const ClockSetting& clocks) { parts_->engine->set_clocks(clocks); }
+void Replica::set_clocks(const ClockSetting& clocks) {
+  change_idly([&] { parts_->engine->set_clocks(clocks); });
+}
 
 std::optional<VirtualTime> Replica::next_activity() const {
   const VirtualTime next = parts_->engine->next_step();
@@ -246,12 +271,14 @@ std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_
 
 Replica::Snapshot Replica::snapshot() {
   Delta delta{.core = parts_->engine->save()};
+  parts_->idle_core = parts_->memories.hasher.bytes(delta.core);
   for (memory::PagedMemory* memory : parts_->memories.all()) memory->commit(delta);
   return {parts_->memories.hash(delta.core), std::move(delta)};
 }
 
 size_t Replica::begin_checkpoint(bool copying) {
   parts_->core = parts_->engine->save();
+  parts_->idle_core = parts_->memories.hasher.bytes(parts_->core);
   parts_->copying = copying;
   size_t pages = 0;
   for (memory::PagedMemory* memory : parts_->memories.all()) pages += memory->freeze(copying);
@@ -292,7 +319,10 @@ std::optional<Bytes> Replica::export_state(bool consuming) {
   return write_export(*parts_->engine, parts_->memories, consuming);
 }
 
-bool Replica::is_about_to_crash() { return parts_->engine->is_about_to_crash(); }
+bool Replica::is_about_to_crash() {
+  parts_->idle_core.reset();
+  return parts_->engine->is_about_to_crash();
+}
 
 uint64_t Replica::instructions() const { return parts_->engine->instructions(); }
 
@@ -313,6 +343,11 @@ size_t Replica::memory_size() const {
 bool Replica::scrub(double fraction) {
   // At the others' pace, rereading a full history would cost more than all else that it does.
   constexpr double kPaceOfHistory = 1.0 / 16;
+  parts_->scrubbed += fraction;
+  if (parts_->idle_core && parts_->scrubbed >= 1) {
+    parts_->scrubbed = 0;
+    if (!is_core_unchanged()) return false;
+  }
   const Memories& memories = parts_->memories;
   return std::ranges::all_of(memories.all(), [&](memory::PagedMemory* memory) {
     return memory->scrub(memory == memories.key_history.get() ? fraction * kPaceOfHistory

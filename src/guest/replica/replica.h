@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -124,6 +125,7 @@ class Replica {
   std::string name_of(uint32_t function) const;
 
   // Rereads the next `fraction` of the pages that have not been written since the last checkpoint.
+  // While it is idle, it also rereads the rest of its state once in each round.
   // False if one has changed all the same. Of the keys' fingerprints it reads a sixteenth as much.
   bool scrub(double fraction);
   // Of all its pages, in bytes.
@@ -142,6 +144,9 @@ class Replica {
   explicit Replica(std::unique_ptr<Parts> parts);
 
   void survey();
+  // For a change that no checkpoint need follow.
+  void change_idly(const std::function<void()>& change);
+  bool is_core_unchanged() const;
 
   std::unique_ptr<Parts> parts_;
   Prefetcher prefetcher_;

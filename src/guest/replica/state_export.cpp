@@ -122,7 +122,7 @@ bool is_valid(const Key& key) { return key.stamp >= kNoStamp && key.stamp <= kMa
 bool is_valid(const ExportedKey& key) {
   const auto response = decode<Response>(key.response);
   return is_valid(key.key) && key.age >= 0ns && key.age <= kMaxAge && response &&
-         guest::check_reply(response->status, response->headers, response->body) ==
+         guest::check_reply(response->status, response->headers, response->body, Format::kThird) ==
              guest::MessageVerdict::kAccepted;
 }
 

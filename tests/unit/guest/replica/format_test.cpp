@@ -1,3 +1,4 @@
+#include "common/model/checked_key.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {
@@ -44,6 +45,69 @@ TEST(Format, AGuestKeepsItsCostsUntilItIsUpgraded) {
   ASSERT_EQ(raised.upgrade(spec_of(Format::kSecond)), "");
   raised.restore();
   EXPECT_EQ(cost_of_a_draw(raised), cost_of_a_draw(old) + 1);
+}
+
+TEST(Format, FromTheThirdOnAGuestMayPassOnAResultThatWasReplayed) {
+  const Sent relay{"/headers/201", "Idempotent-Replayed: true\r\n", "key"};
+  EXPECT_EQ(Driver("puppet", spec_of(Format::kSecond)).ask(relay).status, 200) << "it was refused";
+  Driver driver("puppet", spec_of(Format::kThird));
+  EXPECT_EQ(driver.ask(relay).status, 201);
+  Driver copy("puppet", spec_of(Format::kThird), driver.replica().export_state().value());
+  EXPECT_EQ(copy.ask(relay).status, 201);
+}
+
+// As a gateway passes it on that checks no token, and one that does.
+Sent bearing(const std::string& token, const std::string& key) {
+  return {.target = "/count", .key = key, .headers = "Authorization: Bearer " + token + "\r\n"};
+}
+Sent checked(const std::string& token, const std::string& key) {
+  return {.target = "/count", .key = CheckedKey::join(key, token)};
+}
+
+TEST(CallersToken, ARepeatGetsItsReplyThoughTheCheckHasBeenTurnedOnOrOff) {
+  Driver driver("puppet", spec_of(Format::kThird));
+  driver.ask(bearing("ours", "before"));
+  driver.ask(bearing("theirs", "foreign"));
+  driver.ask(checked("ours", "during"));
+  driver.restore();
+  EXPECT_TRUE(driver.ask(checked("ours", "before")).replayed);
+  EXPECT_TRUE(driver.ask(checked("rotated", "during")).replayed);
+  EXPECT_EQ(driver.ask(checked("ours", "foreign")).status, 422);
+  EXPECT_TRUE(driver.ask(bearing("ours", "during")).replayed);
+  EXPECT_EQ(driver.ask(bearing("theirs", "during")).status, 422);
+  EXPECT_EQ(driver.ask({.target = "/count", .key = "during"}).status, 422);
+  EXPECT_EQ(driver.ask(bearing("theirs", "before")).status, 422);
+}
+
+TEST(CallersToken, IsNotComparedIfItsHeaderIsIgnored) {
+  GuestSpec spec = spec_of(Format::kThird);
+  spec.ignored_headers = {"Authorization"};
+  Driver driver("puppet", spec);
+  driver.ask(checked("ours", "key"));
+  EXPECT_TRUE(driver.ask(bearing("signed anew", "key")).replayed);
+}
+
+TEST(CallersToken, ARepeatGetsTheReplyThatWasRecordedInTheSecondFormat) {
+  Driver driver("puppet", spec_of(Format::kSecond));
+  driver.ask(bearing("ours", "unchecked"));
+  driver.ask({.target = "/count", .key = "checked"});
+  driver.replica().raise_format(Format::kThird);
+  EXPECT_TRUE(driver.ask(bearing("ours", "unchecked")).replayed);
+  EXPECT_EQ(driver.ask(bearing("theirs", "unchecked")).status, 422);
+  EXPECT_TRUE(driver.ask(checked("ours", "checked")).replayed);
+}
+
+TEST(CallersToken, ARequestThatWaitsWhileTheFormatIsRaisedHasOneKeyOnEveryReplica) {
+  std::vector<Digest> hashes;
+  for (const bool restores : {false, true}) {
+    Driver driver("puppet", spec_of(Format::kSecond));
+    driver.send(bearing("ours", "key"));
+    driver.replica().raise_format(Format::kThird);
+    if (restores) driver.restore();
+    driver.run_for(10ms);
+    hashes.push_back(driver.snapshot());
+  }
+  EXPECT_EQ(hashes[0], hashes[1]);
 }
 
 }  // namespace

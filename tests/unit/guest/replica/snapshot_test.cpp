@@ -1,3 +1,4 @@
+#include "common/base/codec.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {
@@ -92,6 +93,23 @@ TEST(Scrub, AnInjectedBitIsFoundEvenWhereTheGuestWritesNext) {
   for (uint64_t byte = 0; byte < 1'300'000; byte += 10'007) {
     EXPECT_NE(hash_after(8 * byte), right) << byte;
   }
+}
+
+TEST(Scrubbing, FindsAFlippedBitOutsideThePagesOfAnIdleGuest) {
+  Driver driver("puppet");
+  driver.send({"/sleep/900000000"});
+  const SharedBytes waiting(encode(Sent{"/count", "100"}.input()));
+  driver.replica().deliver(100, driver.now(), waiting);
+  driver.run_for(1ms);
+  driver.snapshot();
+  driver.run_for(1ms);
+  driver.replica().skip_to(driver.now());
+  driver.replica().raise_format(Format::kThird);
+  EXPECT_TRUE(driver.replica().scrub(1));
+
+  const_cast<char&>(waiting.view().back()) ^= 1;
+  driver.replica().set_clocks({.slowdown = 1});
+  EXPECT_FALSE(driver.replica().scrub(1));
 }
 
 }  // namespace
