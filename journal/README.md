@@ -177,18 +177,32 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.
 - [A move that never came stopped its guest](a-move-that-never-came.md): only a new epoch ended the wait for one.
 - [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.
+- [A hop's allowance ran ahead without bound](a-hop-ran-ahead.md): replies piled up, and one guest's flood dated another's requests.
+- [A planned move refused uploads](a-move-refused-uploads.md): the new owner charged all that had waited at once.
+- [One tenant's calls stalled the gateway](calls-stalled-the-gateway.md): calls that fail at once, a partner that never ends, and calls that never end.
+- [A frame's date could have reversed bounds](reversed-bounds-of-a-frames-date.md): two readings of the clock, in either order.
 - [A hot standby killed the gateways](a-hot-standby-killed-the-gateways.md): a learner for a seat that was none, and nodes that believed every record.
+- [A tenant's JSON stalled the leader](a-tenants-json-stalled-the-leader.md): what a caller can make an admin port read, parse and print.
+- [A storm left guests paused](a-storm-left-guests-paused.md): a seat for which inputs wait is always replaced, and one tenant makes no storm.
 - [One host rolled a guest back to its birth](one-host-rolled-a-guest-back.md): a recovery checked a log against a later claim than the one it was chosen for.
 - [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
 - [One host killed its gateway](one-host-killed-its-gateway.md): proposals out of order tripped a check.
 - [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word.
+- [Failures of gateways suspended an honest guest](gateway-failures-suspended-a-guest.md): each change of gateway was charged as two slips.
+- [A gateway that was lost on a high rung cost that rung too](a-lost-gateway-cost-a-rung.md): the new gateway made every reply wait the rung out again.
 - [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
+- [The end of a long pause flooded the hosts](a-long-pause-flooded-the-hosts.md): each of its checkpoints copied all the inputs that waited.
 - [A refused upgrade and a crash lost confirmed commits](refused-upgrade-loses-a-payment.md): a charge that the journal did not record.
 - [An undone `--force` let one request halt the guest](undone-force-lets-a-request-halt-the-guest.md): two savepoints are needed at once.
 - [A held guest dropped inputs that had their 202](held-guest-drops-saved-inputs.md): only the gateway knows who may be refused.
 - [A guest that was never idle for a day hung its hosts](busy-day-hangs-the-host.md): a span that was cut to 24 hours.
 - [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
 - [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
+- [Behind HAProxy, a gateway's death made clients pay twice](haproxy-refuses-a-paid-stream.md)
+- [nginx sent a second request at a guest's word](nginx-obeyed-a-guests-redirect.md)
+- [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
+- [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)
+- [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md)
 - [A restore charged a partner twice](restore-charges-twice.md): a repeat rejoins the chain of seeds, and a slow call does not end it.
 - [A restore can still charge a timer's work twice](restore-charges-a-timer-twice.md): why a host cannot know what a timer is for.
 - [A calendar that stepped back undid a restore's 410](stepped-calendar-undoes-a-restores-410.md): the restore was dated by the present calendar.

@@ -40,7 +40,7 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
 
 void CommandHandler::remove(const Guest& guest) {
   parts_.shares.give_back(guest);
-  parts_.names.hold(guest.name(), guest.tenant());
+  parts_.names.hold(guest);
   parts_.state.remove(guest.id());
 }
 
@@ -59,7 +59,7 @@ void CommandHandler::move(const std::string& name, const GatewayId& gateway, Don
   parts_.actions.note(by, {.verb = "move", .subject = name, .detail = "to " + gateway.value});
   if (guest.assignment().gateway == gateway)
     return parts_.waiters.add(guest.id(), {}, std::move(done));
-  parts_.gateways.move(guest, gateway);
+  parts_.gateways.move(guest, gateway, Handover::Cause::kOrdered);
   parts_.waiters.add(guest.id(), {guest.assignment().epoch.value + 1}, std::move(done));
 }
 
