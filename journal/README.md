@@ -226,3 +226,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A tenant grew etcd](a-tenant-grew-etcd.md): a flag that the tests had and the manual lacked, and what a full etcd said.
 - [A standby was spent on a healthy seat](a-standby-was-spent-on-a-healthy-seat.md): a ready learner goes to the seat that is slow now.
 - [A diverged seat ignored the standby](a-diverged-seat-ignored-the-standby.md): a copy of 1 GiB, beside a replica that was ready.
+- [A move turned an approved payment into a 502](moved-call-fails-a-rust-relay.md): a header that only a repeated call brings.
+- [Turning a callers' token on or off refused identical repeats](new-token-refuses-old-repeats.md): the credentials followed the settings.
+- [A flipped bit in an idle guest's stack was not found](idle-stack-is-never-checked.md): scrubbing read only pages.
