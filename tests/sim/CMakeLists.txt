@@ -35,6 +35,8 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
 endforeach()
 add_test(NAME sim.etcd-older-than-upgrade
          COMMAND simulate --story etcd-older-than-upgrade --seeds 100)
+tercet_open_bug(large-guest-loses-two "inbound delivery pauses only briefly"
+                --story large-guest-loses-two --seeds 1)
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
 foreach(story rot-in-turn rot-meets-a-transfer restores-fail)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
@@ -51,7 +53,7 @@ add_test(NAME sim.standby-called-while-busy COMMAND simulate --large --first 103
 # In this one a standby is called on before it is built, and is then starved.
 add_test(NAME sim.standby-starves-once-called COMMAND simulate --large --first 103113 --seeds 1)
 add_test(NAME sim.large-learner-starves
-         COMMAND simulate --large --story learner-starves --first 7000001 --seeds 200)
+         COMMAND simulate --large --story learner-starves --first 7000001 --seeds 300)
 # In this one a guest with a long `delay` owes a 202 while delivery is paused.
 add_test(NAME sim.saved-in-a-pause COMMAND simulate --first 22142 --seeds 1)
 # In this one a disk rots, its host meets another fault, and only then does it restart.

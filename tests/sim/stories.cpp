@@ -208,6 +208,25 @@ uint64_t hung_disks(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
+// An open bug: the second loss comes before the next standby is ready.
+uint64_t large_guest_loses_two(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_roomy_setup(seed);
+  setup.large_guests = true;
+  make_guests_slow(setup, /*to_load=*/4s, 1ms);
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  await_standby(run, guest);
+  warm_up(run);
+  for (int loss = 0; loss < 2; ++loss) {
+    nemesis.kill(*seats_of(run, guest)[0], kForGood);
+    send_burst(run, 20, 500ms);
+    run.pass(500ms);
+    run.await("a new seat", 20s, [&] { return run.healthy(guest); });
+  }
+  return conclude(run, nemesis, 2s);
+}
+
 // A hot host that has two guests gives up its busiest, if that has a seat there.
 uint64_t hot_host_among_standbys(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
@@ -465,6 +484,7 @@ constexpr std::array kStories = {
     Story{"noisy-neighbour-calls", 0, noisy_neighbour_with_calls},
     Story{"noisy-standby", 0, noisy_standby},
     Story{"large-guest-fails-over", 0, large_guest_fails_over},
+    Story{"large-guest-loses-two", 0, large_guest_loses_two},
     Story{"hot-host", 0, hot_host_among_standbys},
     Story{"one-slow-host", 0, one_slow_host},
     Story{"slow-replicas", 0, slow_replicas},

@@ -50,6 +50,7 @@ Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
   }
   // A seat that diverged is rebuilt by copying, which is what a standby is there to spare its
   // guest.
+  // One that has yet to vote under a new gateway is only replaying, and will do so soon.
   const bool has_ready_standby =
       guest.assignment().standby && guest.standby.state == ReplicaState::kStandingBy;
   if (state == ReplicaState::kCatchingUp && guest.is(GuestState::kPaused) && has_ready_standby &&

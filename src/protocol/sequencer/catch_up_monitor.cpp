@@ -45,6 +45,7 @@ CatchUpMonitor::CatchUpMonitor(unsigned given_up)
 void CatchUpMonitor::carry_over(const CatchUpMonitor& as_standby) {
   seen_.cpu_time = as_standby.seen_.cpu_time;
   if (as_standby.invested_ > kCheapToRepeat) head_start_ = as_standby.invested_;
+  next_work_is_old_ = as_standby.due_ && head_start_ == 0ns;
 }
 
 void CatchUpMonitor::begin(RealTime now) {
@@ -63,6 +64,7 @@ void CatchUpMonitor::start_attempt(Index target) {
 
 void CatchUpMonitor::on_work(const Work& total, bool needed, RealTime now) {
   const Work before = std::exchange(seen_, total);
+  if (std::exchange(next_work_is_old_, false)) return;
   // A guest that keeps its hosts busy cannot be gained on. But it stops for the first input that
   // waits, so a replica that is needed has only to hold its ground until then.
   if (is_chasing() && !(needed && backlog_ <= *least_backlog_ + kMaxGap)) return;

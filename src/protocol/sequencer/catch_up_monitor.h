@@ -57,6 +57,7 @@ class CatchUpMonitor {
 
   int leniency_;
   Duration head_start_{};
+  bool next_work_is_old_ = false;  // The next report is mostly of what it did as a standby.
   std::optional<RealTime> due_;
   unsigned attempts_ = 0;
   Index target_ = kNoTarget;
