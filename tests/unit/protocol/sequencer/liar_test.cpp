@@ -22,6 +22,9 @@ class Gateway final : public Sequencer::Effects {
   size_t adopted = 0;
 };
 
+// GCC 12 crashes if this is written out in a member's initializer.
+GuestSpec some_guest() { return {.id = {1}}; }
+
 class OneLiar : public testing::Test {
  protected:
   static constexpr Index kSaved = 20;
@@ -96,7 +99,7 @@ class OneLiar : public testing::Test {
   Gateway gateway;
   Assignment assignment{
       .version = 1, .epoch = {2}, .seats = {member("a"), member("b"), member("c")}, .fresh = false};
-  Sequencer sequencer{{.id = {1}}, assignment, "the log key", {}, gateway};
+  Sequencer sequencer{some_guest(), assignment, "the log key", {}, gateway};
 
  private:
   Work work_;
