@@ -4,7 +4,9 @@
 
 #include "cluster/membership/keys.h"
 #include "cluster/membership/record_checks.h"
+#include "common/base/codec.h"
 #include "common/base/probe.h"
+#include "controller/core/seal.h"
 #include "controller/core/testimony.h"
 #include "controller/policy/evidence.h"
 #include "controller/policy/timings.h"
@@ -13,6 +15,10 @@ namespace tercet::controller {
 namespace {
 
 using namespace cluster;
+
+// All of it is hashed on the loop whenever any host has news. It is enough for 50 guests with the
+// longest settings.
+constexpr size_t kMostBytesOfAHost = 4 << 20;
 
 // An upgrade that was only ordered may well have taken over since.
 bool is_later(const GuestSpec& kept, const GuestRecord& record) {
@@ -30,6 +36,7 @@ KeptSpecs::KeptSpecs(const Context& context, const Mirror& mirror, FailureDetect
       mirror_(mirror),
       detector_(detector),
       state_(state),
+      modules_(modules),
       retriever_(context, detector, modules) {}
 
 void KeptSpecs::tick() {
@@ -53,7 +60,9 @@ void KeptSpecs::ask_hosts() {
     if (std::exchange(witness.reported, item.modified) != item.modified) {
       witness.guests.clear();
       const KeptRecord record = context_.read<KeptRecord>(item).value_or(KeptRecord{});
-      for (const KeptReplica& replica : record.replicas) witness.guests.insert(replica.guest);
+      for (const KeptReplica& replica : record.replicas) {
+        if (is_sealed(context_.seal_key, host, replica)) witness.guests.insert(replica.guest);
+      }
       witness.nonce = static_cast<uint64_t>(item.modified);
     }
     witness.has_answered = false;
@@ -68,9 +77,18 @@ void KeptSpecs::on_holdings(const HostId& from, const Holdings& holdings) {
   Witness& witness = found->second;
   if (witness.nonce != holdings.nonce || std::exchange(witness.has_answered, true)) return;
   witness.holdings.clear();
+  witness.modules_of_upgrades.clear();
   std::set<GuestId> reported = witness.guests;
+  size_t bytes = 0;
   for (const Holding& holding : holdings.replicas) {
-    if (reported.erase(holding.config.spec.id)) witness.holdings.push_back(holding);
+    if (!reported.erase(holding.config.spec.id)) continue;
+    bytes += encode(holding).size();
+    if (bytes > kMostBytesOfAHost) break;
+    witness.holdings.push_back(holding);
+    const std::optional<Upgrade>& upgrade = holding.config.spec.upgrade;
+    if (upgrade && std::ranges::count(holdings.modules, upgrade->to.module) > 0) {
+      witness.modules_of_upgrades.insert(upgrade->to.module);
+    }
   }
   has_news_ = true;
 }
@@ -92,11 +110,25 @@ void KeptSpecs::weigh() {
   for (auto& [id, by_host] : claims) {
     const Testimony testimony = weigh_claims(context_.seal_key, std::move(by_host));
     if (!testimony.is_proven) continue;
-    const GuestSpec& spec = newest_config(testimony.holdings).spec;
+    ReplicaConfig config = newest_config(testimony.holdings);
     const Guest* guest = state_.find(id);
-    if (!guest) unlisted_[id] = spec;
-    if (guest && is_later(spec, guest->record)) restore(*guest, spec);
+    if (!guest) {
+      unlisted_[id] = config.spec;
+      continue;
+    }
+    if (config.spec.upgrade && !may_go_on(config, *guest)) config.spec.upgrade.reset();
+    if (is_later(config.spec, guest->record)) restore(*guest, std::move(config.spec));
   }
+}
+
+// An upgrade whose module is nowhere has not begun, and never could. If the guest has been rebuilt
+// since, the rebuild has already judged that.
+bool KeptSpecs::may_go_on(const ReplicaConfig& config, const Guest& guest) {
+  if (guest.record.lineage.swaps >= config.lineage.swaps + kLeap) return false;
+  const std::string& module = config.spec.upgrade->to.module;
+  return modules_.has(module) || std::ranges::any_of(witnesses_, [&](const auto& item) {
+           return item.second.modules_of_upgrades.contains(module);
+         });
 }
 
 void KeptSpecs::restore(const Guest& guest, GuestSpec spec) {

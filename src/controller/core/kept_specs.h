@@ -37,12 +37,14 @@ class KeptSpecs {
     uint64_t nonce = 0;
     bool has_answered = false;
     RealTime asked_at = RealTime::min();
-    std::set<GuestId> guests;  // In that report.
+    std::set<GuestId> guests;  // Those that bear the seal in that report.
     std::vector<Holding> holdings;
+    std::set<std::string> modules_of_upgrades;  // Those that it has, of upgrades under way.
   };
 
   void ask_hosts();
   void weigh();
+  bool may_go_on(const ReplicaConfig& config, const Guest& guest);
   void restore(const Guest& guest, GuestSpec spec);
   void retrieve_modules();
 
@@ -50,6 +52,7 @@ class KeptSpecs {
   const cluster::Mirror& mirror_;
   FailureDetector& detector_;
   ClusterState& state_;
+  ModuleStore& modules_;
   ModuleRetriever retriever_;
   std::map<HostId, Witness> witnesses_;
   bool has_news_ = false;

@@ -37,7 +37,7 @@ void Stage::start_host(const std::string& id, uint32_t slots, const std::string&
       [&host](const auto& configs, const auto& tombstones) {
         host.configs = configs;
         ++host.updates;
-        host.agent->publish({.settled = tombstones});
+        host.agent->publish({host.kept, tombstones});
       },
       cluster::HostAgent::DiskReader{[&host] { return host.holdings; },
                                      [] { return std::vector<std::string>(); }},

@@ -46,6 +46,7 @@ class Stage : public testing::Test {
 
     std::vector<ReplicaConfig> configs;
     std::vector<Holding> holdings;
+    std::vector<KeptReplica> kept;
     uint32_t others_transfers = 0;
     size_t updates = 0;
     bool slow = false;

@@ -103,5 +103,13 @@ TEST_F(Upgrading, IsNotConfusedWithAnEarlierOneOfTheSameNumber) {
   EXPECT_EQ(record("shop").spec.upgrade.value().to.number, 2);
 }
 
+TEST_F(Upgrading, WithNoModuleIsRefusedWhileTheGuestRunsALaterRevisionThanEtcdKnows) {
+  upgrade_outcomes[shop.id] = {.number = 1, .nonce = 7};
+  wait(100ms);
+  const Answer answer = order("one", "");
+  ASSERT_TRUE(answer->has_value());
+  EXPECT_THAT(answer->value().error().message, HasSubstr("name its module"));
+}
+
 }  // namespace
 }  // namespace tercet::controller

@@ -1,0 +1,79 @@
+// A seat says that it keeps later settings than etcd has. Only the controllers' seal makes it so.
+#include "common/base/codec.h"
+#include "common/base/hash.h"
+#include "controller/core/seal.h"
+#include "unit/controller/core/stage.h"
+
+namespace tercet::controller {
+namespace {
+
+class LaterSettings : public Stage {
+ protected:
+  void SetUp() override {
+    start_cluster(3, 1, 1);
+    ASSERT_TRUE(deploy("shop"));
+    wait(1s);
+  }
+
+  static void upgrade(GuestSpec& spec) {
+    spec.first_revision = revision_of(spec);
+    spec.revision = 1;
+    spec.env = {"LATER=1"};
+  }
+  static void seal(const std::string& host, ReplicaConfig& config, Format format) {
+    config.seal = seal_of("", {host}, config, sha256(encode(config.spec)), format);
+  }
+  void keep(const std::string& id, const ReplicaConfig& config) {
+    Host& host = hosts.at(id);
+    host.holdings = {{config, std::nullopt, config.epoch, 9, true}};
+    host.kept = {KeptReplica::under(config)};
+    host.agent->publish({host.kept});
+    wait(2s);
+  }
+  uint64_t revision() { return record("shop").spec.revision; }
+};
+
+TEST_F(LaterSettings, AreTakenFromOneSeatUnderAWholeSeal) {
+  ReplicaConfig config = hosts.at("h1").configs.at(0);
+  upgrade(config.spec);
+  seal("h1", config, Format::kThird);
+  keep("h1", config);
+  EXPECT_EQ(record("shop").spec.env, config.spec.env);
+}
+
+TEST_F(LaterSettings, ThatOneSeatHasMadeUpAreNot) {
+  ReplicaConfig config = hosts.at("h1").configs.at(0);
+  upgrade(config.spec);
+  keep("h1", config);
+  EXPECT_EQ(revision(), 0u);
+}
+
+TEST_F(LaterSettings, UnderTheOlderSealNeedTwoSeats) {
+  ReplicaConfig config = hosts.at("h1").configs.at(0);
+  upgrade(config.spec);
+  seal("h1", config, Format::kSecond);
+  keep("h1", config);
+  EXPECT_EQ(revision(), 0u);
+  seal("h2", config, Format::kSecond);
+  keep("h2", config);
+  EXPECT_EQ(revision(), 1u);
+}
+
+TEST_F(LaterSettings, BringBackAnUpgradeUnderWayOnlyIfItsModuleIsToBeHad) {
+  ReplicaConfig config = hosts.at("h1").configs.at(0);
+  config.spec.first_revision = revision_of(config.spec);
+  Revision& next = config.spec.upgrade.emplace(revision_of(config.spec)).to;
+  next.number = 1;
+  next.module = to_hex(sha256("nowhere"));
+  seal("h1", config, Format::kThird);
+  keep("h1", config);
+  EXPECT_FALSE(record("shop").spec.upgrade);
+  next.module = config.spec.module;
+  ++config.version;
+  seal("h1", config, Format::kThird);
+  keep("h1", config);
+  EXPECT_TRUE(record("shop").spec.upgrade);
+}
+
+}  // namespace
+}  // namespace tercet::controller
