@@ -11,4 +11,4 @@ If the second failure comes first, the gateway [gives up a seat](two-hung-disks-
 
 **Tests.** `test_an_idle_guest_leaves_a_hung_disk_before_it_needs_it` in `cluster.hung_disks`, `HungDiskTest.ASeatThatCannotNoteASwapDoesNotBlockIt`, and the story `hung-disks`. The script's guest pauses for 0.2 s.
 
-**Cost.** A disk that stalls once for over a second may cost its host the seats of idle guests, as it already did those of busy ones.
+**Cost.** A disk that stalls once for over 2.5 s may cost its host the seats of idle guests. A shorter stall already cost it those of busy ones.

@@ -1,5 +1,6 @@
 """Disks hang, and report no error. Their hosts live on, and answer everything else."""
 
+import faults
 from harness import ClusterTest, fresh_key, request, wait_until
 
 
@@ -45,6 +46,17 @@ class DisksHang(ClusterTest):
         log = (self.cluster.folder / "logs" / f"{self.cluster.leader()}.log").read_text()
         self.assertRegex(log, "building a replica on h[456]")
         self.assertNotRegex(log, "building a replica on h[789]")
+
+    def test_a_standby_outlasts_a_short_stall_of_its_disk(self):
+        cluster = self.cluster
+        cluster.deploy("shop", "payments", "--on", "h1,h2,h3", "--memory-mib=512")
+        wait_until("it has a standby", lambda: cluster.guest("shop")["standby_state"] == "ready")
+        standby = cluster.guest("shop")["standby"]
+        with faults.injected(cluster, [standby], disk_delay_ms=2000):
+            self.await_shown(standby)
+        self.await_shown()
+        log = (cluster.folder / "logs" / f"{cluster.leader()}.log").read_text()
+        self.assertNotIn("giving up the standby", log)
 
     def test_a_guest_whose_disks_all_hang_is_not_said_to_serve(self):
         url = self.cluster.deploy("shop", "payments", "--on", "h1,h2,h3")

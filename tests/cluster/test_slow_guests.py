@@ -47,12 +47,17 @@ class SlowBuilds(ClusterTest):
         self.assertNotIn("did not start it", self.leaders_log())
 
     def test_a_learner_is_kept_while_it_replays_a_slow_request(self):
-        cluster = self.start(hosts=9)
         # With these, a learner is given seconds of work in one piece. On a schedule the guest would
         # be slowed for asking more than its hosts can do, by up to 45 times on busy cores.
-        url = cluster.deploy("shop", "payments", "--on", "h1,h2,h3", "--mips=10000", "--tick=50ms",
-                             "--grace=100ms", "--release=at-once")
-        slow = {"from": 0, "to": 1, "amount": 1, "work": 10_000_000_000}
+        self.lose_a_host_after(10_000_000_000, "--mips=10000", "--release=at-once")
+
+    def test_so_is_one_of_a_guest_on_a_schedule_that_its_hosts_can_keep(self):
+        self.lose_a_host_after(1_500_000_000)
+
+    def lose_a_host_after(self, work, *flags):
+        cluster = self.start(hosts=9)
+        url = cluster.deploy("shop", "payments", "--on", "h1,h2,h3", "--tick=50ms", "--grace=100ms", *flags)
+        slow = {"from": 0, "to": 1, "amount": 1, "work": work}
         keys = [fresh_key(), fresh_key()]
         for key in keys:
             saved = request("POST", url + "/transfer", slow, key | {"Prefer": "respond-async"})

@@ -22,13 +22,6 @@ Simulation::Setup draw_scheduled_setup(uint64_t seed) {
   return setup;
 }
 
-// For a story that holds that hosts without a fault are never late. A few seeds would ask for
-// snapshots faster than their disks write them, and then every host is.
-void let_disks_keep_up(Simulation::Setup& setup) {
-  Duration& age = setup.fleet.gateway.checkpoint_ages.checkpoint;
-  age = std::max(age, 4 * setup.fleet.pace.bulk);
-}
-
 // One telling of a seed.
 struct Telling {
   Telling(uint64_t seed, bool tracing, const Simulation::Setup& setup)
@@ -46,6 +39,24 @@ struct Telling {
   const std::vector<Machine*> seats = seats_of(run, guest);
   Random delays = run.random.fork();  // So that the clients do not depend on what is drawn here.
 };
+
+// For a story that holds that hosts without a fault are never late. A few seeds ask for snapshots
+// faster than their disks write them, and then every host is. A scene is changed only if it slips,
+// refuses or finds a seat slow under `load`, with no fault at all.
+template <class Load>
+void let_disks_keep_up(uint64_t seed, Simulation::Setup& setup, Load load) {
+  Duration& age = setup.fleet.gateway.checkpoint_ages.checkpoint;
+  const Duration enough = 4 * setup.fleet.pace.bulk;
+  if (age >= enough) return;
+  Telling faultless(seed, /*tracing=*/false, setup);
+  const auto version = [&] {
+    return faultless.run.census.find(faultless.guest)->assignment.version;
+  };
+  const uint64_t before = version();
+  load(faultless);
+  const GuestCounters counters = faultless.run.report_of(faultless.guest).value().counters;
+  if (counters.slips > 0 || counters.refused > 0 || version() != before) age = enough;
+}
 
 // Compares the tellings of one seed.
 class Comparison {
@@ -182,13 +193,23 @@ uint64_t compare_slips(uint64_t seed, bool tracing, bool has_straggler) {
 
 uint64_t one_slow_host(uint64_t seed, bool tracing) {
   Comparison comparison(seed, tracing);
+  const auto send_a_round = [](Telling& telling) {
+    const Duration span = telling.run.random.spread(300ms, 1s);
+    telling.observer.start_closed_loop(10);
+    telling.run.clients.send(telling.guest, kTallyCall, 0, {});
+    telling.run.clients.send(telling.guest, kTallyPrint, 0, {.asks_saved = true});
+    telling.send_traffic(span);
+    telling.run.pass(span);
+  };
   const auto observe = [&](std::optional<size_t> slow_seat) {
     comparison.narration.say("WITH SEAT {} SLOW", slow_seat ? std::to_string(*slow_seat) : "none");
     // With no host to move to, a replica that falls past the bound rightly pauses delivery.
     Simulation::Setup setup = draw_scheduled_setup(seed);
-    let_disks_keep_up(setup);
     const bool has_spare = seed % 3 != 0;
     if (!has_spare) setup.fleet.hosts = 3;
+    let_disks_keep_up(seed, setup, [&](Telling& faultless) {
+      for (int round = 0; round < 3; ++round) send_a_round(faultless);
+    });
     Telling telling(seed, tracing, setup);
     constexpr std::array kDelays = {&Nemesis::pause, &Nemesis::slow_cpu, &Nemesis::slow_disk,
                                     &Nemesis::slow_network, &Nemesis::stall_guests};
@@ -196,12 +217,7 @@ uint64_t one_slow_host(uint64_t seed, bool tracing) {
       const Duration lasts = telling.delays.spread(10ms, has_spare ? 3s : 400ms);
       if (slow_seat)
         (telling.nemesis.*telling.delays.pick(kDelays))(*telling.seats[*slow_seat], lasts);
-      const Duration span = telling.run.random.spread(300ms, 1s);
-      telling.observer.start_closed_loop(10);
-      telling.run.clients.send(telling.guest, kTallyCall, 0, {});
-      telling.run.clients.send(telling.guest, kTallyPrint, 0, {.asks_saved = true});
-      telling.send_traffic(span);
-      telling.run.pass(span);
+      send_a_round(telling);
     }
     Observation seen = comparison.conclude(telling, 500ms);
     if (!seen.charges.empty()) {
@@ -313,8 +329,13 @@ uint64_t same_refusals(uint64_t seed, bool tracing) {
 uint64_t passing_queue(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.gateway.reply_timeout = 10s;
-  let_disks_keep_up(setup);
   setup.spec.mips = 4;  // So a thousand rounds take about 2 ms.
+  let_disks_keep_up(seed, setup, [](Telling& faultless) {
+    for (int request = 0; request < 250; ++request) {
+      faultless.run.clients.send(faultless.guest, kTallyCompute, 5000, {});
+      faultless.run.pass(faultless.run.random.between(10ms, 35ms));
+    }
+  });
   Telling telling(seed, tracing, setup);
   Simulation& run = telling.run;
   for (int request = 0; request < 250; ++request) {

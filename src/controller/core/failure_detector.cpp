@@ -210,6 +210,7 @@ void FailureDetector::greet(Connection& connection, const Hello& hello) {
 
 void FailureDetector::hear(Member& member, const Heartbeat& heartbeat) {
   const RealTime now = context_.loop.now();
+  if (member.leaving != heartbeat.leaving) member.leaving_changed_at = now;
   member.leaving = heartbeat.leaving;
   member.hung_up = false;
   if (heartbeat.revision >= member.owed) {

@@ -52,6 +52,8 @@ class Health {
   bool is_overdue(const HostId& host) const { return status_of(host).overdue; }
   // By its own word, which can cost it only its own replicas.
   bool has_hung_disk(const HostId& host) const { return status_of(host).leaving; }
+  // When it last began or ceased to say so.
+  RealTime disk_changed_at(const HostId& host) const { return status_of(host).leaving_changed_at; }
   // Its heartbeat is overdue. In a storm that says too little, and it must have stopped.
   bool is_silent(const HostId& host) const;
   // Its heartbeats have lately shown that it has more to do than it can. Or, in a storm, they have

@@ -33,6 +33,10 @@ placement::Penalty rank_host(const Observation& seen, const Guest& guest,
                              const placement::Replacement& replacement, bool urgent, Place place) {
   const Suspicion suspicion = seen.health.suspicion(place, guest.tenant(), seen.now);
   if (suspicion >= Suspicion::kPresent && !urgent) return std::nullopt;
+  if (suspicion == Suspicion::kHungDisk && replacement.leaving &&
+      seen.health.has_hung_disk(seen.fleet.host(*replacement.leaving).id)) {
+    return std::nullopt;
+  }
   if (guest.has_forgotten(seen.fleet.host(place).id)) return std::nullopt;
   // Not in a calm, or a tenant could herd others' replicas by straining hosts.
   const bool is_strained =

@@ -21,6 +21,7 @@ struct NodeStatus {
   bool overdue = false;
   bool hung_up = false;  // Its link closed, and it has not been heard since.
   bool leaving = false;
+  RealTime leaving_changed_at;
   RealTime up_since;
   RealTime heard_at;
   NodeLoad load;

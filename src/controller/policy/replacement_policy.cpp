@@ -243,7 +243,8 @@ SeatAction decide_with_learner(const Observation& seen, const Guest& guest,
 bool is_at_rest(const Observation& seen, const Guest& guest, const ReplacementHistory& history) {
   const Assignment& assignment = guest.assignment();
   const auto votes = [&](const Member& seat) {
-    return guest.replica_on(seat.host).state == ReplicaState::kVoting;
+    return guest.replica_on(seat.host).state == ReplicaState::kVoting &&
+           !seen.health.has_hung_disk(seat.host);
   };
   return !assignment.fresh && !assignment.learner && std::ranges::all_of(assignment.seats, votes) &&
          neediest_seat(seen, guest).need == Need::kNone &&

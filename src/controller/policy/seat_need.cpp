@@ -27,6 +27,22 @@ bool is_held_up(const Guest& guest) {
          });
 }
 
+// An idle seat has no lag, so only its host knows that its disk hangs, and the guest need not wait
+// to find out. But if all hang, other hosts are likely to be no better, and none could be filled.
+bool should_leave_hung_disks(const Observation& seen, const Guest& guest) {
+  const std::vector<Member>& seats = guest.assignment().seats;
+  size_t hung = 0;
+  RealTime changed_at;
+  for (const Member& seat : seats) {
+    hung += seen.health.has_hung_disk(seat.host);
+    changed_at = std::max(changed_at, seen.health.disk_changed_at(seat.host));
+  }
+  const bool is_pressing = hung > 1 || guest.is(GuestState::kPaused);
+  return hung < seats.size() &&
+         seen.now - changed_at >=
+             (is_pressing ? timings::kTwoHungDisksConfirmed : timings::kOneHungDiskConfirmed);
+}
+
 Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
   const auto [state, since] = guest.replica_on(seat);
   const Duration lasted = seen.now - since;
@@ -34,8 +50,7 @@ Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
   const bool vacated =
       std::ranges::find(guest.assignment().seats, seat, &Member::host)->is_vacated();
   if (state == ReplicaState::kDown || vacated || !leaving) return Need::kDown;
-  // An idle seat has no lag, so only its host knows. The guest need not wait to find out.
-  if (seen.health.has_hung_disk(seat)) {
+  if (seen.health.has_hung_disk(seat) && should_leave_hung_disks(seen, guest)) {
     return guest.is(GuestState::kPaused) ? Need::kAwaited : Need::kSlow;
   }
   if (is_held_up(guest) && seen.health.is_overdue(seat)) return Need::kAwaited;

@@ -21,6 +21,11 @@ bool is_misplaced(const Observation& seen, const Guest& guest) {
          (seen.health.is_down(host) && guest.standby.state == ReplicaState::kDown);
 }
 
+bool has_long_hung(const Observation& seen, const HostId& host) {
+  return seen.health.has_hung_disk(host) &&
+         seen.now - seen.health.disk_changed_at(host) > timings::kStandbyPatience;
+}
+
 bool is_untroubled(const Observation& seen, const Guest& guest) {
   const auto votes = [&](const Member& seat) {
     return guest.replica_on(seat.host).state == ReplicaState::kVoting;
@@ -58,8 +63,7 @@ bool should_drop_standby(const Observation& seen, const Guest& guest) {
   if (!guest.assignment().standby) return false;
   if (is_misplaced(seen, guest)) return true;
   return is_untroubled(seen, guest) &&
-         (!needs_standby(guest) ||
-          seen.health.has_hung_disk(guest.assignment().standby->member.host) ||
+         (!needs_standby(guest) || has_long_hung(seen, guest.assignment().standby->member.host) ||
           has_lasted(seen, guest, ReplicaState::kDown, timings::kStandbyPatience) ||
           has_lasted(seen, guest, ReplicaState::kStalled, timings::kStandbyPatience));
 }

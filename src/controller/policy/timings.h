@@ -121,6 +121,10 @@ constexpr Duration kStandbyRetry = 1s;
 constexpr Duration kStandbyHeadStart = 100ms;
 // A standby that has stalled is kept this long. It may recover, and another costs a whole snapshot.
 constexpr Duration kStandbyPatience = 10s;
+// When all disks stall together, their hosts say so up to a second apart if they are idle, and a
+// fifth of a second if not. One hung seat holds nobody up, so it can wait to see the difference.
+constexpr Duration kOneHungDiskConfirmed = 1500ms;
+constexpr Duration kTwoHungDisksConfirmed = 250ms;
 // A host repeats what it says of its transfers every second, unless it is gone.
 constexpr Duration kTransfersRemembered = 2500ms;
 

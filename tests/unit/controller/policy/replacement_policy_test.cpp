@@ -50,7 +50,10 @@ struct Shop : PaperCluster {
     strain(1);
     seat(1, kDown);
   }
-  void hang(int number) { status_of(host(number)).leaving = true; }
+  void hang(int number, Duration lasted = 2s) {
+    status_of(host(number)).leaving = true;
+    status_of(host(number)).leaving_changed_at = now - lasted;
+  }
   void vacate_h1() { guest.record.assignment.seats[0].address.clear(); }
 
   Guest& guest = add_guest({1, 2, 3});
@@ -102,6 +105,11 @@ TEST(ReplacementPolicy, LeavesAndAvoidsAHostWhoseDiskHangs) {
   expect({
       {"an idle seat",        "h4 for slow h1",    [](Shop& s) { s.hang(1); }},
       {"a paused guest",      "h4 for awaited h1", [](Shop& s) { s.hang(1); s.seat(1, kCatchingUp); s.guest.report->state = GuestState::kPaused; }},
+      {"for a moment",        "wait",              [](Shop& s) { s.hang(1, 1s); }},
+      {"two",                 "h4 for slow h1",    [](Shop& s) { s.hang(1, 250ms); s.hang(2, 250ms); }},
+      {"all three",           "wait",              [](Shop& s) { for (int n : {1, 2, 3}) s.hang(n); s.guest.report->state = GuestState::kPaused; }},
+      {"the last to recover", "wait",              [](Shop& s) { s.hang(1, 1min); s.status_of(s.host(2)).leaving_changed_at = s.now; }},
+      {"paused, every spare", "room for awaited h1", [](Shop& s) { for (int n : {1, 4, 5, 6, 7}) s.hang(n); s.guest.report->state = GuestState::kPaused; }},
       {"a spare",             "h5 for down h1",    [](Shop& s) { s.hang(4); s.seat(1, kDown); }},
       {"every spare",         "room for slow h1",  [](Shop& s) { for (int n : {1, 4, 5, 6, 7}) s.hang(n); }},
   });
