@@ -80,6 +80,9 @@ struct Assignment {
   // Every node knows it, so the log and the state may use it.
   Format format = Format::kFirst;
   Takeover takeover;
+  // The `named_in` of a learner that other guests' learners are waiting for. It takes its seat as
+  // soon as it is ready, although the leaver may yet recover. It is set from format 3.
+  uint64_t hurried_learner = 0;
 
   std::vector<HostId> seat_hosts() const {
     std::vector<HostId> hosts;
@@ -97,7 +100,7 @@ struct Assignment {
 
   bool operator==(const Assignment&) const = default;
   TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, gateway_machine, seats, learner,
-                standby, fresh, forced, forgotten, format, takeover)
+                standby, fresh, forced, forgotten, format, takeover, hurried_learner)
 };
 
 enum class ReplicaState : uint8_t {

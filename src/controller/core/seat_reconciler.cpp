@@ -252,8 +252,30 @@ void SeatReconciler::apply(const Guest& guest, const KeepAsStandby&) {
 
 void SeatReconciler::apply(const Guest& guest, const SeekRoom& seek) {
   unplaced_[guest.id()] = seek.wanted;
+  hurry_learners_ahead_of(guest, seek.wanted);
   if (const auto goal = room_to_make(state_.observe(health_), guest, seek.wanted)) {
     defragmenter_.ask(guest.tenant(), *goal);
+  }
+}
+
+// Two guests may share only one host, so those that leave the same host for the same spare one must
+// do so in turn. A learner that waits for its leaver to recover until the last moment would leave
+// the next no time for a long build.
+void SeatReconciler::hurry_learners_ahead_of(const Guest& guest, const SeatNeed& wanted) {
+  constexpr uint16_t kLongBuildMib = 16;
+  if (wanted.need < Need::kSlow || !guest.report || guest.report->snapshot_mib < kLongBuildMib)
+    return;
+  for (const GuestId id : state_.fleet().guests_on(wanted.seat)) {
+    const Guest& ahead = *state_.find(id);
+    const std::optional<Learner>& learner = ahead.assignment().learner;
+    if (!learner || learner->replaces != wanted.seat ||
+        ahead.assignment().format < Format::kThird ||
+        ahead.assignment().hurried_learner == learner->named_in) {
+      continue;
+    }
+    Assignment assignment = ahead.assignment();
+    assignment.hurried_learner = learner->named_in;
+    reassign(ahead, std::move(assignment));
   }
 }
 

@@ -48,6 +48,7 @@ class SeatReconciler {
   void apply(const Guest& guest, const seat_action::DropLearner&);
   void apply(const Guest& guest, const seat_action::KeepAsStandby&);
   void apply(const Guest& guest, const seat_action::SeekRoom& seek);
+  void hurry_learners_ahead_of(const Guest& guest, const SeatNeed& wanted);
   void reassign(const Guest& guest, Assignment assignment);
 
   const cluster::Context& context_;

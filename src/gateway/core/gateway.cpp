@@ -30,6 +30,11 @@ Gateway::Gateway(Loop& loop, Network& network, GatewayOptions options)
       if (guest.frontend->sequencer().on_link_lost(member, loop_.now())) request_poll(id);
     }
   };
+  handler.on_doubted = [this](const Member& member) {
+    for (auto& [id, guest] : guests_) {
+      if (guest.frontend->sequencer().on_link_doubted(member)) request_poll(id);
+    }
+  };
   links_ = std::make_unique<HostLinks>(loop, network, std::move(handler));
 }
 

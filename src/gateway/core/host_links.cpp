@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kSweepPeriod = 500ms;
 // So a host has 2.5 s to answer a ping, which is clear of the bound on its replicas' gap.
 constexpr unsigned kPingAfterSweeps = 1;
+// Its seats then have 2 s to be replaced, before the link is closed and they are down.
+constexpr unsigned kDoubtAfterSweeps = 2;
 constexpr unsigned kCloseAfterSweeps = 6;
 
 }  // namespace
@@ -97,6 +99,7 @@ void HostLinks::close(Channel& channel) {
 
 void HostLinks::sweep() {
   std::vector<Channel*> finished;
+  std::vector<Member> doubted;
   for (auto& [member, channel] : channels_) {
     if (++channel.silent_sweeps > kCloseAfterSweeps) {
       TERCET_PROBE("gateway: closed a silent link");
@@ -105,9 +108,11 @@ void HostLinks::sweep() {
       finished.push_back(&channel);
     } else if (channel.silent_sweeps > kPingAfterSweeps) {
       send_frame(channel);
+      if (channel.silent_sweeps == kDoubtAfterSweeps + 1) doubted.push_back(member);
     }
   }
   for (Channel* channel : finished) close(*channel);
+  for (const Member& member : doubted) handler_.on_doubted(member);
   sweeper_->set(loop_.now() + kSweepPeriod);
 }
 

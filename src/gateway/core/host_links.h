@@ -21,6 +21,8 @@ class HostLinks {
         on_message;
     // Every session on that link is over.
     std::function<void(const Member&)> on_lost;
+    // The host has left a ping unanswered for half a second.
+    std::function<void(const Member&)> on_doubted;
   };
 
   HostLinks(Loop& loop, Network& network, Handler handler);

@@ -18,8 +18,10 @@ constexpr Duration kPeriodPerCut = 2s;
 constexpr Duration kBurst = kAllowance / 3;
 constexpr Duration kRecent = 512ms;
 constexpr Duration kCalm = 3s;
-// By then a limit has grown to thousands of times the last capacity.
+// By then a limit has grown to hundreds of times the last capacity,
 constexpr int kPeriodsOfGrowth = 4;
+// and by then beyond any load. One that stopped short of its guest's load would never be lifted.
+constexpr int kPeriodsToNoLimit = 6;
 
 // Hosts with this much of a queue are flat out, and one that lasts twice as long has stood.
 constexpr Duration kShortestQueue = kAllowance / 8;
@@ -55,7 +57,7 @@ bool Throttle::admits(VirtualTime now) {
 void Throttle::refill(VirtualTime now) {
   if (now <= limit_->filled_at) return;
   const double periods = std::min<double>(
-      to_seconds(now - limit_->since) / to_seconds(limit_->period), kPeriodsOfGrowth);
+      to_seconds(now - limit_->since) / to_seconds(limit_->period), kPeriodsToNoLimit);
   const double rate = limit_->first_rate * std::pow(kUtilisation, -periods * periods * periods);
   const Duration elapsed = now - std::exchange(limit_->filled_at, now);
   const double most = 1 + rate * to_seconds(std::max(kBurst, timing_.tick));

@@ -30,6 +30,8 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
     change.left.set(slot);
   }
   is_fresh_ = assignment.fresh;
+  is_hurried_ = assignment.learner && assignment.hurried_learner != 0 &&
+                assignment.hurried_learner == assignment.learner->named_in;
 
   order_.clear();
   const Slots seats_before = std::exchange(quorum_, {}).seats;
@@ -302,7 +304,7 @@ void ProgressTracker::note_unsaved(std::optional<RealTime> sealed_at) {
 }
 
 bool ProgressTracker::leaver_may_recover(RealTime now) const {
-  return all_seats_vote() && !is_held_up(now) &&
+  return !is_hurried_ && all_seats_vote() && !is_held_up(now) &&
          state_by_lag(leaver_, now) == ReplicaState::kSlow &&
          stalls_[leaver_].may_pass(lag(leaver_, now), now);
 }

@@ -150,6 +150,7 @@ class ProgressTracker {
   PerSlot<Arrears> arrears_;
   HoldUpWatch hold_ups_;
   bool is_fresh_ = false;
+  bool is_hurried_ = false;  // See Assignment::hurried_learner.
 };
 
 }  // namespace tercet::protocol

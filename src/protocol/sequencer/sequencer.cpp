@@ -110,6 +110,18 @@ void Sequencer::receive(const HostId& from, Session session, ToSequencer message
              message);
 }
 
+// An idle seat has no lag. It would go from voting to down when its link is closed, and the guest
+// would be paused for all of its learner's build. An empty entry makes it slow in time.
+bool Sequencer::on_link_doubted(const Member& member) {
+  const auto slot = tracker_.find(member.host);
+  if (!slot || tracker_[*slot].member() != member || !tracker_.is_seat(*slot) ||
+      !tracker_[*slot].is_admitted() || tracker_[*slot].executed() < log_.last()) {
+    return false;
+  }
+  wants_entry_after_ = log_.last();
+  return true;
+}
+
 bool Sequencer::on_link_lost(const Member& member, RealTime now) {
   const auto slot = tracker_.find(member.host);
   if (!slot || tracker_[*slot].member() != member) return false;
@@ -217,6 +229,7 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
     return round_up(log_.note(index).when + 1ns, timing_.tick);
   };
   if (!unannounced_.empty()) return tick_after(unannounced_.front().batch);
+  if (wants_entry_after_ == log_.last()) return tick_after(log_.last());
 
   VirtualTime anchor = checkpointer_.due(takes_checkpoints()).value_or(VirtualTime::max());
   const auto cover = [&](std::optional<VirtualTime> time) {

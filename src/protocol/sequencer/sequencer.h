@@ -58,6 +58,8 @@ class Sequencer {
   void receive(const HostId& from, Session session, ToSequencer message, RealTime now);
   // False if this guest has no replica there.
   bool on_link_lost(const Member& member, RealTime now);
+  // That host has been silent for a while. True if the guest needs a poll for that.
+  bool on_link_doubted(const Member& member);
 
   // Does whatever is due, sealing apart. Call it after the events above, and at next_wake().
   void poll(Now now);
@@ -163,6 +165,7 @@ class Sequencer {
   std::optional<Recovery> recovery_;  // Until the epoch has begun,
   Index epoch_start_ = 0;             // with this entry.
   VirtualTime inherited_until_ = VirtualTime::min();
+  std::optional<Index> wants_entry_after_;
   Index commit_index_ = 0;
 
   EpochClock clock_;

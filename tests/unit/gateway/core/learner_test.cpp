@@ -88,6 +88,34 @@ TEST_F(Learners, ThatAreGivenUpLeaveALeaverThatHasGoneToBeFoundOut) {
   EXPECT_TRUE(reaches(GuestState::kPaused));
 }
 
+TEST_F(Learners, WaitForASlowSeatToRecoverUnlessOthersWaitForThem) {
+  world.scheduler.run_for(10s);
+  machines[0].process->loop.pause_for(10s);
+  call();
+  world.scheduler.run_for(300ms);
+  machines[3].host->set_replica_configs({{spec, assignment.epoch, 5}});
+  change([](Assignment& next) { next.learner = {member(3), member(0).host, 5}; });
+  change([](Assignment& next) { next.hurried_learner = 4; });
+  world.scheduler.run_for(500ms);
+  EXPECT_FALSE(report().wants_swap);
+  change([](Assignment& next) { next.hurried_learner = 5; });
+  world.scheduler.run_for(100ms);
+  EXPECT_TRUE(report().wants_swap);
+}
+
+TEST_F(Learners, TakeAnIdleSeatOfASilentHostBeforeItIsDown) {
+  call();
+  world.scheduler.run_for(10s);
+  machines[0].process->loop.pause_for(1min);
+  ASSERT_TRUE(comes_to(
+      [](const GuestReport& now) { return now.replicas[0].state != ReplicaState::kVoting; }));
+  ASSERT_EQ(report().replicas[0].state, ReplicaState::kSlow);
+  change([](Assignment& next) { next.learner = {member(3), member(0).host}; });
+  time_to_build();
+  EXPECT_EQ(report().replicas[0].state, ReplicaState::kSlow);
+  EXPECT_EQ(report().state, GuestState::kServing);
+}
+
 class FarLearners : public Learners {
  protected:
   void SetUp() override {

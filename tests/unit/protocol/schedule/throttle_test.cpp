@@ -162,5 +162,19 @@ TEST(BacklogJudge, RefusesForAQueueOnlyOnceOneHasStoodAndThenAtOnceForAWhile) {
   EXPECT_FALSE(refuses(true, true));
 }
 
+TEST(Throttle, TheDeepestCutOfAQuietGuestGrowsUntilNoLoadIsRefused) {
+  const Timing timing;
+  Throttle throttle(timing);
+  VirtualTime now{1min};
+  throttle.cut(kCutShares.front(), 0, false, now);
+  int refused = 0;
+  for (const VirtualTime end = now + 15s; now < end; now += timing.tick) {
+    refused = 0;
+    for (int request = 0; request < 80; ++request) refused += !throttle.admits(now);
+  }
+  EXPECT_EQ(refused, 0) << "of 10,000 a second";
+  EXPECT_LE(throttle.lifts_at({}), now);
+}
+
 }  // namespace
 }  // namespace tercet::protocol
