@@ -25,6 +25,8 @@ std::string show(const T& value) {
   if constexpr (
       requires { value.value.size(); } || requires { value.value + 1; }) {
     return fmt::format("{}", value.value);
+  } else if constexpr (requires { T::kFormat; }) {
+    return show(value.value);
   } else if constexpr (std::is_enum_v<T>) {
     return std::to_string(static_cast<int>(value));
   } else if constexpr (std::is_integral_v<T>) {

@@ -41,14 +41,30 @@ struct Learner {
   TERCET_FIELDS(member, replaces, named_in)
 };
 
+// How far a guest's log is known to be saved. Logs are ordered as these are.
+struct SavedMark {
+  Epoch epoch;  // Of the entry.
+  Index index = 0;
+
+  auto operator<=>(const SavedMark&) const = default;
+  TERCET_FIELDS(epoch, index)
+};
+
 // What the controller tells an epoch's gateway of how the guest came to it. It is set from
 // format 3.
 struct Takeover {
   // No host or tenant can have brought it about, so the guest's debt does not grow by it.
   bool is_excused = false;
+  // By the word of earlier gateways. A shorter log is adopted only in a forced recovery.
+  SavedMark saved;
+  // The last gateway stopped sealing there, with every seat voting. See
+  // GuestReport::is_handed_over.
+  bool is_clean = false;
+  // How much of the longest pause is left for waiting on a seat that is slow to answer.
+  Duration third_seat_wait{};
 
   bool operator==(const Takeover&) const = default;
-  TERCET_FIELDS(is_excused)
+  TERCET_FIELDS(is_excused, saved, is_clean, third_seat_wait)
 };
 
 struct Assignment {
@@ -184,11 +200,14 @@ struct GuestReport {
   bool is_restoring = false;   // It came from a backup, and takes no input yet.
   bool has_snapshots = false;  // Every seat has stored one, so no replica will start from genesis.
   Since<Format::kSecond, uint64_t> crashes;
+  Since<Format::kThird, SavedMark> saved;
+  // The gateway seals no more, since the guest is to move. Its whole log is saved, and all vote.
+  Since<Format::kThird, bool> is_handed_over;
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby,
                 snapshot_mib, wants_swap, slips, slip_debt, deadline, rung, slowdown, slowed_for,
                 straggler_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
-                settled_upgrade, crashes)
+                settled_upgrade, crashes, saved, is_handed_over)
 };
 
 }  // namespace tercet

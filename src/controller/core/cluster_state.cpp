@@ -230,7 +230,10 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
     guest.standby = {.since = context_.loop.now()};
   }
   if (assignment.epoch != record.assignment.epoch) {
-    if (assignment.format >= Format::kThird) assignment.takeover = takeover;
+    if (assignment.format >= Format::kThird) {
+      assignment.takeover = takeover;
+      if (!assignment.forced) assignment.takeover.saved = guest.saved();
+    }
     record.epoch_nonce = draw_nonce();
     record.rebuilds_before_epoch = record.rebuilds;
     guest.epoch_since = context_.loop.now();

@@ -95,7 +95,7 @@ void GatewayReconciler::apply(const Handover& handover) {
   context_.log(fmt::format("{}: from {} to {}, {}", guest.name(), guest.assignment().gateway,
                            handover.to, describe(handover.cause)));
   if (handover.cause == Cause::kCutOff) rebalancer_.on_gateway_cut_off(guest.assignment().gateway);
-  state_.hand_over(guest.id(), handover.to, {.is_excused = handover.is_excused()});
+  state_.hand_over(guest.id(), handover.to, describe_takeover(state_.observe(health_), handover));
 }
 
 }  // namespace tercet::controller

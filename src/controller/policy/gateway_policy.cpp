@@ -125,6 +125,20 @@ std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& t
   return choose_among(seen, GatewayForecast(seen), gateways, tenant, seats);
 }
 
+// A broken host that has an input can deny it, so the seat that is slow to answer may hold the only
+// other copy. A host that the controller misses too is more likely dead, and must be replaced.
+Takeover describe_takeover(const Observation& seen, const Handover& handover) {
+  const Guest& guest = seen.guests.at(handover.guest);
+  const GuestReport* report = guest.current_report();
+  const bool are_all_heard =
+      std::ranges::none_of(guest.assignment().seats,
+                           [&](const Member& seat) { return seen.health.is_overdue(seat.host); });
+  const Duration outage = seen.health.silence_of(guest.assignment().gateway, seen.now);
+  return {.is_excused = handover.is_excused(),
+          .is_clean = report && report->is_handed_over.value,
+          .third_seat_wait = are_all_heard ? std::max(0ns, timings::kThirdSeatWait - outage) : 0ns};
+}
+
 std::optional<Handover> review_gateway(const Observation& seen, const Guest& guest) {
   if (!guest.current_report() || seen.now - guest.epoch_since < timings::kRecoveryGrace) {
     return std::nullopt;

@@ -33,6 +33,9 @@ struct Handover {
   bool operator==(const Handover&) const = default;
 };
 
+// What the next gateway is told, but for how far the log is saved.
+Takeover describe_takeover(const Observation& seen, const Handover& handover);
+
 struct OrphanPlan {
   std::vector<Handover> handovers;
   RealTime ask_again_at = RealTime::max();  // Or when a gateway changes.

@@ -58,6 +58,9 @@ struct Guest {
   const GuestReport* current_report() const {
     return report && report->version == assignment().version ? &*report : nullptr;
   }
+  SavedMark saved() const {
+    return std::max(assignment().takeover.saved, report ? report->saved.value : SavedMark{});
+  }
   bool is_where_the_operator_put_it() const {
     return record.chosen_hosts && record.lineage.swaps == 0;
   }

@@ -84,6 +84,9 @@ class Health {
 
   // It is up, and is not shutting down.
   bool is_available(const GatewayId& gateway) const;
+  Duration silence_of(const GatewayId& gateway, RealTime now) const {
+    return now - status_of(gateway).heard_at;
+  }
   bool is_leaving(const GatewayId& gateway) const { return status_of(gateway).leaving; }
   // It has registered, and has not yet had its chance to call.
   bool is_expected(const GatewayId& gateway) const;

@@ -142,6 +142,9 @@ constexpr Duration kRateWindow = 1500ms;
 constexpr Duration kRatesKnown = 2 * kRateWindow;
 // A gateway finishes what is in flight well within this, unless the request to do so was lost.
 constexpr Duration kQuiesceLimit = 2s;
+// From the loss of a gateway, the next waits this long for a third seat. That leaves half of the
+// longest pause for replacing the seat.
+constexpr Duration kThirdSeatWait = 1s;
 // A gateway has this long to recover a guest, or to reach a host that has come back, before it is
 // blamed for not doing so.
 constexpr Duration kRecoveryGrace = 3s;

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kUnsealedPatience = 2s;
 // A guest may put its replies off for long, and its new inputs wait meanwhile.
 constexpr Duration kDrainPatience = 500ms;
+// And then for the last entries to be saved.
+constexpr Duration kSavingPatience = 100ms;
 // A tick that comes this late is no mere lack of CPU, which a tenant could bring about.
 constexpr Duration kFreeze = 200ms;
 constexpr size_t kBulkBytes = 64 << 10;
@@ -186,7 +188,18 @@ void GuestFrontend::quiesce(Task drained) {
   drain_until_ = loop_.now() + kDrainPatience;
 }
 
+bool GuestFrontend::drain(RealTime now) {
+  if (!drained_) return false;
+  if (!sequencer_.is_handing_over()) {
+    if ((pending_.has_sealed() || !egress_->is_empty()) && now < drain_until_) return false;
+    sequencer_.set_handing_over(true);
+    drain_until_ = now + kSavingPatience;
+  }
+  return !sequencer_.has_unsaved_entries() || now >= drain_until_;
+}
+
 void GuestFrontend::resume() {
+  sequencer_.set_handing_over(false);
   quiescing_ = false;
   drained_ = nullptr;
 }
@@ -232,15 +245,15 @@ std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
   sequencer_.poll(now);
   if (sequencer_.deposed()) close("the guest has moved");
   const std::optional<RealTime> for_egress = egress_->poll();
-  if (drained_ && ((!pending_.has_sealed() && egress_->is_empty()) || now.real >= drain_until_)) {
-    loop_.defer(std::exchange(drained_, {}));
-  }
+  const bool has_drained = drain(now.real);
 
   const Signature signature{sequencer_.report_signature(now.real), halt_reason_.has_value(),
                             upgrade_.number};
-  if (std::exchange(reported_, signature) != signature && options_.on_report) {
+  if ((std::exchange(reported_, signature) != signature || has_drained) && options_.on_report) {
     options_.on_report(report(now.real));
   }
+  // After the report, which says how far the log is saved.
+  if (has_drained) loop_.defer(std::exchange(drained_, {}));
   const std::optional<RealTime> next = next_tick(for_egress, now.real);
   if (!tick_due_ || *tick_due_ > now.real) tick_due_ = next;
   return next;

@@ -69,6 +69,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void set_members(std::vector<Member> members);
   RealTime note_arrival(RealTime received);
   bool takes_results(RealTime now) const;
+  // Takes the next step towards a move, if one is asked for. True when the guest is ready for it.
+  bool drain(RealTime now);
   bool has_dismissals() const;
   bool has_inputs_for(RealTime tick) const;
   void seal(RealTime now);

@@ -12,6 +12,8 @@ namespace {
 constexpr unsigned kTriesSkippedAtStart = 2;
 // It leaves over half of the longest pause for building a replica and for the swap.
 constexpr Duration kPatience = 900ms;
+// A new link and a fence take several round trips.
+constexpr Duration kSlowToRejoin = 400ms;
 // How often a replica is looked at while it alone is awaited.
 constexpr Duration kHoldUpPeriod = 50ms;
 
@@ -27,6 +29,7 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
     if (std::ranges::count(members, (*this)[slot].member().host, &Member::host) > 0) continue;
     replicators_[slot].reset();
     hold_ups_.forget(slot);
+    presumed_.reset(slot);
     change.left.set(slot);
   }
   is_fresh_ = assignment.fresh;
@@ -90,6 +93,21 @@ std::optional<Slot> ProgressTracker::find(const HostId& host) const {
 
 Slots ProgressTracker::admitted() const {
   return slots_where([&](Slot slot) { return replicators_[slot] && (*this)[slot].is_admitted(); });
+}
+
+void ProgressTracker::presume_voting(Slots seats, RealTime now) {
+  presumed_ = seats;
+  presumed_since_ = now;
+}
+
+bool ProgressTracker::stop_presuming(Slot slot) {
+  return std::exchange(presumed_, Slots(presumed_).reset(slot))[slot];
+}
+
+bool ProgressTracker::no_seat_is_down() const {
+  const Slots voters = admitted();
+  return ((voters | presumed_) & quorum_.seats) == quorum_.seats &&
+         Quorum{quorum_.seats}.met_by(voters);
 }
 
 Slots ProgressTracker::with_snapshots() const {
@@ -202,7 +220,8 @@ Replicator::Due ProgressTracker::supervise(Slot slot, RealTime now) {
   if (!(*this)[slot].is_admitted()) stalls_[slot] = {};
   stalls_[slot].observe(state_by_lag(slot, now) == ReplicaState::kSlow, now);
   // Delivery may be waiting for it. If not, it can take the time to get close.
-  const Duration allowed_lag = all_seats_vote() ? kSlowLag / 3 : kMaxGap / 2;
+  Duration allowed_lag = all_seats_vote() ? kSlowLag / 3 : kMaxGap / 2;
+  if (presumed_[slot]) allowed_lag = kMaxGap;
   if ((*this)[slot].is_following() && is_outdated(slot)) return Replicator::Due::kDismiss;
   note_arrears(slot, now);
   if (hangs_the_guest(slot, now)) {
@@ -348,6 +367,9 @@ ReplicaState ProgressTracker::state(Slot slot, RealTime now) const {
 }
 
 ReplicaState ProgressTracker::state_by_lag(Slot slot, RealTime now) const {
+  if (presumed_[slot] && no_seat_is_down()) {
+    return now - presumed_since_ > kSlowToRejoin ? ReplicaState::kSlow : ReplicaState::kVoting;
+  }
   const Replicator& follower = (*this)[slot];
   return follower.state(pace_.is_slow(follower.executed(), now), slot == learner_, now);
 }
@@ -364,7 +386,9 @@ void ProgressTracker::trace_seats(const Timing& timing, const Tracer& tracer) co
   tracer.trace(seated);
   for (const Slot slot : order_) {
     const Replicator& follower = (*this)[slot];
-    if (is_seat(slot)) tracer.trace(trace::Voting{follower.member().host, follower.is_admitted()});
+    if (is_seat(slot))
+      tracer.trace(
+          trace::Voting{follower.member().host, follower.is_admitted() || presumed_[slot]});
   }
 }
 

@@ -48,6 +48,17 @@ class ProgressTracker {
   Slots with_snapshots() const;
   bool all_seats_vote() const { return (admitted() & quorum_.seats) == quorum_.seats; }
 
+  // These seats voted until the last gateway handed the guest over. Until one is admitted it counts
+  // for nothing, but is taken for slow and not for down, as it would have been under that gateway.
+  // So two equal proposals decide a batch, and one slow host does not stall a guest that moves.
+  void presume_voting(Slots seats, RealTime now);
+  bool is_presumption_over(RealTime now) const {
+    return presumed_.any() && (now - presumed_since_ > kMaxGap || is_held_up(now));
+  }
+  // False if it was not presumed to vote.
+  bool stop_presuming(Slot slot);
+  bool no_seat_is_down() const;
+
   // The furthest that the admitted members of `quorum` have come, by one measure.
   Index reached(const Quorum& quorum, Index (Replicator::*measure)() const) const;
   // A quorum has sent every output that was made before this.
@@ -148,6 +159,8 @@ class ProgressTracker {
   Pace pace_;
   PerSlot<StallMeter> stalls_;
   PerSlot<Arrears> arrears_;
+  Slots presumed_;
+  RealTime presumed_since_;
   HoldUpWatch hold_ups_;
   bool is_fresh_ = false;
 };

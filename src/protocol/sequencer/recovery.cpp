@@ -10,8 +10,10 @@
 namespace tercet::protocol {
 namespace {
 
-// Two seats suffice, but the third may have run further, and would have to start over.
+// Even if two seats suffice, the third may have run further, and would have to start over.
 constexpr Duration kThirdSeatWait = 20ms;
+// A seat that does not answer is not called down any sooner, so this wait adds nothing to a pause.
+constexpr Duration kLeastWaitForAHolder = 400ms;
 constexpr Duration kForcedWait = 1s;
 
 // The first source has this long to give its log. A later one has longer, so that the recovery
@@ -22,13 +24,26 @@ constexpr Duration kFetchPatience[] = {500ms, 4s, 32s, 256s};
 constexpr Duration kFetchPatiencePerByte = 250ns;
 constexpr size_t kUsualLogBytes = 2 * kCheckpointBytes;
 
+SavedMark furthest_of(const std::vector<LogStatus>& statuses) {
+  SavedMark furthest;
+  for (const LogStatus& status : statuses) {
+    if (!status.blank()) furthest = std::max(furthest, {status.runs.back().epoch, status.last});
+  }
+  return furthest;
+}
+
 }  // namespace
 
 bool Recovery::advance(const Assignment& assignment, RealTime now) {
   if (assignment.fresh || (source_ && source_->has_given_all)) return true;
   if (source_ && is_overdue(*source_, now)) doubt(source_->slot);
 
+  began_ = began_.value_or(now);
   Slots seats = fenced_seats();
+  unreachable_ &= ~seats;
+  const std::vector<LogStatus> heard = statuses(seats, assignment);
+  lacks_saved_entries_ = covers_all_saved(heard, assignment.seats.size()) &&
+                         furthest_of(heard) < assignment.takeover.saved;
   if (are_enough(seats & ~doubted_, assignment)) seats &= ~doubted_;
   if (source_ && !seats[source_->slot]) {
     TERCET_PROBE("recovery: gave up on a slow source");
@@ -61,19 +76,30 @@ std::vector<LogStatus> Recovery::statuses(Slots seats, const Assignment& assignm
 
 bool Recovery::are_enough(Slots seats, const Assignment& assignment) const {
   const std::vector<LogStatus> heard = statuses(seats, assignment);
-  return !std::ranges::all_of(heard, &LogStatus::blank) &&
-         (assignment.forced || covers_all_saved(heard, assignment.seats.size()));
+  if (std::ranges::all_of(heard, &LogStatus::blank)) return false;
+  return assignment.forced || (covers_all_saved(heard, assignment.seats.size()) &&
+                               furthest_of(heard) >= assignment.takeover.saved);
+}
+
+// For a seat that has not answered. It can have nothing more if the last gateway handed over all.
+bool Recovery::is_worth_waiting(Slots seats, const Assignment& assignment, RealTime now) const {
+  const Takeover& takeover = assignment.takeover;
+  if (takeover.is_clean && furthest_of(statuses(seats, assignment)) == takeover.saved) return false;
+  return (tracker_.quorum().seats & ~seats & ~unreachable_ & ~doubted_).any() &&
+         now - began_.value_or(now) < std::max(kLeastWaitForAHolder, takeover.third_seat_wait);
 }
 
 bool Recovery::may_adopt(Slots seats, const Assignment& assignment, RealTime now) {
   if (!are_enough(seats, assignment)) {
-    adopt_at_.reset();
+    enough_since_.reset();
     return false;
   }
   const std::vector<LogStatus> heard = statuses(seats, assignment);
   const bool safe = covers_all_saved(heard, assignment.seats.size());
-  adopt_at_ = adopt_at_.value_or(now + (safe ? kThirdSeatWait : kForcedWait));
-  if (heard.size() < assignment.seats.size() && now < *adopt_at_) return false;
+  enough_since_ = enough_since_.value_or(now);
+  const bool waits = now - *enough_since_ < (safe ? kThirdSeatWait : kForcedWait) ||
+                     is_worth_waiting(seats, assignment, now);
+  if (heard.size() < assignment.seats.size() && waits) return false;
 
   if (!safe) TERCET_PROBE("recovery: forced");
   const size_t intact = std::ranges::count_if(heard, &LogStatus::intact);
@@ -170,6 +196,9 @@ ByteView Recovery::why_it_waits() const {
   if (has_met_a_forgery_) {
     return "a seat gave a log that no gateway sealed, and the other two are needed. If every seat "
            "does that, this gateway's log.key is not the one that the guest's last gateway had";
+  }
+  if (lacks_saved_entries_) {
+    return "the seats that have answered lack entries that its last gateway had saved";
   }
   return "its log must be read from two seats that have not restarted, or else from all three, of "
          "which two must have their disks";

@@ -9,6 +9,11 @@
 // Seats that have restarted are enough only if the third is accounted for. A seat whose log was
 // *refused* has shown that it is the one faulty seat, so it then counts as an empty disk. A seat
 // that is merely slow never does: it may be sound, and hold what an old disk beside it has lost.
+//
+// A liar can also claim less than it has. Say that a payment is saved on A and B, and C lags. If A
+// denies it and B is slow to answer, A and C are two intact seats, and the payment is gone. So the
+// third seat is waited for unless its link has failed, and no log is adopted that is shorter than
+// earlier gateways have told the controller was saved.
 #pragma once
 
 #include <optional>
@@ -30,6 +35,7 @@ class Recovery {
   // False if the follower's log is not what it claimed, so that it should be rebuilt.
   [[nodiscard]] bool on_fetched(Slot slot, Fetched fetched, RealTime now);
   void on_session_closed(Slot slot);
+  void on_link_lost(Slot slot) { unreachable_.set(slot); }
   // For the operator.
   ByteView why_it_waits() const;
 
@@ -47,6 +53,7 @@ class Recovery {
   Slots fenced_seats() const;
   std::vector<LogStatus> statuses(Slots seats, const Assignment& assignment) const;
   bool are_enough(Slots seats, const Assignment& assignment) const;
+  bool is_worth_waiting(Slots seats, const Assignment& assignment, RealTime now) const;
   bool may_adopt(Slots seats, const Assignment& assignment, RealTime now);
   void fetch_most_advanced(Slots seats, RealTime now);
   bool is_overdue(const Source& source, RealTime now) const;
@@ -58,12 +65,15 @@ class Recovery {
   const LogAuthenticator& authenticator_;
   ProgressTracker& tracker_;
   SequencerLog& log_;
-  std::optional<RealTime> adopt_at_;  // When to stop waiting for the remaining seats.
-  std::optional<Source> source_;      // Whose log is being adopted.
-  Slots doubted_;                     // At most one.
+  std::optional<RealTime> began_;
+  std::optional<RealTime> enough_since_;
+  std::optional<Source> source_;  // Whose log is being adopted.
+  Slots doubted_;                 // At most one.
   size_t doubts_ = 0;
   Slots refused_;
+  Slots unreachable_;  // Since they were last fenced.
   bool has_met_a_forgery_ = false;
+  bool lacks_saved_entries_ = false;
 };
 
 }  // namespace tercet::protocol

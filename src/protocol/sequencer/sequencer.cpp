@@ -52,6 +52,7 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, ByteVi
       checkpointer_(spec.id, ages,
                     spec.first_revision ? spec.first_revision->format : spec.format) {
   tracker_.apply(assignment);
+  if (assignment.takeover.is_clean) carried_over_ = tracker_.quorum().seats;
   upgrades_.order(spec.upgrade);
 }
 
@@ -64,6 +65,7 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
 
   for (Slot slot = 0; slot < kSlots; ++slot) {
     if (!change.left[slot]) continue;
+    carried_over_.reset(slot);
     decider_.close(slot);
     forget_votes(slot);
     refused_since_[slot].reset();
@@ -113,6 +115,7 @@ void Sequencer::receive(const HostId& from, Session session, ToSequencer message
 bool Sequencer::on_link_lost(const Member& member, RealTime now) {
   const auto slot = tracker_.find(member.host);
   if (!slot || tracker_[*slot].member() != member) return false;
+  if (recovery_) recovery_->on_link_lost(*slot);
   mark_down(*slot, now);
   return true;
 }
@@ -161,6 +164,10 @@ std::optional<RealTime> Sequencer::next_wake(RealTime now) const {
 // An epoch begins with an entry of its own, after the adopted log. No seat is admitted before it
 // has that entry, so nothing counts as saved until two have the whole log.
 void Sequencer::begin_epoch(Now now) {
+  if (!log_.empty() && mark_of(log_.last()) == assignment_.takeover.saved) {
+    tracker_.presume_voting(carried_over_, now.real);
+    if (carried_over_.any()) tracker_.trace_seats(timing_, tracer_);
+  }
   for (Index index = log_.first(); index <= log_.last(); ++index) {
     decider_.note(log_[index]);
     checkpointer_.note(log_[index]);
@@ -211,7 +218,7 @@ ReleasePolicy::Position Sequencer::position(RealTime now) const {
 }
 
 std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
-  if (!can_seal()) return std::nullopt;
+  if (!can_seal() || is_handing_over_) return std::nullopt;
   const auto tick_after = [&](Index index) {
     return round_up(log_.note(index).when + 1ns, timing_.tick);
   };
@@ -245,7 +252,7 @@ void Sequencer::seal_if_needed(RealTime now) {
 }
 
 bool Sequencer::takes_batch(RealTime now) const {
-  return can_seal() && !is_restoring_ && tick_is_free(now) &&
+  return can_seal() && !is_restoring_ && tick_is_free(now) && !is_handing_over_ &&
          congestion(now) != Congestion::kSuspended;
 }
 
@@ -263,7 +270,7 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
                                   now - round_down(now, timing_.tick),
                                   schedule ? schedule->deadline() : 0ns});
     }
-    if (tracker_.all_seats_vote()) {
+    if (tracker_.no_seat_is_down()) {
       if (const auto* batch = decider_.decide_ahead(entry.id(), entry.anchor)) announce(*batch);
     }
   }
@@ -308,7 +315,7 @@ const Entry& Sequencer::append(Entry entry, Sealing sealing) {
 }
 
 void Sequencer::decide() {
-  if (!tracker_.all_seats_vote()) return;
+  if (!tracker_.no_seat_is_down()) return;
   while (const Decider::Batch* batch = decider_.decide_next()) announce(*batch);
 }
 
@@ -465,12 +472,14 @@ void Sequencer::hear_of_later_epoch(Slot slot, RealTime now) {
 
 void Sequencer::supervise(Slot slot, RealTime now) {
   Replicator& follower = tracker_[slot];
+  if (tracker_.is_presumption_over(now)) stop_presuming(slot);
   switch (tracker_.supervise(slot, now)) {
     case Replicator::Due::kNothing:
       return;
     case Replicator::Due::kCompareLogs:
       if (recovery_) return;
       if (!tracker_.is_outdated(slot) && follower.start_following(clock_.offset(), now)) return;
+      stop_presuming(slot);
       if (tracker_.is_seat(slot)) follower.mark_rebuilding();
       return follower.order_rebuild(tracker_.rebuild_order(slot, now), now);
     case Replicator::Due::kCaughtUp:
@@ -489,6 +498,7 @@ void Sequencer::admit(Slot slot, RealTime now) {
   const Decider::Batch* undecided = decider_.first_undecided();
   decider_.open(slot, follower.member().host);
   refused_since_[slot].reset();
+  tracker_.stop_presuming(slot);
   counters_.rebuilds +=
       follower.admit({.proposes = tracker_.is_seat(slot),
                       .first_undecided = undecided ? undecided->id.index : log_.last() + 1,
@@ -502,9 +512,16 @@ void Sequencer::dismiss(Slot slot, RealTime now) {
   if (follower.is_admitted() && tracker_.is_seat(slot)) {
     tracer_.trace(trace::Voting{follower.member().host, false});
   }
+  stop_presuming(slot);
   decider_.close(slot);
   if (recovery_) recovery_->on_session_closed(slot);
   follower.close_session(now);
+}
+
+void Sequencer::stop_presuming(Slot slot) {
+  carried_over_.reset(slot);
+  if (tracker_.stop_presuming(slot))
+    tracer_.trace(trace::Voting{tracker_[slot].member().host, false});
 }
 
 void Sequencer::mark_down(Slot slot, RealTime now) {
@@ -540,7 +557,12 @@ GuestState Sequencer::state() const {
   if (assignment_.fresh) {
     return tracker_.all_seats_vote() ? GuestState::kStarted : GuestState::kRecovering;
   }
-  return tracker_.all_seats_vote() ? GuestState::kServing : GuestState::kPaused;
+  return tracker_.no_seat_is_down() ? GuestState::kServing : GuestState::kPaused;
+}
+
+bool Sequencer::is_handed_over() const {
+  return is_handing_over_ && !has_unsaved_entries() && state() == GuestState::kServing &&
+         tracker_.all_seats_vote();
 }
 
 bool Sequencer::has_newcomer() const {
@@ -567,6 +589,7 @@ uint64_t Sequencer::report_signature(RealTime now) const {
   signature |= tracker_.wants_swap(now);
   signature = signature << 1 | tracker_.is_held_up(now);
   signature = signature << 1 | is_restoring_;
+  signature = signature << 1 | is_handed_over();
   signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
   for (const Slot slot : tracker_.slots()) {
     signature = signature << 3 | static_cast<uint64_t>(tracker_.state(slot, now));
@@ -596,6 +619,10 @@ GuestReport Sequencer::report(RealTime now) const {
                      .counters = counters_,
                      .settled_upgrade = upgrades_.settled()};
   report.crashes = {crashes_};
+  if (!recovery_ && !assignment_.fresh && commit_index_ >= epoch_start_) {
+    report.saved = {{assignment_.epoch, commit_index_}};
+  }
+  report.is_handed_over = {is_handed_over()};
   report.is_restoring = is_restoring_;
   report.has_snapshots =
       (tracker_.with_snapshots() & tracker_.quorum().seats) == tracker_.quorum().seats;

@@ -82,6 +82,11 @@ class Sequencer {
   // Seals an entry with no inputs if there is something to say, or the guest needs time.
   void seal_if_needed(RealTime now);
 
+  // While this is set nothing is sealed, so that the next gateway can be told where the log ends.
+  void set_handing_over(bool is_handing_over) { is_handing_over_ = is_handing_over; }
+  bool is_handing_over() const { return is_handing_over_; }
+  bool has_unsaved_entries() const { return commit_index_ < log_.last(); }
+
   // Every entry up to here is saved, that is, synced on two seats.
   Index commit_index() const { return commit_index_; }
   bool deposed() const { return deposed_; }
@@ -111,6 +116,8 @@ class Sequencer {
 
  private:
   void begin_epoch(Now now);
+  SavedMark mark_of(Index index) const { return {log_[index].epoch, index}; }
+  bool is_handed_over() const;
   bool has_quorum() const;
   ByteView why_not_serving() const;
 
@@ -145,6 +152,7 @@ class Sequencer {
   void rewind(Slot slot, RealTime now);   // It does not know that, and must start over.
 
   void mark_down(Slot slot, RealTime now);  // Dismisses it, and has it replaced.
+  void stop_presuming(Slot slot);
   void forget_votes(Slot slot);
 
   const GuestId guest_;
@@ -154,6 +162,8 @@ class Sequencer {
   Tracer tracer_;
   PerSlot<std::optional<RealTime>> refused_since_;  // Because it knows of a later epoch.
   bool deposed_ = false;
+  bool is_handing_over_ = false;
+  Slots carried_over_;  // They voted under the last gateway, and have not been found down since.
 
   const LogAuthenticator authenticator_;
   SequencerLog log_;

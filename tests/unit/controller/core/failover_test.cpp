@@ -124,6 +124,24 @@ TEST_F(Failover, ANewEpochIsExcusedOnlyIfNoHostCanHaveBroughtItAbout) {
   EXPECT_TRUE(is_excused()) << "a dead gateway";
 }
 
+TEST_F(Failover, EachNewGatewayIsToldHowFarTheLogWasSaved) {
+  const SavedMark saved{{1}, 77};
+  gateways.at("g1").reports.begin()->second.saved = {saved};
+  gateways.at("g1").reports.begin()->second.format = Format::kThird;
+  wait(2s);
+  kill("g1");
+  ASSERT_TRUE(reaches("g2", 1s));
+  EXPECT_EQ(record("shop").assignment.takeover.saved, saved);
+  EXPECT_GT(record("shop").assignment.takeover.third_seat_wait, 800ms);
+
+  start_gateway("g1");
+  wait(1s);
+  gateways.at("g2").process.loop.pause_for(1h);
+  ASSERT_TRUE(reaches("g1", 2s));
+  EXPECT_EQ(record("shop").assignment.takeover.saved, saved);
+  EXPECT_LT(record("shop").assignment.takeover.third_seat_wait, 400ms) << "it has waited already";
+}
+
 TEST_F(Failover, ABusyGatewayShedsGuestsToAnIdleOne) {
   kill("g2");
   wait(1s);

@@ -166,6 +166,8 @@ void Stage::play_gateway(Gateway& gateway) {
     report.counters.rebuilds += last.wants_swap && !assignment.learner;
     report.upgrade = upgrade_outcomes[guest];
     report.settled_upgrade = settled_upgrade;
+    report.format = last.format;
+    report.saved = last.saved;
     gateway.reports[guest] = report;
     if (encode(report) != encode(last)) gateway.agent->report(report);
   }

@@ -75,11 +75,55 @@ TEST_F(RecoveryTest, NeverTrustsOneSeatAlone) {
   EXPECT_EQ(asked_within(1h), "");
 }
 
-TEST_F(RecoveryTest, GivesTheThirdSeatAMomentBeforeItGoesOnWithTwo) {
+TEST_F(RecoveryTest, GivesAThirdSeatWhoseLinkHasFailedAMomentBeforeItGoesOnWithTwo) {
+  recovery.on_link_lost(slot("c"));
   fence("a", intact_log(5));
   fence("b", intact_log(6));
   EXPECT_EQ(asked_within(5ms), "");
   EXPECT_EQ(asked_within(50ms), "b");
+}
+
+// Entry 6 is saved on a and c, and a denies it.
+TEST_F(RecoveryTest, WaitsForAThirdSeatThatIsOnlyFarAway) {
+  fence("a", intact_log(1));
+  fence("b", intact_log(5));
+  EXPECT_EQ(asked_within(350ms), "");
+  fence("c", intact_log(6));
+  EXPECT_EQ(asked(), "c");
+}
+
+TEST_F(RecoveryTest, WaitsForASilentThirdSeatAsLongAsTheControllerAllows) {
+  assignment.takeover.third_seat_wait = 900ms;
+  fence("a", intact_log(1));
+  fence("b", intact_log(5));
+  EXPECT_EQ(asked_within(850ms), "");
+  EXPECT_EQ(asked_within(100ms), "b");
+}
+
+TEST_F(RecoveryTest, AdoptsNoLessThanTheLastGatewayHadSaved) {
+  assignment.takeover.saved = {{1}, 6};
+  recovery.on_link_lost(slot("c"));
+  fence("a", intact_log(1));
+  fence("b", intact_log(5));
+  EXPECT_EQ(asked_within(1h), "");
+  EXPECT_THAT(recovery.why_it_waits(), testing::HasSubstr("lack entries"));
+  fence("c", intact_log(6));
+  EXPECT_EQ(asked(), "c");
+  EXPECT_EQ(asked_within(1h), "") << "nor is the only holder passed over for being slow";
+}
+
+TEST_F(RecoveryTest, DoesNotWaitAfterACleanHandover) {
+  assignment.takeover = {.saved = {{1}, 6}, .is_clean = true};
+  fence("a", intact_log(6));
+  fence("b", intact_log(5));
+  EXPECT_EQ(asked_within(50ms), "a");
+}
+
+TEST_F(RecoveryTest, WaitsIfTheLastGatewayWentOnAfterItsHandover) {
+  assignment.takeover = {.saved = {{1}, 4}, .is_clean = true};
+  fence("a", intact_log(1));
+  fence("b", intact_log(5));
+  EXPECT_EQ(asked_within(350ms), "");
 }
 
 TEST_F(RecoveryTest, PrefersALaterEpochToALongerLog) {
@@ -225,6 +269,7 @@ TEST_F(RecoveryTest, GoesOnWithoutALiarOnceTheOthersAreEnough) {
     close_session("a");
   };
   fence("b", intact_log(5));
+  recovery.on_link_lost(slot("c"));
   lie();
   lie();
   fence("a", intact_log(9));
