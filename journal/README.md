@@ -220,6 +220,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
 - [A throttle stopped growing](a-throttle-that-stopped-growing.md): a deep cut of a quiet guest could be for good.
 - [A paused host's seats were replaced too late](a-paused-hosts-seats-were-replaced-late.md): an idle seat has no lag, and a learner kept the next ones waiting.
+- [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it.
+- [One slow host stalled a guest that changed gateway](a-slow-host-stalled-a-moving-guest.md): a new gateway could not tell a slow seat from one that is down.
 - [Repeating a failed overlap ended the token that was in use](repeated-overlap-ends-the-token.md)
 - [A guest that is down to two seats cannot be backed up](no-backup-with-a-seat-down.md): open.
 - [A standby stranded a guest](a-standby-stranded-a-guest.md): the one host that could take a seat was the one that no search looked at.
