@@ -669,11 +669,13 @@ paths:
       summary: Make a backup's state from that snapshot, once this host has stored it.
       operationId: exportState
       tags: [host]
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotOrder"}}}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ExportOrder"}}}}
       responses:
         "200":
-          description: It waits to be downloaded.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Parcel"}}}
+          description: It waits to be downloaded, unless only its digest was asked for.
+          content:
+            application/json:
+              schema: {oneOf: [{$ref: "#/components/schemas/Parcel"}, {$ref: "#/components/schemas/StateOffer"}]}
         "409": {$ref: "#/components/responses/Problem", description: Another snapshot is needed.}
         "413": {$ref: "#/components/responses/Problem", description: It is too large.}
         default: {$ref: "#/components/responses/Refusal"}
@@ -824,6 +826,21 @@ components:
       properties:
         at_least: {type: integer, description: "An index in the guest's log. 0 for a later one than all so far."}
         revision: {type: integer}
+
+    ExportOrder:
+      type: object
+      required: [at_least, revision]
+      properties:
+        at_least: {type: integer}
+        revision: {type: integer}
+        digest_only: {type: boolean, description: "Another host gives the state, and this one is to vouch for it."}
+
+    StateOffer:
+      type: object
+      properties:
+        id: {type: string, description: Empty.}
+        size: {type: integer, description: Zero.}
+        digest: {type: string, description: "The SHA-256 of the state, in hexadecimal."}
 
     TenantGuest:
       type: object

@@ -34,7 +34,7 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
-foreach(story rot-in-turn rot-meets-a-transfer restores-fail)
+foreach(story rot-in-turn rot-meets-a-transfer restores-fail forged-state)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 add_test(NAME sim.long-pause COMMAND simulate --story long-pause --seeds 20)

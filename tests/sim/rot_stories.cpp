@@ -1,7 +1,9 @@
 #include "sim/rot_stories.h"
 
+#include "common/base/codec.h"
 #include "host/storage/snapshot_file.h"
 #include "sim/scenes.h"
+#include "support/collision.h"
 
 namespace tercet::sim {
 namespace {
@@ -126,6 +128,39 @@ uint64_t restores_fail(uint64_t seed, bool tracing) {
   run.pass(run.random.spread(500ms, 20s));
   for (Machine* host : seats) host->disk.fails_to_read = false;
   return conclude(run, nemesis);
+}
+
+uint64_t forged_state(uint64_t seed, bool tracing) {
+  constexpr uint64_t kPlanted = 0x0123'4567'89ab'cdef;
+  Simulation run(seed, tracing, draw_setup_of_one_guest(seed));
+  Nemesis nemesis(run);
+  const GuestSpec spec = run.census.guests().begin()->second.spec;
+  warm_up(run);
+  come_to_rest(run);
+  const std::vector<Machine*> seats = seats_of(run, spec.id);
+  const auto tamper_before = run.world.fabric.tamper;
+  run.world.fabric.tamper = [&](const std::string& from, const std::string& to, Bytes& message) {
+    tamper_before(from, to, message);
+    if (from != seats[0]->name || message.size() < kPageSize) return;
+    auto piece = decode<Delta>(ByteView(message).substr(0, message.size() - 1));
+    if (!piece || piece->pages.empty()) return;
+    run.narration.say("FAULT: {} forges a page for {}", from, to);
+    plant_in_page(piece->data.data(), kPlanted, spec.seed);
+    message = encode(*piece) + message.back();
+  };
+  nemesis.kill(*seats[1], kForGood);
+  run.pass(1s);
+  expect_replies(run, "replies in spite of the forger", 1s);
+  for (Machine* host : run.fleet.with_role(Role::kHost)) {
+    for (const auto& [name, content] : host->disk.image()) {
+      const ByteView planted(reinterpret_cast<const char*>(&kPlanted), sizeof kPlanted);
+      if (name.starts_with("snapshot-") && content.find(planted) != Bytes::npos) {
+        run.narration.violation("{} has taken the forged state", host->name);
+      }
+    }
+  }
+  run.world.fabric.tamper = tamper_before;
+  return conclude(run, nemesis, 2s);
 }
 
 }  // namespace tercet::sim

@@ -1,4 +1,4 @@
-// Rot on the disks of hosts that go on running.
+// Snapshots that rot, cannot be read, or are forged.
 #pragma once
 
 #include <cstdint>
@@ -12,5 +12,7 @@ uint64_t rot_in_turn(uint64_t seed, bool tracing);
 uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing);
 // Every machine restarts, and for a while no host can restore its snapshot, which is sound.
 uint64_t restores_fail(uint64_t seed, bool tracing);
+// A seat is lost, and a broken host supplies a state that collides under the hash of old formats.
+uint64_t forged_state(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

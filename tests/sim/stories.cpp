@@ -459,6 +459,7 @@ constexpr std::array kStories = {
     Story{"rot-in-turn", 0, rot_in_turn},
     Story{"rot-meets-a-transfer", 0, rot_meets_a_transfer},
     Story{"restores-fail", 0, restores_fail},
+    Story{"forged-state", 0, forged_state},
     Story{"two-disks-lost", 80, two_disks_lost},
     Story{"slow-tenant", 10, slow_tenant},
     Story{"noisy-neighbour", 100, noisy_neighbour},

@@ -113,12 +113,30 @@ struct Parcel {
   TERCET_FIELDS(id, size)
 };
 
-// From a controller to a gateway and back, and then to a host.
+// From a controller to a gateway and back.
 struct SnapshotOrder {
   uint64_t at_least = 0;  // Its index in the log. Zero for one that is later than all so far.
   uint64_t revision = 0;  // That the guest must have in it.
 
   TERCET_FIELDS(at_least, revision)
+};
+
+// And then to a host.
+struct ExportOrder {
+  uint64_t at_least = 0;
+  uint64_t revision = 0;
+  bool digest_only = false;  // Another host gives the state, and this one is to vouch for that.
+
+  TERCET_FIELDS(at_least, revision, digest_only)
+};
+
+// A host's answer to that: a Parcel, or else the SHA-256 of what the parcel would have held.
+struct StateOffer {
+  std::string id;
+  uint64_t size = 0;
+  std::string digest;
+
+  TERCET_FIELDS(id, size, digest)
 };
 
 struct MoveRequest {

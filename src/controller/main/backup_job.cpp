@@ -1,5 +1,7 @@
 #include "controller/main/backup_job.h"
 
+#include <algorithm>
+
 #include "cluster/api/backup_file.h"
 #include "common/model/replica_memory.h"
 #include "common/runtime/offload.h"
@@ -13,6 +15,7 @@ constexpr Duration kRetry = 50ms;
 constexpr Duration kNodeTimeout = 2s;
 // A backup gives up after as long as this many exports may take.
 constexpr int kPatience = 3;
+constexpr const char* kNoWitness = "no two hosts gave the same state";
 
 // 20 s with the default limits. A host is several times as fast as this.
 Duration export_timeout(const GuestSpec& spec) {
@@ -32,6 +35,8 @@ BackupJob::BackupJob(node::Node& node, const Controller& controller, http::Clien
       modules_(context_),
       guest_{.spec = guest},
       retry_(node.loop().make_timer([this] { order_snapshot(); })),
+      ask_again_(node.loop().make_timer([this] { ask_witnesses(); })),
+      no_witness_(node.loop().make_timer([this] { try_again(kNoWitness); })),
       patience_(node.loop().make_timer([this] {
         finish(
             refuse(Kind::kUnavailable, "no backup was made, as {}: see `tercet status`", trouble_));
@@ -57,44 +62,130 @@ void BackupJob::order_snapshot() {
 }
 
 void BackupJob::ask_for_export() {
-  if (guest_.voter_admins.empty()) return try_again("none of its replicas votes");
-  host_ = guest_.voter_admins[attempts_ % guest_.voter_admins.size()];
+  const std::vector<AdminPort>& voters = guest_.voter_admins;
+  if (voters.empty()) return try_again("none of its replicas votes");
+  // A host makes one export at a time.
+  for (size_t tries = 0; tries < voters.size() && !host_; ++tries) {
+    const AdminPort& next = voters[turn_++ % voters.size()];
+    if (!witnesses_[next.node].is_asked) host_ = next;
+  }
+  if (!host_) return try_again("its hosts took too long");
   order_.revision = guest_.spec.revision;
-  send(host_, "POST", fmt::format("/v1/hosted/{}/export", guest_.spec.id), json::print(order_),
-       export_timeout(guest_.spec), [this](const Response& answer) {
-         if (answer.status == 413) {
-           return finish(
-               refuse(Kind::kInvalid,
-                      "its state takes more than the {} MiB that a backup may, even compressed",
-                      kMaxExportedState >> 20));
-         }
-         if (answer.status == 409) {
-           order_.at_least = 0;
-           return try_again("it is being upgraded, or is recovering from a crash");
-         }
-         const auto parcel = json::parse<api::Parcel>(answer.body);
-         if (answer.status != 200 || !parcel) return try_again("no host has stored its snapshot");
-         if (parcel->size > kMaxExportedState) return try_again("a host offered too large a state");
-         parcel_ = *parcel;
-         state_.clear();
-         state_.reserve(parcel_.size + api::BackupFile::kMaxWrapping);
-         download();
-       });
+  asked_at_ = node_.loop().now();
+  for (auto& [host, witness] : witnesses_) witness.has_answered = false;
+  post_export(*host_, /*digest_only=*/false, std::bind_front(&BackupJob::on_offer, this));
+  ask_witnesses();
 }
 
-void BackupJob::download() {
-  if (state_.size() >= parcel_.size) {
+void BackupJob::on_offer(const Response& answer) {
+  const AdminPort host = host_.value();
+  if (answer.status == 413) {
+    too_large_.insert(host.node);
+    const std::string why =
+        fmt::format("its state takes more than the {} MiB that a backup may, even compressed",
+                    kMaxExportedState >> 20);
+    if (too_large_.size() <= guest_.spec.timing.seats() / 2) return try_again(why);
+    return finish(refuse(Kind::kInvalid, "{}", why));
+  }
+  if (answer.status == 409) {
+    order_.at_least = 0;
+    return try_again("it is being upgraded, or is recovering from a crash");
+  }
+  const auto offer = json::parse<api::StateOffer>(answer.body);
+  if (answer.status != 200 || !offer) return try_again("no host has stored its snapshot");
+  if (offer->size > kMaxExportedState) return try_again("a host offered too large a state");
+  state_.clear();
+  state_.reserve(offer->size + api::BackupFile::kMaxWrapping);
+  const auto take = [this](std::optional<std::string> digest) {
+    if (!digest) return try_again("a host did not send its state");
+    digest_ = std::move(digest);
+    trouble_ = kNoWitness;
+    no_witness_->set(asked_at_ + export_timeout(guest_.spec));
+    compare();
+  };
+  download(std::make_shared<Fetching>(Fetching{host, *offer, &state_, take}));
+}
+
+// At the same moment as the host that gives the state, since a busy guest's snapshot soon moves on.
+void BackupJob::ask_witnesses() {
+  if (!host_) return;
+  for (const AdminPort& host : guest_.voter_admins) {
+    Witness& witness = witnesses_[host.node];
+    if (host.node == host_->node || witness.is_asked || witness.has_answered) continue;
+    witness.is_asked = true;
+    witness.revision = order_.revision;
+    post_export(host, /*digest_only=*/true, std::bind_front(&BackupJob::hear_witness, this, host));
+  }
+}
+
+void BackupJob::hear_witness(const AdminPort& host, const Response& answer) {
+  if (answer.status == 413) too_large_.insert(host.node);
+  if (answer.status == 413 || answer.status == 409) return note_digest(host.node, std::nullopt);
+  const auto offer = json::parse<api::StateOffer>(answer.body);
+  if (answer.status != 200 || !offer || offer->size > kMaxExportedState) {
+    witnesses_[host.node].is_asked = false;
+    return ask_again_->set(node_.loop().now() + kRetry);
+  }
+  if (!offer->digest.empty()) return note_digest(host.node, offer->digest.substr(0, 64));
+  // A host of the last release offers the state all the same.
+  download(std::make_shared<Fetching>(
+      Fetching{host, *offer, nullptr, std::bind_front(&BackupJob::note_digest, this, host.node)}));
+}
+
+void BackupJob::note_digest(const std::string& host, std::optional<std::string> digest) {
+  Witness& witness = witnesses_[host];
+  witness.is_asked = false;
+  witness.has_answered = true;
+  if (digest) witness.digests.emplace(witness.revision, std::move(*digest));
+  compare();
+}
+
+void BackupJob::compare() {
+  if (!digest_) return;
+  const std::string& giver = host_.value().node;
+  const auto vouches = [&](const auto& entry) {
+    return entry.first != giver && entry.second.digests.contains({order_.revision, *digest_});
+  };
+  if (guest_.spec.timing.seats() == 1 || std::ranges::any_of(witnesses_, vouches)) {
+    host_.reset();
+    digest_.reset();
+    no_witness_->cancel();
     trouble_ = "its module could not be read from etcd";
     return modules_.fetch(
         guest_.spec.module, [this](SharedBytes wasm) { assemble(std::move(wasm)); },
         lifetime_.observe());
   }
-  send(host_, "GET", fmt::format("/v1/exports/{}.{}", parcel_.id, state_.size()), {}, kNodeTimeout,
-       [this](const Response& answer) {
-         if (answer.status != 200 || answer.body.empty())
-           return try_again("a host did not send its state");
-         state_ += answer.body;
-         download();
+  const auto has_answered = [&](const AdminPort& host) {
+    return host.node != giver && witnesses_[host.node].has_answered;
+  };
+  const size_t answers = std::ranges::count_if(guest_.voter_admins, has_answered);
+  if (answers + 1 >= guest_.voter_admins.size()) return try_again(kNoWitness);
+  // The one that has answered may be the liar, and the other merely slower. Or that one may hang.
+  const RealTime now = node_.loop().now();
+  if (answers > 0) no_witness_->set(now + (now - asked_at_) + kNodeTimeout);
+}
+
+void BackupJob::post_export(const AdminPort& host, bool digest_only,
+                            std::function<void(const Response&)> on_answer) {
+  const api::ExportOrder order{order_.at_least, order_.revision, digest_only};
+  send(host, "POST", fmt::format("/v1/hosted/{}/export", guest_.spec.id), json::print(order),
+       export_timeout(guest_.spec), std::move(on_answer));
+}
+
+void BackupJob::download(const std::shared_ptr<Fetching>& fetching) {
+  const uint64_t left = fetching->offer.size - fetching->received;
+  if (left == 0) return fetching->done(to_hex(fetching->stream.finish()));
+  send(fetching->host, "GET",
+       fmt::format("/v1/exports/{}.{}", fetching->offer.id, fetching->received), {}, kNodeTimeout,
+       [this, fetching, left](const Response& answer) {
+         if (answer.status != 200 ||
+             answer.body.size() != std::min<uint64_t>(left, api::Parcel::kPieceSize)) {
+           return fetching->done(std::nullopt);
+         }
+         if (fetching->into) *fetching->into += answer.body;
+         fetching->stream.add(answer.body);
+         fetching->received += answer.body.size();
+         download(fetching);
        });
 }
 
@@ -118,7 +209,9 @@ void BackupJob::send(const AdminPort& to, const char* method, const std::string&
 
 void BackupJob::try_again(std::string why) {
   trouble_ = std::move(why);
-  ++attempts_;
+  host_.reset();
+  digest_.reset();
+  no_witness_->cancel();
   retry_->set(node_.loop().now() + kRetry);
 }
 

@@ -1,13 +1,19 @@
 // One backup of one guest. Its gateway is asked for a snapshot, and a host that has stored that
 // under the agreed hash makes the export from its disk. So no running replica is stopped or read.
 //
+// A broken host could make up the export, so the other voting seats make it too, as *witnesses*,
+// and give only its SHA-256. The backup stands once one of theirs is that of what was downloaded.
+//
 // Whatever fails is tried again, with the guest's gateway and hosts as they are by then.
 #pragma once
 
 #include <functional>
+#include <map>
+#include <set>
 
 #include "cluster/api/requests.h"
 #include "cluster/membership/module_fetcher.h"
+#include "common/base/sha256_stream.h"
 #include "controller/core/controller.h"
 #include "node/core/node.h"
 #include "platform/http/client.h"
@@ -23,7 +29,24 @@ class BackupJob {
  private:
   void order_snapshot();
   void ask_for_export();
-  void download();
+  void on_offer(const Response& answer);
+  void ask_witnesses();
+  void hear_witness(const AdminPort& host, const Response& answer);
+  void note_digest(const std::string& host, std::optional<std::string> digest);
+  void post_export(const AdminPort& host, bool digest_only,
+                   std::function<void(const Response&)> on_answer);
+  // Gives the SHA-256 of the parcel, or nothing if it did not all come.
+  using Downloaded = std::function<void(std::optional<std::string> digest)>;
+  struct Fetching {
+    AdminPort host;
+    api::StateOffer offer;
+    Bytes* into = nullptr;  // Optional.
+    Downloaded done;
+    uint64_t received = 0;
+    Sha256Stream stream;
+  };
+  void download(const std::shared_ptr<Fetching>& fetching);
+  void compare();
   void assemble(SharedBytes wasm);
   void send(const AdminPort& to, const char* method, const std::string& path, ByteView body,
             Duration timeout, std::function<void(const Response&)> on_answer);
@@ -39,12 +62,24 @@ class BackupJob {
 
   GuestStatus guest_;
   api::SnapshotOrder order_;
-  size_t attempts_ = 0;
-  AdminPort host_;
-  api::Parcel parcel_;
+  size_t turn_ = 0;
+  std::optional<AdminPort> host_;  // That gives the state in this attempt.
+  RealTime asked_at_;
   Bytes state_;
+  std::optional<std::string> digest_;  // Of `state_`, while that waits for a witness.
+  std::set<std::string> too_large_;    // The hosts that say so.
+
+  struct Witness {
+    bool is_asked = false;
+    bool has_answered = false;                           // In this attempt.
+    uint64_t revision = 0;                               // For which it was last asked.
+    std::set<std::pair<uint64_t, std::string>> digests;  // In any, with their revisions.
+  };
+  std::map<std::string, Witness> witnesses_;  // By host.
   std::string trouble_ = "it took too long";
   const std::unique_ptr<Timer> retry_;
+  const std::unique_ptr<Timer> ask_again_;
+  const std::unique_ptr<Timer> no_witness_;
   const std::unique_ptr<Timer> patience_;
   Lifetime lifetime_;
 };

@@ -1,4 +1,5 @@
 // Tenants choose their pages' bytes, so pages are hashed under a secret that they never see.
+// Seats do see it, so this finds accidents on a host, and is no proof against one: see PageTree.
 #pragma once
 
 #include <array>

@@ -21,7 +21,8 @@ constexpr size_t kPagesPerCopy = 32;
 size_t whole_pages(size_t bytes) { return (bytes + kPageSize - 1) / kPageSize * kPageSize; }
 
 size_t mapping_size(size_t capacity) {
-  return capacity + whole_pages(capacity / kPageSize * (sizeof(Digest) + 1) + 1);
+  return capacity +
+         whole_pages(capacity / kPageSize * (sizeof(Digest) + sizeof(PageTree::Leaf) + 1) + 1);
 }
 
 Result<char*> map(size_t capacity) {
@@ -62,7 +63,8 @@ PagedMemory::~PagedMemory() {
 void PagedMemory::place_at(char* mapping, size_t reserved) {
   data_ = mapping;
   digests_ = reinterpret_cast<Digest*>(mapping + reserved);
-  states_ = reinterpret_cast<uint8_t*>(digests_ + reserved / kPageSize);
+  leaves_ = reinterpret_cast<PageTree::Leaf*>(digests_ + reserved / kPageSize);
+  states_ = reinterpret_cast<uint8_t*>(leaves_ + reserved / kPageSize);
   reserved_ = reserved;
 }
 
@@ -85,12 +87,14 @@ Result<> PagedMemory::enlarge(size_t reserved) {
   TERCET_TRY(mapping);
   const std::span old(data_, mapping_size(reserved_));
   const Digest* digests = digests_;
+  const PageTree::Leaf* leaves = leaves_;
   const uint8_t* states = states_;
   place_at(*mapping, reserved);
   std::copy_n(digests, page_count(), digests_);
+  std::copy_n(leaves, page_count(), leaves_);
   std::copy_n(states, page_count(), states_);
   for (size_t page = 0; page < page_count(); ++page) {
-    if (states_[page] == 0 && digests_[page] == Digest{}) continue;
+    if (states_[page] == 0 && was_zeros(page)) continue;
     std::memcpy(data_ + page * kPageSize, old.data() + page * kPageSize, kPageSize);
   }
   give_back_pages(old.first(extent_));
@@ -150,7 +154,7 @@ void PagedMemory::discard(size_t offset, size_t end) {
   if (offset >= end) return;
   for (size_t page = offset / kPageSize; page < end / kPageSize; ++page) {
     if (states_[page] & kFrozen) thaw_page(page);
-    states_[page] = (states_[page] & kDiffers) | (digests_[page] == Digest{} ? 0 : kChanged);
+    states_[page] = (states_[page] & kDiffers) | (was_zeros(page) ? 0 : kChanged);
   }
   TERCET_CHECK(madvise(data_ + offset, end - offset, MADV_DONTNEED) == 0);
 }
@@ -190,9 +194,7 @@ bool PagedMemory::thaw(size_t& budget) {
 }
 
 void PagedMemory::thaw_page(size_t page) {
-  const Digest digest = digest_of(page, data_ + page * kPageSize);
-  const bool differs = (states_[page] & kDiffers) || digest != digests_[page];
-  record(page, digest);
+  const bool differs = record(page) || (states_[page] & kDiffers);
   if (differs && copying_) copy_page(page);
   states_[page] = (states_[page] & kWatched) | (differs && !copying_ ? kDiffers : 0);
   --frozen_;
@@ -241,7 +243,7 @@ Result<size_t> PagedMemory::apply(const Delta& delta) {
     const char* content = delta.data.data() + i * kPageSize;
     grow_to(std::min((page + 1) * kPageSize, capacity_));
     std::memcpy(data_ + page * kPageSize, content, kPageSize);
-    record(page, digest_of(page, content));
+    record(page);
     ++taken;
   }
   return taken;
@@ -299,10 +301,18 @@ Digest PagedMemory::digest_of(size_t page, const void* content) const {
   return hasher_.page(first_page_ + page, content);
 }
 
-void PagedMemory::record(size_t page, const Digest& digest) {
+// A change is judged by the strong hash. A seat knows the other's secret, and could choose requests
+// that change a page without changing its digest, and so keep that page out of every snapshot.
+bool PagedMemory::record(size_t page) {
+  const char* content = data_ + page * kPageSize;
+  const Digest digest = digest_of(page, content);
   hash_.low += digest.low - digests_[page].low;
   hash_.high += digest.high - digests_[page].high;
   digests_[page] = digest;
+  const PageTree::Leaf leaf = tree_.leaf_of(content);
+  if (std::exchange(leaves_[page], leaf) == leaf) return false;
+  tree_.note_change(page);
+  return true;
 }
 
 }  // namespace tercet::memory

@@ -3,7 +3,7 @@
 // It starts as zeros, and takes real memory only for pages that are written. Writers
 // announce the first write to each page, and only those pages are hashed again. The hash is the sum
 // of the pages' digests, so it depends on the content alone: not on the size, nor on when it was
-// taken.
+// taken. So does the strong hash, which is cryptographic: see PageTree.
 //
 // Taking it need not hold up the writer. freeze() fixes the moment, and each changed page is then
 // read by thaw(), or else just before it is next written.
@@ -20,6 +20,7 @@
 #include "common/base/result.h"
 #include "common/model/snapshot.h"
 #include "guest/memory/page_hasher.h"
+#include "guest/memory/page_tree.h"
 
 namespace tercet::memory {
 
@@ -94,6 +95,7 @@ class PagedMemory {
   Digest commit(Delta& delta);
   // As of the last apply(), or of the last freeze() once all is thawed.
   Digest hash() const { return hash_; }
+  Bytes strong_hash() { return tree_.root({leaves_, page_count()}); }
 
   // Takes those of the delta's pages that are this memory's, as if committed, growing to hold them.
   // Returns how many they were, or an error if the delta is malformed.
@@ -131,13 +133,16 @@ class PagedMemory {
   void copy_page(size_t page);
   void populate(std::span<const PageId> pages);
   Digest digest_of(size_t page, const void* content) const;
-  void record(size_t page, const Digest& digest);
+  // False if the page is as it was last recorded.
+  bool record(size_t page);
+  bool was_zeros(size_t page) const { return leaves_[page] == PageTree::Leaf{}; }
   void flip(uint64_t bit) { data_[bit / 8] ^= static_cast<char>(1 << bit % 8); }
   bool scrub_pages(size_t first, size_t count) const;
 
-  // One mapping holds all three, so that they too are paid for only where touched.
+  // One mapping holds all four, so that they too are paid for only where touched.
   char* data_;
   Digest* digests_;
+  PageTree::Leaf* leaves_;
   uint8_t* states_;
 
   size_t capacity_;
@@ -149,6 +154,7 @@ class PagedMemory {
   PageId first_page_;
   PageHasher hasher_;
   Digest hash_;
+  PageTree tree_;
   size_t frozen_ = 0;       // How many pages are,
   size_t thaw_cursor_ = 0;  // none of them before this one.
   bool copying_ = false;

@@ -85,7 +85,14 @@ Result<> Memories::apply(const Delta& delta) {
   return {};
 }
 
-Digest Memories::hash(ByteView core) const {
+Digest Memories::hash(ByteView core, Format format) const {
+  if (format >= Format::kThird) {
+    Bytes parts = sha256(core);
+    for (memory::PagedMemory* memory : all()) parts += memory->strong_hash();
+    Digest digest;
+    std::memcpy(static_cast<void*>(&digest), sha256(parts).data(), sizeof digest);
+    return digest;
+  }
   return hasher.bytes(encode(hasher.bytes(core), guest->hash(), keys->hash(), key_history->hash(),
                              files->hash(), undo->hash()));
 }

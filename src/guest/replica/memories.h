@@ -36,7 +36,8 @@ struct Memories {
 
   Result<> apply(const Delta& delta);
   // Of the whole state: `core`, and the pages as their memories last hashed them.
-  Digest hash(ByteView core) const;
+  // From the third format on it is cryptographic.
+  Digest hash(ByteView core, Format format) const;
 
   memory::PageHasher hasher;
   std::unique_ptr<memory::PagedMemory> guest;

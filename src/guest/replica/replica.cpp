@@ -22,6 +22,8 @@ struct Replica::Parts {
   Bytes core;
   bool copying = false;
   bool is_imported = false;
+  Format hashes_as = Format::kFirst;
+  bool rests_on_a_weak_hash = false;
 };
 
 namespace {
@@ -221,7 +223,12 @@ Lifecycle Replica::lifecycle() const { return parts_->engine->lifecycle(); }
 
 uint64_t Replica::crashes() const { return parts_->engine->crashes(); }
 
-void Replica::raise_format(Format format) { parts_->engine->raise_format(format); }
+void Replica::raise_format(Format format) {
+  parts_->engine->raise_format(format);
+  parts_->hashes_as = std::max(parts_->hashes_as, format);
+}
+
+bool Replica::rests_on_a_weak_hash() const { return parts_->rests_on_a_weak_hash; }
 
 void Replica::set_clocks(const ClockSetting& clocks) { parts_->engine->set_clocks(clocks); }
 
@@ -247,7 +254,7 @@ std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_
 Replica::Snapshot Replica::snapshot() {
   Delta delta{.core = parts_->engine->save()};
   for (memory::PagedMemory* memory : parts_->memories.all()) memory->commit(delta);
-  return {parts_->memories.hash(delta.core), std::move(delta)};
+  return {parts_->memories.hash(delta.core, parts_->hashes_as), std::move(delta)};
 }
 
 size_t Replica::begin_checkpoint(bool copying) {
@@ -268,7 +275,7 @@ std::optional<Digest> Replica::continue_checkpoint(size_t most_pages, std::vecto
   if (!thawed) return std::nullopt;
 
   Bytes core = std::exchange(parts_->core, {});
-  const Digest hash = memories.hash(core);
+  const Digest hash = memories.hash(core, parts_->hashes_as);
   if (parts_->copying) pieces.push_back({.core = std::move(core)});
   return hash;
 }
@@ -338,7 +345,11 @@ Result<std::unique_ptr<Replica>> Restorer::finish(std::shared_ptr<const Program>
   auto parts = std::exchange(parts_, fail("the replica has been restored already"));
   TERCET_TRY(parts);
   // The hash comes first, so that nothing below need doubt what it decodes.
-  if (core_.empty() || (*parts)->memories.hash(core_) != expected) {
+  const Memories& memories = (*parts)->memories;
+  const bool is_strong = memories.hash(core_, Format::kThird) == expected;
+  (*parts)->rests_on_a_weak_hash = !is_strong;
+  if (is_strong) (*parts)->hashes_as = Format::kThird;
+  if (core_.empty() || (!is_strong && memories.hash(core_, Format::kSecond) != expected)) {
     had_another_hash_ = true;
     return fail("the snapshot does not have the agreed hash");
   }

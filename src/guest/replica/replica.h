@@ -53,8 +53,12 @@ class Replica {
   void skip_to(VirtualTime time);
   // Corrects its calendar and the age of its keys. Only at a reached horizon.
   void set_clocks(const ClockSetting& clocks);
-  // For its state, from now on. An earlier one than it has changes nothing.
+  // For its state and its hash, from now on. An earlier one than it has changes nothing.
   void raise_format(Format format);
+
+  // It was restored under a hash of the kind that came before the third format, which a seat can
+  // forge. Only the log knows whether the agreed hash was of that kind.
+  bool rests_on_a_weak_hash() const;
 
   // From `time` on, the guest finishes what it has taken and is replaced, or else goes on. An
   // output says which. Only at a reached horizon. An order that it has had before does nothing.

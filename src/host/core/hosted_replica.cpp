@@ -127,6 +127,7 @@ void HostedReplica::start_slice(RealTime now) {
   // One plan can hold many checkpoints.
   if (unfinished_ && outruns_its_disk()) return;
   if (!unfinished_ && !outruns_its_disk()) order_.plan = follower_.next_plan();
+  if (!executor_) return;  // The follower has found fault with it.
   if (!damaged_pages_.empty() && !is_putting_back_) order_damaged_pages();
   if (!unfinished_ && !order_.plan && !order_.repeat_open_outputs && order_.scrub_fraction == 0 &&
       order_.damaged_pages.empty() && !order_.corrupt_with && !may_continue_checkpoint(now)) {
@@ -251,12 +252,13 @@ void HostedReplica::restore_from(SharedBytes origin) {
 
 void HostedReplica::adopt(std::unique_ptr<replica::Replica> replica) {
   if (const auto module = replica->missing_module()) return complete(*module, std::move(replica));
+  const bool rests_on_a_weak_hash = replica->rests_on_a_weak_hash();
   executor_ = std::make_shared<Executor>(std::move(replica), context_.loop.make_stopwatch(),
                                          context_.pages_at_once);
   scrubbed_at_ = context_.loop.now();
   failed_restores_ = 0;
   note_snapshot();
-  follower_.on_replica_ready();
+  follower_.on_replica_ready(rests_on_a_weak_hash);
   context_.request_poll(*this);
 }
 
@@ -388,7 +390,10 @@ void HostedReplica::install_snapshot(const protocol::Rebuild& order) {
   }));
 }
 
-void HostedReplica::download(const protocol::Rebuild& order) {
+void HostedReplica::download(protocol::Rebuild order) {
+  // Or the forger would be asked first again.
+  std::vector<Member>& suppliers = order.suppliers;
+  std::ranges::rotate(suppliers, suppliers.begin() + follower_.forgeries() % suppliers.size());
   const auto end = [this] {
     installing_ = false;
     download_.reset();
@@ -407,9 +412,9 @@ void HostedReplica::download(const protocol::Rebuild& order) {
     when_loaded([this, take] { take(program_); });
   };
   when_loaded([] {});  // So that it loads meanwhile.
-  download_ =
-      std::make_unique<Download>(context_.loop, context_.network, context_.transfers, *snapshots_,
-                                 await_program, spec_, order, std::move(handler), download_room_);
+  download_ = std::make_unique<Download>(context_.loop, context_.network, context_.transfers,
+                                         *snapshots_, await_program, spec_, std::move(order),
+                                         std::move(handler), download_room_);
 }
 
 }  // namespace tercet::host

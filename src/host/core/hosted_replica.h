@@ -92,7 +92,7 @@ class HostedReplica final : private protocol::Follower::Effects {
             std::function<void(SharedProgram)> take);
   void when_loaded(Task task);
   void restore_from(SharedBytes origin);
-  void download(const protocol::Rebuild& order);
+  void download(protocol::Rebuild order);
   void adopt(std::unique_ptr<replica::Replica> replica);
   void adopt_installed(const Checkpoint& checkpoint, std::unique_ptr<replica::Replica> replica);
   void complete(const std::string& module, std::unique_ptr<replica::Replica> replica);

@@ -144,23 +144,35 @@ class HostRole final : public node::NodeRole {
     GuestId guest;
     if (!absl::SimpleAtoi(exchange.name, &guest.value))
       return exchange.refuse(404, "give a guest's id");
-    const auto order = exchange.parse_body<api::SnapshotOrder>();
+    const auto order = exchange.parse_body<api::ExportOrder>();
     if (!order) return;
-    host_->export_state(guest, order->at_least, order->revision, [this, exchange](Exported state) {
-      if (state) {
-        const auto parcel = transfers_.offer({}, std::move(*state));
-        return parcel ? exchange.reply(*parcel) : exchange.refuse_for_now("too many exports wait");
-      }
-      switch (state.error()) {
-        case ExportFault::kNotYet:
-          return exchange.refuse_for_now("this host cannot export that snapshot just now");
-        case ExportFault::kUnsettled:
-          return exchange.refuse(409,
-                                 "that snapshot is from the middle of a change: order another");
-        case ExportFault::kTooLarge:
-          return exchange.refuse(413, "the guest's state is too large for a backup");
-      }
-    });
+    host_->export_state(
+        guest, order->at_least, order->revision, [this, exchange, order](Exported state) {
+          if (state && order->digest_only) {
+            return offload(
+                node_.loop(), Lane::kBulk,
+                [state = std::move(*state)]() mutable {
+                  return to_hex(sha256(std::exchange(state, {})));
+                },
+                [exchange](std::string digest) {
+                  exchange.reply(api::StateOffer{.digest = std::move(digest)});
+                });
+          }
+          if (state) {
+            const auto parcel = transfers_.offer({}, std::move(*state));
+            return parcel ? exchange.reply(*parcel)
+                          : exchange.refuse_for_now("too many exports wait");
+          }
+          switch (state.error()) {
+            case ExportFault::kNotYet:
+              return exchange.refuse_for_now("this host cannot export that snapshot just now");
+            case ExportFault::kUnsettled:
+              return exchange.refuse(409,
+                                     "that snapshot is from the middle of a change: order another");
+            case ExportFault::kTooLarge:
+              return exchange.refuse(413, "the guest's state is too large for a backup");
+          }
+        });
   }
 
   // Else a revoked node could reach the replicas after each restart.

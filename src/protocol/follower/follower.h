@@ -90,7 +90,7 @@ class Follower {
   void rewrite_log() { log_.rewrite(); }
 
   // The replica.
-  void on_replica_ready();
+  void on_replica_ready(bool rests_on_a_weak_hash = false);
   // Only once the last one is finished. Its entries may be yet to be synced.
   std::optional<ApplyPlan> next_plan();
   void on_outcome(Outcome outcome);
@@ -102,6 +102,8 @@ class Follower {
   void on_stored(const Checkpoint& checkpoint);
   void on_installed(const Checkpoint& checkpoint);
   void on_snapshot_lost();
+  // How many of its snapshots the log has shown to be made up.
+  size_t forgeries() const { return forgeries_; }
   // While it is, the follower asks for a new one.
   void set_snapshot_damaged(bool is_damaged);
   void set_snapshot_size(uint64_t bytes) { stored_mib_ = static_cast<uint16_t>(bytes >> 20); }
@@ -131,6 +133,7 @@ class Follower {
   void learn_agreements(Index first);
   void relearn_agreements();
   void verify_checkpoints();
+  bool check_snapshot(const Entry& first);
   bool check_numbering();
   bool check_entries(Index first, Index last);
   void forget_replica();
@@ -171,6 +174,8 @@ class Follower {
   bool strained_ = false;
   uint64_t prepared_ = 0;
   uint16_t stored_mib_ = 0;
+  bool rests_on_a_weak_hash_ = false;  // Until its first entry has shown whether that may be.
+  size_t forgeries_ = 0;
   bool is_snapshot_damaged_ = false;
   Outbox outbox_;
   CheckpointVerifier verifier_;

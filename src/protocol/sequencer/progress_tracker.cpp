@@ -189,6 +189,15 @@ Rebuild ProgressTracker::rebuild_order(Slot slot, RealTime now) const {
     const auto best = std::ranges::count(able, doubts(able.front()), doubts);
     std::rotate(able.begin(), able.begin() + learners_given_up_ % best, able.begin() + best);
   }
+  // A snapshot from before the third format has a hash that a seat can forge. A liar can keep that
+  // one within the log's reach, by saying that it lags.
+  const SequencerLog& log = shared_.log;
+  const auto is_weak = [&](Index index) {
+    return !log.contains(index) || log[index].format < Format::kThird;
+  };
+  if (!able.empty() && !is_weak(reached(quorum_, &Replicator::stored))) {
+    while (is_weak(order.at_least)) ++order.at_least;
+  }
   for (const Slot other : able) order.suppliers.push_back((*this)[other].member());
   // A snapshot that comes too slowly is also in vain, since the log after it is gone by then.
   order.is_urgent =

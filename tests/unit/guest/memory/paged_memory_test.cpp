@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <random>
 
+#include "support/collision.h"
+
 namespace tercet::memory {
 namespace {
 
@@ -61,6 +63,37 @@ TEST(PagedMemory, HashDependsOnContentPlaceAndSeedButNotOnSize) {
   EXPECT_NE(hash, hash_with(0, "x", make(kPages, 0, "another seed")));
 }
 
+TEST(PagedMemory, AChangeThatKeepsThePagesDigestIsCopiedAndChangesTheStrongHash) {
+  const auto memory = make(kPages, 0, "seed");
+  const Digest weak = hash_with(0, "x");
+  Delta first, second;
+  memory->write(0, "x");
+  memory->commit(first);
+  const Bytes strong = memory->strong_hash();
+  plant_in_page(memory->write(0, kPageSize), 7, "seed");
+  EXPECT_EQ(memory->commit(second), weak);
+  EXPECT_EQ(second.pages.size(), 1);
+  EXPECT_NE(memory->strong_hash(), strong);
+}
+
+TEST(PagedMemory, TheStrongHashDependsOnContentAndPlaceAlone) {
+  const auto strong_hash = [](size_t page, size_t once_written) {
+    const auto memory = make(1000);
+    Delta ignored;
+    memory->write(once_written * kPageSize, "y");
+    memory->commit(ignored);
+    memory->strong_hash();
+    memory->write(once_written * kPageSize, Bytes(1, '\0'));
+    memory->write(page * kPageSize, "x");
+    memory->commit(ignored);
+    return memory->strong_hash();
+  };
+  for (const size_t other : {0, 4, 255, 259, 999}) {
+    EXPECT_EQ(strong_hash(3, other), strong_hash(3, 3));
+    EXPECT_NE(strong_hash(other, 3), strong_hash(3, 3));
+  }
+}
+
 TEST(PagedMemory, DeltasRebuildItAndHashIgnoresWhenTheyWereTaken) {
   std::mt19937_64 random(1);
   const auto often = make(), once = make(), copy = make();
@@ -75,6 +108,8 @@ TEST(PagedMemory, DeltasRebuildItAndHashIgnoresWhenTheyWereTaken) {
   changes(*once);
   EXPECT_EQ(often->hash(), once->hash());
   EXPECT_EQ(copy->hash(), once->hash());
+  EXPECT_EQ(often->strong_hash(), once->strong_hash());
+  EXPECT_EQ(copy->strong_hash(), once->strong_hash());
   EXPECT_TRUE(copy->read(0, copy->size()) == once->read(0, once->size()));
   EXPECT_THAT(changes(*copy).pages, IsEmpty());
 }

@@ -5,6 +5,7 @@
 #include "common/base/codec.h"
 #include "common/base/files.h"
 #include "sim/fakes/world.h"
+#include "support/collision.h"
 
 namespace tercet::host {
 namespace {
@@ -77,6 +78,26 @@ TEST(Download, TakesTheNextSupplierWhenASnapshotLacksTheAgreedHash) {
   EXPECT_GT(wrong.bytes_sent, state.data.size());
   EXPECT_GT(right.bytes_sent, state.data.size());
   EXPECT_EQ(snapshots->checkpoint(), agreed);
+}
+
+TEST(Restorer, TakesAForgedStateOnlyUnderTheOldHashAndThenSaysSo) {
+  const GuestSpec spec{.id = {1}, .name = "probe", .seed = "seed", .memory_mib = 1};
+  const SharedProgram program =
+      read_file(BUILD_FOLDER "/guests/probe.wasm").and_then(replica::load_program).value();
+  const auto restore = [&](const Delta& state, const Digest& hash) {
+    replica::Restorer restorer(spec);
+    EXPECT_TRUE(restorer.apply(state));
+    return restorer.finish(program, hash);
+  };
+  for (const Format format : {Format::kSecond, Format::kThird}) {
+    const auto original = replica::Replica::start(program, spec).value();
+    original->raise_format(format);
+    auto [hash, state] = original->snapshot();
+    const bool is_old = format < Format::kThird;
+    EXPECT_EQ(restore(state, hash).value()->rests_on_a_weak_hash(), is_old);
+    plant_in_page(state.data.data(), 999'999'999'999, spec.seed);
+    EXPECT_EQ(restore(state, hash).has_value(), is_old);
+  }
 }
 
 // A supplier that sends `part(0)`, `part(1)` and so on, for as long as it is listened to.
