@@ -184,7 +184,8 @@ void HostedReplica::schedule_scrub(RealTime now, Duration at_least_every) {
 void HostedReplica::do_housekeeping(RealTime now) {
   schedule_scrub(now, kIdleScrubStep);
   adopt_revision();
-  if (failed_restore_ && now >= failed_restore_->retry_at && !installing_) restore_again();
+  if (failed_restore_ && now >= failed_restore_->retry_at && program_ && !installing_)
+    restore_again();
 }
 
 bool HostedReplica::corrupt(uint64_t entropy) {
@@ -221,7 +222,14 @@ void HostedReplica::load(const std::string& module, const Lifetime& asker,
       });
 }
 
+// A replica that goes wrong twice on one translation may have a flipped bit there. The first time
+// it is rebuilt on the same one, since a large module takes seconds to translate.
 void HostedReplica::when_loaded(Task task) {
+  if (program_ && follower_.wrong_results() >= wrong_results_at_load_ + 2) {
+    TERCET_PROBE("host: translated a module again");
+    wrong_results_at_load_ = follower_.wrong_results();
+    context_.programs.distrust(spec_.module, std::exchange(program_, nullptr));
+  }
   if (program_) return task();
   load(spec_.module, lifetime_, [this, task = std::move(task)](SharedProgram program) {
     program_ = std::move(program);

@@ -110,6 +110,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   GatewayLink* gateway_ = nullptr;  // Where the session is.
   protocol::Ticket last_write_ = 0;
   SharedProgram program_;  // That of `spec_`. The replica may have others.
+  size_t wrong_results_at_load_ = 0;
   uint64_t preparing_ = 0;
   SharedProgram prepared_;
   Lifetime preparation_lifetime_;

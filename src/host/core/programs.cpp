@@ -70,6 +70,12 @@ void Programs::finish(const std::string& hash, const Result<SharedProgram>& prog
   start_translations();
 }
 
+void Programs::distrust(const std::string& hash, SharedProgram program) {
+  const auto found = modules_.find(hash);
+  if (found != modules_.end() && found->second.program == program) found->second.program.reset();
+  free_off_loop(loop_, std::move(program));
+}
+
 // While the last reference is here, no other thread can make a new one.
 void Programs::sweep() {
   for (auto next = modules_.begin(); next != modules_.end();) {

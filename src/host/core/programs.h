@@ -36,6 +36,8 @@ class Programs {
 
   // Calls `ready` later, if `asker` still lives.
   void get(const std::string& hash, const Lifetime& asker, Ready ready);
+  // A bit of this translation may have flipped, so whoever asks next is given a new one.
+  void distrust(const std::string& hash, SharedProgram program);
   // Drops those that nobody needs any more.
   void sweep();
 

@@ -170,7 +170,10 @@ void Follower::handle(StandBy, const Arrival&) {
   stage_ = Stage::kStandingBy;
 }
 
-void Follower::handle(Rewind, const Arrival&) { on_memory_corrupt(); }
+void Follower::handle(Rewind, const Arrival&) {
+  ++wrong_results_;
+  on_memory_corrupt();
+}
 
 void Follower::handle(const SwapNotice& notice, const Arrival&) {
   unsynced_notice_ = {effects_.write_notice(notice), Noted{notice.version}};
@@ -406,6 +409,7 @@ void Follower::verify_checkpoints() {
     const bool compares_only = log().contains(checkpoint) && log()[checkpoint.index].compares_only;
     if (!compares_only) effects_.store(checkpoint);
   }
+  if (culprit != CheckpointVerifier::Culprit::kNone) ++wrong_results_;
   if (culprit == CheckpointVerifier::Culprit::kReplica) on_memory_corrupt();
   if (culprit == CheckpointVerifier::Culprit::kSnapshot) {
     give_up_session(Lost::Cause::kDiverged);

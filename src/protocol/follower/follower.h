@@ -95,6 +95,8 @@ class Follower {
   std::optional<ApplyPlan> next_plan();
   void on_outcome(Outcome outcome);
   void on_memory_corrupt();
+  // How often its replica has computed something else than the others.
+  size_t wrong_results() const { return wrong_results_; }
   // The module of this upgrade is loaded.
   void on_prepared(uint64_t upgrade);
 
@@ -176,6 +178,7 @@ class Follower {
   uint16_t stored_mib_ = 0;
   bool rests_on_a_weak_hash_ = false;  // Until its first entry has shown whether that may be.
   size_t forgeries_ = 0;
+  size_t wrong_results_ = 0;
   bool is_snapshot_damaged_ = false;
   Outbox outbox_;
   CheckpointVerifier verifier_;

@@ -43,6 +43,17 @@ class ProgramsTest : public testing::Test {
   std::vector<SharedProgram> held;
 };
 
+TEST_F(ProgramsTest, ADistrustedTranslationIsMadeAgainOnceForAllWhoShareIt) {
+  for (int asked = 0; asked < 3; ++asked) {
+    if (asked > 0) programs.distrust("m", held.front());
+    get("m");
+    deliver(0);
+    wait(1s);
+  }
+  EXPECT_NE(held.at(1), held.at(0));
+  EXPECT_EQ(held.at(2), held.at(1));
+}
+
 TEST_F(ProgramsTest, AFetchThatWasGivenUpDoesNotBlockTheNext) {
   programs.get("module", Lifetime(), [](const auto&) { ADD_FAILURE(); });
   wait(1s);
