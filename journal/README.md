@@ -211,3 +211,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A move turned an approved payment into a 502](moved-call-fails-a-rust-relay.md): a header that only a repeated call brings.
 - [Turning a callers' token on or off refused identical repeats](new-token-refuses-old-repeats.md): the credentials followed the settings.
 - [A flipped bit in an idle guest's stack was not found](idle-stack-is-never-checked.md): scrubbing read only pages.
+- [A branch that carries 256 values cost one instruction](a-wide-branch-outruns-its-clock.md): moved values are now counted.

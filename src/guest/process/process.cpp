@@ -60,6 +60,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
   auto instance = fresh ? wasm::Instance::create(executable.module, memory)
                         : wasm::Instance::restore(executable.module, memory, past->machine);
   TERCET_TRY(instance);
+  if (spec.format >= Format::kThird) instance->charge_for_moves();
   auto mounted = files::FileSystem::mount(files, spec.data_mib, past->state.descriptors.nodes());
   TERCET_TRY(mounted);
 

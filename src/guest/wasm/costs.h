@@ -14,6 +14,7 @@ constexpr uint32_t kBytesPerInstruction = 8;
 constexpr uint32_t kTableEntriesPerInstruction = 2;
 constexpr uint32_t kInstructionsPerElement = 1;  // That table.init evaluates.
 constexpr uint32_t kLocalsPerInstruction = 8;
+constexpr uint32_t kMovedValuesPerInstruction = 4;  // That a branch or a return has to move.
 
 // More, for arithmetic on or to a subnormal float, which some processors do in microcode.
 constexpr uint32_t kSubnormal = 48;

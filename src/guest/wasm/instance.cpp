@@ -88,6 +88,8 @@ Stop Instance::run(uint64_t limit) {
 
 bool Instance::is_in_host_call() const { return machine_->status == Stop::kHostCall; }
 
+void Instance::charge_for_moves() { machine_->charges_for_moves = true; }
+
 uint64_t Instance::surcharges() const { return machine_->surcharges; }
 
 void Instance::charge_for_access(uint64_t address, uint64_t size) {

@@ -56,12 +56,15 @@ class Instance {
 
   // Since creation. See docs/instruction-clock.md for what counts.
   uint64_t instructions() const { return *instructions_; }
-  // The part of that which depends on the data: for cache misses and subnormal floats.
+  // The part of that which depends on the data: for cache misses, subnormal floats and moved
+  // values.
   uint64_t surcharges() const;
   // Adds the cost of work that the host did for the guest.
   void charge(uint64_t instructions) { *instructions_ += instructions; }
   // The same for the cache misses of its use of this range, which must lie within the memory.
   void charge_for_access(uint64_t address, uint64_t size);
+  // From now on a branch also costs for the values that it moves. That is not saved.
+  void charge_for_moves();
 
   bool is_in_host_call() const;
   // After kHostCall. `result` is ignored if the import has none.

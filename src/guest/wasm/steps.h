@@ -43,6 +43,8 @@ struct MoveSlots {
   TERCET_INLINE static void run(Registers r) {
     const Step& step = r.cell++->step;
     std::memmove(r.frame + step.target, r.frame + step.left, step.right * sizeof(Value));
+    if (r.machine->charges_for_moves)
+      r.fuel -= r.machine->surcharge(step.right / costs::kMovedValuesPerInstruction);
     return Next::run(r);
   }
 };

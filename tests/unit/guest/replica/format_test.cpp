@@ -1,5 +1,6 @@
 #include "common/model/checked_key.h"
 #include "unit/guest/replica/driver.h"
+#include "wasm_kit/text.h"
 
 namespace tercet::replica {
 namespace {
@@ -108,6 +109,28 @@ TEST(CallersToken, ARequestThatWaitsWhileTheFormatIsRaisedHasOneKeyOnEveryReplic
     hashes.push_back(driver.snapshot());
   }
   EXPECT_EQ(hashes[0], hashes[1]);
+}
+
+TEST(Format, FromTheThirdOnABranchPaysForTheValuesThatItMoves) {
+  std::string types, values, drops;
+  for (int count = 0; count < 256; ++count)
+    types += " i64", values += " i64.const 1", drops += " drop";
+  // The value below the others makes each turn move them all.
+  const auto program =
+      load_program(
+          wasm::kit::assemble(fmt::format(
+              R"((module (memory (export "memory") 1) (func (export "_start") (local $turns i32)
+           {1} (loop $again (param {0}) i64.const 1
+             (br_if $again (i32.ne (local.tee $turns (i32.add (local.get $turns) (i32.const 1))) (i32.const 1001)))
+             drop {2}))))",
+              types, values, drops)))
+          .value();
+  const auto cost_in = [&](Format format) {
+    Driver driver(program, spec_of(format), {});
+    driver.run_for(1s);
+    return driver.replica().instructions();
+  };
+  EXPECT_EQ(cost_in(Format::kThird) - cost_in(Format::kSecond), 1000 * 256 / 4);
 }
 
 }  // namespace
