@@ -11,7 +11,7 @@ Found by: the audit of commit 9f02c04a.
 **The mend.** A replica cannot know which requests have had a 202: the gateway decides that after the batch is in the log. So from format 3 on a halted replica keeps every new request, and answers none.
 Once the halt is voted, the gateway gives no more 202s, and logs a *dismissal* for each client that still waits. Only a dismissed request gets 503, and it is then gone for good. The rest go to the revived program, first and in their order.
 
-- A repeat of a request that is kept gets 409, since 503 would say that it will not be delivered.
+- A repeat of a request that is kept gets 409, since 503 would say that it will not be delivered. If the revived program has taken the first try by the time of the dismissal, the repeat gets that one's reply. The first form of this mend gave it 503, which the simulator found in 2 of 1,200 seeds.
 - A kept request's key is not judged again, however long the guest is held.
 - A backup has the kept requests, with their random seeds. A restored guest now begins in its cluster's format, where it began in the first.
 - Kept requests count as a backlog, so beyond 16 MiB of them the gateway refuses all others.

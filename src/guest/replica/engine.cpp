@@ -578,7 +578,10 @@ void Engine::take_kept(VirtualTime now) {
 void Engine::dismiss(InputId id, VirtualTime now) {
   const std::optional<KeptRequests::Kept> request = kept_.remove(id);
   if (!request) return;
-  send(id, request->key && kept_.has(*request->key) ? problem::kKept : problem::kHalted, now);
+  // A revived program may have taken its first try since.
+  const std::optional<Key>& key = request->key;
+  if (key && settle_by_key(id, *key, request->encoded.view(), /*is_judged=*/true, now)) return;
+  send(id, key && kept_.has(*key) ? problem::kKept : problem::kHalted, now);
 }
 
 void Engine::note_checked_token(ByteView hash) {

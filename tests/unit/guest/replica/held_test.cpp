@@ -61,6 +61,17 @@ TEST_F(Held, OnlyARequestThatWillNeverBeDeliveredGets503) {
   EXPECT_EQ(driver.ask({"/count"}).number(), 2);
 }
 
+TEST_F(Held, ARepeatGetsNo503OnceTheRevivedGuestHasTakenItsFirstTry) {
+  const Sent fatal{"/trap", "after a call", "fatal"};
+  driver.send(fatal);
+  const InputId repeat = driver.send(fatal);
+  driver.run_for(1ms);
+  revive();
+  driver.deliver(Dismissal{repeat});
+  driver.run_for(1ms);
+  EXPECT_EQ(driver.reply_to(repeat).value().status, 502);
+}
+
 TEST_F(Held, AKeptRequestIsDeliveredHoweverOldItsKeyHasGrown) {
   const InputId kept = driver.send({"/count", "", uuid_at(driver.now())});
   driver.run_for(48h);
