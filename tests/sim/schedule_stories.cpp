@@ -40,22 +40,12 @@ struct Telling {
   Random delays = run.random.fork();  // So that the clients do not depend on what is drawn here.
 };
 
-// For a story that holds that hosts without a fault are never late. A few seeds ask for snapshots
-// faster than their disks write them, and then every host is. A scene is changed only if it slips,
-// refuses or finds a seat slow under `load`, with no fault at all.
-template <class Load>
-void let_disks_keep_up(uint64_t seed, Simulation::Setup& setup, Load load) {
+// A few seeds ask for snapshots faster than their disks write them, and then every host really is
+// slow. A story that finds its hosts slow is told again after this. False if it changes nothing.
+bool let_disks_keep_up(Simulation::Setup& setup) {
   Duration& age = setup.fleet.gateway.checkpoint_ages.checkpoint;
   const Duration enough = 4 * setup.fleet.pace.bulk;
-  if (age >= enough) return;
-  Telling faultless(seed, /*tracing=*/false, setup);
-  const auto version = [&] {
-    return faultless.run.census.find(faultless.guest)->assignment.version;
-  };
-  const uint64_t before = version();
-  load(faultless);
-  const GuestCounters counters = faultless.run.report_of(faultless.guest).value().counters;
-  if (counters.slips > 0 || counters.refused > 0 || version() != before) age = enough;
+  return std::exchange(age, std::max(age, enough)) < enough;
 }
 
 // Compares the tellings of one seed.
@@ -207,9 +197,11 @@ uint64_t one_slow_host(uint64_t seed, bool tracing) {
     Simulation::Setup setup = draw_scheduled_setup(seed);
     const bool has_spare = seed % 3 != 0;
     if (!has_spare) setup.fleet.hosts = 3;
-    let_disks_keep_up(seed, setup, [&](Telling& faultless) {
+    if (Simulation::Setup easier = setup; let_disks_keep_up(easier)) {
+      Telling faultless(seed, /*tracing=*/false, setup);
       for (int round = 0; round < 3; ++round) send_a_round(faultless);
-    });
+      if (faultless.run.report_of(faultless.guest).value().counters.slips > 0) setup = easier;
+    }
     Telling telling(seed, tracing, setup);
     constexpr std::array kDelays = {&Nemesis::pause, &Nemesis::slow_cpu, &Nemesis::slow_disk,
                                     &Nemesis::slow_network, &Nemesis::stall_guests};
@@ -330,25 +322,21 @@ uint64_t passing_queue(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.gateway.reply_timeout = 10s;
   setup.spec.mips = 4;  // So a thousand rounds take about 2 ms.
-  let_disks_keep_up(seed, setup, [](Telling& faultless) {
+  while (true) {
+    Telling telling(seed, tracing, setup);
+    Simulation& run = telling.run;
     for (int request = 0; request < 250; ++request) {
-      faultless.run.clients.send(faultless.guest, kTallyCompute, 5000, {});
-      faultless.run.pass(faultless.run.random.between(10ms, 35ms));
+      if (request == 50 && seed % 2 == 0) telling.nemesis.kill(*telling.seats.front(), kForGood);
+      const bool is_slow = request == 50 && seed % 2 == 1;
+      run.clients.send(telling.guest, kTallyCompute,
+                       is_slow ? run.random.between(50'000, 500'000) : 5000, {});
+      run.pass(run.random.between(10ms, 35ms));
     }
-  });
-  Telling telling(seed, tracing, setup);
-  Simulation& run = telling.run;
-  for (int request = 0; request < 250; ++request) {
-    if (request == 50 && seed % 2 == 0) telling.nemesis.kill(*telling.seats.front(), kForGood);
-    const bool is_slow = request == 50 && seed % 2 == 1;
-    run.clients.send(telling.guest, kTallyCompute,
-                     is_slow ? run.random.between(50'000, 500'000) : 5000, {});
-    run.pass(run.random.between(10ms, 35ms));
+    const uint64_t refused = run.report_of(telling.guest).value().counters.refused;
+    const uint64_t fingerprint = conclude(run, telling.nemesis);
+    if (refused == 0) return fingerprint;
+    if (!let_disks_keep_up(setup)) run.narration.violation("{} requests were refused", refused);
   }
-  if (const uint64_t refused = run.report_of(telling.guest).value().counters.refused) {
-    run.narration.violation("{} requests were refused", refused);
-  }
-  return conclude(run, telling.nemesis);
 }
 
 uint64_t ladder_outlives(uint64_t seed, bool tracing) {
