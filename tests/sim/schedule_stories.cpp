@@ -22,13 +22,6 @@ Simulation::Setup draw_scheduled_setup(uint64_t seed) {
   return setup;
 }
 
-// For a story that holds that hosts without a fault are never late. A few seeds would ask for
-// snapshots faster than their disks write them, and then every host is.
-void let_disks_keep_up(Simulation::Setup& setup) {
-  Duration& age = setup.fleet.gateway.checkpoint_ages.checkpoint;
-  age = std::max(age, 4 * setup.fleet.pace.bulk);
-}
-
 // One telling of a seed.
 struct Telling {
   Telling(uint64_t seed, bool tracing, const Simulation::Setup& setup)
@@ -46,6 +39,14 @@ struct Telling {
   const std::vector<Machine*> seats = seats_of(run, guest);
   Random delays = run.random.fork();  // So that the clients do not depend on what is drawn here.
 };
+
+// A few seeds ask for snapshots faster than their disks write them, and then every host really is
+// slow. A story that finds its hosts slow is told again after this. False if it changes nothing.
+bool let_disks_keep_up(Simulation::Setup& setup) {
+  Duration& age = setup.fleet.gateway.checkpoint_ages.checkpoint;
+  const Duration enough = 4 * setup.fleet.pace.bulk;
+  return std::exchange(age, std::max(age, enough)) < enough;
+}
 
 // Compares the tellings of one seed.
 class Comparison {
@@ -182,13 +183,25 @@ uint64_t compare_slips(uint64_t seed, bool tracing, bool has_straggler) {
 
 uint64_t one_slow_host(uint64_t seed, bool tracing) {
   Comparison comparison(seed, tracing);
+  const auto send_a_round = [](Telling& telling) {
+    const Duration span = telling.run.random.spread(300ms, 1s);
+    telling.observer.start_closed_loop(10);
+    telling.run.clients.send(telling.guest, kTallyCall, 0, {});
+    telling.run.clients.send(telling.guest, kTallyPrint, 0, {.asks_saved = true});
+    telling.send_traffic(span);
+    telling.run.pass(span);
+  };
   const auto observe = [&](std::optional<size_t> slow_seat) {
     comparison.narration.say("WITH SEAT {} SLOW", slow_seat ? std::to_string(*slow_seat) : "none");
     // With no host to move to, a replica that falls past the bound rightly pauses delivery.
     Simulation::Setup setup = draw_scheduled_setup(seed);
-    let_disks_keep_up(setup);
     const bool has_spare = seed % 3 != 0;
     if (!has_spare) setup.fleet.hosts = 3;
+    if (Simulation::Setup easier = setup; let_disks_keep_up(easier)) {
+      Telling faultless(seed, /*tracing=*/false, setup);
+      for (int round = 0; round < 3; ++round) send_a_round(faultless);
+      if (faultless.run.report_of(faultless.guest).value().counters.slips > 0) setup = easier;
+    }
     Telling telling(seed, tracing, setup);
     constexpr std::array kDelays = {&Nemesis::pause, &Nemesis::slow_cpu, &Nemesis::slow_disk,
                                     &Nemesis::slow_network, &Nemesis::stall_guests};
@@ -196,12 +209,7 @@ uint64_t one_slow_host(uint64_t seed, bool tracing) {
       const Duration lasts = telling.delays.spread(10ms, has_spare ? 3s : 400ms);
       if (slow_seat)
         (telling.nemesis.*telling.delays.pick(kDelays))(*telling.seats[*slow_seat], lasts);
-      const Duration span = telling.run.random.spread(300ms, 1s);
-      telling.observer.start_closed_loop(10);
-      telling.run.clients.send(telling.guest, kTallyCall, 0, {});
-      telling.run.clients.send(telling.guest, kTallyPrint, 0, {.asks_saved = true});
-      telling.send_traffic(span);
-      telling.run.pass(span);
+      send_a_round(telling);
     }
     Observation seen = comparison.conclude(telling, 500ms);
     if (!seen.charges.empty()) {
@@ -313,21 +321,22 @@ uint64_t same_refusals(uint64_t seed, bool tracing) {
 uint64_t passing_queue(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.gateway.reply_timeout = 10s;
-  let_disks_keep_up(setup);
   setup.spec.mips = 4;  // So a thousand rounds take about 2 ms.
-  Telling telling(seed, tracing, setup);
-  Simulation& run = telling.run;
-  for (int request = 0; request < 250; ++request) {
-    if (request == 50 && seed % 2 == 0) telling.nemesis.kill(*telling.seats.front(), kForGood);
-    const bool is_slow = request == 50 && seed % 2 == 1;
-    run.clients.send(telling.guest, kTallyCompute,
-                     is_slow ? run.random.between(50'000, 500'000) : 5000, {});
-    run.pass(run.random.between(10ms, 35ms));
+  while (true) {
+    Telling telling(seed, tracing, setup);
+    Simulation& run = telling.run;
+    for (int request = 0; request < 250; ++request) {
+      if (request == 50 && seed % 2 == 0) telling.nemesis.kill(*telling.seats.front(), kForGood);
+      const bool is_slow = request == 50 && seed % 2 == 1;
+      run.clients.send(telling.guest, kTallyCompute,
+                       is_slow ? run.random.between(50'000, 500'000) : 5000, {});
+      run.pass(run.random.between(10ms, 35ms));
+    }
+    const uint64_t refused = run.report_of(telling.guest).value().counters.refused;
+    const uint64_t fingerprint = conclude(run, telling.nemesis);
+    if (refused == 0) return fingerprint;
+    if (!let_disks_keep_up(setup)) run.narration.violation("{} requests were refused", refused);
   }
-  if (const uint64_t refused = run.report_of(telling.guest).value().counters.refused) {
-    run.narration.violation("{} requests were refused", refused);
-  }
-  return conclude(run, telling.nemesis);
 }
 
 uint64_t ladder_outlives(uint64_t seed, bool tracing) {

@@ -123,6 +123,10 @@ constexpr Duration kStandbyHeadStart = 100ms;
 constexpr Duration kLeaverPatience = 1s;
 // A standby that has stalled is kept this long. It may recover, and another costs a whole snapshot.
 constexpr Duration kStandbyPatience = 10s;
+// When all disks stall together, their hosts say so up to a second apart if they are idle, and a
+// fifth of a second if not. One hung seat holds nobody up, so it can wait to see the difference.
+constexpr Duration kOneHungDiskConfirmed = 1500ms;
+constexpr Duration kTwoHungDisksConfirmed = 250ms;
 // A host repeats what it says of its transfers every second, unless it is gone.
 constexpr Duration kTransfersRemembered = 2500ms;
 
@@ -147,6 +151,9 @@ constexpr Duration kRateWindow = 1500ms;
 constexpr Duration kRatesKnown = 2 * kRateWindow;
 // A gateway finishes what is in flight well within this, unless the request to do so was lost.
 constexpr Duration kQuiesceLimit = 2s;
+// From the loss of a gateway, the next waits this long for a third seat. That leaves half of the
+// longest pause for replacing the seat.
+constexpr Duration kThirdSeatWait = 1s;
 // A gateway has this long to recover a guest, or to reach a host that has come back, before it is
 // blamed for not doing so.
 constexpr Duration kRecoveryGrace = 3s;
