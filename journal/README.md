@@ -238,3 +238,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [One slow sync threw away a ready standby](one-slow-sync-drops-the-standby.md)
 - [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
 - [A branch that carries 256 values cost one instruction](a-wide-branch-outruns-its-clock.md): moved values are now counted.
+- [Settings that came back too freely](settings-that-came-back-too-freely.md): two faults in the first mend of an old etcd's upgrades.

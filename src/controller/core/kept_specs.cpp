@@ -133,7 +133,15 @@ bool KeptSpecs::may_go_on(const ReplicaConfig& config, const Guest& guest) {
 
 void KeptSpecs::restore(const Guest& guest, GuestSpec spec) {
   GuestRecord record = guest.record;
-  const std::optional<Upgrade> ordered = std::exchange(record.spec, std::move(spec)).upgrade;
+  const std::optional<Upgrade> ordered = record.spec.upgrade;
+  const bool took_over = ordered && ordered->to == revision_of(spec);
+  // The callers' token changes with no new revision, so it may have been revoked under this etcd.
+  // No token is changed while an upgrade is open.
+  if (!took_over) {
+    spec.caller_token_hash = record.spec.caller_token_hash;
+    if (spec.upgrade) spec.upgrade->to.caller_token_hash = spec.caller_token_hash;
+  }
+  record.spec = std::move(spec);
   if (!check_guest(guest.name(), record)) return;
   TERCET_PROBE("controller: took a guest's settings back from its hosts");
   context_.log(fmt::format("{}: etcd is older than its revision {}, which its hosts have supplied",
@@ -141,7 +149,7 @@ void KeptSpecs::restore(const Guest& guest, GuestSpec spec) {
   record.upgraded.number = std::max(record.upgraded.number, record.spec.revision);
   record.upgraded.failure = "etcd was behind the guest: try again";
   // The copy may have been made in the middle of the upgrade, and its caller may still be asking.
-  if (ordered && ordered->to == revision_of(record.spec)) {
+  if (took_over) {
     record.upgraded = {ordered->to.number, "", ordered->nonce};
     record.upgrade_nonces.push_back(ordered->nonce);
   }

@@ -75,5 +75,18 @@ TEST_F(LaterSettings, BringBackAnUpgradeUnderWayOnlyIfItsModuleIsToBeHad) {
   EXPECT_TRUE(record("shop").spec.upgrade);
 }
 
+TEST_F(LaterSettings, DoNotBringBackACallersTokenThatWasRevokedMeanwhile) {
+  ReplicaConfig config = hosts.at("h1").configs.at(0);
+  config.spec.caller_token_hash = "revoked";
+  upgrade(config.spec);
+  seal("h1", config, Format::kThird);
+  ASSERT_TRUE(ask([&](auto done) {
+    leader().set_caller_token("shop", {TokenChange::Kind::kReplace, "new"}, done, {});
+  }));
+  keep("h1", config);
+  EXPECT_EQ(revision(), 1u);
+  EXPECT_EQ(record("shop").spec.caller_token_hash, "new");
+}
+
 }  // namespace
 }  // namespace tercet::controller
