@@ -19,4 +19,4 @@ On four busy cores, the neighbour's longest wait is now 30 ms beside the failing
 
 **The tests.** `CallTurnsTest.*`, `OutboundCallerTest.HungCallsLeaveDescriptorsAndRoomForAnotherGuest`, `ClientTest.AServerThatPadsItsResponseWithoutEndIsGivenUp`, `TlsLimits.SoIsOneThatKeepsChangingItsOwnKey` and `PollerTest.ALoopThatIsKeptBusyByOrdinarySocketsIsNotPressed`.
 
-**The cost.** On a gateway whose core thread has had no break for 4 ms, a busy guest's calls leave late, and that is no slip. A response of over 4 KiB in chunks of one byte is refused.
+**The cost.** On a gateway whose core thread has had no break for 4 ms, a busy guest's calls leave late, and that is no slip.

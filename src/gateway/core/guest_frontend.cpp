@@ -38,11 +38,13 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
       request_poll_(std::move(request_poll)),
       sequencer_(spec, assignment, options.log_key, options.checkpoint_ages, *this),
       rate_limit_(spec.rate_limit),
-      calls_(spec_, options,
-             [this] {
-               request_poll_();
-               return note_arrival(loop_.received_at());
-             }),
+      calls_(
+          spec_, options,
+          [this] {
+            request_poll_();
+            return note_arrival(loop_.received_at());
+          },
+          [this] { return sequencer_.can_seal(); }),
       egress_(Egress::choose(
           spec, loop, sequencer_, pending_,
           {std::bind_front(&GuestFrontend::release, this),

@@ -18,6 +18,9 @@ struct CallHandler {
   // Optional. The response is large, and no more of it is read until `read_on` is called.
   std::function<void(Task read_on)> on_large;
   bool may_have_been_sent = false;  // By an earlier epoch.
+  // Optional. Asked before a call is sent late or again. While it is false, another gateway may
+  // have the guest, and have given it the result: the call could then undo one of its later ones.
+  std::function<bool()> is_current;
 };
 
 struct GatewayOptions {

@@ -17,8 +17,11 @@ constexpr uint32_t kLeastRoomMib = 8;
 }  // namespace
 
 OutboundCalls::OutboundCalls(const GuestSpec& spec, const GatewayOptions& options,
-                             std::function<RealTime()> on_result)
-    : spec_(spec), options_(options), on_result_(std::move(on_result)) {}
+                             std::function<RealTime()> on_result, std::function<bool()> has_quorum)
+    : spec_(spec),
+      options_(options),
+      on_result_(std::move(on_result)),
+      has_quorum_(std::move(has_quorum)) {}
 
 void OutboundCalls::note_logged(ByteView inputs) {
   for (const uint64_t number : calls_answered_in(inputs)) settled_.insert(number);
@@ -30,9 +33,10 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call, Age age) {
   if (!options_.place_call) {
     return add_result(number, {.body = "this gateway makes no outbound calls"});
   }
-  CallHandler handler{lifetime_.guard(std::bind_front(&OutboundCalls::add_result, this, number)),
-                      lifetime_.guard(std::bind_front(&OutboundCalls::await_room, this, number)),
-                      age != Age::kNew};
+  CallHandler handler{
+      lifetime_.guard(std::bind_front(&OutboundCalls::add_result, this, number)),
+      lifetime_.guard(std::bind_front(&OutboundCalls::await_room, this, number)), age != Age::kNew,
+      [this, alive = lifetime_.observe()] { return !alive.expired() && has_quorum_(); }};
   if (age != Age::kFormerRevision)
     return options_.place_call(spec_, number, *call, std::move(handler));
   GuestSpec as_it_was = spec_;

@@ -30,9 +30,9 @@ class OutboundCalls {
   };
 
   // `spec` and `options` must outlive it. `on_result` is called when a result begins to wait, and
-  // says when that arrived.
+  // says when that arrived. `has_quorum` is whether this epoch's seats still follow it.
   OutboundCalls(const GuestSpec& spec, const GatewayOptions& options,
-                std::function<RealTime()> on_result);
+                std::function<RealTime()> on_result, std::function<bool()> has_quorum);
 
   // A batch that an earlier epoch sealed.
   void note_logged(ByteView inputs);
@@ -62,6 +62,7 @@ class OutboundCalls {
   const GuestSpec& spec_;
   const GatewayOptions& options_;
   const std::function<RealTime()> on_result_;
+  const std::function<bool()> has_quorum_;
 
   // Voted in this epoch, or answered in the log. Calls are numbered in order, and every gap borders
   // on a call that is open, or was when the adopted log begins. A replica bounds those.

@@ -51,7 +51,10 @@ Bytes outbound_headers(const Call& call) {
 
 // The server is still at work on the first sending, or has not looked at this one. Passed to the
 // guest, that would be taken for a refusal of a payment that goes through.
-bool tells_only_of_this_sending(uint16_t status) {
+// A replay is the stored outcome, whatever its status.
+bool tells_only_of_this_sending(const Response& response) {
+  if (http::find_header(response.headers, "idempotent-replayed") == "true") return false;
+  const uint16_t status = response.status;
   return status == 408 || status == 409 || status == 425 || status == 429 || status == 503;
 }
 
@@ -104,9 +107,13 @@ void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& c
   const CallId id{spec.id, number, checksum(encode(call))};
   const auto [entry, is_new] = under_way_.try_emplace(id);
   entry->second.handler = std::move(handler);
+  const Duration timeout = std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout);
+  if (std::optional<Kept>& kept = entry->second.kept) {
+    kept->is_repeat |= may_have_been_sent;
+    kept->deadline = loop_.now() + timeout;
+  }
   if (!is_new) return ask_for_room(entry->second);
   vigil_.emplace(loop_.poller());
-  const Duration timeout = std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout);
   const Bytes headers = outbound_headers(call);
   const Request request{call.request.method, *url, headers, call.request.body};
   if (!may_have_been_sent && turns_.take(spec.id)) return send(id, spec.tenant, request, timeout);
@@ -118,6 +125,11 @@ void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& c
 void OutboundCaller::send_in_turn(const CallId& id) {
   const Kept& kept = under_way_.at(id).kept.value();
   const auto begin = [this, id, &kept] {
+    if (const auto& is_current = under_way_.at(id).handler.is_current;
+        is_current && !is_current()) {
+      turns_.end(id.guest);
+      return put_off(id, {"the guest's gateway lost touch with its hosts for too long"});
+    }
     send(id, kept.tenant, decode<Request>(kept.request).value(), kept.deadline - loop_.now());
   };
   if (turns_.take(id.guest)) return begin();
@@ -131,20 +143,25 @@ void OutboundCaller::take_response(const CallId& id, const Result<Response>& res
   turns_.end(id.guest);
   UnderWay& call = under_way_.at(id);
   const bool is_repeat = call.kept && call.kept->is_repeat;
-  if (!is_repeat || !response || !tells_only_of_this_sending(response->status)) {
-    return end(id, response);
-  }
-  Kept& kept = call.kept.value();
-  const RealTime again = loop_.now() + kept.pause;
-  if (again >= kept.deadline) {
-    return end(id, fail("the outcome is unknown: the call was sent again after a change of "
-                        "gateway, and its server kept answering that with {}",
-                        response->status));
-  }
+  if (!is_repeat || !response || !tells_only_of_this_sending(*response)) return end(id, response);
   call.read_on = nullptr;
+  put_off(id, {fmt::format("the outcome is unknown: the call was sent again after a change of "
+                           "gateway, and its server kept answering that with {}",
+                           response->status)});
+}
+
+void OutboundCaller::put_off(const CallId& id, Error if_too_late) {
+  Kept& kept = under_way_.at(id).kept.value();
+  const RealTime again = loop_.now() + kept.pause;
+  const bool is_too_late = again >= kept.deadline;
   kept.pause = std::min(2 * kept.pause, kLongestPause);
-  if (!kept.timer) kept.timer = loop_.make_timer([this, id] { send_in_turn(id); });
-  kept.timer->set(again);
+  kept.failure = is_too_late ? std::optional(std::move(if_too_late)) : std::nullopt;
+  if (!kept.timer) {
+    kept.timer = loop_.make_timer([this, id, &kept] {
+      kept.failure ? end(id, tl::unexpected(*kept.failure)) : send_in_turn(id);
+    });
+  }
+  kept.timer->set(is_too_late ? loop_.now() : again);
 }
 
 void OutboundCaller::send(const CallId& id, const std::string& tenant, const Request& request,

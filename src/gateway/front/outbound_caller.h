@@ -52,6 +52,7 @@ class OutboundCaller {
     bool is_repeat = false;
     Duration pause = kFirstPause;  // Before it is next sent again.
     std::unique_ptr<Timer> timer;
+    std::optional<Error> failure;  // With which `timer` is to end it instead.
   };
   struct UnderWay {
     gateway::CallHandler handler;
@@ -63,6 +64,7 @@ class OutboundCaller {
   void send(const CallId& id, const std::string& tenant, const Request& request, Duration timeout);
   void end(const CallId& id, const Result<Response>& response);
   void send_in_turn(const CallId& id);
+  void put_off(const CallId& id, Error if_too_late);
   void take_response(const CallId& id, const Result<Response>& response);
   static void ask_for_room(const UnderWay& call);
 

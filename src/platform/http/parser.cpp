@@ -12,9 +12,10 @@ namespace {
 thread_local net::SharedBuffer heads;
 
 // Interim responses, chunks' extensions and empty lines count towards no other limit. A server that
-// sent them without end would keep its client's loop busy. A body may take as much again in
-// framing.
+// sent them without end would keep its client's loop busy.
 constexpr int64_t kMostPadding = 16 << 10;
+// Beside that, what a body needs if it comes in chunks of one byte.
+constexpr int64_t kFramingPerByte = 5;
 
 Parser& parser_of(llhttp_t* state) { return *static_cast<Parser*>(state->data); }
 
@@ -156,7 +157,7 @@ int Parser::add_to_headers(ByteView bytes) {
 
 int Parser::add_to_body(ByteView bytes) {
   if (body().size() + bytes.size() > body_limit_) return refuse(413, "The body is too long");
-  padding_ -= 2 * std::ssize(bytes);
+  padding_ -= (1 + kFramingPerByte) * std::ssize(bytes);
   if (body().empty()) {
     body_in_input_ = bytes;
   } else {
@@ -169,7 +170,10 @@ int Parser::end_head() {
   if (state_.http_major != 1) return refuse(505, "Only HTTP/1.1 and HTTP/1.0 are spoken here");
   state_.upgrade = 0;  // An offer to change protocol is ignored.
   const bool is_response = side_ == Side::kResponses;
-  if (no_body_ || (is_response && !can_have_body(status()))) {
+  // Some servers send the body all the same, and it must not be taken for the next response.
+  const bool announces_body = (state_.flags & F_TRANSFER_ENCODING) || state_.content_length > 0;
+  const bool has_no_body = is_response && !can_have_body(status());
+  if (no_body_ || has_no_body) {
     state_.flags |= F_SKIPBODY;
   } else if (is_response && (state_.flags & F_TRANSFER_ENCODING)) {
     const std::optional<bool> chunked = is_chunked(headers());
@@ -179,7 +183,7 @@ int Parser::end_head() {
     return refuse(413, "The body is too long");
   }
   inside_body_ = true;
-  keeps_alive_ = llhttp_should_keep_alive(&state_);
+  keeps_alive_ = llhttp_should_keep_alive(&state_) && !(has_no_body && announces_body && !no_body_);
   reached_ = Step::kHead;
   return HPE_PAUSED;
 }

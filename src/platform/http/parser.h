@@ -76,7 +76,8 @@ class Parser {
   size_t head_size_ = 0;    // With the trailers, which are counted and not kept.
   ByteView body_in_input_;  // A body that comes in one piece is never copied.
   Bytes body_;
-  // Since the last final response: the bytes taken, less its head and twice its body.
+  // Since the last final response: the bytes taken, less its head, its body and that body's
+  // framing.
   int64_t padding_ = 0;
 
   Step reached_ = Step::kNeedsMore;

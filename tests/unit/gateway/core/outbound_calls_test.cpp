@@ -39,15 +39,19 @@ class OutboundCallsTest : public testing::Test {
   std::map<uint64_t, std::function<void(const Response&)>> under_way;
   std::map<uint64_t, std::function<void(Task)>> on_large;
   std::vector<uint64_t> read;
+  std::function<bool()> is_current;
+  bool has_quorum = true;
   const GatewayOptions options{.place_call = [this](auto&, uint64_t number, auto&, auto handler) {
     under_way[number] = handler.on_end;
     on_large[number] = handler.on_large;
+    is_current = handler.is_current;
   }};
   int wakings = 0;
   RealTime arrival;
   const RealTime tick{5ms};
   std::optional<OutboundCalls> calls{std::in_place, spec, options,
-                                     [this] { return ++wakings, arrival; }};
+                                     [this] { return ++wakings, arrival; },
+                                     [this] { return has_quorum; }};
 };
 
 TEST_F(OutboundCallsTest, AnOldCallIsAwaitedHoweverManyLaterOnesHaveGone) {
@@ -116,6 +120,16 @@ TEST_F(OutboundCallsTest, ALargeResponseThatFailsUsesTheAllowanceAllTheSame) {
   }
   EXPECT_EQ(count_sealed(tick, 2900ms), 0u);
   EXPECT_EQ(count_sealed(tick + 2900ms, 200ms), 5u);
+}
+
+TEST_F(OutboundCallsTest, ACallMayLeaveOnlyWhileItsEpochLastsAndHasAQuorum) {
+  place(1);
+  EXPECT_TRUE(is_current());
+  has_quorum = false;
+  EXPECT_FALSE(is_current());
+  has_quorum = true;
+  calls.reset();
+  EXPECT_FALSE(is_current());
 }
 
 TEST_F(OutboundCallsTest, AResultThatOutlivesItsEpochIsDropped) {

@@ -16,6 +16,7 @@ class OutboundCallerTest : public test::LoopTest {
   void serve(const Request& request, http::Responder responder) {
     heard.emplace_back(request.headers);
     if (request.target == "/never") return;
+    if (request.target == "/sold") return responder.send({409, "Idempotent-Replayed: true\r\n"});
     if (request.target == "/again") return responder.send({200, "Idempotent-Replayed: true\r\n"});
     if (request.target == "/busy" && heard.size() <= busy_for) return responder.send({busy_status});
     if (request.target == "/largest") return responder.send({200, "", Bytes(kMaxBody, 'x')});
@@ -87,6 +88,28 @@ TEST_F(OutboundCallerTest, ACallThatMayHaveBeenSentIsRepeatedUntilItsServerSaysH
 TEST_F(OutboundCallerTest, IfItNeverDoesTheOutcomeIsUnknown) {
   may_have_been_sent = true;
   EXPECT_EQ(place({"POST", url + "/busy"}, 1, 500ms).status, 0);
+}
+
+TEST_F(OutboundCallerTest, AReplayIsTheOutcomeWhateverItsStatus) {
+  may_have_been_sent = true;
+  EXPECT_EQ(place({"POST", url + "/sold"}, 1, 5s).status, 409);
+  EXPECT_EQ(heard.size(), 1u);
+}
+
+TEST_F(OutboundCallerTest, NothingIsSentAgainWhileTheGuestMayHaveAnotherGateway) {
+  bool is_current = true;
+  std::optional<uint16_t> status;
+  caller.place(spec, 1, {60s, {"PUT", url + "/busy"}},
+               {.on_end = [&](const Response& response) { status = response.status; },
+                .may_have_been_sent = true,
+                .is_current = [&] { return is_current; }});
+  is_current = false;
+  ASSERT_TRUE(eventually([&] { return !heard.empty(); }));
+  run_for(500ms);
+  EXPECT_EQ(heard.size(), 1u);
+  busy_for = 0;
+  is_current = true;
+  EXPECT_TRUE(eventually([&] { return status == 201; }));
 }
 
 TEST_F(OutboundCallerTest, AGuestIsNotToldOfAReplayThatItsGatewayAskedFor) {

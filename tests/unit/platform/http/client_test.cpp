@@ -216,6 +216,15 @@ TEST_F(ClientTest, AStatusThatHasNoBodyHasNoneWhateverItsHeadersSay) {
   }
 }
 
+TEST_F(ClientTest, NoRequestFollowsOneWhoseResponseAnnouncedABodyThatItMayNotHave) {
+  for (const char* header : {"Content-Length: 2", "Transfer-Encoding: chunked"}) {
+    Client client(loop);
+    const std::string url =
+        scripted_server(fmt::format("HTTP/1.1 204 No Content\r\n{}\r\n\r\n", header), false);
+    for (int sent = 0; sent < 2; ++sent) EXPECT_EQ(ask(client, {"POST", url}, 5s), "") << header;
+  }
+}
+
 TEST_F(ClientTest, NoTransferCodingIsTakenForTheBody) {
   const auto ask_with = [&](ByteView coding) {
     Client client(loop);
@@ -255,7 +264,7 @@ TEST_F(ClientTest, AServerThatPadsItsResponseWithoutEndIsGivenUp) {
         << words.substr(0, 60);
   }
   Client client(loop);
-  const Bytes streamed = chunked + times(50'000, "5\r\nsmall\r\n") + "0\r\n\r\n";
+  const Bytes streamed = chunked + times(250'000, "1\r\nx\r\n") + "0\r\n\r\n";
   EXPECT_EQ(ask(client, {"GET", scripted_server(streamed, false)}).size(), 250'000u);
 }
 
