@@ -49,9 +49,12 @@ class Health {
 
   bool is_up(const HostId& host) const { return status_of(host).liveness == Liveness::kUp; }
   bool is_down(const HostId& host) const { return status_of(host).liveness == Liveness::kDown; }
+  bool has_hung_up(const HostId& host) const { return status_of(host).hung_up; }
   bool is_overdue(const HostId& host) const { return status_of(host).overdue; }
   // By its own word, which can cost it only its own replicas.
   bool has_hung_disk(const HostId& host) const { return status_of(host).leaving; }
+  // When it last began or ceased to say so.
+  RealTime disk_changed_at(const HostId& host) const { return status_of(host).leaving_changed_at; }
   // Its heartbeat is overdue. In a storm that says too little, and it must have stopped.
   bool is_silent(const HostId& host) const;
   // Its heartbeats have lately shown that it has more to do than it can. Or, in a storm, they have
@@ -84,6 +87,9 @@ class Health {
 
   // It is up, and is not shutting down.
   bool is_available(const GatewayId& gateway) const;
+  Duration silence_of(const GatewayId& gateway, RealTime now) const {
+    return now - status_of(gateway).heard_at;
+  }
   bool is_leaving(const GatewayId& gateway) const { return status_of(gateway).leaving; }
   // It has registered, and has not yet had its chance to call.
   bool is_expected(const GatewayId& gateway) const;

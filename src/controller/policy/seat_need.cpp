@@ -27,15 +27,30 @@ bool is_held_up(const Guest& guest) {
          });
 }
 
+// An idle seat has no lag, so only its host knows that its disk hangs, and the guest need not wait
+// to find out. But if all hang, other hosts are likely to be no better, and none could be filled.
+bool should_leave_hung_disks(const Observation& seen, const Guest& guest) {
+  const std::vector<Member>& seats = guest.assignment().seats;
+  size_t hung = 0;
+  RealTime changed_at;
+  for (const Member& seat : seats) {
+    hung += seen.health.has_hung_disk(seat.host);
+    changed_at = std::max(changed_at, seen.health.disk_changed_at(seat.host));
+  }
+  const bool is_pressing = hung > 1 || guest.is(GuestState::kPaused);
+  return hung < seats.size() &&
+         seen.now - changed_at >=
+             (is_pressing ? timings::kTwoHungDisksConfirmed : timings::kOneHungDiskConfirmed);
+}
+
 Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
-  const auto [state, since] = guest.replica_on(seat);
+  const auto [state, since, has_voted] = guest.replica_on(seat);
   const Duration lasted = seen.now - since;
   const auto leaving = seen.replacing(guest, seat).leaving;
   const bool vacated =
       std::ranges::find(guest.assignment().seats, seat, &Member::host)->is_vacated();
   if (state == ReplicaState::kDown || vacated || !leaving) return Need::kDown;
-  // An idle seat has no lag, so only its host knows. The guest need not wait to find out.
-  if (seen.health.has_hung_disk(seat)) {
+  if (seen.health.has_hung_disk(seat) && should_leave_hung_disks(seen, guest)) {
     return guest.is(GuestState::kPaused) ? Need::kAwaited : Need::kSlow;
   }
   if (is_held_up(guest) && seen.health.is_overdue(seat)) return Need::kAwaited;
@@ -50,10 +65,11 @@ Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
   }
   // A seat that diverged is rebuilt by copying, which is what a standby is there to spare its
   // guest.
+  // One that has yet to vote under a new gateway is only replaying, and will do so soon.
   const bool has_ready_standby =
       guest.assignment().standby && guest.standby.state == ReplicaState::kStandingBy;
   if (state == ReplicaState::kCatchingUp && guest.is(GuestState::kPaused) && has_ready_standby &&
-      lasted >= timings::kStandbyHeadStart) {
+      has_voted && lasted >= timings::kStandbyHeadStart) {
     return Need::kStuck;
   }
   const bool planned =

@@ -116,11 +116,17 @@ constexpr Duration kRoomLimit = 10s;
 constexpr Duration kSeparationGap = 200ms;
 // After a search for a standby's host that failed, or a standby that was given up.
 constexpr Duration kStandbyRetry = 1s;
-// A seat that is catching up has this long before a ready standby is called in its place. Under a
-// new gateway, sound seats are admitted a moment apart.
+// A seat that has fallen back to catching up has this long before a ready standby is called in its
+// place. It may only have begun a new session.
 constexpr Duration kStandbyHeadStart = 100ms;
+// A former seat that stands by is kept this long although its host is still silent.
+constexpr Duration kLeaverPatience = 1s;
 // A standby that has stalled is kept this long. It may recover, and another costs a whole snapshot.
 constexpr Duration kStandbyPatience = 10s;
+// When all disks stall together, their hosts say so up to a second apart if they are idle, and a
+// fifth of a second if not. One hung seat holds nobody up, so it can wait to see the difference.
+constexpr Duration kOneHungDiskConfirmed = 1500ms;
+constexpr Duration kTwoHungDisksConfirmed = 250ms;
 // A host repeats what it says of its transfers every second, unless it is gone.
 constexpr Duration kTransfersRemembered = 2500ms;
 
@@ -145,6 +151,9 @@ constexpr Duration kRateWindow = 1500ms;
 constexpr Duration kRatesKnown = 2 * kRateWindow;
 // A gateway finishes what is in flight well within this, unless the request to do so was lost.
 constexpr Duration kQuiesceLimit = 2s;
+// From the loss of a gateway, the next waits this long for a third seat. That leaves half of the
+// longest pause for replacing the seat.
+constexpr Duration kThirdSeatWait = 1s;
 // A gateway has this long to recover a guest, or to reach a host that has come back, before it is
 // blamed for not doing so.
 constexpr Duration kRecoveryGrace = 3s;

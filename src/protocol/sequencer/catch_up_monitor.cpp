@@ -19,6 +19,9 @@ constexpr int kPerCpuTime = 4;
 // the guest's own pace, or, once it is chasing the guest, a quarter more than that.
 constexpr int kPerTimeGained = 4;
 
+// Another host can do so much again within the longest pause, but only if it is asked in time.
+constexpr Duration kCheapToRepeat = 1s;
+
 constexpr unsigned kStrictTries = 3;
 constexpr unsigned kMostDoublings = 6;
 // A replica that keeps starting over is busy, but gets nowhere.
@@ -41,7 +44,8 @@ CatchUpMonitor::CatchUpMonitor(unsigned given_up)
 
 void CatchUpMonitor::carry_over(const CatchUpMonitor& as_standby) {
   seen_.cpu_time = as_standby.seen_.cpu_time;
-  head_start_ = as_standby.invested_;
+  if (as_standby.invested_ > kCheapToRepeat) head_start_ = as_standby.invested_;
+  next_work_is_old_ = as_standby.due_ && head_start_ == 0ns;
 }
 
 void CatchUpMonitor::begin(RealTime now) {
@@ -60,6 +64,7 @@ void CatchUpMonitor::start_attempt(Index target) {
 
 void CatchUpMonitor::on_work(const Work& total, bool needed, RealTime now) {
   const Work before = std::exchange(seen_, total);
+  if (std::exchange(next_work_is_old_, false)) return;
   // A guest that keeps its hosts busy cannot be gained on. But it stops for the first input that
   // waits, so a replica that is needed has only to hold its ground until then.
   if (is_chasing() && !(needed && backlog_ <= *least_backlog_ + kMaxGap)) return;
