@@ -11,6 +11,9 @@ Found by: the audit of commit 9f02c04a
 **The mend.** After an [excused](gateway-failures-suspended-a-guest.md) change of gateway, a guest that is within its burst starts on rung 0. Taking only the outage off the wait would not have done: the top rung alone is over 2 s.
 The bound counts slips and not holds, so it is the same. A guest that is beyond its budget keeps its rung, since that is what keeps it from being suspended.
 
-**Test.** `GatewayFailures.DoNotCostAHighRungAgain`.
+That left 2.0 to 2.2 s, for a second reason. A gateway that had passed a request on to the frozen one waited 2 s for its answer, although the guest had long had a new owner.
+It now gives such a request its 504 once the old owner has been silent for 0.75 s.
+
+**Tests.** `GatewayFailures.DoNotCostAHighRungAgain` and `RelayTest.ASilentOwnerIsGivenUpSoonerOnceItsGuestHasAnother`.
 
 **The cost.** If the hosts are still late under the new gateway, that is one more slip.

@@ -5,7 +5,9 @@
 
 #include "cluster/membership/keys.h"
 #include "sim/intruder.h"
+#include "sim/nemesis.h"
 #include "sim/scenes.h"
+#include "sim/schemer.h"
 
 namespace tercet::sim {
 namespace {
@@ -85,14 +87,6 @@ struct Scene {
            });
   }
 
-  // What an operator does on finding it out.
-  void evict() {
-    run.fleet.kill(host);
-    host.disk.restore({});
-    run.world.etcd.commit({{}, {{cluster::keys::kKept + host.name, std::nullopt}}});
-    run.fleet.start(host);
-  }
-
   Simulation run;
   Machine& host = run.fleet.named("h1");
   // Of the bystander's. Its own load can slow them, and the intruder shares no processor with it.
@@ -100,6 +94,35 @@ struct Scene {
   std::map<HostId, Index> last_delivered;
   std::map<HostId, Duration> behind_for;
 };
+
+// What an operator does on finding an intruder out.
+void evict(Simulation& run, Machine& host) {
+  run.fleet.kill(host);
+  host.disk.restore({});
+  run.world.etcd.commit({{}, {{cluster::keys::kKept + host.name, std::nullopt}}});
+  run.fleet.start(host);
+}
+
+// One round, in which both honest seats stay within reach of any new gateway. But one may lag
+// behind the last gateway, and the other be slow to answer the next.
+void disturb_the_honest(Simulation& run, Nemesis& nemesis, const cluster::GuestRecord& record) {
+  const bool is_h2 = run.random.percent(50);
+  Machine& one = run.fleet.named(is_h2 ? "h2" : "h3");
+  Machine& other = run.fleet.named(is_h2 ? "h3" : "h2");
+  Machine& gateway = run.fleet.named(record.assignment.gateway.value);
+  send_burst(run, run.random.between(1, 12), kRound);
+  const uint64_t how = run.random.below(8);
+  if (how == 0) nemesis.pause(one, run.random.between(10ms, kRound));
+  if (how == 1 || how == 2) nemesis.cut(gateway.name, one.name, kRound);
+  run.pass(kRound - 1ms);
+  if (how == 2 || how == 3) {
+    run.fleet.kill(gateway);
+    run.fleet.start(gateway);
+    nemesis.pause(other, run.random.between(1ms, 2 * kRound));
+    run.pass(2 * kRound);
+  }
+  run.pass(2ms);
+}
 
 uint64_t draw_percent(Random& random) { return std::array{1, 5, 30, 100}[random.below(4)]; }
 
@@ -131,7 +154,37 @@ uint64_t hostile_host(uint64_t seed, bool tracing) {
     if (run.census.find(scene.held())->assignment.epoch != epoch) {
       run.narration.violation("the intruder has taken a guest from its gateway");
     }
-    scene.evict();
+    evict(run, scene.host);
+  }
+  run.demand_progress();
+  return run.narration.fingerprint();
+}
+
+uint64_t scheming_host(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup(seed);
+  setup.guests = 0;
+  // With no spare, the schemer keeps its seat whatever it does.
+  setup.fleet.hosts = setup.fleet.labels = seed % 4 == 0 ? 5 : 3;
+  setup.fleet.gateways = 2;
+  Simulation run(seed, tracing, setup);
+  Machine& host = run.fleet.named("h1");
+  run.deploy("held", {}, {{"h1"}, {"h2"}, {"h3"}});
+  run.await("the deployment", 5s, [&] { return !run.census.guests().empty(); });
+  const GuestId guest = run.census.guests().begin()->first;
+  Nemesis nemesis(run);
+  run.on_event = [&](Machine&, GuestId, const trace::Event& event) {
+    const auto* diverged = std::get_if<trace::Diverged>(&event);
+    if (diverged && diverged->host.value != host.name) {
+      run.narration.violation("{} is blamed for the schemer's lies", diverged->host);
+    }
+  };
+  {
+    Schemer schemer(run, host, guest);
+    for (uint64_t rounds = run.random.between(10, 60); rounds > 0; --rounds) {
+      disturb_the_honest(run, nemesis, *run.census.find(guest));
+    }
+    nemesis.heal();
+    evict(run, host);
   }
   run.demand_progress();
   return run.narration.fingerprint();
@@ -154,7 +207,7 @@ uint64_t hostile_host_in_recovery(uint64_t seed, bool tracing) {
       const std::optional<GuestReport> report = run.report_of(scene.held());
       return report && report->state != GuestState::kRecovering;
     });
-    scene.evict();
+    evict(run, scene.host);
   }
   run.demand_progress();
   return run.narration.fingerprint();

@@ -12,5 +12,8 @@ uint64_t hostile_host(uint64_t seed, bool tracing);
 // The same while its guest changes gateways, when it is believed about the log. That guest's past
 // is forfeit, but no node may crash, and the other guest must not notice.
 uint64_t hostile_host_in_recovery(uint64_t seed, bool tracing);
+// A Schemer holds a seat from the guest's birth, while gateways die and honest seats have hiccups.
+// No wrong output may leave, no node abort, and no saved input be lost.
+uint64_t scheming_host(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

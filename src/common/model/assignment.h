@@ -129,7 +129,8 @@ struct ReplicaReport {
   HostId host;
   ReplicaState state = ReplicaState::kCatchingUp;
   Duration lag{};
-  bool late = false;       // It votes, but often misses the guest's deadline, or has just overrun.
+  // It votes, but often misses the guest's deadline or loses its place, or has just overrun.
+  bool late = false;
   bool straggles = false;  // The guest's own load kept it late in a step that slipped.
 
   TERCET_FIELDS(host, state, lag, late, straggles)

@@ -166,7 +166,8 @@ void Relay::review_soon() { timer_->set(loop_.now()); }
 
 void Relay::review() {
   const RealTime now = loop_.now();
-  const bool is_busy = !held_.empty() || drained_;
+  const bool has_superseded = give_up_superseded();
+  const bool is_busy = !held_.empty() || drained_ || has_superseded;
   if (is_busy || active_at_ || !peers_.empty()) {
     timer_->set(now + (is_busy ? kBusyReviewPeriod : kIdleReviewPeriod));
   }
@@ -183,6 +184,16 @@ void Relay::review() {
   }
   // Deferred, so that the last answers are written first.
   if (drained_ && now >= drain_from_ && is_idle()) loop_.defer(std::exchange(drained_, nullptr));
+}
+
+bool Relay::give_up_superseded() {
+  const auto epoch_of = [this](GuestId guest) {
+    const std::optional<Owner> owner = handler_.find(guest);
+    return owner ? owner->epoch : Epoch{};
+  };
+  bool has_more = false;
+  for (auto& [address, peer] : peers_) has_more |= peer.give_up_superseded(epoch_of);
+  return has_more;
 }
 
 // Those that come back from submit() join the end of the line, and wait for the next review.

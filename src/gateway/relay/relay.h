@@ -88,6 +88,7 @@ class Relay {
   void note_activity();
   void review_soon();
   void review();
+  bool give_up_superseded();
   void review_held(HeldOfGuest& held, RealTime now);
   bool is_idle() const;
 

@@ -34,6 +34,7 @@ class RelayLink {
 
   // The peer has been heard lately, and takes requests.
   bool is_usable() const;
+  bool is_in_doubt() const { return loop_.now() - heard_at_ >= kDoubt; }
   // For a message of about this size. Others' large messages keep no small one out. A large one
   // also needs room in its guest's allowance.
   bool has_room(GuestId guest, size_t size) const;

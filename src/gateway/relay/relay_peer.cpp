@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kRedialPeriod = 100ms;
 // Over three seconds' worth at the most that a guest is built for.
 constexpr size_t kMaxUnansweredOfGuest = 1 << 14;
+constexpr ByteView kGatewayLost = "the guest's gateway was lost after the request was passed on";
 
 }  // namespace
 
@@ -51,6 +52,7 @@ void RelayPeer::pass_on(PassedRequest request, uint64_t token, Respond respond) 
   request.due = link_->allow_for(request.guest, size, request.due);
   unanswered_.emplace(request.number,
                       Unanswered{request.guest,
+                                 request.epoch,
                                  {.connection = request.connection, .request = request.request},
                                  std::move(respond)});
   if (token == 0) return link_->send(request.guest, request);
@@ -87,13 +89,26 @@ void RelayPeer::take_answer(const PassedAnswer& answer, const SharedBytes& owner
                           .owner = &owner});
 }
 
+bool RelayPeer::give_up_superseded(const std::function<Epoch(GuestId)>& epoch_of) {
+  std::vector<uint64_t> superseded;
+  for (const auto& [number, request] : unanswered_) {
+    if (request.epoch < epoch_of(request.guest)) superseded.push_back(number);
+  }
+  if (superseded.empty() || !link_->is_in_doubt()) return !superseded.empty();
+  std::ranges::sort(superseded);
+  counters_.unknown += superseded.size();
+  for (const uint64_t number : superseded) {
+    take_answer({.number = number, .verdict = Verdict::kUnknown, .reason = kGatewayLost}, {});
+  }
+  return false;
+}
+
 void RelayPeer::lose_link() {
   link_.reset();
   unanswered_of_.clear();
   counters_.unknown += unanswered_.size();
   for (const auto& [number, request] : std::exchange(unanswered_, {})) {
-    request.respond({.verdict = Verdict::kUnknown,
-                     .reason = "the guest's gateway was lost after the request was passed on"});
+    request.respond({.verdict = Verdict::kUnknown, .reason = kGatewayLost});
   }
 }
 

@@ -31,12 +31,18 @@ class RelayPeer {
   // Tells the peer of those that it has yet to answer. It answers them all the same.
   void withdraw(const Withdrawal& withdrawal);
 
+  // A peer that is silent, and has lost a guest to a later epoch, will not answer for that guest.
+  // Those requests are given up, so that their clients can try the new owner. True if the same may
+  // soon be due for others, if the peer stays silent.
+  bool give_up_superseded(const std::function<Epoch(GuestId)>& epoch_of);
+
   bool awaits_answers() const { return !unanswered_.empty(); }
   RealTime last_wanted() const { return last_wanted_; }
 
  private:
   struct Unanswered {
     GuestId guest;
+    Epoch epoch;
     Arrival arrival;
     Respond respond;
     bool is_withdrawn = false;

@@ -10,7 +10,7 @@
 namespace tercet::protocol {
 namespace {
 
-enum class Subject : uint8_t { kEntry, kCheckpoint };
+enum class Subject : uint8_t { kEntry, kCheckpoint, kTag };
 
 using Tag = std::array<unsigned char, crypto_onetimeauth_BYTES>;
 
@@ -68,7 +68,9 @@ bool LogAuthenticator::is_agreed(const Checkpoint& checkpoint) const {
 }
 
 Digest LogAuthenticator::mac_of(const Entry& entry) const {
-  return mac_of(header_of(entry), entry.inputs.view());
+  const Bytes header = header_of(entry);
+  const Digest tag = mac_of(header, entry.inputs.view());
+  return entry.format < Format::kThird ? tag : conceal(tag, header);
 }
 
 Digest LogAuthenticator::mac_of(const Checkpoint& checkpoint) const {
@@ -76,9 +78,8 @@ Digest LogAuthenticator::mac_of(const Checkpoint& checkpoint) const {
                 {});
 }
 
-// Poly1305 of the body, under a one-time key that BLAKE2b derives from the header. That is how
-// ChaCha20-Poly1305 uses its nonce, and the same rule holds: no header may be signed with two
-// bodies. None is, since an epoch belongs to one gateway, which seals each index once.
+// Poly1305 of the body, under a key that BLAKE2b derives from the header. Whoever sees the tags of
+// two bodies under one header can compute that key.
 Digest LogAuthenticator::mac_of(ByteView header, ByteView body) const {
   std::array<unsigned char, crypto_onetimeauth_KEYBYTES> one_time_key;
   crypto_generichash(one_time_key.data(), one_time_key.size(), data_of(header), header.size(),
@@ -87,6 +88,17 @@ Digest LogAuthenticator::mac_of(ByteView header, ByteView body) const {
   crypto_onetimeauth(tag.data(), data_of(body.empty() ? "" : body), body.size(),
                      one_time_key.data());
   return std::bit_cast<Digest>(tag);
+}
+
+// An old etcd, or a rebuild, can give one epoch out twice, and two gateways may then seal the same
+// header. So no host is shown the tag itself. Hashing the inputs with BLAKE2b would do as well, but
+// takes several times as long.
+Digest LogAuthenticator::conceal(const Digest& tag, ByteView header) const {
+  const Bytes message = encode(Subject::kTag, tag, header);
+  Tag mac;
+  crypto_generichash(mac.data(), mac.size(), data_of(message), message.size(), data_of(key_),
+                     key_.size());
+  return std::bit_cast<Digest>(mac);
 }
 
 bool is_damaged(const Entry& entry) { return entry.checksum != checksum_of(entry); }

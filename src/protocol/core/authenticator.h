@@ -37,6 +37,7 @@ class LogAuthenticator {
   Digest mac_of(const Entry& entry) const;
   Digest mac_of(const Checkpoint& checkpoint) const;
   Digest mac_of(ByteView header, ByteView body) const;
+  Digest conceal(const Digest& tag, ByteView header) const;
 
   Bytes key_;
 };

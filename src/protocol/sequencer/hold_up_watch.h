@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "protocol/core/quorum.h"
 #include "protocol/sequencer/hold_up_meter.h"
@@ -20,6 +21,7 @@ class HoldUpWatch {
     Stake stake = Stake::kNothing;
     bool is_admitted = false;
     bool is_awaited = false;
+    bool others_vote = false;
     int leniency = 1;  // See CatchUpMonitor.
   };
 
@@ -36,11 +38,17 @@ class HoldUpWatch {
     if (watched.stake != replica.stake || (replica.is_admitted && !watched.was_admitted)) {
       watched = {.stake = replica.stake, .was_admitted = replica.is_admitted};
     }
+    note_absence(watched, replica, now);
     watched.meter.observe(replica.is_awaited, limit_for(watched, replica.leniency), now);
   }
   void forget(Slot slot) { watched_[slot] = {}; }
 
   const HoldUpMeter& operator[](Slot slot) const { return watched_[slot].meter; }
+  // It has lost its place three times within minutes, while the other seats kept theirs. Each time
+  // may be short, but costs the guest slips, so one host could spend the whole budget.
+  bool keeps_relapsing(Slot slot, RealTime now) const {
+    return watched_[slot].relapses_paid_at - now > kRelapsesBorne * kPerRelapse;
+  }
 
  private:
   // Longer than a small guest's replica takes to start over, and a quarter of the longest pause.
@@ -51,12 +59,26 @@ class HoldUpWatch {
   static constexpr Duration kForABuild = 15s;
   static constexpr Duration kPerByte = 250ns;
   static constexpr int kPerWork = 4;
+  static constexpr Duration kPerRelapse = 2min;
+  static constexpr int kRelapsesBorne = 2;
 
   struct Watched {
     Stake stake = Stake::kNothing;
     bool was_admitted = false;
     HoldUpMeter meter;
+    std::optional<bool> is_away_alone;  // Empty unless it has lost its place.
+    RealTime relapses_paid_at;
   };
+
+  static void note_absence(Watched& watched, const Replica& replica, RealTime now) {
+    if (!watched.was_admitted) return;
+    if (!replica.is_admitted) {
+      watched.is_away_alone = watched.is_away_alone.value_or(true) && replica.others_vote;
+    } else if (std::exchange(watched.is_away_alone, std::nullopt).value_or(false)) {
+      watched.relapses_paid_at = std::min(std::max(watched.relapses_paid_at, now) + kPerRelapse,
+                                          now + (kRelapsesBorne + 1) * kPerRelapse);
+    }
+  }
 
   Duration limit_for(const Watched& watched, int leniency) const {
     if (watched.stake == Stake::kItsBuild) {

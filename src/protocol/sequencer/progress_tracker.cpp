@@ -307,6 +307,7 @@ void ProgressTracker::watch_hold_ups(std::optional<Index> batch, Slots proposers
                       {.stake = is_seat(slot) && !is_fresh_ ? kNothing : kItsBuild,
                        .is_admitted = follower.is_admitted(),
                        .is_awaited = builds || withholds,
+                       .others_vote = is_the_last_of(voters),
                        .leniency = follower.catch_up().leniency()},
                       now);
   }

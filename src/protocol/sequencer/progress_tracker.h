@@ -115,6 +115,10 @@ class ProgressTracker {
   // `batch` is the oldest undecided one, if any, and `proposers` have proposed for it.
   void watch_hold_ups(std::optional<Index> batch, Slots proposers, RealTime now);
 
+  bool keeps_relapsing(Slot slot, RealTime now) const {
+    return hold_ups_.keeps_relapsing(slot, now);
+  }
+
   void measure_pace(RealTime now);
   const Pace& pace() const { return pace_; }
   Duration lag(Slot slot, RealTime now) const { return pace_.lag((*this)[slot].executed(), now); }

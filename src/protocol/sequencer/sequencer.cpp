@@ -634,8 +634,9 @@ GuestReport Sequencer::report(RealTime now) const {
       continue;
     }
     const bool votes = tracker_.is_seat(slot) && tracker_[slot].is_admitted();
+    const bool is_late = release_->is_late(slot, now) || tracker_.keeps_relapsing(slot, now);
     report.replicas.push_back({tracker_[slot].member().host, tracker_.state(slot, now),
-                               tracker_.lag(slot, now), votes && release_->is_late(slot, now),
+                               tracker_.lag(slot, now), votes && is_late,
                                votes && release_->is_straggler(slot, now)});
   }
   release_->describe(report, now);

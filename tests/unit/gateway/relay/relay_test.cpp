@@ -240,6 +240,18 @@ TEST_F(RelayTest, ASilentOwnerIsFirstPassedNoMoreAndThenGivenUp) {
   EXPECT_EQ(b.submitted.size(), 1u);
 }
 
+TEST_F(RelayTest, ASilentOwnerIsGivenUpSoonerOnceItsGuestHasAnother) {
+  warm_up();
+  world.fabric.cut("b", "a");
+  const Heard& passed = send();
+  world.scheduler.run_for(RelayLink::kDoubt / 2);
+  tell(a, "c", 2);
+  world.scheduler.run_for(50ms);
+  EXPECT_FALSE(passed.verdict) << "after a planned move it would answer";
+  world.scheduler.run_for(RelayLink::kDoubt / 2);
+  EXPECT_EQ(passed.verdict, Verdict::kUnknown);
+}
+
 TEST_F(RelayTest, RequestsForADeadOwnerWaitInOrderForTheNext) {
   kill(b);
   send("1");

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <bit>
+
 #include "common/base/codec.h"
 #include "support/times.h"
 
@@ -34,6 +36,24 @@ TEST_F(LogAuthenticatorTest, FindsEveryFlippedBitOfAnEntry) {
     EXPECT_TRUE(is_damaged(*read)) << bit;
     EXPECT_FALSE(authenticator.is_authentic(*read)) << bit;
   }
+}
+
+// Two gateways have had one epoch, and sealed different inputs under one header. Poly1305's tag is
+// linear in a short body, but for a few multiples of its prime, 2^130 - 5.
+TEST_F(LogAuthenticatorTest, IsNotForgedByWhoeverHasSeenOneHeaderSignedTwice) {
+  const auto can_forge = [&](Format format) {
+    entry.format = format;
+    const auto tag_of = [&](const char* inputs) {
+      entry.inputs = SharedBytes(Bytes(inputs));
+      authenticator.sign(entry, {1, 2});
+      return std::bit_cast<__uint128_t>(entry.mac);
+    };
+    const __uint128_t guess = 2 * tag_of("pay 500") - tag_of("pay 100");
+    const __uint128_t wanted = tag_of("pay 900");
+    return wanted == guess - 5 || wanted == guess || wanted == guess + 5;
+  };
+  EXPECT_TRUE(can_forge(Format::kSecond));
+  EXPECT_FALSE(can_forge(Format::kThird));
 }
 
 TEST_F(LogAuthenticatorTest, RefusesWhatWasSignedWithAnotherKeyOrForAnotherGuest) {

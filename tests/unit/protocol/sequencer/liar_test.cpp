@@ -211,6 +211,37 @@ TEST_F(OneLiar, GainsNoTimeByVotingForAnInstant) {
   EXPECT_EQ(state_of("a"), ReplicaState::kStalled);
 }
 
+TEST_F(OneLiar, IsCalledLateIfItKeepsDivergingHoweverSoonItIsBack) {
+  recover_with({"a", "b", "c"});
+  for (int relapse = 1; relapse <= 3; ++relapse) {
+    now += 10s;
+    say("a", Lost{Lost::Cause::kDiverged});
+    poll();
+    now += kStep;
+    poll();
+    say("a", intact_log(kSaved));
+    poll();
+    run_all("a");
+    EXPECT_EQ(sequencer.report(now).replicas[0].late, relapse == 3);
+  }
+  EXPECT_FALSE(sequencer.report(now + 3min).replicas[0].late);
+}
+
+TEST_F(OneLiar, IsNotBlamedForWhatBefallsTheOthersToo) {
+  recover_with({"a", "b", "c"});
+  for (int relapse = 1; relapse <= 5; ++relapse) {
+    say("a", Lost{});
+    poll();
+    lose_place("b");
+    say("a", intact_log(kSaved));
+    poll();
+    run_all("b");
+    run_all("a");
+    ASSERT_EQ(state_of("a"), ReplicaState::kVoting);
+  }
+  EXPECT_FALSE(sequencer.report(now).replicas[0].late);
+}
+
 TEST_F(OneLiar, CannotPauseItsGuestByKeepingBackTheProposalThatAMedianNeeds) {
   recover_with({"a", "b", "c"});
   const Proposal batch = seal_a_batch();
