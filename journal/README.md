@@ -231,3 +231,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A move turned an approved payment into a 502](moved-call-fails-a-rust-relay.md): a header that only a repeated call brings.
 - [Turning a callers' token on or off refused identical repeats](new-token-refuses-old-repeats.md): the credentials followed the settings.
 - [A flipped bit in an idle guest's stack was not found](idle-stack-is-never-checked.md): scrubbing read only pages.
+- [A snapshot that was moved aside](a-snapshot-that-was-moved-aside.md): its host went on writing to it.

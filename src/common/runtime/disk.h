@@ -24,8 +24,8 @@ class File {
   // The same, from the disk itself: a copy in the page cache would hide what has rotted there. Only
   // for an opening of the file that no other thread uses.
   virtual Result<> reread(uint64_t offset, std::span<char> into) { return read(offset, into); }
-  // It has lost its name, so a restart would not find it.
-  virtual bool is_removed() { return false; }
+  // The same for every opening of one file, and for no other that is open.
+  virtual Result<uint64_t> identity() { return 0; }
   // A crash may lose or tear whatever was written since the last sync().
   virtual Result<> write(uint64_t offset, ByteView bytes) = 0;
   // The same, for much that can wait: it does not crowd the disk's queue at the next sync().

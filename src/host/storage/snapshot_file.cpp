@@ -141,7 +141,8 @@ Result<SnapshotFile::Scrubbed> SnapshotFile::scrub(uint32_t first_slot, Look loo
   auto own = disk_.open(file_name(kCurrent, layout_->guest.value));
   // A lack of descriptors passes.
   if (!own) return scrubbed;
-  if (layout_->file->is_removed()) {
+  const Result<uint64_t> named = (*own)->identity(), written = layout_->file->identity();
+  if (named && written && *named != *written) {
     TERCET_TRY(copy_to(std::move(*own)));
     return Scrubbed{.next_slot = 0, .found_damage = true};
   }
@@ -199,8 +200,8 @@ Result<bool> SnapshotFile::put_back(const StoredPage& page, ByteView content) {
   return true;
 }
 
-// Something has deleted or replaced the file, which is still open here. What cannot be read of it
-// is left for the next scrub() to find.
+// Something has deleted, moved or replaced the file, which is still open here. What cannot be read
+// of it is left for the next scrub() to find.
 Result<> SnapshotFile::copy_to(std::shared_ptr<File> named) {
   const auto size = layout_->file->size();
   TERCET_TRY(size);

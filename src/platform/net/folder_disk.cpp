@@ -63,9 +63,10 @@ class FolderFile final : public File {
     return {};
   }
 
-  bool is_removed() override {
+  Result<uint64_t> identity() override {
     struct stat status;
-    return ::fstat(file_.get(), &status) == 0 && status.st_nlink == 0;
+    TERCET_TRY(check(::fstat(file_.get(), &status) == 0, "examine", path_));
+    return status.st_ino;
   }
 
   Result<> write(uint64_t offset, ByteView bytes) override {

@@ -30,10 +30,7 @@ class FakeDisk::FakeFile final : public File {
     return {};
   }
 
-  bool is_removed() override {
-    return std::ranges::none_of(disk_.visible_,
-                                [&](const auto& file) { return file.second == inode_; });
-  }
+  Result<uint64_t> identity() override { return reinterpret_cast<uintptr_t>(inode_.get()); }
 
   Result<> write(uint64_t offset, ByteView bytes) override {
     TERCET_TRY(disk_.admit_change());

@@ -229,6 +229,15 @@ TEST_F(SnapshotFileTest, ScrubbingBringsBackADeletedFileWithWhatWasStaged) {
   EXPECT_TRUE(holds_state());
 }
 
+TEST_F(SnapshotFileTest, ScrubbingBringsBackAFileThatWasMovedAside) {
+  advance(make_delta('a', 0, 200));
+  ASSERT_TRUE(disk.rename(disk.list().value().at(0), "aside"));
+  EXPECT_THAT(scrub_all(*file), testing::IsEmpty());
+  advance(make_delta('b', 0, 1));
+  reopen();
+  EXPECT_TRUE(holds_state());
+}
+
 TEST_F(SnapshotFileTest, OpeningLeavesADamagedFileAsItIs) {
   advance(make_delta('a', 0, 200));
   disk.rot(disk.list().value().at(0), disk.bytes_used() - 1);
