@@ -232,3 +232,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Turning a callers' token on or off refused identical repeats](new-token-refuses-old-repeats.md): the credentials followed the settings.
 - [A flipped bit in an idle guest's stack was not found](idle-stack-is-never-checked.md): scrubbing read only pages.
 - [A snapshot that was moved aside](a-snapshot-that-was-moved-aside.md): its host went on writing to it.
+- [Rot under a paused guest](rot-under-a-paused-guest.md): it waited for a snapshot, which waited for a seat, which waited for it.

@@ -36,9 +36,10 @@ endforeach()
 add_test(NAME sim.etcd-older-than-upgrade
          COMMAND simulate --story etcd-older-than-upgrade --seeds 100)
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
-foreach(story rot-in-turn rot-meets-a-transfer restores-fail forged-state)
+foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forged-state)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
+add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfer --seeds 30)
 add_test(NAME sim.long-pause COMMAND simulate --story long-pause --seeds 20)
 # In this seed the hosts recover just as a slip ends on the top rung.
 add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)

@@ -54,6 +54,15 @@ void check_files(Simulation& run, const Machine& host, GuestId guest) {
   }
 }
 
+// Every page. Its seat counts as a damaged disk.
+void rot_snapshot(Simulation& run, Machine& host) {
+  run.narration.say("FAULT: all of the snapshot of {} rots", host.name);
+  run.custody.note_damage(host);
+  for (const auto& [name, content] : host.disk.image()) {
+    if (name.starts_with("snapshot-")) host.disk.rot(name, 2 * kPageSize, content.size());
+  }
+}
+
 void take_a_host_away(Simulation& run, Nemesis& nemesis, GuestId guest) {
   Machine& host = *seats_of(run, guest)[0];
   if (run.random.percent(50)) {
@@ -101,13 +110,40 @@ uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing) {
   const GuestId guest = run.census.guests().begin()->first;
   warm_up(run);
   come_to_rest(run);
-  for (Machine* host : seats_of(run, guest)) {
-    for (const auto& [name, content] : host->disk.image()) {
-      if (name.starts_with("snapshot-")) host->disk.rot(name, 2 * kPageSize, content.size());
-    }
-  }
+  for (Machine* host : seats_of(run, guest)) rot_snapshot(run, *host);
   take_a_host_away(run, nemesis, guest);
   expect_replies(run, "replies from the new seats", 1s);
+  run.pass(kTimeToMend);
+  for (const Machine* host : seats_of(run, guest)) check_files(run, *host, guest);
+  return conclude(run, nemesis);
+}
+
+uint64_t rot_in_a_pause(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = 3;
+  setup.fleet.gateway.checkpoint_ages = {};
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  warm_up(run);
+  come_to_rest(run);
+  send_burst(run, 5, 30ms);
+  run.await("the clients", 10s, [&] { return run.clients.idle(); });
+  const std::vector<Machine*> seats = seats_of(run, guest);
+  nemesis.cut_power(*seats[0], kForGood);
+  if (run.random.percent(50)) {
+    for (Machine* gateway : run.fleet.with_role(Role::kGateway)) nemesis.kill(*gateway, kForGood);
+  } else {
+    send_burst(run, 3, 100ms);
+  }
+  run.pass(run.random.spread(1s, kTimeToMend));
+  for (Machine* host : {seats[1], seats[2]}) {
+    rot_snapshot(run, *host);
+    run.pass(kTimeToMend);
+  }
+  check_files(run, *seats[2], guest);
+  seats[0]->disk.restore({});
+  run.custody.note_damage(*seats[0]);
   return conclude(run, nemesis);
 }
 

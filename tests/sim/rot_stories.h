@@ -10,6 +10,9 @@ namespace tercet::sim {
 uint64_t rot_in_turn(uint64_t seed, bool tracing);
 // All three snapshots rot at once, and a host is lost or drained before any has been read again.
 uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing);
+// A seat is lost with no host to spare, or all gateways are. The other seats' snapshots rot in turn
+// meanwhile, and no new one can be taken.
+uint64_t rot_in_a_pause(uint64_t seed, bool tracing);
 // Every machine restarts, and for a while no host can restore its snapshot, which is sound.
 uint64_t restores_fail(uint64_t seed, bool tracing);
 // A seat is lost, and a broken host supplies a state that collides under the hash of old formats.

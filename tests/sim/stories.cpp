@@ -458,6 +458,7 @@ constexpr std::array kStories = {
     Story{"damaged-log", 0, damaged_log},
     Story{"rot-in-turn", 0, rot_in_turn},
     Story{"rot-meets-a-transfer", 0, rot_meets_a_transfer},
+    Story{"rot-in-a-pause", 0, rot_in_a_pause},
     Story{"restores-fail", 0, restores_fail},
     Story{"forged-state", 0, forged_state},
     Story{"two-disks-lost", 80, two_disks_lost},

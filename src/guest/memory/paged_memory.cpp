@@ -212,10 +212,10 @@ void PagedMemory::take_copies(std::vector<Delta>& into) {
   std::ranges::move(std::exchange(copies_, {}), std::back_inserter(into));
 }
 
-void PagedMemory::copy_again(PageId id, Delta& present) {
+void PagedMemory::read_page(PageId id, bool is_lost, Delta& present) {
   const size_t page = id - first_page_;
   if (page >= page_count()) return;
-  states_[page] |= kDiffers;
+  if (is_lost) states_[page] |= kDiffers;
   present.pages.push_back(id);
   present.data.append(data_ + page * kPageSize, kPageSize);
 }

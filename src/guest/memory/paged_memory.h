@@ -101,9 +101,9 @@ class PagedMemory {
   // Returns how many they were, or an error if the delta is malformed.
   Result<size_t> apply(const Delta& delta);
 
-  // The last copy of this page, which it owns, has been lost. Appends the page as it is now, and
-  // has it copied again at the next freeze that copies.
-  void copy_again(PageId id, Delta& present);
+  // Appends this page, which it owns, as it is now. One whose last copy `is_lost` is also copied
+  // again at the next freeze that copies.
+  void read_page(PageId id, bool is_lost, Delta& present);
 
   // Rereads the next `fraction` of the pages, round and round, skipping written and frozen ones.
   // False if one no longer matches its digest.

@@ -305,11 +305,11 @@ std::optional<Digest> Replica::continue_checkpoint(size_t most_pages, std::vecto
   return hash;
 }
 
-Delta Replica::copy_again(std::span<const PageId> pages) {
+Delta Replica::read_pages(std::span<const PageId> pages, bool are_lost) {
   Delta present;
   for (const PageId page : pages) {
     for (memory::PagedMemory* memory : parts_->memories.all()) {
-      if (memory->owns(page)) memory->copy_again(page, present);
+      if (memory->owns(page)) memory->read_page(page, are_lost, present);
     }
   }
   return present;

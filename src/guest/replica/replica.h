@@ -108,9 +108,9 @@ class Replica {
   // Reads some pages, and appends what there is of the delta. The last part gives the hash, and
   // only then may another checkpoint or snapshot begin.
   std::optional<Digest> continue_checkpoint(size_t most_pages, std::vector<Delta>& pieces);
-  // These pages of its last snapshot have been lost. Gives them as they are now, and puts them in
-  // its next delta too.
-  Delta copy_again(std::span<const PageId> pages);
+  // Gives these pages of its last snapshot as they are now. If they `are_lost` there, it puts them
+  // in its next delta too.
+  Delta read_pages(std::span<const PageId> pages, bool are_lost);
 
   // False while it lacks a module, or is in the middle of an upgrade or of recovering from a crash.
   bool is_settled() const;

@@ -29,7 +29,7 @@ Executor::Slice Executor::run(Order order) {
   if (order.program)
     TERCET_CHECK(replica_->provide(*replica_->missing_module(), order.program).has_value());
   if (order.corrupt_with) replica_->corrupt(*order.corrupt_with);
-  if (!order.damaged_pages.empty()) slice.present = replica_->copy_again(order.damaged_pages);
+  if (!order.pages.empty()) slice.present = replica_->read_pages(order.pages, order.are_damaged);
   if (order.repeat_open_outputs) slice.outcome.outputs = replica_->open_outputs();
   if (order.plan) {
     plan_ = std::move(order.plan);

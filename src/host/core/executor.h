@@ -28,7 +28,8 @@ class Executor {
     SharedProgram program;  // That of the last slice's `missing_module`.
     double scrub_fraction = 0;
     std::optional<uint64_t> corrupt_with;
-    std::vector<PageId> damaged_pages;  // Of the snapshot on disk.
+    std::vector<PageId> pages;  // To compare with the snapshot on disk,
+    bool are_damaged = false;   // or to mend it.
   };
 
   struct Slice {
@@ -40,7 +41,7 @@ class Executor {
     double unscrubbed = 0;       // What is left of the order's fraction.
     bool memory_corrupt = false;
     std::optional<std::string> missing_module;  // The next order must bring it.
-    Delta present;                              // The order's damaged pages, as they are now.
+    Delta present;                              // The order's pages, as they are now.
   };
 
   Executor(std::unique_ptr<replica::Replica> replica, std::unique_ptr<Stopwatch> stopwatch,

@@ -444,8 +444,9 @@ void Host::note_damage(const std::string& file) {
   ++counters_.damage_found;
   if (loop_.now() - 1s < warned_of_damage_at_) return;
   warned_of_damage_at_ = loop_.now();
-  warn(fmt::format("{} is damaged on the disk, and will be written again. The disk may be failing",
-                   file));
+  warn(fmt::format(
+      "{} is damaged on the disk, and is mended as soon as it can be. The disk may be failing",
+      file));
 }
 
 // After a failed write nothing on the disk can be vouched for, so the replicas must move.

@@ -19,6 +19,10 @@ constexpr size_t kCopiedAhead = 1 << 20;
 // unless it has taken this long: its hash comes at the end, and may show a divergence.
 constexpr Duration kPacedFor = 1s;
 
+// A running guest has a new snapshot sooner than this. One that is paused, or has no gateway, has
+// none for as long as that lasts, and its replica cannot give back the pages that it has changed.
+constexpr Duration kSnapshotOverdue = protocol::kSnapshotAge + 2 * protocol::kCheckpointAge;
+
 template <class Object>
 void prefetch_object(const Object& object) {
   for (size_t at = 0; at < sizeof object; at += memory::WorkingSet::kLineSize) {
@@ -128,9 +132,9 @@ void HostedReplica::start_slice(RealTime now) {
   if (unfinished_ && outruns_its_disk()) return;
   if (!unfinished_ && !outruns_its_disk()) order_.plan = follower_.next_plan();
   if (!executor_) return;  // The follower has found fault with it.
-  if (!damaged_pages_.empty() && !is_putting_back_) order_damaged_pages();
+  if (!is_putting_back_ && order_.pages.empty()) order_pages();
   if (!unfinished_ && !order_.plan && !order_.repeat_open_outputs && order_.scrub_fraction == 0 &&
-      order_.damaged_pages.empty() && !order_.corrupt_with && !may_continue_checkpoint(now)) {
+      order_.pages.empty() && !order_.corrupt_with && !may_continue_checkpoint(now)) {
     return;
   }
   schedule_scrub(now, kScrubStep);
@@ -170,6 +174,7 @@ void HostedReplica::on_slice(Executor::Slice slice) {
   }
   if (!slice.checkpointing || !slice.outcome.hashes.empty()) checkpointing_since_.reset();
   if (slice.checkpointing && !checkpointing_since_) checkpointing_since_ = context_.loop.now();
+  if (slice.outcome.executed && !has_changed_since_) has_changed_since_ = context_.loop.now();
   if (!slice.present.pages.empty()) put_back(std::move(slice.present));
   for (SnapshotPieces& pieces : slice.pieces) feed_.add(std::move(pieces));
   follower_.on_outcome(std::move(slice.outcome));
@@ -183,6 +188,10 @@ void HostedReplica::schedule_scrub(RealTime now, Duration at_least_every) {
 
 void HostedReplica::do_housekeeping(RealTime now) {
   schedule_scrub(now, kIdleScrubStep);
+  if (has_changed_since_ && now - *has_changed_since_ > kSnapshotOverdue && !next_compared_) {
+    has_changed_since_.reset();
+    next_compared_ = 0;
+  }
   adopt_revision();
   if (failed_restore_ && now >= failed_restore_->retry_at && program_ && !installing_)
     restore_again();
@@ -318,6 +327,8 @@ void HostedReplica::prepare(const std::optional<Upgrade>& upgrade) {
 
 void HostedReplica::store(const Checkpoint& checkpoint) {
   feed_.store(checkpoint, [this, checkpoint] {
+    has_changed_since_ = context_.loop.now();
+    next_compared_.reset();
     note_snapshot();
     follower_.on_stored(checkpoint);
   });
@@ -336,10 +347,18 @@ void HostedReplica::mend_snapshot(std::span<const PageId> pages) {
   context_.request_poll(*this);
 }
 
-void HostedReplica::order_damaged_pages() {
-  while (!damaged_pages_.empty() && order_.damaged_pages.size() < Executor::kPagesAtOnce) {
-    order_.damaged_pages.push_back(damaged_pages_.extract(damaged_pages_.begin()).value());
+void HostedReplica::order_pages() {
+  order_.are_damaged = !damaged_pages_.empty();
+  while (!damaged_pages_.empty() && order_.pages.size() < Executor::kPagesAtOnce) {
+    order_.pages.push_back(damaged_pages_.extract(damaged_pages_.begin()).value());
   }
+  if (order_.are_damaged || !next_compared_ || !snapshots_->reader()) return;
+  const std::span stored = snapshots_->reader()->pages();
+  size_t& next = *next_compared_;
+  while (next < stored.size() && order_.pages.size() < Executor::kPagesAtOnce) {
+    order_.pages.push_back(stored[next++].id);
+  }
+  if (next >= stored.size()) next_compared_.reset();
 }
 
 void HostedReplica::put_back(Delta present) {

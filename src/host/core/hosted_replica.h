@@ -83,7 +83,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   void note_snapshot();
   void on_restore_failed(const SnapshotStore::RestoreError& failure);
   void restore_again();
-  void order_damaged_pages();
+  void order_pages();
   void put_back(Delta present);
   protocol::Work measure_work();
   void prepare(const std::optional<Upgrade>& upgrade);
@@ -137,6 +137,9 @@ class HostedReplica final : private protocol::Follower::Effects {
   SnapshotFeed feed_;
   std::set<PageId> damaged_pages_;  // Yet to be asked of the replica.
   bool is_putting_back_ = false;
+  // Since when the replica may have changed pages of which the snapshot has the only old copy.
+  std::optional<RealTime> has_changed_since_;
+  std::optional<size_t> next_compared_;  // Among the snapshot's pages, while those are sought.
 
   std::string loading_module_;  // The last that was asked for.
   protocol::Work loading_;      // The furthest that its module was seen to have come.

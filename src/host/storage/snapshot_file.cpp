@@ -129,6 +129,7 @@ Result<> SnapshotFile::advance(const Checkpoint& next, std::span<const Delta> de
   if (is_new_file) TERCET_TRY(disk_.sync_names());
   earlier_.emplace_back(layout_);
   layout_ = std::make_shared<SnapshotLayout>(std::move(*sealed));
+  spares_.clear();
   if (damaged_.empty()) return {};
   auto before = std::exchange(damaged_, {});
   for (const StoredPage& page : layout_->levels[0]) damaged_.insert(before.extract(page.slot));
@@ -165,7 +166,8 @@ Result<SnapshotFile::Scrubbed> SnapshotFile::scrub(uint32_t first_slot, Look loo
     if (is_content_of(page, found)) continue;
     scrubbed.found_damage |= !was_known;
     // The disk and the page cache may differ, and either may be right.
-    Bytes content = layout_->remembered(depth, at);
+    const auto spare = spares_.find(page.slot);
+    Bytes content = spare != spares_.end() ? spare->second : layout_->remembered(depth, at);
     if (content.empty()) {
       content = look_at(**own, look == Look::kAtDisk ? Look::kAtCache : Look::kAtDisk, page.slot);
     }
@@ -182,15 +184,27 @@ Result<SnapshotFile::Scrubbed> SnapshotFile::scrub(uint32_t first_slot, Look loo
 
 Result<> SnapshotFile::mend(const Delta& present) {
   const std::span pages = layout_->pages();
+  bool has_written = false;
   for (size_t at = 0; at < present.pages.size(); ++at) {
     const auto page = std::ranges::lower_bound(pages, present.pages[at], {}, &StoredPage::id);
-    if (page == pages.end() || !damaged_.contains(page->slot)) continue;
-    const auto is_mended =
-        put_back(*page, ByteView(present.data).substr(at * kPageSize, kPageSize));
-    TERCET_TRY(is_mended);
-    if (*is_mended) damaged_.erase(page->slot);
+    if (page == pages.end() || page->id != present.pages[at]) continue;
+    const ByteView content = ByteView(present.data).substr(at * kPageSize, kPageSize);
+    if (!is_content_of(*page, content)) {
+      keep_spare(*page);
+    } else if (damaged_.erase(page->slot) > 0) {
+      TERCET_TRY(put_back(*page, content));
+      has_written = true;
+    }
   }
-  return layout_->file->sync();
+  if (layout_->spare_core.empty()) {
+    for (const StoredPage& page : layout_->core()) keep_spare(page);
+  }
+  return has_written ? layout_->file->sync() : Result<>();
+}
+
+void SnapshotFile::keep_spare(const StoredPage& page) {
+  if (spares_.contains(page.slot) || damaged_.contains(page.slot)) return;
+  if (auto content = layout_->read({&page, 1})) spares_[page.slot] = std::move(*content);
 }
 
 // False if that is not the page's content.

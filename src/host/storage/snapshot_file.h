@@ -23,6 +23,7 @@ class SnapshotReader {
   const Checkpoint& checkpoint() const { return layout_->root.checkpoint; }
   size_t core_size() const { return layout_->root.core_size; }
   uint64_t size() const { return layout_->live_bytes(); }
+  std::span<const StoredPage> pages() const { return layout_->pages(); }
   // The next piece: up to 128 KiB of pages, and in the first the core. Empty after the last. Each
   // page comes once, and one of zeros not at all.
   Result<std::optional<Delta>> next();
@@ -67,6 +68,8 @@ class SnapshotFile {
   // write does, and the file must then be opened again.
   Result<Scrubbed> scrub(uint32_t first_slot, Look look);
   // Takes those of these pages that are damaged here, and have not changed since checkpoint().
+  // Of those that have changed it keeps the file's version in memory, and so too a large core,
+  // until the next checkpoint: nothing else could give them again.
   Result<> mend(const Delta& present);
   // Something that scrub() found has been neither mended, nor replaced by a later checkpoint.
   bool is_damaged() const { return !damaged_.empty(); }
@@ -76,6 +79,7 @@ class SnapshotFile {
 
   SnapshotFile(Disk& disk, SnapshotLayout layout);
 
+  void keep_spare(const StoredPage& page);
   Result<> copy_to(std::shared_ptr<File> named);
   Result<bool> put_back(const StoredPage& page, ByteView content);
 
@@ -83,7 +87,8 @@ class SnapshotFile {
   SharedLayout layout_;
   std::vector<std::weak_ptr<const SnapshotLayout>> earlier_;  // Readers may still hold these.
   std::optional<SnapshotDraft> draft_;
-  std::map<uint32_t, StoredPage> damaged_;  // By slot.
+  std::map<uint32_t, StoredPage> damaged_;  // By slot,
+  std::map<uint32_t, Bytes> spares_;        // like these.
 };
 
 // Writes a snapshot that comes from another host. The old file stands until finish() succeeds.
