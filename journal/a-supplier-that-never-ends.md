@@ -19,10 +19,17 @@ The receiver goes on to the next supplier when a page or the core comes twice or
 
 A true snapshot can be beyond those limits, if an upgrade has just lowered them. So when one was too large and no supplier gave another, the next try has twice the room. A liar gains from that only while every honest supplier fails.
 
+A liar could also dole its pages out, and so keep a seat from ever being rebuilt. A supplier that sends under 4 MB/s is now given up if there is another, with twice the patience after each round that comes to nothing.
+
+## Still open
+
+A liar can send false pages at that pace until the room is used up, which is four minutes with the default limits, and a guest that has lost a seat waits meanwhile. The receiver does not know the true size.
+Knowing it would shorten that, but not to 2 s. It would take asking two suppliers at once, or a tree of hashes that is sent first. `sim.open-bug.false-pages` shows it.
+
 ## The tests
 
 `EndlessSupplier.*`.
 
 ## The cost
 
-Such a true snapshot is sent more than once.
+Such a true snapshot is sent more than once, and so is the start of one whose suppliers are all slow.

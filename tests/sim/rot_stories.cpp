@@ -2,6 +2,7 @@
 
 #include "common/base/codec.h"
 #include "host/storage/snapshot_file.h"
+#include "protocol/core/frame.h"
 #include "sim/scenes.h"
 #include "support/collision.h"
 
@@ -75,6 +76,41 @@ void take_a_host_away(Simulation& run, Nemesis& nemesis, GuestId guest) {
     return run.healthy(guest) && std::ranges::count(seats, HostId{host.name}, &Member::host) == 0;
   });
 }
+
+// Another port on a broken host's machine. It sends made-up pages, a little faster than it must.
+class FalseSupplier {
+ public:
+  FalseSupplier(World& world, const std::string& machine)
+      : address(machine + ":7999"),
+        process_(world, machine),
+        pace_(process_.loop.make_timer([this] { send_pages(); })),
+        listener_(process_.network.listen(address, std::bind_front(&FalseSupplier::accept, this))
+                      .value()) {}
+
+  const Address address;
+
+ private:
+  void accept(std::unique_ptr<Link> link) {
+    link_ = std::move(link);
+    link_->start({[](const SharedBytes&) {}, [this] { pace_->cancel(); }});
+    link_->send(encode(Checkpoint{.index = 1'000'000}, uint32_t{4}));
+    next_page_ = 0;
+    send_pages();
+  }
+
+  void send_pages() {
+    Delta piece{.core = next_page_ == 0 ? "core" : "", .data = Bytes(64 * kPageSize, 'x')};
+    while (piece.pages.size() < 64) piece.pages.push_back(next_page_++);
+    link_->send(encode(piece) + '\0');
+    pace_->set(process_.loop.now() + 40ms);
+  }
+
+  Process process_;
+  std::unique_ptr<Timer> pace_;
+  std::unique_ptr<Listener> listener_;
+  std::unique_ptr<Link> link_;
+  PageId next_page_ = 0;
+};
 
 }  // namespace
 
@@ -197,6 +233,40 @@ uint64_t forged_state(uint64_t seed, bool tracing) {
   }
   run.world.fabric.tamper = tamper_before;
   return conclude(run, nemesis, 2s);
+}
+
+uint64_t false_pages(uint64_t seed, bool tracing) {
+  using protocol::ToFollower;
+  Simulation run(seed, tracing, draw_setup_of_one_guest(seed));
+  Nemesis nemesis(run);
+  warm_up(run);
+  come_to_rest(run);
+  const std::vector<Machine*> seats = seats_of(run, run.census.guests().begin()->first);
+  const FalseSupplier liar(run.world, seats[0]->name);
+  // A broken host can answer on its own port as it likes, and can be the first by not lagging.
+  const auto tamper_before = run.world.fabric.tamper;
+  run.world.fabric.tamper = [&](const std::string& from, const std::string& to, Bytes& message) {
+    tamper_before(from, to, message);
+    const auto opened = protocol::open_frame(SharedBytes(Bytes(message)));
+    if (!from.starts_with('g') || !opened) return;
+    protocol::FrameWriter changed;
+    bool has_an_order = false;
+    const auto change = [&](protocol::Addressed<ToFollower> each) {
+      if (auto* order = std::get_if<protocol::Rebuild>(&each.message)) {
+        order->suppliers.insert(order->suppliers.begin(), {{seats[0]->name}, liar.address});
+        has_an_order = true;
+      }
+      changed.add(each.guest, each.session, each.message);
+    };
+    if (protocol::read_messages<ToFollower>(opened->second, change) && has_an_order) {
+      message = changed.finish(opened->first);
+    }
+  };
+  nemesis.kill(*seats[1], kForGood);
+  run.pass(100ms);
+  expect_replies(run, "replies in spite of false pages", 2s);
+  run.world.fabric.tamper = tamper_before;
+  return conclude(run, nemesis);
 }
 
 }  // namespace tercet::sim

@@ -17,5 +17,7 @@ uint64_t rot_in_a_pause(uint64_t seed, bool tracing);
 uint64_t restores_fail(uint64_t seed, bool tracing);
 // A seat is lost, and a broken host supplies a state that collides under the hash of old formats.
 uint64_t forged_state(uint64_t seed, bool tracing);
+// A seat is lost, and the first supplier sends false pages for as long as it is listened to.
+uint64_t false_pages(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

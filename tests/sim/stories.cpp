@@ -460,6 +460,7 @@ constexpr std::array kStories = {
     Story{"rot-meets-a-transfer", 0, rot_meets_a_transfer},
     Story{"rot-in-a-pause", 0, rot_in_a_pause},
     Story{"restores-fail", 0, restores_fail},
+    Story{"false-pages", 0, false_pages},
     Story{"forged-state", 0, forged_state},
     Story{"two-disks-lost", 80, two_disks_lost},
     Story{"slow-tenant", 10, slow_tenant},

@@ -395,6 +395,7 @@ void HostedReplica::restore_again() {
 void HostedReplica::adopt_installed(const Checkpoint& checkpoint,
                                     std::unique_ptr<replica::Replica> replica) {
   failed_restore_.reset();
+  leniency_ = {};
   follower_.on_installed(checkpoint);
   adopt(std::move(replica));
 }
@@ -426,7 +427,7 @@ void HostedReplica::download(protocol::Rebuild order) {
     download_.reset();
   };
   const auto give_up = [this, end] {
-    download_room_ = download_->next_room();
+    leniency_ = download_->next_leniency();
     end();
   };
   Download::Handler handler{.on_no_supplier = give_up, .on_disk_failure = context_.on_disk_failure};
@@ -441,7 +442,7 @@ void HostedReplica::download(protocol::Rebuild order) {
   when_loaded([] {});  // So that it loads meanwhile.
   download_ = std::make_unique<Download>(context_.loop, context_.network, context_.transfers,
                                          *snapshots_, await_program, spec_, std::move(order),
-                                         std::move(handler), download_room_);
+                                         std::move(handler), leniency_);
 }
 
 }  // namespace tercet::host

@@ -118,7 +118,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   std::map<HostId, RealTime> receivers_;  // Until when each may ask for its snapshot.
   bool installing_ = false;
   std::unique_ptr<Download> download_;
-  uint64_t download_room_ = 0;
+  Download::Leniency leniency_;
   // Until it has a replica again, from its own snapshot or from another host's.
   struct FailedRestore {
     bool is_damaged = false;

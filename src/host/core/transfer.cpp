@@ -13,6 +13,10 @@ constexpr Duration kPatience = 600ms;
 // The supplier reads and checks the whole core before it sends any of it.
 constexpr Duration kPatiencePerCoreByte = 20ns;
 
+// Half the pace to which a budget can hold a supplier.
+constexpr Duration kPatiencePerByte = 250ns;
+constexpr unsigned kMostDoublings = 10;
+
 struct TransferHeader {
   Checkpoint checkpoint;
   uint32_t core_size = 0;
@@ -67,7 +71,7 @@ void Upload::read_next() {
 
 Download::Download(Loop& loop, Network& network, TransferBudget& budget, SnapshotStore& snapshots,
                    AwaitProgram await_program, const GuestSpec& spec, protocol::Rebuild order,
-                   Handler handler, uint64_t room)
+                   Handler handler, Leniency leniency)
     : loop_(loop),
       network_(network),
       snapshots_(snapshots),
@@ -75,13 +79,19 @@ Download::Download(Loop& loop, Network& network, TransferBudget& budget, Snapsho
       spec_(spec),
       order_(std::move(order)),
       handler_(std::move(handler)),
-      room_(std::max(room, room_for(spec))),
+      leniency_(leniency),
+      room_(room_for(spec) << leniency.of_size),
       patience_(loop.make_timer([this] { try_next_supplier(); })),
       share_(budget),
       pace_(loop.make_timer([this] { acknowledge_what_is_due(); })) {
   share_.set_urgent(order_.is_urgent);
   TERCET_CHECK(!order_.suppliers.empty());
   try_next_supplier();
+}
+
+Download::Leniency Download::next_leniency() const {
+  return {std::min(leniency_.of_size + was_too_large_, kMostDoublings),
+          std::min(leniency_.of_time + was_too_slow_, kMostDoublings)};
 }
 
 void Download::abandon_import() {
@@ -97,6 +107,7 @@ void Download::try_next_supplier() {
   attempt_.renew();
   checkpoint_.reset();
   received_ = parts_queued_ = 0;
+  waited_ = {};
   acknowledgements_due_.clear();
   import_ = snapshots_.begin_import(spec_);
   link_ = network_.connect(supplier.address, the_node(Role::kHost, supplier.host.value));
@@ -110,7 +121,9 @@ void Download::try_next_supplier() {
 void Download::expect_message(Duration extra_patience) {
   if (link_ && parts_queued_ == 0) {
     patience_->set(loop_.now() + kPatience + extra_patience);
+    waiting_since_ = loop_.now() + extra_patience;
   } else {
+    waiting_since_.reset();
     patience_->cancel();
   }
 }
@@ -130,6 +143,7 @@ void Download::on_message(SharedBytes message) {
     const size_t size = message.size();
     received_ += size;
     if (received_ > room_) return refuse_as_too_large();
+    if (is_too_slow()) return try_next_supplier();
     if (++parts_queued_ + acknowledgements_due_.size() > kPartsInFlight) return try_next_supplier();
     handler_.on_received(size);
     snapshots_.import_part(import_, std::move(message),
@@ -141,6 +155,13 @@ void Download::on_message(SharedBytes message) {
     await_program_(attempt_.guard([this](SharedProgram program) { finish(std::move(program)); }));
   }
   expect_message();
+}
+
+bool Download::is_too_slow() {
+  if (waiting_since_) waited_ += std::max(0ns, loop_.now() - *waiting_since_);
+  const Duration allowed = kPatience + static_cast<int64_t>(received_) * kPatiencePerByte;
+  if (order_.suppliers.size() == 1 || waited_ / (1 << leniency_.of_time) <= allowed) return false;
+  return was_too_slow_ = true;
 }
 
 void Download::refuse_as_too_large() {

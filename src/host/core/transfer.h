@@ -49,12 +49,18 @@ class Upload {
 //
 // Nothing of a snapshot can be checked until all of it is here, so a liar could send pages until
 // the disk or the memory was full. A supplier is therefore given up when it has sent more than the
-// guest's limits allow.
+// guest's limits allow. It could also dole its pages out for ever, so one that is too slow is given
+// up too, if there is another.
 class Download {
  public:
-  // A true snapshot may be larger, from an earlier revision's limits. Each Download that has come
-  // to nothing after it refused one as too large gives the next twice the room.
-  uint64_t next_room() const { return was_too_large_ ? 2 * room_ : room_; }
+  // A true snapshot may be larger, from an earlier revision's limits, and every supplier may be
+  // slow. A Download that comes to nothing doubles, for the next, each limit at which it gave one
+  // up.
+  struct Leniency {
+    unsigned of_size = 0;
+    unsigned of_time = 0;
+  };
+  Leniency next_leniency() const;
 
   struct Handler {
     std::function<void(const Checkpoint&, std::unique_ptr<replica::Replica>)> on_done;
@@ -68,7 +74,7 @@ class Download {
 
   Download(Loop& loop, Network& network, TransferBudget& budget, SnapshotStore& snapshots,
            AwaitProgram await_program, const GuestSpec& spec, protocol::Rebuild order,
-           Handler handler, uint64_t room = 0);
+           Handler handler, Leniency leniency = {0, 0});
 
   void set_urgent(bool is_urgent) { share_.set_urgent(is_urgent); }
   // Before it is destroyed unfinished, has what it has received freed off the loop.
@@ -77,6 +83,7 @@ class Download {
  private:
   void try_next_supplier();
   void on_message(SharedBytes message);
+  bool is_too_slow();
   void refuse_as_too_large();
   void on_part_imported(size_t size);
   void acknowledge_what_is_due();
@@ -91,8 +98,10 @@ class Download {
   const GuestSpec& spec_;
   const protocol::Rebuild order_;
   const Handler handler_;
+  const Leniency leniency_;
   const uint64_t room_;
   bool was_too_large_ = false;
+  bool was_too_slow_ = false;
   const std::unique_ptr<Timer> patience_;
   TransferBudget::Share share_;
   const std::unique_ptr<Timer> pace_;
@@ -102,6 +111,8 @@ class Download {
   std::optional<Checkpoint> checkpoint_;
   std::shared_ptr<SnapshotStore::Import> import_;
   uint64_t received_ = 0;
+  std::optional<RealTime> waiting_since_;
+  Duration waited_{};  // For this supplier, beyond what its core may take.
   size_t parts_queued_ = 0;
   std::deque<RealTime> acknowledgements_due_;
   Lifetime attempt_;

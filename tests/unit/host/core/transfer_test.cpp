@@ -111,9 +111,9 @@ class EndlessSupplier : public testing::Test {
     const auto answer = [&](const SharedBytes&) {
       if (parts == 0) link->send(encode(Checkpoint{.index = 2}, uint32_t{4}));
       for (PageId more = 0; more < at_once && sent < kFarTooMuch; ++more) {
-        Bytes next = part(parts++);
-        sent += next.size();
-        link->send(std::move(next));
+        Bytes message = part(parts++);
+        sent += message.size();
+        link->send(std::move(message));
       }
     };
     const auto listener = liar.network.listen("h1:1", [&](std::unique_ptr<Link> accepted) {
@@ -122,11 +122,10 @@ class EndlessSupplier : public testing::Test {
     });
     bool has_ended = false;
     const Download download(
-        process.loop, process.network, budget, *snapshots, [](const auto&) {}, spec,
-        {2, {{{"h1"}, "h1:1"}}},
+        process.loop, process.network, budget, *snapshots, [](const auto&) {}, spec, {2, suppliers},
         {.on_received = [](size_t) {}, .on_no_supplier = [&] { has_ended = true; }});
     EXPECT_TRUE(world.scheduler.run_until([&] { return has_ended; }));
-    next_room = download.next_room();
+    next = download.next_leniency();
     return sent;
   }
 
@@ -147,7 +146,8 @@ class EndlessSupplier : public testing::Test {
   TransferBudget budget{process.loop, 0, [](uint32_t) {}};
   std::shared_ptr<SnapshotStore> snapshots =
       std::make_shared<SnapshotStore>(process.loop, disk, spec.id, nullptr);
-  uint64_t next_room = 0;
+  Download::Leniency next;
+  std::vector<Member> suppliers = {{{"h1"}, "h1:1"}};
 };
 
 TEST_F(EndlessSupplier, IsGivenUpWhenItRepeatsAPage) {
@@ -161,7 +161,7 @@ TEST_F(EndlessSupplier, IsGivenUpWhenItRepeatsTheCore) {
 TEST_F(EndlessSupplier, IsGivenUpWhenItHasSentMorePagesThanTheGuestCanHave) {
   EXPECT_LT(count_bytes([](PageId part) { return pages_from(32 * part, part ? "" : "core"); }),
             kRoom);
-  EXPECT_GT(next_room, kRoom);
+  EXPECT_EQ(next.of_size, 1);
 }
 
 TEST_F(EndlessSupplier, IsGivenUpWhenItsPieceNeverEnds) {
@@ -170,6 +170,14 @@ TEST_F(EndlessSupplier, IsGivenUpWhenItsPieceNeverEnds) {
 
 TEST_F(EndlessSupplier, IsGivenUpWhenItWaitsForNoAcknowledgement) {
   EXPECT_LT(count_bytes([](PageId) { return Bytes(1000, 1); }, 1000), 20 << 20);
+}
+
+TEST_F(EndlessSupplier, IsGivenUpWhenItDolesItsPagesOutAndThereIsAnother) {
+  suppliers.push_back({{"h3"}, "h3:1"});
+  world.fabric.slow_down("h1", {100ms, 100ms});
+  EXPECT_LT(count_bytes([](PageId part) { return pages_from(32 * part, part ? "" : "core"); }),
+            2 << 20);
+  EXPECT_EQ(next.of_time, 1);
 }
 
 struct Rates {

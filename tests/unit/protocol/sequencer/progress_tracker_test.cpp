@@ -289,6 +289,18 @@ TEST_F(ProgressTrackerTest, NamesAsSuppliersThoseWithAUsefulSnapshotAndTheLeaver
   EXPECT_THAT(tracker.rebuild_order(slot("c"), now).suppliers, ElementsAre(member("a")));
 }
 
+TEST_F(ProgressTrackerTest, OrdersNoSnapshotWithAWeakHashOnceTwoSeatsHaveABetterOne) {
+  for (int more = 0; more < 3; ++more) {
+    log.append({.format = Format::kThird, .index = log.last() + 1, .epoch = {1}}, {now});
+  }
+  admit({"a", "b"});
+  report("a", {.stored = 12});
+  report("b", {.stored = 5});
+  EXPECT_EQ(tracker.rebuild_order(slot("c"), now).at_least, 1u);
+  report("b", {.stored = 12});
+  EXPECT_EQ(tracker.rebuild_order(slot("c"), now).at_least, 11u);
+}
+
 TEST_F(ProgressTrackerTest, MeasuresLagFromTheSecondFastestReplica) {
   admit({"a", "b", "c"});
   report("a", {.executed = 9});
