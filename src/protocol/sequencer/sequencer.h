@@ -58,6 +58,8 @@ class Sequencer {
   void receive(const HostId& from, Session session, ToSequencer message, RealTime now);
   // False if this guest has no replica there.
   bool on_link_lost(const Member& member, RealTime now);
+  // That host has been silent for a while. True if the guest needs a poll for that.
+  bool on_link_doubted(const Member& member);
 
   // Does whatever is due, sealing apart. Call it after the events above, and at next_wake().
   void poll(Now now);
@@ -81,6 +83,11 @@ class Sequencer {
   const Entry& seal(Inputs inputs, RealTime now);
   // Seals an entry with no inputs if there is something to say, or the guest needs time.
   void seal_if_needed(RealTime now);
+
+  // While this is set nothing is sealed, so that the next gateway can be told where the log ends.
+  void set_handing_over(bool is_handing_over) { is_handing_over_ = is_handing_over; }
+  bool is_handing_over() const { return is_handing_over_; }
+  bool has_unsaved_entries() const { return commit_index_ < log_.last(); }
 
   // Every entry up to here is saved, that is, synced on two seats.
   Index commit_index() const { return commit_index_; }
@@ -113,6 +120,8 @@ class Sequencer {
 
  private:
   void begin_epoch(Now now);
+  SavedMark mark_of(Index index) const { return {log_[index].epoch, index}; }
+  bool is_handed_over() const;
   bool has_quorum() const;
   ByteView why_not_serving() const;
 
@@ -147,6 +156,7 @@ class Sequencer {
   void rewind(Slot slot, RealTime now);   // It does not know that, and must start over.
 
   void mark_down(Slot slot, RealTime now);  // Dismisses it, and has it replaced.
+  void stop_presuming(Slot slot);
   void forget_votes(Slot slot);
 
   const GuestId guest_;
@@ -156,6 +166,8 @@ class Sequencer {
   Tracer tracer_;
   PerSlot<std::optional<RealTime>> refused_since_;  // Because it knows of a later epoch.
   bool deposed_ = false;
+  bool is_handing_over_ = false;
+  Slots carried_over_;  // They voted under the last gateway, and have not been found down since.
 
   const LogAuthenticator authenticator_;
   SequencerLog log_;
@@ -163,6 +175,7 @@ class Sequencer {
   std::optional<Recovery> recovery_;  // Until the epoch has begun,
   Index epoch_start_ = 0;             // with this entry.
   VirtualTime inherited_until_ = VirtualTime::min();
+  std::optional<Index> wants_entry_after_;
   Index commit_index_ = 0;
 
   EpochClock clock_;
