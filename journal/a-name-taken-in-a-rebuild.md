@@ -13,5 +13,4 @@ A forged guest no longer raises the last guest id, and a forged notice can neith
 
 **Tests.** `Seals/Forgery.*`, with both kinds of seal, and `Rebuild.AFormerSeatWithTheHighestEpoch*`.
 
-**Cost.** A format, and one SHA-256 of a guest's settings whenever its configs are written. From disks of format 2, a guest needs `--force` if no two of them have the same settings. That is so for a guest with one replica,
-and can be so if a disk is lost in the middle of an upgrade.
+**Cost.** A format, and one SHA-256 of a guest's settings whenever its configs are written. From disks of format 2, a guest with one replica needs `--force`.

@@ -88,8 +88,11 @@ void Rebuilder::cancel(const Refusal& why) {
 
 void Rebuilder::weigh(Round& round) {
   for (auto& [guest, claims] : round.claims) {
-    const Testimony& testimony = round.guests[guest] =
-        weigh_claims(context_.seal_key, std::move(claims));
+    Testimony& testimony = round.guests[guest] = weigh_claims(context_.seal_key, claims);
+    const auto is_doubted = [&](const auto& item) { return round.order.lost.contains(item.first); };
+    if (!testimony.is_proven && std::erase_if(claims, is_doubted) > 0 && !claims.empty()) {
+      testimony = weigh_claims(context_.seal_key, claims);
+    }
     for (const HostId& host : testimony.discredited) {
       context_.log(
           fmt::format("what {} says of guest {} is false: it counts as lost", host, guest));
@@ -160,8 +163,8 @@ Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
   const Evidence evidence{testimony.holdings, round.answered, lost};
   const WallTime now = context_.loop.wall_time();
   Result<Revival> proven = fail(
-      "its settings rest on the word of one host, with no seal that covers them. Start its other "
-      "hosts");
+      "its disks do not agree on its settings, or only one has them, and no seal covers them. "
+      "Start any host of it that is away, or name one that you doubt with --lost");
   if (testimony.is_proven) {
     const GuestId namesake = round.last_of_name.at(newest_config(evidence.holdings).spec.name);
     proven =

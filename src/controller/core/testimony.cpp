@@ -12,6 +12,7 @@ namespace tercet::controller {
 namespace {
 
 using Holdings = std::map<HostId, Holding>;
+using Seals = std::map<HostId, SealCovers>;
 
 // An old copy of etcd hands out high epochs for a lineage that has been left behind.
 auto age_of(const ReplicaConfig& config) {
@@ -24,9 +25,13 @@ bool are_seats_of(const GuestSpec& spec, const std::vector<HostId>& seats) {
          std::set(seats.begin(), seats.end()).size() == seats.size();
 }
 
+// What no upgrade changes.
+auto identity_of(const GuestSpec& spec) {
+  return std::tie(spec.name, spec.tenant, spec.host_name, spec.seed, spec.born);
+}
+
 // Without a whole seal, settings are only as new as the second newest disk that has them.
-std::optional<GuestSpec> newest_believed(const Holdings& holdings,
-                                         const std::map<HostId, SealCovers>& seals) {
+std::optional<ReplicaConfig> newest_attested(const Holdings& holdings, const Seals& seals) {
   std::map<Bytes, std::vector<const ReplicaConfig*>> by_spec;
   const ReplicaConfig* newest = nullptr;
   const auto consider = [&](const ReplicaConfig* config) {
@@ -40,7 +45,31 @@ std::optional<GuestSpec> newest_believed(const Holdings& holdings,
     std::ranges::sort(configs, std::greater(), [](const auto* each) { return age_of(*each); });
     if (configs.size() > 1) consider(configs[1]);
   }
-  return newest ? std::optional(newest->spec) : std::nullopt;
+  return newest ? std::optional(*newest) : std::nullopt;
+}
+
+// An older seal still proves that a later config existed. If a single seat has it, both others have
+// missed it, which no intruder can bring about. To go by those would bring back a revoked token.
+std::optional<ReplicaConfig> heard_by_one_seat(const Holdings& holdings, const Seals& seals) {
+  const auto newest = std::ranges::max_element(
+      holdings, {}, [](const auto& item) { return age_of(item.second.config); });
+  const ReplicaConfig& config = newest->second.config;
+  bool is_a_seat = false;
+  for (const auto& [host, other] : holdings) {
+    if (host == newest->first) continue;
+    if (age_of(other.config) == age_of(config)) return std::nullopt;
+    is_a_seat |= identity_of(other.config.spec) == identity_of(config.spec) &&
+                 std::ranges::count(other.config.seats, newest->first) > 0;
+  }
+  const bool counts = is_a_seat && seals.at(newest->first) != SealCovers::kNothing;
+  return counts ? std::optional(config) : std::nullopt;
+}
+
+bool is_disputed(const ReplicaConfig& config, const Holdings& holdings) {
+  return std::ranges::any_of(holdings, [&](const auto& item) {
+    const ReplicaConfig& other = item.second.config;
+    return age_of(other) > age_of(config) && encode(other.spec) != encode(config.spec);
+  });
 }
 
 // No seal covers a notice or a log's end. Numbers near their largest would leave none for later.
@@ -82,7 +111,7 @@ void put_former_seats_in_their_place(Holdings& holdings) {
 }  // namespace
 
 Testimony weigh_claims(ByteView seal_key, Holdings claims) {
-  std::map<HostId, SealCovers> seals;
+  Seals seals;
   for (const auto& [host, claim] : claims) seals[host] = how_sealed(seal_key, host, claim.config);
   const bool has_a_seal = std::ranges::any_of(
       seals, [](const auto& item) { return item.second != SealCovers::kNothing; });
@@ -96,13 +125,21 @@ Testimony weigh_claims(ByteView seal_key, Holdings claims) {
   discredit_unless([&](const HostId& host, const Holding&) {
     return !has_a_seal || seals.at(host) != SealCovers::kNothing;
   });
-  const std::optional<GuestSpec> spec = newest_believed(testimony.holdings, seals);
-  if (spec) {
-    for (auto& [host, holding] : testimony.holdings) holding.config.spec = *spec;
+  std::optional<ReplicaConfig> believed = newest_attested(testimony.holdings, seals);
+  discredit_unless([&](const HostId&, const Holding& holding) {
+    return !believed || identity_of(holding.config.spec) == identity_of(believed->spec);
+  });
+  bool is_proven = believed && !is_disputed(*believed, testimony.holdings);
+  if (const auto later = is_proven ? std::nullopt : heard_by_one_seat(testimony.holdings, seals)) {
+    believed = later;
+    is_proven = true;
+  }
+  if (believed) {
+    for (auto& [host, holding] : testimony.holdings) holding.config.spec = believed->spec;
   }
   discredit_unless([](const HostId&, const Holding& holding) { return is_plausible(holding); });
   if (testimony.holdings.empty()) return {.holdings = std::move(claims)};
-  testimony.is_proven = spec.has_value();
+  testimony.is_proven = is_proven;
   put_former_seats_in_their_place(testimony.holdings);
   return testimony;
 }

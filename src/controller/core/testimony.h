@@ -3,7 +3,8 @@
 // An intruder on one host can write anything there. If that were believed, it could give its own
 // guest another tenant's name, and be sent that tenant's callers after a rebuild. So settings are
 // believed only under a whole seal, or from two disks. The second way is for replica configs from
-// before format 3, and for a cluster that has lost its `seal.key` too.
+// before format 3, and for a cluster that has lost its `seal.key` too. Under such an older seal,
+// the one seat that heard of the last change is believed of all but the guest's names.
 #pragma once
 
 #include <map>

@@ -179,12 +179,32 @@ TEST_P(Forgery, OfANoticeNeitherSeatsAHostTwiceNorUsesUpTheEpochs) {
   EXPECT_LT(record("evil").assignment.epoch.value, UINT64_MAX / 2);
 }
 
-TEST_P(Forgery, IsNotSuspectedOfOneDiskThatHeardOfLaterSettingsUnderAWholeSeal) {
+TEST_P(Forgery, IsNotSuspectedOfTheOneSeatThatHeardOfLaterSettings) {
   ++intruders().config.version;
   intruders().config.spec.env = {"LATER=1"};
   seal({"h7"}, intruders().config);
   expect_both_back();
-  EXPECT_EQ(record("evil").spec.env.size(), GetParam() == Format::kThird ? 1u : 0u);
+  EXPECT_EQ(record("evil").spec.env.size(), 1u);
+}
+
+TEST_P(Forgery, OfSettingsByOneOfThreeSeatsThatHeardTheSameIsOutvoted) {
+  intruders().config.spec.env = {"FORGED=1"};
+  expect_both_back();
+  EXPECT_TRUE(record("evil").spec.env.empty());
+}
+
+// The intruder shows the settings that a stale seat has, under the latest seal that it was given.
+TEST_P(Forgery, OfOldSettingsDoesNotOutvoteTheSeatThatHasTheLatest) {
+  ReplicaConfig& honest = hosts.at("h1").holdings.at(0).config;
+  honest.spec.env = {"LATER=1"};
+  intruders().config.version = ++honest.version;
+  seal({"h1"}, honest);
+  intruders().config.seal = seal_of("", {"h7"}, honest, sha256(encode(honest.spec)), GetParam());
+  if (GetParam() == Format::kSecond) {
+    EXPECT_THAT(rebuild().at(1).reason, HasSubstr("do not agree on its settings"));
+  }
+  rebuild({.lost = {{"h7"}}});
+  EXPECT_EQ(record("evil").spec.env.size(), 1u);
 }
 
 // It missed its tombstone, and then started under an old copy of etcd.
