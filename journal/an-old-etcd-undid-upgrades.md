@@ -11,7 +11,8 @@ one lost host paused it for good, and after a restart the hosts deleted the only
 If a seat has later settings, [under a seal that covers them or with a second disk to agree](a-name-taken-in-a-rebuild.md), the leader writes those to etcd. It then reads from the seats any module that etcd lacks.
 
 If etcd was lost in the very moment of an upgrade, no seat may have heard of its end. The leader then takes back the order, if a seat still has that and its module, and the replicas tell it the outcome.
-Failing that too, it sees from the gateway's report that it is behind, and refuses an upgrade that names no module.
+An upgrade that is asked for meanwhile waits, or is withdrawn, and its command tries again on the restored settings. (At first it was refused, and the test failed whenever the hosts noticed the restore 0.3 s after the gateway.)
+If after 15 s the gateway's report still shows that etcd is behind, an upgrade that names no module is refused.
 
 **Tests.** The two tests in `test_old_etcd.py` on an upgrade since the copy, `LaterSettings.*`, and the simulator's story `etcd-older-than-upgrade`.
 

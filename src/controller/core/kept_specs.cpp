@@ -152,6 +152,8 @@ void KeptSpecs::restore(const Guest& guest, GuestSpec spec) {
   if (took_over) {
     record.upgraded = {ordered->to.number, "", ordered->nonce};
     record.upgrade_nonces.push_back(ordered->nonce);
+  } else if (ordered) {
+    record.upgrade_id.clear();  // Its order is withdrawn, and may be given again.
   }
   state_.revise(record, record.assignment);
   next_retrieval_ = {};

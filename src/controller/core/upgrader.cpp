@@ -55,20 +55,17 @@ void Upgrader::start(UpgradeOrder order, Done<GuestStatus> done) {
   if (std::ranges::count_if(callers_, is_rival) >= kMaxCallersOfGuest) {
     return done(refuse(Kind::kNotYet, "{} is being upgraded already", order.from.name));
   }
-  if (const Guest* guest = state_.find(order.from.id);
-      guest && is_behind(*guest) && order.wasm.empty()) {
-    return done(refuse(Kind::kUndone,
-                       "{} runs a later revision than etcd knows, so this would bring back old "
-                       "code: name its module, and every setting that has been changed",
-                       order.from.name));
-  }
   const SharedBytes wasm(std::move(order.wasm));
   const Place caller = callers_.emplace(callers_.end());
   caller->order = std::move(order);
   caller->done = std::move(done);
   caller->deadline = context_.loop.now() + timings::kUpgradeLimit;
+  if (wasm.empty()) {
+    caller->held_until = context_.loop.now() + timings::kRepairPatience;
+    return place_unless_behind(caller);
+  }
   // A module is stored only for an order that could be placed.
-  if (wasm.empty() || !check(caller->order)) return place_order(caller);
+  if (!check(caller->order)) return place_order(caller);
 
   auto stored = caller->lifetime.guard([this, caller](const Outcome<>& outcome) {
     outcome ? place_order(caller) : finish(caller, tl::unexpected(outcome.error()));
@@ -79,6 +76,21 @@ void Upgrader::start(UpgradeOrder order, Done<GuestStatus> done) {
         caller->order.upgrade.to.module = packed.hash;
         modules_.put(caller->order.from.tenant, packed, stored);
       }));
+}
+
+// Hosts may notice a restored etcd later than the gateway does. Once their settings are back,
+// check() tells the caller to try again, and the order is then built on those.
+void Upgrader::place_unless_behind(Place caller) {
+  const Guest* guest = state_.find(caller->order.from.id);
+  if (!guest || !is_behind(*guest)) {
+    caller->held_until.reset();
+    return place_order(caller);
+  }
+  if (context_.loop.now() < *caller->held_until) return;
+  finish(caller, refuse(Kind::kUndone,
+                        "{} runs a later revision than etcd knows, so this would bring back old "
+                        "code: name its module, and every setting that has been changed",
+                        guest->name()));
 }
 
 Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
@@ -183,7 +195,10 @@ void Upgrader::conclude(const Guest& guest, const UpgradeOutcome& outcome) {
   const Upgrade order = *std::exchange(record.spec.upgrade, std::nullopt);
   const Revision& tried = order.to;
   record.upgraded = outcome;
-  if (!outcome.is_of(order)) record.upgraded.failure = "etcd was behind the guest: try again";
+  if (!outcome.is_of(order)) {
+    record.upgraded.failure = "etcd was behind the guest: try again";
+    record.upgrade_id.clear();  // The order never ran, and may be given again.
+  }
   const bool stands = record.upgraded.failure.empty();
   retire(record.spec, stands ? record.spec.module : tried.module, outcome.number);
   if (stands) record.spec.former_calls = {origins_taken_away(record.spec, tried)};
@@ -211,6 +226,8 @@ void Upgrader::tick() {
       finish(caller,
              refuse(Kind::kUnavailable, "the upgrade of {} has not ended yet: see `tercet status`",
                     caller->order.from.name));
+    } else if (caller->held_until) {
+      place_unless_behind(caller);
     } else if (caller->number) {
       answer_if_ended(caller);
     }
@@ -222,6 +239,10 @@ void Upgrader::answer_if_ended(Place caller) {
   if (!guest) return finish_once_committed(caller, was_stopped(caller->order));
   const UpgradeOutcome& ended = guest->record.upgraded;
   if (!has_taken_over(caller->order, guest->record)) {
+    if (guest->record.upgrade_id.empty()) {
+      return finish_once_committed(
+          caller, refuse(Kind::kNotYet, "etcd was behind {}: try again", guest->name()));
+    }
     if (ended.number < *caller->number) return;
     return finish_once_committed(
         caller, refuse(Kind::kUndone, "{} was not upgraded, and is as it was: {}", guest->name(),

@@ -38,7 +38,8 @@ class Upgrader {
     UpgradeOrder order;  // Without its module.
     Done<GuestStatus> done;
     RealTime deadline;
-    std::optional<uint64_t> number;  // Once the order is in the cluster's state.
+    std::optional<RealTime> held_until;  // If it names no module, and etcd is behind the guest.
+    std::optional<uint64_t> number;      // Once the order is in the cluster's state.
     Lifetime lifetime;
   };
   using Place = std::list<Caller>::iterator;
@@ -46,6 +47,7 @@ class Upgrader {
   // The guest's record with the order in it.
   Outcome<cluster::GuestRecord> check(const UpgradeOrder& order) const;
   Outcome<> check_room(const Guest& guest, const GuestSpec& next, bool by_tenant) const;
+  void place_unless_behind(Place caller);
   void place_order(Place caller);
   void conclude(const Guest& guest, const UpgradeOutcome& outcome);
   void answer_if_ended(Place caller);

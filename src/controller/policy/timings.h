@@ -170,6 +170,8 @@ constexpr Duration kNameSweepPeriod = 60s;
 // A caller waits this long for an upgrade to end: for hosts to load the module, and for the limits
 // that the two programs have.
 constexpr Duration kUpgradeLimit = 60s;
+// Of that, this long for the hosts to supply settings that a restored etcd lacks.
+constexpr Duration kRepairPatience = 15s;
 // A caller waits this long for its guest to serve.
 constexpr Duration kServeLimit = 30s;
 // Or this long for one that is restored, whose hosts may have gigabytes to unpack and to store.

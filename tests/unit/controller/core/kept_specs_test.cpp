@@ -88,5 +88,27 @@ TEST_F(LaterSettings, DoNotBringBackACallersTokenThatWasRevokedMeanwhile) {
   EXPECT_EQ(record("shop").spec.caller_token_hash, "new");
 }
 
+// The gateway has noticed the restored etcd before the hosts have, or else nobody has.
+TEST_F(LaterSettings, HaveAnUpgradeThatCameFirstTriedAgain) {
+  for (const bool gateway_knows : {true, false}) {
+    ReplicaConfig config = hosts.at("h1").configs.at(0);
+    const GuestSpec before = config.spec;
+    upgrade(config.spec);
+    config.spec.revision = before.revision + 1;
+    config.spec.env = {fmt::format("REVISION={}", config.spec.revision)};
+    seal("h1", config, Format::kThird);
+    if (gateway_knows) upgrade_outcomes[before.id] = {config.spec.revision};
+    wait(100ms);
+    std::optional<Outcome<GuestStatus>> answer;
+    leader().upgrade({"one", before, {revision_of(before)}},
+                     [&](Outcome<GuestStatus> outcome) { answer = std::move(outcome); });
+    wait(1s);
+    keep("h1", config);
+    ASSERT_TRUE(answer && !answer->has_value());
+    EXPECT_EQ(answer->error().kind, Refusal::Kind::kNotYet) << answer->error().message;
+    EXPECT_FALSE(record("shop").spec.upgrade);
+  }
+}
+
 }  // namespace
 }  // namespace tercet::controller

@@ -106,9 +106,10 @@ TEST_F(Upgrading, IsNotConfusedWithAnEarlierOneOfTheSameNumber) {
 TEST_F(Upgrading, WithNoModuleIsRefusedWhileTheGuestRunsALaterRevisionThanEtcdKnows) {
   upgrade_outcomes[shop.id] = {.number = 1, .nonce = 7};
   wait(100ms);
-  const Answer answer = order("one", "");
-  ASSERT_TRUE(answer->has_value());
-  EXPECT_THAT(answer->value().error().message, HasSubstr("name its module"));
+  const Outcome<GuestStatus> answer = ask<GuestStatus>([&](auto done) {
+    leader().upgrade({"one", shop, {revision_of(shop)}}, done);
+  });
+  EXPECT_THAT(answer.error().message, HasSubstr("name its module"));
 }
 
 }  // namespace
