@@ -235,7 +235,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A move turned an approved payment into a 502](moved-call-fails-a-rust-relay.md): a header that only a repeated call brings.
 - [Turning a callers' token on or off refused identical repeats](new-token-refuses-old-repeats.md): the credentials followed the settings.
 - [A flipped bit in an idle guest's stack was not found](idle-stack-is-never-checked.md): scrubbing read only pages.
-- [What the mends of calls broke](what-the-mends-of-calls-broke.md): four faults that were found within the hour, and never released.
+- [What the mends of calls broke](what-the-mends-of-calls-broke.md): five faults that were found within the hour, and never released.
 - [One slow sync threw away a ready standby](one-slow-sync-drops-the-standby.md)
 - [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
 - [A branch that carries 256 values cost one instruction](a-wide-branch-outruns-its-clock.md): moved values are now counted.
+- [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU.

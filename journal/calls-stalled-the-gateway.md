@@ -11,11 +11,11 @@ And twenty guests whose partner hung used up the gateway's 4,096 descriptors, so
 
 **The mend.**
 
-- `CallTurns` begins a guest's calls beyond 50 a second only while the core thread has breaks, and bounds those under way by the descriptors, in fair shares. Unused connections are closed when they would go beyond that.
+- `CallTurns` begins a guest's calls beyond 200 a second only while the core thread has time to spare, and bounds those under way by the descriptors, in fair shares. Unused connections are closed when they would go beyond that.
 - A response may have 16 KiB of such padding, and TLS 64 KiB in a row without data.
 - A partner can still answer thousands of calls at once. So each tenant's sockets have a share of their own, and the time for sockets that are not urgent does not stop the client threads (`Poller::pressed_for`).
 
-On four busy cores, the neighbour's longest wait is now 30 ms beside the failing calls and 20 ms beside the partner. The hung calls take under 768 descriptors.
+On four busy cores, the neighbour's longest wait is now 40 ms beside the failing calls and 20 ms beside the partner. The hung calls take under 768 descriptors.
 
 **The tests.** `CallTurnsTest.*`, `OutboundCallerTest.HungCallsLeaveDescriptorsAndRoomForAnotherGuest`, `ClientTest.AServerThatPadsItsResponseWithoutEndIsGivenUp`, `TlsLimits.SoIsOneThatKeepsChangingItsOwnKey` and `PollerTest.ALoopThatIsKeptBusyByOrdinarySocketsIsNotPressed`.
 

@@ -1,6 +1,6 @@
 # What the mends of calls broke
 
-Script: `former-gateway-undoes-a-later-write`, `a-204s-body-answers-the-next-call`, `small-chunks-fail-a-call`, `move-turns-a-409-into-a-failure`
+Script: `former-gateway-undoes-a-later-write`, `a-204s-body-answers-the-next-call`, `small-chunks-fail-a-call`, `move-turns-a-409-into-a-failure`, `one-tenants-responses-ration-anothers-calls`
 
 Found by: a tester of the gateway's fixes
 
@@ -10,5 +10,6 @@ Found by: a tester of the gateway's fixes
 | 8 of 400 calls that were answered got status 0. | The partner sent a body after [its 204](responses-that-have-no-body.md), which was read as the next response. | A connection is closed after a 204 or 304 that announces a body. | `ClientTest.NoRequestFollowsOneWhoseResponseAnnouncedABodyThatItMayNotHave` |
 | Streamed JSON of 17 KB gave status 0. | [The bound on padding](calls-stalled-the-gateway.md) allowed one byte of framing for each of the body. | It allows five, which chunks of one byte need. | `ClientTest.AServerThatPadsItsResponseWithoutEndIsGivenUp` |
 | A true 409 became status 0, after 30 s. | A repeat was judged by its status alone. | A response with `Idempotent-Replayed: true` is the outcome. | `OutboundCallerTest.AReplayIsTheOutcomeWhateverItsStatus` |
+| Beside one tenant's large responses, another's 150 calls a second took 600 ms, or failed. | Reading those left the core thread no break, so every guest was held to 50 calls a second. | That reading no longer counts, and the rate is 200. The median is 40 ms. | `OutboundCallerTest.AnothersResponsesThatLeaveTheLoopNoBreakRationNoCalls` |
 
 **The cost.** A connection for each such 204 or 304. A gateway that is cut off may still repeat a call until it finds its links silent, which takes up to 3.5 s.

@@ -51,16 +51,16 @@ class CallsThatChangeGateway(ClusterTest):
         self.outside = self.enterContext(Outside(is_held=lambda _, key, __: not self.keys.append(key)))
 
     def test_a_card_is_not_declined_because_the_bank_is_still_at_work_on_the_first_sending(self):
-        bank = self.outside
+        bank, keys = self.outside, self.keys
 
         class Handler(Outside.Handler):
-            def do_POST(handler):  # pylint: disable=no-self-argument
-                if not self.keys or bank.answering.is_set():
+            def do_POST(self):
+                if not keys or bank.answering.is_set():
                     super().do_POST()
                     return
-                handler.rfile.read(int(handler.headers["Content-Length"]))
-                handler.wfile.write(b"HTTP/1.1 409 Conflict\r\nContent-Length: 0\r\n\r\n")
-                self.keys.append(handler.headers["Idempotency-Key"])
+                self.rfile.read(int(self.headers["Content-Length"]))
+                self.wfile.write(b"HTTP/1.1 409 Conflict\r\nContent-Length: 0\r\n\r\n")
+                keys.append(self.headers["Idempotency-Key"])
 
         bank.RequestHandlerClass = Handler
         self.cluster.deploy("shop", "checkout", f"--env=ISSUER_URL={bank.origin}/", "--gateway=g1",

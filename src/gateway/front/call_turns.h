@@ -5,7 +5,7 @@
 // partner never answers would take all of the second.
 //
 // So a guest may begin kUsualRate calls a second whatever its neighbours do, and more only while
-// the loop keeps having breaks. And it may have under way at most twice the places that are still
+// the loop has time to spare. And it may have under way at most twice the places that are still
 // free, not counting a quarter that is in reserve. Of that, it may have a 64th of what is left. So
 // hundreds of guests can be stuck, and leave room for the next. Other calls wait, each guest's in
 // their order, and the guests take turns.
@@ -24,7 +24,7 @@ namespace tercet::front {
 
 class CallTurns {
  public:
-  static constexpr uint32_t kUsualRate = 50;
+  static constexpr uint32_t kUsualRate = 200;
   static constexpr uint32_t kUsualBurst = 16;
 
   struct Request {
@@ -33,7 +33,7 @@ class CallTurns {
     Duration timeout{};
   };
 
-  // At most `places` are under way. `has_time` says whether the loop has had a break lately.
+  // At most `places` are under way. `has_time` says whether the loop has any to spare.
   CallTurns(Loop& loop, size_t places, std::function<bool()> has_time);
 
   // True if a call may begin at once. Otherwise it must await().

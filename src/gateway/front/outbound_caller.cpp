@@ -11,7 +11,8 @@
 namespace tercet::front {
 namespace {
 
-// A loop that has had no break for half a tick has no time to spare.
+// A loop that has been pressed for half a tick has no time to spare. One tenant's responses do not
+// press it, or they would ration every other's calls.
 constexpr Duration kBusy = 4ms;
 // About as many as a machine has ports for, to one origin.
 constexpr size_t kMostConnections = 20'000;
@@ -78,7 +79,7 @@ OutboundCaller::OutboundCaller(net::EventLoop& loop, std::shared_ptr<net::Tls> t
       most_connections_(std::min(http::descriptors_for_calls(), kMostConnections)),
       // The rest is for unused connections, so that closing them all is rare.
       turns_(loop, most_connections_ / 4 * 3,
-             [&loop] { return loop.poller().busy_for(loop.now()) < kBusy; }) {}
+             [&loop] { return loop.poller().pressed_for(loop.now()) < kBusy; }) {}
 
 http::Client& OutboundCaller::client_of(const std::string& tenant) {
   // The core thread has no guests' clients, so their parties are free for tenants.

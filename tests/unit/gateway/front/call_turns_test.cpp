@@ -29,7 +29,7 @@ class CallTurnsTest : public testing::Test {
 TEST_F(CallTurnsTest, ALoopWithNoBreakBeginsEachGuestsUsualRateAndTheRestWhenItHasOne) {
   has_time = false;
   call(1, 256);
-  world.scheduler.run_for(1010ms);
+  world.scheduler.run_for(1002ms);
   EXPECT_EQ(begun[1], CallTurns::kUsualBurst + CallTurns::kUsualRate);
   call(2);
   EXPECT_EQ(begun[2], 1u);

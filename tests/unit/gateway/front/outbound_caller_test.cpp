@@ -1,6 +1,9 @@
 #include "gateway/front/outbound_caller.h"
 
+#include <sys/eventfd.h>
 #include <sys/resource.h>
+
+#include <thread>
 
 #include "platform/http/headers.h"
 #include "platform/http/server.h"
@@ -214,6 +217,36 @@ TEST_F(OutboundCallerTest, HungCallsLeaveDescriptorsAndRoomForAnotherGuest) {
   }
   EXPECT_LE(issuer->counters().accepted, 256u);
   setrlimit(RLIMIT_NOFILE, &usual);
+}
+
+TEST_F(OutboundCallerTest, AnothersResponsesThatLeaveTheLoopNoBreakRationNoCalls) {
+  struct Endless final : net::Poller::Watcher {
+    explicit Endless(net::Poller& poller) : watch(poller, descriptor.get(), *this) {
+      watch.want(true, false);
+    }
+    void on_ready(bool, bool) override {
+      watch.rearm();
+      std::this_thread::sleep_for(500us);
+    }
+    net::Descriptor descriptor{eventfd(1, 0)};
+    net::Poller::Watch watch;
+  };
+  run_for(10ms);
+  Endless one(loop.poller()), other(loop.poller());
+  run_for(50ms);
+  // At the usual rate these would take twelve seconds.
+  const size_t calls = 12 * CallTurns::kUsualRate;
+  size_t ended = 0, answered = 0;
+  std::function<void(uint64_t)> call = [&](uint64_t number) {
+    if (number >= calls) return;
+    caller.place(spec, number, {10s, {"GET", url}}, {[&, number](const Response& response) {
+                   ++ended, answered += response.status == 201;
+                   loop.defer([&, number] { call(number + 100); });
+                 }});
+  };
+  for (uint64_t number = 0; number < 100; ++number) call(number);
+  EXPECT_TRUE(loop.run_until([&] { return ended == calls; }, 11s));
+  EXPECT_EQ(answered, calls);
 }
 
 TEST_F(OutboundCallerTest, CallsThatAnEarlierEpochLeftUnderWayFailNoNewOne) {
