@@ -218,8 +218,12 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A calendar that stepped back undid a restore's 410](stepped-calendar-undoes-a-restores-410.md): the restore was dated by the present calendar.
 - [A forged backup took far more memory than it counted for](forged-backup-outgrows-its-room.md): the core is weighed against the guest.
 - [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
+- [A throttle stopped growing](a-throttle-that-stopped-growing.md): a deep cut of a quiet guest could be for good.
+- [A paused host's seats were replaced too late](a-paused-hosts-seats-were-replaced-late.md): an idle seat has no lag, and a learner kept the next ones waiting.
 - [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it.
 - [One slow host stalled a guest that changed gateway](a-slow-host-stalled-a-moving-guest.md): a new gateway could not tell a slow seat from one that is down.
+- [One host rewrote a balance](one-host-rewrote-a-balance.md): the state's hash could be forged by any seat, and a backup rested on one host.
+- [A flipped bit in translated code was never mended](a-flipped-bit-in-translated-code.md): every rebuild used the same translation.
 - [Repeating a failed overlap ended the token that was in use](repeated-overlap-ends-the-token.md)
 - [A guest that is down to two seats cannot be backed up](no-backup-with-a-seat-down.md): open.
 - [A standby stranded a guest](a-standby-stranded-a-guest.md): the one host that could take a seat was the one that no search looked at.
@@ -234,3 +238,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A host that kept diverging was never replaced](a-host-that-kept-diverging.md): each relapse was forgotten once the seat was back.
 - [An epoch that was given out twice let a host forge an entry](one-header-signed-twice.md): Poly1305's key could be used twice.
 - [Outputs stop while a replica is down and an input waits (open)](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
+- [One slow sync threw away a ready standby](one-slow-sync-drops-the-standby.md)
+- [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
+- [A branch that carries 256 values cost one instruction](a-wide-branch-outruns-its-clock.md): moved values are now counted.

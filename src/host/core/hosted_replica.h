@@ -92,7 +92,7 @@ class HostedReplica final : private protocol::Follower::Effects {
             std::function<void(SharedProgram)> take);
   void when_loaded(Task task);
   void restore_from(SharedBytes origin);
-  void download(const protocol::Rebuild& order);
+  void download(protocol::Rebuild order);
   void adopt(std::unique_ptr<replica::Replica> replica);
   void adopt_installed(const Checkpoint& checkpoint, std::unique_ptr<replica::Replica> replica);
   void complete(const std::string& module, std::unique_ptr<replica::Replica> replica);
@@ -110,6 +110,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   GatewayLink* gateway_ = nullptr;  // Where the session is.
   protocol::Ticket last_write_ = 0;
   SharedProgram program_;  // That of `spec_`. The replica may have others.
+  size_t wrong_results_at_load_ = 0;
   uint64_t preparing_ = 0;
   SharedProgram prepared_;
   Lifetime preparation_lifetime_;

@@ -33,6 +33,8 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
     change.left.set(slot);
   }
   is_fresh_ = assignment.fresh;
+  is_hurried_ = assignment.learner && assignment.hurried_learner != 0 &&
+                assignment.hurried_learner == assignment.learner->named_in;
 
   order_.clear();
   const Slots seats_before = std::exchange(quorum_, {}).seats;
@@ -207,6 +209,15 @@ Rebuild ProgressTracker::rebuild_order(Slot slot, RealTime now) const {
     const auto best = std::ranges::count(able, doubts(able.front()), doubts);
     std::rotate(able.begin(), able.begin() + learners_given_up_ % best, able.begin() + best);
   }
+  // A snapshot from before the third format has a hash that a seat can forge. A liar can keep that
+  // one within the log's reach, by saying that it lags.
+  const SequencerLog& log = shared_.log;
+  const auto is_weak = [&](Index index) {
+    return !log.contains(index) || log[index].format < Format::kThird;
+  };
+  if (!able.empty() && !is_weak(reached(quorum_, &Replicator::stored))) {
+    while (is_weak(order.at_least)) ++order.at_least;
+  }
   for (const Slot other : able) order.suppliers.push_back((*this)[other].member());
   // A snapshot that comes too slowly is also in vain, since the log after it is gone by then.
   order.is_urgent =
@@ -322,7 +333,7 @@ void ProgressTracker::note_unsaved(std::optional<RealTime> sealed_at) {
 }
 
 bool ProgressTracker::leaver_may_recover(RealTime now) const {
-  return all_seats_vote() && !is_held_up(now) &&
+  return !is_hurried_ && all_seats_vote() && !is_held_up(now) &&
          state_by_lag(leaver_, now) == ReplicaState::kSlow &&
          stalls_[leaver_].may_pass(lag(leaver_, now), now);
 }

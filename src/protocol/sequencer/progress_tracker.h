@@ -167,6 +167,7 @@ class ProgressTracker {
   RealTime presumed_since_;
   HoldUpWatch hold_ups_;
   bool is_fresh_ = false;
+  bool is_hurried_ = false;  // See Assignment::hurried_learner.
 };
 
 }  // namespace tercet::protocol
