@@ -13,10 +13,10 @@ Every other check in `src/protocol` and `src/gateway/core` was then followed bac
 
 | a host could | now |
 | --- | --- |
-| Invent log lines and calls, whose copies waited for a second one until the gateway ran out of memory. Each also kept its whole frame alive. | A seat with 256 MiB of such copies is marked down, and they are dropped. A copy that still waits after a second lets go of its frame. |
+| Invent log lines and calls, whose copies waited for a second one until the gateway ran out of memory. Each also kept its whole frame alive. | A host may have 256 MiB of such copies at a gateway, in all its guests together. Beyond that, its seats with the most are marked down, and their copies dropped. A copy that still waits after a second lets go of its frame. |
 | Give times and amounts of work whose sums overflow. | They are clamped as they come in. |
 | Give a status with millions of epochs, all of which were searched for each entry of the log. | They must be in order, and are bisected. |
 
-**Tests.** `OneLiar.IsConvictedOf*`, `OneLiar.CannotFillTheGatewayWithOutputsThatNobodySeconds` and `OneLiar.CannotKeepEntriesFromItsGuestByAnAbsurdTime`.
+**Tests.** `OneLiar.IsConvictedOf*`, `OneLiar.CannotFillTheGatewayWithOutputsThatNobodySeconds` and `ALiarWithManyGuests.*`.
 
 **The cost.** An addition and a subtraction for each output.

@@ -31,9 +31,10 @@ class LeakMeter(ClusterTest):
             self.cluster.send(signal.SIGCONT, "h1", "h2")
 
     def lose_and_regain_the_quorum(self, name):
-        before = self.cluster.guest(name)["slips"]
+        """That need not be a slip: the guest may be suspended, or still be stopped for the last loss."""
         self.cluster.kill("h1", "h2")
-        wait_until("it has slipped", lambda: self.cluster.guest(name)["slips"] > before)
+        wait_until("both are down", lambda: sum(replica["state"] == "down"
+                                                for replica in self.cluster.guest(name)["replicas"]) >= 2)
         self.cluster.up()
         wait_until("it serves again", lambda: self.cluster.guest(name)["state"] == "serving")
 
@@ -60,14 +61,14 @@ class LeakMeter(ClusterTest):
         self.assertGreater(metrics['tercet_guest_slips_total{guest="shop",kind="late-step"}'], 0)
         self.assertLess(metrics['tercet_guest_slips_left{guest="shop"}'], 63)
 
+        # The guest is idle, so no slip comes between this and the move.
+        before = wait_until("its slips have ended",
+                            lambda: (g := self.cluster.guest("shop"))["rung"] == 0 and g)
         self.cluster.run("move", "shop", "g2")
         after = self.cluster.guest("shop")
-        excused = sum(count["slips"] for count in after["slips_by_kind"]
-                      if count["kind"] in ("new-gateway", "resumption"))
-        self.assertEqual(excused, 2)
-        self.assertGreaterEqual(after["slips"], before["slips"])
-        self.assertLessEqual({"new-gateway", "resumption"},
-                             {count["kind"] for count in after["slips_by_kind"]})
+        kinds = {count["kind"]: count["slips"] for count in after["slips_by_kind"]}
+        self.assertEqual((kinds.pop("new-gateway"), kinds.pop("resumption")), (1, 1))
+        self.assertEqual(after["slips"] - before["slips"], sum(kinds.values()), "the move itself is excused")
         self.assertEqual(after["slips_left"], after["slip_budget"] - after["slips"] - 1)
         self.assertLess(after["leak_bound"]["bits_per_second"], 0.02)
         self.assertIn(" of 64", self.cluster.run("status").stdout)
@@ -86,7 +87,7 @@ class LeakMeter(ClusterTest):
     def test_the_operator_is_told_why_a_guest_is_suspended(self):
         """A refill of an hour leaves room for 19 slips beyond the budget."""
         url = self.deploy("shop", "probe", "--slip-burst=0", "--slip-refill=1h", "--gateway=g1")
-        while True:
+        for _ in range(40):  # A loss and a return are two slips.
             guest = self.cluster.guest("shop")
             owed = guest["slips"] + 1  # Its start is one too.
             self.assertEqual((guest["suspended"], guest["slips_left"]), (owed >= 19, 0), guest)
@@ -94,6 +95,7 @@ class LeakMeter(ClusterTest):
             if guest["suspended"]:
                 break
             self.lose_and_regain_the_quorum("shop")
+        self.assertTrue(guest["suspended"], guest)
         self.assertIn("refuses requests, because it is suspended", guest["reason"])
         self.assertRegex(self.cluster.run("status").stdout, r"shop .* suspended")
         self.assertEqual(self.cluster.metrics(guest["gateway"])['tercet_guest_suspended{guest="shop"}'], 1)

@@ -13,6 +13,8 @@ constexpr Duration kReadingPatience = 2ms;
 // The default tick. A gateway that is this late costs its busy guests a slip, or nearly.
 constexpr Duration kMissedTick = 8ms;
 constexpr size_t kRememberedUnassigned = 1 << 14;
+// In bytes. A look goes through every guest.
+constexpr size_t kCopiesPerLook = 32 << 20;
 
 }  // namespace
 
@@ -22,8 +24,14 @@ Gateway::Gateway(Loop& loop, Network& network, GatewayOptions options)
   handler.on_message = [this](const HostId& from, auto addressed, RealTime now) {
     GuestFrontend* frontend = frontend_of(addressed.guest);
     if (!frontend) return;
+    if (const auto* progress = std::get_if<protocol::Progress>(&addressed.message)) {
+      for (const Output& copy : progress->outputs) {
+        copies_since_look_ += protocol::OutputVote::weight_of(copy);
+      }
+    }
     frontend->sequencer().receive(from, addressed.session, std::move(addressed.message), now);
     request_poll(addressed.guest);
+    if (copies_since_look_ >= kCopiesPerLook) limit_waiting_copies(now);
   };
   handler.on_lost = [this](const Member& member) {
     for (auto& [id, guest] : guests_) {
@@ -43,6 +51,28 @@ Gateway::~Gateway() = default;
 GuestFrontend* Gateway::frontend_of(GuestId guest) const {
   const auto found = guests_.find(guest);
   return found == guests_.end() ? nullptr : found->second.frontend.get();
+}
+
+// A broken host holds many guests, and could otherwise leave the most that is allowed with each.
+void Gateway::limit_waiting_copies(RealTime now) {
+  copies_since_look_ = 0;
+  std::map<HostId, std::vector<std::pair<size_t, GuestId>>> waiting;
+  for (const auto& [id, guest] : guests_) {
+    for (const Member& member : guest.frontend->members()) {
+      const size_t bytes = guest.frontend->sequencer().waiting_bytes_of(member.host);
+      if (bytes > 0) waiting[member.host].emplace_back(bytes, id);
+    }
+  }
+  for (auto& [host, of_guests] : waiting) {
+    std::ranges::sort(of_guests);
+    size_t total = 0;
+    for (const auto& [bytes, id] : of_guests) {
+      total += bytes;
+      if (total <= protocol::OutputVote::kMaxWaitingBytes) continue;
+      frontend_of(id)->sequencer().drop_copies_of(host, now);
+      request_poll(id);
+    }
+  }
 }
 
 void Gateway::assign(const GuestSpec& spec, const Assignment& assignment) {

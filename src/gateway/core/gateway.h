@@ -75,6 +75,7 @@ class Gateway {
   };
 
   GuestFrontend* frontend_of(GuestId guest) const;
+  void limit_waiting_copies(RealTime now);
   void request_poll(GuestId guest);
   void poll_requested_guests();
   void follow_up();
@@ -98,6 +99,7 @@ class Gateway {
   std::optional<Duration> cluster_deadline_;
 
   uint64_t shed_ = 0;
+  size_t copies_since_look_ = 0;
   size_t eager_guests_ = 0;
   std::vector<GuestId> to_poll_;
   std::vector<GuestId> ticked_;  // Since frames were last sent.

@@ -36,6 +36,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void count_refusal();
   void quiesce(Task drained);
   void resume();
+  const std::vector<Member>& members() const { return members_; }
   // Passes on the requests that no host has seen, and answers everybody else who still waits.
   void close(ByteView reason);
 

@@ -363,10 +363,9 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   if (!hear_proposals(slot, progress, now)) return convict(slot, now);
   for (Output& copy : progress.outputs) {
     count_copy(slot, copy, now);
-    if (!vote_.is_flooded_by(slot)) continue;
-    TERCET_PROBE("sequencer: too many of a seat's copies waited");
-    forget_votes(slot);
-    return mark_down(slot, now);
+    if (vote_.waiting_bytes(slot) > OutputVote::kMaxWaitingBytes) {
+      return drop_copies_of(follower.member().host, now);
+    }
   }
   release_->on_progress(slot, progress, commit_index_, now);
   hear_hashes(slot, progress, now);
@@ -437,6 +436,19 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
     TERCET_PROBE("sequencer: an output was outvoted");
     rewind(other, now);
   }
+}
+
+size_t Sequencer::waiting_bytes_of(const HostId& host) const {
+  const auto slot = tracker_.find(host);
+  return slot ? vote_.waiting_bytes(*slot) : 0;
+}
+
+void Sequencer::drop_copies_of(const HostId& host, RealTime now) {
+  const auto slot = tracker_.find(host);
+  if (!slot) return;
+  TERCET_PROBE("sequencer: too many of a host's copies waited");
+  forget_votes(*slot);
+  mark_down(*slot, now);
 }
 
 void Sequencer::hear_hashes(Slot slot, const Progress& progress, RealTime now) {

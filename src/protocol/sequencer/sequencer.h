@@ -60,6 +60,9 @@ class Sequencer {
   bool on_link_lost(const Member& member, RealTime now);
   // That host has been silent for a while. True if the guest needs a poll for that.
   bool on_link_doubted(const Member& member);
+  // That host's copies of outputs which wait for a second. To drop them marks its replica down.
+  size_t waiting_bytes_of(const HostId& host) const;
+  void drop_copies_of(const HostId& host, RealTime now);
 
   // Does whatever is due, sealing apart. Call it after the events above, and at next_wake().
   void poll(Now now);

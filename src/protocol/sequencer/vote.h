@@ -15,9 +15,9 @@ namespace tercet::protocol {
 
 class OutputVote {
  public:
-  // Of one seat's copies that wait for a second. A liar can invent any number of log lines and
-  // calls. An honest seat is ahead of the others by a window of log at most, and sends its copies
-  // again when it is next admitted.
+  // Of one host's copies that wait for a second, in all its guests together. A liar can invent any
+  // number of log lines and calls. An honest seat is ahead of the others by a window of log at
+  // most, and sends its copies again when it is next admitted.
   static constexpr size_t kMaxWaitingBytes = 256 << 20;
 
   struct Tally {
@@ -43,7 +43,11 @@ class OutputVote {
     ballots_.erase(ballot);
     return {.passed = true, .outvoted = unlike};
   }
-  bool is_flooded_by(Slot slot) const { return waiting_bytes_[slot] > kMaxWaitingBytes; }
+  size_t waiting_bytes(Slot slot) const { return waiting_bytes_[slot]; }
+  // With its share of a table that may be half empty.
+  static size_t weight_of(const Output& copy) {
+    return 2 * (sizeof(Key) + sizeof(Copies)) + copy.payload.size();
+  }
 
   // The copies that pass now that the quorum has changed, in the order in which they were made.
   std::vector<std::pair<Slot, Output>> passing(const Quorum& quorum) const {
@@ -92,10 +96,6 @@ class OutputVote {
   // The second copy nearly always passes, so a reply allocates nothing here.
   using Copies = absl::InlinedVector<Copy, 1>;
 
-  // With its share of a table that may be half empty.
-  static size_t weight_of(const Output& copy) {
-    return 2 * (sizeof(Key) + sizeof(Copies)) + copy.payload.size();
-  }
   static Slots givers_of(const Output& output, const Copies& copies) {
     Slots givers;
     for (const Copy& copy : copies) givers[copy.giver] = copy.output == output;
