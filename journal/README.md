@@ -238,3 +238,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [One slow sync threw away a ready standby](one-slow-sync-drops-the-standby.md)
 - [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
 - [A branch that carries 256 values cost one instruction](a-wide-branch-outruns-its-clock.md): moved values are now counted.
+- [A restored request that computed for long lost its keys](restore-charges-a-busy-request-twice.md): a gap in the mend before.
+- [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.

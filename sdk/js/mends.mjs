@@ -4,6 +4,12 @@
 // For esbuild. When a `for await` is left early, QuickJS does not wait for the iterator to close.
 export const SYNTAX = { target: "es2022", supported: { "for-await": false } };
 
+// esbuild writes such a loop out with two variables that it never clears, so a second run of the loop
+// would throw the first one's error again.
+const END_OF_LOOP =
+  /((more\d*) && \(temp\d* = iter\d*\.return\) && await temp\d*\.call\(iter\d*\);\s+\} finally \{)(\s+if \((error\d*)\)\s+throw )\4\[0\];/g;
+export const mendBundle = (code) => code.replace(END_OF_LOOP, "$1 $2 = false;$3[$4[0], $4 = void 0][0];");
+
 // A pattern must match just once, which ties it to one release.
 const MENDS = [
   // In `for (let ...; ...; ...)`, `continue` jumps past the step that gives the next turn its own variables.
@@ -14,6 +20,21 @@ const MENDS = [
   },
   // In a date, a number that can be no day or month is taken for the year, even after a year: "2024-00-10" is in 2000.
   { file: "quickjs.c", pattern: /if \(val < 1 \|\| val > 31\) \{/g, replacement: "$& if (has_year) return false;" },
+  // Of a BigInt and a double that are both negative, it takes the one with the lower exponent for the lesser.
+  { file: "quickjs.c", pattern: /if \(f != e\) \{/g, replacement: "$& if (a_sign) return f < e ? 1 : -1;" },
+  // It keeps a long concatenation as a rope, which `==` and JSON.stringify do not know of. So it makes none.
+  { file: "quickjs.c", pattern: /\/\* normal concatenation for short strings \*\//g, replacement: "return JS_ConcatString2(ctx, op1, op2);" },
+  // `{ ...text }` has none of the text's characters.
+  {
+    file: "quickjs.c",
+    pattern: /if \(JS_VALUE_GET_TAG\(source\) != JS_TAG_OBJECT\)(?=\s+return 0;\s+if \(JS_VALUE_GET_TAG\(excluded\))/g,
+    replacement: `if (JS_IsString(source)) {
+                    val = JS_ToObject(ctx, source);
+                    ret = JS_CopyDataProperties(ctx, target, val, excluded, setprop);
+                    JS_FreeValue(ctx, val);
+                    return ret;
+                  } $&`,
+  },
   // Doubles lie twice as far apart above a power of two, so its shortest digits may be the next above the nearest.
   {
     file: "dtoa.c",

@@ -86,7 +86,7 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       kept_(core.kept.value),
       requests_(core.requests),
       keys_(spec, memories, std::move(core.keys)),
-      streams_(spec.seed, std::move(core.streams)),
+      streams_(spec.seed, std::move(core.streams), requests_),
       plain_(std::move(core.plain)),
       memories_(memories) {
   look_ahead();
@@ -239,7 +239,7 @@ bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
 void Engine::wake(VirtualTime time) {
   const bool has_waited = time > process().now();
   process().jump_to(time);
-  if (time >= streams_.inherits_until()) return streams_.expire(time, requests_.size() > 0);
+  if (time >= streams_.inherits_until()) return streams_.expire(time);
   if (takes_input_next())
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
   // A timer that was overdue at a restore is inherited work, and so is a pause in a request.

@@ -38,9 +38,10 @@ std::vector<uint64_t> RandomStreams::Exported::call_numbers() const {
   return numbers;
 }
 
-RandomStreams::RandomStreams(ByteView guest_seed, State state)
+RandomStreams::RandomStreams(ByteView guest_seed, State state, const OpenRequests& requests)
     : secret_(std::bit_cast<Seed>(guest::derive_secret(guest_seed, "random"))),
-      state_(std::move(state)) {}
+      state_(std::move(state)),
+      requests_(requests) {}
 
 RandomStreams::Stream RandomStreams::next_request() {
   Stream stream{.request = ++state_.requests};
@@ -136,10 +137,10 @@ void RandomStreams::drop_calls(uint64_t first, uint64_t last) {
 }
 
 // Open calls keep their seeds until their results have had a chance to come.
-void RandomStreams::expire(VirtualTime now, bool has_open_requests) {
+void RandomStreams::expire(VirtualTime now) {
   if (const Heritage* left = heritage();
       left && now < left->ends_at &&
-      (!left->calls.empty() || (left->is_in_hand && has_open_requests))) {
+      (!left->calls.empty() || (left->is_in_hand && requests_.size() > 0))) {
     state_.inherits_until = std::min(now + kInheritanceLimit, left->ends_at);
     return;
   }
@@ -192,7 +193,7 @@ Seed RandomStreams::seed_of(const Stream& stream) const {
 
 // The engine stops the inheritance on time if the guest is waiting. This is for one that is not.
 const Seed& RandomStreams::current_seed(VirtualTime now) {
-  if (now >= inherits_until()) expire(now, /*has_open_requests=*/false);
+  if (now >= inherits_until()) expire(now);
   return state_.current.seed.emplace(seed_of(state_.current));
 }
 

@@ -33,6 +33,7 @@
 #include "common/base/hash.h"
 #include "common/base/time.h"
 #include "guest/process/outside.h"
+#include "guest/replica/open_requests.h"
 
 namespace tercet::replica {
 
@@ -119,7 +120,8 @@ class RandomStreams {
     TERCET_FIELDS(seed, draws, calls, open_calls, waiting)
   };
 
-  RandomStreams(ByteView guest_seed, State state);
+  // `requests` must outlive it.
+  RandomStreams(ByteView guest_seed, State state, const OpenRequests& requests);
   const State& state() const { return state_; }
 
   // Call it for each request that leaves the inbox, and begin() if the guest is to see that one.
@@ -147,7 +149,7 @@ class RandomStreams {
   }
   // When expire() is due.
   VirtualTime inherits_until() const { return state_.inherits_until.value_or(VirtualTime::max()); }
-  void expire(VirtualTime now, bool has_open_requests);
+  void expire(VirtualTime now);
   // Call it for each input that the guest comes to, other than those of its backup.
   void note_new_input(VirtualTime now) {
     if (std::exchange(state_.awaits_first_input, false) && state_.inherits_until) inherit_from(now);
@@ -171,6 +173,7 @@ class RandomStreams {
 
   Seed secret_;
   State state_;
+  const OpenRequests& requests_;
 };
 
 }  // namespace tercet::replica

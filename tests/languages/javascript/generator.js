@@ -5,7 +5,7 @@
 // what Node makes of the original.
 import { createRequire } from "node:module";
 
-import { SYNTAX } from "../../../sdk/js/mends.mjs";
+import { mendBundle, SYNTAX } from "../../../sdk/js/mends.mjs";
 
 const esbuild = createRequire(new URL("../../../guests/languages/ledger-hono/", import.meta.url))("esbuild");
 
@@ -78,6 +78,7 @@ function programOf(seed) {
       () => loop(scope.waits ? `await (const ${name} of slowly(2))` : `(const { number: ${name} } of objects.slice(0, 2))`),
       () => `if (${number(scope)} & 1) ${block(scope, depth - 1)} else ${block(scope, depth - 1)}`,
       () => `try { ${block(scope, depth - 1)} if (${number(scope)} & 1) throw 5; } catch (${name}) { see(${name}); } finally ${block(scope, depth - 1)}`,
+      () => (scope.waits ? `for (const ${name} of [1, 0]) try { for await (const _ of slowly(2)) { see(${name}); if (${name}) throw 6; } } catch (error) { see(error); }` : simple(scope)),
       () => `switch (${number(scope)} & 3) { case 0: ${block(scope, depth - 1)} case 1: see(1); break; default: ${block(scope, depth - 1)} }`,
       () => `(async () => ${body(true)})();`,
       // Nothing but its closures refers to this one again.
@@ -115,6 +116,6 @@ const results = [];
 for (let seed = first; seed < first + count; seed++) {
   const source = programOf(seed);
   const { code } = await esbuild.transform(`async function program() { ${source} }`, SYNTAX);
-  results.push({ seed, source: `${code} return program();`, seen: await new AsyncFunction(source)() });
+  results.push({ seed, source: `${mendBundle(code)} return program();`, seen: await new AsyncFunction(source)() });
 }
 console.log(JSON.stringify(results));

@@ -51,6 +51,21 @@ function streamOf(...texts) {
   });
 }
 
+// Values at the edges of each way of holding one, and how to tell any two results apart.
+const anyBigInt = () => anyOf([1n, -1n]) * anyOf([BigInt(below(100)), (1n << BigInt(anyOf([15, 30, 31, 32, 53, 63, 64, 96]))) + BigInt(below(3) - 1)]);
+const anyNumber = () => anyOf([1, -1]) * anyOf([below(4), below(1e6) / 100, 2 ** anyOf([30, 31, 32, 53, 64]) + below(3) - 1, Infinity, NaN]);
+const anyValue = () => anyOf([anyBigInt, anyNumber, anyNumber, () => anyOf(["", "0", " 2 ", "-1", "1.5", "0x10", "a", null, undefined, true, [], [1], {}])])();
+const anyText = () => times(below(7), () => anyOf(["a", "b", "1", " ", "é", "ß", "😀", "\n", "$&", "A"])).join("");
+const exactly = (value) => JSON.stringify([value], (_, inner) => (typeof inner === "object" ? inner : `${typeof inner} ${Object.is(inner, -0) ? "-0" : inner}`));
+const OPERATORS = ["+", "-", "*", "/", "%", "&", "|", "^", "<", "<=", ">", "==", "==="];
+
+function callsOf(make, names) {
+  return outcomes(...times(1500, () => {
+    const [target, name, parameters] = [make(), anyOf(names), times(below(4), anyValue)];
+    return () => exactly([name, target[name](...parameters), target]);
+  }));
+}
+
 export const cases = {
   urls: () => each(URLS, (text) => partsOf(new URL(text))),
 
@@ -395,6 +410,47 @@ export const cases = {
       async () => { outer: for (const _ of [1]) for await (const _ of rows()) continue outer; },
     ];
     for (const leave of leavers) seen.push(await outcomeOf(leave) ?? "left");
+    return seen;
+  },
+
+  operators() {
+    const functions = OPERATORS.map((operator) => [operator, new Function("left", "right", `return left ${operator} right`)]);
+    return outcomes(...times(6000, () => {
+      const [[operator, apply], left, right] = [anyOf(functions), anyValue(), anyValue()];
+      return () => exactly([left, operator, right, apply(left, right)]);
+    }));
+  },
+
+  spreadTexts: () => ["ab", 5, null].map((value) => ({ ...value })),
+
+  overdrafts: () => [-5000n < -100.5, -50n < -100.5, -50n < -3e9, -9000000000n < -3e9],
+
+  arrayMethods: () => callsOf(() => times(below(6), () => below(4)), ["at", "concat", "copyWithin", "fill", "includes", "indexOf", "join", "lastIndexOf", "slice", "splice"]),
+
+  stringMethods: () => callsOf(anyText, ["at", "codePointAt", "endsWith", "includes", "indexOf", "lastIndexOf", "replace", "replaceAll", "slice", "split", "substring"]),
+
+  longTexts() {
+    const lines = times(200, (at) => `line ${at}: ${"x".repeat(100)}\n`);
+    let built = "";
+    for (const line of lines) built += line;
+    const flat = lines.join("");
+    return [built == flat, built != flat, built === flat, new Set([flat]).has(built), JSON.stringify([1], null, built)];
+  },
+
+  async loopsThatRunAgain() {
+    const seen = [];
+    const failing = { [Symbol.asyncIterator]: () => ({ next: () => Promise.reject("unreadable"), return: () => seen.push("closed") }) };
+    for (const batch of [[-1], [1], [0], failing, [2]]) {
+      try {
+        for await (const amount of batch) {
+          if (amount < 0) throw "negative";
+          if (amount === 0) break;
+        }
+        seen.push("paid");
+      } catch (error) {
+        seen.push(error);
+      }
+    }
     return seen;
   },
 

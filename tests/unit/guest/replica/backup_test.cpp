@@ -95,6 +95,18 @@ TEST_F(Backups, GiveANewRandomStreamAndAClockThatHasGoneOn) {
   EXPECT_NE(copy.ask({"/random"}).number(), original_.ask({"/random"}).number());
 }
 
+TEST_F(Backups, GiveARequestThatComputesForLongTheBytesThatItDrewInTheOriginal) {
+  GuestSpec spec = later_spec();
+  spec.format = Format::kThird;
+  spec.mips = 1;
+  const Sent slow{"/ponder/12000000", "", "key"};
+  original_.send(slow);
+  Driver copy("puppet", spec, state());
+  original_.run_for(1s);
+  copy.run_for(30s);
+  EXPECT_EQ(copy.ask(slow).body, original_.ask(slow).body);
+}
+
 TEST_F(Backups, KeepTheTimeThatIsLeftOfASleep) {
   original_.send({fmt::format("/sleep/{}", Duration(900ms).count())});
   original_.run_for(100ms);
