@@ -38,9 +38,11 @@ add_test(NAME sim.etcd-older-than-upgrade
 tercet_open_bug(large-guest-loses-two "inbound delivery pauses only briefly"
                 --story large-guest-loses-two --seeds 1)
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
-foreach(story rot-in-turn rot-meets-a-transfer restores-fail forged-state)
+foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forged-state)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
+add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfer --seeds 30)
+tercet_open_bug(false-pages "replies in spite of false pages" --story false-pages --seeds 4)
 add_test(NAME sim.long-pause COMMAND simulate --story long-pause --seeds 20)
 # In this seed the hosts recover just as a slip ends on the top rung.
 add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)
@@ -73,6 +75,7 @@ add_test(NAME sim.passing-queue-on-a-slow-disk
 add_test(NAME sim.one-slow-host-on-a-slow-disk
          COMMAND simulate --story one-slow-host --listen --large --first 7000044 --seeds 1)
 add_test(NAME sim.hung-disks COMMAND simulate --story hung-disks --seeds 100)
+add_test(NAME sim.scheming-host COMMAND simulate --story scheming-host --seeds 500)
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)
