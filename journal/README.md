@@ -246,3 +246,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A host that kept diverging was never replaced](a-host-that-kept-diverging.md): each relapse was forgotten once the seat was back.
 - [An epoch that was given out twice let a host forge an entry](one-header-signed-twice.md): Poly1305's key could be used twice.
 - [Outputs stop while a replica is down and an input waits (open)](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
+- [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.

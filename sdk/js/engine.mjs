@@ -38,7 +38,7 @@ async function compileInto(folder, sdk, quickjs) {
   const compile = (options) => (source) =>
     clang(...COMPILE, "-isystem", quickjs, ...options, source, "-o", objectIn(folder, source));
   await Promise.all([
-    ...theirs.map(compile([...QUICKJS, "-include", path.join(sdk, "native/port.h")])),
+    ...theirs.map(compile([...QUICKJS, "-I", path.join(sdk, "native"), "-include", path.join(sdk, "native/port.h")])),
     ...filesIn(sdk, "native").filter((file) => file.endsWith(".c"))
       .map(compile(["-Wall", "-Wextra", "-I", path.dirname(sdk)])),
   ]);

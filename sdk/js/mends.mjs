@@ -35,6 +35,28 @@ const MENDS = [
                     return ret;
                   } $&`,
   },
+  // push() takes an array's length for the count of its elements, and so hands out memory that was never set.
+  { file: "quickjs.c", pattern: /new_len >= array_len && new_len <= \(uint32_t\)INT32_MAX/g, replacement: "array_len == p->u.array.count && $&" },
+  // An exception leaves a block without closing its variables, so closures would share them with its next run.
+  {
+    file: "quickjs.c",
+    pattern: /instantiate_hoisted_definitions\(ctx, s, &bc_out\);\s+\}/g,
+    replacement: `$& else if (scope > s->body_scope) {
+                    for (int i = s->scopes[scope].first; i >= 0 && s->vars[i].scope_level == scope; i = s->vars[i].scope_next) {
+                      if (s->vars[i].is_captured) { dbuf_putc(&bc_out, OP_close_loc); dbuf_put_u16(&bc_out, i); }
+                    }
+                  }`,
+  },
+  // `error.stack = undefined` throws.
+  { file: "quickjs.c", pattern: /if \(!JS_IsString\(value\)\)(?=\s+return JS_ThrowTypeError\(ctx, "Error.prototype.stack setter)/g, replacement: "if (0)" },
+  // See native/open_variables.h.
+  {
+    file: "quickjs.c",
+    pattern: /static void mark_children\([^)]*\)\s+\{/g,
+    replacement: '#include "open_variables.h"\n$& mark_open_variables(rt, gp, mark_func);',
+  },
+  { file: "quickjs.c", pattern: /void JS_RunGC\(JSRuntime \*rt\)\s+\{/g, replacement: "$& count_open_variables(rt);" },
+  { file: "quickjs.c", pattern: /^    gc_scan\(rt\);/gm, replacement: "$& uncount_open_variables(rt);" },
   // Doubles lie twice as far apart above a power of two, so its shortest digits may be the next above the nearest.
   {
     file: "dtoa.c",

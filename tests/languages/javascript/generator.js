@@ -79,6 +79,7 @@ function programOf(seed) {
       () => `if (${number(scope)} & 1) ${block(scope, depth - 1)} else ${block(scope, depth - 1)}`,
       () => `try { ${block(scope, depth - 1)} if (${number(scope)} & 1) throw 5; } catch (${name}) { see(${name}); } finally ${block(scope, depth - 1)}`,
       () => (scope.waits ? `for (const ${name} of [1, 0]) try { for await (const _ of slowly(2)) { see(${name}); if (${name}) throw 6; } } catch (error) { see(error); }` : simple(scope)),
+      () => `try ${block(scope, depth - 1).replace(/}$/, `if (${number(scope)} & 1) throw 7; }`)} catch {}`,
       () => `switch (${number(scope)} & 3) { case 0: ${block(scope, depth - 1)} case 1: see(1); break; default: ${block(scope, depth - 1)} }`,
       () => `(async () => ${body(true)})();`,
       // Nothing but its closures refers to this one again.

@@ -101,6 +101,10 @@ const paths = {
     const cycle = { ballast: new Uint8Array(1 << 20) };
     cycle.self = cycle;
     if (query.has("late")) await sleep(0);
+    // This one is left waiting for a promise that only its own closure could resolve.
+    (async (ballast, resume) => {
+      await new Promise((resolve) => (resume = () => resolve(ballast, resume)));
+    })(cycle.ballast);
     return Response.json(cycle.ballast.length);
   },
 

@@ -423,6 +423,59 @@ export const cases = {
 
   spreadTexts: () => ["ab", 5, null].map((value) => ({ ...value })),
 
+  // Only a closure leads to each payment, and only the payment to the promise that its function awaits.
+  async waitingFunctions() {
+    const [waiting, paid] = [[], []];
+    async function authorize(cents) {
+      const payment = { cents };
+      const approval = new Promise((resolve) => (payment.approve = resolve));
+      waiting.push(() => payment);
+      await approval;
+      paid.push(payment.cents);
+    }
+    function* suspended(cents) {
+      const payment = { cents, approve: () => paid.push(payment.run.next().value) };
+      waiting.push(() => payment);
+      payment.run = yield;
+      yield;
+      yield payment.cents;
+    }
+    times(3, (at) => {
+      authorize(100 + at);
+      const run = suspended(200 + at);
+      run.next();
+      run.next(run);
+    });
+    times(50000, (at) => ({ cents: -1, note: [at] }));
+    for (const find of waiting) find().approve();
+    await sleep(0);
+    return paid;
+  },
+
+  closuresAfterAThrow() {
+    const refunds = [];
+    for (const order of [1, 2, 3]) {
+      try {
+        const account = `account-${order}`;
+        refunds.push(() => account);
+        for (const part of [order * 10]) {
+          refunds.push(() => part);
+          if (order === 1) throw new Error("declined");
+        }
+      } catch {}
+    }
+    return outcomes(...refunds);
+  },
+
+  pushAfterHoles() {
+    const [made, emptied] = [new Array(4), [10, 20, 30, 40]];
+    emptied.length = 0;
+    emptied.length = 3;
+    return [made, emptied].map((row) => [row.push("total"), Object.keys(row)]);
+  },
+
+  hiddenStacks: () => outcomeOf(() => typeof Object.assign(new Error("declined"), { stack: undefined }).stack),
+
   overdrafts: () => [-5000n < -100.5, -50n < -100.5, -50n < -3e9, -9000000000n < -3e9],
 
   arrayMethods: () => callsOf(() => times(below(6), () => below(4)), ["at", "concat", "copyWithin", "fill", "includes", "indexOf", "join", "lastIndexOf", "slice", "splice"]),
