@@ -4,6 +4,12 @@
 // For esbuild. When a `for await` is left early, QuickJS does not wait for the iterator to close.
 export const SYNTAX = { target: "es2022", supported: { "for-await": false } };
 
+// esbuild writes such a loop out with two variables that it never clears, so a second run of the loop
+// would throw the first one's error again.
+const END_OF_LOOP =
+  /((more\d*) && \(temp\d* = iter\d*\.return\) && await temp\d*\.call\(iter\d*\);\s+\} finally \{)(\s+if \((error\d*)\)\s+throw )\4\[0\];/g;
+export const mendBundle = (code) => code.replace(END_OF_LOOP, "$1 $2 = false;$3[$4[0], $4 = void 0][0];");
+
 // A pattern must match just once, which ties it to one release.
 const MENDS = [
   // In `for (let ...; ...; ...)`, `continue` jumps past the step that gives the next turn its own variables.
@@ -14,6 +20,43 @@ const MENDS = [
   },
   // In a date, a number that can be no day or month is taken for the year, even after a year: "2024-00-10" is in 2000.
   { file: "quickjs.c", pattern: /if \(val < 1 \|\| val > 31\) \{/g, replacement: "$& if (has_year) return false;" },
+  // Of a BigInt and a double that are both negative, it takes the one with the lower exponent for the lesser.
+  { file: "quickjs.c", pattern: /if \(f != e\) \{/g, replacement: "$& if (a_sign) return f < e ? 1 : -1;" },
+  // It keeps a long concatenation as a rope, which `==` and JSON.stringify do not know of. So it makes none.
+  { file: "quickjs.c", pattern: /\/\* normal concatenation for short strings \*\//g, replacement: "return JS_ConcatString2(ctx, op1, op2);" },
+  // `{ ...text }` has none of the text's characters.
+  {
+    file: "quickjs.c",
+    pattern: /if \(JS_VALUE_GET_TAG\(source\) != JS_TAG_OBJECT\)(?=\s+return 0;\s+if \(JS_VALUE_GET_TAG\(excluded\))/g,
+    replacement: `if (JS_IsString(source)) {
+                    val = JS_ToObject(ctx, source);
+                    ret = JS_CopyDataProperties(ctx, target, val, excluded, setprop);
+                    JS_FreeValue(ctx, val);
+                    return ret;
+                  } $&`,
+  },
+  // push() takes an array's length for the count of its elements, and so hands out memory that was never set.
+  { file: "quickjs.c", pattern: /new_len >= array_len && new_len <= \(uint32_t\)INT32_MAX/g, replacement: "array_len == p->u.array.count && $&" },
+  // An exception leaves a block without closing its variables, so closures would share them with its next run.
+  {
+    file: "quickjs.c",
+    pattern: /instantiate_hoisted_definitions\(ctx, s, &bc_out\);\s+\}/g,
+    replacement: `$& else if (scope > s->body_scope) {
+                    for (int i = s->scopes[scope].first; i >= 0 && s->vars[i].scope_level == scope; i = s->vars[i].scope_next) {
+                      if (s->vars[i].is_captured) { dbuf_putc(&bc_out, OP_close_loc); dbuf_put_u16(&bc_out, i); }
+                    }
+                  }`,
+  },
+  // `error.stack = undefined` throws.
+  { file: "quickjs.c", pattern: /if \(!JS_IsString\(value\)\)(?=\s+return JS_ThrowTypeError\(ctx, "Error.prototype.stack setter)/g, replacement: "if (0)" },
+  // See native/open_variables.h.
+  {
+    file: "quickjs.c",
+    pattern: /static void mark_children\([^)]*\)\s+\{/g,
+    replacement: '#include "open_variables.h"\n$& mark_open_variables(rt, gp, mark_func);',
+  },
+  { file: "quickjs.c", pattern: /void JS_RunGC\(JSRuntime \*rt\)\s+\{/g, replacement: "$& count_open_variables(rt);" },
+  { file: "quickjs.c", pattern: /^    gc_scan\(rt\);/gm, replacement: "$& uncount_open_variables(rt);" },
   // Doubles lie twice as far apart above a power of two, so its shortest digits may be the next above the nearest.
   {
     file: "dtoa.c",
