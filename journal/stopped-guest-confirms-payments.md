@@ -7,12 +7,11 @@ Five more payments at the first gateway got 200, and were deleted when the cut h
 
 **Cause.** `stop` frees the name as soon as etcd has it. No host need have heard.
 
-**Mended.** The record of a stopped guest's name lists its seats, until two of them have been heard from well after the stop, or are forgotten. While two are silent, a deployment or restore under that name is refused, and says what would settle it.
-A host whose link closed does not count, since its next process reads etcd before it serves.
+**Mended.** The record of a stopped guest's name lists its seats, until two of them have been heard from well after the stop, or are forgotten. While two are silent, and some gateway too, a deployment or restore under that name is refused, and says what would settle it.
 
 **What cannot be mended.** The stopped guest itself serves on until it hears, and what it confirms meanwhile is deleted with it. Only a lease could prevent that, and then no guest could serve without etcd, which is promised too.
 A successor that is deployed within 0.75 s of the cut, before a heartbeat is overdue, is not refused.
 
 **Tests.** `AStoppedGuest.*` in `unit.controller`.
 
-**Cost.** If two of a guest's machines vanish for good, its name can be used again only after `tercet forget`. Each stop costs etcd one more write. An older controller ignores the list.
+**Cost.** If two of a guest's hosts and a gateway are gone for good, its name can be used again only after `tercet forget`. Each stop costs etcd one more write. An older controller ignores the list.

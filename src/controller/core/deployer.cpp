@@ -323,6 +323,7 @@ void Deployer::place(const std::string& name) {
   if (!spec.timing.deadline_is_fixed) spec.timing.deadline = tenancy_.deadlines.deadline();
   if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));
   assignment = state_.handed_to(*gateway, std::move(assignment));
+  tenancy_.formats.raise_now();
   const Guest& guest = state_.add(std::move(spec), std::move(assignment), deployment.gateway,
                                   !deployment.on.empty());
   actions_.note(deployment.by, {deployment.spec.origin.empty() ? "deploy" : "restore", name,

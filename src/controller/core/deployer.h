@@ -11,6 +11,7 @@
 #include "controller/core/deadline_keeper.h"
 #include "controller/core/defragmenter.h"
 #include "controller/core/failure_detector.h"
+#include "controller/core/format_raiser.h"
 #include "controller/core/held_names.h"
 #include "controller/core/kept_specs.h"
 #include "controller/core/module_store.h"
@@ -29,6 +30,7 @@ class Deployer {
     SlipShares& shares;
     const DeadlineKeeper& deadlines;
     const KeptSpecs& kept;
+    FormatRaiser& formats;
   };
 
   Deployer(const cluster::Context& context, const FailureDetector& detector, ClusterState& state,

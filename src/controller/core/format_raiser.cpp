@@ -20,7 +20,7 @@ void FormatRaiser::tick() {
     if (state_.format() > Format::kFirst && rebuilder_.is_open()) state_.set_format(Format::kFirst);
     return;
   }
-  if (number_of(state_.format()) < context_.formats.newest) raise_cluster();
+  if (context_.loop.now() >= next_look_) raise_now();
   raise_one_guest();
 }
 
@@ -32,8 +32,8 @@ bool FormatRaiser::may_await_old_hosts() const {
   return state_.hosts().empty() || rebuilder_.is_open();
 }
 
-void FormatRaiser::raise_cluster() {
-  if (context_.loop.now() < next_look_) return;
+void FormatRaiser::raise_now() {
+  if (number_of(state_.format()) >= context_.formats.newest) return;
   next_look_ = context_.loop.now() + timings::kFormatLook;
   const Format known = newest_known_to_all();
   if (known <= state_.format()) return;

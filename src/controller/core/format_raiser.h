@@ -12,10 +12,11 @@ class FormatRaiser {
                const Rebuilder& rebuilder);
 
   void tick();
+  // Before a guest is added, which keeps the costs and the rules of the format that it starts in.
+  void raise_now();
 
  private:
   bool may_await_old_hosts() const;
-  void raise_cluster();
   Format newest_known_to_all() const;
   void raise_one_guest();
 

@@ -1,5 +1,7 @@
 #include "controller/core/held_names.h"
 
+#include <algorithm>
+
 #include "cluster/membership/keys.h"
 #include "controller/policy/timings.h"
 
@@ -8,8 +10,8 @@ namespace tercet::controller {
 using namespace cluster;
 
 HeldNames::HeldNames(const Context& context, const Mirror& mirror, CommitChain& chain,
-                     Health::Heartbeats heartbeats)
-    : context_(context), chain_(chain), heartbeats_(std::move(heartbeats)) {
+                     const ClusterState& state, Health::Heartbeats heartbeats)
+    : context_(context), chain_(chain), state_(state), heartbeats_(std::move(heartbeats)) {
   for (const Store::Item& item : mirror.under(keys::kHeldNames)) {
     if (const auto record = context.read<HeldNameRecord>(item)) {
       enter(item.key.substr(keys::kHeldNames.size()), *record);
@@ -52,16 +54,21 @@ bool HeldNames::is_held_from(const std::string& name, const Tenant& tenant) cons
   return hold != by_name_.end() && hold->second->tenant != tenant;
 }
 
-// A process whose link has closed is gone, and the next one reads etcd before it serves.
+// A link that has closed proves nothing: either end closes one that has long been silent. But no
+// guest serves without a gateway, and a gateway that is heard follows etcd.
 std::vector<HostId> HeldNames::may_still_serve_on(const std::string& name) const {
+  const auto is_silent = [&](Role role, const std::string& id) {
+    const NodeStatus node = heartbeats_(role, id);
+    return node.incarnation != 0 && (node.liveness != Liveness::kUp || node.overdue);
+  };
   const auto found = unheard_.find(name);
-  if (found == unheard_.end()) return {};
-  std::vector<HostId> silent;
-  for (const HostId& seat : found->second.seats) {
-    const NodeStatus host = heartbeats_(Role::kHost, seat.value);
-    const bool is_heard = host.liveness == Liveness::kUp && !host.overdue;
-    if (host.incarnation != 0 && !is_heard && !host.hung_up) silent.push_back(seat);
+  if (found == unheard_.end() || std::ranges::none_of(state_.gateways(), [&](const auto& gateway) {
+        return is_silent(Role::kGateway, gateway.first.value);
+      })) {
+    return {};
   }
+  std::vector<HostId> silent = found->second.seats;
+  std::erase_if(silent, [&](const HostId& seat) { return !is_silent(Role::kHost, seat.value); });
   return silent.size() >= kQuorum ? silent : std::vector<HostId>();
 }
 

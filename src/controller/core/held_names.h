@@ -22,7 +22,7 @@ class HeldNames {
   static constexpr ptrdiff_t kMostOfTenant = 1000;
 
   HeldNames(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain,
-            Health::Heartbeats heartbeats);
+            const ClusterState& state, Health::Heartbeats heartbeats);
 
   // Call it before the guest is removed, so that etcd never has the name free.
   void hold(const Guest& guest);
@@ -51,6 +51,7 @@ class HeldNames {
 
   const cluster::Context& context_;
   CommitChain& chain_;
+  const ClusterState& state_;
   const Health::Heartbeats heartbeats_;
   std::set<Hold> holds_;
   std::map<std::string, std::set<Hold>::iterator> by_name_;

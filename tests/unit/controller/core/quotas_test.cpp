@@ -143,6 +143,7 @@ class AStoppedGuest : public Tenancy {
 
   void freeze(std::initializer_list<const char*> ids) {
     for (const char* id : ids) hosts.at(id).process.loop.pause_for(1min);
+    gateways.at("g1").process.loop.pause_for(1min);
   }
 };
 
@@ -151,6 +152,9 @@ TEST_F(AStoppedGuest, KeepsItsNameUnderAnyLeaderWhileTwoSeatsMayNotHaveHeard) {
   ASSERT_TRUE(stop("shop"));
   wait(2s);
   EXPECT_THAT(refusal_of({.name = "shop"}, false), HasSubstr("h1 and h2"));
+  wait(20s);
+  EXPECT_THAT(refusal_of({.name = "shop"}, false), HasSubstr("h1 and h2"))
+      << "with their links closed";
   change_leader();
   EXPECT_THAT(refusal_of({.name = "shop"}, false), HasSubstr("may still serve"));
   wait(1min);
@@ -166,9 +170,15 @@ TEST_F(AStoppedGuest, GivesUpItsNameIfItsHostsFallSilentOnlyLater) {
   EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
 }
 
-TEST_F(AStoppedGuest, GivesUpItsNameIfOnlyOneSeatIsSilentAndOneIsDead) {
+TEST_F(AStoppedGuest, GivesUpItsNameIfOnlyOneSeatIsSilent) {
   freeze({"h1"});
-  kill("h2");
+  ASSERT_TRUE(stop("shop"));
+  wait(2s);
+  EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
+}
+
+TEST_F(AStoppedGuest, GivesUpItsNameIfEveryGatewayIsHeard) {
+  for (const char* host : {"h1", "h2"}) kill(host);
   ASSERT_TRUE(stop("shop"));
   wait(2s);
   EXPECT_EQ(refusal_of({.name = "shop"}, false), "");

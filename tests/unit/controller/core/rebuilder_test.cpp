@@ -38,6 +38,22 @@ class Rebuild : public Stage {
   const std::vector<HostId> kFree{{"h4"}, {"h5"}, {"h6"}};
 };
 
+class RebuildOfAnEmptyEtcd : public Rebuild {
+ protected:
+  void SetUp() override { start_cluster(7); }
+};
+
+TEST_F(RebuildOfAnEmptyEtcd, TakesBackTheFormatButStartsNoGuestInAnOldOne) {
+  keep({.id = {7}, .name = "refused"}, kFree);
+  hosts.at("h5").holdings.clear();
+  hosts.at("h6").holdings.clear();
+  ASSERT_EQ(rebuild().at(0).kind, Verdict::kRefused);
+  wait(2s);
+  EXPECT_EQ(leader().status().value().format, Format::kFirst);
+  EXPECT_EQ(number_of(deploy("shop", {{"h1"}, {"h2"}, {"h3"}}).value().spec.format),
+            known_formats().newest);
+}
+
 TEST_F(Rebuild, ADryRunChangesNoGuestAndARepeatFindsNothingToDo) {
   keep({.id = {uint64_t{1} << 40}, .name = "shop"}, kFree);
   EXPECT_EQ(rebuild({.dry_run = true}).at(0).kind, Verdict::kPending);
