@@ -8,7 +8,7 @@ Found by: a tester of the clients
 
 **The cause.** The new gateway sends an open call again, with the same key. A server that is still at work on the first sending answers 409, and that became the call's one result. The guest cannot know that its call was sent twice.
 
-**The mend.** A gateway knows which calls the guest made before its epoch began. For those it takes no answer that speaks only of one sending: 408, 409, 425, 429 or 503. It asks again until it gets another, and gives status 0, which leaves the outcome open, if the timeout comes first.
+**The mend.** A gateway knows which calls the guest made before its epoch began. For those it takes no answer that speaks only of one sending: 408, 409, 425, 429 or 503. It asks again, no sooner than `Retry-After` says, until it gets another, and gives status 0, which leaves the outcome open, if the timeout comes first.
 It also leaves `Idempotent-Replayed` out of such a result, since the guest repeated nothing.
 
 **The tests.** `OutboundCallerTest.ACallThatMayHaveBeenSentIsRepeatedUntilItsServerSaysHowItEnded`, `OutboundCallerTest.IfItNeverDoesTheOutcomeIsUnknown`, and `test_a_card_is_not_declined_because_the_bank_is_still_at_work_on_the_first_sending` on real processes.

@@ -8,9 +8,9 @@ Found by: a tester of the clients
 
 **The cause.** The gateway that reads a request checks its token against its own copy of the settings, and strips it. The owner took whatever was passed on.
 
-**The mend.** A request that is passed on carries a short mark of the token that it was accepted with, or of having needed none. The owner checks that against its own settings. If the two gateways disagree, the request gets 503 and is not saved.
+**The mend.** A request that is passed on carries a short mark of the token that it was accepted with, or of having needed none. The owner checks that against its own settings, unless the sender's are newer. If it fails, the request gets 503 and is not saved.
 The gateway that is cut off still refuses the new token until it hears of it.
 
-**The tests.** `RelayTest.TheOwnerChecksTheCallersTokenTooEvenAfterASecondHop`, and `test_a_token_that_was_revoked_meanwhile_does_not_get_through_it` on real processes.
+**The tests.** `RelayTest.TheOwnerChecksTheCallersTokenTooEvenAfterASecondHop`, `RelayTest.AnOwnerThatIsBehindTakesANewTokenOnTheWordOfAGatewayThatIsNot`, and `test_a_token_that_was_revoked_meanwhile_does_not_get_through_it` on real processes.
 
 **The cost.** A new message between gateways, in format 3.

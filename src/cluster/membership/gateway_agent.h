@@ -35,7 +35,8 @@ class GatewayAgent {
     bool local = false;               // This process owns it.
     std::string_view owner_relay;     // Else its gateway's. Empty while it is between gateways.
     Epoch epoch;
-    Format format = Format::kFirst;  // The assignment's.
+    Format format = Format::kFirst;  // These two are the assignment's.
+    uint64_t version = 0;
   };
 
   GatewayAgent(Context context, GatewayRecord self, Handler handler);

@@ -1,6 +1,7 @@
 #include "gateway/front/outbound_caller.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "common/base/codec.h"
 #include "common/base/hash.h"
@@ -57,6 +58,14 @@ bool tells_only_of_this_sending(const Response& response) {
   if (http::find_header(response.headers, "idempotent-replayed") == "true") return false;
   const uint16_t status = response.status;
   return status == 408 || status == 409 || status == 425 || status == 429 || status == 503;
+}
+
+// Zero unless it is given in seconds.
+Duration retry_after(const Response& response) {
+  const ByteView text = http::find_header(response.headers, "retry-after").value_or("");
+  uint32_t seconds = 0;
+  std::from_chars(text.begin(), text.end(), seconds);
+  return std::chrono::seconds(seconds);
 }
 
 // The guest did not repeat the call, and must not get another response because its gateway did.
@@ -143,9 +152,10 @@ void OutboundCaller::send_in_turn(const CallId& id) {
 void OutboundCaller::take_response(const CallId& id, const Result<Response>& response) {
   turns_.end(id.guest);
   UnderWay& call = under_way_.at(id);
-  const bool is_repeat = call.kept && call.kept->is_repeat;
-  if (!is_repeat || !response || !tells_only_of_this_sending(*response)) return end(id, response);
+  if (!call.kept || !call.kept->is_repeat || !response || !tells_only_of_this_sending(*response))
+    return end(id, response);
   call.read_on = nullptr;
+  call.kept->pause = std::max(call.kept->pause, retry_after(*response));
   put_off(id, {fmt::format("the outcome is unknown: the call was sent again after a change of "
                            "gateway, and its server kept answering that with {}",
                            response->status)});

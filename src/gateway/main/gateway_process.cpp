@@ -220,7 +220,7 @@ class GatewayRole final : public node::NodeRole {
     const auto find = [this](GuestId guest) -> std::optional<Relay::Owner> {
       const cluster::GatewayAgent::Route route = agent_->find(guest);
       if (!route.spec) return std::nullopt;
-      return Relay::Owner{route.epoch, route.local, route.owner_relay, route.format};
+      return Relay::Owner{route.epoch, route.local, route.owner_relay, route.format, route.version};
     };
     const auto admits = [this](GuestId guest, size_t bytes, Duration waited) {
       if (bytes <= http::Server::kUnpacedBytes) return true;

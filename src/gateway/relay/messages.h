@@ -53,10 +53,18 @@ struct RelaySlice {
   TERCET_FIELDS(guest, is_last, bytes)
 };
 
+// What the sender accepted a request's caller by.
+struct AcceptedToken {
+  uint64_t mark = 0;     // Arrival::token.
+  uint64_t version = 0;  // Of the guest's assignment, which rises when the token changes.
+
+  TERCET_FIELDS(mark, version)
+};
+
 // From format 3 on, so that the owner checks the callers' token too.
 struct RequestWithToken {
   PassedRequest request;
-  uint64_t token = 0;  // Arrival's.
+  AcceptedToken token;
 
   TERCET_FIELDS(request, token)
 };

@@ -49,19 +49,22 @@ void Relay::pass_on(GuestId guest, Epoch ended, const ClientInput& input, Await 
   if (!owner || held_.contains(guest) || !dispatch(errand, input)) hold(std::move(errand), input);
 }
 
-void Relay::take(const PassedRequest& request, uint64_t token, Respond respond) {
+void Relay::take(const PassedRequest& request, AcceptedToken token, Respond respond) {
   ++counters_.taken;
   note_activity();
   if (!handler_.admits(request.guest, size_of(request.input), loop_.now() - request.due)) {
     return respond(
         {.verdict = Verdict::kRateLimited, .reason = "over the guest's allowance of bytes"});
   }
+  // Of two gateways that disagree about the token, the one that has heard more is right.
+  const std::optional<Owner> known = token.mark == 0 ? std::nullopt : handler_.find(request.guest);
+  if (known && known->version < token.version) token = {};
   Errand errand{.guest = request.guest,
                 .await = request.await,
                 .arrival = {.connection = request.connection,
                             .time = request.due,
                             .request = request.request,
-                            .token = token},
+                            .token = token.mark},
                 .pass_after = request.epoch,
                 .respond = std::move(respond)};
   if (held_.contains(request.guest) || !dispatch(errand, request.input)) {
@@ -77,14 +80,15 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
     errand.respond({.verdict = Verdict::kUnavailable, .reason = "the guest has stopped"});
     return true;
   }
+  if (errand.arrival.token != 0 && !handler_.accepts(errand.guest, errand.arrival.token)) {
+    errand.respond(
+        {.verdict = Verdict::kUnavailable,
+         .reason =
+             "the guest's callers' token has changed, and this gateway has yet to hear of it"});
+    return true;
+  }
   if (owner->is_local) {
     if (owner->epoch <= errand.submit_after) return false;
-    if (errand.arrival.token != 0 && !handler_.accepts(errand.guest, errand.arrival.token)) {
-      errand.respond(
-          {.verdict = Verdict::kUnavailable,
-           .reason = "the guest's gateway does not accept the token that this one does"});
-      return true;
-    }
     handler_.submit(errand.guest, input, errand.await, std::move(errand.respond), errand.arrival);
     return true;
   }
@@ -99,7 +103,7 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
                 .due = errand.arrival.time,
                 .await = errand.await,
                 .input = input},
-               owner->format >= Format::kThird ? errand.arrival.token : 0,
+               {owner->format >= Format::kThird ? errand.arrival.token : 0, owner->version},
                std::move(errand.respond));
   return true;
 }

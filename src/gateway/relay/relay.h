@@ -23,7 +23,8 @@ class Relay {
     Epoch epoch;
     bool is_local = false;
     ByteView address;  // Else of its gateway's relay. Empty while it is between gateways.
-    Format format = Format::kFirst;  // Its assignment's.
+    Format format = Format::kFirst;  // These two are its assignment's.
+    uint64_t version = 0;
   };
   struct Handler {
     std::function<std::optional<Owner>(GuestId)> find;
@@ -36,7 +37,7 @@ class Relay {
     std::function<void(bool)> set_watchful;
     // Gateway::withdraw.
     std::function<void(const Withdrawal&)> withdraw;
-    // Whether a local guest may be called with this Arrival::token.
+    // Whether a guest that find() knows may be called with this Arrival::token.
     std::function<bool(GuestId, uint64_t token)> accepts;
   };
 
@@ -79,7 +80,7 @@ class Relay {
     size_t bytes = 0;
   };
 
-  void take(const PassedRequest& request, uint64_t token, Respond respond);
+  void take(const PassedRequest& request, AcceptedToken token, Respond respond);
   // False if it must wait. Otherwise it has been moved from.
   bool dispatch(Errand& errand, const ClientInput& input);
   void hold(Errand errand, const ClientInput& input);

@@ -24,7 +24,7 @@ void RelayListener::accept(std::unique_ptr<Link> link) {
   if (!link->peer_may_be(any_node(Role::kGateway))) return;
   const uint64_t caller = ++accepted_;
   const auto on_message = [this, caller](const RelayMessage& message, const SharedBytes&) {
-    if (const auto* request = std::get_if<PassedRequest>(&message)) take(caller, *request, 0);
+    if (const auto* request = std::get_if<PassedRequest>(&message)) take(caller, *request, {});
     if (const auto* with = std::get_if<RequestWithToken>(&message))
       take(caller, with->request, with->token);
     if (const auto* withdrawal = std::get_if<Withdrawal>(&message)) withdraw_(*withdrawal);
@@ -35,7 +35,7 @@ void RelayListener::accept(std::unique_ptr<Link> link) {
   if (is_leaving_) made->announce_leaving();
 }
 
-void RelayListener::take(uint64_t caller, PassedRequest request, uint64_t token) {
+void RelayListener::take(uint64_t caller, PassedRequest request, AcceptedToken token) {
   Caller& from = callers_.at(caller);
   if (const RealTime now = loop_.now(); now - from.tidied_at > kOrderMemory) {
     from.tidied_at = now;

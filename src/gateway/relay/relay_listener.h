@@ -11,7 +11,7 @@ namespace tercet::gateway {
 class RelayListener {
  public:
   // The request's `due` is by our clock. `respond` must be called once.
-  using Take = std::function<void(const PassedRequest&, uint64_t token, Respond respond)>;
+  using Take = std::function<void(const PassedRequest&, AcceptedToken token, Respond respond)>;
   using Withdraw = std::function<void(const Withdrawal&)>;
 
   RelayListener(Loop& loop, Duration allowance, Take take, Withdraw withdraw)
@@ -42,7 +42,7 @@ class RelayListener {
   };
 
   void accept(std::unique_ptr<Link> link);
-  void take(uint64_t caller, PassedRequest request, uint64_t token);
+  void take(uint64_t caller, PassedRequest request, AcceptedToken token);
   void answer(uint64_t caller, GuestId guest, uint64_t number, const Answer& answer);
 
   Loop& loop_;

@@ -39,7 +39,7 @@ bool RelayPeer::prepare() {
   return false;
 }
 
-void RelayPeer::pass_on(PassedRequest request, uint64_t token, Respond respond) {
+void RelayPeer::pass_on(PassedRequest request, AcceptedToken token, Respond respond) {
   const size_t size = size_of(request.input);
   if (!link_->has_room(request.guest, size) ||
       unanswered_of_[request.guest] == kMaxUnansweredOfGuest) {
@@ -55,7 +55,7 @@ void RelayPeer::pass_on(PassedRequest request, uint64_t token, Respond respond) 
                                  request.epoch,
                                  {.connection = request.connection, .request = request.request},
                                  std::move(respond)});
-  if (token == 0) return link_->send(request.guest, request);
+  if (token.mark == 0) return link_->send(request.guest, request);
   link_->send(request.guest, RequestWithToken{request, token});
 }
 

@@ -19,6 +19,7 @@ class OutboundCallerTest : public test::LoopTest {
   void serve(const Request& request, http::Responder responder) {
     heard.emplace_back(request.headers);
     if (request.target == "/never") return;
+    if (request.target == "/full") return responder.send({429, "Retry-After: 3600\r\n"});
     if (request.target == "/sold") return responder.send({409, "Idempotent-Replayed: true\r\n"});
     if (request.target == "/again") return responder.send({200, "Idempotent-Replayed: true\r\n"});
     if (request.target == "/busy" && heard.size() <= busy_for) return responder.send({busy_status});
@@ -91,6 +92,12 @@ TEST_F(OutboundCallerTest, ACallThatMayHaveBeenSentIsRepeatedUntilItsServerSaysH
 TEST_F(OutboundCallerTest, IfItNeverDoesTheOutcomeIsUnknown) {
   may_have_been_sent = true;
   EXPECT_EQ(place({"POST", url + "/busy"}, 1, 500ms).status, 0);
+}
+
+TEST_F(OutboundCallerTest, ACallIsNotSentAgainSoonerThanItsServerAsks) {
+  may_have_been_sent = true;
+  EXPECT_EQ(place({"POST", url + "/full"}, 1, 2s).status, 0);
+  EXPECT_EQ(heard.size(), 1u);
 }
 
 TEST_F(OutboundCallerTest, AReplayIsTheOutcomeWhateverItsStatus) {

@@ -9,7 +9,6 @@ namespace {
 
 constexpr GuestId kShop{1};
 constexpr GuestId kNeighbour{2};
-constexpr uint64_t kRevokedToken = 13;
 constexpr Duration kAllowance = Relay::kUsualAllowance;
 constexpr Duration kLeastDelay = sim::Fabric::Latency{}.least;
 // The clock's estimate is that of the fastest frame, and stands still within a tolerance.
@@ -40,6 +39,8 @@ class RelayTest : public testing::Test {
     std::string owner = "b";  // Empty if there is no such guest.
     Address address;
     bool admits = true;
+    uint64_t version = 1;
+    uint64_t refused_token = 0;
     std::deque<Submitted> submitted;
     std::vector<Withdrawal> withdrawals;
   };
@@ -60,7 +61,7 @@ class RelayTest : public testing::Test {
     const auto find = [this, &node](GuestId) -> std::optional<Relay::Owner> {
       if (node.owner.empty()) return std::nullopt;
       node.address = node.owner + ":1";
-      return Relay::Owner{node.epoch, node.owner == node.id, node.address, format};
+      return Relay::Owner{node.epoch, node.owner == node.id, node.address, format, node.version};
     };
     const auto submit = [&](GuestId guest, const ClientInput& input, Await await, Respond respond,
                             Arrival arrival) {
@@ -73,7 +74,7 @@ class RelayTest : public testing::Test {
         Relay::Handler{
             find, submit, [&node](GuestId, size_t, Duration) { return node.admits; }, nullptr,
             [&node](const Withdrawal& withdrawal) { node.withdrawals.push_back(withdrawal); },
-            [](GuestId, uint64_t shown) { return shown != kRevokedToken; }});
+            [&node](GuestId, uint64_t shown) { return shown != node.refused_token; }});
     node.relay->listen(node.id + ":1", "http://" + node.id).value();
   }
   static void kill(Node& node) {
@@ -294,8 +295,9 @@ TEST_F(RelayTest, AGuestThatHasStoppedIsRefusedWithoutAWait) {
 }
 
 TEST_F(RelayTest, TheOwnerChecksTheCallersTokenTooEvenAfterASecondHop) {
-  token = kRevokedToken;
+  b.refused_token = token;
   EXPECT_EQ(verdict_of(send()), Verdict::kUnavailable);
+  std::swap(b.refused_token, c.refused_token);
   tell(b, "c", 2);
   tell(c, "c", 2);
   EXPECT_EQ(verdict_of(send()), Verdict::kUnavailable);
@@ -304,6 +306,13 @@ TEST_F(RelayTest, TheOwnerChecksTheCallersTokenTooEvenAfterASecondHop) {
   format = Format::kSecond;
   send();
   EXPECT_TRUE(gets(c, 1)) << "An older gateway would not understand a request with its token";
+}
+
+TEST_F(RelayTest, AnOwnerThatIsBehindTakesANewTokenOnTheWordOfAGatewayThatIsNot) {
+  b.refused_token = token;
+  ++a.version;
+  send();
+  EXPECT_TRUE(gets(b, 1));
 }
 
 TEST_F(RelayTest, TheOwnerHoldsPassedBytesToTheGuestsAllowance) {
