@@ -246,6 +246,20 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [One slow sync threw away a ready standby](one-slow-sync-drops-the-standby.md)
 - [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
 - [A branch that carries 256 values cost one instruction](a-wide-branch-outruns-its-clock.md): moved values are now counted.
+- [Settings that came back too freely](settings-that-came-back-too-freely.md): two faults in the first mend of an old etcd's upgrades.
 - [A host that kept diverging was never replaced](a-host-that-kept-diverging.md): each relapse was forgotten once the seat was back.
 - [An epoch that was given out twice let a host forge an entry](one-header-signed-twice.md): Poly1305's key could be used twice.
 - [Outputs stop while a replica is down and an input waits (open)](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
+- [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2.
+- [A host that kept diverging was never replaced](a-host-that-kept-diverging.md): each relapse was forgotten once the seat was back.
+- [An epoch that was given out twice let a host forge an entry](one-header-signed-twice.md): Poly1305's key could be used twice.
+- [Outputs stop while a replica is down and an input waits (open)](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
+- [One slow sync threw away a ready standby](one-slow-sync-drops-the-standby.md)
+- [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
+- [A branch that carries 256 values cost one instruction](a-wide-branch-outruns-its-clock.md): moved values are now counted.
+- [A restored request that computed for long lost its keys](restore-charges-a-busy-request-twice.md): a gap in the mend before.
+- [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
+- [A host that kept diverging was never replaced](a-host-that-kept-diverging.md): each relapse was forgotten once the seat was back.
+- [An epoch that was given out twice let a host forge an entry](one-header-signed-twice.md): Poly1305's key could be used twice.
+- [Outputs stop while a replica is down and an input waits (open)](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
+- [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
