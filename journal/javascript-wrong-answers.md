@@ -16,7 +16,7 @@ Found by: the audit of commit 9f02c04a.
 
 **The cause.** The engine was QuickJS of March 2021, and most of these were its own bugs. [Our tuning](javascript.md) collected cycles after every event, which made two rare ones common.
 
-**The mend.** The engine is now QuickJS-ng 0.15.1, whose source is in the npm package `@scriptc/runtime`. All of the tuning is gone: it replaced functions inside the engine, and could not be shown right.
+**The mend.** The engine is now QuickJS-ng at its commit 3c8f3d6, whose source is in the npm package `@scriptc/runtime`. All of the tuning is gone: it replaced functions inside the engine, and could not be shown right.
 That release still has the bug of `continue`, and takes "2024-00-10" for a date. `sdk/js/mends.mjs` mends both in a copy of its source.
 
 **The tests.** Each has a case in `tests/languages/javascript/standard.js`, which is compared with Node. So are 300 generated programs of closures, loops, async functions, generators, timers and collections.

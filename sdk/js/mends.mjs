@@ -49,6 +49,11 @@ const MENDS = [
   },
   // `error.stack = undefined` throws.
   { file: "quickjs.c", pattern: /if \(!JS_IsString\(value\)\)(?=\s+return JS_ThrowTypeError\(ctx, "Error.prototype.stack setter)/g, replacement: "if (0)" },
+  // An async generator that has ended answers one request that is queued, and leaves the others waiting for ever.
+  { file: "quickjs.c", pattern: /(js_async_generator_reject\(ctx, s, next->result\);\s+\}\s+)goto done;/g, replacement: "$1break;" },
+  { file: "quickjs.c", pattern: /js_async_generator_resolve\(ctx, s, arg, true\);\s+\}/g, replacement: "$& js_async_generator_resume_next(ctx, s);" },
+  // Small whole numbers differ only in the high bits of their hashes, so a Map keeps them in a few long lists.
+  { file: "quickjs.c", pattern: /h = \(u.u32\[0\] \^ u.u32\[1\]\) \* 3163;/g, replacement: "h = ((u.u64 ^ u.u64 >> 32) * 0x9e3779b97f4a7c15) >> 32;" },
   // See native/open_variables.h.
   {
     file: "quickjs.c",

@@ -45,6 +45,14 @@ class JavaScript(ClusterTest):
             reply = request("POST", self.url + "/evaluate", program["source"])
             self.assertEqual((reply.status, reply.json), (200, program["seen"]), f"seed {program['seed']}")
 
+    def test_small_numbers_are_as_good_keys_as_large_ones(self):
+        small, large = request("POST", self.url + "/evaluate", """return [0, 1e6].map((first) => {
+          const [accounts, start] = [new Map(), performance.now()];
+          for (let id = first; id < first + 3000; id++) accounts.set(id, accounts.get(id));
+          return performance.now() - start;
+        });""").json
+        self.assertLess(small, 5 * large)
+
     def test_a_request_and_its_reply_arrive_whole(self):
         for size in (0, 100, 1 << 20):
             body = os.urandom(size)

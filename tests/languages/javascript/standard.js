@@ -474,6 +474,13 @@ export const cases = {
     return [made, emptied].map((row) => [row.push("total"), Object.keys(row)]);
   },
 
+  sharedGenerators() {
+    async function* orders() { for (let id = 1; id <= 6; id++) yield await id; }
+    const [first, second] = [orders(), orders()];
+    const requests = [...times(10, () => first.next()), second.next(), second.return(7), second.return(8), second.next()];
+    return Promise.race([Promise.all(requests), sleep(1000).then(() => "still waiting")]);
+  },
+
   hiddenStacks: () => outcomeOf(() => typeof Object.assign(new Error("declined"), { stack: undefined }).stack),
 
   overdrafts: () => [-5000n < -100.5, -50n < -100.5, -50n < -3e9, -9000000000n < -3e9],
