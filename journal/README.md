@@ -265,3 +265,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
 - [A stopped guest's name was free again after ten seconds](stopped-name-is-free-after-ten-seconds.md)
 - [A restore after a refused rebuild began in the first format](restore-after-a-refused-rebuild.md)
+- [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
