@@ -1,6 +1,7 @@
 #include "gateway/front/outbound_caller.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "common/base/codec.h"
 #include "common/base/hash.h"
@@ -11,7 +12,8 @@
 namespace tercet::front {
 namespace {
 
-// A loop that has had no break for half a tick has no time to spare.
+// A loop that has been pressed for half a tick has no time to spare. One tenant's responses do not
+// press it, or they would ration every other's calls.
 constexpr Duration kBusy = 4ms;
 // About as many as a machine has ports for, to one origin.
 constexpr size_t kMostConnections = 20'000;
@@ -58,6 +60,14 @@ bool tells_only_of_this_sending(const Response& response) {
   return status == 408 || status == 409 || status == 425 || status == 429 || status == 503;
 }
 
+// Zero unless it is given in seconds.
+Duration retry_after(const Response& response) {
+  const ByteView text = http::find_header(response.headers, "retry-after").value_or("");
+  uint32_t seconds = 0;
+  std::from_chars(text.begin(), text.end(), seconds);
+  return std::chrono::seconds(seconds);
+}
+
 // The guest did not repeat the call, and must not get another response because its gateway did.
 bool tells_of_a_repeat(const http::Header& header) { return header.is("idempotent-replayed"); }
 
@@ -78,7 +88,7 @@ OutboundCaller::OutboundCaller(net::EventLoop& loop, std::shared_ptr<net::Tls> t
       most_connections_(std::min(http::descriptors_for_calls(), kMostConnections)),
       // The rest is for unused connections, so that closing them all is rare.
       turns_(loop, most_connections_ / 4 * 3,
-             [&loop] { return loop.poller().busy_for(loop.now()) < kBusy; }) {}
+             [&loop] { return loop.poller().pressed_for(loop.now()) < kBusy; }) {}
 
 http::Client& OutboundCaller::client_of(const std::string& tenant) {
   // The core thread has no guests' clients, so their parties are free for tenants.
@@ -142,9 +152,10 @@ void OutboundCaller::send_in_turn(const CallId& id) {
 void OutboundCaller::take_response(const CallId& id, const Result<Response>& response) {
   turns_.end(id.guest);
   UnderWay& call = under_way_.at(id);
-  const bool is_repeat = call.kept && call.kept->is_repeat;
-  if (!is_repeat || !response || !tells_only_of_this_sending(*response)) return end(id, response);
+  if (!call.kept || !call.kept->is_repeat || !response || !tells_only_of_this_sending(*response))
+    return end(id, response);
   call.read_on = nullptr;
+  call.kept->pause = std::max(call.kept->pause, retry_after(*response));
   put_off(id, {fmt::format("the outcome is unknown: the call was sent again after a change of "
                            "gateway, and its server kept answering that with {}",
                            response->status)});

@@ -1,6 +1,9 @@
 #include "gateway/front/outbound_caller.h"
 
+#include <sys/eventfd.h>
 #include <sys/resource.h>
+
+#include <thread>
 
 #include "platform/http/headers.h"
 #include "platform/http/server.h"
@@ -16,6 +19,7 @@ class OutboundCallerTest : public test::LoopTest {
   void serve(const Request& request, http::Responder responder) {
     heard.emplace_back(request.headers);
     if (request.target == "/never") return;
+    if (request.target == "/full") return responder.send({429, "Retry-After: 3600\r\n"});
     if (request.target == "/sold") return responder.send({409, "Idempotent-Replayed: true\r\n"});
     if (request.target == "/again") return responder.send({200, "Idempotent-Replayed: true\r\n"});
     if (request.target == "/busy" && heard.size() <= busy_for) return responder.send({busy_status});
@@ -88,6 +92,12 @@ TEST_F(OutboundCallerTest, ACallThatMayHaveBeenSentIsRepeatedUntilItsServerSaysH
 TEST_F(OutboundCallerTest, IfItNeverDoesTheOutcomeIsUnknown) {
   may_have_been_sent = true;
   EXPECT_EQ(place({"POST", url + "/busy"}, 1, 500ms).status, 0);
+}
+
+TEST_F(OutboundCallerTest, ACallIsNotSentAgainSoonerThanItsServerAsks) {
+  may_have_been_sent = true;
+  EXPECT_EQ(place({"POST", url + "/full"}, 1, 2s).status, 0);
+  EXPECT_EQ(heard.size(), 1u);
 }
 
 TEST_F(OutboundCallerTest, AReplayIsTheOutcomeWhateverItsStatus) {
@@ -214,6 +224,36 @@ TEST_F(OutboundCallerTest, HungCallsLeaveDescriptorsAndRoomForAnotherGuest) {
   }
   EXPECT_LE(issuer->counters().accepted, 256u);
   setrlimit(RLIMIT_NOFILE, &usual);
+}
+
+TEST_F(OutboundCallerTest, AnothersResponsesThatLeaveTheLoopNoBreakRationNoCalls) {
+  struct Endless final : net::Poller::Watcher {
+    explicit Endless(net::Poller& poller) : watch(poller, descriptor.get(), *this) {
+      watch.want(true, false);
+    }
+    void on_ready(bool, bool) override {
+      watch.rearm();
+      std::this_thread::sleep_for(500us);
+    }
+    net::Descriptor descriptor{eventfd(1, 0)};
+    net::Poller::Watch watch;
+  };
+  run_for(10ms);
+  Endless one(loop.poller()), other(loop.poller());
+  run_for(50ms);
+  // At the usual rate these would take twelve seconds.
+  const size_t calls = 12 * CallTurns::kUsualRate;
+  size_t ended = 0, answered = 0;
+  std::function<void(uint64_t)> call = [&](uint64_t number) {
+    if (number >= calls) return;
+    caller.place(spec, number, {10s, {"GET", url}}, {[&, number](const Response& response) {
+                   ++ended, answered += response.status == 201;
+                   loop.defer([&, number] { call(number + 100); });
+                 }});
+  };
+  for (uint64_t number = 0; number < 100; ++number) call(number);
+  EXPECT_TRUE(loop.run_until([&] { return ended == calls; }, 11s));
+  EXPECT_EQ(answered, calls);
 }
 
 TEST_F(OutboundCallerTest, CallsThatAnEarlierEpochLeftUnderWayFailNoNewOne) {
