@@ -76,6 +76,8 @@ add_test(NAME sim.one-slow-host-on-a-slow-disk
          COMMAND simulate --story one-slow-host --listen --large --first 7000044 --seeds 1)
 add_test(NAME sim.hung-disks COMMAND simulate --story hung-disks --seeds 100)
 add_test(NAME sim.scheming-host COMMAND simulate --story scheming-host --seeds 500)
+tercet_open_bug(withheld-from-a-new-gateway "two pasts"
+                --story scheming-host-and-a-silent-one --seeds 500)
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)

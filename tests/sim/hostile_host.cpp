@@ -103,9 +103,10 @@ void evict(Simulation& run, Machine& host) {
   run.fleet.start(host);
 }
 
-// One round, in which both honest seats stay within reach of any new gateway. But one may lag
-// behind the last gateway, and the other be slow to answer the next.
-void disturb_the_honest(Simulation& run, Nemesis& nemesis, const cluster::GuestRecord& record) {
+// One round. One honest seat may lag behind the last gateway, and the other take up to `silence` to
+// answer the next.
+void disturb_the_honest(Simulation& run, Nemesis& nemesis, const cluster::GuestRecord& record,
+                        Duration silence) {
   const bool is_h2 = run.random.percent(50);
   Machine& one = run.fleet.named(is_h2 ? "h2" : "h3");
   Machine& other = run.fleet.named(is_h2 ? "h3" : "h2");
@@ -118,10 +119,40 @@ void disturb_the_honest(Simulation& run, Nemesis& nemesis, const cluster::GuestR
   if (how == 2 || how == 3) {
     run.fleet.kill(gateway);
     run.fleet.start(gateway);
-    nemesis.pause(other, run.random.between(1ms, 2 * kRound));
-    run.pass(2 * kRound);
+    nemesis.pause(other, run.random.between(1ms, silence));
+    run.pass(silence);
   }
   run.pass(2ms);
+}
+
+uint64_t scheme(uint64_t seed, bool tracing, Duration silence) {
+  Simulation::Setup setup = draw_setup(seed);
+  setup.guests = 0;
+  // With no spare, the schemer keeps its seat whatever it does.
+  setup.fleet.hosts = setup.fleet.labels = seed % 4 == 0 ? 5 : 3;
+  setup.fleet.gateways = 2;
+  Simulation run(seed, tracing, setup);
+  Machine& host = run.fleet.named("h1");
+  run.deploy("held", {}, {{"h1"}, {"h2"}, {"h3"}});
+  run.await("the deployment", 5s, [&] { return !run.census.guests().empty(); });
+  const GuestId guest = run.census.guests().begin()->first;
+  Nemesis nemesis(run);
+  run.on_event = [&](Machine&, GuestId, const trace::Event& event) {
+    const auto* diverged = std::get_if<trace::Diverged>(&event);
+    if (diverged && diverged->host.value != host.name) {
+      run.narration.violation("{} is blamed for the schemer's lies", diverged->host);
+    }
+  };
+  {
+    Schemer schemer(run, host, guest);
+    for (uint64_t rounds = run.random.between(10, 60); rounds > 0; --rounds) {
+      disturb_the_honest(run, nemesis, *run.census.find(guest), silence);
+    }
+    nemesis.heal();
+    evict(run, host);
+  }
+  run.demand_progress();
+  return run.narration.fingerprint();
 }
 
 uint64_t draw_percent(Random& random) { return std::array{1, 5, 30, 100}[random.below(4)]; }
@@ -160,34 +191,10 @@ uint64_t hostile_host(uint64_t seed, bool tracing) {
   return run.narration.fingerprint();
 }
 
-uint64_t scheming_host(uint64_t seed, bool tracing) {
-  Simulation::Setup setup = draw_setup(seed);
-  setup.guests = 0;
-  // With no spare, the schemer keeps its seat whatever it does.
-  setup.fleet.hosts = setup.fleet.labels = seed % 4 == 0 ? 5 : 3;
-  setup.fleet.gateways = 2;
-  Simulation run(seed, tracing, setup);
-  Machine& host = run.fleet.named("h1");
-  run.deploy("held", {}, {{"h1"}, {"h2"}, {"h3"}});
-  run.await("the deployment", 5s, [&] { return !run.census.guests().empty(); });
-  const GuestId guest = run.census.guests().begin()->first;
-  Nemesis nemesis(run);
-  run.on_event = [&](Machine&, GuestId, const trace::Event& event) {
-    const auto* diverged = std::get_if<trace::Diverged>(&event);
-    if (diverged && diverged->host.value != host.name) {
-      run.narration.violation("{} is blamed for the schemer's lies", diverged->host);
-    }
-  };
-  {
-    Schemer schemer(run, host, guest);
-    for (uint64_t rounds = run.random.between(10, 60); rounds > 0; --rounds) {
-      disturb_the_honest(run, nemesis, *run.census.find(guest));
-    }
-    nemesis.heal();
-    evict(run, host);
-  }
-  run.demand_progress();
-  return run.narration.fingerprint();
+uint64_t scheming_host(uint64_t seed, bool tracing) { return scheme(seed, tracing, 2 * kRound); }
+
+uint64_t scheming_host_and_a_silent_one(uint64_t seed, bool tracing) {
+  return scheme(seed, tracing, 2s);
 }
 
 uint64_t hostile_host_in_recovery(uint64_t seed, bool tracing) {

@@ -15,5 +15,7 @@ uint64_t hostile_host_in_recovery(uint64_t seed, bool tracing);
 // A Schemer holds a seat from the guest's birth, while gateways die and honest seats have hiccups.
 // No wrong output may leave, no node abort, and no saved input be lost.
 uint64_t scheming_host(uint64_t seed, bool tracing);
+// The same, but an honest seat may be silent for longer than a new gateway can wait. This fails.
+uint64_t scheming_host_and_a_silent_one(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

@@ -518,6 +518,7 @@ constexpr std::array kStories = {
     Story{"hostile-host", 0, hostile_host},
     Story{"hostile-host-in-recovery", 0, hostile_host_in_recovery},
     Story{"scheming-host", 0, scheming_host},
+    Story{"scheming-host-and-a-silent-one", 0, scheming_host_and_a_silent_one},
     Story{"etcd-restored", 0, etcd_restored},
     Story{"etcd-older-than-upgrade", 0, etcd_older_than_upgrade},
     Story{"etcd-lost", 0, etcd_lost},
