@@ -166,103 +166,129 @@ before any code.
 Each entry says how a bug showed, what caused it, how it was mended, which test shows it and what the fix cost. A name in backquotes after
 "Script" is that of the script that first showed it on real processes. Those scripts are not part of the repository; the tests are.
 
+### Still open
+
+- [A restore can still charge a timer's work twice](restore-charges-a-timer-twice.md): why a host cannot know what a timer is for.
+- [Outputs stop while a replica is down and an input waits](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
+- [A guest that is down to two seats cannot be backed up](no-backup-with-a-seat-down.md), while an input waits.
+- [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU.
+- [Limits that stand](limits-that-stand.md): a key through one host, a concurrent server that is held, and others that were known before.
+
+### Mended in part
+
+- [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it. It still can if an honest seat fails too.
+- [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md). It still serves on until it hears of the stop.
+- [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk. It can still hold up a replacement with false pages.
+- [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word. As a learner it still costs one long pause.
+- [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
+
+### Disks and memory
+
+- [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
+- [Rot under a paused guest](rot-under-a-paused-guest.md): it waited for a snapshot, which waited for a seat, which waited for it.
+- [A snapshot that was moved aside](a-snapshot-that-was-moved-aside.md): its host went on writing to it.
+- [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
+- [A flipped index understated a log](a-flipped-index-understated-a-log.md): no checksum covered where a log starts.
+- [A flipped bit in translated code was never mended](a-flipped-bit-in-translated-code.md): every rebuild used the same translation.
+- [A flipped bit in an idle guest's stack was not found](idle-stack-is-never-checked.md): scrubbing read only pages.
+- [The end of a long pause flooded the hosts](a-long-pause-flooded-the-hosts.md): each of its checkpoints copied all the inputs that waited.
+- [A short lack of memory paused a guest for good](a-short-lack-of-memory-paused-for-good.md): a failed restore was never tried again.
 - [Two hung disks stopped a guest that was said to serve](two-hung-disks-look-healthy.md)
 - [A hung disk under a quiet guest blocked the replacement of another seat](hung-disk-blocks-replacement.md)
 - [Idle hosts with hung disks were the first choice for a new replica](hung-spares-prolong-the-pause.md)
-- [Four of the simulator's own checks failed a few seeds](simulator-checks-that-were-wrong.md)
-- [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
+- [One slow sync threw away a ready standby](one-slow-sync-drops-the-standby.md)
+
+### One broken host
+
+- [One host rolled a guest back to its birth](one-host-rolled-a-guest-back.md): a recovery checked a log against a later claim than the one it was chosen for.
+- [One host rewrote a balance](one-host-rewrote-a-balance.md): the state's hash could be forged by any seat, and a backup rested on one host.
+- [An epoch that was given out twice let a host forge an entry](one-header-signed-twice.md): Poly1305's key could be used twice.
+- [One host killed its gateway](one-host-killed-its-gateway.md): proposals out of order tripped a check.
+- [A host that kept diverging was never replaced](a-host-that-kept-diverging.md): each relapse was forgotten once the seat was back.
+
+### Crashes, upgrades and backups of a guest
+
+- [A refused upgrade and a crash lost confirmed commits](refused-upgrade-loses-a-payment.md): a charge that the journal did not record.
+- [A held guest dropped inputs that had their 202](held-guest-drops-saved-inputs.md): only the gateway knows who may be refused.
+- [An undone `--force` let one request halt the guest](undone-force-lets-a-request-halt-the-guest.md): two savepoints are needed at once.
+- [A guest that was never idle for a day hung its hosts](busy-day-hangs-the-host.md): a span that was cut to 24 hours.
+- [A restore charged a partner twice](restore-charges-twice.md): a repeat rejoins the chain of seeds, and a slow call does not end it.
+- [A restored request that computed for long lost its keys](restore-charges-a-busy-request-twice.md): a gap in the mend before.
+- [A calendar that stepped back undid a restore's 410](stepped-calendar-undoes-a-restores-410.md): the restore was dated by the present calendar.
+- [A forged backup took far more memory than it counted for](forged-backup-outgrows-its-room.md): the core is weighed against the guest.
+- [A restore was unpacked before its quota](a-restore-was-unpacked-before-its-quota.md): 5 MiB took 3 GiB.
+- [A stopped guest's name was free again after ten seconds](stopped-name-is-free-after-ten-seconds.md)
+
+### A guest's calls
+
 - [A cut HTTPS response looked whole](a-cut-https-response.md): the end of a TCP stream is nobody's word.
-- [TLS held memory that nothing counted](tls-that-nothing-counted.md): answers that piled up, and hellos that claimed to be huge.
-- [A reply could beat its deadline](a-reply-before-its-deadline.md): a frame that HTTP/2 ignores made every later request look merged.
+- [A call that was sent again looked refused](a-repeated-call-looked-refused.md): the bank's 409 was about the second sending, and the card was charged.
+- [An upgrade and a move failed a call that was carried out](an-open-call-lost-its-origin.md): the new gateway judged an old call by the new settings.
+- [A move turned an approved payment into a 502](moved-call-fails-a-rust-relay.md): a header that only a repeated call brings.
+- [A 304 with a length never reached the guest](responses-that-have-no-body.md): llhttp leaves some of the framing to its caller.
+- [One tenant's calls stalled the gateway](calls-stalled-the-gateway.md): calls that fail at once, a partner that never ends, and calls that never end.
+- [What the mends of calls broke](what-the-mends-of-calls-broke.md): five faults, which no release had.
+
+### The SDKs
+
+- [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
+- [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
+- [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
+- [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
+- [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
+- [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
+
+### An old or lost etcd
+
+- [An old etcd undid upgrades](an-old-etcd-undid-upgrades.md): the hosts refuse older settings, and the leader takes the newer ones back from them.
+- [Settings that came back too freely](settings-that-came-back-too-freely.md): two faults in the first mend of an old etcd's upgrades.
+- [An old etcd shut out its witnesses](an-old-etcd-shut-out-its-witnesses.md): hosts that are newer than the copy, and the names of guests that are.
+- [A name taken in a rebuild](a-name-taken-in-a-rebuild.md): what a seal covers, and what is believed without one.
+- [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2.
+- [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)
+- [A restore after a refused rebuild began in the first format](restore-after-a-refused-rebuild.md)
+
+### Gateways and proxies
+
+- [Behind HAProxy, a gateway's death made clients pay twice](haproxy-refuses-a-paid-stream.md)
+- [nginx sent a second request at a guest's word](nginx-obeyed-a-guests-redirect.md)
 - [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.
+- [TLS held memory that nothing counted](tls-that-nothing-counted.md): answers that piled up, and hellos that claimed to be huge.
 - [A move that never came stopped its guest](a-move-that-never-came.md): only a new epoch ended the wait for one.
-- [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.
 - [A hop's allowance ran ahead without bound](a-hop-ran-ahead.md): replies piled up, and one guest's flood dated another's requests.
 - [A planned move refused uploads](a-move-refused-uploads.md): the new owner charged all that had waited at once.
-- [One tenant's calls stalled the gateway](calls-stalled-the-gateway.md): calls that fail at once, a partner that never ends, and calls that never end.
 - [A frame's date could have reversed bounds](reversed-bounds-of-a-frames-date.md): two readings of the clock, in either order.
+
+### Tokens
+
+- [A gateway that was cut off took a revoked token](a-stale-gateway-took-a-revoked-token.md): only the first gateway checked it.
+- [Turning a callers' token on or off refused identical repeats](new-token-refuses-old-repeats.md): the credentials followed the settings.
+- [Repeating a failed overlap ended the token that was in use](repeated-overlap-ends-the-token.md)
+- [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
+
+### Controllers and standbys
+
 - [A hot standby killed the gateways](a-hot-standby-killed-the-gateways.md): a learner for a seat that was none, and nodes that believed every record.
 - [A tenant's JSON stalled the leader](a-tenants-json-stalled-the-leader.md): what a caller can make an admin port read, parse and print.
 - [A storm left guests paused](a-storm-left-guests-paused.md): a seat for which inputs wait is always replaced, and one tenant makes no storm.
-- [One host rolled a guest back to its birth](one-host-rolled-a-guest-back.md): a recovery checked a log against a later claim than the one it was chosen for.
-- [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
-- [One host killed its gateway](one-host-killed-its-gateway.md): proposals out of order tripped a check.
-- [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word.
+- [A standby stranded a guest](a-standby-stranded-a-guest.md): the one host that could take a seat was the one that no search looked at.
+- [A tenant grew etcd](a-tenant-grew-etcd.md): a flag that the tests had and the manual lacked, and what a full etcd said.
+- [A diverged seat ignored the standby](a-diverged-seat-ignored-the-standby.md): a copy of 1 GiB, beside a replica that was ready.
+- [A standby was spent on a healthy seat](a-standby-was-spent-on-a-healthy-seat.md): a ready learner goes to the seat that is slow now.
+- [A paused host's seats were replaced too late](a-paused-hosts-seats-were-replaced-late.md): an idle seat has no lag, and a learner kept the next ones waiting.
+- [Standbys shut out new guests](standbys-shut-out-new-guests.md): room that no quota had counted.
+
+### Slips and speed
+
 - [Failures of gateways suspended an honest guest](gateway-failures-suspended-a-guest.md): each change of gateway was charged as two slips.
 - [A gateway that was lost on a high rung cost that rung too](a-lost-gateway-cost-a-rung.md): the new gateway made every reply wait the rung out again.
-- [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
-- [The end of a long pause flooded the hosts](a-long-pause-flooded-the-hosts.md): each of its checkpoints copied all the inputs that waited.
-- [A refused upgrade and a crash lost confirmed commits](refused-upgrade-loses-a-payment.md): a charge that the journal did not record.
-- [An undone `--force` let one request halt the guest](undone-force-lets-a-request-halt-the-guest.md): two savepoints are needed at once.
-- [A held guest dropped inputs that had their 202](held-guest-drops-saved-inputs.md): only the gateway knows who may be refused.
-- [A guest that was never idle for a day hung its hosts](busy-day-hangs-the-host.md): a span that was cut to 24 hours.
-- [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
-- [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
-- [A 304 with a length never reached the guest](responses-that-have-no-body.md): llhttp leaves some of the framing to its caller.
-- [A call that was sent again looked refused](a-repeated-call-looked-refused.md): the bank's 409 was about the second sending, and the card was charged.
-- [An upgrade and a move failed a call that was carried out](an-open-call-lost-its-origin.md): the new gateway judged an old call by the new settings.
-- [A gateway that was cut off took a revoked token](a-stale-gateway-took-a-revoked-token.md): only the first gateway checked it.
-- [An old etcd undid upgrades](an-old-etcd-undid-upgrades.md): the hosts refuse older settings, and the leader takes the newer ones back from them.
-- [A name taken in a rebuild](a-name-taken-in-a-rebuild.md): what a seal covers, and what is believed without one.
-- [An old etcd shut out its witnesses](an-old-etcd-shut-out-its-witnesses.md): hosts that are newer than the copy, and the names of guests that are.
-- [A flipped index understated a log](a-flipped-index-understated-a-log.md): no checksum covered where a log starts.
-- [A short lack of memory paused a guest for good](a-short-lack-of-memory-paused-for-good.md): a failed restore was never tried again.
-- [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk.
-- [Behind HAProxy, a gateway's death made clients pay twice](haproxy-refuses-a-paid-stream.md)
-- [nginx sent a second request at a guest's word](nginx-obeyed-a-guests-redirect.md)
-- [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
-- [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)
-- [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md)
-- [A restore charged a partner twice](restore-charges-twice.md): a repeat rejoins the chain of seeds, and a slow call does not end it.
-- [A restore can still charge a timer's work twice](restore-charges-a-timer-twice.md): why a host cannot know what a timer is for.
-- [A calendar that stepped back undid a restore's 410](stepped-calendar-undoes-a-restores-410.md): the restore was dated by the present calendar.
-- [A forged backup took far more memory than it counted for](forged-backup-outgrows-its-room.md): the core is weighed against the guest.
-- [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
-- [A throttle stopped growing](a-throttle-that-stopped-growing.md): a deep cut of a quiet guest could be for good.
-- [A paused host's seats were replaced too late](a-paused-hosts-seats-were-replaced-late.md): an idle seat has no lag, and a learner kept the next ones waiting.
-- [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it.
+- [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.
 - [One slow host stalled a guest that changed gateway](a-slow-host-stalled-a-moving-guest.md): a new gateway could not tell a slow seat from one that is down.
-- [One host rewrote a balance](one-host-rewrote-a-balance.md): the state's hash could be forged by any seat, and a backup rested on one host.
-- [A flipped bit in translated code was never mended](a-flipped-bit-in-translated-code.md): every rebuild used the same translation.
-- [Repeating a failed overlap ended the token that was in use](repeated-overlap-ends-the-token.md)
-- [A guest that is down to two seats cannot be backed up](no-backup-with-a-seat-down.md): open.
-- [A standby stranded a guest](a-standby-stranded-a-guest.md): the one host that could take a seat was the one that no search looked at.
-- [Standbys shut out new guests](standbys-shut-out-new-guests.md): room that no quota had counted.
-- [A restore was unpacked before its quota](a-restore-was-unpacked-before-its-quota.md): 5 MiB took 3 GiB.
-- [A tenant grew etcd](a-tenant-grew-etcd.md): a flag that the tests had and the manual lacked, and what a full etcd said.
-- [A standby was spent on a healthy seat](a-standby-was-spent-on-a-healthy-seat.md): a ready learner goes to the seat that is slow now.
-- [A diverged seat ignored the standby](a-diverged-seat-ignored-the-standby.md): a copy of 1 GiB, beside a replica that was ready.
-- [A move turned an approved payment into a 502](moved-call-fails-a-rust-relay.md): a header that only a repeated call brings.
-- [Turning a callers' token on or off refused identical repeats](new-token-refuses-old-repeats.md): the credentials followed the settings.
-- [A flipped bit in an idle guest's stack was not found](idle-stack-is-never-checked.md): scrubbing read only pages.
-- [What the mends of calls broke](what-the-mends-of-calls-broke.md): five faults that were found within the hour, and never released.
-- [One slow sync threw away a ready standby](one-slow-sync-drops-the-standby.md)
-- [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
+- [A throttle stopped growing](a-throttle-that-stopped-growing.md): a deep cut of a quiet guest could be for good.
+- [A reply could beat its deadline](a-reply-before-its-deadline.md): a frame that HTTP/2 ignores made every later request look merged.
 - [A branch that carries 256 values cost one instruction](a-wide-branch-outruns-its-clock.md): moved values are now counted.
-- [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU.
-- [What the mends of calls broke](what-the-mends-of-calls-broke.md): four faults that were found within the hour, and never released.
-- [A snapshot that was moved aside](a-snapshot-that-was-moved-aside.md): its host went on writing to it.
-- [Rot under a paused guest](rot-under-a-paused-guest.md): it waited for a snapshot, which waited for a seat, which waited for it.
-- [One slow sync threw away a ready standby](one-slow-sync-drops-the-standby.md)
-- [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
-- [A branch that carries 256 values cost one instruction](a-wide-branch-outruns-its-clock.md): moved values are now counted.
-- [Settings that came back too freely](settings-that-came-back-too-freely.md): two faults in the first mend of an old etcd's upgrades.
-- [A host that kept diverging was never replaced](a-host-that-kept-diverging.md): each relapse was forgotten once the seat was back.
-- [An epoch that was given out twice let a host forge an entry](one-header-signed-twice.md): Poly1305's key could be used twice.
-- [Outputs stop while a replica is down and an input waits (open)](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
-- [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2.
-- [A host that kept diverging was never replaced](a-host-that-kept-diverging.md): each relapse was forgotten once the seat was back.
-- [An epoch that was given out twice let a host forge an entry](one-header-signed-twice.md): Poly1305's key could be used twice.
-- [Outputs stop while a replica is down and an input waits (open)](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
-- [One slow sync threw away a ready standby](one-slow-sync-drops-the-standby.md)
-- [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
-- [A branch that carries 256 values cost one instruction](a-wide-branch-outruns-its-clock.md): moved values are now counted.
-- [A restored request that computed for long lost its keys](restore-charges-a-busy-request-twice.md): a gap in the mend before.
-- [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
-- [A host that kept diverging was never replaced](a-host-that-kept-diverging.md): each relapse was forgotten once the seat was back.
-- [An epoch that was given out twice let a host forge an entry](one-header-signed-twice.md): Poly1305's key could be used twice.
-- [Outputs stop while a replica is down and an input waits (open)](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
-- [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
-- [A stopped guest's name was free again after ten seconds](stopped-name-is-free-after-ten-seconds.md)
-- [A restore after a refused rebuild began in the first format](restore-after-a-refused-rebuild.md)
-- [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
+
+### Tests that were wrong
+
+- [Four of the simulator's own checks failed a few seeds](simulator-checks-that-were-wrong.md)
+- [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)

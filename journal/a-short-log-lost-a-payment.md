@@ -16,7 +16,7 @@ Found by: the audit of commit 9f02c04a
 
 **What is left needs a second faulty host.** An input is lost only if it is newer than the last report, the gateway fails, one honest seat lacks the input, and the other honest seat is dead or silent for the whole wait.
 From what the new gateway hears, that cannot be told from a dead host beside two honest ones, and in that case the guest must go on within 2 s.
-The simulator's `scheming-host-and-a-silent-one` shows it, and is expected to fail.
+The simulator's `scheming-host-and-a-silent-one` shows it, in 15 seeds of 300. It is `sim.open-bug.withheld-from-a-new-gateway`, and is expected to fail.
 
 **Tests.** `RecoveryTest.WaitsFor*`, `RecoveryTest.AdoptsNoLessThanTheLastGatewayHadSaved`, `HandoversOfABusyGuest.*` and `Failover.EachNewGatewayIsToldHowFarTheLogWasSaved`.
 

@@ -20,3 +20,5 @@ The same scene, on a busy machine:
 **Nothing was changed**, and the script still fails where its generator cannot keep up. `benchmarks/cluster/run shedding` holds the promise with a generator that can.
 
 **What is left.** Under the script's bursts the gateway's own measure had 70 to 89% of replies within 250 ms, and all within a second. So an overload that comes in bursts of half a second is shed less well than a steady one.
+
+**Test.** None. No short one was found that fails every time.

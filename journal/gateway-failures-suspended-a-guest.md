@@ -17,8 +17,10 @@ Found by: the audit of commit 9f02c04a
 | With those, the first resumption, and the late medians of batches that the last gateway left undecided | A resumption that outlasts the top rung, and every later slip |
 | The clock's jump after the gateway has itself been frozen for over 0.2 s | Any other jump |
 
-So hosts still have at most the budget's slips to signal with, and the bound is the same.
+So while no gateway fails, hosts still have at most the budget's slips to signal with.
 
 **Tests.** `GatewayFailures*`, `Failover.ANewEpochIsExcusedOnlyIfNoHostCanHaveBroughtItAbout` and `test_no_number_of_moves_and_lost_gateways_suspends_a_guest`.
 
 **The cost.** A field in etcd. Hosts can shape when an excused resumption ends, so each failure of a gateway may tell up to two slips' worth, 40 bits, and the budget does not limit how often gateways fail.
+
+**Not explained.** One run of the script saw 7.6 s of silence with no suspension, while a second cluster shared its cores. Two later runs had 0.2 s.

@@ -1,6 +1,6 @@
 # nginx sent a second request at a guest's word
 
-It has no script. Found by: a tester of the clients, by reading.
+Script: none. Found by: a tester of the clients, by reading.
 
 **How it showed.** Behind `docs/proxies/nginx.conf`, a guest that answered with `X-Accel-Redirect: /g/OTHER/...` had nginx fetch that path with the caller's headers, its token included. The caller got that answer in place of the guest's own.
 

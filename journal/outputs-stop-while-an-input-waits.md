@@ -1,4 +1,4 @@
-# Outputs stop while a replica is down and an input waits (open)
+# Outputs stop while a replica is down and an input waits
 
 Script: `outputs-stop-with-a-replica-down`
 

@@ -15,3 +15,5 @@ The stories are their own tests: `sim.passing-queue-on-a-slow-disk` and `sim.one
 
 **Left.** `passing-queue` still fails 1 seed of 8,000 (5083, at 9f02c04a too), in which 8 requests are refused with no slip. The cause was not traced.
 The script's other three seeds are bugs in the system: a standby that strands a guest, a key behind large bodies, and a standby that is starved once it is called.
+
+**Cost.** A scene that is told again is judged on its easier setting, without proof that its disks were the cause.
