@@ -8,6 +8,8 @@ Script: `standby-strands-a-guest`. Found by: the audit of commit 9f02c04a.
 
 **Mend.** When such a host is up and no other will do, the standbys that keep the seat from it make way too. That holds also while the guest is recovering.
 
+The script waits to see the other guest's standby in `tercet status`, and now gives up there: that standby is made and given up in the same tick. With that wait taken out, the guest serves at once.
+
 **Test.** `Standbys.MakeWayForAForgottenSeatWhoseHostHasComeBack`.
 
 **Cost.** The other guest is without a standby until a host has room.

@@ -29,3 +29,6 @@ The first script's longest silence is now 0.1 s, and the second's victim does no
 | now | 57 | 10 | 4.1 s |
 | `hiccups --seconds 48`, before | 64 | 0 | 1.3 s |
 | now | 116 | 0 | 1.3 s |
+
+A tester then ran each twice on three busy cores. `flood-and-recover` began 65 and 51 replicas, against 57 before, and its longest stalls were 3.5 and 3.7 s, against 4.2.
+`hiccups` replaced 6 and 7 seats, where it had replaced none, and its longest stalls were 1.8 and 1.3 s, against 1.3. So a hiccup that pauses a guest can now cost a sound host its seat.

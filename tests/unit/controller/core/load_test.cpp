@@ -50,10 +50,9 @@ TEST_F(AStorm, MovesOnlyTheSeatsThatGoDownThoughGatewaysFalter) {
   saturate(true);
   wait(2s);
   EXPECT_EQ(learners_added, 0u);
-  // The other five hosts keep the storm going.
-  for (auto& [id, gateway] : gateways) gateway.unreachable = {"h1"};
-  EXPECT_TRUE(
-      eventually([&] { return !sits_on("guest0", "h1") && !sits_on("guest1", "h1"); }, 300ms));
+  swaps_held = true;  // So that those seats stay down, and the storm goes on.
+  for (auto& [id, gateway] : gateways) gateway.unreachable = {"h1", "h2", "h3"};
+  EXPECT_TRUE(eventually([&] { return learners_added == 6; }, 300ms));
   cut_from_etcd("g2");
   ASSERT_TRUE(add("makes-etcd-change", {host(36), host(37), host(38)}));
   wait(5s);
@@ -62,7 +61,11 @@ TEST_F(AStorm, MovesOnlyTheSeatsThatGoDownThoughGatewaysFalter) {
     wait(2s);
   }
   EXPECT_EQ(handovers(), 0u);
-  EXPECT_EQ(learners_added, 2u);
+  EXPECT_EQ(learners_added, 6u);
+  for (int n = 0; n < kGuests; ++n) {
+    const std::optional<Learner> learner = record(name(n)).assignment.learner;
+    EXPECT_EQ(learner ? learner->replaces : HostId{}, n < 6 ? host(1 + n / 2) : HostId{}) << n;
+  }
 }
 
 TEST_F(AStorm, DoesNotLeaveGuestsOnAGatewayThatIsCutOffFromHostsThatAreWell) {

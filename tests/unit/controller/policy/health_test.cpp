@@ -92,6 +92,18 @@ TEST_F(Accusing, TheOnlyTenantIsBelievedOfHostsThatAreStrainedOrLate) {
   EXPECT_TRUE(health.is_storm_raging());
 }
 
+TEST_F(Accusing, TheOperatorsWordNeedsNoStrainToCompleteAStorm) {
+  for (const int number : {1, 2, 3}) status_of(host(number)).load.strained_at = now;
+  status_of(host(4)).overdue = true;
+  accuse("a", {1, 5});
+  accuse("b", 2);
+  accuse("c", 3);
+  accuse("d", 4);
+  EXPECT_TRUE(health.is_calm());
+  accuse(/*tenant=*/"", 5);
+  EXPECT_TRUE(health.is_storm_raging());
+}
+
 // It can strain the hosts of its own guests, and its victim's complaint must not confirm those.
 TEST_F(Accusing, AmongSeveralTenantsTheHostsThatOnlyOneAccusesAreOneFault) {
   for (int number = 1; number <= 12; ++number) status_of(host(number)).load.strained_at = now;

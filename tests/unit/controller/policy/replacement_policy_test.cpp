@@ -44,6 +44,13 @@ struct Shop : PaperCluster {
     report(guests.rbegin()->second, 17, kSlow);
     for (const int n : {10, 13, 16, 17}) strain(n);
   }
+  void storm_of_tenants() {
+    for (int number = 10; number < 22; ++number) set_host(number, 1);
+    for (const int n : {10, 13, 16, 19}) {
+      report(add_guest({n, n + 1, n + 2}, fmt::format("tenant{}", n)), n, kSlow);
+      strain(n);
+    }
+  }
   void strain(int number) { status_of(host(number)).load.strained_at = now; }
   void pause_in_a_storm() {
     storm();
@@ -144,6 +151,8 @@ TEST(ReplacementPolicy, HoldsBackOnlyWhatCanWait) {
   using enum ReplacementBudget::Shared;
   expect({
       {"a storm",             "wait",              [](Shop& s) { s.storm(); s.seat(1, kSlow, 1s); }},
+      {"of several tenants",  "wait",              [](Shop& s) { s.storm_of_tenants(); s.seat(1, kSlow, 1s); }},
+      {"and down in that",    "h4 for down h1",    [](Shop& s) { s.storm_of_tenants(); s.strain(1); s.seat(1, kDown); }},
       {"down in a storm",     "h4 for down h1",    [](Shop& s) { s.storm(); s.seat(1, kDown); }},
       {"and strained",        "h4 for down h1",    [](Shop& s) { s.storm(); s.strain(1); s.seat(1, kDown); }},
       {"stalled and strained", "h4 for stuck h1",  [](Shop& s) { s.storm(); s.strain(1); s.seat(1, kStalled); }},
