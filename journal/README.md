@@ -264,3 +264,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Outputs stop while a replica is down and an input waits (open)](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
 - [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
 - [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
+- [Four bugs in the mends of held and restored guests](held-and-restored-guests.md): a repeat that was none, and dismissals that came late.
+- [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.

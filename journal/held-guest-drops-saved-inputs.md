@@ -18,4 +18,4 @@ Once the halt is voted, the gateway gives no more 202s, and logs a *dismissal* f
 
 **The tests.** `Held.*`, `HaltsInTheThirdFormat.*` and `test_an_input_that_has_had_its_202_is_delivered_once_when_its_guest_is_revived`. The simulator no longer excuses a held guest for losing or reordering an acknowledged input.
 
-**The cost.** A third kind of input in the log. A held guest's 503 takes one tick and one batch more. A request whose gateway dies before it has dismissed it is delivered on revival, as a broken connection has always allowed.
+**The cost.** A third kind of input in the log. A 503 in the moment of the halt takes one tick and one batch more. A request whose gateway dies before it has dismissed it is delivered on revival, as a broken connection has always allowed.

@@ -10,8 +10,8 @@ Found by: the audit of commit 9f02c04a.
 
 **The mends.** Both are from format 3 on. No seed is derived differently, so older backups keep their keys.
 
-- A backup has a hash of each open call. When the restored guest repeats that call, the repeat takes the seed of the first, so its result leads where the original's did. With a key of the guest's own, any call with that key, method, URL and body is the repeat.
-  Without one, only a call that follows the unknown result at once is, and it gets Tercet's key again. We did not choose to send open calls again: a partner may have forgotten their keys, or honour none, and only the guest knows whether a repeat is safe.
+- A backup has a hash of each open call. When the restored guest repeats that call, the repeat takes the seed of the first, so its result leads where the original's did. A repeat has the same key of the guest's own, method, URL and body.
+  [A call without such a key is never one](held-and-restored-guests.md). We did not choose to send open calls again: a partner may have forgotten their keys, or honour none, and only the guest knows whether a repeat is safe.
 - Inherited work keeps its seeds while one of its calls or requests is open, for two minutes at most. New requests wait for its calls meanwhile, since a guest that queues them inside itself would give them the original's bytes. So there has to be some end.
 
 **The tests.** `RestoredCalls.ThatFollowTheRepeatOfAnOpenCallAreCarriedOutOnce` and `RestoredCalls.KeepTheirKeysHoweverLongAPartnerTakesOverACall`.

@@ -1,8 +1,9 @@
 // Where QuickJS gives a wrong answer, the build mends a copy of its source, or gives it other code.
 // Each mend has a case in tests/languages/javascript/standard.js. web/language.js has one more.
 
-// For esbuild. When a `for await` is left early, QuickJS does not wait for the iterator to close.
-export const SYNTAX = { target: "es2022", supported: { "for-await": false } };
+// For esbuild. When a `for await` is left early, QuickJS does not wait for the iterator to close. And
+// esbuild itself would rename classes, whose names errors often take.
+export const SYNTAX = { target: "es2022", keepNames: true, supported: { "for-await": false } };
 
 // esbuild writes such a loop out with two variables that it never clears, so a second run of the loop
 // would throw the first one's error again.

@@ -56,6 +56,8 @@ using InputId = uint64_t;
 // From Format::kThird on, a halted guest keeps its requests for the program that revives it. With
 // this its gateway says that one of them has had no 202 and will get none, so it may get 503.
 struct Dismissal {
+  static constexpr InputId kWholeBatch = 0;  // Every request of the batch that it ends.
+
   InputId request = 0;
 
   TERCET_FIELDS(request)

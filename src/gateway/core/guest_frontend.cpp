@@ -155,9 +155,8 @@ bool GuestFrontend::takes_results(RealTime now) const {
 }
 
 // In an older format the replicas refuse every request to a halted guest by themselves.
-bool GuestFrontend::has_dismissals() const {
-  return halt_voted_ && pending_.has_dismissals() &&
-         std::max(spec_.format, sequencer_.format()) >= Format::kThird;
+bool GuestFrontend::dismisses() const {
+  return halt_voted_ && std::max(spec_.format, sequencer_.format()) >= Format::kThird;
 }
 
 bool GuestFrontend::has_inputs_for(RealTime tick) const {
@@ -177,7 +176,7 @@ void GuestFrontend::seal(RealTime now) {
   if (!has_inputs_for(tick) || !sequencer_.takes_batch(now)) return sequencer_.seal_if_needed(now);
 
   auto results = takes_results(tick) ? calls_.take_results(tick) : OutboundCalls::Results{};
-  if (has_dismissals()) results.count += pending_.take_dismissals(results.inputs);
+  if (dismisses()) results.count += pending_.take_dismissals(results.inputs);
   // Those who are already in may be waiting for these results.
   if (quiescing_) pending_.hold_back();
   auto batch = pending_.take_batch(tick, results.inputs, results.count);

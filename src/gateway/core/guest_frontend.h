@@ -72,7 +72,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool takes_results(RealTime now) const;
   // Takes the next step towards a move, if one is asked for. True when the guest is ready for it.
   bool drain(RealTime now);
-  bool has_dismissals() const;
+  bool dismisses() const;
+  bool has_dismissals() const { return pending_.has_dismissals() && dismisses(); }
   bool has_inputs_for(RealTime tick) const;
   void seal(RealTime now);
   void notice_halt();

@@ -153,7 +153,8 @@ void PendingRequests::sealed_as(const protocol::Entry& entry, RealTime now) {
   batch.sealed_inputs = entry.inputs;
   last_sealed_ = entry.index;
   if (batch.acknowledges) unacknowledged_.push_back(entry.index);
-  if (!acknowledging_) note_unacknowledged(batch);
+  if (!std::exchange(is_next_batch_dismissed_, false) && !acknowledging_)
+    note_unacknowledged(batch);
   drop_answered();
 }
 
@@ -266,7 +267,9 @@ size_t PendingRequests::take_dismissals(Bytes& inputs) {
   for (; !to_dismiss_.empty() && count < kMaxBatchDismissals; to_dismiss_.pop_front(), ++count) {
     encode_to(inputs, Input(Dismissal{to_dismiss_.front()}));
   }
-  return count;
+  encode_to(inputs, Input(Dismissal{Dismissal::kWholeBatch}));
+  is_next_batch_dismissed_ = true;
+  return count + 1;
 }
 
 std::optional<RealTime> PendingRequests::oldest_sealed() const {

@@ -71,7 +71,8 @@ class PendingRequests {
   void stop_acknowledging();
   // From then on: whether the replicas have yet to hear of some client that it will get no 202.
   bool has_dismissals() const { return !to_dismiss_.empty(); }
-  // Appends some of those as inputs, and returns how many.
+  // Appends some of those as inputs, and one for all clients of the batch that must be taken next.
+  // Returns how many inputs that is.
   size_t take_dismissals(Bytes& inputs);
 
   // When the client that has waited longest was sealed.
@@ -129,6 +130,7 @@ class PendingRequests {
   std::deque<Batch> sealed_;
   std::deque<Index> unacknowledged_;
   bool acknowledging_ = true;
+  bool is_next_batch_dismissed_ = false;
   std::deque<InputId> to_dismiss_;  // Of clients in `sealed_`, in order.
   Index last_sealed_ = 0;
   OverdueRequests overdue_;

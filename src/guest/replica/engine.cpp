@@ -1,6 +1,7 @@
 #include "guest/replica/engine.h"
 
 #include <algorithm>
+#include <map>
 
 #include "common/base/codec.h"
 #include "common/model/checked_key.h"
@@ -28,6 +29,23 @@ ByteView idempotency_key_in(ByteView headers) {
     headers.remove_prefix(std::min(line.size() + 1, headers.size()));
   }
   return {};
+}
+
+// The first and the last request that it names. `id` is its own.
+std::pair<InputId, InputId> span_of(const Dismissal& dismissal, InputId id) {
+  if (dismissal.request != Dismissal::kWholeBatch) return {dismissal.request, dismissal.request};
+  return {input_id(batch_of(id), 0), id};
+}
+
+// The last of each span that these batches dismiss, by its first.
+std::map<InputId, InputId> dismissed_in(const std::vector<Inbox::Batch>& batches) {
+  std::map<InputId, InputId> spans;
+  for (Inbox inbox({.batches = batches}); !inbox.empty();) {
+    const std::optional<Inbox::Taken> taken = inbox.take();
+    const auto* dismissal = taken ? std::get_if<Dismissal>(&taken->input) : nullptr;
+    if (dismissal) spans.insert(span_of(*dismissal, taken->id));
+  }
+  return spans;
 }
 
 uint64_t nanoseconds_of(VirtualTime time) { return time.time_since_epoch().count(); }
@@ -212,8 +230,10 @@ bool Engine::takes_up_aside() const {
   return inbox_.has_aside() && process().phase() != Phase::kSleeping && takes_requests();
 }
 
+// One that came with a backup is inherited work itself, and need not wait for the rest of that.
 bool Engine::takes_up_kept() const {
-  return !kept_.empty() && process().phase() == Phase::kWaiting && takes_requests();
+  return !kept_.empty() && process().phase() == Phase::kWaiting &&
+         (kept_.first().stream.seed ? process().takes_requests() : takes_requests());
 }
 
 bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
@@ -287,7 +307,8 @@ std::vector<RandomStreams::Interrupted> Engine::export_interrupted(
     const auto found = std::ranges::find(calls, open.number, &Output::id);
     // One that came with a backup has no payload, and is in the heritage.
     const auto call = found == calls.end() ? std::nullopt : decode<Call>(found->payload.view());
-    if (call) all.push_back({open, likeness_of(call->request)});
+    if (const auto likeness = call ? likeness_of(call->request) : std::nullopt)
+      all.push_back({open, likeness});
   }
   if (heritage) all.insert(all.end(), heritage->interrupted.rbegin(), heritage->interrupted.rend());
   all.resize(std::min(all.size(), kMaxInterrupted));
@@ -296,22 +317,31 @@ std::vector<RandomStreams::Interrupted> Engine::export_interrupted(
 
 RandomStreams::Likeness Engine::likeness_of(const Request& call) const {
   const ByteView key = idempotency_key_in(call.headers);
-  return {key_hasher_.fingerprint({call.method, call.target, call.body, key}), !key.empty()};
+  if (key.empty()) return std::nullopt;
+  return key_hasher_.fingerprint({call.method, call.target, call.body, key});
 }
 
 // A restored guest carries out what waits, however old its key is by then. So a request that this
 // guest is going to refuse for its key's age is left out: it may have been carried out before.
+// So is one whose dismissal waits.
 void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
+  Inbox::State waiting = inbox_.state();
+  const auto dismissed = is_halted() ? dismissed_in(waiting.batches) : std::map<InputId, InputId>();
+  const auto is_dismissed = [&](InputId id) {
+    const auto after = dismissed.upper_bound(id);
+    return after != dismissed.begin() && id <= std::prev(after)->second;
+  };
+
   Bytes requests;
   size_t count = 0;
-  for (const KeptRequests::Kept& request : kept_.state()) {
+  for (const KeptRequests::Kept& request : kept_.state().requests) {
+    if (is_dismissed(request.id) && !kept_.is_promised(request.key)) continue;
     core.streams.waiting.push_back(streams.seed_of(request.stream));
     requests += request.encoded.view();
     if (++count % kMaxBatchInputs == 0) core.batches.emplace_back(std::exchange(requests, {}));
   }
   if (!requests.empty()) core.batches.emplace_back(std::move(requests));
 
-  Inbox::State waiting = inbox_.state();
   waiting.batches.insert(waiting.batches.begin(), waiting.aside.begin(), waiting.aside.end());
   for (const Inbox::Batch& batch : waiting.batches) {
     const VirtualTime now = std::max(process().now(), batch.time);
@@ -321,6 +351,7 @@ void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
       if (std::holds_alternative<Dismissal>(taken.input)) continue;
       if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
         const RandomStreams::Seed seed = streams.seed_of(streams.next_request());
+        if (is_dismissed(taken.id)) continue;
         if (batch_of(taken.id) != kImportedBatch && !request->key.empty() &&
             keys_.judge_age(key_hasher_(*request), now) != KeyTable::Finding::kNew) {
           continue;
@@ -532,7 +563,8 @@ void Engine::take_input(VirtualTime now) {
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
   if (const auto* dismissal = std::get_if<Dismissal>(&taken->input)) {
-    return dismiss(dismissal->request, now);
+    const auto [first, last] = span_of(*dismissal, taken->id);
+    return dismiss(first, last, now);
   }
   take_result(std::get<CallResult>(taken->input), taken->id, std::move(taken->encoded), now);
 }
@@ -566,6 +598,7 @@ void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes
 // Its key was young enough when it came, however long the guest has been held since.
 void Engine::take_kept(VirtualTime now) {
   KeptRequests::Kept request = kept_.take_first();
+  if (request.is_answered) request.id = input_id(kImportedBatch, 0);  // Nobody awaits those.
   process().charge(cost::kInput + cost::of_bytes(request.encoded.size()));
   if (request.key &&
       settle_by_key(request.id, *request.key, request.encoded.view(), /*is_judged=*/true, now))
@@ -575,13 +608,14 @@ void Engine::take_kept(VirtualTime now) {
 }
 
 // A client who collects the reply to a request that is kept must not hear that it was dropped.
-void Engine::dismiss(InputId id, VirtualTime now) {
-  const std::optional<KeptRequests::Kept> request = kept_.remove(id);
-  if (!request) return;
-  // A revived program may have taken its first try since.
-  const std::optional<Key>& key = request->key;
-  if (key && settle_by_key(id, *key, request->encoded.view(), /*is_judged=*/true, now)) return;
-  send(id, key && kept_.has(*key) ? problem::kKept : problem::kHalted, now);
+void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
+  for (const auto& [id, key, stream, encoded, is_answered] : kept_.remove(first, last)) {
+    // A revived program may have taken its first try since.
+    if (key && !kept_.is_promised(key) &&
+        settle_by_key(id, *key, encoded.view(), /*is_judged=*/true, now))
+      continue;
+    send(id, key && kept_.promise(*key) ? problem::kKept : problem::kHalted, now);
+  }
 }
 
 void Engine::note_checked_token(ByteView hash) {

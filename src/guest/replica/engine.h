@@ -147,7 +147,7 @@ class Engine final : private Supervisor::Effects {
   void take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                     VirtualTime now);
   void take_kept(VirtualTime now);
-  void dismiss(InputId id, VirtualTime now);
+  void dismiss(InputId first, InputId last, VirtualTime now);
   void take_result(const CallResult& result, InputId id, SharedBytes encoded, VirtualTime now);
   RandomStreams::Likeness likeness_of(const Request& call) const;
   std::vector<RandomStreams::Interrupted> export_interrupted(const RandomStreams& streams) const;

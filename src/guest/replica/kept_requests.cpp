@@ -6,11 +6,21 @@
 
 namespace tercet::replica {
 
-KeptRequests::KeptRequests(const State& state) {
-  for (const Kept& request : state) add(request);
+KeptRequests::KeptRequests(const State& state)
+    : promised_(state.promised.begin(), state.promised.end()) {
+  for (const Kept& request : state.requests) add(request);
 }
 
-bool KeptRequests::has(const Key& key) const { return copies_.contains(encode(key)); }
+bool KeptRequests::promise(const Key& key) {
+  Bytes name = encode(key);
+  if (!copies_.contains(name)) return false;
+  promised_.insert(std::move(name));
+  return true;
+}
+
+bool KeptRequests::is_promised(const std::optional<Key>& key) const {
+  return key && promised_.contains(encode(*key));
+}
 
 void KeptRequests::add(Kept request) {
   // A copy, so that it does not keep its whole batch alive.
@@ -21,11 +31,17 @@ void KeptRequests::add(Kept request) {
 }
 
 // Those that came with a backup are in no order of ids, but come before all that a gateway names.
-std::optional<KeptRequests::Kept> KeptRequests::remove(InputId id) {
-  const auto place =
-      std::ranges::partition_point(requests_, [&](const Kept& each) { return each.id < id; });
-  if (place == requests_.end() || place->id != id) return std::nullopt;
-  return take(place);
+std::vector<KeptRequests::Kept> KeptRequests::remove(InputId first, InputId last) {
+  const auto is_before = [&](const Kept& each) { return each.id < first; };
+  std::vector<Kept> removed;
+  for (auto at = std::ranges::partition_point(requests_, is_before) - requests_.begin();
+       at < std::ssize(requests_) && requests_[at].id <= last;) {
+    const std::optional<Key>& key = requests_[at].key;
+    const bool stays = is_promised(key) && copies_.at(encode(*key)) == 1;
+    if (stays) requests_[at].is_answered = true;
+    removed.push_back(stays ? requests_[at++] : take(requests_.begin() + at));
+  }
+  return removed;
 }
 
 KeptRequests::Kept KeptRequests::take(const std::deque<Kept>::iterator& place) {
@@ -34,7 +50,7 @@ KeptRequests::Kept KeptRequests::take(const std::deque<Kept>::iterator& place) {
   bytes_ -= request.encoded.size();
   if (request.key) {
     const auto copies = copies_.find(encode(*request.key));
-    if (--copies->second == 0) copies_.erase(copies);
+    if (--copies->second == 0) promised_.erase(copies_.extract(copies).key());
   }
   return request;
 }

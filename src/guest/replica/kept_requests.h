@@ -8,6 +8,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/model/exchange.h"
@@ -23,30 +24,42 @@ class KeptRequests {
     std::optional<Key> key;
     RandomStreams::Stream stream;
     SharedBytes encoded;
+    bool is_answered = false;  // It has had 409, and must get no second reply.
 
-    TERCET_FIELDS(id, key, stream, encoded)
+    TERCET_FIELDS(id, key, stream, encoded, is_answered)
   };
-  using State = std::vector<Kept>;
+  struct State {
+    std::vector<Kept> requests;
+    std::vector<Bytes> promised;  // Encoded keys.
+
+    TERCET_FIELDS(requests, promised)
+  };
 
   explicit KeptRequests(const State& state);
-  State state() const { return {requests_.begin(), requests_.end()}; }
+  State state() const {
+    return {{requests_.begin(), requests_.end()}, {promised_.begin(), promised_.end()}};
+  }
 
   bool empty() const { return requests_.empty(); }
   size_t bytes() const { return bytes_; }
-  // Whether one of them is this request, under this key.
-  bool has(const Key& key) const;
+  const Kept& first() const { return requests_.front(); }
+  // False unless one of them is this request, under this key. Otherwise a client may now be told
+  // that it will be delivered, and so remove() leaves the last of its copies.
+  bool promise(const Key& key);
+  bool is_promised(const std::optional<Key>& key) const;
 
   // In the order of delivery.
   void add(Kept request);
   Kept take_first() { return take(requests_.begin()); }
-  // Empty if it is not kept.
-  std::optional<Kept> remove(InputId id);
+  // Returns those that are kept from `first` to `last`.
+  std::vector<Kept> remove(InputId first, InputId last);
 
  private:
   Kept take(const std::deque<Kept>::iterator& place);
 
   std::deque<Kept> requests_;
   std::map<Bytes, size_t> copies_;  // By the encoded key.
+  std::set<Bytes> promised_;
   size_t bytes_ = 0;
 };
 

@@ -59,10 +59,7 @@ void RandomStreams::begin(const Stream& request, VirtualTime now) {
     stop_inheriting();
   }
   state_.current = request;
-  if (Heritage* left = heritage()) {
-    left->is_in_hand = request.seed.has_value();
-    left->last_result = 0;
-  }
+  if (Heritage* left = heritage()) left->is_in_hand = request.seed.has_value();
 }
 
 void RandomStreams::inherit_from(VirtualTime now) {
@@ -78,7 +75,6 @@ void RandomStreams::begin_result(uint64_t call, uint64_t content, bool is_of_res
   state_.calls.erase(found);
   Heritage* left = heritage();
   if (!left || !state_.inherits_until) return;
-  left->last_result = call;
   left->is_in_hand = std::erase(left->calls, call) > 0;
   if (left->is_in_hand) {
     state_.inherits_until =
@@ -114,13 +110,10 @@ Digest RandomStreams::open_call(uint64_t number, uint64_t content, const Likenes
   return derive(seed, Purpose::kKey, 0).first;
 }
 
-// Without a key of the guest's, a like call from other work may be another deed: a second order of
-// the same amount, say. Under the first one's key the partner would not carry it out.
 std::optional<Seed> RandomStreams::take_interrupted(const Likeness& likeness) {
   Heritage& left = *heritage();
   const auto found = std::ranges::find_if(left.interrupted, [&](const Interrupted& each) {
-    return each.has_ended && each.likeness.hash == likeness.hash &&
-           (each.likeness.has_own_key || (each.call.number == left.last_result && left.is_in_hand));
+    return each.has_ended && likeness && each.likeness == likeness;
   });
   if (found == left.interrupted.end()) return std::nullopt;
   const Seed seed = found->call.seed;

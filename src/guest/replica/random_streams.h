@@ -18,7 +18,8 @@
 // another answer than the original did. All other work has seeds that the original never had.
 //
 // A call that was open in the backup ends as unknown, which the original never heard. If the guest
-// then repeats it, the repeat gets the seed of that call, and so the chain is the original's again.
+// then repeats it under its own key, the repeat gets the seed of that call, and so the chain is the
+// original's again.
 //
 // A guest may handle an event on behalf of another request, as when one waits for a lock. So no new
 // request reaches it while it uses inherited seeds: see holds_requests_back() and
@@ -69,14 +70,10 @@ class RandomStreams {
 
     TERCET_FIELDS(number, seed)
   };
-  // What tells the repeat of a call from another call.
-  struct Likeness {
-    uint64_t hash = 0;  // Of the method, the URL, the body and the guest's own Idempotency-Key.
-    // If not, only a call that follows the result at once is taken for a repeat.
-    bool has_own_key = false;
-
-    TERCET_FIELDS(hash, has_own_key)
-  };
+  // What tells the repeat of a call from another call: a hash of the method, the URL, the body and
+  // the guest's own Idempotency-Key. Empty if it has no such key. A like call may then be another
+  // deed, such as the next order of the same amount, which the partner must not take for a repeat.
+  using Likeness = std::optional<uint64_t>;
   // A call that was open in the backup, and has not been repeated.
   struct Interrupted {
     OpenCall call;
@@ -90,10 +87,9 @@ class RandomStreams {
     VirtualTime ends_at;
     bool is_in_hand = false;      // `current` has an inherited seed,
     std::vector<uint64_t> calls;  // and so have these.
-    uint64_t last_result = 0;     // The call whose result began `current`, if any did.
     std::vector<Interrupted> interrupted;
 
-    TERCET_FIELDS(ends_at, is_in_hand, calls, last_result, interrupted)
+    TERCET_FIELDS(ends_at, is_in_hand, calls, interrupted)
   };
   struct State {
     Stream current;

@@ -481,6 +481,11 @@ export const cases = {
     return Promise.race([Promise.all(requests), sleep(1000).then(() => "still waiting")]);
   },
 
+  namesOfClasses() {
+    class Declined extends Error { static of = (message) => new Declined(message); }
+    return [Declined.of("no").constructor.name, class Response {}.name];
+  },
+
   hiddenStacks: () => outcomeOf(() => typeof Object.assign(new Error("declined"), { stack: undefined }).stack),
 
   overdrafts: () => [-5000n < -100.5, -50n < -100.5, -50n < -3e9, -9000000000n < -3e9],

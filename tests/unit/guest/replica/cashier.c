@@ -1,7 +1,6 @@
 // Takes an order in two calls, /authorize and then /capture, and answers it when both are done.
 //
 //   OWN_KEYS    It draws a key for each call, and repeats a call of unknown outcome with that key.
-//   REPEATS     It repeats such a call even if it has no key of its own.
 //   ONE_BY_ONE  It takes requests at any time, but begins an order only when the last is done.
 //   SWEEP_NS    After so long without an event, it calls /sweep.
 #include <stdio.h>
@@ -35,7 +34,7 @@ static void begin_step(Order* order, const char* url) {
 }
 
 static void hear(Order* order, int status) {
-  if (status == 0 && (getenv("OWN_KEYS") || getenv("REPEATS"))) return send_call(order);
+  if (status == 0 && getenv("OWN_KEYS")) return send_call(order);
   if (status == 200 && strstr(order->url, "authorize")) {
     return begin_step(order, "http://issuer.test/capture");
   }

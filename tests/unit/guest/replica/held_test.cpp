@@ -1,4 +1,5 @@
 // What becomes of the requests that find a guest held.
+#include "common/base/codec.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {
@@ -92,7 +93,7 @@ TEST_F(Held, ABackupHasTheKeptRequestsAndTheirRandomBytes) {
   driver.send(draw);
   for (size_t count = 0; count < kMaxBatchInputs; ++count) driver.send({"/count"});
   driver.run_for(1s);
-  driver.deliver(Dismissal{0});
+  driver.deliver(Dismissal{input_id(1, 0)});
   GuestSpec spec = third();
   spec.seed = "other";
   Driver copy("puppet", spec, driver.replica().export_state().value());
@@ -102,6 +103,50 @@ TEST_F(Held, ABackupHasTheKeptRequestsAndTheirRandomBytes) {
   EXPECT_EQ(copy.ask({"/count"}).number(), kMaxBatchInputs + 1);
   EXPECT_TRUE(copy.ask(draw).replayed);
   EXPECT_EQ(copy.ask(draw).body, driver.ask(draw).body);
+}
+
+TEST_F(Held, ARequestIsDeliveredIfOneOfItsTriesWasToldThatItIsSaved) {
+  const Sent hedged{"/count", "", "hedged"};
+  const InputId tries[] = {driver.send(hedged), driver.send(hedged)};
+  for (const InputId each : tries) {
+    driver.deliver(Dismissal{each});
+    driver.run_for(1ms);
+    driver.restore();
+    EXPECT_EQ(driver.reply_to(each).value().status, 409);
+  }
+  revive();
+  EXPECT_EQ(driver.reply_to(tries[1]).value().status, 409);
+  EXPECT_EQ(driver.ask({"/count"}).number(), 2);
+}
+
+TEST_F(Held, RequestsThatAreDismissedWithTheirBatchGet503AndAreInNoBackup) {
+  driver.send({"/count", "", "saved"});
+  const InputId earlier = driver.send({"/count", "", "earlier"});
+  driver.run_for(1ms);
+  constexpr Index kBatch = 1000;
+  const Sent hedged{"/count", "", "hedged"};
+  driver.replica().deliver(
+      kBatch, driver.now(),
+      SharedBytes(encode(hedged.input(), hedged.input(), Input(Dismissal{earlier}),
+                         Input(Dismissal{Dismissal::kWholeBatch}))));
+  Driver copy("puppet", third(), driver.replica().export_state().value());
+  driver.run_for(1ms);
+  for (const InputId id : {earlier, input_id(kBatch, 0), input_id(kBatch, 1)}) {
+    EXPECT_EQ(driver.reply_to(id).value().status, 503);
+  }
+  copy.run_for(1ms);
+  ASSERT_EQ(copy.upgrade(third(), /*force=*/true), "");
+  EXPECT_EQ(copy.ask({"/count"}).number(), 2);
+}
+
+TEST_F(Held, AfterARestoreItsKeptRequestsDoNotWaitForEachOthersCalls) {
+  for (int count = 0; count < 5; ++count) driver.send({"/call", "http://issuer.test/"});
+  driver.run_for(1ms);
+  Driver copy("puppet", third(), driver.replica().export_state().value());
+  copy.run_for(1ms);
+  ASSERT_EQ(copy.upgrade(third(), /*force=*/true), "");
+  copy.run_for(100ms);
+  EXPECT_EQ(copy.outputs_of(OutputKind::kCall).size(), 5);
 }
 
 }  // namespace
