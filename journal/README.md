@@ -266,3 +266,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A stopped guest's name was free again after ten seconds](stopped-name-is-free-after-ten-seconds.md)
 - [A restore after a refused rebuild began in the first format](restore-after-a-refused-rebuild.md)
 - [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
+- [Four bugs in the mends of held and restored guests](held-and-restored-guests.md): a repeat that was none, and dismissals that came late.
+- [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.
