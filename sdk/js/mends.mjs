@@ -21,6 +21,8 @@ const MENDS = [
   },
   // In a date, a number that can be no day or month is taken for the year, even after a year: "2024-00-10" is in 2000.
   { file: "quickjs.c", pattern: /if \(val < 1 \|\| val > 31\) \{/g, replacement: "$& if (has_year) return false;" },
+  // After the time of day it skips a minus, and so takes an offset west of Greenwich for another time or a year.
+  { file: "quickjs.c", pattern: /has_time = true;/g, replacement: "$& if (sp[p] == '-') continue;" },
   // Of a BigInt and a double that are both negative, it takes the one with the lower exponent for the lesser.
   { file: "quickjs.c", pattern: /if \(f != e\) \{/g, replacement: "$& if (a_sign) return f < e ? 1 : -1;" },
   // It keeps a long concatenation as a rope, which `==` and JSON.stringify do not know of. So it makes none.

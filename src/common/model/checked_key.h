@@ -9,6 +9,9 @@
 
 namespace tercet {
 
+// For Arrival::token, from the hash that a spec has.
+inline uint64_t mark_of_token(ByteView hex_hash) { return checksum(hex_hash) | 1; }
+
 struct CheckedKey {
   ByteView key;         // As the client sent it.
   ByteView token_hash;  // Empty unless the gateway has checked a token.

@@ -1,9 +1,11 @@
 #include "gateway/core/guest_frontend.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "common/base/codec.h"
 #include "common/base/probe.h"
+#include "common/model/checked_key.h"
 
 namespace tercet::gateway {
 namespace {
@@ -25,6 +27,24 @@ constexpr ByteView kNotNow = "the guest cannot take requests just now";
 ByteView tell_client(protocol::Congestion why) {
   using enum protocol::Congestion;
   return why == kBacklog || why == kUnread || why == kSuspended ? explain(why) : kNotNow;
+}
+
+// A gateway that has yet to hear of a guest's upgrade to the third format checks its token, and
+// does not say so in the key. This is the key that it would have sent. Empty if it needs no other.
+Bytes checked_key_for(const GuestSpec& spec, ByteView key, uint64_t token) {
+  if (spec.caller_token_hash.empty() || spec.format < Format::kThird || key.empty() ||
+      !CheckedKey::split(key).token_hash.empty()) {
+    return {};
+  }
+  for (const std::string& hash : caller_token_hashes(spec)) {
+    if (mark_of_token(hash) != token) continue;
+    Bytes checked = Bytes(key) + '\n';
+    for (size_t at = 0; at + 2 <= hash.size(); at += 2) {
+      checked += static_cast<char>(std::strtoul(hash.substr(at, 2).c_str(), nullptr, 16));
+    }
+    return checked;
+  }
+  return {};
 }
 
 }  // namespace
@@ -99,8 +119,9 @@ protocol::CalendarVote GuestFrontend::calendar_vote(const Assignment& assignment
 
 // Inbound.
 
-void GuestFrontend::submit(const ClientInput& input, Await await, Respond respond,
-                           Arrival arrival) {
+void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
+  const Bytes checked = checked_key_for(spec_, sent.key, arrival.token);
+  const ClientInput input{checked.empty() ? sent.key : checked, sent.request};
   const RealTime now = loop_.now();
   const auto refuse = [&](Verdict verdict, ByteView reason) {
     ++refused_;

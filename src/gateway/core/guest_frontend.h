@@ -30,7 +30,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void reassign(const GuestSpec& spec, const Assignment& assignment);
   void on_cluster_deadline(Duration deadline);
 
-  void submit(const ClientInput& input, Await await, Respond respond, Arrival arrival);
+  void submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival);
   void withdraw(const Withdrawal& withdrawal) { pending_.withdraw(withdrawal); }
   // Of a request that the gateway had no time for.
   void count_refusal();

@@ -45,7 +45,6 @@ Result<Wishes> read_wishes(ByteView headers, Bytes& scratch) {
 constexpr uint64_t kNoToken = 2;
 
 // It only tells apart tokens that some gateway has accepted, so a short one will do.
-uint64_t mark_of(const std::string& token_hash) { return checksum(token_hash) | 1; }
 
 // For Arrival::token. Empty if the caller may not call the guest.
 std::optional<uint64_t> check_token(const GuestSpec& spec, ByteView headers) {
@@ -58,7 +57,7 @@ std::optional<uint64_t> check_token(const GuestSpec& spec, ByteView headers) {
         return hash.size() == known.size() &&
                CRYPTO_memcmp(hash.data(), known.data(), hash.size()) == 0;
       });
-  return is_known ? std::optional(mark_of(hash)) : std::nullopt;
+  return is_known ? std::optional(mark_of_token(hash)) : std::nullopt;
 }
 
 // The token was for the gateway. Passed on, it would be written to three hosts' logs.
@@ -119,7 +118,7 @@ Route route_and_join(const Directory& directory, const Request& request,
 
 bool accepts_token(const GuestSpec& spec, uint64_t token) {
   return spec.caller_token_hash.empty() ||
-         std::ranges::count(caller_token_hashes(spec), token, mark_of) > 0;
+         std::ranges::count(caller_token_hashes(spec), token, mark_of_token) > 0;
 }
 
 void Caller::operator()(const gateway::Answer& answer) const {

@@ -290,6 +290,7 @@ ExportedCore Engine::export_core() {
                     .last_call = plain_.calls.last_number(),
                     .orphaned_calls = plain_.orphaned_calls};
   if (plain_.halt) core.halt_reason = plain_.halt->payload.view();
+  core.checked_tokens = plain_.checked_tokens.value;
   core.requests.forget_clients();
   RandomStreams streams = streams_;
   core.streams = streams.export_begun_work(process().now());
@@ -393,6 +394,7 @@ Bytes Engine::core_from(ExportedCore exported, KeyTable::State keys, Format form
                       .crashed = exported.crashed,
                       .has_orphans = exported.has_orphans,
                       .orphaned_calls = exported.orphaned_calls}};
+  core.plain.checked_tokens.value = std::move(exported.checked_tokens);
   if (exported.halt_reason) {
     core.plain.halt = {.kind = OutputKind::kHalt, .payload = SharedBytes(*exported.halt_reason)};
   }
@@ -619,12 +621,11 @@ void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
 }
 
 void Engine::note_checked_token(ByteView hash) {
-  constexpr size_t kMostTokens = 8;
-  constexpr size_t kHashSize = 32;
   std::vector<Bytes>& tokens = plain_.checked_tokens.value;
-  if (hash.size() != kHashSize || format_ < Format::kThird || std::ranges::count(tokens, hash) > 0)
+  if (hash.size() != kTokenHashSize || format_ < Format::kThird ||
+      std::ranges::count(tokens, hash) > 0)
     return;
-  if (tokens.size() == kMostTokens) tokens.erase(tokens.begin());
+  if (tokens.size() == kMaxCheckedTokens) tokens.erase(tokens.begin());
   tokens.emplace_back(hash);
 }
 

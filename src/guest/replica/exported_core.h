@@ -18,6 +18,9 @@ constexpr Index kImportedBatch = 0;
 // Twice the calls that may be open, since a restored guest may be backed up before it repeats its
 // own.
 constexpr size_t kMaxInterrupted = 512;
+// The hashes of callers' tokens that a replica remembers: see CheckedKey.
+constexpr size_t kMaxCheckedTokens = 8;
+constexpr size_t kTokenHashSize = 32;
 
 struct ExportedCore {
   Bytes process;  // From Process::export_state().
@@ -35,8 +38,9 @@ struct ExportedCore {
   uint64_t last_call = 0;
   uint64_t orphaned_calls = 0;
   RandomStreams::Exported streams;  // It lists the open calls too.
-  // A part of its own in a backup, and only from Format::kThird on.
+  // Each is a part of its own in a backup, and only from Format::kThird on.
   std::vector<RandomStreams::Interrupted> interrupted;
+  std::vector<Bytes> checked_tokens;
 
   TERCET_FIELDS(process, was_ready, halt_reason, key_seed, forgotten, requests, crashed,
                 has_orphans, batches, last_call, orphaned_calls, streams)

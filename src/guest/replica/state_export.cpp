@@ -51,8 +51,9 @@ struct ExportedRun {
 };
 
 // The core comes last, so a state that is cut off has none. Runs and then keys come oldest first.
-using ExportedPart = std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore,
-                                  ExportedRun, std::vector<RandomStreams::Interrupted>>;
+using ExportedPart =
+    std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
+                 std::vector<RandomStreams::Interrupted>, std::vector<Bytes>>;
 
 class ExportWriter {
  public:
@@ -239,12 +240,22 @@ class ExportReader {
     return {};
   }
 
+  Result<> add(std::vector<Bytes> tokens) {
+    const auto is_hash = [](const Bytes& hash) { return hash.size() == kTokenHashSize; };
+    if (tokens.size() > kMaxCheckedTokens || !std::ranges::all_of(tokens, is_hash)) {
+      return fail("its callers' tokens are malformed");
+    }
+    checked_tokens_ = std::move(tokens);
+    return {};
+  }
+
   // `size` is that of its part.
   Result<Bytes> finish(ExportedCore core, size_t size) {
     TERCET_TRY(check(core));
     TERCET_TRY(
         check_room(size + kWeightOfAnItem * (core.streams.waiting.size() + core.batches.size())));
     core.interrupted = std::move(interrupted_);
+    core.checked_tokens = std::move(checked_tokens_);
     auto process = guest::Process::import_state(core.process, spec_);
     TERCET_TRY(process);
     core.process = std::move(*process);
@@ -281,6 +292,7 @@ class ExportReader {
   Memories& memories_;
   KeyTable keys_;
   std::vector<RandomStreams::Interrupted> interrupted_;
+  std::vector<Bytes> checked_tokens_;
   size_t file_pages_ = 0;
   size_t runs_ = 0;
   bool has_keys_ = false;
@@ -296,6 +308,7 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool
   writer.add_pages(*memories.files, true, [&](size_t page) { return volume.is_in_use(page); });
   writer.add_keys(engine.keys(), engine.supervisor().process().now());
   if (!core.interrupted.empty()) writer.add(core.interrupted);
+  if (!core.checked_tokens.empty()) writer.add(core.checked_tokens);
   writer.add(std::move(core));
   return std::move(writer).finish();
 }
@@ -322,6 +335,8 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(*run));
     } else if (auto* calls = std::get_if<std::vector<RandomStreams::Interrupted>>(&*part)) {
       TERCET_TRY(reader.add(std::move(*calls)));
+    } else if (auto* tokens = std::get_if<std::vector<Bytes>>(&*part)) {
+      TERCET_TRY(reader.add(std::move(*tokens)));
     } else if (frames.at_end()) {
       return reader.finish(std::get<ExportedCore>(std::move(*part)), size);
     } else {

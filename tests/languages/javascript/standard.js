@@ -369,7 +369,7 @@ export const cases = {
 
   patterns: () => [/^[A-Z]{3}$/iu.test("EUR"), /[^A-Z]/iu.test("EUR"), "DE89 3704".replace(/[^A-Z0-9]/giu, ""), [.../x(a*)?/.exec("x")]],
 
-  dates: () => ["2026-12-31T23:59:59.999999Z", "Wed, 06 Jan 2027 05:15:30 EST", "2024-02-29 23:59:59Z"].map((text) => new Date(text).toISOString()),
+  dates: () => ["2026-12-31T23:59:59.999999Z", "Wed, 06 Jan 2027 05:15:30 EST", "2024-02-29 23:59:59Z", "2024-02-29 10:20:30-05:00", "2024-02-29 10:20:30.5-0500", "2024-02-29 10:20:30-05"].map((text) => new Date(text).toISOString()),
 
   shortestNumbers: () => [0.0000363297885749489, ...times(2000, () => below(1 << 24) / (1 + below(1 << 24)) / 10 ** below(8))].map(String),
 

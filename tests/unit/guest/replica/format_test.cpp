@@ -80,6 +80,14 @@ TEST(CallersToken, ARepeatGetsItsReplyThoughTheCheckHasBeenTurnedOnOrOff) {
   EXPECT_EQ(driver.ask(bearing("theirs", "before")).status, 422);
 }
 
+TEST(CallersToken, ARestoredGuestKnowsWhichWereChecked) {
+  Driver driver("puppet", spec_of(Format::kThird));
+  driver.ask(checked("ours", "key"));
+  Driver copy("puppet", spec_of(Format::kThird), driver.replica().export_state().value());
+  EXPECT_TRUE(copy.ask(bearing("ours", "key")).replayed);
+  EXPECT_EQ(copy.ask(bearing("theirs", "key")).status, 422);
+}
+
 TEST(CallersToken, IsNotComparedIfItsHeaderIsIgnored) {
   GuestSpec spec = spec_of(Format::kThird);
   spec.ignored_headers = {"Authorization"};
