@@ -270,3 +270,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.
 - [Two gaps in the mend of the callers' token](checked-tokens-were-forgotten.md): a backup, and a gateway that is behind.
 - [JavaScript misread a time west of Greenwich](javascript-misreads-a-western-time.md): a minus that was skipped.
+- [Two more gaps in the mend of held guests](restored-held-guest-never-answers.md): requests that were held back, and credentials that had changed.

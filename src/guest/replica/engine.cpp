@@ -217,8 +217,10 @@ bool Engine::has_input_in_time() const {
          inbox_.next_time() <= std::max(process().deadline(), plain_.resumed_at);
 }
 
+// A halted guest draws no bytes, and must have a request in hand when its dismissal comes.
 bool Engine::takes_requests() const {
-  return process().takes_requests() && !streams_.holds_requests_back();
+  return process().takes_requests() &&
+         (!streams_.holds_requests_back() || (is_halted() && format_ >= Format::kThird));
 }
 
 // A guest that has no use for a request may need the result that is queued behind one.
@@ -616,8 +618,20 @@ void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
     if (key && !kept_.is_promised(key) &&
         settle_by_key(id, *key, encoded.view(), /*is_judged=*/true, now))
       continue;
-    send(id, key && kept_.promise(*key) ? problem::kKept : problem::kHalted, now);
+    send(id, key && promise_kept(*key, encoded.view()) ? problem::kKept : problem::kHalted, now);
   }
+}
+
+// As KeptRequests::promise(), under any form that the caller's credentials may have had.
+bool Engine::promise_kept(Key key, ByteView encoded) {
+  if (kept_.promise(key)) return true;
+  const auto input = std::get<ClientInput>(Decoder(encoded).take<Input>());
+  for (const uint64_t credentials :
+       key_hasher_.former_credentials(input, plain_.checked_tokens.value)) {
+    key.credentials = credentials;
+    if (kept_.promise(key)) return true;
+  }
+  return false;
 }
 
 void Engine::note_checked_token(ByteView hash) {

@@ -147,6 +147,7 @@ class Engine final : private Supervisor::Effects {
   void take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                     VirtualTime now);
   void take_kept(VirtualTime now);
+  bool promise_kept(Key key, ByteView encoded);
   void dismiss(InputId first, InputId last, VirtualTime now);
   void take_result(const CallResult& result, InputId id, SharedBytes encoded, VirtualTime now);
   RandomStreams::Likeness likeness_of(const Request& call) const;

@@ -1,5 +1,6 @@
 // What becomes of the requests that find a guest held.
 #include "common/base/codec.h"
+#include "common/model/checked_key.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {
@@ -147,6 +148,23 @@ TEST_F(Held, AfterARestoreItsKeptRequestsDoNotWaitForEachOthersCalls) {
   ASSERT_EQ(copy.upgrade(third(), /*force=*/true), "");
   copy.run_for(100ms);
   EXPECT_EQ(copy.outputs_of(OutputKind::kCall).size(), 5);
+}
+
+TEST_F(Held, ARepeatGets409ThoughTheCheckOfItsTokenHasBeenTurnedOn) {
+  driver.send({.target = "/count", .key = "saved", .headers = "Authorization: Bearer ours\r\n"});
+  EXPECT_EQ(status_of({.target = "/count", .key = CheckedKey::join("saved", "ours")}), 409);
+}
+
+TEST_F(Held, ARestoredGuestThatHaltsWithAnInheritedCallOpenRefusesAtOnce) {
+  Driver original("puppet", third());
+  original.send({"/trap", "after a call"});
+  Driver copy("puppet", third(), original.replica().export_state().value());
+  copy.run_for(10ms);
+  ASSERT_EQ(copy.replica().lifecycle(), Lifecycle::kHalted);
+  const InputId id = copy.send({"/count"});
+  copy.deliver(Dismissal{id});
+  copy.run_for(10ms);
+  EXPECT_EQ(copy.reply_to(id).value().status, 503);
 }
 
 }  // namespace
