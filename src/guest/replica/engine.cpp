@@ -217,8 +217,10 @@ bool Engine::has_input_in_time() const {
          inbox_.next_time() <= std::max(process().deadline(), plain_.resumed_at);
 }
 
+// A halted guest draws no bytes, and must have a request in hand when its dismissal comes.
 bool Engine::takes_requests() const {
-  return process().takes_requests() && !streams_.holds_requests_back();
+  return process().takes_requests() &&
+         (!streams_.holds_requests_back() || (is_halted() && format_ >= Format::kThird));
 }
 
 // A guest that has no use for a request may need the result that is queued behind one.
@@ -290,6 +292,7 @@ ExportedCore Engine::export_core() {
                     .last_call = plain_.calls.last_number(),
                     .orphaned_calls = plain_.orphaned_calls};
   if (plain_.halt) core.halt_reason = plain_.halt->payload.view();
+  core.checked_tokens = plain_.checked_tokens.value;
   core.requests.forget_clients();
   RandomStreams streams = streams_;
   core.streams = streams.export_begun_work(process().now());
@@ -393,6 +396,7 @@ Bytes Engine::core_from(ExportedCore exported, KeyTable::State keys, Format form
                       .crashed = exported.crashed,
                       .has_orphans = exported.has_orphans,
                       .orphaned_calls = exported.orphaned_calls}};
+  core.plain.checked_tokens.value = std::move(exported.checked_tokens);
   if (exported.halt_reason) {
     core.plain.halt = {.kind = OutputKind::kHalt, .payload = SharedBytes(*exported.halt_reason)};
   }
@@ -614,17 +618,28 @@ void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
     if (key && !kept_.is_promised(key) &&
         settle_by_key(id, *key, encoded.view(), /*is_judged=*/true, now))
       continue;
-    send(id, key && kept_.promise(*key) ? problem::kKept : problem::kHalted, now);
+    send(id, key && promise_kept(*key, encoded.view()) ? problem::kKept : problem::kHalted, now);
   }
 }
 
+// As KeptRequests::promise(), under any form that the caller's credentials may have had.
+bool Engine::promise_kept(Key key, ByteView encoded) {
+  if (kept_.promise(key)) return true;
+  const auto input = std::get<ClientInput>(Decoder(encoded).take<Input>());
+  for (const uint64_t credentials :
+       key_hasher_.former_credentials(input, plain_.checked_tokens.value)) {
+    key.credentials = credentials;
+    if (kept_.promise(key)) return true;
+  }
+  return false;
+}
+
 void Engine::note_checked_token(ByteView hash) {
-  constexpr size_t kMostTokens = 8;
-  constexpr size_t kHashSize = 32;
   std::vector<Bytes>& tokens = plain_.checked_tokens.value;
-  if (hash.size() != kHashSize || format_ < Format::kThird || std::ranges::count(tokens, hash) > 0)
+  if (hash.size() != kTokenHashSize || format_ < Format::kThird ||
+      std::ranges::count(tokens, hash) > 0)
     return;
-  if (tokens.size() == kMostTokens) tokens.erase(tokens.begin());
+  if (tokens.size() == kMaxCheckedTokens) tokens.erase(tokens.begin());
   tokens.emplace_back(hash);
 }
 
