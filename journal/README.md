@@ -268,3 +268,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
 - [Four bugs in the mends of held and restored guests](held-and-restored-guests.md): a repeat that was none, and dismissals that came late.
 - [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.
+- [The name of a stopped guest with one replica was never held](stopped-single-guest-confirms-payments.md)
+- [Under an old etcd, an upgrade took a guest back to an older format](old-etcd-lowers-a-guests-format.md)

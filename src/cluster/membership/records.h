@@ -193,8 +193,9 @@ struct QuotaRecord : Quota {};
 struct HeldNameRecord {
   std::string tenant;
   std::vector<HostId> unheard;  // Its last guest's seats, until too few may still run it.
+  bool one_is_enough = false;   // That guest had a single seat.
 
-  TERCET_FIELDS(tenant, unheard)
+  TERCET_FIELDS(tenant, unheard, one_is_enough)
 };
 
 // Both exist for each record above. Parsing refuses a format that this program

@@ -36,6 +36,11 @@ void FormatRaiser::raise_now() {
   if (number_of(state_.format()) >= context_.formats.newest) return;
   next_look_ = context_.loop.now() + timings::kFormatLook;
   const Format known = newest_known_to_all();
+  if (const Format in_use = newest_in_a_log(); in_use > std::max(known, state_.format())) {
+    context_.log(
+        fmt::format("a guest's log is of format {}, which etcd had forgotten", number_of(in_use)));
+    return state_.set_format(in_use);
+  }
   if (known <= state_.format()) return;
   context_.log(fmt::format("every node knows format {}, so the cluster uses it", number_of(known)));
   state_.set_format(known);
@@ -51,6 +56,16 @@ Format FormatRaiser::newest_known_to_all() const {
     }
   }
   return Format{newest};
+}
+
+// An old copy of etcd may list a node that was retired before the format rose. A gateway has
+// checked each entry of the log that it reports on, so no host can make this up.
+Format FormatRaiser::newest_in_a_log() const {
+  Format newest = Format::kFirst;
+  for (const auto& [id, guest] : state_.guests()) {
+    if (guest.report) newest = std::max(newest, guest.report->format);
+  }
+  return std::min(newest, Format{context_.formats.newest});
 }
 
 // One at a time, since each then writes a snapshot.

@@ -18,6 +18,7 @@ class FormatRaiser {
  private:
   bool may_await_old_hosts() const;
   Format newest_known_to_all() const;
+  Format newest_in_a_log() const;
   void raise_one_guest();
 
   const cluster::Context& context_;

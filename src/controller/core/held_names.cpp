@@ -22,14 +22,16 @@ HeldNames::HeldNames(const Context& context, const Mirror& mirror, CommitChain& 
 void HeldNames::enter(const std::string& name, const HeldNameRecord& record) {
   const Tenant& tenant = record.tenant;
   unheard_.erase(name);
-  if (record.unheard.size() >= kQuorum) unheard_[name] = {record.unheard, context_.loop.now()};
+  const size_t enough = record.one_is_enough ? 1 : kQuorum;
+  if (record.unheard.size() >= enough)
+    unheard_[name] = {record.unheard, enough, context_.loop.now()};
   if (const auto old = by_name_.extract(name)) holds_.erase(old.mapped());
   by_name_[name] = holds_.insert({tenant, context_.loop.now() + timings::kNameHold, name}).first;
 }
 
 void HeldNames::hold(const Guest& guest) {
   const Tenant& tenant = guest.tenant();
-  HeldNameRecord record{tenant};
+  HeldNameRecord record{.tenant = tenant, .one_is_enough = guest.assignment().seats.size() == 1};
   for (const HostId& seat : guest.assignment().seat_hosts()) {
     if (!guest.assignment().fresh && !guest.has_forgotten(seat)) record.unheard.push_back(seat);
   }
@@ -69,7 +71,7 @@ std::vector<HostId> HeldNames::may_still_serve_on(const std::string& name) const
   }
   std::vector<HostId> silent = found->second.seats;
   std::erase_if(silent, [&](const HostId& seat) { return !is_silent(Role::kHost, seat.value); });
-  return silent.size() >= kQuorum ? silent : std::vector<HostId>();
+  return silent.size() >= found->second.enough ? silent : std::vector<HostId>();
 }
 
 // A host that is still up so long after the stop has followed etcd past it.
@@ -82,7 +84,7 @@ void HeldNames::forget_those_who_heard() {
       return host.incarnation == 0 ||
              (host.liveness == Liveness::kUp && host.heard_at > since + 2 * timings::kMaxEtcdLag);
     });
-    if (unheard.seats.size() >= kQuorum) continue;
+    if (unheard.seats.size() >= unheard.enough) continue;
     const HeldNameRecord record{by_name_.at(name)->tenant};
     chain_.append({{keys::kHeldNames + name, print_record(record)}});
     unheard_.erase(at);

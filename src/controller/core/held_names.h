@@ -43,6 +43,7 @@ class HeldNames {
 
   struct Unheard {
     std::vector<HostId> seats;
+    size_t enough = kQuorum;  // To serve.
     RealTime since;
   };
 

@@ -112,7 +112,8 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   // A copy of etcd may be older than the guest's log.
   const uint64_t reported = guest->report ? guest->report->upgrade.number : 0;
   spec.upgrade->to.number = std::max({record.upgraded.number, spec.revision, reported}) + 1;
-  spec.upgrade->to.format = state_.format();
+  spec.upgrade->to.format =
+      std::max(state_.format(), guest->report ? guest->report->format : Format::kFirst);
   spec.upgrade->nonce = nonce_of(order);
   if (!spec.first_revision) spec.first_revision = revision_of(spec);
   record.upgrade_id = order.id;

@@ -33,6 +33,23 @@ class LaterSettings : public Stage {
   uint64_t revision() { return record("shop").spec.revision; }
 };
 
+class LaterFormat : public Stage {};
+
+TEST_F(LaterFormat, IsTakenFromAGuestsLogThoughEtcdListsAnOldHost) {
+  formats_of_hosts.newest = number_of(Format::kSecond);
+  start_cluster(1, 1, 1);
+  formats_of_hosts = known_formats();
+  for (const char* host : {"h2", "h3", "h4"}) start_host(host);
+  wait(2s);
+  ASSERT_TRUE(deploy("shop", {{"h2"}, {"h3"}, {"h4"}}));
+  kill("h1");
+  wait(3s);
+  ASSERT_EQ(record("shop").assignment.format, Format::kSecond);
+  format_of_logs = Format::kThird;
+  wait(3s);
+  EXPECT_EQ(record("shop").assignment.format, Format::kThird);
+}
+
 TEST_F(LaterSettings, AreTakenFromOneSeatUnderAWholeSeal) {
   ReplicaConfig config = hosts.at("h1").configs.at(0);
   upgrade(config.spec);

@@ -177,6 +177,14 @@ TEST_F(AStoppedGuest, GivesUpItsNameIfOnlyOneSeatIsSilent) {
   EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
 }
 
+TEST_F(AStoppedGuest, WithASingleSeatKeepsItsNameWhileThatMayNotHaveHeard) {
+  ASSERT_EQ(refusal_of({.name = "solo", .timing = {.rule = TimingRule::kNone}}, false), "");
+  freeze({record("solo").assignment.seats.at(0).host.value.c_str()});
+  ASSERT_TRUE(stop("solo"));
+  wait(2s);
+  EXPECT_THAT(refusal_of({.name = "solo"}, false), HasSubstr("may still serve"));
+}
+
 TEST_F(AStoppedGuest, GivesUpItsNameIfEveryGatewayIsHeard) {
   for (const char* host : {"h1", "h2"}) kill(host);
   ASSERT_TRUE(stop("shop"));

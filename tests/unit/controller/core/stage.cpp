@@ -32,8 +32,10 @@ void Stage::start_host(const std::string& id, uint32_t slots, const std::string&
   self.mips = mips_of_hosts;
   self.memory_mib = memory_of_hosts;
   referee_.add_host(id, machine, slots);
+  cluster::Context context = host.context();
+  context.formats = formats_of_hosts;
   host.agent.emplace(
-      host.context(), self,
+      context, self,
       [&host](const auto& configs, const auto& tombstones) {
         host.configs = configs;
         ++host.updates;
@@ -165,6 +167,7 @@ void Stage::play_gateway(Gateway& gateway) {
     report.straggler_debt = straggler_debts[guest];
     report.counters.rebuilds += last.wants_swap && !assignment.learner;
     report.upgrade = upgrade_outcomes[guest];
+    report.format = format_of_logs;
     report.settled_upgrade = settled_upgrade;
     report.format = last.format;
     report.saved = last.saved;

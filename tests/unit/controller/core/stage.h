@@ -122,6 +122,8 @@ class Stage : public testing::Test {
   std::map<GuestId, UpgradeOutcome> upgrade_outcomes;
   std::map<GuestId, uint16_t> snapshot_mib;
   uint64_t settled_upgrade = 0;
+  FormatRange formats_of_hosts = known_formats();
+  Format format_of_logs = Format::kFirst;
   uint32_t mips_of_hosts = 0;  // Their budgets.
   uint32_t memory_of_hosts = 0;
   bool swaps_held = false;       // Learners never become ready.

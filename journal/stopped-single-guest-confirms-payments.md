@@ -1,0 +1,11 @@
+# The name of a stopped guest with one replica was never held
+
+Script: `stopped-single-guest-confirms-payments`. Found by: a tester of [the mend for three](stopped-guest-confirms-payments.md).
+
+**How it showed.** The same scene with `--timing none`. Two guests served under one name, and of 7 confirmed payments the second had 2.
+
+**Cause.** The name was held only while two seats were silent, and such a guest serves on one.
+
+**Mended.** The name's record says so, and then one silent seat holds it.
+
+**Test.** `AStoppedGuest.WithASingleSeatKeepsItsNameWhileThatMayNotHaveHeard` in `unit.controller`. **Cost.** One more field in that record, which an older controller ignores.
