@@ -326,3 +326,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Two gaps in the mend of the callers' token](checked-tokens-were-forgotten.md): a backup, and a gateway that is behind.
 - [JavaScript misread a time west of Greenwich](javascript-misreads-a-western-time.md): a minus that was skipped.
 - [Two more gaps in the mend of held guests](restored-held-guest-never-answers.md): requests that were held back, and credentials that had changed.
+- [The name of a stopped guest with one replica was never held](stopped-single-guest-confirms-payments.md)
+- [Under an old etcd, an upgrade took a guest back to an older format](old-etcd-lowers-a-guests-format.md)
