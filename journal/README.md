@@ -294,37 +294,3 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 - [Four of the simulator's own checks failed a few seeds](simulator-checks-that-were-wrong.md)
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
-- [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU.
-- [What the mends of calls broke](what-the-mends-of-calls-broke.md): four faults that were found within the hour, and never released.
-- [A snapshot that was moved aside](a-snapshot-that-was-moved-aside.md): its host went on writing to it.
-- [Rot under a paused guest](rot-under-a-paused-guest.md): it waited for a snapshot, which waited for a seat, which waited for it.
-- [One slow sync threw away a ready standby](one-slow-sync-drops-the-standby.md)
-- [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
-- [A branch that carries 256 values cost one instruction](a-wide-branch-outruns-its-clock.md): moved values are now counted.
-- [Settings that came back too freely](settings-that-came-back-too-freely.md): two faults in the first mend of an old etcd's upgrades.
-- [A host that kept diverging was never replaced](a-host-that-kept-diverging.md): each relapse was forgotten once the seat was back.
-- [An epoch that was given out twice let a host forge an entry](one-header-signed-twice.md): Poly1305's key could be used twice.
-- [Outputs stop while a replica is down and an input waits (open)](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
-- [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2.
-- [A host that kept diverging was never replaced](a-host-that-kept-diverging.md): each relapse was forgotten once the seat was back.
-- [An epoch that was given out twice let a host forge an entry](one-header-signed-twice.md): Poly1305's key could be used twice.
-- [Outputs stop while a replica is down and an input waits (open)](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
-- [One slow sync threw away a ready standby](one-slow-sync-drops-the-standby.md)
-- [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
-- [A branch that carries 256 values cost one instruction](a-wide-branch-outruns-its-clock.md): moved values are now counted.
-- [A restored request that computed for long lost its keys](restore-charges-a-busy-request-twice.md): a gap in the mend before.
-- [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
-- [A host that kept diverging was never replaced](a-host-that-kept-diverging.md): each relapse was forgotten once the seat was back.
-- [An epoch that was given out twice let a host forge an entry](one-header-signed-twice.md): Poly1305's key could be used twice.
-- [Outputs stop while a replica is down and an input waits (open)](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
-- [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
-- [A stopped guest's name was free again after ten seconds](stopped-name-is-free-after-ten-seconds.md)
-- [A restore after a refused rebuild began in the first format](restore-after-a-refused-rebuild.md)
-- [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
-- [Four bugs in the mends of held and restored guests](held-and-restored-guests.md): a repeat that was none, and dismissals that came late.
-- [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.
-- [Two gaps in the mend of the callers' token](checked-tokens-were-forgotten.md): a backup, and a gateway that is behind.
-- [JavaScript misread a time west of Greenwich](javascript-misreads-a-western-time.md): a minus that was skipped.
-- [Two more gaps in the mend of held guests](restored-held-guest-never-answers.md): requests that were held back, and credentials that had changed.
-- [The name of a stopped guest with one replica was never held](stopped-single-guest-confirms-payments.md)
-- [Under an old etcd, an upgrade took a guest back to an older format](old-etcd-lowers-a-guests-format.md)

@@ -167,9 +167,8 @@ void Stage::play_gateway(Gateway& gateway) {
     report.straggler_debt = straggler_debts[guest];
     report.counters.rebuilds += last.wants_swap && !assignment.learner;
     report.upgrade = upgrade_outcomes[guest];
-    report.format = format_of_logs;
     report.settled_upgrade = settled_upgrade;
-    report.format = last.format;
+    report.format = std::max(last.format, format_of_logs);
     report.saved = last.saved;
     gateway.reports[guest] = report;
     if (encode(report) != encode(last)) gateway.agent->report(report);
