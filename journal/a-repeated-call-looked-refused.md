@@ -14,3 +14,4 @@ It also leaves `Idempotent-Replayed` out of such a result, since the guest repea
 **The tests.** `OutboundCallerTest.ACallThatMayHaveBeenSentIsRepeatedUntilItsServerSaysHowItEnded`, `OutboundCallerTest.IfItNeverDoesTheOutcomeIsUnknown`, and `test_a_card_is_not_declined_because_the_bank_is_still_at_work_on_the_first_sending` on real processes.
 
 **The cost.** If one of those statuses is the true and lasting answer to a call that was open at a change of gateway, the guest hears of it only as status 0, at the call's timeout. The two cannot be told apart, unless the server marks its replays with `Idempotent-Replayed`, as Tercet and Stripe do.
+`test_a_call_that_is_open_at_a_move_gets_its_true_409` in `test_open_calls.py` shows it, and is expected to fail.

@@ -22,5 +22,6 @@ A first trial raced every seat after 0.7 s. It built needless replicas when a ga
 **Tests.** `OneLiar.CannotPause*` and `OneLiar.GainsNoTimeByVotingForAnInstant`.
 
 **The cost.** An honest seat that takes longer than its limit to catch up now has a learner built beside it, and shows as `stalled` meanwhile. A liar that is chosen to replace a dead seat still costs one pause of 15 s or more.
+`OneLiar.OpenBugPausesAGuestForLongerThanPromisedAsItsLearner` shows that pause, and expects the promise to fail.
 
 **What is left**, by reading and with no test. A lying standby can stay unready for ever. A liar that answers a new gateway late, gives no log and then claims to catch up can stretch that failover to about 2.8 s.

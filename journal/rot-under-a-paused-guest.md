@@ -17,6 +17,7 @@ A seat was lost with no host free. A bit then rotted in each of the other two sn
 When a replica has run and no snapshot has followed for 38 s, its host compares the snapshot with the replica, page by page, and keeps in memory the file's version of each page that differs. From then on any page can be put back.
 
 Rot that comes before those copies are made lasts until the pause ends, and is the one damaged seat that the guest can bear. To mend that too, the two replicas would have to take a snapshot where they stand, at an entry that is no checkpoint. That was not built.
+`sim.open-bug.rot-as-a-pause-begins` shows it, in 5 seeds of 10, and is expected to fail.
 
 ## The test
 

@@ -183,6 +183,29 @@ uint64_t rot_in_a_pause(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
+uint64_t rot_as_a_pause_begins(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = 3;
+  setup.fleet.gateway.checkpoint_ages = {};
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  warm_up(run);
+  come_to_rest(run);
+  send_burst(run, 5, 30ms);
+  run.await("the clients", 10s, [&] { return run.clients.idle(); });
+  const std::vector<Machine*> seats = seats_of(run, guest);
+  nemesis.cut_power(*seats[0], kForGood);
+  run.pass(3s);
+  // In the seeds where two seats cannot decide these, no checkpoint follows.
+  send_burst(run, 3, 100ms);
+  run.pass(1s);
+  rot_snapshot(run, *seats[1]);
+  run.pass(2 * kTimeToMend);
+  check_files(run, *seats[1], guest);
+  return conclude(run, nemesis);
+}
+
 uint64_t restores_fail(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_setup_of_one_guest(seed));
   Nemesis nemesis(run);

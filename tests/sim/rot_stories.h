@@ -13,6 +13,9 @@ uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing);
 // A seat is lost with no host to spare, or all gateways are. The other seats' snapshots rot in turn
 // meanwhile, and no new one can be taken.
 uint64_t rot_in_a_pause(uint64_t seed, bool tracing);
+// A seat is lost with no host to spare, and just after another seat's snapshot rots, with the
+// pages that the guest has changed since.
+uint64_t rot_as_a_pause_begins(uint64_t seed, bool tracing);
 // Every machine restarts, and for a while no host can restore its snapshot, which is sound.
 uint64_t restores_fail(uint64_t seed, bool tracing);
 // A seat is lost, and a broken host supplies a state that collides under the hash of old formats.

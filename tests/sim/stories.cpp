@@ -478,6 +478,7 @@ constexpr std::array kStories = {
     Story{"rot-in-turn", 0, rot_in_turn},
     Story{"rot-meets-a-transfer", 0, rot_meets_a_transfer},
     Story{"rot-in-a-pause", 0, rot_in_a_pause},
+    Story{"rot-as-a-pause-begins", 0, rot_as_a_pause_begins},
     Story{"restores-fail", 0, restores_fail},
     Story{"false-pages", 0, false_pages},
     Story{"forged-state", 0, forged_state},

@@ -1,4 +1,6 @@
 // A whole sequencer, whose seat a says whatever a test likes. The other hosts are honest.
+#include <gtest/gtest-spi.h>
+
 #include "fixture.h"
 #include "protocol/sequencer/sequencer.h"
 
@@ -261,6 +263,20 @@ TEST_F(OneLiar, CannotPauseAGuestForEverAsItsLearner) {
   const Duration borne = claim_work("d", 10min);
   EXPECT_GT(borne, 10s);
   EXPECT_LT(borne, 20s);
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_F(OneLiar, OpenBugPausesAGuestForLongerThanPromisedAsItsLearner) {
+  constexpr Duration kLongestPause = 2s;
+  recover_with({"a", "b", "c"});
+  sequencer.on_link_lost(member("a"), now);
+  assignment.learner = {member("d"), {"a"}, ++assignment.version};
+  sequencer.reassign(assignment, now);
+  poll();
+  say("d", intact_log(0));
+  const Duration pause = claim_work("d", 10min);
+  ASSERT_EQ(state_of("d"), ReplicaState::kStalled);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(pause, kLongestPause), "kLongestPause");
 }
 
 }  // namespace
