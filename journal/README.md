@@ -173,6 +173,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A guest that is down to two seats cannot be backed up](no-backup-with-a-seat-down.md), while an input waits.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU.
 - [Limits that stand](limits-that-stand.md): a key through one host, a concurrent server that is held, and others that were known before.
+- [The stronger hash slows a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): a cost of a mend.
 
 ### Mended in part
 
@@ -219,6 +220,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A forged backup took far more memory than it counted for](forged-backup-outgrows-its-room.md): the core is weighed against the guest.
 - [A restore was unpacked before its quota](a-restore-was-unpacked-before-its-quota.md): 5 MiB took 3 GiB.
 - [A stopped guest's name was free again after ten seconds](stopped-name-is-free-after-ten-seconds.md)
+- [Two more gaps in the mend of held guests](restored-held-guest-never-answers.md): requests that were held back, and credentials that had changed.
 
 ### A guest's calls
 
@@ -239,6 +241,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
 - [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
 - [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.
+- [JavaScript misread a time west of Greenwich](javascript-misreads-a-western-time.md): a minus that was skipped.
 
 ### An old or lost etcd
 
@@ -249,6 +252,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2.
 - [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)
 - [A restore after a refused rebuild began in the first format](restore-after-a-refused-rebuild.md)
+- [Under an old etcd, an upgrade took a guest back to an older format](old-etcd-lowers-a-guests-format.md)
 
 ### Gateways and proxies
 
@@ -267,6 +271,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Turning a callers' token on or off refused identical repeats](new-token-refuses-old-repeats.md): the credentials followed the settings.
 - [Repeating a failed overlap ended the token that was in use](repeated-overlap-ends-the-token.md)
 - [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
+- [Two gaps in the mend of the callers' token](checked-tokens-were-forgotten.md): a backup, and a gateway that is behind.
 
 ### Controllers and standbys
 
@@ -279,6 +284,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A standby was spent on a healthy seat](a-standby-was-spent-on-a-healthy-seat.md): a ready learner goes to the seat that is slow now.
 - [A paused host's seats were replaced too late](a-paused-hosts-seats-were-replaced-late.md): an idle seat has no lag, and a learner kept the next ones waiting.
 - [Standbys shut out new guests](standbys-shut-out-new-guests.md): room that no quota had counted.
+- [The name of a stopped guest with one replica was never held](stopped-single-guest-confirms-payments.md)
 
 ### Slips and speed
 

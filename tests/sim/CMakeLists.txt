@@ -42,6 +42,8 @@ foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forg
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfer --seeds 30)
+tercet_open_bug(key-behind-bodies "a key came through one host"
+                --story key-behind-bodies --first 7000001 --seeds 1)
 tercet_open_bug(false-pages "replies in spite of false pages" --story false-pages --seeds 4)
 add_test(NAME sim.long-pause COMMAND simulate --story long-pause --seeds 20)
 # In this seed the hosts recover just as a slip ends on the top rung.
