@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/model/problems.h"
+
 namespace tercet::sim {
 
 using gateway::Verdict;
@@ -169,15 +171,17 @@ void Clients::hear(Client& client, const gateway::Answer& answer) {
   if (on_answer) on_answer(errand, answer);
   const uint16_t status = answer.reply.response.status;
   if (status == 400 || status == 410) return hear_key_refused(client, status);
-  if (status == 409 || status == 503) {
-    history_of(client.guest).note_held(errand);
-    return try_again(client);
-  }
-  const bool saved = answer.verdict == Verdict::kReplied || answer.verdict == Verdict::kSaved;
+  const bool is_held = status == 409 || status == 503;
+  if (is_held) history_of(client.guest).note_held(errand);
+  // To say that an earlier try is kept is to promise its delivery, as a 202 does.
+  const bool saved = is_held
+                         ? answer.reply.response.body == problem::kKept.body
+                         : answer.verdict == Verdict::kReplied || answer.verdict == Verdict::kSaved;
   if (saved && !errand.acknowledged) {
     errand.acknowledged = scheduler_.now();
     on_acknowledged(client.guest, errand);
   }
+  if (is_held) return try_again(client);
   if (answer.verdict == Verdict::kReplied) {
     history_of(client.guest).note_reply(errand, answer.reply.response, scheduler_.now());
     finish(client);

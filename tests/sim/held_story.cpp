@@ -1,6 +1,7 @@
 #include "sim/held_story.h"
 
 #include "common/base/probe.h"
+#include "common/model/problems.h"
 #include "sim/scenes.h"
 
 namespace tercet::sim {
@@ -121,7 +122,7 @@ class Ordeal {
   void crash_after(Duration nap) { await_answer("the last reply", send_fatal_request(nap)); }
 
   // It says so, and a new request gets 503: neither a reply nor a 202. It gets 409 only if an
-  // earlier try went unanswered, and so may be kept.
+  // earlier try went unanswered, and is kept. That counts as an acknowledgement.
   void demand_that_it_is_held() {
     const Errand* probe = nullptr;
     bool is_refused = false;
@@ -132,8 +133,9 @@ class Ordeal {
     run_.clients.on_answer = [&](const Errand& errand, const gateway::Answer& answer) {
       if (&errand != probe) return;
       const bool is_reply = answer.verdict == gateway::Verdict::kReplied;
-      const uint16_t status = answer.reply.response.status;
-      const bool refuses = status == 503 || (status == 409 && errand.attempts_not_refused > 1);
+      const Response& response = answer.reply.response;
+      const bool is_kept = response.status == 409 && response.body == problem::kKept.body;
+      const bool refuses = response.status == 503 || (is_kept && errand.attempts_not_refused > 1);
       is_refused |= is_reply && refuses;
       if (answer.verdict == gateway::Verdict::kSaved || (is_reply && !refuses)) {
         run_.narration.violation("guest {} is held, and took {:x}", guest_, errand.order.token);
