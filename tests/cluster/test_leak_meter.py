@@ -30,9 +30,14 @@ class LeakMeter(ClusterTest):
         finally:
             self.cluster.send(signal.SIGCONT, "h1", "h2")
 
-    def lose_and_regain_the_quorum(self, name):
-        """That need not be a slip: the guest may be suspended, or still be stopped for the last loss."""
+    def lose_and_regain_the_quorum(self, name, must_slip):
+        """A later loss need not be a slip: the guest may be suspended, or still be stopped for the last."""
+        before = self.cluster.guest(name)["slips"]
+        if must_slip:
+            self.cluster.insist(name, "GET", "/")  # So every slip that was counted has ended.
         self.cluster.kill("h1", "h2")
+        if must_slip:
+            wait_until("it has slipped", lambda: self.cluster.guest(name)["slips"] > before)
         wait_until("both are down", lambda: sum(replica["state"] == "down"
                                                 for replica in self.cluster.guest(name)["replicas"]) >= 2)
         self.cluster.up()
@@ -87,14 +92,14 @@ class LeakMeter(ClusterTest):
     def test_the_operator_is_told_why_a_guest_is_suspended(self):
         """A refill of an hour leaves room for 19 slips beyond the budget."""
         url = self.deploy("shop", "probe", "--slip-burst=0", "--slip-refill=1h", "--gateway=g1")
-        for _ in range(40):  # A loss and a return are two slips.
+        for losses in range(40):  # A loss and a return are two slips.
             guest = self.cluster.guest("shop")
             owed = guest["slips"] + 1  # Its start is one too.
             self.assertEqual((guest["suspended"], guest["slips_left"]), (owed >= 19, 0), guest)
             self.assertEqual(math.ceil(guest["debt_s"] / 3600), owed)
             if guest["suspended"]:
                 break
-            self.lose_and_regain_the_quorum("shop")
+            self.lose_and_regain_the_quorum("shop", must_slip=losses == 0)
         self.assertTrue(guest["suspended"], guest)
         self.assertIn("refuses requests, because it is suspended", guest["reason"])
         self.assertRegex(self.cluster.run("status").stdout, r"shop .* suspended")
