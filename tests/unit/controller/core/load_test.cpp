@@ -66,6 +66,17 @@ TEST_F(AStorm, MovesOnlyTheSeatsThatGoDownThoughGatewaysFalter) {
     const std::optional<Learner> learner = record(name(n)).assignment.learner;
     EXPECT_EQ(learner ? learner->replaces : HostId{}, n < 6 ? host(1 + n / 2) : HostId{}) << n;
   }
+
+  swaps_held = false;
+  const auto have_moved = [&] {
+    for (int n = 0; n < 6; ++n) {
+      if (sits_on(name(n), host(1 + n / 2).value)) return false;
+    }
+    return true;
+  };
+  EXPECT_TRUE(eventually(have_moved, 300ms)) << "without waiting for the storm to end";
+  EXPECT_EQ(handovers(), 0u);
+  for (int n = 6; n < kGuests; ++n) EXPECT_TRUE(sits_on(name(n), host(1 + n / 2).value)) << n;
 }
 
 TEST_F(AStorm, DoesNotLeaveGuestsOnAGatewayThatIsCutOffFromHostsThatAreWell) {

@@ -177,6 +177,17 @@ TEST_F(AStoppedGuest, GivesUpItsNameIfOnlyOneSeatIsSilent) {
   EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
 }
 
+// A host that seems dead may only be cut off, together with the gateway.
+TEST_F(AStoppedGuest, KeepsItsNameIfOneSeatIsSilentAndOneIsDead) {
+  kill("h2");
+  freeze({"h1"});
+  ASSERT_TRUE(stop("shop"));
+  wait(2s);
+  EXPECT_THAT(refusal_of({.name = "shop"}, false), HasSubstr("h1 and h2"));
+  wait(70s);
+  EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
+}
+
 TEST_F(AStoppedGuest, WithASingleSeatKeepsItsNameWhileThatMayNotHaveHeard) {
   ASSERT_EQ(refusal_of({.name = "solo", .timing = {.rule = TimingRule::kNone}}, false), "");
   freeze({record("solo").assignment.seats.at(0).host.value.c_str()});
