@@ -55,10 +55,9 @@ void check_files(Simulation& run, const Machine& host, GuestId guest) {
   }
 }
 
-// Every page. Its seat counts as a damaged disk.
+// Every page.
 void rot_snapshot(Simulation& run, Machine& host) {
   run.narration.say("FAULT: all of the snapshot of {} rots", host.name);
-  run.custody.note_damage(host);
   for (const auto& [name, content] : host.disk.image()) {
     if (name.starts_with("snapshot-")) host.disk.rot(name, 2 * kPageSize, content.size());
   }
@@ -146,7 +145,11 @@ uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing) {
   const GuestId guest = run.census.guests().begin()->first;
   warm_up(run);
   come_to_rest(run);
-  for (Machine* host : seats_of(run, guest)) rot_snapshot(run, *host);
+  for (Machine* host : seats_of(run, guest)) {
+    // A standby takes its seat before the snapshots are mended, so no disk can be held to account.
+    if (Simulation::guests_are_large) run.custody.note_damage(*host);
+    rot_snapshot(run, *host);
+  }
   take_a_host_away(run, nemesis, guest);
   expect_replies(run, "replies from the new seats", 1s);
   run.pass(kTimeToMend);
@@ -174,6 +177,7 @@ uint64_t rot_in_a_pause(uint64_t seed, bool tracing) {
   }
   run.pass(run.random.spread(1s, kTimeToMend));
   for (Machine* host : {seats[1], seats[2]}) {
+    run.custody.note_damage(*host);
     rot_snapshot(run, *host);
     run.pass(kTimeToMend);
   }
