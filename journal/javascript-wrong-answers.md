@@ -21,5 +21,7 @@ That release still has the bug of `continue`, and takes "2024-00-10" for a date.
 
 **The tests.** Each has a case in `tests/languages/javascript/standard.js`, which is compared with Node. So are 300 generated programs of closures, loops, async functions, generators, timers and collections.
 With the old engine, 88 of the first 100 of those differed from Node or did not end.
+Four files of the old engine's own tests run on the new one, as they did on the old. `make languages` takes them from the npm package `qjsc`, which no guest's build needs any more.
+Two of their assertions are left out: they want a date's fourth decimal of a second rounded, which neither Node nor the new engine does.
 
 **The cost.** A transfer in the Hono ledger counts 710,000 instructions, and 823,000 with the mends that followed, where it counted 437,000. A module has 1.17 MB, and had 0.99. A guest must be built again, and its project needs the new SDK and package.

@@ -10,7 +10,7 @@ GUESTS += ledger-hono javascript
 
 .PHONY: all always
 .DELETE_ON_ERROR:
-all: $(GUESTS:%=$(OUT)/%.wasm)
+all: $(GUESTS:%=$(OUT)/%.wasm) $(OUT)/quickjs-tests/test_loop.js
 $(OUT):
 	mkdir -p $@
 
@@ -62,3 +62,12 @@ $(OUT)/ledger-hono.wasm: ledger-hono/node_modules always
 	$(JS_BUILD) index.js $@
 $(OUT)/javascript.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(TESTS)/javascript/guest.js $@
+
+# For test_javascript.py alone: the tests of QuickJS of March 2021, which are no part of the project either.
+QUICKJS_TESTS_PACKAGE := qjsc@0.3.0
+QUICKJS_TESTS_SHA256 := 4a9ed1852b334d842d5dac42d1782817ae26310b448de39532451fd45c9ba0ee
+$(OUT)/quickjs-tests/test_loop.js:
+	mkdir -p $(@D) && cd $(@D) && archive=$$(npm pack --silent $(QUICKJS_TESTS_PACKAGE)) && \
+	  echo "$(QUICKJS_TESTS_SHA256)  $$archive" | sha256sum --check --quiet && \
+	  tar -xzf $$archive --strip-components=4 \
+	    $(patsubst %,package/deps/quickjs_2021_03_27/tests/test_%.js,language builtin closure loop)

@@ -13,6 +13,14 @@ from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
 
 SOURCES = pathlib.Path(__file__).parent / "javascript"
 
+# Assertions of QuickJS's tests of 2021 that hold for that engine alone: Node fails them too.
+QUIRKS = {
+    "builtin": {
+        'assert(s ==  "2020-01-01T01:01:01.124Z");': "it rounded .1235 s up, where others drop the fourth digit",
+        'assert(s ==  "2020-01-01T01:01:02.000Z");': "it rounded .9999 s up likewise",
+    },
+}
+
 
 class JavaScript(ClusterTest):
     SHARED = {"hosts": 3}
@@ -28,6 +36,15 @@ class JavaScript(ClusterTest):
     def get(self, path):
         return request("GET", self.url + path)
 
+    def await_reply(self, method, path, body=None):
+        """On busy cores long work gets 504, and what follows it 503. So this repeats its key."""
+        key = fresh_key()
+
+        def ask():
+            reply = request(method, self.url + path, body, key)
+            return None if reply.status in (503, 504) else reply
+        return wait_until(f"{path} is answered", ask)
+
     def await_log(self, text):
         wait_until(f"the log says {text}", lambda: text in self.cluster.run("logs", "app").stdout)
 
@@ -36,7 +53,18 @@ class JavaScript(ClusterTest):
         self.assertGreater(len(in_node), 15)
         for case, expected in in_node.items():
             with self.subTest(case):
-                self.assertEqual(self.get(f"/standard?case={case}").json, expected)
+                self.assertEqual(self.await_reply("GET", f"/standard?case={case}").json, expected)
+
+    def test_the_engines_own_tests_pass_with_the_functions_that_we_replace(self):
+        for name in ("language", "builtin", "closure", "loop"):
+            with self.subTest(name):
+                source = (BUILD / f"languages/quickjs-tests/test_{name}.js").read_text(encoding="utf-8")
+                for assertion, reason in QUIRKS.get(name, {}).items():
+                    self.assertEqual(source.count(assertion), 1, assertion)
+                    source = source.replace(assertion, f"/* {reason} */")
+                program = f"""try {{ return new Function({json.dumps(source)})() ?? "done"; }}
+                              catch (error) {{ return `${{error}} ${{error.stack}}`; }}"""
+                self.assertEqual(self.await_reply("POST", "/evaluate", program).json, "done")
 
     def test_generated_programs_give_the_same_as_in_node(self):
         """TERCET_PROGRAMS="FIRST COUNT" tries others."""
