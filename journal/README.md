@@ -172,6 +172,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Outputs stop while a replica is down and an input waits](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
 - [A guest that is down to two seats cannot be backed up](no-backup-with-a-seat-down.md), while an input waits.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU.
+- [A lost machine leaves a guest that makes calls without a reply for 2.5 s](lost-machine-pauses-a-calling-guest.md), now and then.
 - [Limits that stand](limits-that-stand.md): a key through one host, a concurrent server that is held, and others that were known before.
 - [The stronger hash slows a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): a cost of a mend.
 
