@@ -165,6 +165,7 @@ before any code.
 
 Each entry says how a bug showed, what caused it, how it was mended, which test shows it and what the fix cost. A name in backquotes after
 "Script" is that of the script that first showed it on real processes. Those scripts are not part of the repository; the tests are.
+[What the mends cost together](what-the-mends-cost.md) has an entry of its own.
 
 ### Still open
 
