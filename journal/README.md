@@ -174,7 +174,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A guest that is down to two seats cannot be backed up](no-backup-with-a-seat-down.md), while an input waits.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU.
 - [A lost machine leaves a guest that makes calls without a reply for 2.5 s](lost-machine-pauses-a-calling-guest.md), now and then.
-- [Limits that stand](limits-that-stand.md): a key through one host, a concurrent server that is held, and others that were known before.
+- [Limits that stand](limits-that-stand.md): a concurrent server that is held, and others that were known before.
 - [The stronger hash slows a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): a cost of a mend.
 
 ### Mended in part
@@ -292,6 +292,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 - [Failures of gateways suspended an honest guest](gateway-failures-suspended-a-guest.md): each change of gateway was charged as two slips.
 - [A gateway that was lost on a high rung cost that rung too](a-lost-gateway-cost-a-rung.md): the new gateway made every reply wait the rung out again.
+- [A key came through one host, behind large bodies](a-key-behind-large-bodies.md): a slower clock made no entry quicker to log.
 - [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.
 - [One slow host stalled a guest that changed gateway](a-slow-host-stalled-a-moving-guest.md): a new gateway could not tell a slow seat from one that is down.
 - [A throttle stopped growing](a-throttle-that-stopped-growing.md): a deep cut of a quiet guest could be for good.

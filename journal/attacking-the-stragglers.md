@@ -11,7 +11,9 @@ It waited until the quick hosts had forgotten, and then took light requests, in 
 A longer memory would only have moved the edge. Now a late step has the load of any earlier step that a seat has yet to complete, which the gateway knew already. The same attack gets 10 bits in 400 s.
 It was not tuned again, but its slips are now those of the key attack, which then got 31, 56, 43 and 43 bits in an hour. With spare hosts the backlog had got nothing: the seat was replaced as slow, 32 times in 400 s, and none of those draws is rationed.
 
-## A key behind large bodies: open
+## A key behind large bodies
+
+This has been [mended since](a-key-behind-large-bodies.md).
 
 Hosts log a MiB in 6 ms, and the slow one in 12. Those costs are chosen, and not measured. Each slot has a body of 1 MB.
 

@@ -1,12 +1,11 @@
 # Limits that stand
 
-Script: `bad-request-holds-a-go-server`, for the second row. Found by: the audit of commit 9f02c04a.
+Script: `bad-request-holds-a-go-server`. Found by: the audit of commit 9f02c04a.
 
 These were known at that commit. **They are open, and no fix has been tried since.**
 
 | how it shows | the cause | the test |
 | --- | --- | --- |
-| A hostile pair passes 256 bits through one host, in 323 and 448 simulated seconds. | [Large bodies](../docs/timing.md#attacked-afresh) keep one seat late and slow nobody, so a neighbour on another decides each slip. The next step would be to halve the bandwidth of a guest that is blamed again. | `sim.open-bug.key-behind-bodies`, which is expected to fail. |
 | A `--listen` server that answers one request between reading another and crashing on it is held, unless it has `--restart-on-crash`. | [A reply has left](../docs/listening.md#which-request-a-crash-is-blamed-on) since it took the bad request, so that cannot be undone. | `test_a_bad_request_costs_a_concurrent_server_only_that_request`, which is expected to fail. |
 | By default an output leaves at its deadline, and not when its second copy arrives. | The brief's two promises conflict, and the one on timing comes first. | `test_an_output_leaves_when_its_second_copy_arrives`, which is expected to fail. |
 | A neighbour on the same gateway got 8.5 bit/s. On noisy machines, one host gets about 200 bits an hour in a model. | The bound [leaves out the gateway's machine](../docs/schedule.md#what-it-leaves-out). One host decides a slip whenever another is late by chance. | None. |

@@ -44,8 +44,8 @@ endforeach()
 add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfer --seeds 30)
 tercet_open_bug(rot-as-a-pause-begins "has not mended its snapshot"
                 --story rot-as-a-pause-begins --seeds 10)
-tercet_open_bug(key-behind-bodies "a key came through one host"
-                --story key-behind-bodies --first 7000001 --seeds 1)
+add_test(NAME sim.key-behind-bodies
+         COMMAND simulate --story key-behind-bodies --first 7000001 --seeds 2)
 tercet_open_bug(false-pages "replies in spite of false pages" --story false-pages --seeds 4)
 add_test(NAME sim.long-pause COMMAND simulate --story long-pause --seeds 20)
 # In this seed the hosts recover just as a slip ends on the top rung.

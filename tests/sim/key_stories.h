@@ -23,8 +23,7 @@ uint64_t blamed_but_not_slowed(uint64_t seed, bool tracing);
 
 // Through two hosts, with each slip a rung above the last. It must get 256 bits.
 uint64_t key_in_a_rush(uint64_t seed, bool tracing);
-// Through one host, while large bodies keep the slow host late. The aim is no key of 128 bits. That
-// is missed, so this story fails, and no test tells it: see docs/timing.md.
+// Through one host, while large bodies keep the slow host late. It must get no key of 128 bits.
 uint64_t key_behind_bodies(uint64_t seed, bool tracing);
 // Through one host, in the light steps after a long computation. It must get no key of 128 bits.
 uint64_t key_behind_a_backlog(uint64_t seed, bool tracing);

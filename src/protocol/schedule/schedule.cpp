@@ -67,10 +67,29 @@ void Schedule::stamp(Entry& entry) {
     budget_.count(SlipKind::kClockJump, entry.anchor, entry.anchor == thawed_in_);
   }
   if (!entry.upgrade.empty()) budget_.charge(SlipKind::kUpgrade, entry.anchor);
-  timetable_.on_sealed(entry.anchor, entry.inputs.size());
   entry.skips |= frontier_.is_frozen();
   entry.ladder = state(entry.anchor);
+  make_time_for_inputs(entry);
   note(entry);
+}
+
+// A seat takes its grace from the entry's rung. With less than its step is given, a late median
+// would carry what a late step no longer does.
+void Schedule::make_time_for_inputs(Entry& entry) {
+  if (!entry.is_batch()) return;
+  slow_logger_.on_sealed(entry.anchor, entry.inputs.size());
+  const Duration wait =
+      governor_.is_suspect(entry.anchor) ? slow_logger_.wait_at(entry.anchor) : 0ns;
+  timetable_.on_sealed(entry.anchor, entry.inputs.size(), wait);
+  if (wait == 0ns) return;
+  const Duration needed = wait_on(timing_, entry.ladder.rung) + wait;
+  entry.ladder.rung = std::min(rung_within(timing_, needed - 1ns) + 1, top_rung(timing_));
+}
+
+void Schedule::suspect_large_entries(VirtualTime late_step, VirtualTime now) {
+  if (!slow_logger_.was_behind_since(late_step)) return;
+  TERCET_PROBE("schedule: slipped behind a large entry");
+  governor_.suspect(now);
 }
 
 // A frozen guest takes no samples of its backlog, so refusals for that end where its clock jumps.
@@ -311,6 +330,7 @@ VirtualTime Schedule::release_acknowledgements(VirtualTime now, VirtualTime anch
 
 VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held, VirtualTime unsaved) {
   const bool was_slipping = outputs_.is_slipping();
+  const VirtualTime judged = now - wait_on(timing_, rung(now));
   ReleaseGate::Watermarks marks = watermarks(oldest_held);
   marks.settled = std::min(marks.settled, unsaved);
   VirtualTime due = outputs_.advance(now, marks);
@@ -318,6 +338,7 @@ VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held, Vi
   // One host alone can hold up a decision, so a step that waited for one is no second witness.
   const bool has_slipped = outputs_.is_slipping() && !was_slipping;
   if (has_slipped && !frontier_.has_waited_for_a_decision()) governor_.on_late_step(now);
+  if (has_slipped) suspect_large_entries(judged, now);
 
   while (!pending_.empty() && pending_.begin()->first < due) {
     const auto [step, slip] = *pending_.begin();
@@ -338,6 +359,7 @@ void Schedule::charge(VirtualTime step, const PendingSlip& slip, VirtualTime now
     return budget_.note_size(slip.kind, slip.until, static_cast<uint32_t>(SlipKind::kLateMedian));
   }
   if (slip.kind != SlipKind::kLateMedian) return;
+  if (step >= excused_before_) suspect_large_entries(step, now);
   const uint32_t on_no_grid = sizes_of_a_late_median(timing_) - 1;
   budget_.note_size(slip.kind, step,
                     size_of_late_median(timing_, step, slip.until).value_or(on_no_grid));

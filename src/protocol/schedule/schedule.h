@@ -39,6 +39,7 @@
 #include "protocol/schedule/congestion.h"
 #include "protocol/schedule/frontier.h"
 #include "protocol/schedule/release_gate.h"
+#include "protocol/schedule/slow_logger.h"
 #include "protocol/schedule/speed_governor.h"
 #include "protocol/schedule/throttle.h"
 #include "protocol/schedule/timetable.h"
@@ -58,6 +59,7 @@ class Schedule {
 
   // What the guest's tenant owed for stragglers when it was born. An adopted log overrides it.
   void inherit_straggler_debt(VirtualTime paid_at) { governor_.inherit({}, paid_at); }
+  void allow_for_bandwidth(uint32_t mib) { slow_logger_.allow_for(mib); }
 
   // The log.
 
@@ -158,6 +160,8 @@ class Schedule {
   static const std::array<Notice, 7> kNotices;
 
   void note(const Entry& entry);
+  void make_time_for_inputs(Entry& entry);
+  void suspect_large_entries(VirtualTime late_step, VirtualTime now);
   void notice_quorum(const Hosts& hosts, VirtualTime now);
   void notice_congestion(const Hosts& hosts, VirtualTime now);
   bool begins_congestion(std::optional<Congestion> cause) const;
@@ -178,6 +182,7 @@ class Schedule {
   ReleaseGate acknowledgements_{timing_, budget_, SlipKind::kLateSave};
   Frontier frontier_{timing_.tick};
   Timetable timetable_{timing_};
+  SlowLogger slow_logger_;
   SpeedGovernor governor_{timing_};
   Throttle throttle_{timing_};
   CapacityMeter capacity_{throttle_};

@@ -71,6 +71,12 @@ class SpeedGovernor {
       stragglers_paid_at_ = with_one_more;
     }
   }
+  // A slip that a straggler may have had a part in. It slows nothing, however often it comes.
+  void suspect(VirtualTime now) {
+    bequest_paid_at_ = std::max(bequest_paid_at_, now + kStragglerRefill);
+  }
+  // It has lately had such a slip or a blame, or its tenant had when it was born. See SlowLogger.
+  bool is_suspect(VirtualTime now) const { return now < bequest_paid_at(); }
   VirtualTime bequest_paid_at() const { return std::max(bequest_paid_at_, stragglers_paid_at_); }
   // See slowed_mips().
   unsigned slowdown(VirtualTime now) const {

@@ -46,6 +46,7 @@ class ScheduledPolicy final : public ReleasePolicy {
         schedule_(spec.timing, VirtualTime(spec.slip_debt), &parts.tracer),
         meter_(spec.timing) {
     schedule_.inherit_straggler_debt(VirtualTime(spec.straggler_debt));
+    schedule_.allow_for_bandwidth(spec.bandwidth_mib);
   }
 
   Schedule* schedule() override { return &schedule_; }
@@ -68,7 +69,8 @@ class ScheduledPolicy final : public ReleasePolicy {
     }
     schedule_.stamp(entry);
     // A seat that the guest's rung leaves time for is not late, and decides no slip.
-    const Duration allowed = entry.ladder.deadline + wait_on(timing_, entry.ladder.rung);
+    const Duration allowed =
+        entry.ladder.deadline + wait_on(timing_, schedule_.state(entry.anchor).rung);
     meter_.count(tracker_.quorum().seats, allowed, clock_.virtual_time(now));
     // A queue is not the machines' pace, and the cluster's deadline should not follow it.
     if (schedule_.has_had_a_queue(entry.anchor)) meter_.forget_second_copies();
@@ -176,7 +178,8 @@ class ScheduledPolicy final : public ReleasePolicy {
   }
 
   // A slip cannot end before a seat reports, so the first report after it finds the seats as they
-  // stood at its deadline. A slower clock would not make a large entry any quicker to log.
+  // stood at its deadline. A slower clock would not make a large entry any quicker to log: see
+  // SlowLogger.
   void look_for_a_straggler(VirtualTime now) {
     const uint64_t late_steps = schedule_.budget().slips_of(SlipKind::kLateStep);
     if (late_steps == late_steps_seen_) return;

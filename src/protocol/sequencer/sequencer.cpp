@@ -53,7 +53,13 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, ByteVi
                     spec.first_revision ? spec.first_revision->format : spec.format) {
   tracker_.apply(assignment);
   if (assignment.takeover.is_clean) carried_over_ = tracker_.quorum().seats;
-  upgrades_.order(spec.upgrade);
+  order_upgrade(spec.upgrade);
+}
+
+void Sequencer::order_upgrade(const std::optional<Upgrade>& upgrade) {
+  upgrades_.order(upgrade);
+  Schedule* schedule = release_->schedule();
+  if (upgrade && schedule) schedule->allow_for_bandwidth(upgrade->to.bandwidth_mib);
 }
 
 void Sequencer::reassign(const Assignment& assignment, RealTime now) {

@@ -54,7 +54,7 @@ class Sequencer {
   // A later version, of the same epoch.
   void reassign(const Assignment& assignment, RealTime now);
   // The one that etcd says is under way, if any.
-  void order_upgrade(const std::optional<Upgrade>& upgrade) { upgrades_.order(upgrade); }
+  void order_upgrade(const std::optional<Upgrade>& upgrade);
   void receive(const HostId& from, Session session, ToSequencer message, RealTime now);
   // False if this guest has no replica there.
   bool on_link_lost(const Member& member, RealTime now);

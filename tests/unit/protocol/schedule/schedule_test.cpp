@@ -369,6 +369,73 @@ TEST_F(ScheduleTest, TakesUpOnlyAListedDeadlineAndThatIsASlip) {
   EXPECT_EQ(slips(), 1u);
 }
 
+struct LargeEntries : testing::Test {
+  // Returns how much later than its deadline the step is due.
+  Duration seal(Schedule& on, VirtualTime step, size_t bytes = 1 << 20) {
+    entry = {.index = entry.index + 1, .anchor = step, .inputs = SharedBytes(Bytes(bytes, 'x'))};
+    entry.decisions = {{entry.index, step}};
+    on.stamp(entry);
+    return on.timetable().instant_of(step) - step - on.deadline();
+  }
+  void slip(VirtualTime step, size_t bytes = 1 << 20) {
+    const uint64_t before = schedule.budget().slips_of(SlipKind::kLateStep);
+    seal(schedule, step, bytes);
+    schedule.on_executed(entry.index - 1, step);
+    schedule.release_outputs(step, step, kNever);
+    schedule.on_executed(entry.index, {});
+    schedule.release_outputs(step + timing.tick, step + timing.tick, kNever);
+    ASSERT_EQ(schedule.budget().slips_of(SlipKind::kLateStep), before + 1);
+  }
+
+  const Timing timing;
+  Schedule schedule{timing, {}};
+  Entry entry;
+};
+
+TEST_F(LargeEntries, AfterOneHasSlippedEachWaitsForASlowHostAndThoseInARowAddUp) {
+  EXPECT_LT(seal(schedule, at(1s)), 8ms);
+  slip(at(2s));
+  for (int row = 0; row < 10; ++row) {
+    const Duration wait = seal(schedule, at(20s) + row * timing.tick);
+    EXPECT_GT(wait, 40ms + row * 38ms);
+    EXPECT_GE(grace_on(timing, entry.ladder), timing.grace + wait);
+  }
+  EXPECT_EQ(seal(schedule, at(24s), 20'000), 0ns);
+  EXPECT_EQ(entry.ladder.rung, 0u);
+  EXPECT_LT(seal(schedule, at(2s) + kStragglerRefill), 8ms);
+}
+
+TEST_F(LargeEntries, ASlipJustBehindOneCountsAndALaterOneDoesNot) {
+  seal(schedule, at(1s));
+  slip(at(2s), 100);
+  EXPECT_LT(seal(schedule, at(8s)), 8ms);
+  slip(at(8016ms), 100);
+  EXPECT_GT(seal(schedule, at(20s)), 40ms);
+}
+
+TEST_F(LargeEntries, SoDoesALateMedian) {
+  seal(schedule, at(2s));
+  schedule.on_executed(entry.index, {});
+  schedule.on_late_median(at(2s), at(2048ms));
+  schedule.release_outputs(at(2s), at(2s), kNever);
+  EXPECT_GT(seal(schedule, at(20s)), 40ms);
+}
+
+TEST_F(LargeEntries, TheirSlipsSlowNoGuestAndANewDeploymentWaitsToo) {
+  for (int minute = 1; minute <= 10; ++minute) slip(at(minute * 60s));
+  EXPECT_EQ(schedule.slowdown(at(600s)), 0u);
+  Schedule heir{timing, {}};
+  heir.inherit_straggler_debt(VirtualTime(schedule.bequest_paid_at() - at(600s)));
+  EXPECT_GT(seal(heir, at(1s)), 40ms);
+  EXPECT_EQ(heir.slowdown(at(1s)), 0u);
+}
+
+TEST_F(LargeEntries, AGuestThatUsesAllOfARaisedBandwidthBuildsNoQueue) {
+  schedule.allow_for_bandwidth(125);
+  slip(at(2s));
+  for (int tick = 0; tick < 200; ++tick) ASSERT_LT(seal(schedule, at(20s) + tick * 8ms), 8ms);
+}
+
 TEST(Schedule, KeepsADeadlineThatAnOperatorHasFixed) {
   Schedule schedule({.deadline_is_fixed = true}, {});
   schedule.on_cluster_deadline(27ms);
