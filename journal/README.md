@@ -179,6 +179,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### Mended in part
 
+- [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): calls' results now get through, but new requests still do not.
 - [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it. It still can if an honest seat fails too.
 - [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md). It still serves on until it hears of the stop.
 - [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk. It can still hold up a replacement with false pages.
@@ -236,6 +237,12 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### The SDKs
 
+- [SQLite failed once its tables were not tiny](sqlite-has-no-temporary-folder.md): the recipe gave it no temporary folder.
+- [JavaScript sent a used body again, empty](javascript-resends-an-empty-body.md): a stream did not know that it had been read.
+- [JavaScript lost the store's keys that were not text](javascript-loses-keys-that-are-bytes.md): `keys()` decoded them.
+- [A Rust relay turned an approval into a 502](rust-relay-fails-an-echoed-key.md): the partner had echoed the call's key.
+- [Sleeps that were due hung a Rust guest](rust-sleepers-hang-the-guest.md): they always went before events.
+- [A panic after an early reply cost the next client's request](early-reply-fails-the-next-client.md): Go's server had read one byte of it.
 - [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
 - [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
 - [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
@@ -258,6 +265,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### Gateways and proxies
 
+- [HEAD said that a file was empty](head-says-a-file-is-empty.md): the length of the missing body was given.
+- [A streamed upload ended its HTTP/2 connection](streamed-upload-ends-an-http2-connection.md): short frames were taken for a flood.
+- [One guest's reply shut nginx for all tenants](one-reply-shuts-nginx-for-all.md): its headers outgrew a buffer, and nginx took each gateway for dead.
+- [A stranger's trailer refused the next client's payment](a-trailer-refuses-the-next-clients-payment.md): the parser heeded `Connection: close` after a body.
 - [Behind HAProxy, a gateway's death made clients pay twice](haproxy-refuses-a-paid-stream.md)
 - [nginx sent a second request at a guest's word](nginx-obeyed-a-guests-redirect.md)
 - [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.

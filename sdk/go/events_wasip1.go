@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"time"
 )
 
 // Who is waiting for which event. One goroutine reads them all, and is parked meanwhile in the
@@ -12,6 +13,28 @@ var waiting struct {
 	sync.Mutex
 	calls map[uint64]chan<- event
 	save  func() error
+	// Whether lookForResults is running.
+	isLooking bool
+}
+
+const lookPeriod = 100 * time.Millisecond
+
+// Go's runtime asks its poller only when no goroutine can run. Enough goroutines that sleep in a
+// loop until a call has ended would so keep its result out for ever.
+func lookForResults() {
+	for {
+		time.Sleep(lookPeriod)
+		for next, ok := nextEvent(); ok; next, ok = nextEvent() {
+			dispatch(next)
+		}
+		waiting.Lock()
+		waiting.isLooking = len(waiting.calls) > 0
+		goesOn := waiting.isLooking
+		waiting.Unlock()
+		if !goesOn {
+			return
+		}
+	}
 }
 
 var watchEvents = sync.OnceValue(func() error {
@@ -76,6 +99,10 @@ func call(method, url, headers string, body []byte, timeout int64) (<-chan event
 	}
 	result := make(chan event, 1)
 	waiting.calls[id] = result
+	if !waiting.isLooking {
+		waiting.isLooking = true
+		go lookForResults()
+	}
 	return result, nil
 }
 

@@ -47,6 +47,12 @@ static void redirect(const tercet_event* request) {
                TERCET_TEXT("its own"));
 }
 
+// As many lines of headers as fit, each of which a gateway writes with one more space.
+static void send_many_headers(const tercet_event* request) {
+  for (size_t at = 0; at < 16 << 10; at += 4) memcpy(text + at, "a:\r\n", 4);
+  tercet_reply(request->id, 200, tercet_text_of(text, 16 << 10), TERCET_TEXT(""));
+}
+
 int main(void) {
   tercet_event request;
   while (tercet_next(&request, TERCET_FOREVER)) {
@@ -54,6 +60,7 @@ int main(void) {
     if (tercet_equals(request.target, "/v1/refunds")) count(&request);
     if (tercet_equals(request.target, "/counts")) list_counts(&request);
     if (tercet_equals(request.target, "/redirect")) redirect(&request);
+    if (tercet_equals(request.target, "/headers")) send_many_headers(&request);
     if (tercet_equals(request.target, "/v1/topups")) __builtin_trap();
     if (tercet_equals(request.target, "/v1/payouts")) return 0;
   }

@@ -173,3 +173,11 @@ class Clients(ClusterTest):
         self.await_guest("shop")
         for proxy in self.proxies.values():
             self.assertEqual(self.ask(proxy, "/g/shop/redirect", token=TOKEN).body, b"its own")
+
+    def test_a_guests_headers_cannot_have_a_proxy_give_the_gateways_up(self):
+        self.await_guest("shop")
+        for proxy in self.proxies.values():
+            subprocess.run(["curl", "-s", "-H", f"Authorization: Bearer {TOKEN}",
+                            *[proxy.origin + "/g/shop/headers"] * 12],
+                           env=self.environment, stdout=subprocess.DEVNULL, check=False)
+            self.assertEqual(self.ask(proxy, "/g/shop/counts", token=TOKEN).status, 200)

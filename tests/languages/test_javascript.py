@@ -124,6 +124,9 @@ class JavaScript(ClusterTest):
              "The transaction has ended", "A transaction must end before a call or another transaction"],
             ["bytes"], [255, 0]])
 
+    def test_the_store_lists_a_key_that_is_not_text_as_bytes(self):
+        self.assertEqual(self.get("/binaryKeys").json, ["a/\x01", [97, 47, 200], [97, 47, 201]])
+
     def test_files_work_as_in_node(self):
         self.assertEqual(self.get("/files").json,
                          [["é!", 3, ["b", "note"]], ["ENOENT", "ENOTEMPTY", "EISDIR", "ENOSPC"], False])

@@ -25,6 +25,7 @@ static void call(sqlite3_context* context, int count, sqlite3_value** values) {
 
 int main(void) {
   sqlite3* database;
+  sqlite3_temp_directory = sqlite3_mprintf("/data");  // A guest has no /tmp.
   // One program has the folder, so there is nobody to lock out.
   if (sqlite3_open_v2("/data/ledger.db", &database, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE,
                       "unix-none") != SQLITE_OK) {

@@ -72,6 +72,13 @@ class Ledger(ClusterTest):
         self.cluster.kill(*self.cluster.ids(""))
         self.cluster.up()
 
+    def test_statements_that_need_temporary_files_work(self):
+        self.start(hosts=3, gateways=1).run("deploy", "bank", MODULE)
+        self.sql("""CREATE TABLE memo(text CHECK(text IS NOT NULL));
+            WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000)
+            INSERT INTO memo SELECT randomblob(100) FROM n""")
+        self.sql("BEGIN; UPDATE memo SET text = hex(text); UPDATE memo SET text = lower(text); COMMIT")
+
     def test_it_outlives_an_upgrade_crashes_a_full_folder_a_loss_of_power_and_a_restore(self):
         first = self.start(hosts=3, gateways=1)
         first.run("deploy", "bank", MODULE, "--restart-on-crash", "--data-mib=16")

@@ -75,6 +75,7 @@ static bool run(Statement which, const uint64_t* parameters, uint64_t* row) {
 
 void store_open(uint32_t accounts, uint64_t balance, uint64_t payments_kept) {
   kept = payments_kept;
+  sqlite3_temp_directory = sqlite3_mprintf("/data");  // A guest has no /tmp.
   check(sqlite3_open_v2("/data/ledger.db", &database, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE,
                         "unix-none") == SQLITE_OK);
   check(sqlite3_exec(database, kSchema, NULL, NULL, NULL) == SQLITE_OK);

@@ -38,6 +38,7 @@ static inline void give_back(const Borrowed* borrowed) {
   if (borrowed->js) JS_FreeCString(borrowed->js, borrowed->text.data);
 }
 
+bool is_utf8(tercet_text text);
 // Whatever is not UTF-8 becomes U+FFFD.
 JSValue new_string(JSContext* js, tercet_text text);
 

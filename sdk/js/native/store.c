@@ -24,7 +24,7 @@ NATIVE(store_get) {
 }
 
 // storeNextKey(prefix, from): undefined, or the key and where to go on from. The second is bytes,
-// since a program in another language may have made keys that are not UTF-8.
+// and so is a key that is not UTF-8.
 NATIVE(store_next_key) {
   BORROWED prefix = borrow_bytes(js, argv[0]);
   BORROWED from = borrow_bytes(js, argv[1]);
@@ -35,7 +35,7 @@ NATIVE(store_next_key) {
   if (result < 0)
     return result == TERCET_STORE_NO_KEY ? JS_UNDEFINED : throw_store_error(js, result);
   const JSValue pair = JS_NewArray(js);
-  JS_SetPropertyUint32(js, pair, 0, new_string(js, key));
+  JS_SetPropertyUint32(js, pair, 0, is_utf8(key) ? new_string(js, key) : new_buffer(js, key));
   JS_SetPropertyUint32(js, pair, 1, new_buffer(js, tercet_text_of(cursor.from, cursor.from_size)));
   return pair;
 }

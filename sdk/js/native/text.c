@@ -18,7 +18,7 @@ static int measure_character(const char* at, const char* end) {
   return length;
 }
 
-static bool is_utf8(tercet_text text) {
+bool is_utf8(tercet_text text) {
   const char* end = text.data + text.size;
   int length = 1;
   for (const char* at = text.data + ascii_prefix(text.data, text.size); at < end && length > 0;

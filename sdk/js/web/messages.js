@@ -5,7 +5,7 @@
 import { AbortController } from "./events.js";
 import { headersOf, linesOf } from "./headers.js";
 import { copyOf, internal, isBytes, native } from "./native.js";
-import { drain, ReadableStream, streamOf } from "./streams.js";
+import { drain, isDisturbed, ReadableStream, streamOf } from "./streams.js";
 import { URLSearchParams } from "./search_params.js";
 import { URL } from "./url.js";
 
@@ -17,12 +17,20 @@ const FORM = "application/x-www-form-urlencoded;charset=UTF-8";
 const NO_OPTIONS = {};
 const USED = Symbol("used");
 
+// What is left of a body must not pass for all of it.
+function unused(content) {
+  if (content === USED || (content?.getReader && (content.locked || isDisturbed(content)))) {
+    throw new TypeError("The body has already been read");
+  }
+  return content;
+}
+
 // `headers` is lines or a Headers. `content` is null, a string, an ArrayBuffer, a stream or USED.
 function recordOf(lines, body) {
   if (typeof body === "string") return { headers: withType(lines, TEXT), content: body };
   if (body === null || body === undefined) return { headers: lines, content: null };
   if (isBytes(body)) return { headers: lines, content: copyOf(body) };
-  if (body instanceof ReadableStream) return { headers: lines, content: body };
+  if (body instanceof ReadableStream) return { headers: lines, content: unused(body) };
   const type = body instanceof URLSearchParams ? FORM : TEXT;
   return { headers: withType(lines, type), content: String(body) };
 }
@@ -37,7 +45,7 @@ export function takeContent(message) {
   const record = message[internal];
   const { content } = record;
   if (content === null) return null;
-  if (content === USED) throw new TypeError("The body has already been read");
+  unused(content);
   record.content = USED;
   return content.getReader ? drain(content) : content;
 }
@@ -53,8 +61,7 @@ function read(message, convert) {
 
 function copyOfRecord(message) {
   const record = message[internal];
-  let { content } = record;
-  if (content === USED) throw new TypeError("The body has already been read");
+  let content = unused(record.content);
   if (content instanceof ReadableStream) [record.content, content] = content.tee();
   return { ...record, headers: linesIn(message), content };
 }
@@ -71,7 +78,11 @@ class Body {
 
   get body() {
     const record = this[internal];
-    if (record.content === USED) return streamOf(new ArrayBuffer(0));
+    if (record.content === USED) {
+      const spent = streamOf(new ArrayBuffer(0));
+      spent.cancel();
+      return spent;
+    }
     if (record.content !== null && !(record.content instanceof ReadableStream)) {
       record.content = streamOf(encode(record.content));
     }
@@ -80,7 +91,7 @@ class Body {
 
   get bodyUsed() {
     const { content } = this[internal];
-    return content === USED || content?.locked === true;
+    return content === USED || isDisturbed(content);
   }
 
   text() {
@@ -128,8 +139,7 @@ export class Request {
     const lines = headers === undefined && input instanceof Request ? linesIn(input) : linesOf(headers);
     const record = recordOf(lines, body);
     if (record.content === null && input instanceof Request) {
-      if (base.content === USED) throw new TypeError("The body has already been read");
-      record.content = base.content;
+      record.content = unused(base.content);
       if (base.content !== null) base.content = USED;
     }
     if (record.content !== null && (method === "GET" || method === "HEAD")) {

@@ -38,9 +38,10 @@ class Transaction {
   }
 
   // The keys that begin with `prefix` and are not before `from`, in the order of their bytes.
+  // Each is a string, or a Uint8Array if it is not UTF-8.
   *keys(prefix = "", from = "") {
     for (let next; (next = native.storeNextKey(checked(this, prefix), checked(this, from))); from = next[1]) {
-      yield next[0];
+      yield typeof next[0] === "string" ? next[0] : new Uint8Array(next[0]);
     }
   }
 }

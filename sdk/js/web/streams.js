@@ -2,6 +2,10 @@
 // and a source is pulled only for a reader that waits.
 import { copyOf, isBytes } from "./native.js";
 
+// The streams that have been read from, or cancelled.
+const disturbed = new WeakSet();
+export const isDisturbed = (stream) => disturbed.has(stream);
+
 export class ReadableStream {
   #source;
   #controller;
@@ -45,6 +49,7 @@ export class ReadableStream {
     return {
       read: () =>
         new Promise((resolve, reject) => {
+          disturbed.add(this);
           this.#reads.push({ resolve, reject });
           this.#hasPulledInVain = false;
           this.#advance();
@@ -55,6 +60,7 @@ export class ReadableStream {
   }
 
   async cancel(reason) {
+    disturbed.add(this);
     this.#chunks = [];
     this.#controller.close();
     await this.#source.cancel?.(reason);

@@ -90,7 +90,9 @@ impl Response {
     }
 
     pub(crate) fn send_to(&self, taken: &raw::Request) {
-        let headers: Vec<_> = self.headers.iter().collect();
+        // A partner's response that is passed on may echo the call's key, which no reply may have.
+        let is_key = |name: &str| name.eq_ignore_ascii_case("idempotency-key");
+        let headers: Vec<_> = self.headers.iter().filter(|(name, _)| !is_key(name)).collect();
         if let Err(error) = taken.reply(self.status, &headers, &self.body) {
             eprintln!("tercet: a response was refused: {error:?}");
             // This fails only if Tercet has answered in the guest's stead.

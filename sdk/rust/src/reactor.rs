@@ -23,6 +23,7 @@ thread_local! {
     static CALLS: RefCell<HashMap<CallId, OpenCall>> = RefCell::default();
     static ALARMS: RefCell<BTreeMap<Alarm, Waker>> = RefCell::default();
     static SLEEPS: Cell<u64> = Cell::default();
+    static HAS_JUST_RUNG: Cell<bool> = Cell::default();
 }
 
 pub enum Outcome {
@@ -34,8 +35,10 @@ pub enum Outcome {
 pub fn wait() -> Outcome {
     let first = ALARMS.with(|alarms| alarms.borrow().keys().next().copied());
     let timeout = first.map(|(time, _)| time.saturating_duration_since(Instant::now()));
-    // Before any event, or a stream of requests would keep it from ever ringing.
-    if let (Some(alarm), Some(Duration::ZERO)) = (first, timeout) {
+    // Alarms and events take turns, or a stream of either would keep the other out for ever.
+    let has_just_rung = HAS_JUST_RUNG.with(Cell::take);
+    if let (Some(alarm), Some(Duration::ZERO), false) = (first, timeout, has_just_rung) {
+        HAS_JUST_RUNG.with(|has_rung| has_rung.set(true));
         ALARMS.with(|alarms| alarms.borrow_mut().remove(&alarm)).into_iter().for_each(Waker::wake);
         return Outcome::Progress;
     }

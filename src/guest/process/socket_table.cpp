@@ -112,6 +112,15 @@ void SocketTable::mark_as_seen(Socket socket) {
   if (unseen_request(socket)) find(socket)->unread->is_seen = true;
 }
 
+void SocketTable::forget_a_first_byte(Socket socket) {
+  Connection* connection = find(socket);
+  if (!connection || !connection->has_answered || !connection->exchange) return;
+  std::optional<Unread>& unread = connection->unread;
+  if (!unread || unread->offset != 1 || connection->exchange->reply.size() > 0) return;
+  unread->offset = 0;
+  unread->is_seen = false;
+}
+
 // By their numbers, which is the order in which they came.
 std::map<uint64_t, SocketTable::Delivery> SocketTable::unseen_requests() const {
   std::map<uint64_t, Delivery> unseen;

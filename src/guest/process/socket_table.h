@@ -65,6 +65,9 @@ class SocketTable {
   // The request on that socket, if the guest has yet to read or peek at any of it.
   std::optional<uint64_t> unseen_request(Socket socket) const;
   void mark_as_seen(Socket socket);
+  // Go's server keeps a read of one byte open while a handler works on after its reply, to notice a
+  // client that leaves. If it then closes the connection, no handler has seen the next request.
+  void forget_a_first_byte(Socket socket);
   // This table has been taken back to before the guest saw the request `culprit`, and `crashed` is
   // the table as it was at the crash. The culprit's client goes away. Requests that came later,
   // which the guest has not seen, are to be given again. False if there is no room for them.

@@ -167,6 +167,7 @@ Outcome<> write_socket(ProcessContext& context, Arguments arguments) {
 void close_socket(ProcessContext& context, Socket socket) {
   SocketTable& sockets = context.server->sockets;
   context.instance.charge(cost::of_socket_call(sockets.size()));
+  if (context.format >= Format::kThird) sockets.forget_a_first_byte(socket);
   answer(context, sockets.close(socket));
 }
 

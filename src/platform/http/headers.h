@@ -35,6 +35,10 @@ void append_end_to_end(Bytes& out, ByteView headers, bool (*also_drop)(const Hea
 
 ByteView reason_phrase(uint16_t status);
 inline bool can_have_body(uint16_t status) { return status != 204 && status != 304; }
+// A handler may leave the body out for a HEAD. A length of zero would then say that it is empty.
+inline bool has_length(uint16_t status, ByteView body, bool is_for_head) {
+  return can_have_body(status) && !(is_for_head && body.empty());
+}
 // "Date: ...\r\n", for now.
 ByteView date_line();
 

@@ -138,7 +138,7 @@ void Http2Connection::on_fields_ended(StreamId stream) {
 void Http2Connection::on_data(StreamId stream, ByteView bytes) {
   Exchange* exchange = find(stream);
   if (!exchange) return;
-  allowance_.note_body(bytes.size());
+  allowance_.note_upload(bytes.size());
   change_request(*exchange, [&](Http2Request& request) { request.add_to_body(bytes); });
   changed_.insert(stream);
 }
@@ -262,7 +262,7 @@ void Http2Connection::respond(uint64_t number, const Response& response) {
   reply_bytes_ += exchange->reply.size();
   thread_local Bytes headers;
   headers.assign(date_line()).append(response.headers);
-  if (can_have_body(response.status)) {
+  if (has_length(response.status, response.body, exchange->head_only)) {
     append_header(headers, "content-length", Digits(response.body.size()));
   }
   session_.send_response(stream, {{":status", Digits(response.status)}}, headers,

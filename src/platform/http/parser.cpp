@@ -183,12 +183,16 @@ int Parser::end_head() {
     return refuse(413, "The body is too long");
   }
   inside_body_ = true;
+  flags_of_head_ = state_.flags;
   keeps_alive_ = llhttp_should_keep_alive(&state_) && !(has_no_body && announces_body && !no_body_);
   reached_ = Step::kHead;
   return HPE_PAUSED;
 }
 
 int Parser::end_message() {
+  // llhttp heeds a trailer's "Connection: close", and would refuse the next message. Behind a proxy
+  // that is another client's.
+  state_.flags = flags_of_head_;
   inside_message_ = inside_body_ = false;
   reached_ = Step::kMessage;
   return HPE_PAUSED;

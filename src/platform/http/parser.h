@@ -85,6 +85,7 @@ class Parser {
   bool inside_message_ = false;
   bool inside_body_ = false;
   bool keeps_alive_ = false;
+  uint16_t flags_of_head_ = 0;
   bool no_body_ = false;
 };
 

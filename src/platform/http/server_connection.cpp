@@ -18,10 +18,11 @@ constexpr size_t kLongestCopiedBody = 4096;
 
 thread_local net::SharedBuffer replies;
 
-void append_head(Bytes& out, const Response& response, bool keep_alive, bool version_1_0) {
+void append_head(Bytes& out, const Response& response, bool keep_alive, bool version_1_0,
+                 bool head_only = false) {
   append_all(out, "HTTP/1.1 ", Digits(response.status), " ", reason_phrase(response.status), "\r\n",
              date_line(), response.headers);
-  if (can_have_body(response.status)) {
+  if (has_length(response.status, response.body, head_only)) {
     append_header(out, "Content-Length", Digits(response.body.size()));
   }
   if (!keep_alive || version_1_0)
@@ -229,14 +230,15 @@ void ServerConnection::respond(uint64_t number, const Response& response) {
   const ByteView body = exchange.head_only || !can_have_body(response.status) ? "" : response.body;
 
   if (number > first_number_) {
-    append_head(exchange.reply.emplace(), response, exchange.keep_alive, exchange.version_1_0);
+    append_head(exchange.reply.emplace(), response, exchange.keep_alive, exchange.version_1_0,
+                exchange.head_only);
     out_of_turn_bytes_ += exchange.reply->append(body).size();
     return settle_soon();
   }
 
   // With more answers due, those of this turn share a write.
   if (gathered_.empty()) replies.lend(gathered_);
-  append_head(gathered_, response, exchange.keep_alive, exchange.version_1_0);
+  append_head(gathered_, response, exchange.keep_alive, exchange.version_1_0, exchange.head_only);
   finish_exchange();
   if (body.size() <= kLongestCopiedBody) {
     gathered_.append(body);

@@ -43,6 +43,12 @@ const paths = {
     return Response.json(transact((tx) => [said, [...tx.keys()], [...tx.getBytes("bytes")]]));
   },
 
+  binaryKeys: () =>
+    transact((tx) => {
+      for (const id of [1, 200, 201]) tx.put(new Uint8Array([97, 47, id]), "1");
+      return Response.json([...tx.keys("a/")].map((key) => (typeof key === "string" ? key : [...key])));
+    }),
+
   // Its headers include those that no guest may set.
   echo(request) {
     const response = new Response(request.body, { status: 201, headers: request.headers });

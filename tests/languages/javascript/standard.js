@@ -129,6 +129,27 @@ export const cases = {
         await response.arrayBuffer();
         return response.text();
       },
+      ...[
+        (first) => new Response(first.body),
+        (first) => new Request("http://a", { method: "POST", body: first.body, duplex: "half" }),
+        (first) => first.clone(),
+        (first) => first.text(),
+        (first) => first.bodyUsed,
+      ].flatMap((again) =>
+        [
+          (first) => first.text(),
+          (first) => new Response(first.body).text(),
+          async (first) => {
+            const reader = first.body.getReader();
+            await reader.read();
+            reader.releaseLock();
+          },
+        ].map((read) => async () => {
+          const first = new Response("the receipt");
+          await read(first);
+          return again(first);
+        }),
+      ),
       () => new Response("{").json(),
       async () => [...(await new Response(new URLSearchParams("a=1&a=b+c")).formData())],
       () => new Response("a=1").formData(),

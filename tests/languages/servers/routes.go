@@ -12,6 +12,15 @@ import (
 	"time"
 )
 
+// Two of these always leave one of their sleeps due.
+func churn(isDone *atomic.Bool) {
+	for !isDone.Load() {
+		for began := time.Now(); time.Since(began) < 2*time.Millisecond; {
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
 func addRoutes() {
 	var count, ticks atomic.Int64
 	go func() {
@@ -43,6 +52,16 @@ func addRoutes() {
 		fmt.Fprint(w, count.Add(1))
 	})
 	http.HandleFunc("/panic", func(http.ResponseWriter, *http.Request) { panic("on request") })
+	http.HandleFunc("/early", func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusNoContent)
+		w.(http.Flusher).Flush()
+		time.Sleep(2 * time.Second)
+		panic("after its reply")
+	})
+	http.HandleFunc("/churn", func(http.ResponseWriter, *http.Request) {
+		go churn(new(atomic.Bool))
+		go churn(new(atomic.Bool))
+	})
 	http.HandleFunc("/wait", func(w http.ResponseWriter, _ *http.Request) {
 		count.Add(1)
 		<-gate

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tercet::{Request, Response};
 
@@ -15,6 +15,15 @@ struct State {
 
 fn add_one(number: &Cell<u64>) -> u64 {
     number.replace(number.get() + 1) + 1
+}
+
+/// Two of these always leave one of their sleeps due.
+async fn churn() {
+    loop {
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_millis(2) {}
+        tercet::sleep(Duration::from_millis(1)).await;
+    }
 }
 
 async fn handle(state: &State, request: Request) -> Response {
@@ -31,6 +40,13 @@ async fn handle(state: &State, request: Request) -> Response {
             }
             "passed".into()
         }
+        "/churn" => {
+            for _ in 0..2 {
+                tercet::spawn(churn());
+            }
+            String::new()
+        }
+        "/relay" => return Response::new(200, "passed on").with_header("Idempotency-Key", "echoed"),
         "/echo" => {
             let sent = request.headers.get("x-sent").unwrap_or("");
             let seen = format!("{} {} {sent}", request.method, request.target);

@@ -241,6 +241,16 @@ TEST_F(Http2Test, EveryKnownFloodEndsItsOwnConnectionAndNoOther) {
   EXPECT_EQ(await(bystander).status, 200);
 }
 
+TEST_F(Http2Test, ABodyMayBeStreamedLineByLine) {
+  serve();
+  Bytes frames = begin_post(1);
+  for (int line = 0; line < 20'000; ++line)
+    frames += Frame{Frame::kData, 0, 1, "{\"a\":1}\n"}.print();
+  const RawPeer& peer = raw(frames + Frame{Frame::kData, Frame::kEndStream, 1}.print());
+  ASSERT_TRUE(eventually([&] { return peer.closed || !arrivals.empty(); }));
+  EXPECT_EQ(arrivals.size(), 1u);
+}
+
 TEST_F(Http2Test, AMalformedRequestIsResetAndNeverHandled) {
   serve();
   const RawPeer& peer = raw(get(1, "/now", pack("Upper", "case")) +

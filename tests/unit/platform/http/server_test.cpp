@@ -151,6 +151,24 @@ TEST_F(ServerTest, ChunksAreJoinedAndTrailersAreNotHeaders) {
               EndsWith("|Transfer-Encoding: chunked\r\n|abc>"));
 }
 
+TEST_F(ServerTest, ATrailerDoesNotEndTheConnection) {
+  serve();
+  RawPeer& peer = client(
+      Bytes("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nConnection: close\r\n\r\n") +
+      kGet);
+  ASSERT_TRUE(eventually([&] { return peer.closed || peer.heard.find("/now") != Bytes::npos; }));
+  EXPECT_THAT(peer.heard, HasSubstr("GET /now"));
+}
+
+TEST_F(ServerTest, AHeadThatIsAnsweredWithNoBodyGetsNoLength) {
+  serve();
+  RawPeer& peer = client("HEAD /later HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(await_unanswered(1));
+  unanswered[0].send({200});
+  ASSERT_TRUE(await_text(peer, "\r\n\r\n"));
+  EXPECT_THAT(peer.heard, Not(HasSubstr("Content-Length")));
+}
+
 TEST_F(ServerTest, RepliesLeaveInTheOrderOfTheRequests) {
   serve();
   RawPeer& peer = client(Bytes(kGetLater) + kGetLater + kGet);
