@@ -175,7 +175,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU.
 - [A lost machine leaves a guest that makes calls without a reply for 2.5 s](lost-machine-pauses-a-calling-guest.md), now and then.
 - [Limits that stand](limits-that-stand.md): a key through one host, a concurrent server that is held, and others that were known before.
-- [The stronger hash slows a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): a cost of a mend.
 
 ### Mended in part
 
@@ -189,6 +188,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 - [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
 - [Rot under a paused guest](rot-under-a-paused-guest.md): it waited for a snapshot, which waited for a seat, which waited for it.
+- [A bit that flipped before a snapshot was written](a-flip-before-a-snapshots-write.md): its checksums held, and no restore would accept it.
+- [The stronger hash slowed a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): its own writes did the hashing.
 - [A snapshot that was moved aside](a-snapshot-that-was-moved-aside.md): its host went on writing to it.
 - [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
 - [A flipped index understated a log](a-flipped-index-understated-a-log.md): no checksum covered where a log starts.

@@ -16,9 +16,12 @@ Every rebuild used the same translation, which nothing ever checked or made agai
 
 When a replica has given a wrong output or hash twice on one translation, its host translates the module again, from bytes whose SHA-256 it has just checked. Other guests of that module change to the new translation when they go wrong in turn.
 
+The first version of this had a flaw. The new translation went with the last guest that ran it, although others still ran the old one. Their host then had no translation to make a backup with, and with two such hosts a guest could not be backed up.
+No backup was wrong. The new translation now stays for as long as the old one is run.
+
 ## The tests
 
-`tests/cluster/test_flipped_code.py`, and `ProgramsTest.ADistrustedTranslation*`.
+`tests/cluster/test_flipped_code.py`, `ProgramsTest.ADistrustedTranslation*` and `ProgramsTest.TheNewTranslationStays*`.
 
 ## The cost
 

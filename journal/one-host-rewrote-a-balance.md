@@ -31,4 +31,4 @@ The hash was XXH3 under a secret, added up over the pages. That holds against a 
 ## The cost
 
 Format 3. SHA-256 of each changed page at each checkpoint, and of each page at a restore: 2.5 µs a page where the processor has instructions for it, so 40 ms more to restore 64 MiB. Each page takes 32 bytes more. A backup costs three hosts what it cost one.
-A guest that writes to thousands of pages for each request [is slowed much further](scattered-writes-cut-a-guests-speed.md) than before.
+A guest that writes to thousands of pages for each request [was at first slowed much further](scattered-writes-cut-a-guests-speed.md) than before.

@@ -38,7 +38,8 @@ add_test(NAME sim.etcd-older-than-upgrade
 tercet_open_bug(large-guest-loses-two "inbound delivery pauses only briefly"
                 --story large-guest-loses-two --seeds 1)
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
-foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forged-state)
+foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forged-state
+              flip-before-a-write)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfer --seeds 30)

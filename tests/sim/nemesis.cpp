@@ -386,6 +386,12 @@ void Nemesis::corrupt(Machine& host, Duration) {
   }
 }
 
+void Nemesis::flip_bit_of_next_snapshot(Machine& host, GuestId guest) {
+  simulation_.narration.say("FAULT: a bit is to flip in the next snapshot of {}", host.name);
+  gave_cause_to_diverge_ = true;
+  host.host()->host().corrupt_next_snapshot(guest, random_.below(UINT64_MAX));
+}
+
 void Nemesis::flip_bit(Machine& host, GuestId guest) {
   if (!host.node || !host.host()->host().corrupt(guest)) return;
   TERCET_PROBE("fault: a bit flips in a replica");

@@ -43,6 +43,7 @@ class Nemesis {
   void black_out(Machine&, Duration lasts);
   void drain(Machine& host, Duration lasts);
   void flip_bit(Machine& host, GuestId guest);
+  void flip_bit_of_next_snapshot(Machine& host, GuestId guest);
   // One entry, in its memory.
   void damage_log(Machine& host, Duration);
   void stop_etcd(Machine&, Duration lasts);

@@ -55,6 +55,20 @@ void check_files(Simulation& run, const Machine& host, GuestId guest) {
   }
 }
 
+// As a restart would.
+void check_hash(Simulation& run, const Machine& host, GuestId guest) {
+  FakeDisk copy;
+  copy.restore(host.disk.image());
+  const GuestSpec& spec = run.census.find(guest)->spec;
+  const auto reader = storage::SnapshotFile::open(copy, guest).value()->read();
+  replica::Restorer restorer(spec);
+  while (const auto piece = reader->next().value()) TERCET_CHECK(restorer.apply(*piece));
+  const auto program = replica::load_program(copy.image().at("module-" + spec.module)).value();
+  if (!restorer.finish(program, reader->checkpoint().hash)) {
+    run.narration.violation("{} holds a snapshot that no restore would accept", host.name);
+  }
+}
+
 // Every page.
 void rot_snapshot(Simulation& run, Machine& host) {
   run.narration.say("FAULT: all of the snapshot of {} rots", host.name);
@@ -207,6 +221,22 @@ uint64_t rot_as_a_pause_begins(uint64_t seed, bool tracing) {
   rot_snapshot(run, *seats[1]);
   run.pass(2 * kTimeToMend);
   check_files(run, *seats[1], guest);
+  return conclude(run, nemesis);
+}
+
+uint64_t flip_before_a_write(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_setup_of_one_guest(seed));
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  warm_up(run);
+  come_to_rest(run);
+  for (Machine* host : seats_of(run, guest)) {
+    nemesis.flip_bit_of_next_snapshot(*host, guest);
+    send_burst(run, 1, 1ms);
+    run.pass(kTimeToMend);
+    check_hash(run, *host, guest);
+  }
+  nemesis.black_out(nemesis.some_host(), 1s);
   return conclude(run, nemesis);
 }
 

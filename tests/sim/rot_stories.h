@@ -16,6 +16,9 @@ uint64_t rot_in_a_pause(uint64_t seed, bool tracing);
 // A seat is lost with no host to spare, and just after another seat's snapshot rots, with the
 // pages that the guest has changed since.
 uint64_t rot_as_a_pause_begins(uint64_t seed, bool tracing);
+// On each seat, a bit of a snapshot flips between its hashing and its writing. A minute later
+// every machine loses power.
+uint64_t flip_before_a_write(uint64_t seed, bool tracing);
 // Every machine restarts, and for a while no host can restore its snapshot, which is sound.
 uint64_t restores_fail(uint64_t seed, bool tracing);
 // A seat is lost, and a broken host supplies a state that collides under the hash of old formats.

@@ -480,6 +480,7 @@ constexpr std::array kStories = {
     Story{"rot-in-a-pause", 0, rot_in_a_pause},
     Story{"rot-as-a-pause-begins", 0, rot_as_a_pause_begins},
     Story{"restores-fail", 0, restores_fail},
+    Story{"flip-before-a-write", 0, flip_before_a_write},
     Story{"false-pages", 0, false_pages},
     Story{"forged-state", 0, forged_state},
     Story{"two-disks-lost", 80, two_disks_lost},

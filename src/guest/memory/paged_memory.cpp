@@ -21,8 +21,8 @@ constexpr size_t kPagesPerCopy = 32;
 size_t whole_pages(size_t bytes) { return (bytes + kPageSize - 1) / kPageSize * kPageSize; }
 
 size_t mapping_size(size_t capacity) {
-  return capacity +
-         whole_pages(capacity / kPageSize * (sizeof(Digest) + sizeof(PageTree::Leaf) + 1) + 1);
+  constexpr size_t kPerPage = sizeof(Digest) + sizeof(PageSum) + sizeof(PageTree::Leaf) + 1;
+  return capacity + whole_pages(capacity / kPageSize * kPerPage + 1);
 }
 
 Result<char*> map(size_t capacity) {
@@ -63,7 +63,8 @@ PagedMemory::~PagedMemory() {
 void PagedMemory::place_at(char* mapping, size_t reserved) {
   data_ = mapping;
   digests_ = reinterpret_cast<Digest*>(mapping + reserved);
-  leaves_ = reinterpret_cast<PageTree::Leaf*>(digests_ + reserved / kPageSize);
+  terms_ = reinterpret_cast<PageSum*>(digests_ + reserved / kPageSize);
+  leaves_ = reinterpret_cast<PageTree::Leaf*>(terms_ + reserved / kPageSize);
   states_ = reinterpret_cast<uint8_t*>(leaves_ + reserved / kPageSize);
   reserved_ = reserved;
 }
@@ -87,10 +88,12 @@ Result<> PagedMemory::enlarge(size_t reserved) {
   TERCET_TRY(mapping);
   const std::span old(data_, mapping_size(reserved_));
   const Digest* digests = digests_;
+  const PageSum* terms = terms_;
   const PageTree::Leaf* leaves = leaves_;
   const uint8_t* states = states_;
   place_at(*mapping, reserved);
   std::copy_n(digests, page_count(), digests_);
+  std::copy_n(terms, page_count(), terms_);
   std::copy_n(leaves, page_count(), leaves_);
   std::copy_n(states, page_count(), states_);
   for (size_t page = 0; page < page_count(); ++page) {
@@ -121,7 +124,7 @@ char* PagedMemory::write(size_t offset, size_t length) {
 }
 
 void PagedMemory::open_page(size_t page) {
-  if (states_[page] & kFrozen) thaw_page(page);
+  if (states_[page] & kFrozen) set_aside(page);
   if (watcher_ && !(states_[page] & kWatched)) {
     states_[page] |= kWatched;
     watcher_->before_first_write(first_page_ + page, {data_ + page * kPageSize, kPageSize});
@@ -152,6 +155,7 @@ void PagedMemory::discard(size_t offset, size_t end) {
   TERCET_CHECK(!watcher_ && offset % kPageSize == 0);
   end = std::min(end, whole_pages(extent_));
   if (offset >= end) return;
+  while (!aside_.empty()) thaw_what_was_set_aside();
   for (size_t page = offset / kPageSize; page < end / kPageSize; ++page) {
     if (states_[page] & kFrozen) thaw_page(page);
     states_[page] = (states_[page] & kDiffers) | (was_zeros(page) ? 0 : kChanged);
@@ -165,7 +169,7 @@ void PagedMemory::write(size_t offset, ByteView bytes) {
 }
 
 size_t PagedMemory::freeze(bool copying) {
-  TERCET_CHECK(frozen_ == 0);
+  TERCET_CHECK(frozen_ == 0 && aside_.empty());
   if (injected_bit_ && (states_[*injected_bit_ / 8 / kPageSize] & kChanged)) {
     flip(*injected_bit_ ^ 1);
     injected_bit_.reset();
@@ -186,26 +190,48 @@ size_t PagedMemory::freeze(bool copying) {
 }
 
 bool PagedMemory::thaw(size_t& budget) {
+  for (; !aside_.empty() && budget > 0; --budget) thaw_what_was_set_aside();
   for (; frozen_ > 0 && budget > 0; --budget) {
     while (!(states_[thaw_cursor_] & kFrozen)) ++thaw_cursor_;
     thaw_page(thaw_cursor_);
   }
-  return frozen_ == 0;
+  return frozen_ == 0 && aside_.empty();
 }
 
 void PagedMemory::thaw_page(size_t page) {
-  const bool differs = record(page) || (states_[page] & kDiffers);
-  if (differs && copying_) copy_page(page);
-  states_[page] = (states_[page] & kWatched) | (differs && !copying_ ? kDiffers : 0);
+  take_in(page, data_ + page * kPageSize);
+  states_[page] &= ~kFrozen;
   --frozen_;
 }
 
-void PagedMemory::copy_page(size_t page) {
-  if (copies_.empty() || copies_.back().pages.size() == kPagesPerCopy) {
-    copies_.emplace_back().data.reserve(std::min(frozen_, kPagesPerCopy) * kPageSize);
+void PagedMemory::set_aside(size_t page) {
+  copy_page(page, data_ + page * kPageSize, aside_);
+  states_[page] &= ~kFrozen;
+  --frozen_;
+}
+
+void PagedMemory::thaw_what_was_set_aside() {
+  Delta& last = aside_.back();
+  const size_t rest = last.data.size() - kPageSize;
+  take_in(last.pages.back() - first_page_, last.data.data() + rest);
+  last.pages.pop_back();
+  last.data.resize(rest);
+  if (rest == 0) aside_.pop_back();
+}
+
+void PagedMemory::take_in(size_t page, const char* content) {
+  const bool differs = record(page, content) || (states_[page] & kDiffers);
+  if (differs && copying_) copy_page(page, content, copies_);
+  states_[page] = (states_[page] & ~kDiffers) | (differs && !copying_ ? kDiffers : 0);
+}
+
+void PagedMemory::copy_page(size_t page, const char* content, std::vector<Delta>& into) const {
+  if (into.empty() || into.back().pages.size() == kPagesPerCopy) {
+    const size_t left = frozen_ + aside_.size() * kPagesPerCopy;
+    into.emplace_back().data.reserve(std::min(left, kPagesPerCopy) * kPageSize);
   }
-  copies_.back().pages.push_back(first_page_ + page);
-  copies_.back().data.append(data_ + page * kPageSize, kPageSize);
+  into.back().pages.push_back(first_page_ + page);
+  into.back().data.append(content, kPageSize);
 }
 
 void PagedMemory::take_copies(std::vector<Delta>& into) {
@@ -243,7 +269,7 @@ Result<size_t> PagedMemory::apply(const Delta& delta) {
     const char* content = delta.data.data() + i * kPageSize;
     grow_to(std::min((page + 1) * kPageSize, capacity_));
     std::memcpy(data_ + page * kPageSize, content, kPageSize);
-    record(page);
+    record(page, data_ + page * kPageSize);
     ++taken;
   }
   return taken;
@@ -303,8 +329,11 @@ Digest PagedMemory::digest_of(size_t page, const void* content) const {
 
 // A change is judged by the strong hash. A seat knows the other's secret, and could choose requests
 // that change a page without changing its digest, and so keep that page out of every snapshot.
-bool PagedMemory::record(size_t page) {
-  const char* content = data_ + page * kPageSize;
+bool PagedMemory::record(size_t page, const char* content) {
+  // First, so that a bit which flips later is either hashed or upsets the sum.
+  const PageSum term =
+      is_zero_page(content) ? 0 : term_of_page(first_page_ + page, checksum({content, kPageSize}));
+  sum_ += term - std::exchange(terms_[page], term);
   const Digest digest = digest_of(page, content);
   hash_.low += digest.low - digests_[page].low;
   hash_.high += digest.high - digests_[page].high;

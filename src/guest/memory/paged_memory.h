@@ -6,7 +6,8 @@
 // taken. So does the strong hash, which is cryptographic: see PageTree.
 //
 // Taking it need not hold up the writer. freeze() fixes the moment, and each changed page is then
-// read by thaw(), or else just before it is next written.
+// read by thaw(). One that is written before that is first set aside, and not hashed on the spot:
+// 2,000 such writes would cost one request 5 ms, and put its guest behind its clock.
 #pragma once
 
 #include <cstddef>
@@ -18,6 +19,7 @@
 
 #include "common/base/check.h"
 #include "common/base/result.h"
+#include "common/model/page_sum.h"
 #include "common/model/snapshot.h"
 #include "guest/memory/page_hasher.h"
 #include "guest/memory/page_tree.h"
@@ -96,6 +98,7 @@ class PagedMemory {
   // As of the last apply(), or of the last freeze() once all is thawed.
   Digest hash() const { return hash_; }
   Bytes strong_hash() { return tree_.root({leaves_, page_count()}); }
+  PageSum sum() const { return sum_; }
 
   // Takes those of the delta's pages that are this memory's, as if committed, growing to hold them.
   // Returns how many they were, or an error if the delta is malformed.
@@ -130,18 +133,23 @@ class PagedMemory {
   Result<size_t> reach(PageId id);
   [[gnu::noinline]] void open_page(size_t page);
   void thaw_page(size_t page);
-  void copy_page(size_t page);
+  void set_aside(size_t page);
+  void thaw_what_was_set_aside();
+  // Records `content` as what the page held when it was frozen, and copies it if that is due.
+  void take_in(size_t page, const char* content);
+  void copy_page(size_t page, const char* content, std::vector<Delta>& into) const;
   void populate(std::span<const PageId> pages);
   Digest digest_of(size_t page, const void* content) const;
   // False if the page is as it was last recorded.
-  bool record(size_t page);
+  bool record(size_t page, const char* content);
   bool was_zeros(size_t page) const { return leaves_[page] == PageTree::Leaf{}; }
   void flip(uint64_t bit) { data_[bit / 8] ^= static_cast<char>(1 << bit % 8); }
   bool scrub_pages(size_t first, size_t count) const;
 
-  // One mapping holds all four, so that they too are paid for only where touched.
+  // One mapping holds all five, so that they too are paid for only where touched.
   char* data_;
   Digest* digests_;
+  PageSum* terms_;
   PageTree::Leaf* leaves_;
   uint8_t* states_;
 
@@ -154,10 +162,12 @@ class PagedMemory {
   PageId first_page_;
   PageHasher hasher_;
   Digest hash_;
+  PageSum sum_ = 0;
   PageTree tree_;
   size_t frozen_ = 0;       // How many pages are,
   size_t thaw_cursor_ = 0;  // none of them before this one.
   bool copying_ = false;
+  std::vector<Delta> aside_;  // Frozen pages that have been written since, as they were.
   std::vector<Delta> copies_;
   size_t scrub_cursor_ = 0;
   std::optional<uint64_t> injected_bit_;

@@ -85,6 +85,12 @@ Result<> Memories::apply(const Delta& delta) {
   return {};
 }
 
+PageSum Memories::sum(ByteView core) const {
+  PageSum sum = sum_of_core(core);
+  for (const memory::PagedMemory* memory : all()) sum += memory->sum();
+  return sum;
+}
+
 Digest Memories::hash(ByteView core, Format format) const {
   if (format >= Format::kThird) {
     Bytes parts = sha256(core);

@@ -38,6 +38,8 @@ struct Memories {
   // Of the whole state: `core`, and the pages as their memories last hashed them.
   // From the third format on it is cryptographic.
   Digest hash(ByteView core, Format format) const;
+  // Of the same.
+  PageSum sum(ByteView core) const;
 
   memory::PageHasher hasher;
   std::unique_ptr<memory::PagedMemory> guest;

@@ -21,6 +21,7 @@ struct Replica::Parts {
   // Of a checkpoint that has begun.
   Bytes core;
   bool copying = false;
+  PageSum sum = 0;
   bool is_imported = false;
   Format hashes_as = Format::kFirst;
   bool rests_on_a_weak_hash = false;
@@ -300,10 +301,13 @@ std::optional<Digest> Replica::continue_checkpoint(size_t most_pages, std::vecto
   if (!thawed) return std::nullopt;
 
   Bytes core = std::exchange(parts_->core, {});
+  if (parts_->copying) parts_->sum = memories.sum(core);
   const Digest hash = memories.hash(core, parts_->hashes_as);
   if (parts_->copying) pieces.push_back({.core = std::move(core)});
   return hash;
 }
+
+PageSum Replica::page_sum() const { return parts_->sum; }
 
 Delta Replica::read_pages(std::span<const PageId> pages, bool are_lost) {
   Delta present;
@@ -379,6 +383,7 @@ Result<std::unique_ptr<Replica>> Restorer::finish(std::shared_ptr<const Program>
   TERCET_TRY(parts);
   // The hash comes first, so that nothing below need doubt what it decodes.
   const Memories& memories = (*parts)->memories;
+  (*parts)->sum = memories.sum(core_);
   const bool is_strong = memories.hash(core_, Format::kThird) == expected;
   (*parts)->rests_on_a_weak_hash = !is_strong;
   if (is_strong) (*parts)->hashes_as = Format::kThird;

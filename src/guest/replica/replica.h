@@ -16,6 +16,7 @@
 #include "common/model/clock_setting.h"
 #include "common/model/exchange.h"
 #include "common/model/lifecycle.h"
+#include "common/model/page_sum.h"
 #include "common/model/snapshot.h"
 #include "common/model/spec.h"
 #include "guest/replica/prefetcher.h"
@@ -108,6 +109,8 @@ class Replica {
   // Reads some pages, and appends what there is of the delta. The last part gives the hash, and
   // only then may another checkpoint or snapshot begin.
   std::optional<Digest> continue_checkpoint(size_t most_pages, std::vector<Delta>& pieces);
+  // Of the last checkpoint that copied and has ended, or of the state that it was restored from.
+  PageSum page_sum() const;
   // Gives these pages of its last snapshot as they are now. If they `are_lost` there, it puts them
   // in its next delta too.
   Delta read_pages(std::span<const PageId> pages, bool are_lost);

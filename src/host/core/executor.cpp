@@ -120,6 +120,7 @@ bool Executor::continue_checkpoint(Slice& slice) {
   const auto [index, epoch] = checkpoint_->entry;
   SnapshotPieces pieces{index};
   const std::optional<Digest> hash = replica_->continue_checkpoint(pages_at_once_, pieces.deltas);
+  if (hash) pieces.sum = replica_->page_sum();
   if (!pieces.deltas.empty()) slice.pieces.push_back(std::move(pieces));
   if (!hash) return false;
   slice.outcome.hashes.push_back({index, epoch, *hash});

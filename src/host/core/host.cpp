@@ -519,6 +519,10 @@ const protocol::FollowerLog* Host::log_of(GuestId guest) {
   return hosted ? &hosted->follower().log() : nullptr;
 }
 
+void Host::corrupt_next_snapshot(GuestId guest, uint64_t entropy) {
+  if (HostedReplica* hosted = replica_of(guest)) hosted->corrupt_next_snapshot(entropy);
+}
+
 bool Host::corrupt(GuestId guest) {
   HostedReplica* hosted = replica_of(guest);
   if (hosted) request_poll(*hosted);

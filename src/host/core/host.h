@@ -88,6 +88,8 @@ class Host {
 
   // Fault injection: flips a bit in the memory of this guest's replica. False if there is none.
   bool corrupt(GuestId guest);
+  // Likewise in its next snapshot, between the hashing and the writing.
+  void corrupt_next_snapshot(GuestId guest, uint64_t entropy);
   // The entries that it holds in memory for this guest. Null if it has no replica.
   const protocol::FollowerLog* log_of(GuestId guest);
 

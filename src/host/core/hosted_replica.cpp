@@ -36,6 +36,12 @@ void dispose_of(std::shared_ptr<Executor> executor, Loop& loop) {
       Lane::kBulk, [executor = std::move(executor)] { executor->dispose(); }, [] {});
 }
 
+void flip_a_bit(std::vector<Delta>& deltas, uint64_t entropy) {
+  Delta& delta = deltas[(entropy >> 32) % deltas.size()];
+  Bytes& bytes = delta.data.empty() ? delta.core : delta.data;
+  bytes[entropy % bytes.size()] ^= 1;
+}
+
 }  // namespace
 
 HostedReplica::HostedReplica(const HostContext& context, const GuestSpec& spec, Epoch epoch,
@@ -176,7 +182,10 @@ void HostedReplica::on_slice(Executor::Slice slice) {
   if (slice.checkpointing && !checkpointing_since_) checkpointing_since_ = context_.loop.now();
   if (slice.outcome.executed && !has_changed_since_) has_changed_since_ = context_.loop.now();
   if (!slice.present.pages.empty()) put_back(std::move(slice.present));
-  for (SnapshotPieces& pieces : slice.pieces) feed_.add(std::move(pieces));
+  for (SnapshotPieces& pieces : slice.pieces) {
+    if (snapshot_flip_) flip_a_bit(pieces.deltas, *std::exchange(snapshot_flip_, std::nullopt));
+    feed_.add(std::move(pieces));
+  }
   follower_.on_outcome(std::move(slice.outcome));
 }
 
@@ -327,6 +336,12 @@ void HostedReplica::prepare(const std::optional<Upgrade>& upgrade) {
 
 void HostedReplica::store(const Checkpoint& checkpoint) {
   feed_.store(checkpoint, [this, checkpoint] {
+    // The last snapshot and the log after it are still there, so the replica makes this one again.
+    if (snapshots_->is_spoiled()) {
+      TERCET_PROBE("host: a snapshot changed on its way to the disk");
+      context_.warn(fmt::format("a snapshot of guest {} changed by itself in memory", spec_.name));
+      return follower_.on_memory_corrupt();
+    }
     has_changed_since_ = context_.loop.now();
     next_compared_.reset();
     note_snapshot();

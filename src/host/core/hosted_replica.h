@@ -65,6 +65,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   // it has not changed since. The others are in its next snapshot, which it asks for.
   void mend_snapshot(std::span<const PageId> pages);
   bool corrupt(uint64_t entropy);
+  void corrupt_next_snapshot(uint64_t entropy) { snapshot_flip_ = entropy; }
   // Before it is destroyed, has its memory freed off the loop.
   void retire();
   // By the guest, since the last call.
@@ -135,7 +136,8 @@ class HostedReplica final : private protocol::Follower::Effects {
   RealTime scrubbed_at_;
   std::optional<RealTime> checkpointing_since_;
   SnapshotFeed feed_;
-  std::set<PageId> damaged_pages_;  // Yet to be asked of the replica.
+  std::optional<uint64_t> snapshot_flip_;  // An injected fault.
+  std::set<PageId> damaged_pages_;         // Yet to be asked of the replica.
   bool is_putting_back_ = false;
   // Since when the replica may have changed pages of which the snapshot has the only old copy.
   std::optional<RealTime> has_changed_since_;

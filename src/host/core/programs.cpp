@@ -72,7 +72,9 @@ void Programs::finish(const std::string& hash, const Result<SharedProgram>& prog
 
 void Programs::distrust(const std::string& hash, SharedProgram program) {
   const auto found = modules_.find(hash);
-  if (found != modules_.end() && found->second.program == program) found->second.program.reset();
+  if (found != modules_.end() && found->second.program == program) {
+    found->second.distrusted.emplace_back(std::exchange(found->second.program, nullptr));
+  }
   free_off_loop(loop_, std::move(program));
 }
 
@@ -82,7 +84,9 @@ void Programs::sweep() {
     const auto at = next++;
     Module& module = at->second;
     std::erase_if(module.waiting, [](const Waiter& waiter) { return waiter.asker.expired(); });
-    if (!module.waiting.empty() || module.translation || module.program.use_count() > 1) {
+    std::erase_if(module.distrusted, [](const auto& program) { return program.expired(); });
+    if (!module.waiting.empty() || module.translation || module.program.use_count() > 1 ||
+        !module.distrusted.empty()) {
       continue;
     }
     free_off_loop(loop_, std::move(module.program));

@@ -63,6 +63,8 @@ class Programs {
     std::unique_ptr<CpuMeter> translation;  // While that lasts.
     Duration others_work{};                 // Of the translations that ended while it waited.
     SharedProgram program;
+    // Guests that still run one of these need `program` for their backups.
+    std::vector<std::weak_ptr<const replica::Program>> distrusted;
     Lifetime lifetime;
 
     bool is_fetched() const { return wasm || translation || program; }

@@ -42,6 +42,7 @@ void SnapshotFeed::add(SnapshotPieces pieces) {
     if (held_.size() > kMostHeld) fold_into_next(1);
   } else {
     std::ranges::move(pieces.deltas, std::back_inserter(held_.back().deltas));
+    held_.back().sum = pieces.sum;
   }
   stage_if_worthwhile();
 }
@@ -74,13 +75,14 @@ void SnapshotFeed::store(const Checkpoint& checkpoint, Task on_stored) {
   while (held_.size() > 1 && held_.front().checkpoint < checkpoint.index) fold_into_next(0);
   if (held_.empty() || held_.front().checkpoint != checkpoint.index) return stage_if_worthwhile();
   std::vector<Delta> deltas = std::move(held_.front().deltas);
+  const std::optional<PageSum> sum = held_.front().sum;
   held_.pop_front();
   ++unstored_;
   auto done = count_write(deltas, [this, on_stored = std::move(on_stored)] {
     --unstored_;
     on_stored();
   });
-  store_.store(checkpoint, std::move(deltas), std::move(done));
+  store_.store(checkpoint, std::move(deltas), sum, std::move(done));
   stage_if_worthwhile();
 }
 

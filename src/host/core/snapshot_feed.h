@@ -18,6 +18,7 @@ namespace tercet::host {
 struct SnapshotPieces {
   Index checkpoint = 0;
   std::vector<Delta> deltas;
+  std::optional<PageSum> sum;  // Of the whole snapshot. It comes with the last pieces.
 };
 
 class SnapshotFeed {
@@ -29,8 +30,8 @@ class SnapshotFeed {
 
   // In order.
   void add(SnapshotPieces pieces);
-  // All of its pieces have been added. `on_stored` is called only if all goes well, and not if a
-  // later checkpoint has taken this one's place.
+  // All of its pieces have been added. `on_stored` is called only if no write fails, and not if a
+  // later checkpoint has taken this one's place. See also SnapshotStore::is_spoiled().
   void store(const Checkpoint& checkpoint, Task on_stored);
   // The replica is gone, and with it whatever was not given to store().
   void forget() { held_.clear(); }

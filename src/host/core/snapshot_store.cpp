@@ -60,6 +60,9 @@ class SnapshotStore::Import {
     if (!writer_) return abort(ImportFault::kBadSnapshot, {"it is empty"});
     auto replica = restorer_->finish(program, checkpoint.hash);
     if (!replica) return abort(ImportFault::kBadSnapshot, replica.error());
+    if (writer_->sum() != (*replica)->page_sum()) {
+      return abort(ImportFault::kBadSnapshot, {"it changed on its way to the disk"});
+    }
     auto written = writer_->finish(checkpoint);
     if (!written) return abort(ImportFault::kDisk, written.error());
     file = std::move(*written);
@@ -109,6 +112,7 @@ void SnapshotStore::start_next() {
   cpu_->offload(Lane::kBulk, std::move(jobs_.front().work), [self = shared_from_this()] {
     if (self->erasures_ == 0) self->reader_ = reader_of(self->file_.get());
     self->is_damaged_ = self->file_ && self->file_->is_damaged();
+    self->is_spoiled_ = self->has_refused_a_sum_;
     const Task done = std::move(self->jobs_.front().done);
     self->jobs_.pop_front();
     if (!self->jobs_.empty()) self->start_next();
@@ -137,11 +141,14 @@ void SnapshotStore::stage(std::vector<Delta> deltas, std::function<void(Result<>
 }
 
 void SnapshotStore::store(const Checkpoint& checkpoint, std::vector<Delta> deltas,
-                          std::function<void(Result<>)> done) {
+                          std::optional<PageSum> sum, std::function<void(Result<>)> done) {
   enqueue(
-      [this, checkpoint, deltas = std::move(deltas)]() mutable {
-        return change_file(
-            [&](auto& file) { return file.advance(checkpoint, std::exchange(deltas, {})); });
+      [this, checkpoint, deltas = std::move(deltas), sum]() mutable {
+        return change_file([&](storage::SnapshotFile& file) -> Result<> {
+          TERCET_TRY(file.stage(std::exchange(deltas, {})));
+          if (sum && *sum != file.staged_sum()) has_refused_a_sum_ = true;
+          return has_refused_a_sum_ ? Result<>() : file.advance(checkpoint, {});
+        });
       },
       std::move(done));
 }
@@ -151,6 +158,7 @@ void SnapshotStore::restore(SharedProgram program, const GuestSpec& spec, Shared
   enqueue(
       [this, program, spec, origin = std::move(origin)]() mutable -> Restored {
         if (file_) file_->forget_staged();
+        has_refused_a_sum_ = false;
         auto reader = reader_of(file_.get());
         // The origin is freed here, and not with this job on the loop.
         if (reader) return restore_from(*reader, program, spec);
@@ -222,6 +230,7 @@ void SnapshotStore::finish_import(
       [this, import, program = std::move(program), checkpoint] {
         auto replica = import->finish(program, checkpoint, file_);
         if (replica) broken_.reset();
+        if (replica) has_refused_a_sum_ = false;
         return replica;
       },
       std::move(done));

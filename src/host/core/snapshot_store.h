@@ -43,11 +43,14 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
 
   // See SnapshotFile.
   bool is_damaged() const { return reader_ && is_damaged_; }
+  // A snapshot was not what its replica had hashed, and so was not stored. No later one can be,
+  // until a replica is next restored or imported.
+  bool is_spoiled() const { return is_spoiled_; }
   bool is_busy() const { return !jobs_.empty(); }
 
   // See SnapshotFile. What is staged is forgotten when a replica is next restored or imported.
   void stage(std::vector<Delta> deltas, std::function<void(Result<>)> done);
-  void store(const Checkpoint& checkpoint, std::vector<Delta> deltas,
+  void store(const Checkpoint& checkpoint, std::vector<Delta> deltas, std::optional<PageSum> sum,
              std::function<void(Result<>)> done);
   // `origin` is for a restored guest that has no snapshot.
   void restore(SharedProgram program, const GuestSpec& spec, SharedBytes origin,
@@ -79,6 +82,7 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   const std::unique_ptr<CpuMeter> cpu_;
   std::optional<storage::SnapshotReader> reader_;
   bool is_damaged_ = false;
+  bool is_spoiled_ = false;
   size_t erasures_ = 0;   // Queued. For the loop, the file is gone already.
   std::deque<Job> jobs_;  // The first is running.
 
@@ -87,6 +91,7 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   const GuestId guest_;
   std::unique_ptr<storage::SnapshotFile> file_;
   std::optional<Error> broken_;  // A delta was missed, so no later one can be applied.
+  bool has_refused_a_sum_ = false;
 };
 
 }  // namespace tercet::host

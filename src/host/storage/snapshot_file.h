@@ -48,6 +48,8 @@ class SnapshotFile {
 
   // Writes a part of the way to the next checkpoint. It counts for nothing until advance().
   Result<> stage(std::span<const Delta> deltas);
+  // Of checkpoint() with what was staged applied. Only after stage().
+  PageSum staged_sum() const { return draft_->sum(); }
   void forget_staged() { draft_.reset(); }
   // Durably moves on to `next`, which is checkpoint() with what was staged and then `deltas`
   // applied. After a failure of either call, the file must be opened again.
@@ -99,6 +101,7 @@ class SnapshotWriter {
   static Result<std::unique_ptr<SnapshotWriter>> create(Disk& disk, GuestId guest);
 
   Result<> add(const Delta& piece);
+  PageSum sum() const { return draft_.sum(); }
   Result<std::unique_ptr<SnapshotFile>> finish(const Checkpoint& checkpoint);
 
  private:

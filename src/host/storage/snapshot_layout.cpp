@@ -237,7 +237,7 @@ Result<> SnapshotDraft::add_core(ByteView core) {
 }
 
 // The base's pages, with the last change of each.
-StoredPages SnapshotDraft::merge_pages() {
+StoredPages SnapshotDraft::merge_pages() const {
   StoredPages changed, pages;
   for (const auto& [id, page] : changed_) changed.push_back(page);
   pages.reserve(changed.size() + base_->pages().size() + core_.size());
@@ -245,6 +245,13 @@ StoredPages SnapshotDraft::merge_pages() {
                          &StoredPage::id);
   std::erase_if(pages, [](const StoredPage& page) { return page.slot == kNowhere; });
   return pages;
+}
+
+PageSum SnapshotDraft::sum() const {
+  PageSum sum = 0;
+  for (const StoredPage& page : merge_pages()) sum += term_of_page(page.id, page.checksum);
+  for (const StoredPage& page : core_) sum += term_of_core_page(core_size_, page.id, page.checksum);
+  return sum;
 }
 
 // Returns the level above it.

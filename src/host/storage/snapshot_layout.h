@@ -28,6 +28,7 @@
 #include <vector>
 
 #include "common/base/result.h"
+#include "common/model/page_sum.h"
 #include "common/model/snapshot.h"
 #include "common/runtime/disk.h"
 #include "host/storage/block.h"
@@ -94,6 +95,7 @@ class SnapshotDraft {
   // The same snapshot as before, in a copy of the file.
   void rebase(SharedLayout base) { base_ = std::move(base); }
   Result<> add(const Delta& delta);
+  PageSum sum() const;
   // Durably makes it the file's snapshot.
   Result<SnapshotLayout> seal(const Checkpoint& checkpoint);
 
@@ -103,7 +105,7 @@ class SnapshotDraft {
   // `content` has a page for each of `pages`, whose slots and checksums this fills in.
   Result<> write(std::span<StoredPage> pages, ByteView content);
   Result<> add_core(ByteView core);
-  StoredPages merge_pages();
+  StoredPages merge_pages() const;
   Result<StoredPages> write_level(const StoredPages& level, size_t depth);
 
   SharedLayout base_;

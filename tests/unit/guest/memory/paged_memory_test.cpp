@@ -142,6 +142,32 @@ TEST(PagedMemory, WritesAfterAFreezeChangeNeitherItsHashNorItsCopies) {
   }
 }
 
+TEST(PagedMemory, AWriteToAFrozenPageLeavesItsHashingToTheThaw) {
+  const auto memory = make(), waiting = make();
+  for (const auto* each : {&memory, &waiting}) (*each)->write(0, Bytes(kPages * kPageSize, 'a'));
+  changes(*waiting);
+  memory->freeze(false);
+  memory->write(0, Bytes(kPages * kPageSize, 'b'));
+  EXPECT_EQ(memory->strong_hash(), make()->strong_hash());
+  size_t budget = kPages - 1;
+  EXPECT_FALSE(memory->thaw(budget));
+  EXPECT_TRUE(memory->thaw(++budget));
+  EXPECT_EQ(memory->strong_hash(), waiting->strong_hash());
+}
+
+TEST(PagedMemory, APageThatIsWrittenAndDiscardedWhileFrozenIsZerosAtTheNextCheckpoint) {
+  const auto memory = make();
+  memory->write(0, "x");
+  size_t pages = memory->freeze(false);
+  memory->write(0, "y");
+  memory->discard(0);
+  ASSERT_TRUE(memory->thaw(pages));
+  EXPECT_EQ(memory->hash(), hash_with(0, "x"));
+  changes(*memory);
+  EXPECT_EQ(memory->hash(), Digest{});
+  EXPECT_EQ(memory->sum(), 0);
+}
+
 TEST(PagedMemory, ABitThatFlipsBetweenAPagesHashAndItsCopyChangesTheHash) {
   const auto memory = make();
   memory->write(0, "x");

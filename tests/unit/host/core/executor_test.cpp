@@ -220,7 +220,8 @@ TEST(Executor, RunsOnDuringALargeSnapshotWhichKeepsTheStateOfItsMark) {
   ASSERT_TRUE(beside.last.checkpointing);
   beside.add(running.run({.plan = {{.horizon = VirtualTime(2s), .through = 8}}}));
   EXPECT_EQ(beside.last.outcome.executed, 8u);
-  ASSERT_FALSE(beside.last.checkpointing) << "the guest's own writes have thawed every page";
+  ASSERT_TRUE(beside.last.checkpointing) << "the guest's own writes were to hash no page";
+  while (beside.last.checkpointing) beside.add(running.run({}));
   EXPECT_EQ(beside.last.outcome.hashes.at(0).hash, apart.last.outcome.hashes.at(0).hash);
   EXPECT_TRUE(beside.pages == apart.pages);
 }

@@ -54,6 +54,22 @@ TEST_F(ProgramsTest, ADistrustedTranslationIsMadeAgainOnceForAllWhoShareIt) {
   EXPECT_EQ(held.at(2), held.at(1));
 }
 
+// A backup is made with what find() gives.
+TEST_F(ProgramsTest, TheNewTranslationStaysWhileAnyGuestRunsTheDistrustedOne) {
+  for (int asked = 0; asked < 2; ++asked) {
+    if (asked > 0) programs.distrust("m", held.front());
+    get("m");
+    deliver(0);
+    wait(1s);
+  }
+  held.pop_back();
+  wait(1s);
+  EXPECT_TRUE(programs.find("m"));
+  held.clear();
+  wait(1s);
+  EXPECT_FALSE(programs.is_in_use("m"));
+}
+
 TEST_F(ProgramsTest, AFetchThatWasGivenUpDoesNotBlockTheNext) {
   programs.get("module", Lifetime(), [](const auto&) { ADD_FAILURE(); });
   wait(1s);
