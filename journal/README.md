@@ -170,8 +170,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### Still open
 
 - [A restore can still charge a timer's work twice](restore-charges-a-timer-twice.md): why a host cannot know what a timer is for.
-- [Outputs stop while a replica is down and an input waits](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
-- [A guest that is down to two seats cannot be backed up](no-backup-with-a-seat-down.md), while an input waits.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU.
 - [A lost machine leaves a guest that makes calls without a reply for 2.5 s](lost-machine-pauses-a-calling-guest.md), now and then.
 - [Limits that stand](limits-that-stand.md): a concurrent server that is held, and others that were known before.
@@ -194,6 +192,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A flipped index understated a log](a-flipped-index-understated-a-log.md): no checksum covered where a log starts.
 - [A flipped bit in translated code was never mended](a-flipped-bit-in-translated-code.md): every rebuild used the same translation.
 - [A flipped bit in an idle guest's stack was not found](idle-stack-is-never-checked.md): scrubbing read only pages.
+- [Outputs stopped while a replica was down and an input waited](outputs-stop-while-an-input-waits.md): the clock stopped at the anchor of an input that two seats may not time.
+- [A guest that was down to two seats could not be backed up](no-backup-with-a-seat-down.md), while an input waited.
+- [An overloaded guest's cut was never made](a-cut-that-was-never-made.md): a report of a sync wiped out the verdict before each tick.
 - [The end of a long pause flooded the hosts](a-long-pause-flooded-the-hosts.md): each of its checkpoints copied all the inputs that waited.
 - [A short lack of memory paused a guest for good](a-short-lack-of-memory-paused-for-good.md): a failed restore was never tried again.
 - [Two hung disks stopped a guest that was said to serve](two-hung-disks-look-healthy.md)

@@ -1,23 +1,32 @@
-# Outputs stop while a replica is down and an input waits
+# Outputs stopped while a replica was down and an input waited
 
 Script: `outputs-stop-with-a-replica-down`
 
 Found by: the audit of commit 9f02c04a
 
-**How it shows.** A guest has taken a request that needs two seconds of its clock. One of its hosts dies, with no spare, and a second request comes. The first gets 504.
+**How it showed.** A guest had taken a request that needed two seconds of its clock. One of its hosts died, with no spare, and a second request came. The first got 504.
 
-**The cause.** The second request is sealed with an anchor, and may yet be delivered there. So no replica runs past that anchor until a third seat has proposed.
+**The cause.** The second request was sealed with an anchor, and might yet be delivered there. So no replica ran past that anchor until a third seat had proposed.
 
-**It is not mended.** No code was written, but these ways were thought through.
+**The mend.** Such batches are now [parked](../docs/protocol.md#while-a-seat-is-down). They are saved, and have no time. Replicas keep them in their state, out of the guest's sight, and run on.
+When three seats can propose, one entry recalls them all, and its median is their time. Because they are in the state, snapshots still cut the log, and a newcomer has little to replay however long the pause was.
 
-| way | why not |
+| another way | why not |
 | --- | --- |
 | Let two seats time the input. | That is the one thing that must never happen. |
 | Leave the input unsealed while the guest has work. | It would not be saved, which is promised too. |
-| Give each batch that is sealed while a seat is down its anchor later. | Every ordinary failover would then cost two more slips, and its learner would have to chase a guest that no longer stops. |
-| Once a pause has lasted, and no third replica is being built, log an entry that lifts the undecided batches. A later entry recalls them, and is timed by three seats. | This should work, and is the way to try. |
+| Park as soon as a seat is down. | Today a guest sees nothing of a failover, for its batches keep their anchors. One host could then move a delivery, by going away for a moment. |
+| Keep parked batches in the log alone. | No snapshot could pass them, so the log and a newcomer's replay would grow with the pause. |
 
-The last needs a new format, and a change to the cursor, the proposer, the decider, the frontier and the audit. Its hard part is the snapshot. One cuts the log, so none may pass a lifted batch, unless the replica's state comes to hold such batches.
-Without snapshots the log and a newcomer's replay grow for as long as the pause lasts.
+**The bound on the leak is the same.** To the guest and its clients, parking is a late median with a long end, and those slips were counted already. They take the place of the congestion and the long end that a long pause cost before.
+The ticks of the parking and of the recall do not show.
 
-**Test.** `test_a_timer_fires_while_a_replica_is_down_although_an_input_waits`, which is expected to fail.
+**Tests.** `Parking*`, `ApplyCursor.Parks*`, `cluster.seat_down`, and the simulator's `outputs-go-on` and `same-slips-with-a-seat-down`.
+
+**The cost.**
+
+- It needs format 3, in which each entry has two more fields.
+- Outputs behind a waiting input still wait until the seat has been down for 0.9 s, or for 2 s if a third replica is being built. That is a late step, as in any failover.
+- The guest's own timeouts now run while the result of a call is parked.
+- Each snapshot writes all that is parked, up to 96 MiB. Beyond 12 MiB, hashes are compared every 15 to 30 s and not every 2 to 4, until the pause ends.
+- A guest that computes without rest can outrun a slow newcomer. It is then stopped for that replica, as it was before.

@@ -1,13 +1,11 @@
 """Open bugs and standing limits of the README's known issues that belong to no larger group."""
 
-import subprocess
 import time
 
-from harness import BUILD, TERCET, ClusterTest, fresh_key, request, wait_until
+from harness import BUILD, ClusterTest, fresh_key, request
 from open_bugs import demand, open_bug
 
 SAVE = {"Prefer": "respond-async"}
-TRANSFER = {"from": 0, "to": 1, "amount": 1}
 
 
 class Limits(ClusterTest):
@@ -35,16 +33,3 @@ class Limits(ClusterTest):
         status = request("GET", url + "/count").status
         self.assertIn(status, (200, 503))
         demand(status == 200, "the guest is held")
-
-    @open_bug
-    def test_a_guest_with_two_seats_is_backed_up(self):
-        cluster = self.cluster
-        url = cluster.deploy("shop")
-        cluster.kill("h3")
-        wait_until("it is paused", lambda: cluster.guest("shop")["state"] == "paused")
-        self.assertEqual(request("POST", url + "/transfer", TRANSFER, fresh_key() | SAVE).status, 202)
-        try:
-            subprocess.run([TERCET, "backup", "shop", cluster.folder / "backup", "--cluster", cluster.file],
-                           timeout=10, check=True)
-        except subprocess.TimeoutExpired:
-            demand(False, "there is no backup after 10 s")

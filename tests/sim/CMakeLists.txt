@@ -42,11 +42,13 @@ foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forg
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfer --seeds 30)
-tercet_open_bug(rot-as-a-pause-begins "has not mended its snapshot"
-                --story rot-as-a-pause-begins --seeds 10)
+add_test(NAME sim.rot-as-a-pause-begins COMMAND simulate --story rot-as-a-pause-begins --seeds 10)
 add_test(NAME sim.key-behind-bodies
          COMMAND simulate --story key-behind-bodies --first 7000001 --seeds 2)
 tercet_open_bug(false-pages "replies in spite of false pages" --story false-pages --seeds 4)
+foreach(story outputs-go-on restores-with-a-seat-down same-slips-with-a-seat-down)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
+endforeach()
 add_test(NAME sim.long-pause COMMAND simulate --story long-pause --seeds 20)
 # In this seed the hosts recover just as a slip ends on the top rung.
 add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)

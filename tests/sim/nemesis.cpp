@@ -395,7 +395,7 @@ void Nemesis::flip_bit(Machine& host, GuestId guest) {
 // Half the time it is one bit of a batch's inputs, and otherwise any field.
 void Nemesis::damage(protocol::Entry& entry) {
   simulation_.narration.say("FAULT: a copy of entry {} is damaged", entry.index);
-  if (!entry.is_batch() || random_.percent(50)) return Mangler(random_)(entry);
+  if (entry.inputs.empty() || random_.percent(50)) return Mangler(random_)(entry);
   Bytes inputs(entry.inputs.view());
   inputs[random_.below(inputs.size())] ^= static_cast<char>(1 << random_.below(8));
   entry.inputs = SharedBytes(std::move(inputs));

@@ -124,4 +124,30 @@ uint64_t restores_among_faults(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
+uint64_t restores_with_a_seat_down(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = setup.fleet.labels = 7;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId original = run.census.guests().begin()->first;
+  run.clients.makes_calls = false;
+  warm_up(run);
+  const std::vector<Machine*> seats = seats_of(run, original);
+  for (Machine* host : run.fleet.with_role(Role::kHost)) {
+    if (host != seats[1] && host != seats[2]) nemesis.kill(*host, kForGood);
+  }
+  run.pass(run.random.spread(20ms, 3s));
+  send_burst(run, 10, 100ms);
+  const Errand& saved = run.clients.send(original, kTallyCount, 0, {.asks_saved = true});
+  run.await("an input to be saved", 3s, [&] { return !!saved.acknowledged; });
+  const Instant began = run.world.scheduler.now() + 1ns;
+  const Backup backup = back_up(run, original);
+
+  nemesis.heal();
+  run.await("the original's clients", kPatience, [&] { return run.clients.idle(); });
+  Nemesis next(run);
+  run.clients.inherit(original, restore(run, next, backup), began);
+  return conclude(run, next);
+}
+
 }  // namespace tercet::sim

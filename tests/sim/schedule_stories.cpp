@@ -135,15 +135,27 @@ void make_a_straggler(Telling& telling, Random& variant) {
   telling.nemesis.pause(*telling.seats[1], usual + variant.between(0ns, usual / 16));
 }
 
-uint64_t compare_slips(uint64_t seed, bool tracing, bool has_straggler) {
+void take_a_seat_down(Telling& telling, Random& variant) {
+  const Duration usual = telling.delays.between(1s, 3s);
+  Machine& host = *telling.delays.pick(telling.seats);
+  const Duration until_down = variant.between(0ns, 20ms);
+  telling.send_traffic(usual);
+  telling.run.pass(until_down);
+  telling.nemesis.kill(host, usual + variant.between(0ns, 20ms));
+  telling.run.pass(usual - until_down);
+}
+
+enum class Trouble { kDelays, kStraggler, kSeatDown };
+
+uint64_t compare_slips(uint64_t seed, bool tracing, Trouble trouble) {
   Comparison comparison(seed, tracing);
   const auto observe = [&](Random variant) {
     comparison.narration.say("ONE WAY OF DELAYING HOSTS");
     Simulation::Setup setup = draw_scheduled_setup(seed);
     setup.spec.timing.slip_burst = std::array{0, 0, 16, 64}[seed % 4];
     setup.spec.timing.slip_refill = 1s;
-    if (seed % 5 < 2) setup.fleet.hosts = 3;
-    if (has_straggler) {
+    if (seed % 5 < 2 || trouble == Trouble::kSeatDown) setup.fleet.hosts = 3;
+    if (trouble == Trouble::kStraggler) {
       setup.spec.mips = 200;
       setup.fleet.pace.guest_piece = 70us;
     }
@@ -154,7 +166,9 @@ uint64_t compare_slips(uint64_t seed, bool tracing, bool has_straggler) {
       telling.observer.start_closed_loop(10);
       telling.send_traffic(span);
       telling.run.pass(telling.run.random.between(0ms, 50ms));
-      has_straggler ? make_a_straggler(telling, variant) : delay_hosts(telling, 3s, variant);
+      if (trouble == Trouble::kDelays) delay_hosts(telling, 3s, variant);
+      if (trouble == Trouble::kStraggler) make_a_straggler(telling, variant);
+      if (trouble == Trouble::kSeatDown) take_a_seat_down(telling, variant);
       telling.run.pass(span);
     }
     telling.run.pass(3s);
@@ -279,10 +293,12 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
   return comparison.fingerprint;
 }
 
-uint64_t same_slips(uint64_t seed, bool tracing) { return compare_slips(seed, tracing, false); }
+uint64_t same_slips(uint64_t seed, bool tracing) {
+  return compare_slips(seed, tracing, Trouble::kDelays);
+}
 
 uint64_t same_slips_with_a_straggler(uint64_t seed, bool tracing) {
-  return compare_slips(seed, tracing, true);
+  return compare_slips(seed, tracing, Trouble::kStraggler);
 }
 
 uint64_t same_refusals(uint64_t seed, bool tracing) {
@@ -337,6 +353,10 @@ uint64_t passing_queue(uint64_t seed, bool tracing) {
     if (refused == 0) return fingerprint;
     if (!let_disks_keep_up(setup)) run.narration.violation("{} requests were refused", refused);
   }
+}
+
+uint64_t same_slips_with_a_seat_down(uint64_t seed, bool tracing) {
+  return compare_slips(seed, tracing, Trouble::kSeatDown);
 }
 
 uint64_t ladder_outlives(uint64_t seed, bool tracing) {

@@ -21,6 +21,8 @@ uint64_t same_refusals(uint64_t seed, bool tracing);
 uint64_t passing_queue(uint64_t seed, bool tracing);
 // The same, where the guest's own work keeps one seat late, so that its speed is halved.
 uint64_t same_slips_with_a_straggler(uint64_t seed, bool tracing);
+// The same, where one of only three hosts is down for long enough that inputs are parked.
+uint64_t same_slips_with_a_seat_down(uint64_t seed, bool tracing);
 // The guest is no lower on the ladder for losing its gateway, or every machine's power.
 uint64_t ladder_outlives(uint64_t seed, bool tracing);
 

@@ -14,6 +14,7 @@
 #include "sim/key_stories.h"
 #include "sim/many_tenants.h"
 #include "sim/noisy_neighbour.h"
+#include "sim/parking_story.h"
 #include "sim/restores_story.h"
 #include "sim/rot_stories.h"
 #include "sim/scenes.h"
@@ -304,7 +305,9 @@ uint64_t long_pause(uint64_t seed, bool tracing) {
   }
   const auto written = [] { return probe_count("disk: wrote 64 KiB") << 16; };
   const uint64_t before = written();
-  const size_t log = seats[1]->host()->host().log_of(guest)->weight();
+  // The log is cut while inputs are parked, so this is what it would hold of them.
+  const protocol::FollowerLog& entries = *seats[1]->host()->host().log_of(guest);
+  const size_t log = entries[entries.last()].parked.value;
   nemesis.heal();
   run.await("the pause to end", 10s, [&] { return run.healthy(guest); });
   run.pass(3s);
@@ -468,6 +471,9 @@ constexpr std::array kStories = {
     Story{"host-lost", 80, host_lost},
     Story{"no-spare-host", 20, no_spare_host},
     Story{"long-pause", 0, long_pause},
+    Story{"outputs-go-on", 0, outputs_go_on},
+    Story{"restores-with-a-seat-down", 0, restores_with_a_seat_down},
+    Story{"same-slips-with-a-seat-down", 0, same_slips_with_a_seat_down},
     Story{"forced-recovery", 20, forced_recovery},
     Story{"gateway-lost", 60, gateway_lost},
     Story{"gateway-leaves", 10, gateway_leaves},

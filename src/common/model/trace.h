@@ -46,10 +46,13 @@ struct Offered {
 
 // By a host: its replica was given the batch. Again whenever the replica replays it.
 struct Delivered {
+  // In place of a time. The guest gets a parked batch at the time of the next that is not parked.
+  static constexpr VirtualTime kParked = VirtualTime::max();
+
   EntryId batch;
   VirtualTime time;
   uint64_t inputs_checksum = 0;
-  EntryId decided_in;  // The entry that carried the decision.
+  EntryId decided_in;  // The entry that carried the decision, or that parked it.
   TERCET_FIELDS(batch, time, inputs_checksum, decided_in)
 };
 

@@ -68,8 +68,9 @@ struct Engine::Core {
   RandomStreams::State streams;
   Plain plain;
   Since<Format::kThird, KeptRequests::State> kept;
+  Since<Format::kThird, std::vector<Inbox::Batch>> parked;
 
-  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, plain, kept)
+  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, plain, kept, parked)
 };
 
 Result<std::unique_ptr<Engine>> Engine::open(Executables& executables, const GuestSpec& spec,
@@ -101,12 +102,14 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       key_hasher_(spec, core.keys.inherited_seed),
       supervisor_(spec, executables, memories, *this),
       inbox_(core.inbox),
+      parked_(std::move(core.parked.value)),
       kept_(core.kept.value),
       requests_(core.requests),
       keys_(spec, memories, std::move(core.keys)),
       streams_(spec.seed, std::move(core.streams), requests_),
       plain_(std::move(core.plain)),
       memories_(memories) {
+  streams_.put_off_expiry(has_parked());
   look_ahead();
 }
 
@@ -118,7 +121,8 @@ Bytes Engine::save() const {
                      keys_.state(),
                      streams_.state(),
                      plain_,
-                     {kept_.state()}});
+                     {kept_.state()},
+                     {parked_}});
 }
 
 void Engine::raise_format(Format format) {
@@ -134,6 +138,30 @@ void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
   const bool comes_next = inbox_.empty();
   inbox_.add({input_id(batch, 0), time, std::move(inputs)});
   if (comes_next) look_ahead();
+}
+
+// A restored guest's unfinished work may be waiting for a result that is parked.
+void Engine::park(Index batch, VirtualTime now, SharedBytes inputs) {
+  if (inputs.empty()) return;
+  parked_.push_back({input_id(batch, 0), now, std::move(inputs)});
+  streams_.put_off_expiry(true);
+}
+
+size_t Engine::recall(VirtualTime time) {
+  if (has_parked()) streams_.extend_inheritance(time - parked_.front().time);
+  streams_.put_off_expiry(false);
+  size_t bytes = 0;
+  for (Inbox::Batch& batch : std::exchange(parked_, {})) {
+    bytes += batch.rest.size();
+    deliver(batch_of(batch.next), time, std::move(batch.rest));
+  }
+  return bytes;
+}
+
+Inbox::State Engine::untaken() const {
+  Inbox::State state = inbox_.state();
+  state.batches.insert(state.batches.end(), parked_.begin(), parked_.end());
+  return state;
 }
 
 bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs) {
@@ -176,7 +204,7 @@ std::vector<Output> Engine::open_outputs() const {
     return is_trial() && call.id > plain_.calls_before_upgrade;
   });
   // A busy guest may leave a result untaken until the log that held it has been cut.
-  for (const Inbox::Batch& batch : inbox_.state().batches) {
+  for (const Inbox::Batch& batch : untaken().batches) {
     for (const uint64_t call : calls_answered_in(batch.rest.view())) {
       std::erase_if(outputs, [&](const Output& output) { return output.id == call; });
     }
@@ -328,7 +356,7 @@ RandomStreams::Likeness Engine::likeness_of(const Request& call) const {
 // guest is going to refuse for its key's age is left out: it may have been carried out before.
 // So is one whose dismissal waits.
 void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
-  Inbox::State waiting = inbox_.state();
+  Inbox::State waiting = untaken();
   const auto dismissed = is_halted() ? dismissed_in(waiting.batches) : std::map<InputId, InputId>();
   const auto is_dismissed = [&](InputId id) {
     const auto after = dismissed.upper_bound(id);
@@ -346,9 +374,15 @@ void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
   if (!requests.empty()) core.batches.emplace_back(std::move(requests));
 
   waiting.batches.insert(waiting.batches.begin(), waiting.aside.begin(), waiting.aside.end());
+  // A long pause parks more batches than a backup may have, so those are joined.
+  size_t unparked = waiting.batches.size() - parked_.size();
+  Bytes kept;
+  count = 0;
+  const auto end_batch = [&] {
+    if (std::exchange(count, 0) > 0) core.batches.emplace_back(std::exchange(kept, {}));
+  };
   for (const Inbox::Batch& batch : waiting.batches) {
     const VirtualTime now = std::max(process().now(), batch.time);
-    Bytes kept;
     for (Inbox inbox({.batches = {batch}}); inbox.peek() != nullptr;) {
       const Inbox::Taken taken = *inbox.take();
       if (std::holds_alternative<Dismissal>(taken.input)) continue;
@@ -362,9 +396,13 @@ void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
         core.streams.waiting.push_back(seed);
       }
       kept += taken.encoded.view();
+      if (++count == kMaxBatchInputs) end_batch();
     }
-    if (!kept.empty()) core.batches.emplace_back(std::move(kept));
+    if (unparked == 0) continue;
+    --unparked;
+    end_batch();
   }
+  end_batch();
 }
 
 bool Engine::is_about_to_crash() {

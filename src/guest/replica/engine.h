@@ -37,6 +37,9 @@ class Engine final : private Supervisor::Effects {
 
   // As Replica's.
   void deliver(Index batch, VirtualTime time, SharedBytes inputs);
+  void park(Index batch, VirtualTime now, SharedBytes inputs);
+  bool has_parked() const { return !parked_.empty(); }
+  size_t recall(VirtualTime time);
   bool run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs);
   void skip_to(VirtualTime time);
   std::optional<VirtualTime> oldest_waiting() const;
@@ -124,6 +127,8 @@ class Engine final : private Supervisor::Effects {
   guest::Process& process() const { return supervisor_.process(); }
   bool is_halted() const { return plain_.halt.has_value(); }
   bool is_trial() const { return supervisor_.plain().is_trial; }
+  // The inbox, and behind it what is parked.
+  Inbox::State untaken() const;
   bool has_answers_due() const;
   bool has_input_in_time() const;
   bool takes_requests() const;
@@ -172,6 +177,7 @@ class Engine final : private Supervisor::Effects {
   KeyHasher key_hasher_;
   Supervisor supervisor_;
   Inbox inbox_;
+  std::vector<Inbox::Batch> parked_;  // Each has the time at which it was parked.
   KeptRequests kept_;
   OpenRequests requests_;
   KeyTable keys_;

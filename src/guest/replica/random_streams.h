@@ -144,7 +144,11 @@ class RandomStreams {
     return state_.inherits_until && state_.inherited.empty() && !state_.calls.empty();
   }
   // When expire() is due.
-  VirtualTime inherits_until() const { return state_.inherits_until.value_or(VirtualTime::max()); }
+  VirtualTime inherits_until() const {
+    return is_put_off_ ? VirtualTime::max() : state_.inherits_until.value_or(VirtualTime::max());
+  }
+  // While this is set it never is. It is no part of the state.
+  void put_off_expiry(bool is_put_off) { is_put_off_ = is_put_off; }
   void expire(VirtualTime now);
   // Call it for each input that the guest comes to, other than those of its backup.
   void note_new_input(VirtualTime now) {
@@ -169,6 +173,7 @@ class RandomStreams {
 
   Seed secret_;
   State state_;
+  bool is_put_off_ = false;
   const OpenRequests& requests_;
 };
 

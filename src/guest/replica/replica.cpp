@@ -211,6 +211,18 @@ void Replica::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
   if (prefetcher_.is_survey_due()) survey();
 }
 
+void Replica::park(Index batch, VirtualTime now, SharedBytes inputs) {
+  parts_->idle_core.reset();
+  parts_->engine->park(batch, now, std::move(inputs));
+}
+
+bool Replica::has_parked() const { return parts_->engine->has_parked(); }
+
+size_t Replica::recall(VirtualTime time) {
+  parts_->idle_core.reset();
+  return parts_->engine->recall(time);
+}
+
 void Replica::survey() {
   if (!prefetcher_.is_survey_complete()) return parts_->engine->watch();
   memory::GuestLines lines;

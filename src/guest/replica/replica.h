@@ -43,6 +43,12 @@ class Replica {
   // Queues a batch, which the guest can take from `time` on. Batches come in order, their times
   // never decrease, and none is earlier than a horizon that was already given to run().
   void deliver(Index batch, VirtualTime time, SharedBytes inputs);
+  // Keeps a batch that has no time yet. The guest sees nothing of it. `now` is a reached horizon.
+  // No snapshot of a format before the third holds it.
+  void park(Index batch, VirtualTime now, SharedBytes inputs);
+  bool has_parked() const;
+  // Delivers those, and returns their bytes. Only at a reached horizon, and before any later batch.
+  size_t recall(VirtualTime time);
 
   // Runs for about `budget` instructions at most, appending to `outputs` in order of time. The
   // guest sees nothing of what happens at or after `horizon`. True once it has reached `horizon`,

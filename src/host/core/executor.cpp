@@ -136,9 +136,19 @@ bool Executor::take(const protocol::BeginUpgrade& upgrade, Slice& slice) {
   return !slice.missing_module;
 }
 
-bool Executor::take(protocol::Delivery& delivery, Slice&) {
+bool Executor::take(protocol::Delivery& delivery, Slice& slice) {
+  if (replica_->has_parked()) {
+    if (!run_to(delivery.anchor, slice)) return false;
+    delivered_bytes_ += replica_->recall(delivery.time);
+  }
   delivered_bytes_ += delivery.inputs.size();
   replica_->deliver(delivery.batch.index, delivery.time, std::move(delivery.inputs));
+  return true;
+}
+
+bool Executor::take(protocol::Park& park, Slice& slice) {
+  if (!run_to(park.time, slice)) return false;
+  replica_->park(park.batch.index, park.time, std::move(park.inputs));
   return true;
 }
 

@@ -62,6 +62,7 @@ class Executor {
   bool take(const protocol::Mark& mark, Slice& slice);
   bool take(const protocol::BeginUpgrade& upgrade, Slice& slice);
   bool take(protocol::Delivery& delivery, Slice& slice);
+  bool take(protocol::Park& park, Slice& slice);
   bool run_to(VirtualTime time, Slice& slice);
   bool execute(VirtualTime time, Slice& slice);
   std::optional<VirtualTime> next_sample(VirtualTime up_to) const;

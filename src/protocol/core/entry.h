@@ -40,12 +40,18 @@ struct Entry {
   // No proposal for this entry is earlier, and the next entry's anchor is at least a tick later.
   // So even an entry that holds nothing moves the horizon.
   VirtualTime anchor;
-  SharedBytes inputs;                  // An entry that has any is a batch, and needs a decision.
-  std::vector<Decision> decisions;     // In order, and at most up to its own. One may be repeated.
-  bool skips = false;                  // The clock jumps to the anchor, and the guest does not run.
-  bool withholds = false;              // It jumps to the end of this entry's own tick.
-  bool checkpoint = false;             // Replicas hash their state at the anchor.
-  bool compares_only = false;          // They store no snapshot of that checkpoint.
+  SharedBytes inputs;               // An entry that has any is a batch, and needs a decision.
+  std::vector<Decision> decisions;  // In order, and at most up to its own. One may be repeated.
+  bool skips = false;               // The clock jumps to the anchor, and the guest does not run.
+  bool withholds = false;           // It jumps to the end of this entry's own tick.
+  bool checkpoint = false;          // Replicas hash their state at the anchor.
+  bool compares_only = false;       // They store no snapshot of that checkpoint.
+  // The weight of the batches that are parked. Unless it is zero or the entry `recalls`, every
+  // batch up to this one that has no decision by now is parked, and never gets one. See
+  // ParkingWatch.
+  Since<Format::kThird, uint32_t> parked;
+  // It is a batch even with no inputs, and all that is parked is delivered with it.
+  Since<Format::kThird, bool> recalls;
   std::optional<Checkpoint> agreed;    // Two replicas gave an earlier checkpoint this hash.
   std::optional<ClockSetting> clocks;  // It holds from the anchor on.
   LadderState ladder;
@@ -55,14 +61,16 @@ struct Entry {
   Digest mac;
   uint64_t checksum = 0;
 
-  bool is_batch() const { return !inputs.empty(); }
+  bool is_batch() const { return !inputs.empty() || recalls.value; }
+  bool parks() const { return parked.value > 0 && !recalls.value; }
   bool decides_itself() const { return !decisions.empty() && decisions.back().batch == index; }
   trace::EntryId id() const { return {index, epoch}; }
   // Roughly the memory that it takes.
   size_t weight() const { return sizeof(Entry) + inputs.size() + upgrade.size(); }
 
   TERCET_FIELDS(format, index, epoch, anchor, inputs, decisions, skips, withholds, checkpoint,
-                compares_only, agreed, clocks, ladder, upgrade, previous, mac, checksum)
+                compares_only, agreed, clocks, ladder, upgrade, parked, recalls, previous, mac,
+                checksum)
 };
 
 }  // namespace tercet::protocol

@@ -20,7 +20,7 @@ constexpr Duration kMaxQuorumLag = 1s;
 constexpr Duration kMaxInputAge = 2s;
 constexpr size_t kMaxUntakenBytes = 16 << 20;
 constexpr Duration kBacklogSamplePeriod = 100ms;
-// or the gateway holds this much log that no checkpoint covers.
+// or the gateway holds this much log that no checkpoint covers, or this much is parked.
 constexpr size_t kMaxTailBytes = 96 << 20;
 // Log that a checkpoint covers is kept for a replica that still needs it: half as much as that, or
 // as much as the snapshot that the replica would otherwise have to fetch, up to this.

@@ -8,6 +8,7 @@ void ApplyCursor::gather_decisions(const Entry& entry) {
     decided_ = decision.batch;
     decisions_.push_back({decision, entry.id()});
   }
+  if (entry.parks()) parkings_.push_back(entry.id());
 }
 
 bool ApplyCursor::play(const Entry& entry, ApplyPlan& plan) {
@@ -26,15 +27,23 @@ bool ApplyCursor::play(const Entry& entry, ApplyPlan& plan) {
   if (!entry.upgrade.empty() && std::exchange(ordered_, entry.index) < entry.index) {
     plan.actions.push_back(BeginUpgrade{entry.anchor, entry.upgrade});
   }
-  if (entry.is_batch()) {
-    // Another batch's decision can come only from a log that a hostile seat has made up. That may
-    // hold its guest up, but not stop this host.
-    if (decisions_.empty() || decisions_.front().decision.batch != entry.index) return false;
+  if (entry.is_batch() && !play_batch(entry, plan)) return false;
+  if (!parkings_.empty() && parkings_.front().index <= entry.index) parkings_.pop_front();
+  horizon_ += tick_;
+  return true;
+}
+
+// Another batch's decision can come first only from a log that a hostile seat has made up. That may
+// hold its guest up, but not stop this host.
+bool ApplyCursor::play_batch(const Entry& entry, ApplyPlan& plan) {
+  if (!decisions_.empty() && decisions_.front().decision.batch == entry.index) {
     const auto [decision, in] = decisions_.front();
     decisions_.pop_front();
-    plan.actions.push_back(Delivery{entry.id(), decision.time, entry.inputs, in});
+    plan.actions.push_back(Delivery{entry.id(), decision.time, entry.inputs, in, entry.anchor});
+    return true;
   }
-  horizon_ += tick_;
+  if (parkings_.empty()) return false;
+  plan.actions.push_back(Park{entry.id(), entry.anchor, entry.inputs, parkings_.front()});
   return true;
 }
 

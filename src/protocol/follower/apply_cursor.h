@@ -40,9 +40,18 @@ struct Delivery {
   VirtualTime time;
   SharedBytes inputs;
   trace::EntryId decided_in;
+  VirtualTime anchor;  // The replica must run to this before it gives up what is parked.
 };
 
-using Action = std::variant<Skip, SetClocks, Mark, BeginUpgrade, Delivery>;
+// Run to `time`, then have the replica keep this batch from the guest until the next Delivery.
+struct Park {
+  trace::EntryId batch;
+  VirtualTime time;
+  SharedBytes inputs;
+  trace::EntryId parked_in;
+};
+
+using Action = std::variant<Skip, SetClocks, Mark, BeginUpgrade, Delivery, Park>;
 
 // Take the actions in order, then run to the horizon.
 struct ApplyPlan {
@@ -80,6 +89,7 @@ class ApplyCursor {
   void gather_decisions(const Entry& entry);
   // False if the entry is a batch that still awaits its decision.
   bool play(const Entry& entry, ApplyPlan& plan);
+  bool play_batch(const Entry& entry, ApplyPlan& plan);
 
   Duration tick_;
   Index read_;
@@ -88,6 +98,7 @@ class ApplyCursor {
   Index ordered_ = 0;  // The last whose upgrade is.
   Index decided_;      // The last batch whose decision was read.
   std::deque<Decided> decisions_;
+  std::deque<trace::EntryId> parkings_;  // The entries that park, of those read and not played.
   VirtualTime horizon_;
 };
 

@@ -21,6 +21,9 @@ std::vector<trace::Delivered> deliveries_of(const ApplyPlan& plan) {
     if (const auto* delivery = std::get_if<Delivery>(&action)) {
       deliveries.push_back({delivery->batch, delivery->time, checksum(delivery->inputs.view()),
                             delivery->decided_in});
+    } else if (const auto* park = std::get_if<Park>(&action)) {
+      deliveries.push_back(
+          {park->batch, trace::Delivered::kParked, checksum(park->inputs.view()), park->parked_in});
     }
   }
   return deliveries;

@@ -44,8 +44,8 @@ std::optional<Index> Proposer::first_unfinished(const Position& position) const 
 void Proposer::propose_for(Index batch, const Position& position) {
   const FollowerLog& entries = log_.entries();
   const Entry& entry = entries[batch];
-  if (!entry.is_batch() || (entry.decides_itself() && offer_ && offer_->covers(entry.anchor)))
-    return;
+  if (!entry.is_batch() || entry.parks()) return;
+  if (entry.decides_itself() && offer_ && offer_->covers(entry.anchor)) return;
 
   // A proposal that is on disk stands, so that a batch gets the median that it would have had
   // under the gateway that sealed it. Only one made by a broken clock does not.

@@ -23,12 +23,25 @@ std::optional<VirtualTime> Frontier::note(const Entry& entry) {
     batch->decided_in = batch->decided_in.value_or(entry.index);
   }
 
+  const bool had_parked = std::exchange(has_parked_, entry.parks());
+  if (has_parked_ && !had_parked) {
+    for (Undelivered& each : undelivered_) each.decided_in = each.decided_in.value_or(entry.index);
+  } else if (has_parked_ && entry.is_batch()) {
+    undelivered_.back().decided_in = entry.index;
+  }
+
   const VirtualTime from = std::exchange(horizon_, entry.anchor + tick_);
   const bool was_frozen = std::exchange(is_frozen_, entry.withholds);
   if (!entry.skips && !entry.withholds) return std::nullopt;
   frozen_.push_back(
       {entry.index, entry.skips ? from : entry.anchor, entry.withholds ? horizon_ : entry.anchor});
   return was_frozen ? std::nullopt : std::optional(frozen_.back().to);
+}
+
+std::optional<VirtualTime> Frontier::first_undecided() const {
+  const auto first = std::ranges::find(
+      undelivered_, false, [](const Undelivered& each) { return each.decided_in.has_value(); });
+  return first == undelivered_.end() ? std::nullopt : std::optional(first->anchor);
 }
 
 void Frontier::on_executed(Index executed, std::optional<VirtualTime> next_activity) {

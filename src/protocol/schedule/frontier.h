@@ -30,6 +30,10 @@ class Frontier {
   bool has_waited_for_a_decision() const {
     return !undelivered_.empty() && undelivered_.front().decided_in != undelivered_.front().batch;
   }
+  // The anchor of the oldest batch that has been neither decided nor parked.
+  std::optional<VirtualTime> first_undecided() const;
+  // Whether the last entry parked.
+  bool has_parked() const { return has_parked_; }
   // Whether the last entry gave the guest no time.
   bool is_frozen() const { return is_frozen_; }
   // The first instant from this one on that the guest is given. It knows only of frozen spans that
@@ -41,7 +45,7 @@ class Frontier {
   struct Undelivered {
     Index batch = 0;
     VirtualTime anchor;
-    std::optional<Index> decided_in;
+    std::optional<Index> decided_in;  // Or parked.
   };
   // The guest's clock jumps from one end to the other.
   struct FrozenSpan {
@@ -59,6 +63,7 @@ class Frontier {
   // Of the last entry.
   VirtualTime horizon_;
   bool is_frozen_ = false;
+  bool has_parked_ = false;
 };
 
 }  // namespace tercet::protocol

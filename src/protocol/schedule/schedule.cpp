@@ -67,6 +67,7 @@ void Schedule::stamp(Entry& entry) {
     budget_.count(SlipKind::kClockJump, entry.anchor, entry.anchor == thawed_in_);
   }
   if (!entry.upgrade.empty()) budget_.charge(SlipKind::kUpgrade, entry.anchor);
+  if (entry.parks() && !frontier_.has_parked()) begin_parking(entry);
   entry.skips |= frontier_.is_frozen();
   entry.ladder = state(entry.anchor);
   make_time_for_inputs(entry);
@@ -90,6 +91,14 @@ void Schedule::suspect_large_entries(VirtualTime late_step, VirtualTime now) {
   if (!slow_logger_.was_behind_since(late_step)) return;
   TERCET_PROBE("schedule: slipped behind a large entry");
   governor_.suspect(now);
+}
+
+// What is seen is a late median whose time is yet to be named: no input from the oldest parked
+// batch on is delivered until then. The tick of the parking shows only in when the late step ends.
+void Schedule::begin_parking(const Entry& entry) {
+  const VirtualTime from = frontier_.first_undecided().value_or(entry.anchor);
+  pending_.emplace(from, PendingSlip{SlipKind::kLateMedian, kNever});
+  capacity_.on_stall(entry.anchor - from, entry.anchor);
 }
 
 // A frozen guest takes no samples of its backlog, so refusals for that end where its clock jumps.
@@ -153,6 +162,13 @@ void Schedule::on_late_median(VirtualTime anchor, VirtualTime time) {
   if (!size_of_late_median(timing_, anchor, time)) {
     pending_.emplace(anchor, PendingSlip{SlipKind::kLongEnd, time});
   }
+}
+
+// The anchor does not show, since the inputs from before and after it all come at `time`.
+void Schedule::on_recalled(VirtualTime anchor, VirtualTime time) {
+  last_late_median_ = time;
+  capacity_.on_stall(time - anchor, time);
+  pending_.emplace(time, PendingSlip{SlipKind::kLongEnd, time});
 }
 
 // A replica that is behind runs many entries at a time, so `unfinished` alone would overstate.
@@ -354,15 +370,18 @@ VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held, Vi
 
 // A batch that the last gateway left undecided is late by the outage.
 void Schedule::charge(VirtualTime step, const PendingSlip& slip, VirtualTime now) {
-  budget_.count(slip.kind, now, step < excused_before_);
+  const bool parks = slip.until == kNever;
+  budget_.count(slip.kind, now, step < excused_before_ && !parks);
   if (slip.kind == SlipKind::kLongEnd) {
     return budget_.note_size(slip.kind, slip.until, static_cast<uint32_t>(SlipKind::kLateMedian));
   }
   if (slip.kind != SlipKind::kLateMedian) return;
-  if (step >= excused_before_) suspect_large_entries(step, now);
+  if (step >= excused_before_ && !parks) suspect_large_entries(step, now);
   const uint32_t on_no_grid = sizes_of_a_late_median(timing_) - 1;
-  budget_.note_size(slip.kind, step,
-                    size_of_late_median(timing_, step, slip.until).value_or(on_no_grid));
+  const auto size = parks ? std::nullopt : size_of_late_median(timing_, step, slip.until);
+  budget_.note_size(slip.kind, step, size.value_or(on_no_grid));
+  // The step was late for want of a decision, and no later one will be.
+  if (parks) outputs_.let_go_by(now);
 }
 
 std::optional<VirtualTime> Schedule::next_release(VirtualTime now, VirtualTime oldest_held) const {

@@ -92,6 +92,8 @@ class Schedule {
   void on_straggler(Blame blame) { blame_ = std::max(blame_.value_or(blame), blame); }
   VirtualTime bequest_paid_at() const { return governor_.bequest_paid_at(); }
   void on_late_median(VirtualTime anchor, VirtualTime time);
+  // In place of that, for the entry that recalls what was parked, whether or not it is late.
+  void on_recalled(VirtualTime anchor, VirtualTime time);
   // One of kDeadlines. The guest takes it up on a tick, unless its own is fixed.
   void on_cluster_deadline(Duration deadline);
   // Call it on each tick that next_tick() asks for, with how the hosts stand on that tick.
@@ -149,7 +151,7 @@ class Schedule {
   // leaves: the moment at which the gateway learnt of it would show in the length of a hold.
   struct PendingSlip {
     SlipKind kind;
-    VirtualTime until;
+    VirtualTime until;  // Never, for batches that are parked.
   };
   // Something that the hosts have done, of which nothing is seen until a tick takes notice of it.
   struct Notice {
@@ -162,6 +164,7 @@ class Schedule {
   void note(const Entry& entry);
   void make_time_for_inputs(Entry& entry);
   void suspect_large_entries(VirtualTime late_step, VirtualTime now);
+  void begin_parking(const Entry& entry);
   void notice_quorum(const Hosts& hosts, VirtualTime now);
   void notice_congestion(const Hosts& hosts, VirtualTime now);
   bool begins_congestion(std::optional<Congestion> cause) const;

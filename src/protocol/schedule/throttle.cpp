@@ -104,14 +104,19 @@ uint64_t Throttle::admitted_before(VirtualTime time) const {
 }
 
 void CapacityMeter::on_progress(VirtualTime settled, Duration queue, VirtualTime now) {
-  capacity_.reset();
+  const std::optional<double> last_verdict = std::exchange(capacity_, std::nullopt);
   // What was admitted before the last cut says nothing of whether that was enough.
   if (queue < kShortestQueue || settled < cut_at_) return busy_.reset();
   if (!busy_ || now - busy_->progressed_at > kStall) {
     busy_ = {now, settled, now, settled};
-    on_stall(now - settled, now);
+    return on_stall(now - settled, now);
   }
-  if (settled <= busy_->settled) return;
+  // A cut waits for a tick. If the last report before each tick only told of a sync, it would
+  // never be made.
+  if (settled <= busy_->settled) {
+    capacity_ = last_verdict;
+    return;
+  }
   busy_->progressed_at = now;
   busy_->settled = settled;
 

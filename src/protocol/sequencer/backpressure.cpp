@@ -72,6 +72,7 @@ Index Backpressure::first_unfinished() const {
 // Entries before the quorum's snapshot are kept only for a laggard or a standby, and must not
 // count.
 bool Backpressure::log_is_full() const {
+  if (!log_.empty() && log_[log_.last()].parked.value > kMaxTailBytes) return true;
   if (log_.weight() <= kMaxTailBytes) return false;
   const Index stored = tracker_.reached(tracker_.quorum(), &Replicator::stored);
   return stored == 0 || log_.weight_after(stored - 1) > kMaxTailBytes;

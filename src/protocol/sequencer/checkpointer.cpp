@@ -39,6 +39,7 @@ void Checkpointer::note(const Entry& entry) {
     replay_is_long_ = false;
   }
   last_anchor_ = entry.anchor;
+  parked_ = entry.parks() ? entry.parked.value : 0;
   if (entry.is_batch()) note_run();
   is_upgrading_ = is_upgrading_ || !entry.upgrade.empty();
   log_weight_ += entry.weight();
@@ -52,7 +53,8 @@ void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
   replay_is_long_ = demand.replay_is_long;
   if (demand.snapshot_pages > 0) snapshot_size_ = demand.snapshot_pages * kPageSize;
   if (replay_is_long_ && !is_upgrading_ && announced_ >= snapshot_) {
-    const Duration writing = share_of(1s, 1.0 * snapshot_size_ / kSnapshotBytesPerSecond);
+    const Duration writing =
+        share_of(1s, 1.0 * (snapshot_size_ + parked_) / kSnapshotBytesPerSecond);
     const VirtualTime soonest = snapshot_anchor_ + std::max(kLeastSnapshotGap, writing);
     checkpoint_due_ = std::min(checkpoint_due_.value_or(soonest), soonest);
   }
@@ -63,12 +65,16 @@ void Checkpointer::on_upgrade_ended() {
 }
 
 void Checkpointer::note_run() {
-  if (!checkpoint_due_) checkpoint_due_ = last_anchor_ + share_of(ages_.checkpoint, draw(marked_));
+  // With a seat down, a hash could not tell which of the other two is wrong.
+  const Duration age =
+      std::max(ages_.checkpoint, parked_ > kCheckpointBytes ? ages_.snapshot : 0ns);
+  if (!checkpoint_due_) checkpoint_due_ = last_anchor_ + share_of(age, draw(marked_));
   if (!snapshot_due_) snapshot_due_ = last_anchor_ + share_of(ages_.snapshot, snapshot_share_);
 }
 
 size_t Checkpointer::most_log() const {
-  return snapshot_share_ * std::clamp(snapshot_size_ / 2, kCheckpointBytes, 2 * kCheckpointBytes);
+  return snapshot_share_ *
+         std::clamp((snapshot_size_ + parked_) / 2, kCheckpointBytes, 2 * kCheckpointBytes);
 }
 
 // A guest that still runs has its snapshot at one of the checkpoints that come anyway.
@@ -88,7 +94,7 @@ bool Checkpointer::wants_snapshot(VirtualTime anchor) const {
   // During an upgrade it would hold two programs' memories and the file between them.
   const bool pays =
       !is_upgrading_ &&
-      (replay_is_long_ || log_weight_ >= std::max(kLeastLogPerSnapshot, snapshot_size_));
+      (replay_is_long_ || log_weight_ >= std::max(kLeastLogPerSnapshot, snapshot_size_ + parked_));
   return snapshot_ == 0 || announced_ < snapshot_ || pays ||
          snapshot_due_.value_or(VirtualTime::max()) <= anchor;
 }

@@ -79,7 +79,8 @@ class Checkpointer {
   size_t log_weight_ = 0;  // Since then.
   bool replay_is_long_ = false;
   bool is_upgrading_ = false;
-  size_t snapshot_size_ = 0;
+  size_t snapshot_size_ = 0;  // Of its pages.
+  size_t parked_ = 0;  // Each checkpoint hashes all that is parked, and each snapshot writes it.
 
   Index agreed_ = 0;
   Index announced_ = 0;

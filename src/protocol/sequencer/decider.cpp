@@ -35,7 +35,18 @@ void Decider::note(const Entry& entry) {
     while (!undecided_.empty() && undecided_.front().id.index <= last_.batch)
       undecided_.pop_front();
   }
-  if (entry.is_batch() && !entry.decides_itself()) undecided_.push_back({entry.id(), entry.anchor});
+  if (entry.parks()) return undecided_.clear();
+  if (!entry.is_batch() || entry.decides_itself()) return;
+  undecided_.push_back({.id = entry.id(),
+                        .anchor = entry.anchor,
+                        .recalls = entry.recalls.value,
+                        .weight = entry.weight() + entry.parked.value});
+}
+
+size_t Decider::undecided_weight() const {
+  size_t weight = 0;
+  for (const Batch& batch : undecided_) weight += batch.weight;
+  return weight;
 }
 
 void Decider::open(Slot slot, const HostId& host) {
@@ -69,9 +80,9 @@ const Decider::Batch* Decider::decide_next() {
   return decided;
 }
 
-const Decider::Batch* Decider::decide_ahead(trace::EntryId id, VirtualTime anchor) {
+const Decider::Batch* Decider::decide_ahead(trace::EntryId id, VirtualTime anchor, bool recalls) {
   if (!undecided_.empty() || anchor < last_.time) return nullptr;
-  Batch batch{.id = id, .anchor = anchor, .ahead = true};
+  Batch batch{.id = id, .anchor = anchor, .ahead = true, .recalls = recalls};
   for (Slot slot = 0; slot < kSlots; ++slot) {
     const std::optional<Offer>& offer = offers_[slot];
     if (offer && offer->covers(anchor) && floors_[slot] <= anchor) batch.proposals[slot] = anchor;

@@ -22,6 +22,8 @@ class Decider {
     VirtualTime time;
     std::shared_ptr<const PerSlot<HostId>> hosts;
     bool ahead = false;
+    bool recalls = false;
+    size_t weight = 0;  // With all that it recalls.
 
     trace::Decided describe() const;
   };
@@ -44,11 +46,12 @@ class Decider {
   // Decides the oldest undecided batch, if its median is known.
   const Batch* decide_next();
   // Decides a batch that is about to be sealed, if the offers determine its median.
-  const Batch* decide_ahead(trace::EntryId id, VirtualTime anchor);
+  const Batch* decide_ahead(trace::EntryId id, VirtualTime anchor, bool recalls = false);
 
   const Batch* first_undecided() const {
     return undecided_.empty() ? nullptr : &undecided_.front();
   }
+  size_t undecided_weight() const;
   const Decision& last_decision() const { return last_; }
   // The newest decided batches. The slowest seat's proposal is added when it comes.
   const std::deque<Batch>& history() const { return history_; }

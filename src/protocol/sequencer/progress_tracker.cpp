@@ -112,6 +112,17 @@ bool ProgressTracker::no_seat_is_down() const {
          Quorum{quorum_.seats}.met_by(voters);
 }
 
+ParkingWatch::Seats ProgressTracker::look_for_a_third(RealTime now) const {
+  if (no_seat_is_down() || !quorum_.met_by(admitted())) return {};
+  ParkingWatch::Seats seats{.lack_a_third = true, .third_is_on_its_way = learner_.has_value()};
+  for (const Slot slot : order_) {
+    if (is_standby(slot)) continue;
+    seats.third_is_on_its_way |= state_by_lag(slot, now) == ReplicaState::kCatchingUp;
+    seats.third_is_outrun |= (*this)[slot].is_outrun(now);
+  }
+  return seats;
+}
+
 Slots ProgressTracker::with_snapshots() const {
   return slots_where(
       [&](Slot slot) { return replicators_[slot] && (*this)[slot].stored() > Checkpoint{}.index; });

@@ -11,6 +11,7 @@
 #include "protocol/core/tracer.h"
 #include "protocol/sequencer/hold_up_watch.h"
 #include "protocol/sequencer/pace.h"
+#include "protocol/sequencer/parking_watch.h"
 #include "protocol/sequencer/replicator.h"
 #include "protocol/sequencer/stall_meter.h"
 
@@ -58,6 +59,8 @@ class ProgressTracker {
   // False if it was not presumed to vote.
   bool stop_presuming(Slot slot);
   bool no_seat_is_down() const;
+  // Call it after supervise(), which admits whoever has caught up.
+  ParkingWatch::Seats look_for_a_third(RealTime now) const;
 
   // The furthest that the admitted members of `quorum` have come, by one measure.
   Index reached(const Quorum& quorum, Index (Replicator::*measure)() const) const;

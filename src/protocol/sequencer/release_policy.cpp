@@ -101,6 +101,9 @@ class ScheduledPolicy final : public ReleasePolicy {
   void on_late_median(VirtualTime anchor, VirtualTime time) override {
     schedule_.on_late_median(anchor, time);
   }
+  void on_recalled(VirtualTime anchor, VirtualTime time) override {
+    schedule_.on_recalled(anchor, time);
+  }
   void on_tick(const Position& position) override {
     if (!has_begun_) return;
     const unsigned slowdown_before = slowdown(position.now);

@@ -51,6 +51,7 @@ class ReleasePolicy {
   // The quorum has changed, and the followers in these slots are gone.
   virtual void on_reassigned(Slots /*left*/) {}
   virtual void on_late_median(VirtualTime /*anchor*/, VirtualTime /*time*/) {}
+  virtual void on_recalled(VirtualTime /*anchor*/, VirtualTime /*time*/) {}
   // Call on_tick() on every tick that next_tick() asks for.
   virtual void on_tick(const Position&) {}
   virtual std::optional<RealTime> next_tick(const Position&) const { return std::nullopt; }

@@ -132,6 +132,11 @@ RealTime Replicator::next_wake(bool has_seat, RealTime now) const {
   return wake;
 }
 
+bool Replicator::is_outrun(RealTime now) const {
+  return stage_ == Stage::kFollowing && executed_ >= target_ &&
+         now - advanced_at_ < kLongestSilence;
+}
+
 ReplicaState Replicator::state(bool lags, bool is_learner, RealTime now) const {
   if (is_admitted()) {
     const bool slow = lags && now - since_ > kProbation;

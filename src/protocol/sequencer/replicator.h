@@ -97,6 +97,8 @@ class Replicator {
   bool is_admitted() const { return stage_ == Stage::kAdmitted; }
   // It has followed for a while, and its host has neither run an entry nor done any work for it.
   bool is_stuck() const { return is_stuck_; }
+  // It is at work, and has run what it was meant to, but is still too far behind to count.
+  bool is_outrun(RealTime now) const;
   ReplicaState state(bool lags, bool is_learner, RealTime now) const;
 
   RealTime stage_since() const { return since_; }

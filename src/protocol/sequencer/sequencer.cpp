@@ -147,6 +147,7 @@ void Sequencer::poll(Now now) {
   if (tracker_.prepare_swap(now.real)) tracker_.trace_seats(timing_, tracer_);
   tracker_.give_notice();
   decide();
+  parking_.observe(tracker_.look_for_a_third(now.real), now.real);
   const Decider::Batch* undecided = decider_.first_undecided();
   const bool is_dated = undecided && log_.contains(undecided->id.index);
   tracker_.note_undecided(is_dated ? std::optional(log_.note(undecided->id.index).when)
@@ -215,6 +216,7 @@ void Sequencer::begin_epoch(Now now) {
                      now.real);
     first.anchor = clock_.anchor(now.real);
     first.skips = first.anchor - horizon > kMaxGap;
+    first.parked = {parked()};
     inherited_until_ = std::max(first.anchor, horizon);
     timekeeper_.set_clocks(first, vote, clock_.offset(), release_->slowdown(now.real));
   }
@@ -233,7 +235,8 @@ bool Sequencer::has_quorum() const {
 
 ReleasePolicy::Position Sequencer::position(RealTime now) const {
   const Decider::Batch* undecided = decider_.first_undecided();
-  return {now, has_quorum(), undecided && clock_.virtual_time(now) - undecided->anchor > kMaxGap};
+  const bool has_waited_long = undecided && clock_.virtual_time(now) - undecided->anchor > kMaxGap;
+  return {now, has_quorum(), has_waited_long && now < parks_from().value_or(RealTime::max())};
 }
 
 std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
@@ -242,7 +245,7 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
     return round_up(log_.note(index).when + 1ns, timing_.tick);
   };
   if (!unannounced_.empty()) return tick_after(unannounced_.front().batch);
-  if (wants_entry_after_ == log_.last()) return tick_after(log_.last());
+  if (wants_entry_after_ == log_.last() || is_recall_due()) return tick_after(log_.last());
 
   VirtualTime anchor = checkpointer_.due(takes_checkpoints()).value_or(VirtualTime::max());
   const auto cover = [&](std::optional<VirtualTime> time) {
@@ -251,6 +254,9 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
   if (const auto due = upgrade_due(now)) cover(clock_.anchor(*due) + timing_.tick);
   if (!is_frozen(now)) cover(forecast_.next());
   cover(release_->needs_entry_for(now));
+  if (const auto from = parks_from(); from && decider_.first_undecided()) {
+    cover(clock_.anchor(round_up(*from, timing_.tick)));
+  }
   if (anchor == VirtualTime::max()) return std::nullopt;
   return std::max(tick_after(log_.last()), clock_.tick_for(anchor));
 }
@@ -262,8 +268,35 @@ bool Sequencer::takes_checkpoints() const {
   return !undecided || checkpointer_.last_marked() <= undecided->id.index;
 }
 
+// The old program may be unable to finish without the result of a call that is parked.
 std::optional<RealTime> Sequencer::upgrade_due(RealTime now) const {
-  return upgrades_.due() && !is_frozen(now) ? upgrades_.due() : std::nullopt;
+  return upgrades_.due() && !is_frozen(now) && parked() == 0 ? upgrades_.due() : std::nullopt;
+}
+
+// A checkpoint of an older format would leave parked batches out.
+std::optional<RealTime> Sequencer::parks_from() const {
+  const std::optional<RealTime> from = parking_.parks_from();
+  if (!from || tracker_.no_seat_is_down()) return std::nullopt;
+  const Decider::Batch* undecided = decider_.first_undecided();
+  const Format of_oldest =
+      undecided ? log_[std::max(undecided->id.index, log_.first())].format : format();
+  return of_oldest >= Format::kThird ? from : std::nullopt;
+}
+
+bool Sequencer::is_recall_due() const {
+  return parked() > 0 && (tracker_.no_seat_is_down() || parking_.must_stop_for_the_third());
+}
+
+void Sequencer::stamp_parking(Entry& entry, RealTime now) const {
+  entry.parked = {parked()};
+  entry.recalls = {is_recall_due()};
+  if (entry.recalls.value) {
+    TERCET_PROBE("sequencer: recalled what was parked");
+    return;
+  }
+  if (!entry.parks() && now < parks_from().value_or(RealTime::max())) return;
+  const size_t added = decider_.undecided_weight() + (entry.is_batch() ? entry.weight() : 0);
+  entry.parked = {static_cast<uint32_t>(std::min<size_t>(parked() + added, UINT32_MAX))};
 }
 
 void Sequencer::seal_if_needed(RealTime now) {
@@ -281,6 +314,7 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   Entry entry = next_entry(clock_.anchor(now));
   entry.inputs = std::move(inputs.bytes);
   decide();
+  stamp_parking(entry, now);
   if (entry.is_batch()) {
     ++counters_.batches;
     if (tracer_.enabled()) {
@@ -291,7 +325,8 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
                                   schedule ? schedule->deadline() : 0ns});
     }
     if (tracker_.no_seat_is_down()) {
-      if (const auto* batch = decider_.decide_ahead(entry.id(), entry.anchor)) announce(*batch);
+      const auto* batch = decider_.decide_ahead(entry.id(), entry.anchor, entry.recalls.value);
+      if (batch) announce(*batch);
     }
   }
 
@@ -341,8 +376,11 @@ void Sequencer::decide() {
 
 void Sequencer::announce(const Decider::Batch& batch) {
   unannounced_.push_back({batch.id.index, batch.time});
-  if (is_anchored() && batch.time > batch.anchor) {
-    ++counters_.late_medians;
+  const bool is_late = is_anchored() && batch.time > batch.anchor;
+  counters_.late_medians += is_late;
+  if (batch.recalls) {
+    release_->on_recalled(batch.anchor, batch.time);
+  } else if (is_late) {
     release_->on_late_median(batch.anchor, batch.time);
   }
   if (tracer_.enabled()) tracer_.trace(batch.describe());

@@ -135,6 +135,12 @@ class Sequencer {
   std::optional<RealTime> next_entry_due(RealTime now) const;
   bool takes_checkpoints() const;
   std::optional<RealTime> upgrade_due(RealTime now) const;
+  uint32_t parked() const {
+    return log_.empty() || !log_[log_.last()].parks() ? 0 : log_[log_.last()].parked.value;
+  }
+  std::optional<RealTime> parks_from() const;
+  bool is_recall_due() const;
+  void stamp_parking(Entry& entry, RealTime now) const;
   Entry next_entry(VirtualTime anchor) const;
   const Entry& append(Entry entry, Sealing sealing);
   void decide();
@@ -189,6 +195,7 @@ class Sequencer {
   bool is_restoring_;
 
   Decider decider_;
+  ParkingWatch parking_;
   std::vector<Decision> unannounced_;
   Checkpointer checkpointer_;
   UpgradeTracker upgrades_{tracker_};

@@ -44,6 +44,7 @@ class DecisionChecker {
                      [&](const Decided& decided) {
                        check_median(decided);
                        check_pause(decided.batch);
+                       check_pauses_of_parked(decided.batch);
                      },
                      [](const auto&) {},
                  },
@@ -190,6 +191,17 @@ class DecisionChecker {
       return tally_.unchecked(kPromise, "over 2 s, which is allowed only if no host was free");
     }
     tally_.violated(kPromise, "{} waited {:.0f} ms", name_of(batch), to_milliseconds(pause));
+  }
+
+  // Those that this batch recalls.
+  void check_pauses_of_parked(EntryId recall) {
+    const auto& batches = history_.batches;
+    for (auto at = std::reverse_iterator(batches.lower_bound(recall)); at != batches.rend(); ++at) {
+      const auto& [id, batch] = *at;
+      if (!batch.saved && batch.decisions.empty()) continue;
+      if (!batch.decisions.empty() || !history_.parked.contains(id)) return;
+      check_pause(id);
+    }
   }
 
   const History& history_;

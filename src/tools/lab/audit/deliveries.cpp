@@ -100,6 +100,7 @@ class DeliveryChecker {
   void check_sequence(const HostId& host, const ReplicaRun& run) {
     constexpr Promise kPromise = Promise::kExactlyOnce;
     const Delivered* previous = nullptr;
+    const Delivered* timed = nullptr;  // The last that was not parked.
     for (const Delivered& delivery : run.deliveries) {
       const Index index = delivery.batch.index;
       const Index from = previous ? previous->batch.index + 1 : run.from.value_or(index);
@@ -109,13 +110,14 @@ class DeliveryChecker {
                         name_of(previous->batch));
       } else if (due != places_.end() && due->first < index) {
         tally_.violated(kPromise, "{} skipped {}", host, name_of(due->second));
-      } else if (previous && delivery.time < previous->time) {
+      } else if (timed && delivery.time < timed->time) {
         tally_.violated(Promise::kSameDelivery, "{} delivered {} before the time of {}", host,
-                        name_of(delivery.batch), name_of(previous->batch));
+                        name_of(delivery.batch), name_of(timed->batch));
       } else {
         tally_.held(kPromise);
       }
       previous = &delivery;
+      if (delivery.time != Delivered::kParked) timed = &delivery;
     }
   }
 

@@ -44,6 +44,7 @@ class Clerk {
   }
   void file_one(Moment, const Delivered& delivered) {
     saw(delivered.decided_in.epoch);
+    if (delivered.time == Delivered::kParked) history_.parked.insert(delivered.batch);
     run().deliveries.push_back({delivered, run().outputs.size()});
   }
   void file_one(Moment when, const Produced& produced) {

@@ -82,6 +82,7 @@ struct History {
   std::map<HostId, HostHistory> hosts;
   std::vector<GatewayRun> gateway_runs;
   std::map<trace::EntryId, Batch> batches;  // As the gateways tell of them.
+  std::set<trace::EntryId> parked;          // As any host does.
   std::map<Epoch, std::vector<trace::Seated>> seatings;
   // Set aside, because only a deposed gateway and less than a quorum ever knew of their decisions.
   uint64_t doubtful_deliveries = 0;

@@ -158,6 +158,17 @@ TEST_F(Backups, HoldRequestsThatWereTakenOrWaitingAndAnswerThemUnderTheirKeys) {
   EXPECT_EQ(copy.ask(held).number(), 2);
 }
 
+TEST_F(Backups, HoldMoreParkedBatchesThanTheyMayHaveBatches) {
+  constexpr Index kParked = 70'000;
+  original_.replica().raise_format(Format::kThird);
+  const SharedBytes input(encode(Input(ClientInput{.request = {"GET", "/count"}})));
+  for (Index batch = 1; batch <= kParked; ++batch) original_.replica().park(batch, {}, input);
+  original_.restore();
+  Driver copy = restored();
+  copy.run_for(1min);
+  EXPECT_EQ(copy.ask({"/count"}).number(), kParked + 1);
+}
+
 TEST_F(Backups, CarryOutAWaitingRequestWhateverTheCalendarSaysOfItsKey) {
   const Sent waiting{.target = "/count", .key = uuid_at({}, 1)};
   original_.send(waiting);

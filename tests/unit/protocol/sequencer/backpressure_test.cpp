@@ -84,6 +84,13 @@ TEST_F(BackpressureTest, RefusesUntilACheckpointCutsALargeLog) {
   EXPECT_EQ(refusal(), "");
 }
 
+TEST_F(BackpressureTest, RefusesWhileAsMuchIsParked) {
+  log.append({.index = log.last() + 1, .parked = {kMaxTailBytes}}, {now});
+  EXPECT_EQ(refusal(), "");
+  log.append({.index = log.last() + 1, .parked = {kMaxTailBytes + 1}}, {now});
+  EXPECT_EQ(refusal(), "too many of its inputs are waiting to be delivered");
+}
+
 TEST_F(BackpressureTest, DoesNotRefuseForLogThatIsKeptOnlyForALaggard) {
   seal(96, kMaxTailBytes / 96);
   for (const char* host : {"a", "b"}) report(host, {.stored = 8});

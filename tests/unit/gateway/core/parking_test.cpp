@@ -1,0 +1,129 @@
+// While a replica is down and inputs wait, the guest runs on. See protocol::ParkingWatch.
+#include "stage.h"
+
+namespace tercet::gateway {
+namespace {
+
+// A request takes the guest about `kWork` of its own time.
+class Parking : public Stage, public testing::WithParamInterface<ReleaseRule> {
+ protected:
+  static constexpr Duration kWork = 3s;
+
+  Parking() {
+    spec.timing.release = GetParam();
+    spec.format = assignment.format = Format::kThird;
+  }
+
+  void lose_a_seat() {
+    kill_host(2);
+    ASSERT_TRUE(reaches(GuestState::kPaused));
+  }
+  uint64_t slips_of(SlipKind kind) const {
+    return report().counters.slips_by_kind[static_cast<size_t>(kind)];
+  }
+};
+
+class ParkingOfABusyGuest : public Parking {
+ protected:
+  ParkingOfABusyGuest() {
+    spec.mips = 1;
+    spec.env = {"WORK=3000000"};
+  }
+};
+
+const auto kRules = testing::Values(ReleaseRule::kScheduled, ReleaseRule::kAtOnce);
+INSTANTIATE_TEST_SUITE_P(, Parking, kRules);
+INSTANTIATE_TEST_SUITE_P(, ParkingOfABusyGuest, kRules);
+
+TEST_P(ParkingOfABusyGuest, LetsItAnswerWhatItHasTaken) {
+  const Heard& taken = send();
+  world.scheduler.run_for(100ms);
+  lose_a_seat();
+  const Heard& waiting = send();
+  ASSERT_TRUE(is_answered(taken, kWork + 1s));
+  EXPECT_EQ(taken.verdict, Verdict::kReplied);
+  EXPECT_FALSE(is_answered(waiting, 1s));
+
+  start_host(2);
+  ASSERT_TRUE(is_answered(waiting, kWork + 2s));
+  EXPECT_EQ(waiting.field("seq"), 2);
+  EXPECT_GT(Duration(waiting.field("now_ns") - taken.field("now_ns")), kWork + 500ms);
+}
+
+TEST_P(ParkingOfABusyGuest, EndsForAThirdReplicaThatCannotGainOnIt) {
+  for (int request = 0; request < 20; ++request) send("", Await::kSaved);
+  world.scheduler.run_for(100ms);
+  lose_a_seat();
+  send("", Await::kSaved);
+  world.scheduler.run_for(2s);
+  start_host(2);
+  machines[2].process->loop.pace.guest_piece = 40ms;  // Half the guest's speed.
+  EXPECT_TRUE(
+      world.scheduler.run_until([&] { return report().state == GuestState::kServing; }, 30s));
+}
+
+TEST_P(Parking, DoesNotMoveTheInputsOfAShortAbsence) {
+  const int64_t before = call().field("now_ns");
+  lose_a_seat();
+  const Heard& waiting = send();
+  world.scheduler.run_for(500ms);
+  start_host(2);
+  ASSERT_TRUE(is_answered(waiting, 2s));
+  EXPECT_LT(Duration(waiting.field("now_ns") - before), 100ms);
+}
+
+TEST_P(Parking, OutlastsSnapshotsAGatewayAndALossOfPower) {
+  lose_a_seat();
+  for (const char* key : {"first", "second"}) ASSERT_TRUE(is_answered(send(key, Await::kSaved)));
+  pass_a_checkpoint();
+  pass_a_checkpoint();
+  const protocol::FollowerLog& log = *machines[0].host->log_of(spec.id);
+  for (Index index = log.first(); index <= log.last(); ++index) {
+    ASSERT_TRUE(log[index].inputs.empty()) << "only a snapshot holds them now";
+  }
+  for (size_t host = 0; host < 2; ++host) kill_host(host);
+  start_gateway();
+  for (size_t host = 0; host < 3; ++host) start_host(host);
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  world.scheduler.run_for(1s);
+
+  const Heard& second = call("second");
+  EXPECT_TRUE(second.replayed);
+  EXPECT_EQ(second.field("seq"), 2);
+  EXPECT_EQ(call().field("seq"), 3);
+}
+
+TEST_P(Parking, IsWeighedInEachEntryUnderAnyGateway) {
+  const auto weight = [&] {
+    const protocol::FollowerLog& log = *machines[0].host->log_of(spec.id);
+    return log[log.last()].parked.value;
+  };
+  const Bytes body(100'000, 'x');
+  lose_a_seat();
+  for (size_t saved = 1; saved <= 3; ++saved) {
+    ASSERT_TRUE(is_answered(send("", Await::kSaved, body)));
+    pass_a_checkpoint();
+    EXPECT_EQ(weight() / body.size(), saved);
+    start_gateway();
+    ASSERT_TRUE(reaches(GuestState::kPaused));
+  }
+}
+
+TEST_P(Parking, IsOneLateMedianHoweverLongItLasts) {
+  lose_a_seat();
+  world.scheduler.run_for(2s);
+  for (int request = 0; request < 30; ++request) {
+    ASSERT_TRUE(is_answered(send("", Await::kSaved), 50ms));
+    world.scheduler.run_for(1s);
+  }
+  start_host(2);
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  EXPECT_EQ(call().field("seq"), 31);
+  if (GetParam() == ReleaseRule::kAtOnce) return;
+  EXPECT_EQ(slips_of(SlipKind::kLateMedian), 1u);
+  EXPECT_EQ(slips_of(SlipKind::kLongEnd), 1u);
+  EXPECT_EQ(report().counters.slips, 2 + slips_of(SlipKind::kLateStep));
+}
+
+}  // namespace
+}  // namespace tercet::gateway
