@@ -1,27 +1,40 @@
-# A restore can still charge a timer's work twice
+# A restore charged a timer's work twice
 
 Script: `restore-charges-a-timer-twice`
 
 Found by: the audit of commit 9f02c04a.
 
-**This is still open, and no fix is possible for a key that is drawn when the timer fires.**
+**How it showed.** A guest plans a renewal, and is backed up. The original takes one request, and its timer then draws a key and charges the renewal. The restored guest's timer drew another key, and charged it again. Tercet's own keys differed too.
 
-**How it shows.** A guest plans a renewal, and is backed up. The original takes one request, and its timer then draws a key and charges the renewal. The restored guest's timer draws another key, and charges it again.
+**The cause.** A timer went on with the random stream of the last event. For the original that was the request, and for the copy the event before.
 
-**The cause.** A timer goes on with the random stream of the last event. For the original that was the request, and for the copy the event before.
-
-**Why no other rule can do.** Take one backup, and two things that the original may do next.
+**Why a stream for each timer is not enough.** Take one backup, and two things that the original may do next.
 
 1. It takes a request that changes nothing. Its timer draws a key, and charges the renewal.
-2. It takes a request that puts another order in the renewal's place, and the renewal off until tomorrow. Its timer fires at the same instant, draws a key, and charges that order.
+2. It takes a request that puts another order in the renewal's place. Its timer fires at the same instant, draws a key, and charges that order.
 
-The copy has only the backup, so it draws the same bytes in both cases. In the first those must be the original's, or the renewal is charged twice. In the second they must not be, or the partner takes the renewal for a repeat of the order, and it is never charged.
-So the original's bytes would have to depend on which of the two it is in. But when it draws, its host has seen the same in both: a request, a reply, a wait with the same deadline, and a timeout. What the bytes are for lies in the guest's memory, which any request changes, and shows only in the call that follows.
+The copy has only the backup, so it draws the same bytes in both cases. In the first those must be the original's. In the second they must not be, or the partner takes the renewal for a repeat, and it is never charged.
+Up to the draw, the original's host has seen the same in both. We first took that for a proof that no fix is possible. But a host can look ahead.
 
-So one of the two must go wrong. We keep the one that a partner's records show, and that can be refunded.
+**The mend**, from format 3 on, for guests that may make calls. `src/guest/replica/timer_work.h` has the rules.
 
-Tercet's own key for a call is made after the call is known, so that argument does not cover it. It would need a name for each timer that is the same in both guests, and a host sees only the earliest deadline, which a guest works out anew at each wait. That has not been tried.
+- A timer's work is named by the call that it makes. Its seed is a hash of one secret for all timers, the call, and how many like calls timers have made. A backup holds the secret and the counts. The copy uses them for overdue timers, which come before any new request, and then takes a secret of its own.
+- When a timer draws, the host rehearses: it runs a second process on the guest's memory, with stand-ins for the bytes, until that makes a call. Then it puts the pages back, and gives the guest the bytes of that call.
+- Only a call that carries the bytes counts. Otherwise a timer that first asks for a token, alike for every order, would give two orders one key.
+- The copy has other clocks, so its rehearsal may find another time in the call's body. Before this mend it kept its key then, if the original had taken no input. So the host that makes a backup also runs it on to the first call of a timer, and the copy follows that forecast.
 
-**What a guest can do.** Draw the key when it plans the work, and keep it with that work.
+**What is left.** If the original took an input first, a drawn key is still lost in these cases. [backups.md](../docs/backups.md#calls-that-the-original-made-too) says what a guest can do.
 
-**The test.** `test_a_restored_timer_draws_the_key_that_it_drew_in_the_original`, which is expected to fail.
+| case | why |
+| --- | --- |
+| Another call comes between the draw and the call that carries it, or comes before the draw. | A rehearsal cannot go past a call, since the result is not known. So the two cases above look the same again. |
+| The call holds the time. | To a host it is another call, like the other order of the second case. |
+| The timer fell due while the guest was busy with a request, and the guest ran it with no wait between. | To a host it is that request's work. |
+
+Two like calls cannot be told apart either. If a lost request planned an order with the very same call as the renewal, the copy's renewal has the key of whichever the original made first.
+
+**The tests.** `Keys/RestoredTimers.*` and `test_restored_timers.py`. `OpenBugADrawnKeyIsLostIfAnotherCallComesFirst` shows the first row.
+
+**The cost.** A timer's work from a draw to its call is counted twice, or three times if the key is not in `Idempotency-Key`, with about 0.15 ms more each time. Rehearsals that find no such call take a twentieth of a guest's time at most.
+A host holds up to 8 MiB of pages during one. A snapshot has up to 45 KB of counts. A backup has a new part, and tells whoever has it the keys that the original's timers give their calls from then on.
+One case has got worse. A timer that hears a result, looks for events without waiting, and then draws a key for a call that holds the time, kept that key if the original took no other input. It does not now.

@@ -56,7 +56,11 @@ void UndoLog::unnest() {
   state_.zeros = std::exchange(state_.outer.value.zeros, {});
   keep_only(std::max(kLeastSparePages, state_.copied.size()));
   state_.is_recording = true;
-  watch(this);
+  watch_again();
+}
+
+void UndoLog::watch_again() {
+  watch(state_.is_recording ? this : nullptr);
   TERCET_CHECK(note_watched(state_).has_value());
 }
 

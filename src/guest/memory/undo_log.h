@@ -52,6 +52,8 @@ class UndoLog final : private PagedMemory::Watcher {
   void nest();
   // Once all since nest() is undone: goes on as if that had never been called.
   void unnest();
+  // Another has been its memories' watcher, and has left them as they were.
+  void watch_again();
   // Stops recording, and puts back up to `most_pages`. True if that leaves none.
   bool undo(size_t most_pages);
 

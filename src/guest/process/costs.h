@@ -36,10 +36,17 @@ constexpr uint64_t of_reopening(size_t size, size_t elements) {
 constexpr Duration of_output(size_t size) { return 1us + 16ns * size; }
 constexpr Duration kCall = 100us;
 
+// Of building the index of its files again.
+constexpr Duration of_mounting(uint32_t data_mib, size_t files) {
+  return 16us * data_mib + 1us * files;
+}
 // Of taking a guest back to before the request on which it crashed, whatever there is to replay.
-// The index of its files has to be built again.
 constexpr Duration of_replay(uint32_t data_mib, size_t files) {
-  return 3ms + 16us * data_mib + 1us * files;
+  return 3ms + of_mounting(data_mib, files);
+}
+// Of a rehearsal, beside its instructions, its pages, and of_mounting() if it uses a file.
+constexpr Duration of_rehearsal(uint32_t memory_mib, uint32_t data_mib) {
+  return 100us + 100ns * (memory_mib + data_mib);
 }
 // Of starting it again on its files.
 constexpr Duration kRestart = 100ms;

@@ -23,7 +23,7 @@ template <files::Outcome<> (*call)(ProcessContext&, Arguments)>
 wasm::Value file_call(ProcessContext& context, Arguments arguments) {
   struct Bill {
     ProcessContext& context;
-    ~Bill() { context.instance.charge(context.files->take_cost()); }
+    ~Bill() { context.instance.charge(context.files.take_cost()); }
   } const bill{context};
   const files::Outcome<> outcome = call(context, arguments);
   return outcome ? files::kSuccess : outcome.error();

@@ -50,7 +50,7 @@ std::vector<std::string> environment_of(const GuestSpec& spec) {
 Result<std::unique_ptr<Process>> Process::open(const Executable& executable, const GuestSpec& spec,
                                                memory::PagedMemory& memory,
                                                memory::PagedMemory& files, Outside& outside,
-                                               ByteView saved) {
+                                               ByteView saved, bool is_brief) {
   const bool fresh = saved.empty();
   auto past = fresh ? SavedProcess{.state = {.clock = Clock(spec.mips),
                                              .calendar_origin = spec.born,
@@ -61,8 +61,10 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                         : wasm::Instance::restore(executable.module, memory, past->machine);
   TERCET_TRY(instance);
   if (spec.format >= Format::kThird) instance->charge_for_moves();
-  auto mounted = files::FileSystem::mount(files, spec.data_mib, past->state.descriptors.nodes());
-  TERCET_TRY(mounted);
+  MountedFiles mounted([&files, quota = spec.data_mib, held = past->state.descriptors.nodes()] {
+    return files::FileSystem::mount(files, quota, held);
+  });
+  if (!is_brief) TERCET_TRY(mounted.mount());
 
   std::unique_ptr<Process> process(
       new Process(executable, ProcessContext{.instance = std::move(*instance),
@@ -72,7 +74,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                              .arguments = arguments_of(spec),
                                              .environment = environment_of(spec),
                                              .state = std::move(past->state),
-                                             .files = std::move(*mounted),
+                                             .files = std::move(mounted),
                                              .data_path = spec.data_path,
                                              .server = std::move(past->server)}));
   if (!fresh) return process;
@@ -233,6 +235,7 @@ void Process::serve_host_call() {
   const HostFunction& function = *executable_.imports[call.function];
   try {
     const wasm::Value result = function.call(context_, call.arguments);
+    if (std::exchange(context_.is_put_off, false)) return;
     if (phase() == Phase::kRunning) {
       context_.instance.finish_host_call(result);
       if (context_.server) context_.server->blocked.reset();

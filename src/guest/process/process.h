@@ -14,10 +14,11 @@ class Process {
   // The executable, both memories and `outside` must outlive the process. `saved` is empty for a
   // new process; otherwise it comes from save(), and `memory` already holds the pages. `files` is
   // its /data, which an earlier process may have left, and which nothing else may change meanwhile.
+  // A process that `is_brief` mounts those only if it uses them.
   static Result<std::unique_ptr<Process>> open(const Executable& executable, const GuestSpec& spec,
                                                memory::PagedMemory& memory,
                                                memory::PagedMemory& files, Outside& outside,
-                                               ByteView saved);
+                                               ByteView saved, bool is_brief = false);
 
   Phase phase() const { return context_.state.phase; }
   VirtualTime now() const { return context_.now(); }
@@ -33,6 +34,7 @@ class Process {
   std::string name_of(uint32_t function) const { return executable_.module.name_of(function); }
   bool has_waited() const { return context_.state.has_waited; }
   size_t file_count() const { return context_.files->names().size(); }
+  bool has_mounted_files() const { return context_.files.is_mounted(); }
   bool saves() const { return context_.state.saves; }
   // While waiting or halted. A listening guest may be able to take only the results of its calls.
   bool takes_requests() const {
@@ -54,6 +56,10 @@ class Process {
   // Whether it waits for an event because it has nothing else to do.
   bool is_idle() const {
     return phase() == Phase::kWaiting && (!context_.server || context_.server->is_idle());
+  }
+  // While waiting or sleeping: whether it has stopped only to be given what has already come.
+  bool looks_in_passing() const {
+    return blocked() && (blocked()->first_read || (blocked()->is_in_wait && !blocked()->waits));
   }
   // While waiting. If so, an event would not end the call that it is in.
   bool waits_on_sockets() const { return blocked() && !blocked()->is_in_wait; }

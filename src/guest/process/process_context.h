@@ -8,12 +8,12 @@
 #include <vector>
 
 #include "guest/files/descriptor_table.h"
-#include "guest/files/file_system.h"
 #include "guest/memory/paged_memory.h"
 #include "guest/process/clock.h"
 #include "guest/process/costs.h"
 #include "guest/process/guest_event.h"
 #include "guest/process/log_limiter.h"
+#include "guest/process/mounted_files.h"
 #include "guest/process/outside.h"
 #include "guest/process/secret.h"
 #include "guest/process/server_state.h"
@@ -47,9 +47,6 @@ struct ProcessState {
                 unread, log_limiter, halt_reason, descriptors)
 };
 
-// Thrown at a bad pointer, and ends the guest. So it happens once at most.
-struct MemoryFault {};
-
 struct ProcessContext {
   wasm::Instance instance;
   memory::PagedMemory& memory;
@@ -58,9 +55,10 @@ struct ProcessContext {
   std::vector<std::string> arguments;
   std::vector<std::string> environment;
   ProcessState state;
-  std::unique_ptr<files::FileSystem> files;
+  MountedFiles files;
   std::string data_path;
   std::optional<ServerState> server;
+  bool is_put_off = false;  // The call to the host has done nothing, and is to be made again.
 
   VirtualTime now() const { return state.clock.at(instance.instructions()); }
   // The clock that never goes back, as the guest reads it.

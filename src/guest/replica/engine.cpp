@@ -123,7 +123,10 @@ Bytes Engine::save() const {
 
 void Engine::raise_format(Format format) {
   // The older formats' journals may lack what a refused upgrade charged.
-  if (format_ < Format::kThird && format >= Format::kThird) supervisor_.note_interruption();
+  if (format_ < Format::kThird && format >= Format::kThird) {
+    supervisor_.note_interruption();
+    streams_.timers() = {};  // No snapshot has held it.
+  }
   format_ = std::max(format_, format);
   look_ahead();
 }
@@ -219,6 +222,8 @@ bool Engine::has_input_in_time() const {
 
 // A halted guest draws no bytes, and must have a request in hand when its dismissal comes.
 bool Engine::takes_requests() const {
+  if (streams_.timers_come_first() && keys_timers() && process().deadline() <= process().now())
+    return false;
   return process().takes_requests() &&
          (!streams_.holds_requests_back() || (is_halted() && format_ >= Format::kThird));
 }
@@ -239,13 +244,17 @@ bool Engine::takes_up_kept() const {
 }
 
 bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+  if (rehearsal_) [[unlikely]] {
+    rehearse(limit - instructions());
+    return !rehearsal_;
+  }
   if (has_answers_due()) {
     give_due_answer(time);
   } else if (supervisor_.is_busy()) [[unlikely]] {
     if (!supervisor_.is_serving()) return supervisor_.step(time, horizon, limit);
     step_to_finish(time, horizon, limit);
   } else if (process().phase() == Phase::kRunning) {
-    supervisor_.run(horizon, limit);
+    run_guest(horizon, limit);
   } else if (takes_up_kept()) [[unlikely]] {
     take_kept(time);
   } else if (takes_up_aside()) [[unlikely]] {
@@ -266,7 +275,51 @@ void Engine::wake(VirtualTime time) {
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
   // A timer that was overdue at a restore is inherited work, and so is a pause in a request.
   if (has_waited && requests_.size() == 0) streams_.begin_new_work();
+  if (keys_timers() && !process().looks_in_passing())
+    streams_.timers().note_timeout(time, has_waited, requests_.size() > 0);
   supervisor_.time_out();
+}
+
+void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
+  supervisor_.run(horizon, limit);
+  if (process().phase() == Phase::kRunning || !keys_timers()) return;
+  const VirtualTime deadline = process().deadline();
+  if (deadline != guest::kNever && deadline > process().now())
+    streams_.timers().note_deadline(deadline);
+}
+
+void Engine::rehearse(uint64_t budget) {
+  for (uint64_t spent = 0; rehearsal_ && spent < budget; spent += Rehearsal::kSlice) {
+    if (auto outcome = rehearsal_->go_on()) conclude_rehearsal(std::move(*outcome));
+  }
+}
+
+// Unless the call has a key in the usual header, a second rehearsal with other bytes shows whether
+// it carries them.
+void Engine::conclude_rehearsal(Rehearsal::Outcome outcome) {
+  rehearsal_.reset();
+  const Rehearsal::Outcome& first = first_rehearsal_ ? *first_rehearsal_ : outcome;
+  std::optional<TimerWork::Lead> lead;
+  if (first.call) {
+    const Request call = decode<Request>(*first.call).value();
+    const bool only_reads = call.method == "GET" || call.method == "HEAD";
+    if (!only_reads && !first_rehearsal_ && idempotency_key_in(call.headers).empty()) {
+      first_rehearsal_ = std::move(outcome);
+      rehearsal_ = supervisor_.rehearse(streams_.stand_in(1));
+      return;
+    }
+    if (!only_reads && (!first_rehearsal_ || first.call != outcome.call))
+      lead = {key_hasher_.fingerprint({call.method, call.target, call.body}), first.draws};
+  }
+
+  const VirtualTime began = process().now();
+  for (const Rehearsal::Outcome& each :
+       {std::exchange(first_rehearsal_, {}).value_or(Rehearsal::Outcome{}), outcome}) {
+    process().charge(each.instructions);
+    process().charge(each.time);
+  }
+  if (!lead) streams_.timers().note_waste(process().now() - began, began);
+  streams_.take_lead(lead);
 }
 
 void Engine::take_result_or_set_aside(VirtualTime now) {
@@ -279,7 +332,7 @@ void Engine::take_result_or_set_aside(VirtualTime now) {
 
 // Backups.
 
-ExportedCore Engine::export_core() {
+ExportedCore Engine::export_core(std::optional<TimerWork::Forecast> forecast) {
   KeyTable::State keys = keys_.state();
   ExportedCore core{.process = process().export_state(),
                     .was_ready = supervisor_.was_ready(),
@@ -297,6 +350,7 @@ ExportedCore Engine::export_core() {
   RandomStreams streams = streams_;
   core.streams = streams.export_begun_work(process().now());
   if (format_ >= Format::kThird) core.interrupted = export_interrupted(streams);
+  if (keys_timers()) core.timers = streams.export_timers(std::move(forecast));
   export_inbox(std::move(streams), core);
   return core;
 }
@@ -353,7 +407,7 @@ void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
       const Inbox::Taken taken = *inbox.take();
       if (std::holds_alternative<Dismissal>(taken.input)) continue;
       if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
-        const RandomStreams::Seed seed = streams.seed_of(streams.next_request());
+        const Seed seed = streams.seed_of(streams.next_request());
         if (is_dismissed(taken.id)) continue;
         if (batch_of(taken.id) != kImportedBatch && !request->key.empty() &&
             keys_.judge_age(key_hasher_(*request), now) != KeyTable::Finding::kNew) {
@@ -374,12 +428,35 @@ bool Engine::is_about_to_crash() {
   const VirtualTime horizon = process().now() + 10s;
   std::vector<Output> ignored;
   outputs_ = &ignored;
+  streams_.begin_forecast();
   while (suspect != 0 && supervisor_.plain().suspect == suspect && supervisor_.is_serving() &&
          instructions() < limit && next_step() < horizon) {
     step(next_step(), horizon, limit);
   }
   outputs_ = nullptr;
   return supervisor_.plain().stage == Supervisor::Stage::kReplaying;
+}
+
+// It ends once a timer has made a call and the guest waits, for the call's result would come next.
+TimerWork::Forecast Engine::forecast() {
+  constexpr uint64_t kInstructionsTried = 50'000'000;
+  constexpr int kWaitsTried = 64;
+  const uint64_t limit = instructions() + kInstructionsTried;
+  const VirtualTime horizon = process().now() + 24h * 3650;
+  const auto is_timers_call = [](const TimerWork::Step& s) { return s.is_call && s.is_of_timer; };
+  std::vector<Output> ignored;
+  outputs_ = &ignored;
+  streams_.begin_forecast();
+  for (int waits = 0; keys_timers() && instructions() < limit && next_step() < horizon;) {
+    if (next_step() > process().now() && inbox_.empty() &&
+        (++waits > kWaitsTried || std::ranges::any_of(streams_.forecast(), is_timers_call))) {
+      break;
+    }
+    step(next_step(), horizon, limit);
+    ignored.clear();
+  }
+  outputs_ = nullptr;
+  return streams_.forecast();
 }
 
 Bytes Engine::core_from(ExportedCore exported, KeyTable::State keys, Format format) {
@@ -391,7 +468,8 @@ Bytes Engine::core_from(ExportedCore exported, KeyTable::State keys, Format form
             .requests = std::move(exported.requests),
             .keys = std::move(keys),
             .streams = RandomStreams::import_state(std::move(exported.streams),
-                                                   std::move(exported.interrupted), format),
+                                                   std::move(exported.interrupted),
+                                                   std::move(exported.timers), format),
             .plain = {.calls = OpenCalls(exported.last_call, open_calls),
                       .crashed = exported.crashed,
                       .has_orphans = exported.has_orphans,
@@ -426,6 +504,7 @@ Result<> Engine::finish_import() {
 
 void Engine::upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits) {
   if (!supervisor_.order(std::move(upgrade), at)) return;
+  streams_.timers().end();
   streams_.stop_inheriting();  // A new program may seed a generator of its own.
   plain_.calls_before_upgrade = plain_.calls.last_number();
   plain_.refusal = fits ? "" : fits.error().message;
@@ -512,6 +591,7 @@ void Engine::on_contained(uint64_t request) {
 
 void Engine::on_memory_lost() {
   plain_.has_orphans = requests_.size() > 0;
+  streams_.timers().end();
   streams_.stop_inheriting();
   plain_.orphaned_calls = is_trial() ? plain_.calls_before_upgrade : plain_.calls.last_number();
 }
@@ -693,6 +773,7 @@ bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is
 bool Engine::reply(uint64_t request, const Response& response) {
   // What a forced upgrade leaves open is the old program's, should that go on.
   const bool is_sent = !is_trial() && answer(request, response, process().stopped_at());
+  if (is_sent) streams_.timers().note_output();
   supervisor_.note_result(is_sent);
   return is_sent;
 }
@@ -707,9 +788,10 @@ std::optional<uint64_t> Engine::call(const Call& call) {
   const Digest key = streams_.open_call(
       plain_.calls.last_number() + 1,
       key_hasher_.fingerprint({request.method, request.target, request.body}),
-      streams_.awaits_repeats() ? likeness_of(request) : RandomStreams::Likeness{}, now);
+      streams_.needs_likeness() ? likeness_of(request) : RandomStreams::Likeness{}, now);
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
   if (!is_trial()) emit(output);
+  streams_.timers().note_output();
   process().charge(cost::kCall);
   supervisor_.note_result(output.id);
   return output.id;
@@ -718,6 +800,12 @@ std::optional<uint64_t> Engine::call(const Call& call) {
 void Engine::log(ByteView text) {
   tell_tenant(text, process().stopped_at());
   supervisor_.note_result(0);
+}
+
+bool Engine::is_ready_to_draw() {
+  if (supervisor_.is_busy() || !streams_.needs_rehearsal(process().stopped_at())) return true;
+  rehearsal_ = supervisor_.rehearse(streams_.stand_in(0));
+  return false;
 }
 
 guest::Draw Engine::draw() {

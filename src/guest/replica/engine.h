@@ -63,9 +63,10 @@ class Engine final : private Supervisor::Effects {
   // For backups: see state_export.h.
   const KeyTable& keys() const { return keys_; }
   // Only while the supervisor is not busy.
-  ExportedCore export_core();
+  ExportedCore export_core(std::optional<TimerWork::Forecast> forecast);
   // As Replica's.
   bool is_about_to_crash();
+  TimerWork::Forecast forecast();
   // What open() takes. `exported` has been checked, and its process imported.
   static Bytes core_from(ExportedCore exported, KeyTable::State keys, Format format);
   // Once it has been opened from that. It refuses what only an engine can judge.
@@ -113,6 +114,7 @@ class Engine final : private Supervisor::Effects {
   bool reply(uint64_t request, const Response& response) override;
   std::optional<uint64_t> call(const Call& call) override;
   void log(ByteView text) override;
+  bool is_ready_to_draw() override;
   guest::Draw draw() override;
   Format format() const override { return format_; }
   void tell_tenant(ByteView text, VirtualTime at) override;
@@ -124,6 +126,10 @@ class Engine final : private Supervisor::Effects {
   guest::Process& process() const { return supervisor_.process(); }
   bool is_halted() const { return plain_.halt.has_value(); }
   bool is_trial() const { return supervisor_.plain().is_trial; }
+  // Whether a restore could repeat a timer's call, so that TimerWork must be told of timers.
+  bool keys_timers() const {
+    return format_ >= Format::kThird && !supervisor_.spec().allowed_calls.empty();
+  }
   bool has_answers_due() const;
   bool has_input_in_time() const;
   bool takes_requests() const;
@@ -141,6 +147,9 @@ class Engine final : private Supervisor::Effects {
   bool looks_for_results() const;
   void conclude_finishing(VirtualTime time);
   void wake(VirtualTime time);
+  void run_guest(VirtualTime horizon, uint64_t limit);
+  [[gnu::cold]] void rehearse(uint64_t budget);
+  void conclude_rehearsal(Rehearsal::Outcome outcome);
   void look_ahead();
   void take_input(VirtualTime now);
   void take_result_or_set_aside(VirtualTime now);
@@ -179,6 +188,9 @@ class Engine final : private Supervisor::Effects {
   Plain plain_;
 
   std::optional<Key> next_key_;  // Of the input that is next in the inbox, if it has one.
+  // These take no virtual time, and so are empty at every snapshot.
+  std::unique_ptr<Rehearsal> rehearsal_;
+  std::optional<Rehearsal::Outcome> first_rehearsal_;
   OutputArena arena_;
   std::vector<Output>* outputs_ = nullptr;  // During run().
   Bytes payload_;                           // Scratch space: the last Reply that was sent.

@@ -41,6 +41,7 @@ struct ExportedCore {
   // Each is a part of its own in a backup, and only from Format::kThird on.
   std::vector<RandomStreams::Interrupted> interrupted;
   std::vector<Bytes> checked_tokens;
+  std::optional<TimerWork> timers;
 
   TERCET_FIELDS(process, was_ready, halt_reason, key_seed, forgotten, requests, crashed,
                 has_orphans, batches, last_call, orphaned_calls, streams)

@@ -1,7 +1,5 @@
 #include "guest/replica/random_streams.h"
 
-#include <sodium.h>
-
 #include <algorithm>
 #include <bit>
 
@@ -11,24 +9,7 @@
 namespace tercet::replica {
 namespace {
 
-using Seed = RandomStreams::Seed;
-
-// None is zero. The purpose lies where a draw's ChaCha20 has the high half of its block counter,
-// which is zero, so no seed is made from a block that a guest has seen.
-enum class Purpose : uint32_t { kRequest = 1, kCall, kKey, kResult };
-
-Seed derive(const Seed& parent, Purpose purpose, uint64_t value, uint32_t place = 0) {
-  const struct {
-    uint32_t place;
-    Purpose purpose;
-    uint64_t value;
-  } input{place, purpose, value};
-  static_assert(sizeof input == crypto_core_hchacha20_INPUTBYTES);
-  guest::Secret child;
-  crypto_core_hchacha20(child.data(), reinterpret_cast<const unsigned char*>(&input),
-                        std::bit_cast<guest::Secret>(parent).data(), nullptr);
-  return std::bit_cast<Seed>(child);
-}
+using Purpose = Seed::Purpose;
 
 }  // namespace
 
@@ -59,6 +40,7 @@ void RandomStreams::begin(const Stream& request, VirtualTime now) {
     stop_inheriting();
   }
   state_.current = request;
+  timers().end();
   if (Heritage* left = heritage()) left->is_in_hand = request.seed.has_value();
 }
 
@@ -71,7 +53,8 @@ void RandomStreams::begin_result(uint64_t call, uint64_t content, bool is_of_res
                                  VirtualTime now) {
   const auto found = std::ranges::find(state_.calls, call, &OpenCall::number);
   TERCET_CHECK(found != state_.calls.end());
-  state_.current = {.seed = derive(found->seed, Purpose::kResult, content)};
+  state_.current = {.seed = found->seed.derive(Purpose::kResult, content)};
+  timers().begin_result(call, content);
   state_.calls.erase(found);
   Heritage* left = heritage();
   if (!left || !state_.inherits_until) return;
@@ -88,26 +71,67 @@ void RandomStreams::begin_result(uint64_t call, uint64_t content, bool is_of_res
 }
 
 void RandomStreams::begin_new_work() {
-  if (state_.inherits_until) state_.current.seed = renewed(seed_of(state_.current));
+  if (state_.inherits_until) {
+    state_.current.seed = renewed(seed_of(state_.current));
+    timers().begin_new_work();
+  }
   if (Heritage* left = heritage()) left->is_in_hand = false;
 }
 
+bool RandomStreams::needs_rehearsal(VirtualTime now) {
+  if (!timers().has_timed_out() && !timers().has_forecast()) return false;
+  current_seed(now);
+  if (timers().has_lead()) return false;
+  const std::optional<TimerWork::Step> foreseen = timers().follow(place(), /*is_call=*/false);
+  if (!timers().is_in_hand()) {
+    note_step(/*is_call=*/false);
+    return false;
+  }
+  if (!foreseen && timers().may_rehearse(now)) return true;
+  take_lead(foreseen ? foreseen->lead : std::nullopt);
+  return false;
+}
+
+void RandomStreams::take_lead(const std::optional<TimerWork::Lead>& lead) {
+  note_step(/*is_call=*/false, lead);
+  timers().take_lead(secret_, lead);
+}
+
+uint64_t RandomStreams::place() const {
+  const Stream& stream = state_.current;
+  return seed_of(stream)
+      .derive(Purpose::kPlace, stream.draws, static_cast<uint32_t>(stream.calls))
+      .first.low;
+}
+
+void RandomStreams::note_step(bool is_call, const std::optional<TimerWork::Lead>& lead) {
+  if (!forecast_ || !timers().has_timed_out() || forecast_->size() == TimerWork::kMaxSteps) return;
+  forecast_->push_back({place(), is_call, timers().is_in_hand(), lead});
+}
+
 guest::Draw RandomStreams::draw(VirtualTime now) {
-  return {std::bit_cast<guest::Secret>(current_seed(now)), state_.current.draws++};
+  const guest::Draw of_event{current_seed(now).secret(), state_.current.draws++};
+  return timers().draw().value_or(of_event);
 }
 
 Digest RandomStreams::open_call(uint64_t number, uint64_t content, const Likeness& likeness,
                                 VirtualTime now) {
+  const Seed of_event = current_seed(now);
+  if (timers().has_forecast()) timers().follow(place(), /*is_call=*/true);
+  note_step(/*is_call=*/true);
   // Each result begins a new stream, so only a few hundred calls are ever made under one seed.
-  const auto place = static_cast<uint32_t>(state_.current.calls++);
-  Seed seed = derive(current_seed(now), Purpose::kCall, content, place);
-  if (Heritage* left = heritage()) {
-    const std::optional<Seed> repeated = take_interrupted(likeness);
-    seed = repeated.value_or(seed);
-    if (repeated || left->is_in_hand) left->calls.push_back(number);
+  const auto earlier = static_cast<uint32_t>(state_.current.calls++);
+  const std::optional<Seed> repeated = heritage() ? take_interrupted(likeness) : std::nullopt;
+  const TimerWork::Opened of_timer =
+      repeated ? timers().open_repeat(*repeated)
+               : timers().open_call(secret_, number, content, likeness, earlier);
+  const Seed seed = of_timer.of_result.value_or(of_event.derive(Purpose::kCall, content, earlier));
+  if (Heritage* left = heritage(); left && (repeated || left->is_in_hand ||
+                                            (timers().is_in_hand() && timers().is_inherited()))) {
+    left->calls.push_back(number);
   }
   state_.calls.push_back({number, seed});
-  return derive(seed, Purpose::kKey, 0).first;
+  return of_timer.of_key.value_or(seed).derive(Purpose::kKey, 0).first;
 }
 
 std::optional<Seed> RandomStreams::take_interrupted(const Likeness& likeness) {
@@ -124,6 +148,7 @@ std::optional<Seed> RandomStreams::take_interrupted(const Likeness& likeness) {
 void RandomStreams::drop_calls(uint64_t first, uint64_t last) {
   std::erase_if(state_.calls,
                 [&](const OpenCall& call) { return call.number >= first && call.number <= last; });
+  timers().drop_calls(first, last);
   if (Heritage* left = heritage()) {
     std::erase_if(left->calls, [&](uint64_t call) { return call >= first && call <= last; });
   }
@@ -152,6 +177,7 @@ void RandomStreams::stop_inheriting() {
   if (!state_.inherits_until) return;
   begin_new_work();
   for (OpenCall& call : state_.calls) call.seed = renewed(call.seed);
+  timers().forget_calls();
   state_.inherits_until.reset();
   if (Heritage* left = heritage()) *left = {};
 }
@@ -163,7 +189,7 @@ RandomStreams::Exported RandomStreams::export_begun_work(VirtualTime now) {
 
 RandomStreams::State RandomStreams::import_state(Exported exported,
                                                  std::vector<Interrupted> interrupted,
-                                                 Format format) {
+                                                 std::optional<TimerWork> timers, Format format) {
   std::optional<Heritage> heritage;
   if (format >= Format::kThird) {
     heritage = Heritage{.ends_at = VirtualTime(kLongestInheritance),
@@ -171,17 +197,19 @@ RandomStreams::State RandomStreams::import_state(Exported exported,
                         .calls = exported.call_numbers(),
                         .interrupted = std::move(interrupted)};
   }
+  if (format < Format::kThird) timers.reset();
   std::ranges::reverse(exported.waiting);
   return {.current = {.seed = exported.seed, .draws = exported.draws, .calls = exported.calls},
           .calls = std::move(exported.open_calls),
           .inherited = std::move(exported.waiting),
           .inherits_until = VirtualTime(kInheritanceLimit),
           .awaits_first_input = true,
-          .heritage = {std::move(heritage)}};
+          .heritage = {std::move(heritage)},
+          .timers = {TimerWork::imported(std::move(timers))}};
 }
 
 Seed RandomStreams::seed_of(const Stream& stream) const {
-  return stream.seed ? *stream.seed : derive(secret_, Purpose::kRequest, stream.request);
+  return stream.seed ? *stream.seed : secret_.derive(Purpose::kRequest, stream.request);
 }
 
 // The engine stops the inheritance on time if the guest is waiting. This is for one that is not.

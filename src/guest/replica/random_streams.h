@@ -21,6 +21,8 @@
 // then repeats it under its own key, the repeat gets the seed of that call, and so the chain is the
 // original's again.
 //
+// No event begins the work of a timer: see TimerWork.
+//
 // A guest may handle an event on behalf of another request, as when one waits for a lock. So no new
 // request reaches it while it uses inherited seeds: see holds_requests_back() and
 // stop_inheriting().
@@ -35,6 +37,8 @@
 #include "common/base/time.h"
 #include "guest/process/outside.h"
 #include "guest/replica/open_requests.h"
+#include "guest/replica/seed.h"
+#include "guest/replica/timer_work.h"
 
 namespace tercet::replica {
 
@@ -49,12 +53,6 @@ class RandomStreams {
   // ever.
   static constexpr Duration kLongestInheritance = 2min;
 
-  struct Seed {
-    Digest first;
-    Digest second;
-
-    TERCET_FIELDS(first, second)
-  };
   struct Stream {
     // Empty for a request's own seed, until that is needed. Most requests never need it.
     std::optional<Seed> seed;
@@ -101,8 +99,10 @@ class RandomStreams {
     std::optional<VirtualTime> inherits_until;
     bool awaits_first_input = false;  // It has been restored, and has heard nothing since.
     Since<Format::kThird, std::optional<Heritage>> heritage;
+    Since<Format::kThird, TimerWork> timers;
 
-    TERCET_FIELDS(current, calls, requests, inherited, inherits_until, awaits_first_input, heritage)
+    TERCET_FIELDS(current, calls, requests, inherited, inherits_until, awaits_first_input, heritage,
+                  timers)
   };
   // What a backup holds.
   struct Exported {
@@ -129,12 +129,20 @@ class RandomStreams {
   // For work that no event has begun, such as a timer's. It only matters after a restore.
   void begin_new_work();
 
+  TimerWork& timers() { return state_.timers.value; }
+  const TimerWork& timers() const { return state_.timers.value; }
+  // Call it before each draw. If so, rehearse with stand_in(), and then call take_lead().
+  bool needs_rehearsal(VirtualTime now);
+  guest::Secret stand_in(uint64_t attempt) { return timers().stand_in(secret_, attempt); }
+  void take_lead(const std::optional<TimerWork::Lead>& lead);
+
   guest::Draw draw(VirtualTime now);
   // Returns the call's key. `content` is a hash of the method, the URL and the body.
-  // `likeness` is needed only while awaits_repeats().
+  // `likeness` is needed only while needs_likeness().
   Digest open_call(uint64_t number, uint64_t content, const Likeness& likeness, VirtualTime now);
-  bool awaits_repeats() const {
-    return state_.heritage.value && !state_.heritage.value->interrupted.empty();
+  bool needs_likeness() const {
+    return (state_.heritage.value && !state_.heritage.value->interrupted.empty()) ||
+           timers().is_in_hand() || timers().has_forecast();
   }
   // For calls whose results the guest will not be given.
   void drop_calls(uint64_t first, uint64_t last);
@@ -143,6 +151,8 @@ class RandomStreams {
   bool holds_requests_back() const {
     return state_.inherits_until && state_.inherited.empty() && !state_.calls.empty();
   }
+  // Whether the next request is a new one, and must wait for the timers that are overdue.
+  bool timers_come_first() const { return timers().comes_first() && state_.inherited.empty(); }
   // When expire() is due.
   VirtualTime inherits_until() const { return state_.inherits_until.value_or(VirtualTime::max()); }
   void expire(VirtualTime now);
@@ -158,18 +168,28 @@ class RandomStreams {
   // Without `waiting`, which takes one seed_of(next_request()) for each.
   Exported export_begun_work(VirtualTime now);
   Seed seed_of(const Stream& stream) const;
-  static State import_state(Exported exported, std::vector<Interrupted> interrupted, Format format);
+  // From now on it notes what a forecast needs.
+  void begin_forecast() { forecast_ = forecast_.value_or(TimerWork::Forecast{}); }
+  const TimerWork::Forecast& forecast() const { return forecast_.value(); }
+  std::optional<TimerWork> export_timers(std::optional<TimerWork::Forecast> forecast) const {
+    return timers().exported(secret_, std::move(forecast));
+  }
+  static State import_state(Exported exported, std::vector<Interrupted> interrupted,
+                            std::optional<TimerWork> timers, Format format);
 
  private:
   Heritage* heritage() { return state_.heritage.value ? &*state_.heritage.value : nullptr; }
   void inherit_from(VirtualTime now);
   std::optional<Seed> take_interrupted(const Likeness& likeness);
   const Seed& current_seed(VirtualTime now);
+  uint64_t place() const;
+  void note_step(bool is_call, const std::optional<TimerWork::Lead>& lead = {});
   Seed renewed(const Seed& seed) const;
 
   Seed secret_;
   State state_;
   const OpenRequests& requests_;
+  std::optional<TimerWork::Forecast> forecast_;
 };
 
 }  // namespace tercet::replica

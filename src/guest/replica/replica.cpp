@@ -1,5 +1,6 @@
 #include "guest/replica/replica.h"
 
+#include "common/base/codec.h"
 #include "common/model/replica_memory.h"
 #include "guest/replica/engine.h"
 #include "guest/replica/state_export.h"
@@ -102,7 +103,8 @@ Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView orig
   const auto replica = Replica::start(borrowed, spec, origin);
   TERCET_TRY(replica);
   std::vector<Output> ignored;
-  (*replica)->run(VirtualTime(Duration(1us) * kTrialInstructions / spec.mips), UINT64_MAX, ignored);
+  const VirtualTime horizon(Duration(1us) * kTrialInstructions / spec.mips);
+  while (!(*replica)->run(horizon, UINT64_MAX, ignored)) continue;
 
   // Piece by piece, since a restored state may take gigabytes.
   constexpr size_t kPagesAtOnce = 256;
@@ -319,14 +321,19 @@ bool Replica::is_settled() const {
   return parts_->engine && !parts_->engine->supervisor().is_busy();
 }
 
-std::optional<Bytes> Replica::export_state(bool consuming) {
+std::optional<Bytes> Replica::export_state(bool consuming, ByteView forecast) {
   TERCET_CHECK(is_settled());
-  return write_export(*parts_->engine, parts_->memories, consuming);
+  return write_export(*parts_->engine, parts_->memories, consuming, forecast);
 }
 
 bool Replica::is_about_to_crash() {
   parts_->idle_core.reset();
   return parts_->engine->is_about_to_crash();
+}
+
+Bytes Replica::forecast() {
+  parts_->idle_core.reset();
+  return encode(parts_->engine->forecast());
 }
 
 uint64_t Replica::instructions() const { return parts_->engine->instructions(); }

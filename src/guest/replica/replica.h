@@ -116,10 +116,14 @@ class Replica {
   bool is_settled() const;
   // For a backup, of a replica that is settled. Empty if that takes more than kMaxExportedState.
   // `consuming` frees the replica's memory as the export grows, and leaves it of no further use.
-  std::optional<Bytes> export_state(bool consuming = false);
+  // `forecast` is that of another replica in the same state.
+  std::optional<Bytes> export_state(bool consuming = false, ByteView forecast = {});
   // An export has no way back to before the request that the guest took last. This runs on for a
   // while, to see whether that request crashes it. The replica is of no further use.
   bool is_about_to_crash();
+  // Runs on with no more input, to see what its timers do next. It may follow is_about_to_crash().
+  // The replica is of no further use.
+  Bytes forecast();
 
   // All that its clock has counted.
   uint64_t instructions() const;

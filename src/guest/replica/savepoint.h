@@ -58,6 +58,7 @@ class Savepoint final : private memory::PagedMemory::Watcher {
   // After replay(): takes up the savepoint that was kept, and returns its suspect. Or else zero.
   uint64_t unnest();
   void drop();
+  void watch_again() { undo_.watch_again(); }
   size_t pages_kept() const { return undo_.size(); }
 
   // The process is about to take a request. A replay will end just here.

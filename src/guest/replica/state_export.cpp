@@ -53,7 +53,7 @@ struct ExportedRun {
 // The core comes last, so a state that is cut off has none. Runs and then keys come oldest first.
 using ExportedPart =
     std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
-                 std::vector<RandomStreams::Interrupted>, std::vector<Bytes>>;
+                 std::vector<RandomStreams::Interrupted>, std::vector<Bytes>, TimerWork>;
 
 class ExportWriter {
  public:
@@ -249,6 +249,12 @@ class ExportReader {
     return {};
   }
 
+  Result<> add(TimerWork timers) {
+    if (!timers.is_within_limits()) return fail("its timers' work is malformed");
+    timers_ = std::move(timers);
+    return {};
+  }
+
   // `size` is that of its part.
   Result<Bytes> finish(ExportedCore core, size_t size) {
     TERCET_TRY(check(core));
@@ -256,6 +262,7 @@ class ExportReader {
         check_room(size + kWeightOfAnItem * (core.streams.waiting.size() + core.batches.size())));
     core.interrupted = std::move(interrupted_);
     core.checked_tokens = std::move(checked_tokens_);
+    core.timers = std::move(timers_);
     auto process = guest::Process::import_state(core.process, spec_);
     TERCET_TRY(process);
     core.process = std::move(*process);
@@ -293,6 +300,7 @@ class ExportReader {
   KeyTable keys_;
   std::vector<RandomStreams::Interrupted> interrupted_;
   std::vector<Bytes> checked_tokens_;
+  std::optional<TimerWork> timers_;
   size_t file_pages_ = 0;
   size_t runs_ = 0;
   bool has_keys_ = false;
@@ -300,8 +308,9 @@ class ExportReader {
 
 }  // namespace
 
-std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming) {
-  ExportedCore core = engine.export_core();
+std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
+                                  ByteView forecast) {
+  ExportedCore core = engine.export_core(decode<TimerWork::Forecast>(forecast));
   ExportWriter writer(consuming);
   writer.add_pages(*memories.guest, false, [](size_t) { return true; });
   const files::Volume volume(*memories.files);
@@ -309,6 +318,7 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool
   writer.add_keys(engine.keys(), engine.supervisor().process().now());
   if (!core.interrupted.empty()) writer.add(core.interrupted);
   if (!core.checked_tokens.empty()) writer.add(core.checked_tokens);
+  if (core.timers) writer.add(*core.timers);
   writer.add(std::move(core));
   return std::move(writer).finish();
 }
@@ -337,6 +347,8 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(std::move(*calls)));
     } else if (auto* tokens = std::get_if<std::vector<Bytes>>(&*part)) {
       TERCET_TRY(reader.add(std::move(*tokens)));
+    } else if (auto* timers = std::get_if<TimerWork>(&*part)) {
+      TERCET_TRY(reader.add(std::move(*timers)));
     } else if (frames.at_end()) {
       return reader.finish(std::get<ExportedCore>(std::move(*part)), size);
     } else {

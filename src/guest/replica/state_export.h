@@ -9,7 +9,8 @@
 namespace tercet::replica {
 
 // See Replica::export_state().
-std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming);
+std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
+                                  ByteView forecast);
 
 // Fills `memories`, which must be new, and returns a core for Engine::open(). `state` may be
 // hostile. What only the module can judge is left to Engine::finish_import().

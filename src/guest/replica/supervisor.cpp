@@ -126,6 +126,11 @@ void Supervisor::note_result(uint64_t result) {
   if (result != 0) plain_.suspect = 0;
 }
 
+std::unique_ptr<Rehearsal> Supervisor::rehearse(const guest::Secret& stand_in) {
+  return std::make_unique<Rehearsal>(*process_, *executables_.at(spec_.module), spec_, memories_,
+                                     savepoint_, stand_in);
+}
+
 // An upgrade's limits are on the time that the guest is given.
 void Supervisor::skip_to(VirtualTime time) {
   if (time <= process_->now()) return;

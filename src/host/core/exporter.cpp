@@ -27,15 +27,16 @@ tl::expected<std::unique_ptr<replica::Replica>, ExportFault> copy_from(
 // The trial and the export each use up a copy of the replica, and only one is there at a time.
 Exported export_snapshot(const storage::SnapshotReader& reader, const SharedProgram& program,
                          const GuestSpec& spec) {
-  const auto crashes = copy_from(reader, program, spec).map([](const auto& trial) {
-    return trial->is_about_to_crash();
-  });
-  if (!crashes) return tl::unexpected(crashes.error());
-  if (*crashes) return tl::unexpected(ExportFault::kUnsettled);
+  const auto forecast =
+      copy_from(reader, program, spec).and_then([](const auto& trial) -> Exported {
+        if (trial->is_about_to_crash()) return tl::unexpected(ExportFault::kUnsettled);
+        return trial->forecast();
+      });
+  if (!forecast) return tl::unexpected(forecast.error());
 
   const auto copy = copy_from(reader, program, spec);
   if (!copy) return tl::unexpected(copy.error());
-  std::optional<Bytes> state = (*copy)->export_state(/*consuming=*/true);
+  std::optional<Bytes> state = (*copy)->export_state(/*consuming=*/true, *forecast);
   if (!state) return tl::unexpected(ExportFault::kTooLarge);
   TERCET_PROBE("host: exported a snapshot");
   return std::move(*state);

@@ -22,10 +22,10 @@ T or_throw(Result<T> result) {
 std::shared_ptr<const Program> program_named(const std::string& name) {
   static std::map<std::string, std::shared_ptr<const Program>> programs;
   if (!programs.contains(name)) {
-    const char* folder =
-        name == "cashier" || name == "puppet" || name == "server" || name == "storekeeper"
-            ? "tests/unit/guest/replica"
-            : "guests";
+    const char* folder = name == "cashier" || name == "planner" || name == "puppet" ||
+                                 name == "server" || name == "storekeeper"
+                             ? "tests/unit/guest/replica"
+                             : "guests";
     const Bytes binary = or_throw(read_file(fmt::format(BUILD_FOLDER "/{}/{}.wasm", folder, name)));
     programs[name] = or_throw(load_program(binary));
   }
@@ -106,6 +106,12 @@ std::string Driver::log() const {
   std::string text;
   for (const Output& output : outputs_of(OutputKind::kLog)) text += output.payload.view();
   return text;
+}
+
+Bytes Driver::back_up() {
+  const Digest hash = snapshot();
+  const Bytes forecast = or_throw(rebuild(deltas_, hash))->forecast();
+  return replica_->export_state(/*consuming=*/false, forecast).value();
 }
 
 Digest Driver::snapshot() {

@@ -11,7 +11,7 @@
 
 namespace tercet::replica {
 
-// One of guests/, or "cashier", "puppet", "server" or "storekeeper".
+// One of guests/, or "cashier", "planner", "puppet", "server" or "storekeeper".
 std::shared_ptr<const Program> program_named(const std::string& name);
 
 GuestSpec usual_spec(std::vector<std::string> env = {});
@@ -64,6 +64,8 @@ class Driver {
   std::vector<Output> outputs_of(OutputKind kind) const;
   std::string log() const;
 
+  // The state for a backup, as a host makes it.
+  Bytes back_up();
   Digest snapshot();
   // Takes a snapshot, and goes on with a replica built from it and the earlier ones.
   Digest restore();

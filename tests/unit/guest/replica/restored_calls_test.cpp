@@ -17,7 +17,7 @@ struct Life {
   size_t answered = 0;
 
   InputId order(const std::string& name) { return driver.send({"/", name}); }
-  Bytes back_up() { return driver.replica().export_state().value(); }
+  Bytes back_up() { return driver.back_up(); }
 };
 
 // The parameter says whether the guest draws its own keys.
@@ -30,6 +30,7 @@ class RestoredCalls : public testing::TestWithParam<bool> {
     spec.seed = std::to_string(++lives_);
     spec.born += lives_ * 1h;
     spec.format = format_;
+    spec.allowed_calls = {"http://issuer.test"};
     return {Driver("cashier", spec, backup)};
   }
 

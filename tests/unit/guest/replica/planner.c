@@ -1,0 +1,94 @@
+// "/plan" with the body "MS NAME" plans an order for so many milliseconds on, "/swap" puts NAME in
+// the place of the last one, and "/slow" makes a call and stays open. When an order is due, the
+// guest calls /authorize for it, and then /capture.
+//
+//   KEYS    1: It draws a key for each call, for the header. 2: For the body, after a '#'.
+//   DATED   The body of /authorize has the time, after a '#', as it was read before the draw.
+//   TOKEN   It first draws the key for /authorize, and then calls /token, alike for every order.
+//   LEDGER  Between a draw and its call it grows its memory, and writes to that and to a file.
+//   DICE    It draws each millisecond, for nothing.
+#include <fcntl.h>
+#include <stdio.h>
+#include <unistd.h>
+
+#include "common/setting.h"
+#include "tercet.h"
+
+typedef struct {
+  int64_t due;
+  int64_t call;
+  const char* step;
+  unsigned long long key;
+  char name[32];
+} Order;
+
+static Order orders[64];
+static size_t planned;
+static int ledger, entries, throws;
+
+static void send_call(Order* order, const char* step, int64_t time) {
+  char url[64], headers[64] = "", body[128];
+  const uint64_t keys = strcmp(step, "token") == 0 ? 0 : setting("KEYS", 0, 0, 2);
+  if (getenv("LEDGER")) {
+    memset(malloc(1 << 17), ++entries, 1 << 17);
+    write(ledger, "x", 1);
+  }
+  sprintf(url, "http://issuer.test/%s", step);
+  if (keys == 1) sprintf(headers, "Idempotency-Key: %llx\r\n", order->key);
+  sprintf(body, "%s#%llx", strcmp(step, "token") == 0 ? "" : order->name,
+          keys == 2 ? order->key : time);
+  order->step = step;
+  order->call = tercet_call(TERCET_TEXT("POST"), tercet_string(url), tercet_string(headers),
+                            tercet_string(body), 1000000000);
+}
+
+static void begin_step(Order* order, const char* step) {
+  const int64_t time = getenv("DATED") && *step == 'a' ? tercet_now() : 0;
+  if (getenv("KEYS")) getentropy(&order->key, sizeof order->key);
+  send_call(order, step, time);
+}
+
+static void take(const tercet_event* event) {
+  char text[64];
+  int delay = 0;
+  if (strcmp(event->target.data, "/slow") == 0) {
+    tercet_call(TERCET_TEXT("GET"), TERCET_TEXT("http://issuer.test/slow"), TERCET_TEXT(""),
+                TERCET_TEXT(""), 1000000000);
+    return;
+  }
+  if (strcmp(event->target.data, "/plan") == 0) {
+    sscanf(event->body.data, "%d %s", &delay, orders[planned].name);
+    orders[planned++].due = tercet_now() + delay * 1000000LL;
+  } else if (strcmp(event->target.data, "/swap") == 0) {
+    strcpy(orders[planned - 1].name, event->body.data);
+  } else if (strcmp(event->target.data, "/crash") == 0) {
+    ++entries;
+    __builtin_trap();
+  }
+  sprintf(text, "%d %lld %d", entries, lseek(ledger, 0, SEEK_END), throws);
+  tercet_reply(event->id, 200, TERCET_TEXT(""), tercet_string(text));
+}
+
+int main(void) {
+  ledger = open("/data/ledger", O_CREAT | O_WRONLY);
+  for (tercet_event event;;) {
+    int64_t timeout = getenv("DICE") ? 1000000 : TERCET_FOREVER;
+    for (Order* order = orders; order < orders + planned; ++order) {
+      if (order->step) continue;
+      const int64_t left = order->due - tercet_now();
+      if (left <= 0) begin_step(order, getenv("TOKEN") ? "token" : "authorize");
+      if (left > 0 && (timeout == TERCET_FOREVER || left < timeout)) timeout = left;
+    }
+    if (!tercet_next(&event, timeout)) {
+      if (getenv("DICE")) throws += getentropy(&event, 1) == 0;
+    } else if (event.kind == TERCET_REQUEST) {
+      take(&event);
+    } else {
+      for (Order* order = orders; order < orders + planned; ++order) {
+        if (order->call != (int64_t)event.id) continue;
+        if (*order->step == 'a') begin_step(order, "capture");
+        if (*order->step == 't') send_call(order, "authorize", 0);
+      }
+    }
+  }
+}
