@@ -173,7 +173,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Outputs stop while a replica is down and an input waits](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
 - [A guest that is down to two seats cannot be backed up](no-backup-with-a-seat-down.md), while an input waits.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU.
-- [A lost machine leaves a guest that makes calls without a reply for 2.5 s](lost-machine-pauses-a-calling-guest.md), now and then.
 - [Limits that stand](limits-that-stand.md): a concurrent server that is held, and others that were known before.
 - [The stronger hash slows a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): a cost of a mend.
 
@@ -232,7 +231,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A move turned an approved payment into a 502](moved-call-fails-a-rust-relay.md): a header that only a repeated call brings.
 - [A 304 with a length never reached the guest](responses-that-have-no-body.md): llhttp leaves some of the framing to its caller.
 - [One tenant's calls stalled the gateway](calls-stalled-the-gateway.md): calls that fail at once, a partner that never ends, and calls that never end.
-- [What the mends of calls broke](what-the-mends-of-calls-broke.md): five faults, which no release had.
+- [What the mends of calls broke](what-the-mends-of-calls-broke.md): six faults, which no release had.
 
 ### The SDKs
 
@@ -291,6 +290,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### Slips and speed
 
 - [Failures of gateways suspended an honest guest](gateway-failures-suspended-a-guest.md): each change of gateway was charged as two slips.
+- [A slip that nobody had logged was forgiven](a-slip-that-nobody-had-logged.md): a new gateway went by the log alone.
+- [A lost machine left a guest that makes calls without a reply for 2.5 s](lost-machine-pauses-a-calling-guest.md): each call waited out the pause's rung.
 - [A gateway that was lost on a high rung cost that rung too](a-lost-gateway-cost-a-rung.md): the new gateway made every reply wait the rung out again.
 - [A key came through one host, behind large bodies](a-key-behind-large-bodies.md): a slower clock made no entry quicker to log.
 - [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.

@@ -13,4 +13,7 @@ When the estimate of the peer's clock was corrected, the owner kept the requests
 
 **The tests.** `RelayTest.AGuestsLargeMessagesRunOnlyASecondAheadOfItsAllowanceEitherWay` and `RelayTest.ACorrectionOfTheClockHoldsNoGuestBackBehindAnothersRequests`.
 
-**The cost.** What a guest sends over one hop beyond about 32 MiB a second now gets 503 or 504, where it was ever later.
+**What that broke.** Whatever a guest sent over one hop beyond 32 MiB a second got 503 or 504. It could get there in two ways, and both are gone. A guest with a larger `--bandwidth-mib` now has a hop that is quicker in proportion. And a reply crosses once for all the retries that joined its request, whose copies were no part of the guest's allowance.
+The tests are `RelayTest.AHopCarriesAllThatItsGuestsBandwidthAllowsEitherWay` and `RelayTest.ALargeReplyCrossesOnceForAllTheRetriesThatJoinedItsRequest`.
+
+**The cost.** A message between gateways, in format 3. While a guest with more bandwidth sends, a neighbour's small message may wait behind more slices on their link.

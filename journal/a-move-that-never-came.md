@@ -13,4 +13,8 @@ In the script 84 of 84 requests are now served.
 
 **The tests.** `Failover.AMoveThatEtcdDoesNotCommitIsGivenUpBeforeAnyRequestIsRefused`, and `test_a_guest_serves_on_if_etcd_does_not_commit_its_move` on real processes.
 
-**The cost.** A move that is committed later than that finds the guest serving. It is then like a change of gateway that was not planned: requests that are sealed and not yet answered get 504. Before, all requests got 503 from 2 s on.
+**What that broke.** A move that was committed later found the guest serving, and the requests that were under way got 504. No order of writes helps, since any last write can be the slow one. So the move now takes effect a little after its commit.
+The old gateway drains the guest again and says `LetGo`, through the leader. The new one waits for that, or 0.8 s. And a running replica refuses the old epoch only when the new gateway calls, or after a second. All three are as safe as a watch of etcd that is slow.
+The tests are `test_a_move_that_etcd_commits_late_fails_no_request`, `Failover.AMoveThatComesAfterTheGuestHasServedOnWaitsUntilItIsDrainedAgain` and `Handovers.LetTheOldGatewayFinishAfterTheHostsHaveHeardOfThem`.
+
+**The cost.** A message and a field, in format 3. Each planned move takes a round trip to the leader more, or 0.8 s if the old gateway or the leader is lost just then.

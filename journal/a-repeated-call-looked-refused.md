@@ -8,10 +8,15 @@ Found by: a tester of the clients
 
 **The cause.** The new gateway sends an open call again, with the same key. A server that is still at work on the first sending answers 409, and that became the call's one result. The guest cannot know that its call was sent twice.
 
-**The mend.** A gateway knows which calls the guest made before its epoch began. For those it takes no answer that speaks only of one sending: 408, 409, 425, 429 or 503. It asks again, no sooner than `Retry-After` says, until it gets another, and gives status 0, which leaves the outcome open, if the timeout comes first.
+**The mend.** A gateway knows which calls the guest made before its epoch began. For those, a *refusal* (408, 409, 425, 429 or 503) may speak only of one sending. So it asks the guest's former gateways, which keep the results of calls that end after their guest has left.
+If none knows, it sends the call again, no sooner than `Retry-After` says, until it gets another answer. If the timeout comes first, the refusal is the result, marked `Tercet-Repeated`, and the three checkouts take that for an open outcome.
 It also leaves `Idempotent-Replayed` out of such a result, since the guest repeated nothing.
 
-**The tests.** `OutboundCallerTest.ACallThatMayHaveBeenSentIsRepeatedUntilItsServerSaysHowItEnded`, `OutboundCallerTest.IfItNeverDoesTheOutcomeIsUnknown`, and `test_a_card_is_not_declined_because_the_bank_is_still_at_work_on_the_first_sending` on real processes.
 
-**The cost.** If one of those statuses is the true and lasting answer to a call that was open at a change of gateway, the guest hears of it only as status 0, at the call's timeout. The two cannot be told apart, unless the server marks its replays with `Idempotent-Replayed`, as Tercet and Stripe do.
-`test_a_call_that_is_open_at_a_move_gets_its_true_409` in `test_open_calls.py` shows it, and is expected to fail.
+**What the first mend broke.** It only sent again, and gave status 0 at the timeout. So a true 409 became a failure after any move, and a server that keeps no keys, behind a proxy that says 503, could act many times. A 503 is now repeated only if it has `Retry-After`, or the guest chose the key.
+
+**The tests.** `OutboundCallerTest.*`, and `CallsThatChangeGateway` in `test_calls.py`.
+
+**The cost.** Two messages between gateways, in format 3, and up to 16 MiB of kept results.
+
+**What cannot be mended.** After a gateway's death, a server whose true answer is 409 and one that works on the first sending for longer than the timeout send the very same bytes. With no death, their guests would have got 409 and status 0. No gateway can give both, so the guest gets the 409 and the mark, at the timeout.

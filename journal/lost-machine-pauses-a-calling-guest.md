@@ -1,12 +1,16 @@
-# A lost machine leaves a guest that makes calls without a reply for 2.5 s
+# A lost machine left a guest that makes calls without a reply for 2.5 s
 
-Script: `lost-machine-pauses-a-calling-guest`. Found by: the check of the promises on commit e43d575a. **This is open, and no fix has been tried.**
+Script: `lost-machine-pauses-a-calling-guest`
 
-**How it shows.** A machine with the leaders of the controllers and of etcd is lost. Delivery resumes after 0.8 s, yet some clients wait 2.1 to 2.5 s. That was so in 4 of 26 episodes, at load averages of 24 to 95.
-Commit 9f02c04a had it in none of 8, at a load of 22, so it is not known whether this is new.
+Found by: the check of the promises on commit e43d575a
 
-**The likely cause.** The pause is a slip, which puts the guest on rung 8 or 9. Each of a request's calls then waits out that rung, and so does its reply.
+**How it showed.** A machine with the leaders of the controllers and of etcd was lost. Delivery resumed after 0.8 s, yet some clients waited 2.1 to 2.5 s.
 
-**A way to mend it.** A step that follows a call's result should not wait the whole rung again.
+**The cause.** The pause is a slip, which ends on a rung of 768 or 1,024 ms. A guest that owes many slips kept that for up to 8 s, and each of a request's calls waited it out again, as did its reply.
 
-**Test.** The rule `short-pause` of `tests/promises/run.py --long --timed` fails now and then. There is none yet that fails every time.
+**The mend.** A hold is there for hosts that stay late, and a seat that has been replaced does not. So when three seats vote again, the hold of a rung over 256 ms ends after 64 ms. That shows what the slip was for, so it is charged as a second one, and the bound stands.
+It is done at most once in 8 s, so that a seat which comes and goes cannot spend the budget, and only while 12 slips of the burst are left.
+
+**The tests.** `LadderOfADebtor.*`.
+
+**The cost.** One slip more for a pause of over a quarter of a second, for a guest that owes enough to keep the rung.

@@ -86,9 +86,11 @@ static void hear_issuer(const tercet_event* result) {
   Charge* const charge = *link;
   *link = charge->next;
 
-  // An issuer answers 409 while it is still working on an earlier attempt.
+  // An issuer answers 409 while it is still working on an earlier attempt. And a refusal
+  // that is marked as repeated says nothing of an earlier sending, whose answer was lost.
   const bool unsettled = result->status == 0 || result->status >= 500 ||
-                         (result->status == 409 && charge->attempts > 1);
+                         (result->status == 409 && charge->attempts > 1) ||
+                         tercet_header(result, "Tercet-Repeated").data;
   if (unsettled && charge->attempts < max_attempts && ask_issuer(charge)) return;
 
   const int status = result->status == 200                     ? 200

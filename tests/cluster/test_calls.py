@@ -79,7 +79,53 @@ class CallsThatChangeGateway(ClusterTest):
         self.assertEqual(charge(key).status, 200)
         self.assertEqual(len(set(self.keys)), 1)
 
+    def start_charge_at_a_bank_that_says(self, status, timeout_ms):
+        """The bank holds the first sending. Returns a function that gives the call's status."""
+        bank, key = self.outside, fresh_key()
+
+        class Handler(Outside.Handler):
+            def send_response(self, code, message=None):
+                super().send_response(status)
+
+        def is_first(_, sent_key, __):
+            self.keys.append(sent_key)
+            return len(self.keys) == 1
+
+        def charge(headers):
+            return self.cluster.insist("shop", "POST", "/charge", {"card": 1, "amount": 5}, headers)
+
+        def outcome():
+            wait_until("the charge has ended", lambda: charge(key).status != 409)
+            return charge(key).json
+
+        bank.RequestHandlerClass, bank.is_held = Handler, is_first
+        self.cluster.deploy("shop", "checkout", f"--env=ISSUER_URL={bank.origin}/", "--gateway=g1",
+                            f"--env=TIMEOUT_MS={timeout_ms}", "--allow-call", bank.origin)
+        self.assertEqual(charge(key | {"Prefer": "respond-async"}).status, 202)
+        wait_until("the bank is at work", lambda: self.keys)
+        return outcome
+
+    def test_a_call_that_is_open_at_a_move_gets_its_true_409_and_is_sent_once_by_each_gateway(self):
+        outcome = self.start_charge_at_a_bank_that_says(409, 60000)
+        self.cluster.run("move", "shop", "g2")
+        wait_until("the bank has answered 409", lambda: len(self.keys) > 1)
+        self.outside.answering.set()
+        self.assertEqual(outcome(), {"outcome": "declined", "issuer_status": 409})
+        self.assertEqual(len(self.keys), 2)
+
+    def test_a_call_that_is_open_when_its_gateway_dies_gets_its_true_409(self):
+        outcome = self.start_charge_at_a_bank_that_says(409, 15000)
+        self.cluster.kill("g1")
+        # The bank may as well be still at work, so the card is not said to be declined.
+        self.assertEqual(outcome(), {"outcome": "issuer_failed", "issuer_status": 409})
+
     def test_a_call_that_was_open_when_an_upgrade_took_its_origin_away_gets_its_result(self):
+        self.check_call_that_is_open_across("http://127.0.0.1:9")
+
+    def test_so_does_one_that_is_open_across_two_upgrades(self):
+        self.check_call_that_is_open_across("http://127.0.0.1:9", "http://127.0.0.1:8")
+
+    def check_call_that_is_open_across(self, *origins):
         cluster, origin = self.cluster, self.outside.origin
         cluster.deploy("shop", "dialler", f"--env=ORIGIN={origin}", "--gateway=g1",
                        "--allow-call", origin)
@@ -91,7 +137,8 @@ class CallsThatChangeGateway(ClusterTest):
 
         cluster.insist("shop", "POST", "/dial")
         wait_until("the call has come", lambda: self.keys)
-        cluster.run("upgrade", "shop", "--allow-call", "http://127.0.0.1:9")
+        for allowed in origins:
+            cluster.run("upgrade", "shop", "--allow-call", allowed)
         cluster.run("move", "shop", "g2")
         self.outside.answering.set()
         self.assertEqual(outcomes_after(1), {"answered": 1, "failed": 0})

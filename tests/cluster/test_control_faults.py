@@ -1,9 +1,11 @@
 """Controllers and etcd fail under verified load. Guests serve on, and repairs resume."""
 
+import concurrent.futures
 import contextlib
 import pathlib
 import re
 import subprocess
+import threading
 
 import faults
 from etcd_peers import EtcdPeers
@@ -51,6 +53,37 @@ class ControlFails(ClusterTest):
             for _ in range(20):
                 self.assertEqual(request("GET", url).status, 200)
         self.assertEqual(cluster.insist("shop", "GET", "/total").status, 200)
+
+    def test_a_move_that_etcd_commits_late_fails_no_request(self):
+        cluster = self.start(hosts=3, gateways=2)
+        url = cluster.deploy("shop", "payments", "--gateway", "g1").rstrip("/") + "/total"
+        statuses, has_moved = [], threading.Event()
+
+        def ask():
+            while not has_moved.is_set():
+                statuses.append(request("GET", url).status)
+
+        def await_answers():
+            enough = len(statuses) + 100
+            wait_until("the guest answers", lambda: len(statuses) > enough)
+
+        with concurrent.futures.ThreadPoolExecutor(5) as clients:
+            asking = [clients.submit(ask) for _ in range(4)]
+            try:
+                with faults.paused(cluster, "e1"):
+                    moving = clients.submit(cluster.run, "move", "shop", "g2", check=False)
+                    await_answers()
+                    await_answers()
+                moving.result()
+                # The leader may have given up on etcd before it wrote the move.
+                wait_until("it has moved",
+                           lambda: cluster.run("move", "shop", "g2", check=False).returncode == 0)
+                await_answers()
+            finally:
+                has_moved.set()
+        for each in asking:
+            each.result()
+        self.assertEqual(set(statuses), {200})
 
     def test_a_host_that_dies_while_etcd_is_away_is_replaced_when_it_is_back(self):
         self.start_loaded()

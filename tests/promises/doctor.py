@@ -714,6 +714,13 @@ def a_guest_that_owes_eight_slips_lets_go_at_once(record):
 
 
 @forges("no-hurried-descent")
+def a_guest_that_was_cut_long_ago_lets_go_in_two_seconds(record):
+    cut = {"slips_by_kind": [{"kind": "overload", "slips": 1}]}
+    _stand(record, (-8, {"debt_s": 268} | cut), (0, {"debt_s": 260} | cut),
+           (1, {"debt_s": 279, "slips": 4, "rung": 3} | cut), (2, {"debt_s": 278, "slips": 4} | cut))
+
+
+@forges("no-hurried-descent")
 def a_guest_lets_go_while_it_is_beyond_its_budget(record):
     _descend(record, 23.1, slip_budget=1)
 

@@ -14,6 +14,11 @@ constexpr Duration kLeaveLimit = 3s;
 // A move needs etcd and a controller, and a running guest must need neither. The requests that are
 // held back for a move would be refused after 2 s, so the move is given up before that.
 constexpr Duration kMoveLimit = 1500ms;
+// Longer than a guest takes to drain, and shorter than hosts wait before they refuse its last
+// epoch.
+constexpr Duration kLetGoLimit = 800ms;
+// A call lasts a minute at most, and a guest seldom moves more often than this in one.
+constexpr size_t kFormerGateways = 4;
 
 }  // namespace
 
@@ -25,7 +30,8 @@ GatewayAgent::GatewayAgent(Context context, GatewayRecord self, Handler handler)
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       uplink_(context_, Uplink::identify(context_, Role::kGateway, keys::kGateways, self), mirror_,
               {.on_accept = [this] { report_all(); },
-               .on_quiesce = [this](const Quiesce& order) { quiesce(order); }}),
+               .on_quiesce = [this](const Quiesce& order) { quiesce(order); },
+               .on_let_go = [this](const LetGo& let_go) { hear(let_go); }}),
       report_timer_(context_.loop.make_timer([this] { report_all(); })),
       leave_timer_(context_.loop.make_timer([this] {
         if (on_left_) std::exchange(on_left_, {})();
@@ -111,11 +117,15 @@ void GatewayAgent::follow_guest(const std::string& name) {
       context_.log(fmt::format("{}: its learner or standby makes no sense, and is ignored", name));
     }
   }
+  if (record && postpones(*record)) return;
+  postponed_.erase(name);
   const bool ours = record && record->assignment.gateway == id_ &&
                     record->assignment.gateway_incarnation == uplink_.incarnation();
   if (const auto old = guests_.extract(name)) {
     const GuestId guest = old.mapped().spec.id;
     by_id_.erase(guest);
+    if (!record || record->spec.id != guest) let_go_.erase(guest);
+    note_former_gateway(old.mapped(), record && record->spec.id == guest ? &*record : nullptr);
     if (!(ours && record->spec.id == guest) && owned_.erase(guest)) handler_.release(guest);
   }
   if (!record) return;
@@ -129,6 +139,77 @@ void GatewayAgent::follow_guest(const std::string& name) {
   owned.assignment = guest.assignment;
   handler_.assign(guest.spec, guest.assignment);
   if (on_left_) quiesce({guest.spec.id, guest.assignment.epoch});
+}
+
+bool GatewayAgent::postpones(const GuestRecord& record) {
+  const Assignment& next = record.assignment;
+  const GuestId guest = record.spec.id;
+  const auto known = by_id_.find(guest);
+  if (!next.takeover.awaits_last_gateway || known == by_id_.end() ||
+      known->second->assignment.epoch >= next.epoch) {
+    return false;
+  }
+  const auto owned = owned_.find(guest);
+  const bool was_ours = owned != owned_.end();
+  const bool is_ours = next.gateway == id_ && next.gateway_incarnation == uplink_.incarnation();
+  const auto heard = let_go_.find(guest);
+  const bool may_wait = was_ours
+                            ? owned->second.phase != Phase::kDrained
+                            : is_ours && (heard == let_go_.end() || heard->second != next.epoch);
+  const std::string& name = record.spec.name;
+  Postponed& postponed = postponed_[name];
+  if (!may_wait || postponed.is_over) {
+    if (!is_ours && (was_ours || postponed.timer)) uplink_.send(LetGo{guest, next.epoch});
+    return false;
+  }
+  postponed.epoch = next.epoch;
+  if (postponed.timer) return true;
+  postponed.timer = context_.loop.make_timer([this, name] { end_postponement(name); });
+  postponed.timer->set(context_.loop.now() + kLetGoLimit);
+  if (was_ours) {
+    quiesce({guest, owned->second.assignment.epoch});
+    owned->second.move_timer.reset();
+  }
+  return true;
+}
+
+void GatewayAgent::end_postponement(const std::string& name) {
+  const std::vector<std::string> names{name};
+  postponed_.at(name).is_over = true;
+  follow_guest(names[0]);
+  if (handler_.on_routes) handler_.on_routes(names);
+  finish_leaving();
+}
+
+void GatewayAgent::hear(const LetGo& let_go) {
+  const auto known = by_id_.find(let_go.guest);
+  if (known == by_id_.end()) return;
+  let_go_[let_go.guest] = let_go.epoch;
+  const auto postponed = postponed_.find(known->second->spec.name);
+  if (postponed != postponed_.end() && postponed->second.epoch == let_go.epoch) {
+    end_postponement(postponed->first);
+  }
+}
+
+void GatewayAgent::note_former_gateway(const GuestRecord& before, const GuestRecord* now) {
+  const GatewayId& gateway = before.assignment.gateway;
+  if (!now) former_gateways_.erase(before.spec.id);
+  if (!now || gateway == now->assignment.gateway || gateway == id_) return;
+  std::vector<GatewayId>& former = former_gateways_[before.spec.id];
+  std::erase(former, gateway);
+  if (former.size() == kFormerGateways) former.erase(former.begin());
+  former.push_back(gateway);
+}
+
+std::vector<Address> GatewayAgent::former_relays(GuestId guest) const {
+  std::vector<Address> relays;
+  const auto former = former_gateways_.find(guest);
+  if (former == former_gateways_.end()) return relays;
+  for (const GatewayId& gateway : former->second) {
+    const auto relay = relays_.find(gateway);
+    if (relay != relays_.end() && !relay->second.empty()) relays.push_back(relay->second);
+  }
+  return relays;
 }
 
 void GatewayAgent::quiesce(const Quiesce& order) {
@@ -146,12 +227,13 @@ void GatewayAgent::quiesce(const Quiesce& order) {
   timer->set(context_.loop.now() + kMoveLimit);
   handler_.quiesce(order.guest, lifetime_.guard([this, order, advance] {
     if (!advance(Phase::kDraining, Phase::kDrained)) return;
+    const std::string& name = by_id_.at(order.guest)->spec.name;
+    if (postponed_.contains(name)) return end_postponement(name);
     uplink_.send(order);
     finish_leaving();
   }));
 }
 
-// If the move is committed after all, it is like any change of gateway that was not planned.
 void GatewayAgent::resume(GuestId guest) {
   if (is_leaving_ || std::exchange(owned_.at(guest).phase, Phase::kServing) == Phase::kServing)
     return;

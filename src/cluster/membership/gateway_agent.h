@@ -1,5 +1,11 @@
 // A gateway's membership of the cluster: it registers the gateway, hands it its guests, knows
 // where all the others are, and keeps the leading controller informed.
+//
+// For a planned move, the old gateway drains the guest and the controller then writes the move. If
+// etcd takes over 1.5 s, the guest serves on meanwhile, so it has requests under way when the move
+// does come. So both gateways put off following such a record. The old one drains again and says
+// LetGo, and the new one waits for that, or 0.8 s. To the rest of the system, that is no different
+// from two watches that are slow.
 #pragma once
 
 #include <functional>
@@ -47,6 +53,8 @@ class GatewayAgent {
   // Until knows_routes(), an unknown guest may yet exist.
   Route find(std::string_view name) const;
   Route find(GuestId guest) const;
+  // Of the other gateways that have had the guest last, as far as this one has seen.
+  std::vector<Address> former_relays(GuestId guest) const;
   bool knows_routes() const { return mirror_.revision() != 0; }
   // If not, an unknown guest may be one that a rebuild has yet to bring back.
   bool are_all_listed() const;
@@ -64,10 +72,20 @@ class GatewayAgent {
     Phase phase = Phase::kServing;
     std::unique_ptr<Timer> move_timer;  // Gives up on a move that does not come.
   };
+  // A planned move that this gateway has yet to follow.
+  struct Postponed {
+    Epoch epoch;  // That it begins.
+    bool is_over = false;
+    std::unique_ptr<Timer> timer;
+  };
 
   Route route_of(const GuestRecord& guest) const;
   void follow(const std::vector<Store::Item>& changes);
   void follow_guest(const std::string& name);
+  bool postpones(const GuestRecord& record);
+  void end_postponement(const std::string& name);
+  void hear(const LetGo& let_go);
+  void note_former_gateway(const GuestRecord& before, const GuestRecord* now);
   void quiesce(const Quiesce& order);
   void resume(GuestId guest);
   void report_all();
@@ -80,7 +98,10 @@ class GatewayAgent {
   std::map<std::string, GuestRecord, std::less<>> guests_;
   std::map<GuestId, const GuestRecord*> by_id_;
   std::map<GatewayId, Address> relays_;
+  std::map<GuestId, std::vector<GatewayId>> former_gateways_;  // Oldest first.
   std::map<GuestId, Owned> owned_;
+  std::map<std::string, Postponed> postponed_;
+  std::map<GuestId, Epoch> let_go_;  // It may come before its record.
   std::vector<GuestReport> unsent_;
   Mirror mirror_;
   Uplink uplink_;

@@ -68,8 +68,17 @@ struct Reports {
 };
 
 // To a gateway: refuse this guest's new inputs, and finish the others.
-// From a gateway: that is done, and the guest will serve again only in a new epoch.
+// From a gateway: that is done, and the guest is ready for a new epoch.
 struct Quiesce {
+  GuestId guest;
+  Epoch epoch;
+
+  TERCET_FIELDS(guest, epoch)
+};
+
+// From format 3 on. From a gateway: it has seen the planned move that begins this epoch, and no
+// client of the guest waits for it any more. The leader passes that on to the new gateway.
+struct LetGo {
   GuestId guest;
   Epoch epoch;
 
@@ -134,8 +143,9 @@ struct Chunk {
   TERCET_FIELDS(module, number, bytes)
 };
 
-using ToController =
-    std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello, TransferWeight>;
-using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight>;
+using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello,
+                                  TransferWeight, LetGo>;
+using FromController =
+    std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight, LetGo>;
 
 }  // namespace tercet::cluster

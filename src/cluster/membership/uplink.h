@@ -32,6 +32,7 @@ class Uplink {
     std::function<void(const WantHoldings&)> on_want_holdings = [](const WantHoldings&) {};
     std::function<void(const WantChunk&)> on_want_chunk = [](const WantChunk&) {};
     std::function<void(const TransferWeight&)> on_transfers = [](const TransferWeight&) {};
+    std::function<void(const LetGo&)> on_let_go = [](const LetGo&) {};
   };
 
   // Gives `record` its incarnation.

@@ -62,9 +62,14 @@ struct Takeover {
   bool is_clean = false;
   // How much of the longest pause is left for waiting on a seat that is slow to answer.
   Duration third_seat_wait{};
+  // The move was planned, so the last gateway may finish its requests first. See cluster::LetGo.
+  bool awaits_last_gateway = false;
+  // As they were last reported. The last gateway may have had no time or no quorum to log them all.
+  uint64_t slips = 0;
+  Duration slip_debt{};
 
   bool operator==(const Takeover&) const = default;
-  TERCET_FIELDS(is_excused, saved, is_clean, third_seat_wait)
+  TERCET_FIELDS(is_excused, saved, is_clean, third_seat_wait, awaits_last_gateway, slips, slip_debt)
 };
 
 struct Assignment {
@@ -207,11 +212,12 @@ struct GuestReport {
   Since<Format::kThird, SavedMark> saved;
   // The gateway seals no more, since the guest is to move. Its whole log is saved, and all vote.
   Since<Format::kThird, bool> is_handed_over;
+  Since<Format::kThird, VirtualTime> upgraded_at;  // When `upgrade` ended.
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby,
                 snapshot_mib, wants_swap, slips, slip_debt, deadline, rung, slowdown, slowed_for,
                 straggler_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
-                settled_upgrade, crashes, saved, is_handed_over)
+                settled_upgrade, crashes, saved, is_handed_over, upgraded_at)
 };
 
 }  // namespace tercet

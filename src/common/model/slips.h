@@ -16,7 +16,7 @@ namespace tercet {
 enum class SlipKind : uint8_t {
   kLateStep,     // Outputs wait.
   kLateSave,     // Acknowledgements wait.
-  kResumption,   // Sealing begins or resumes, and outputs wait for the first step.
+  kResumption,   // Sealing begins or resumes, and outputs wait. Or a pause's hold is cut short.
   kLateMedian,   // An input is delivered after its anchor.
   kCongestion,   // Inputs are refused, or the guest is frozen, or both.
   kLongEnd,      // One of those five has outlasted its sizes, and ends on this tick.

@@ -1,9 +1,13 @@
 #include "common/model/spec.h"
 
+#include <algorithm>
 #include <tuple>
 
 namespace tercet {
 namespace {
+
+// Beyond those of the last upgrade.
+constexpr size_t kOlderOrigins = 64;
 
 // In the order of a Revision's fields.
 template <class Spec>
@@ -40,6 +44,18 @@ Revision revision_of(const GuestSpec& spec) {
 GuestSpec revised(GuestSpec spec, const Revision& revision) {
   revisable_fields(spec) = revision.fields();
   return spec;
+}
+
+GuestSpec upgraded(const GuestSpec& spec, const Revision& revision, VirtualTime at) {
+  GuestSpec next = revised(spec, revision);
+  if (revision.format < Format::kThird) return next;
+  std::vector<FormerOrigin>& former = next.former_calls.value;
+  if (former.size() > kOlderOrigins) former.resize(kOlderOrigins);
+  for (const std::string& origin : spec.allowed_calls) {
+    if (std::ranges::count(next.allowed_calls, origin) == 0)
+      former.insert(former.begin(), {origin, at});
+  }
+  return next;
 }
 
 }  // namespace tercet

@@ -75,6 +75,16 @@ struct Timing {
                 slip_refill)
 };
 
+// One that an upgrade took off a guest's `allowed_calls`. A call that was open then may be sent
+// there again, by a new gateway.
+struct FormerOrigin {
+  std::string origin;
+  VirtualTime until;  // When the upgrade ended.
+
+  bool operator==(const FormerOrigin&) const = default;
+  TERCET_FIELDS(origin, until)
+};
+
 struct GuestSpec {
   static constexpr uint32_t kUsualBandwidthMib = 16;
 
@@ -139,8 +149,7 @@ struct GuestSpec {
   std::optional<Revision> first_revision;
   std::optional<Upgrade> upgrade;  // It has been ordered, and its outcome is not known yet.
   std::vector<RetiredModule> retired;
-  // The origins that its last upgrade took away. A call that was open then may be sent there again.
-  Since<Format::kThird, std::vector<std::string>> former_calls;
+  Since<Format::kThird, std::vector<FormerOrigin>> former_calls;  // Newest first.
 
   TERCET_FIELDS(format, id, name, tenant, module, program_size, env, seed, born, timing, slip_debt,
                 straggler_debt, mips, memory_mib, rate_limit, key_limit, key_history, key_lifetime,
@@ -156,5 +165,7 @@ std::vector<std::string> modules_of(const GuestSpec& spec);
 std::vector<std::string> caller_token_hashes(const GuestSpec& spec);
 Revision revision_of(const GuestSpec& spec);
 GuestSpec revised(GuestSpec spec, const Revision& revision);
+// The spec after an upgrade that took over at that time.
+GuestSpec upgraded(const GuestSpec& spec, const Revision& revision, VirtualTime at);
 
 }  // namespace tercet

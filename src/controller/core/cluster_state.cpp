@@ -239,6 +239,10 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
     if (assignment.format >= Format::kThird) {
       assignment.takeover = takeover;
       if (!assignment.forced) assignment.takeover.saved = guest.saved();
+      if (guest.ladder) {
+        assignment.takeover.slips = guest.ladder->slips;
+        assignment.takeover.slip_debt = std::max(0ns, guest.ladder->paid_at - context_.loop.now());
+      }
     }
     record.epoch_nonce = draw_nonce();
     record.rebuilds_before_epoch = record.rebuilds;

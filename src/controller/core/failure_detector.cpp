@@ -191,6 +191,8 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
                         connection.heard_at - connection.delay_of(reports->sent_at));
   }
   if (const auto* quiesce = std::get_if<Quiesce>(&*decoded)) handler_.on_quiesced(from, *quiesce);
+  if (const auto* let_go = std::get_if<cluster::LetGo>(&*decoded); let_go && handler_.on_let_go)
+    handler_.on_let_go(*let_go);
 }
 
 Duration FailureDetector::Connection::delay_of(Duration sent_at) {

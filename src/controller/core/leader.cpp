@@ -53,7 +53,8 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
                              .on_quiesced = std::bind_front(&Leader::take_quiesced, this),
                              .on_holdings = std::bind_front(&Leader::take_holdings, this),
                              .on_chunk = std::bind_front(&Leader::take_chunk, this),
-                             .on_transfers = std::bind_front(&TransferTally::hear, &transfers_)});
+                             .on_transfers = std::bind_front(&TransferTally::hear, &transfers_),
+                             .on_let_go = std::bind_front(&Leader::pass_on, this)});
   for (const Store::Item& item : mirror.under(keys::kHosts)) {
     follow_node(Role::kHost, item.key.substr(keys::kHosts.size()));
   }
@@ -177,6 +178,13 @@ void Leader::take_reports(const Hello& from, const Reports& reports, RealTime ma
 void Leader::take_quiesced(const Hello& from, const Quiesce& quiesced) {
   const Guest* guest = find_owned(from, quiesced.guest);
   if (guest && guest->assignment().epoch == quiesced.epoch) gateways_.on_quiesced(*guest);
+}
+
+void Leader::pass_on(const cluster::LetGo& let_go) {
+  const Guest* guest = state_.find(let_go.guest);
+  if (!guest || guest->assignment().epoch != let_go.epoch) return;
+  if (!guest->assignment().takeover.awaits_last_gateway) return;
+  detector_.send(Role::kGateway, guest->assignment().gateway.value, let_go);
 }
 
 void Leader::take_holdings(const HostId& from, const Holdings& holdings) {

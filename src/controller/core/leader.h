@@ -54,6 +54,7 @@ class Leader {
   void follow_node(Role role, const std::string& id);
   void take_reports(const cluster::Hello& from, const cluster::Reports& reports, RealTime made_at);
   void take_quiesced(const cluster::Hello& from, const cluster::Quiesce& quiesced);
+  void pass_on(const cluster::LetGo& let_go);
   void take_holdings(const HostId& from, const cluster::Holdings& holdings);
   void take_chunk(const HostId& from, const cluster::Chunk& chunk);
   const Guest* find_owned(const cluster::Hello& by, GuestId id) const;

@@ -40,14 +40,6 @@ tl::unexpected<Refusal> was_stopped(const UpgradeOrder& order) {
   return refuse(Kind::kNotFound, "{} was stopped meanwhile", order.from.name);
 }
 
-std::vector<std::string> origins_taken_away(const GuestSpec& spec, const Revision& by) {
-  std::vector<std::string> origins = spec.allowed_calls;
-  std::erase_if(origins, [&](const std::string& origin) {
-    return by.format < Format::kThird || std::ranges::count(by.allowed_calls, origin) > 0;
-  });
-  return origins;
-}
-
 }  // namespace
 
 void Upgrader::start(UpgradeOrder order, Done<GuestStatus> done) {
@@ -202,8 +194,7 @@ void Upgrader::conclude(const Guest& guest, const UpgradeOutcome& outcome) {
   }
   const bool stands = record.upgraded.failure.empty();
   retire(record.spec, stands ? record.spec.module : tried.module, outcome.number);
-  if (stands) record.spec.former_calls = {origins_taken_away(record.spec, tried)};
-  if (stands) record.spec = revised(record.spec, tried);
+  if (stands) record.spec = upgraded(record.spec, tried, guest.report->upgraded_at.value);
   std::vector<uint64_t>& nonces = record.upgrade_nonces;
   if (stands) nonces.push_back(order.nonce);
   if (nonces.size() > kNoncesKept) nonces.erase(nonces.begin());

@@ -134,9 +134,14 @@ Takeover describe_takeover(const Observation& seen, const Handover& handover) {
       std::ranges::none_of(guest.assignment().seats,
                            [&](const Member& seat) { return seen.health.is_overdue(seat.host); });
   const Duration outage = seen.health.silence_of(guest.assignment().gateway, seen.now);
+  const GatewayId& last = guest.assignment().gateway;
+  const bool is_planned =
+      handover.cause == Handover::Cause::kPlanned || handover.cause == Handover::Cause::kOrdered;
   return {.is_excused = handover.is_excused(),
           .is_clean = report && report->is_handed_over.value,
-          .third_seat_wait = are_all_heard ? std::max(0ns, timings::kThirdSeatWait - outage) : 0ns};
+          .third_seat_wait = are_all_heard ? std::max(0ns, timings::kThirdSeatWait - outage) : 0ns,
+          // One that is stopping never serves on.
+          .awaits_last_gateway = is_planned && !seen.health.is_leaving(last)};
 }
 
 std::optional<Handover> review_gateway(const Observation& seen, const Guest& guest) {

@@ -18,6 +18,8 @@ constexpr Duration kDrainPatience = 500ms;
 constexpr Duration kSavingPatience = 100ms;
 // A tick that comes this late is no mere lack of CPU, which a tenant could bring about.
 constexpr Duration kFreeze = 200ms;
+// Well under the time that it takes to give a silent gateway's guests to another.
+constexpr Duration kConfirmedFor = 250ms;
 constexpr size_t kBulkBytes = 64 << 10;
 constexpr size_t kMaxLogBytes = 256 << 10;
 
@@ -66,7 +68,7 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
             request_poll_();
             return note_arrival(loop_.received_at());
           },
-          [this] { return sequencer_.can_seal(); }),
+          [this] { return is_current(); }, [this] { return confirm(); }),
       egress_(Egress::choose(
           spec, loop, sequencer_, pending_,
           {std::bind_front(&GuestFrontend::release, this),
@@ -213,7 +215,8 @@ void GuestFrontend::quiesce(Task drained) {
 bool GuestFrontend::drain(RealTime now) {
   if (!drained_) return false;
   if (!sequencer_.is_handing_over()) {
-    if ((pending_.has_sealed() || !egress_->is_empty()) && now < drain_until_) return false;
+    const bool is_busy = pending_.has_sealed() || calls_.has_results() || !egress_->is_empty();
+    if (is_busy && now < drain_until_) return false;
     sequencer_.set_handing_over(true);
     drain_until_ = now + kSavingPatience;
   }
@@ -265,6 +268,8 @@ void GuestFrontend::on_frames_sent(RealTime now) {
 
 std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
   sequencer_.poll(now);
+  if (saved_ != sequencer_.commit_index()) saved_at_ = now.real;
+  saved_ = sequencer_.commit_index();
   if (sequencer_.deposed()) close("the guest has moved");
   const std::optional<RealTime> for_egress = egress_->poll();
   const bool has_drained = drain(now.real);
@@ -338,7 +343,6 @@ void GuestFrontend::on_voted(Output output) {
       break;
     case OutputKind::kUpgrade:
       voted_upgrade_ = output.id;
-      voted_upgrade_at_ = output.at;
       break;
   }
   egress_->take(std::move(output));
@@ -353,7 +357,9 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
     case OutputKind::kReply:
       return reply(output, leave_at);
     case OutputKind::kCall:
-      return calls_.place(output.id, output.payload.view(), age_of_call(output.at));
+      return calls_.place(
+          output.id, output.payload.view(),
+          sequencer_.is_inherited(output.at) ? std::optional(output.at) : std::nullopt);
     case OutputKind::kLog:
       return keep_log_line(output);
     case OutputKind::kUpgrade:
@@ -363,13 +369,16 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
   }
 }
 
-// Replicas repeat the end of the last upgrade ahead of their open calls. One that failed has
-// another number than the revision.
-OutboundCalls::Age GuestFrontend::age_of_call(VirtualTime made) const {
-  using enum OutboundCalls::Age;
-  if (!sequencer_.is_inherited(made)) return kNew;
-  return voted_upgrade_ == spec_.revision && made < voted_upgrade_at_ ? kFormerRevision
-                                                                      : kInherited;
+bool GuestFrontend::is_current() const {
+  return sequencer_.can_seal() && !sequencer_.is_handing_over();
+}
+
+bool GuestFrontend::confirm() {
+  if (!is_current()) return false;
+  if (loop_.now() - saved_at_ < kConfirmedFor) return true;
+  if (!sequencer_.has_unsaved_entries()) sequencer_.want_entry();
+  request_poll_();
+  return false;
 }
 
 void GuestFrontend::reply(const Output& output, RealTime leave_at) {
@@ -397,8 +406,9 @@ void GuestFrontend::reply(const Output& output, RealTime leave_at) {
 
 void GuestFrontend::end_upgrade(const Output& output) {
   upgrade_ = decode<UpgradeOutcome>(output.payload).value_or(upgrade_);
+  upgraded_at_ = output.at;
   if (upgrade_.failure.empty() && spec_.upgrade && upgrade_.is_of(*spec_.upgrade)) {
-    adopt(revised(spec_, spec_.upgrade->to));
+    adopt(upgraded(spec_, spec_.upgrade->to, output.at));
   }
 }
 
@@ -423,6 +433,7 @@ GuestReport GuestFrontend::report(RealTime now) const {
   GuestReport report = sequencer_.report(now);
   report.halt_reason = halt_reason_.value_or("");
   report.upgrade = upgrade_;
+  report.upgraded_at = {upgraded_at_};
   if (halt_reason_ && report.state == GuestState::kServing) {
     report.state = GuestState::kHalted;
     report.reason = *halt_reason_;

@@ -78,7 +78,9 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void seal(RealTime now);
   void notice_halt();
   void release(const Output& output, RealTime leave_at);
-  OutboundCalls::Age age_of_call(VirtualTime made) const;
+  // These two are CallHandler's is_current and is_confirmed.
+  bool is_current() const;
+  bool confirm();
   void reply(const Output& output, RealTime leave_at);
   void acknowledge_before(VirtualTime anchor, RealTime leave_at);
   void keep_log_line(const Output& output);
@@ -105,6 +107,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   std::optional<RealTime> tick_due_;
   std::optional<RealTime> unsent_tick_;  // It was sealed, and the egress is to hear when it left.
   uint64_t late_inputs_ = 0;
+  Index saved_ = 0;
+  RealTime saved_at_;
 
   bool quiescing_ = false;
   Task drained_;
@@ -115,8 +119,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   // Replicas repeat the end of the log for a new gateway, and newer lines may overtake that.
   NumberSet voted_log_lines_;
   uint64_t voted_upgrade_ = 0;
-  VirtualTime voted_upgrade_at_;
   UpgradeOutcome upgrade_;  // Once released.
+  VirtualTime upgraded_at_;
   bool halt_voted_ = false;
   std::optional<std::string> halt_reason_;  // Once released, and so after its last log lines.
 

@@ -21,6 +21,9 @@ struct CallHandler {
   // Optional. Asked before a call is sent late or again. While it is false, another gateway may
   // have the guest, and have given it the result: the call could then undo one of its later ones.
   std::function<bool()> is_current;
+  // Optional, and stricter: two seats have only just said so. If they have not, they are asked. A
+  // gateway that is cut off takes seconds to notice, and must not repeat a call all that while.
+  std::function<bool()> is_confirmed;
 };
 
 struct GatewayOptions {

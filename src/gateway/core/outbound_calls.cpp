@@ -1,7 +1,6 @@
 #include "gateway/core/outbound_calls.h"
 
 #include <algorithm>
-#include <iterator>
 
 #include "common/base/codec.h"
 
@@ -17,17 +16,20 @@ constexpr uint32_t kLeastRoomMib = 8;
 }  // namespace
 
 OutboundCalls::OutboundCalls(const GuestSpec& spec, const GatewayOptions& options,
-                             std::function<RealTime()> on_result, std::function<bool()> has_quorum)
+                             std::function<RealTime()> on_result, std::function<bool()> is_current,
+                             std::function<bool()> is_confirmed)
     : spec_(spec),
       options_(options),
       on_result_(std::move(on_result)),
-      has_quorum_(std::move(has_quorum)) {}
+      is_current_(std::move(is_current)),
+      is_confirmed_(is_confirmed ? std::move(is_confirmed) : is_current_) {}
 
 void OutboundCalls::note_logged(ByteView inputs) {
   for (const uint64_t number : calls_answered_in(inputs)) settled_.insert(number);
 }
 
-void OutboundCalls::place(uint64_t number, ByteView encoded_call, Age age) {
+void OutboundCalls::place(uint64_t number, ByteView encoded_call,
+                          std::optional<VirtualTime> inherited) {
   const auto call = decode<Call>(encoded_call);
   if (!call) return add_result(number, {.body = "the call is malformed"});
   if (!options_.place_call) {
@@ -35,12 +37,16 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call, Age age) {
   }
   CallHandler handler{
       lifetime_.guard(std::bind_front(&OutboundCalls::add_result, this, number)),
-      lifetime_.guard(std::bind_front(&OutboundCalls::await_room, this, number)), age != Age::kNew,
-      [this, alive = lifetime_.observe()] { return !alive.expired() && has_quorum_(); }};
-  if (age != Age::kFormerRevision)
+      lifetime_.guard(std::bind_front(&OutboundCalls::await_room, this, number)),
+      inherited.has_value(),
+      [this, alive = lifetime_.observe()] { return !alive.expired() && is_current_(); },
+      [this, alive = lifetime_.observe()] { return !alive.expired() && is_confirmed_(); }};
+  if (!inherited || spec_.former_calls.value.empty())
     return options_.place_call(spec_, number, *call, std::move(handler));
   GuestSpec as_it_was = spec_;
-  std::ranges::copy(spec_.former_calls.value, std::back_inserter(as_it_was.allowed_calls));
+  for (const FormerOrigin& former : spec_.former_calls.value) {
+    if (*inherited < former.until) as_it_was.allowed_calls.push_back(former.origin);
+  }
   options_.place_call(as_it_was, number, *call, std::move(handler));
 }
 

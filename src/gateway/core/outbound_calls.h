@@ -30,22 +30,19 @@ class OutboundCalls {
   };
 
   // `spec` and `options` must outlive it. `on_result` is called when a result begins to wait, and
-  // says when that arrived. `has_quorum` is whether this epoch's seats still follow it.
+  // says when that arrived. The other two are for CallHandler.
   OutboundCalls(const GuestSpec& spec, const GatewayOptions& options,
-                std::function<RealTime()> on_result, std::function<bool()> has_quorum);
+                std::function<RealTime()> on_result, std::function<bool()> is_current,
+                std::function<bool()> is_confirmed = nullptr);
 
   // A batch that an earlier epoch sealed.
   void note_logged(ByteView inputs);
   // Whether copies of this call are still to be voted on.
   bool awaits(uint64_t number) const { return !settled_.contains(number); }
   void note_voted(uint64_t number) { settled_.insert(number); }
-  // When a voted call is due to leave.
-  enum class Age {
-    kNew,
-    kInherited,       // An earlier epoch may have sent it,
-    kFormerRevision,  // and it was made before the upgrade that is in force.
-  };
-  void place(uint64_t number, ByteView encoded_call, Age age = Age::kNew);
+  // When a voted call is due to leave. If an earlier epoch may have sent it, `inherited` is when
+  // the guest made it.
+  void place(uint64_t number, ByteView encoded_call, std::optional<VirtualTime> inherited = {});
 
   bool has_results() const { return !results_.empty(); }
   size_t waiting_bytes() const { return waiting_bytes_; }
@@ -62,7 +59,8 @@ class OutboundCalls {
   const GuestSpec& spec_;
   const GatewayOptions& options_;
   const std::function<RealTime()> on_result_;
-  const std::function<bool()> has_quorum_;
+  const std::function<bool()> is_current_;
+  const std::function<bool()> is_confirmed_;
 
   // Voted in this epoch, or answered in the log. Calls are numbered in order, and every gap borders
   // on a call that is open, or was when the adopted log begins. A replica bounds those.

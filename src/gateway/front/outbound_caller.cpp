@@ -1,5 +1,7 @@
 #include "gateway/front/outbound_caller.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -51,13 +53,30 @@ Bytes outbound_headers(const Call& call) {
   return headers;
 }
 
-// The server is still at work on the first sending, or has not looked at this one. Passed to the
-// guest, that would be taken for a refusal of a payment that goes through.
 // A replay is the stored outcome, whatever its status.
-bool tells_only_of_this_sending(const Response& response) {
+bool is_refusal(const Response& response) {
   if (http::find_header(response.headers, "idempotent-replayed") == "true") return false;
   const uint16_t status = response.status;
   return status == 408 || status == 409 || status == 425 || status == 429 || status == 503;
+}
+
+bool is_outcome(const Response& result) { return result.status != 0 && !is_refusal(result); }
+
+// A proxy may say 503 after its server has acted, and a server that keeps no keys would act on each
+// repeat. A guest that chooses its own key knows that its server keeps them.
+bool is_safe_to_repeat(const Response& refusal, bool has_own_key) {
+  return refusal.status != 503 || has_own_key || http::find_header(refusal.headers, "retry-after");
+}
+
+// As Tercet, Stripe and the Idempotency-Key draft say so. That is no answer to the call itself.
+bool says_key_is_in_use(const Response& refusal) {
+  return refusal.status == 409 &&
+         (http::find_header(refusal.headers, "retry-after") ||
+          absl::AsciiStrToLower(std::string(refusal.body)).find("idempoten") != std::string::npos);
+}
+
+Response as_result(const Result<Response>& response) {
+  return response ? *response : Response{.body = response.error().message};
 }
 
 // Zero unless it is given in seconds.
@@ -82,9 +101,10 @@ void report(const Result<Response>& response, const std::function<void(const Res
 
 }  // namespace
 
-OutboundCaller::OutboundCaller(net::EventLoop& loop, std::shared_ptr<net::Tls> tls)
+OutboundCaller::OutboundCaller(net::EventLoop& loop, std::shared_ptr<net::Tls> tls, Inquire inquire)
     : loop_(loop),
       tls_(tls ? std::move(tls) : net::Tls::for_client({}).value_or(nullptr)),
+      inquire_(std::move(inquire)),
       most_connections_(std::min(http::descriptors_for_calls(), kMostConnections)),
       // The rest is for unused connections, so that closing them all is rare.
       turns_(loop, most_connections_ / 4 * 3,
@@ -127,20 +147,35 @@ void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& c
   const Bytes headers = outbound_headers(call);
   const Request request{call.request.method, *url, headers, call.request.body};
   if (!may_have_been_sent && turns_.take(spec.id)) return send(id, spec.tenant, request, timeout);
-  entry->second.kept =
-      Kept{spec.tenant, encode(request), loop_.now() + timeout, may_have_been_sent};
+  entry->second.kept = Kept{spec.tenant, encode(request), loop_.now() + timeout, may_have_been_sent,
+                            http::find_header(call.request.headers, "idempotency-key").has_value()};
   send_in_turn(id);
+}
+
+gateway::CallNews OutboundCaller::news_of(const CallId& id) const {
+  if (const std::optional<Response> result = left_.find(id)) return {.result = result};
+  const auto call = under_way_.find(id);
+  // Nobody reads on in a large response once its guest has left.
+  return {call != under_way_.end() && call->second.is_sent && !call->second.read_on};
 }
 
 void OutboundCaller::send_in_turn(const CallId& id) {
   const Kept& kept = under_way_.at(id).kept.value();
   const auto begin = [this, id, &kept] {
-    if (const auto& is_current = under_way_.at(id).handler.is_current;
-        is_current && !is_current()) {
-      turns_.end(id.guest);
-      return put_off(id, {"the guest's gateway lost touch with its hosts for too long"});
+    const gateway::CallHandler& handler = under_way_.at(id).handler;
+    const auto& may_send = kept.refusal ? handler.is_confirmed : handler.is_current;
+    if (!may_send || may_send()) {
+      return send(id, kept.tenant, decode<Request>(kept.request).value(),
+                  kept.deadline - loop_.now());
     }
-    send(id, kept.tenant, decode<Request>(kept.request).value(), kept.deadline - loop_.now());
+    turns_.end(id.guest);
+    if (loop_.now() + kFirstPause + kLeastTime < kept.deadline) {
+      return after(id, kFirstPause, [this, id] { send_in_turn(id); });
+    }
+    after(id, 0ns, [this, id, &kept] {
+      kept.refusal ? end_with_refusal(id)
+                   : end(id, fail("the guest's gateway lost touch with its hosts for too long"));
+    });
   };
   if (turns_.take(id.guest)) return begin();
   const auto give_up = [this, id] {
@@ -149,30 +184,82 @@ void OutboundCaller::send_in_turn(const CallId& id) {
   turns_.await(id.guest, {begin, give_up, kept.deadline - loop_.now()});
 }
 
+void OutboundCaller::after(const CallId& id, Duration wait, Task task) {
+  std::unique_ptr<Timer>& timer = under_way_.at(id).kept.value().timer;
+  timer = loop_.make_timer(std::move(task));
+  timer->set(loop_.now() + wait);
+}
+
 void OutboundCaller::take_response(const CallId& id, const Result<Response>& response) {
   turns_.end(id.guest);
   UnderWay& call = under_way_.at(id);
-  if (!call.kept || !call.kept->is_repeat || !response || !tells_only_of_this_sending(*response))
-    return end(id, response);
-  call.read_on = nullptr;
-  call.kept->pause = std::max(call.kept->pause, retry_after(*response));
-  put_off(id, {fmt::format("the outcome is unknown: the call was sent again after a change of "
-                           "gateway, and its server kept answering that with {}",
-                           response->status)});
+  call.is_sent = false;
+  const bool was_large = std::exchange(call.read_on, nullptr) != nullptr;
+  if (call.kept && call.kept->is_repeat && response && is_refusal(*response)) {
+    call.kept->refusal = encode(*response);
+    return call.kept->has_inquired ? repeat_later(id) : inquire(id);
+  }
+  if (call.handler.is_current && !call.handler.is_current() && !was_large) {
+    left_.keep(id, as_result(response), loop_.now());
+  }
+  end(id, response);
 }
 
-void OutboundCaller::put_off(const CallId& id, Error if_too_late) {
+void OutboundCaller::inquire(const CallId& id) {
   Kept& kept = under_way_.at(id).kept.value();
-  const RealTime again = loop_.now() + kept.pause;
-  const bool is_too_late = again >= kept.deadline;
-  kept.pause = std::min(2 * kept.pause, kLongestPause);
-  kept.failure = is_too_late ? std::optional(std::move(if_too_late)) : std::nullopt;
-  if (!kept.timer) {
-    kept.timer = loop_.make_timer([this, id, &kept] {
-      kept.failure ? end(id, tl::unexpected(*kept.failure)) : send_in_turn(id);
-    });
+  kept.inquiry = std::make_shared<Inquiry>();
+  // This gateway may have had the guest before, too.
+  if (const auto result = left_.find(id)) kept.inquiry->result = encode(*result);
+  const auto hear = [this, id, asked = std::weak_ptr(kept.inquiry)](const gateway::CallNews& news) {
+    const std::shared_ptr<Inquiry> inquiry = asked.lock();
+    if (!inquiry) return;
+    inquiry->is_under_way |= news.is_under_way;
+    // A later sending may have been carried out where the first was not.
+    if (news.result && (!inquiry->result || is_outcome(*news.result))) {
+      inquiry->result = encode(*news.result);
+    }
+    if (--inquiry->unanswered == 0) after(id, 0ns, [this, id] { conclude_inquiry(id); });
+  };
+  kept.inquiry->unanswered = inquire_ ? inquire_(id, hear) : 0;
+  after(id, kept.inquiry->unanswered > 0 ? kInquiryPatience : 0ns,
+        [this, id] { conclude_inquiry(id); });
+}
+
+void OutboundCaller::conclude_inquiry(const CallId& id) {
+  Kept& kept = under_way_.at(id).kept.value();
+  const std::shared_ptr<Inquiry> inquiry = std::move(kept.inquiry);
+  if (inquiry->result) {
+    const Response result = decode<Response>(*inquiry->result).value();
+    if (is_outcome(result) || !inquiry->is_under_way) return end(id, result);
   }
-  kept.timer->set(is_too_late ? loop_.now() : again);
+  if (!inquiry->is_under_way) {
+    kept.has_inquired = true;
+    return repeat_later(id);
+  }
+  if (loop_.now() >= kept.deadline) return end(id, fail("no response in time"));
+  after(id, kFirstPause, [this, id] { inquire(id); });
+}
+
+void OutboundCaller::repeat_later(const CallId& id) {
+  Kept& kept = under_way_.at(id).kept.value();
+  const Response refusal = decode<Response>(kept.refusal.value()).value();
+  const Duration pause = std::max(kept.pause, retry_after(refusal));
+  kept.pause = std::min(2 * kept.pause, kLongestPause);
+  const Duration left = kept.deadline - kLeastTime - kFirstPause - loop_.now();
+  if (left < std::max(kFirstPause, retry_after(refusal)) ||
+      !is_safe_to_repeat(refusal, kept.has_own_key)) {
+    return end_with_refusal(id);
+  }
+  after(id, std::min(pause, left), [this, id] { send_in_turn(id); });
+}
+
+void OutboundCaller::end_with_refusal(const CallId& id) {
+  const Bytes encoded = under_way_.at(id).kept.value().refusal.value();
+  const Response refusal = decode<Response>(encoded).value();
+  if (says_key_is_in_use(refusal)) return end(id, fail("no response in time"));
+  Bytes headers(refusal.headers);
+  http::append_header(headers, "Tercet-Repeated", "true");
+  end(id, Response{refusal.status, headers, refusal.body});
 }
 
 void OutboundCaller::send(const CallId& id, const std::string& tenant, const Request& request,
@@ -180,6 +267,7 @@ void OutboundCaller::send(const CallId& id, const std::string& tenant, const Req
   if (connections_ >= most_connections_) {
     for (auto& [name, client] : clients_) client.close_unused_connections();
   }
+  under_way_.at(id).is_sent = true;
   client_of(tenant).send(request, timeout,
                          std::bind_front(&OutboundCaller::take_response, this, id),
                          [this, id](Task read_on) {

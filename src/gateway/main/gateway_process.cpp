@@ -220,7 +220,8 @@ class GatewayRole final : public node::NodeRole {
     const auto find = [this](GuestId guest) -> std::optional<Relay::Owner> {
       const cluster::GatewayAgent::Route route = agent_->find(guest);
       if (!route.spec) return std::nullopt;
-      return Relay::Owner{route.epoch, route.local, route.owner_relay, route.format, route.version};
+      return Relay::Owner{route.epoch,  route.local,   route.owner_relay,
+                          route.format, route.version, route.spec->bandwidth_mib};
     };
     const auto admits = [this](GuestId guest, size_t bytes, Duration waited) {
       if (bytes <= http::Server::kUnpacedBytes) return true;
@@ -234,8 +235,20 @@ class GatewayRole final : public node::NodeRole {
       vigil_.reset();
       if (is_watchful) vigil_.emplace(node_.loop().poller());
     };
-    return {find,         std::bind_front(&Gateway::submit, &gateway_),   admits,
-            set_watchful, std::bind_front(&Gateway::withdraw, &gateway_), accepts};
+    return {find,
+            std::bind_front(&Gateway::submit, &gateway_),
+            admits,
+            set_watchful,
+            std::bind_front(&Gateway::withdraw, &gateway_),
+            accepts,
+            [this](const CallId& call) { return caller_->news_of(call); }};
+  }
+
+  size_t inquire(const CallId& call, const HearCallNews& hear) {
+    if (agent_->find(call.guest).format < Format::kThird) return 0;
+    return std::ranges::count_if(agent_->former_relays(call.guest), [&](const Address& relay) {
+      return relay_->inquire(relay, call, hear);
+    });
   }
 
   Result<> listen_for_gateways() {
@@ -305,7 +318,7 @@ class GatewayRole final : public node::NodeRole {
       tls = net::Tls::for_client({.authority = options_.call_authority});
     }
     TERCET_TRY(tls);
-    caller_.emplace(node_.loop(), *tls);
+    caller_.emplace(node_.loop(), *tls, std::bind_front(&GatewayRole::inquire, this));
     return {};
   }
 

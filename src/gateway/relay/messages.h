@@ -6,6 +6,7 @@
 
 #include "common/base/fields.h"
 #include "gateway/core/answer.h"
+#include "gateway/core/call_news.h"
 
 namespace tercet::gateway {
 
@@ -69,7 +70,38 @@ struct RequestWithToken {
   TERCET_FIELDS(request, token)
 };
 
-using RelayMessage =
-    std::variant<PassedRequest, PassedAnswer, RelaySlice, Withdrawal, RequestWithToken>;
+// The rest are from format 3 on as well.
+
+// One large reply for a request and the retries that joined it.
+struct SharedAnswer {
+  struct Other {
+    uint64_t number = 0;
+    bool replayed = false;
+
+    TERCET_FIELDS(number, replayed)
+  };
+
+  PassedAnswer answer;
+  std::vector<Other> others;
+
+  TERCET_FIELDS(answer, others)
+};
+
+struct CallInquiry {
+  uint64_t number = 0;
+  CallId call;
+
+  TERCET_FIELDS(number, call)
+};
+
+struct InquiryAnswer {
+  uint64_t number = 0;  // Its inquiry's.
+  CallNews news;
+
+  TERCET_FIELDS(number, news)
+};
+
+using RelayMessage = std::variant<PassedRequest, PassedAnswer, RelaySlice, Withdrawal,
+                                  RequestWithToken, CallInquiry, InquiryAnswer, SharedAnswer>;
 
 }  // namespace tercet::gateway

@@ -31,7 +31,11 @@ Relay::Relay(Loop& loop, Network& network, const std::string& id, Duration allow
       allowance_(allowance),
       handler_(std::move(handler)),
       listener_(loop, allowance, std::bind_front(&Relay::take, this),
-                std::bind_front(&Relay::withdraw, this)),
+                std::bind_front(&Relay::withdraw, this), handler_.news_of,
+                [this](GuestId guest) {
+                  const Owner owner = handler_.find(guest).value_or(Owner{});
+                  return RelayListener::Terms{owner.format, owner.bandwidth_mib};
+                }),
       timer_(loop.make_timer([this] { review(); })) {}
 
 Result<Address> Relay::listen(const Address& address, std::string url) {
@@ -104,7 +108,7 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
                 .await = errand.await,
                 .input = input},
                {owner->format >= Format::kThird ? errand.arrival.token : 0, owner->version},
-               std::move(errand.respond));
+               owner->bandwidth_mib, std::move(errand.respond));
   return true;
 }
 
@@ -139,6 +143,11 @@ void Relay::withdraw(const Withdrawal& withdrawal) {
   for (Withdrawal::Name& name : passed.names) name.connection = tagged(name.connection);
   std::ranges::sort(passed.names);
   for (auto& [address, peer] : peers_) peer.withdraw(passed);
+}
+
+bool Relay::inquire(ByteView address, const CallId& call, HearCallNews hear) {
+  note_activity();
+  return peer_at(address).inquire(call, std::move(hear));
 }
 
 uint64_t Relay::tagged(uint64_t connection) const {

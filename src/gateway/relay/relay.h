@@ -7,6 +7,7 @@
 #include <string>
 
 #include "common/base/format.h"
+#include "common/model/spec.h"
 #include "gateway/relay/relay_listener.h"
 #include "gateway/relay/relay_peer.h"
 
@@ -25,6 +26,7 @@ class Relay {
     ByteView address;  // Else of its gateway's relay. Empty while it is between gateways.
     Format format = Format::kFirst;  // These two are its assignment's.
     uint64_t version = 0;
+    uint32_t bandwidth_mib = GuestSpec::kUsualBandwidthMib;
   };
   struct Handler {
     std::function<std::optional<Owner>(GuestId)> find;
@@ -39,6 +41,8 @@ class Relay {
     std::function<void(const Withdrawal&)> withdraw;
     // Whether a guest that find() knows may be called with this Arrival::token.
     std::function<bool(GuestId, uint64_t token)> accepts;
+    // Optional. OutboundCaller::news_of.
+    RelayListener::NewsOf news_of;
   };
 
   // `id` is this gateway's. `allowance` is for each way of a hop.
@@ -51,6 +55,8 @@ class Relay {
                Arrival arrival);
   // Wherever the requests are: with their guest here, held, or passed on.
   void withdraw(const Withdrawal& withdrawal);
+  // Asks the gateway at that address, which must know format 3. See RelayPeer::inquire().
+  bool inquire(ByteView address, const CallId& call, HearCallNews hear);
   // What find() says may have changed.
   void on_routes_changed() { review_soon(); }
   // Asks to be passed nothing more, and calls `drained` once all that it has taken is answered.

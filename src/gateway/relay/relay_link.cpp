@@ -1,12 +1,14 @@
 #include "gateway/relay/relay_link.h"
 
 #include "common/base/codec.h"
+#include "common/model/spec.h"
 
 namespace tercet::gateway {
 namespace {
 
 constexpr size_t kLargestUnsliced = 8 << 10;
-// About 128 MiB a second for all guests. Each is allowed for at a quarter of that.
+// About 128 MiB a second for all guests. Each is allowed for at a quarter of that, which is twice
+// the usual bandwidth. Both are quicker in proportion for a guest that has more.
 constexpr size_t kSliceBytes = 32 << 10;
 constexpr Duration kSlicePeriod = 250us;
 constexpr Duration kAllowancePerByte = 30ns;
@@ -38,7 +40,7 @@ bool RelayLink::is_usable() const {
 bool RelayLink::has_room(GuestId guest, size_t size) const {
   const auto busy = slices_due_.find(guest);
   const bool is_far_ahead =
-      busy != slices_due_.end() && busy->second > loop_.now() + allowance_ + kFurthestAhead;
+      busy != slices_due_.end() && busy->second.until > loop_.now() + allowance_ + kFurthestAhead;
   if (is_far_ahead && size > kLargestUnsliced / 2) return false;
   const size_t ahead = must_slice(guest, size) ? bytes_to_slice_ : 0;
   return unsent_.size() + link_->backlog() + ahead <= kMaxWaitingBytes;
@@ -48,13 +50,16 @@ bool RelayLink::must_slice(GuestId guest, size_t size) const {
   return size > kLargestUnsliced || to_slice_.contains(guest);
 }
 
-RealTime RelayLink::allow_for(GuestId guest, size_t size, RealTime ready) {
+RealTime RelayLink::allow_for(GuestId guest, uint32_t bandwidth_mib, size_t size, RealTime ready) {
   RealTime due = ready + allowance_;
   if (const auto busy = slices_due_.find(guest); busy != slices_due_.end()) {
-    due = std::max(due, busy->second);
+    due = std::max(due, busy->second.until);
   }
   if (size <= kLargestUnsliced / 2) return due;
-  return slices_due_[guest] = due + static_cast<int64_t>(size) * kAllowancePerByte;
+  const int64_t haste = 1 + (int64_t{bandwidth_mib} - 1) / GuestSpec::kUsualBandwidthMib;
+  due += static_cast<int64_t>(size) * kAllowancePerByte / haste;
+  slices_due_[guest] = {due, haste};
+  return due;
 }
 
 void RelayLink::send(GuestId guest, const RelayMessage& message) {
@@ -85,13 +90,26 @@ void RelayLink::flush() {
   unsent_.clear();
 }
 
+// The more that goes in one period, the longer a small message may wait behind it. So it is more
+// only while a guest with more bandwidth has something to send.
+int64_t RelayLink::greatest_haste() const {
+  int64_t haste = 1;
+  for (const auto& [guest, queue] : to_slice_) {
+    const auto allowed = slices_due_.find(guest);
+    if (allowed != slices_due_.end()) haste = std::max(haste, allowed->second.haste);
+  }
+  return haste;
+}
+
 void RelayLink::send_slices() {
-  for (size_t room = link_->backlog() == 0 ? kSliceBytes : 0; room > 0 && !to_slice_.empty();) {
+  const size_t most = std::min(kSliceBytes * greatest_haste(), kFullFrame);
+  for (size_t room = link_->backlog() == 0 ? most : 0; room > 0 && !to_slice_.empty();) {
     auto next = to_slice_.upper_bound(last_sliced_);
     if (next == to_slice_.end()) next = to_slice_.begin();
     auto& [guest, queue] = *next;
     last_sliced_ = guest;
-    const ByteView part = ByteView(queue.messages.front()).substr(queue.sent, room);
+    const ByteView part =
+        ByteView(queue.messages.front()).substr(queue.sent, std::min(room, kSliceBytes));
     room -= part.size();
     bytes_to_slice_ -= part.size();
     queue.sent += part.size();
@@ -110,7 +128,7 @@ void RelayLink::beat() {
   const RealTime now = loop_.now();
   // A refusal is sent even if there is no room, so a peer that asks and never reads needs an end.
   if (now - heard_at_ > kLost || link_->backlog() > 2 * kMaxWaitingBytes) return lose();
-  std::erase_if(slices_due_, [now](const auto& each) { return each.second < now - kBeat; });
+  std::erase_if(slices_due_, [now](const auto& each) { return each.second.until < now - kBeat; });
   flush_soon();
   beat_timer_->set(now + kBeat);
 }

@@ -41,8 +41,8 @@ class RelayLink {
   Duration lag() const { return clock_.lag(); }
 
   // When a message of this size, which was ready at `ready`, is due at the other end. That depends
-  // on nothing but this guest's own messages.
-  RealTime allow_for(GuestId guest, size_t size, RealTime ready);
+  // on nothing but this guest's own messages, and its `bandwidth_mib`.
+  RealTime allow_for(GuestId guest, uint32_t bandwidth_mib, size_t size, RealTime ready);
   // One guest's messages keep their order.
   void send(GuestId guest, const RelayMessage& message);
   void announce_leaving();
@@ -52,10 +52,15 @@ class RelayLink {
     std::deque<Bytes> messages;
     size_t sent = 0;  // Of the first.
   };
+  struct Allowed {
+    RealTime until;
+    int64_t haste = 1;  // How many times the usual bandwidth its guest has.
+  };
 
   bool must_slice(GuestId guest, size_t size) const;
   void flush_soon();
   void flush();
+  int64_t greatest_haste() const;
   void send_slices();
   void beat();
   void receive(const SharedBytes& frame);
@@ -72,7 +77,7 @@ class RelayLink {
   std::map<GuestId, SliceQueue> to_slice_;
   size_t bytes_to_slice_ = 0;
   GuestId last_sliced_;
-  std::map<GuestId, RealTime> slices_due_;
+  std::map<GuestId, Allowed> slices_due_;
   std::map<GuestId, Bytes> partial_;
 
   const std::unique_ptr<Timer> beat_timer_;

@@ -4,6 +4,7 @@ namespace tercet::gateway {
 namespace {
 
 constexpr Duration kOrderMemory = 5s;
+constexpr size_t kLargestUnshared = 4 << 10;
 
 }  // namespace
 
@@ -28,6 +29,8 @@ void RelayListener::accept(std::unique_ptr<Link> link) {
     if (const auto* with = std::get_if<RequestWithToken>(&message))
       take(caller, with->request, with->token);
     if (const auto* withdrawal = std::get_if<Withdrawal>(&message)) withdraw_(*withdrawal);
+    if (const auto* inquiry = std::get_if<CallInquiry>(&message))
+      answer(*callers_.at(caller).link, *inquiry);
   };
   auto& made = callers_[caller].link = std::make_unique<RelayLink>(
       loop_, std::move(link), allowance_,
@@ -61,7 +64,18 @@ void RelayListener::answer(uint64_t caller, GuestId guest, uint64_t number, cons
   --owed_;
   const auto found = callers_.find(caller);
   if (found == callers_.end()) return;
-  RelayLink& link = *found->second.link;
+  Caller& to = found->second;
+  if (to.gathered && answer.owner && answer.verdict == Verdict::kReplied) {
+    // What is gathered keeps its bytes, so no other reply can lie at their address.
+    const Response& first = to.gathered->shared.answer.reply.response;
+    const Response& next = answer.reply.response;
+    if (next.body.data() == first.body.data() && next.body.size() == first.body.size() &&
+        next.status == first.status && next.headers == first.headers) {
+      return to.gathered->shared.others.push_back({number, answer.reply.replayed});
+    }
+  }
+  send_gathered(to);
+  RelayLink& link = *to.link;
   const size_t size = answer.reply.response.headers.size() + answer.reply.response.body.size();
   if (answer.verdict == Verdict::kReplied && !link.has_room(guest, size)) {
     return link.send(
@@ -69,8 +83,28 @@ void RelayListener::answer(uint64_t caller, GuestId guest, uint64_t number, cons
   }
   PassedAnswer passed{number, answer.verdict, answer.reply, answer.reason};
   passed.gateway_url = answer.gateway_url.empty() ? ByteView(url_) : answer.gateway_url;
-  if (answer.leave_at) passed.due = link.allow_for(guest, size, *answer.leave_at);
-  link.send(guest, passed);
+  const Terms terms = terms_of_(guest);
+  if (answer.leave_at)
+    passed.due = link.allow_for(guest, terms.bandwidth_mib, size, *answer.leave_at);
+  if (size <= kLargestUnshared || !answer.owner || terms.format < Format::kThird) {
+    return link.send(guest, passed);
+  }
+  to.gathered = {guest, *answer.owner, {passed}};
+  loop_.defer(lifetime_.guard([this, caller] {
+    if (const auto still = callers_.find(caller); still != callers_.end())
+      send_gathered(still->second);
+  }));
+}
+
+void RelayListener::send_gathered(Caller& to) {
+  const std::optional<Gathered> gathered = std::exchange(to.gathered, std::nullopt);
+  if (gathered) to.link->send(gathered->guest, gathered->shared);
+}
+
+void RelayListener::answer(RelayLink& link, const CallInquiry& inquiry) {
+  CallNews news = news_of_ ? news_of_(inquiry.call) : CallNews{};
+  if (news.result && !link.has_room(inquiry.call.guest, news.result->body.size())) news = {};
+  link.send(inquiry.call.guest, InquiryAnswer{inquiry.number, news});
 }
 
 }  // namespace tercet::gateway

@@ -32,6 +32,18 @@ bool RelayPeer::prepare() {
   dial_at_ = last_wanted_ + kRedialPeriod;
   const auto on_message = [this](const RelayMessage& message, const SharedBytes& owner) {
     if (const auto* answer = std::get_if<PassedAnswer>(&message)) take_answer(*answer, owner);
+    if (const auto* shared = std::get_if<SharedAnswer>(&message)) {
+      PassedAnswer answer = shared->answer;
+      take_answer(answer, owner);
+      for (const SharedAnswer::Other& other : shared->others) {
+        answer.number = other.number;
+        answer.reply.replayed = other.replayed;
+        take_answer(answer, owner);
+      }
+    }
+    if (const auto* answer = std::get_if<InquiryAnswer>(&message)) {
+      if (const auto hear = inquiries_.extract(answer->number)) hear.mapped()(answer->news);
+    }
   };
   link_ = std::make_unique<RelayLink>(
       loop_, network_.connect(address_, any_node(Role::kGateway)), allowance_,
@@ -39,7 +51,8 @@ bool RelayPeer::prepare() {
   return false;
 }
 
-void RelayPeer::pass_on(PassedRequest request, AcceptedToken token, Respond respond) {
+void RelayPeer::pass_on(PassedRequest request, AcceptedToken token, uint32_t bandwidth_mib,
+                        Respond respond) {
   const size_t size = size_of(request.input);
   if (!link_->has_room(request.guest, size) ||
       unanswered_of_[request.guest] == kMaxUnansweredOfGuest) {
@@ -49,7 +62,7 @@ void RelayPeer::pass_on(PassedRequest request, AcceptedToken token, Respond resp
   ++counters_.passed_on;
   ++unanswered_of_[request.guest];
   request.number = ++last_number_;
-  request.due = link_->allow_for(request.guest, size, request.due);
+  request.due = link_->allow_for(request.guest, bandwidth_mib, size, request.due);
   unanswered_.emplace(request.number,
                       Unanswered{request.guest,
                                  request.epoch,
@@ -70,6 +83,14 @@ void RelayPeer::withdraw(const Withdrawal& withdrawal) {
   }
   std::ranges::sort(passed.names);
   if (!passed.names.empty()) link_->send(passed.guest, passed);
+}
+
+bool RelayPeer::inquire(const CallId& call, HearCallNews hear) {
+  prepare();
+  if (!link_ || !link_->has_room(call.guest, 0)) return false;
+  inquiries_.emplace(++last_number_, std::move(hear));
+  link_->send(call.guest, CallInquiry{last_number_, call});
+  return true;
 }
 
 void RelayPeer::take_answer(const PassedAnswer& answer, const SharedBytes& owner) {
@@ -106,6 +127,7 @@ bool RelayPeer::give_up_superseded(const std::function<Epoch(GuestId)>& epoch_of
 void RelayPeer::lose_link() {
   link_.reset();
   unanswered_of_.clear();
+  for (const auto& [number, hear] : std::exchange(inquiries_, {})) hear({});
   counters_.unknown += unanswered_.size();
   for (const auto& [number, request] : std::exchange(unanswered_, {})) {
     request.respond({.verdict = Verdict::kUnknown, .reason = kGatewayLost});

@@ -27,9 +27,11 @@ class RelayPeer {
   bool prepare();
   // Only after prepare() has said yes. `request.due` is when it arrived here. It is never sent
   // again. `token` is left empty for a peer that may not know format 3.
-  void pass_on(PassedRequest request, AcceptedToken token, Respond respond);
+  void pass_on(PassedRequest request, AcceptedToken token, uint32_t bandwidth_mib, Respond respond);
   // Tells the peer of those that it has yet to answer. It answers them all the same.
   void withdraw(const Withdrawal& withdrawal);
+  // False if it cannot be asked. Otherwise `hear` is called once, later.
+  bool inquire(const CallId& call, HearCallNews hear);
 
   // A peer that is silent, and has lost a guest to a later epoch, will not answer for that guest.
   // Those requests are given up, so that their clients can try the new owner. True if the same may
@@ -64,6 +66,8 @@ class RelayPeer {
   uint64_t last_number_ = 0;
   std::unordered_map<uint64_t, Unanswered> unanswered_;
   std::unordered_map<GuestId, size_t> unanswered_of_;
+  // The peer answers at once, or its link is lost within seconds.
+  std::map<uint64_t, HearCallNews> inquiries_;
 };
 
 }  // namespace tercet::gateway

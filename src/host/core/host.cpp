@@ -83,6 +83,7 @@ void Host::set_replica_configs(std::vector<ReplicaConfig> configs,
                                std::vector<Tombstone> tombstones) {
   if (stopped_) return;
   for (const GuestId erased : inventory_.obey(tombstones)) {
+    due_promises_.erase(erased);
     if (const auto hosted = replicas_.extract(erased)) hosted.mapped()->retire();
   }
   configs_ = std::move(configs);
@@ -100,6 +101,7 @@ void Host::reconcile() {
   }
   for (const GuestId guest : inventory_.guests()) {
     if (accepted.contains(guest)) continue;
+    due_promises_.erase(guest);
     const auto hosted = replicas_.extract(guest);
     if (hosted) hosted.mapped()->retire();
     inventory_.keep(guest,
@@ -122,8 +124,24 @@ void Host::serve(const ReplicaConfig& config) {
   shortest_tick_ = std::min(shortest_tick_, spec.timing.tick);
   replica_of(spec.id)->follow(spec);
   protocol::Follower& follower = replica_of(spec.id)->follower();
-  follower.promise(config.epoch);
+  promise_soon(spec.id, config.epoch);
   follower.note_config_version(config.version);
+}
+
+// The new gateway's first message fences the old one. Until then, the old one may be finishing the
+// requests of a guest that is being moved. To wait is as safe as to hear late from etcd.
+void Host::promise_soon(GuestId guest, Epoch epoch) {
+  constexpr Duration kGrace = 1s;
+  DuePromise& due = due_promises_.try_emplace(guest, DuePromise{epoch}).first->second;
+  if (epoch <= due.epoch) return;
+  replica_of(guest)->follower().promise(std::exchange(due.epoch, epoch));
+  due.timer = loop_.make_timer([this, guest, epoch] {
+    if (HostedReplica* hosted = replica_of(guest); hosted && !stopped_) {
+      hosted->follower().promise(epoch);
+      request_poll(*hosted);
+    }
+  });
+  due.timer->set(loop_.now() + kGrace);
 }
 
 // From its own disk if that has a sound copy. When all hosts restart together, etcd would take

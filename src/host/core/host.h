@@ -102,12 +102,17 @@ class Host {
     unsigned silent_periods = 0;
   };
   using Connections = std::list<Connection>;
+  struct DuePromise {
+    Epoch epoch;  // Of the guest's config.
+    std::unique_ptr<Timer> timer;
+  };
 
   Host(Loop& loop, Network& network, Disk& disk, Options options);
   void fetch_module(const std::string& hash, std::function<void(SharedBytes)> done,
                     std::weak_ptr<char> asker);
   void reconcile();
   void serve(const ReplicaConfig& config);
+  void promise_soon(GuestId guest, Epoch epoch);
   void report_inventory();
   HostedReplica* replica_of(GuestId guest) const;
 
@@ -151,6 +156,7 @@ class Host {
   std::optional<InventoryReport> reported_;  // Empty until etcd has spoken.
   bool awaits_files_ = false;                // Some guest may serve, and does not yet.
   std::map<GuestId, std::unique_ptr<HostedReplica>> replicas_;
+  std::map<GuestId, DuePromise> due_promises_;
   // Those that are in the middle of something. The others' memory is cold, and is left so.
   std::vector<HostedReplica*> polled_;
 

@@ -15,6 +15,8 @@ constexpr VirtualTime kNever = VirtualTime::max();
 // 16 late steps.
 constexpr Duration kHoldPerSlipOwed = 250ms;
 constexpr Duration kLongestHold = 8s;
+// For the new seat to run what has gathered in the pause.
+constexpr Duration kHoldAfterAPause = 64ms;
 
 }  // namespace
 
@@ -73,6 +75,23 @@ void ReleaseGate::end_slip(VirtualTime now) {
   if (!slip.has_climbed) until = hold_.until;
   if (now < let_go_by_) until = std::min(until, let_go_by_);
   hold_ = {slip.rung, round_up(std::max({now, until, budget_.within_burst_at()}), timing_.tick)};
+  if (slip.is_cause_gone) cut_hold_short(now);
+}
+
+// It is worth a slip only if the rung is high, and the guest has slips to spare. A seat that comes
+// and goes meets the whole hold from its second time on.
+void ReleaseGate::cut_hold_short(VirtualTime now) {
+  const VirtualTime until = round_up(now + kHoldAfterAPause, timing_.tick);
+  if (wait_on(timing_, hold_.rung) <= stride(timing_) || hold_.until <= until + stride(timing_) ||
+      budget_.owed(now) + slips_to_suspension(timing_) > timing_.slip_burst ||
+      now < may_cut_short_at_) {
+    return;
+  }
+  TERCET_PROBE("gate: cut a hold short after a pause");
+  budget_.charge(SlipKind::kResumption, now);
+  budget_.note_size(SlipKind::kResumption, now, 0);
+  hold_.until = until;
+  may_cut_short_at_ = now + kLongestHold;
 }
 
 void ReleaseGate::let_go_by(VirtualTime time) {

@@ -22,6 +22,10 @@
 // at most, counted from the deadline of step 80. It also lasts for as long as the guest owes more
 // than its burst. Then the guest goes straight back to rung 0.
 //
+// A seat that is down for 800 ms leaves the guest on a rung of 768 ms or more, and a request that
+// makes two calls would then wait that out three times more. Nothing is late once the seat is
+// replaced, so such a hold is cut short. That shows that a seat was down, and is one more slip.
+//
 // So all that the times of release say of the hosts is on which tick each slip began, and on which
 // rung it ended. A slip that outlasts the top rung is tried after each further stride, and its end
 // is charged as a second slip.
@@ -72,6 +76,10 @@ class ReleaseGate {
   // What made the hosts late will be gone by then. So no hold that has begun by then lasts longer,
   // unless the guest owes more than its burst.
   void let_go_by(VirtualTime time);
+  // Whatever slip is under way has waited for a seat that was down, and three vote again.
+  void note_cause_gone() {
+    if (slip_) slip_->is_cause_gone = true;
+  }
 
   bool is_slipping() const { return slip_.has_value(); }
   Rung rung(VirtualTime now) const { return slip_ ? slip_->rung : held_rung(now); }
@@ -89,11 +97,13 @@ class ReleaseGate {
     Rung rung = 0;             // Of that try.
     bool has_climbed = false;  // A resumption may end on its first try.
     bool outlasted_top_rung = false;
+    bool is_cause_gone = false;
   };
 
   VirtualTime due_before(VirtualTime now, Rung rung) const;
   void climb(VirtualTime now);
   void end_slip(VirtualTime now);
+  void cut_hold_short(VirtualTime now);
 
   const Timing timing_;
   SlipBudget& budget_;
@@ -103,6 +113,7 @@ class ReleaseGate {
   Hold hold_;
   Hold floor_;
   VirtualTime let_go_by_;
+  VirtualTime may_cut_short_at_ = VirtualTime::min();
 };
 
 }  // namespace tercet::protocol

@@ -1,6 +1,7 @@
 #include "protocol/schedule/schedule.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/base/check.h"
 #include "common/base/probe.h"
@@ -39,6 +40,17 @@ void Schedule::adopt(const Entry& entry) {
   governor_.inherit(ladder.slowed_until, ladder.stragglers_paid_at);
   timetable_.set_deadline(ladder.deadline);
   note(entry);
+}
+
+// The debt may have been reported long ago, so it is only a bound.
+void Schedule::adopt_report(uint64_t slips, Duration debt, VirtualTime now) {
+  if (slips <= slips_before_epoch_) return;
+  const uint64_t unlogged = slips - std::exchange(slips_before_epoch_, slips);
+  debt = std::clamp<Duration>(debt, 0ns, most_debt(timing_) + timing_.slip_refill);
+  const auto owed = std::min<uint64_t>(unlogged, slips_owed(timing_, debt));
+  const VirtualTime paid_at =
+      std::max(budget_.paid_at(), now) + static_cast<int64_t>(owed) * timing_.slip_refill;
+  budget_.owe_at_least(std::min(paid_at, round_up(now + debt, timing_.tick)));
 }
 
 // Nothing is seen of a new guest before it first serves, so its start is one slip, paid in advance.

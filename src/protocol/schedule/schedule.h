@@ -65,6 +65,8 @@ class Schedule {
 
   // Each entry of the log that a new gateway adopts, in order.
   void adopt(const Entry& entry);
+  // Then what the last gateway reported, at some time before `now`. See Takeover.
+  void adopt_report(uint64_t slips, Duration debt, VirtualTime now);
   // Then the epoch's first entry, and after it each other one, just before it is sealed. These
   // write into the entry where the guest stands, and whether it is frozen.
   void begin_epoch(Entry& first, bool is_excused = false);  // See Takeover.
@@ -92,6 +94,8 @@ class Schedule {
   void on_straggler(Blame blame) { blame_ = std::max(blame_.value_or(blame), blame); }
   VirtualTime bequest_paid_at() const { return governor_.bequest_paid_at(); }
   void on_late_median(VirtualTime anchor, VirtualTime time);
+  // A seat was down, and three vote again.
+  void on_pause_ended() { outputs_.note_cause_gone(); }
   // One of kDeadlines. The guest takes it up on a tick, unless its own is fixed.
   void on_cluster_deadline(Duration deadline);
   // Call it on each tick that next_tick() asks for, with how the hosts stand on that tick.

@@ -54,6 +54,9 @@ class ScheduledPolicy final : public ReleasePolicy {
   void adopt(const Entry& entry) override { schedule_.adopt(entry); }
   void begin_epoch(Entry& first, const Takeover& takeover) override {
     backpressure_.begin_epoch(first.index);
+    // A report leaves the guest's start out of its count.
+    if (first.index > 1)
+      schedule_.adopt_report(takeover.slips + 1, takeover.slip_debt, first.anchor);
     schedule_.begin_epoch(first, takeover.is_excused);
     is_first_epoch_ = first.index == 1;
     has_begun_ = true;

@@ -164,6 +164,7 @@ void Sequencer::poll(Now now) {
     paused_since_ = paused_since_.value_or(now.real);
   } else if (const auto since = std::exchange(paused_since_, std::nullopt)) {
     counters_.longest_pause = std::max(counters_.longest_pause, now.real - *since);
+    if (Schedule* scheduled = schedule()) scheduled->on_pause_ended();
   }
   if (now.real >= prune_at_) {
     vote_.prune([&](OutputKind kind, uint64_t id) { return effects_.awaits(kind, id); });

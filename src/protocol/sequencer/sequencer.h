@@ -86,6 +86,8 @@ class Sequencer {
   const Entry& seal(Inputs inputs, RealTime now);
   // Seals an entry with no inputs if there is something to say, or the guest needs time.
   void seal_if_needed(RealTime now);
+  // Has it seal one on the next tick in any case.
+  void want_entry() { wants_entry_after_ = log_.last(); }
 
   // While this is set nothing is sealed, so that the next gateway can be told where the log ends.
   void set_handing_over(bool is_handing_over) { is_handing_over_ = is_handing_over; }

@@ -1,6 +1,7 @@
 """What can be seen from outside of docs/schedule.md: when replies leave, the debt, and the ladder."""
 
 import cmath
+import re
 from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import replace
@@ -20,6 +21,7 @@ ALLOWANCE_RUNG = WAITS_MS.index(128)  # A guest with a limit on its requests sta
 LIFT_SECONDS = 3  # After the last refusal.
 ACKNOWLEDGEMENTS_WAIT_MS = 64  # For their step, before they leave without it.
 STATUS_AGE = 1.5  # A status may be so many seconds old.
+LONGEST_DRAIN = 0.512 / 0.09  # After the deepest cut, until the queue should have gone.
 
 
 def _scheduled(record):
@@ -158,6 +160,19 @@ def at_once_guests_have_no_ladder(record):
                 yield "rung-needs-slips", f"{guest.name} at {time:.3f}: {view}"
 
 
+def _lost_with_all_who_knew(record, views, earlier, later):
+    """How many slips went, of those that were so new that only a gateway and the leader had them."""
+    (then, before), (now, after) = earlier, later
+    struck = (set(fault["what"].split()) for fault in record.events["fault"]
+              if then - STATUS_AGE < fault["time"] < now)
+    if before["epoch"] == after["epoch"] or not any(
+            before["gateway"] in nodes and any(re.fullmatch(r"c\d+", each) for each in nodes)
+            for nodes in struck):
+        return 0
+    logged = next((view["slips"] for time, view in reversed(views) if time < then - STATUS_AGE), 0)
+    return max(before["slips"] - max(after["slips"], logged), 0)
+
+
 def only_time_pays_a_debt(record):
     """Each slip adds one refill, and each second takes a second off, whatever the gateway."""
     views = _fresh_views(record)
@@ -167,6 +182,9 @@ def only_time_pays_a_debt(record):
         for (then, before), (now, after) in pairwise(views[guest.name]):
             least = before["debt_s"] - (now - then + STATUS_AGE) + \
                 max(after["slips"] - before["slips"], 0) * guest.slip_refill
+            if after["debt_s"] < least:
+                least -= guest.slip_refill * _lost_with_all_who_knew(
+                    record, views[guest.name], (then, before), (now, after))
             if after["debt_s"] < least and \
                     not any(start < now and then < end for start, end in leaps):
                 yield "nothing-forgiven", (f"{guest.name} at {now:.3f}: owes {after['debt_s']:.1f} s, "
@@ -178,8 +196,16 @@ def _slips_of(kind, view):
 
 
 def _sealing(view):
-    """It changes whenever sealing resumes, which drops a slip that is under way, with its rung."""
+    """It changes whenever sealing resumes or a pause's hold is cut short. Either drops a rung."""
     return view["epoch"], _slips_of("resumption", view)
+
+
+def _may_be_draining(views, then, view):
+    """Whether its last cut may have been so recent that the queue had yet to go."""
+    cuts = _slips_of("overload", view)
+    return cuts and not any(
+        time < then - LONGEST_DRAIN and (each["epoch"], _slips_of("overload", each)) == (view["epoch"], cuts)
+        for time, each in views)
 
 
 def the_ladder_holds_on(record):
@@ -195,7 +221,8 @@ def the_ladder_holds_on(record):
             owed = ceil((before["debt_s"] - took) / guest.slip_refill)
             hold = min(HOLD_PER_SLIP * owed, LONGEST_HOLD)
             hold -= WAITS_MS[before["rung"]] / 1000  # It counts from the missed step's deadline.
-            if _slips_of("overload", before) != _slips_of("overload", after):
+            if _slips_of("overload", before) != _slips_of("overload", after) or \
+                    _may_be_draining(views[guest.name], then, before):
                 hold = 0  # A cut ends a hold once the queue has gone, and a lift ends the allowance.
             least = max(hold, before["debt_s"] - before["slip_budget"] * guest.slip_refill)
             if took < least:

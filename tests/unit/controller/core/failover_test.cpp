@@ -93,6 +93,24 @@ TEST_F(Failover, AMoveThatEtcdDoesNotCommitIsGivenUpBeforeAnyRequestIsRefused) {
   EXPECT_TRUE(eventually([&] { return !owner.resumed.empty(); }, 1800ms));
 }
 
+TEST_F(Failover, AMoveThatComesAfterTheGuestHasServedOnWaitsUntilItIsDrainedAgain) {
+  Gateway& owner = gateways.at("g1");
+  const std::string controller = leader_id();
+  kill(other_than(controller));
+  leader().move("shop", {"g2"}, [](auto) {});
+  ASSERT_TRUE(eventually([&] { return !owner.quiesced.empty(); }));
+  // Its word that the guest is drained lies unread meanwhile.
+  controllers.at(controller).process.loop.pause_for(1600ms);
+  ASSERT_TRUE(eventually([&] { return !owner.resumed.empty(); }));
+  owner.quiesced.clear();
+  owner.drains_in = 400ms;
+  ASSERT_TRUE(eventually([&] { return !owner.quiesced.empty(); }, 2s));
+  EXPECT_FALSE(reaches("g2", 350ms));
+  EXPECT_FALSE(owner.guests.empty());
+  EXPECT_TRUE(reaches("g2", 100ms));
+  EXPECT_TRUE(owner.guests.empty());
+}
+
 TEST_F(Failover, AMoveThatIsCommittedIsNotGivenUp) {
   for (const char* to : {"g2", "g1", "g1"})
     ask<GuestStatus>([&](auto done) { leader().move("shop", {to}, done); });
@@ -122,6 +140,19 @@ TEST_F(Failover, ANewEpochIsExcusedOnlyIfNoHostCanHaveBroughtItAbout) {
   kill("g1");
   ASSERT_TRUE(reaches("g2", 1s));
   EXPECT_TRUE(is_excused()) << "a dead gateway";
+}
+
+TEST_F(Failover, ANewGatewayIsToldOfTheSlipsThatTheLastReported) {
+  Gateway& owner = gateways.at("g1");
+  GuestReport report = owner.reports.begin()->second;
+  report.slips = 7;
+  report.slip_debt = 100s;
+  owner.agent.value().report(report);
+  wait(2ms);
+  kill("g1");
+  ASSERT_TRUE(reaches("g2", 1s));
+  EXPECT_EQ(record("shop").assignment.takeover.slips, 7u);
+  EXPECT_GT(record("shop").assignment.takeover.slip_debt, 98s);
 }
 
 TEST_F(Failover, EachNewGatewayIsToldHowFarTheLogWasSaved) {

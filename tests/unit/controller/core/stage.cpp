@@ -60,7 +60,7 @@ void Stage::start_gateway(const std::string& id) {
   };
   handler.quiesce = [&gateway](GuestId guest, Task drained) {
     gateway.quiesced.insert(guest);
-    gateway.process.loop.after(10ms, std::move(drained));
+    gateway.process.loop.after(gateway.drains_in, std::move(drained));
   };
   handler.resume = [&gateway](GuestId guest) { gateway.resumed.insert(guest); };
   handler.reports = [&gateway] {

@@ -59,6 +59,7 @@ class Stage : public testing::Test {
     std::map<GuestId, GuestReport> reports;
     std::set<GuestId> quiesced;
     std::set<GuestId> resumed;
+    Duration drains_in = 10ms;
     std::set<std::string> unreachable;
     std::set<std::string> lagging;  // Hosts that seem slow to this gateway alone.
     std::unique_ptr<Timer> timer;

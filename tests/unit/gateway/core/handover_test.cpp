@@ -53,6 +53,32 @@ TEST_F(Handovers, DeliverNothingIfASeatHasDiedSince) {
   EXPECT_FALSE(is_answered(send(), 5s));
 }
 
+TEST_F(Handovers, LetTheOldGatewayFinishAfterTheHostsHaveHeardOfThem) {
+  const Heard& under_way = send();
+  for (Machine& machine : machines)
+    machine.host->set_replica_configs({{spec, Epoch{assignment.epoch.value + 1}}});
+  ASSERT_TRUE(is_answered(under_way));
+  EXPECT_EQ(under_way.verdict, Verdict::kReplied);
+  world.scheduler.run_for(1s);
+  send();
+  EXPECT_TRUE(reaches(GuestState::kDeposed));
+}
+
+TEST_F(Handovers, KeepASlipThatNoSeatHasLogged) {
+  call();
+  for (Machine& machine : machines) machine.process->loop.pause_for(200ms);
+  send();
+  world.scheduler.run_for(100ms);
+  const GuestReport last = report();
+  ASSERT_GT(last.slips, 0u);
+  for (size_t host = 0; host < kSeats; ++host) kill_host(host);
+  assignment.takeover = {.is_excused = true, .slips = last.slips, .slip_debt = last.slip_debt};
+  start_gateway();
+  for (size_t host = 0; host < kSeats; ++host) start_host(host);
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  EXPECT_GT(report().slip_debt, last.slip_debt - 2s);
+}
+
 // It computes for ten seconds, and so needs an entry on every tick.
 class HandoversOfABusyGuest : public Handovers {
  protected:

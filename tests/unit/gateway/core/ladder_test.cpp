@@ -47,6 +47,36 @@ TEST_F(Ladder, AStallWithinGraceIsOneSlip) {
   EXPECT_EQ(report().counters.slips, 1u);
 }
 
+// It owes half of its burst, and so keeps a rung for 8 s.
+class LadderOfADebtor : public Ladder {
+ protected:
+  LadderOfADebtor() { spec.slip_debt = 32 * spec.timing.slip_refill; }
+
+  void lose_a_seat_for(Duration span) {
+    send_steadily(100ms);
+    kill_host(0);
+    send_steadily(span);
+    start_host(0);
+    ASSERT_TRUE(is_answered(send(), 5s));
+  }
+};
+
+TEST_F(LadderOfADebtor, AHighRungGoesWithThePauseThatBroughtItForOneSlipMore) {
+  lose_a_seat_for(800ms);
+  EXPECT_LE(time_a_call(), latency_on(3));
+  EXPECT_EQ(report().counters.slips_by_kind[static_cast<size_t>(SlipKind::kResumption)], 1u);
+}
+
+TEST_F(LadderOfADebtor, ButNotIfTheSeatComesAndGoes) {
+  for (int times = 0; times < 2; ++times) lose_a_seat_for(800ms);
+  EXPECT_GT(time_a_call(), 768ms);
+}
+
+TEST_F(LadderOfADebtor, NorAfterAStallOfTwoHosts) {
+  stall_under_load(800ms);
+  EXPECT_GT(time_a_call(), 768ms);
+}
+
 TEST_F(Ladder, AChangeOfGatewayIsTwoSlips) {
   send_steadily(100ms);
   start_gateway();

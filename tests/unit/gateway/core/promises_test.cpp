@@ -197,6 +197,21 @@ class PromisesOfCalls : public Promises {
 };
 INSTANTIATE_TEST_SUITE_P(, PromisesOfCalls, kRules);
 
+TEST_P(PromisesOfCalls, NoneIsRepeatedUnlessTwoSeatsHaveJustBeenHeard) {
+  send();
+  ASSERT_TRUE(world.scheduler.run_until([&] { return calls_placed > 0; }, 1s));
+  world.scheduler.run_for(700ms);
+  last_call.is_confirmed();
+  world.scheduler.run_for(100ms);
+  EXPECT_TRUE(last_call.is_confirmed());
+  for (Machine& machine : machines) machine.process->loop.pause_for(2s);
+  world.scheduler.run_for(200ms);
+  for (int tries = 0; tries < 10; ++tries) {
+    world.scheduler.run_for(100ms);
+    EXPECT_FALSE(last_call.is_confirmed());
+  }
+}
+
 TEST_P(PromisesOfCalls, NoneLeavesOnOneCopy) {
   machines[0].process->loop.pace.guest = machines[1].process->loop.pace.guest = 2s;
   send();

@@ -71,7 +71,10 @@ class Stage : public testing::Test {
     gateway.reset();
     gateway_process = std::make_unique<sim::Process>(world, "g");
     const GatewayOptions options{.checkpoint_ages = ages,
-                                 .place_call = [this](auto&&...) { ++calls_placed; }};
+                                 .place_call = [this](auto&&, auto&&, auto&&, CallHandler handler) {
+                                   ++calls_placed;
+                                   last_call = std::move(handler);
+                                 }};
     gateway = std::make_unique<Gateway>(gateway_process->loop, gateway_process->network, options);
     change([](Assignment& next) { ++next.epoch.value; });
   }
@@ -129,6 +132,7 @@ class Stage : public testing::Test {
   std::unique_ptr<Gateway> gateway;
   std::deque<Heard> answers;
   size_t calls_placed = 0;  // Nobody answers them.
+  CallHandler last_call;
 };
 
 }  // namespace tercet::gateway

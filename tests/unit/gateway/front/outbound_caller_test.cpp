@@ -5,6 +5,8 @@
 
 #include <thread>
 
+#include "common/base/codec.h"
+#include "common/base/hash.h"
 #include "platform/http/headers.h"
 #include "platform/http/server.h"
 #include "support/loop_test.h"
@@ -20,9 +22,11 @@ class OutboundCallerTest : public test::LoopTest {
     heard.emplace_back(request.headers);
     if (request.target == "/never") return;
     if (request.target == "/full") return responder.send({429, "Retry-After: 3600\r\n"});
+    if (request.target == "/in-use") return responder.send({409, "", "idempotency_key_in_use"});
     if (request.target == "/sold") return responder.send({409, "Idempotent-Replayed: true\r\n"});
     if (request.target == "/again") return responder.send({200, "Idempotent-Replayed: true\r\n"});
-    if (request.target == "/busy" && heard.size() <= busy_for) return responder.send({busy_status});
+    if (request.target == "/busy" && heard.size() <= busy_for)
+      return responder.send({busy_status, busy_headers});
     if (request.target == "/largest") return responder.send({200, "", Bytes(kMaxBody, 'x')});
     responder.send(
         {201, "X-Code: 7\r\n", request.target == "/big" ? Bytes(kMaxBody + 1, 'x') : "approved"});
@@ -54,13 +58,22 @@ class OutboundCallerTest : public test::LoopTest {
   std::vector<Bytes> heard;
   size_t busy_for = SIZE_MAX;  // Requests.
   uint16_t busy_status = 409;
+  ByteView busy_headers;
   bool may_have_been_sent = false;
+  std::vector<gateway::CallNews> formers;  // What each of the guest's former gateways says.
+  size_t inquiries = 0;
   std::unique_ptr<http::Server> issuer = *http::Server::listen(
       loop, test::kAnyPort, {}, std::bind_front(&OutboundCallerTest::serve, this));
   const std::string url = "http://" + issuer->address();
   GuestSpec spec{.id = {42}, .allowed_calls = {url}};
   Digest key;  // Of the next call.
-  OutboundCaller caller{loop};
+  OutboundCaller caller{loop, nullptr,
+                        [this](const gateway::CallId&, const gateway::HearCallNews& hear) {
+                          ++inquiries;
+                          for (const gateway::CallNews& news : formers)
+                            loop.defer([hear, news] { hear(news); });
+                          return formers.size();
+                        }};
 };
 
 TEST_F(OutboundCallerTest, ARepeatedCallHasTheSameKeyAndNoOtherHas) {
@@ -79,6 +92,7 @@ TEST_F(OutboundCallerTest, ARepeatedCallHasTheSameKeyAndNoOtherHas) {
 TEST_F(OutboundCallerTest, ACallThatMayHaveBeenSentIsRepeatedUntilItsServerSaysHowItEnded) {
   for (const uint16_t status : {409, 429, 503}) {
     busy_status = status;
+    busy_headers = status == 503 ? "Retry-After: 0\r\n" : "";
     busy_for = 3;
     heard.clear();
     may_have_been_sent = false;
@@ -89,15 +103,66 @@ TEST_F(OutboundCallerTest, ACallThatMayHaveBeenSentIsRepeatedUntilItsServerSaysH
   }
 }
 
-TEST_F(OutboundCallerTest, IfItNeverDoesTheOutcomeIsUnknown) {
+TEST_F(OutboundCallerTest, IfItNeverDoesItsRefusalIsTheResultAndIsMarkedSo) {
   may_have_been_sent = true;
-  EXPECT_EQ(place({"POST", url + "/busy"}, 1, 500ms).status, 0);
+  const http::OwnedResponse result = place({"POST", url + "/busy"}, 1, 3s);
+  EXPECT_EQ(result.status, 409);
+  EXPECT_EQ(http::find_header(result.headers, "tercet-repeated"), "true");
+}
+
+TEST_F(OutboundCallerTest, AServerThatSaysToTheEndThatTheKeyIsInUseHasNotAnsweredInTime) {
+  may_have_been_sent = true;
+  EXPECT_EQ(place({"POST", url + "/in-use"}, 1, 500ms).status, 0);
 }
 
 TEST_F(OutboundCallerTest, ACallIsNotSentAgainSoonerThanItsServerAsks) {
   may_have_been_sent = true;
-  EXPECT_EQ(place({"POST", url + "/full"}, 1, 2s).status, 0);
+  EXPECT_EQ(place({"POST", url + "/full"}, 1, 2s).status, 429);
   EXPECT_EQ(heard.size(), 1u);
+}
+
+TEST_F(OutboundCallerTest, A503AfterWhichTheServerMayHaveActedIsRepeatedOnlyUnderTheGuestsOwnKey) {
+  may_have_been_sent = true;
+  busy_status = 503;
+  busy_for = 3;
+  EXPECT_EQ(place({"POST", url + "/busy"}).status, 503);
+  EXPECT_EQ(heard.size(), 1u);
+  EXPECT_EQ(place({"POST", url + "/busy", "Idempotency-Key: own\r\n"}).status, 201);
+}
+
+TEST_F(OutboundCallerTest, AfterARefusalTheFirstSendingsResultIsAwaitedAndNothingMoreIsSent) {
+  for (const uint16_t status : {200, 409, 0}) {
+    heard.clear();
+    inquiries = 0;
+    formers = {{}, {.is_under_way = true}};
+    std::optional<http::OwnedResponse> result;
+    const auto on_end = [&](const Response& given) {
+      result = {given.status, Bytes(given.headers), Bytes(given.body)};
+    };
+    caller.place(spec, 1, {60s, {"POST", url + "/busy"}}, {on_end, nullptr, true});
+    ASSERT_TRUE(eventually([&] { return inquiries > 3; }));
+    formers[1] = {.result = Response{status, "", "first"}};
+    ASSERT_TRUE(eventually([&] { return result.has_value(); }));
+    EXPECT_EQ(std::tie(result->status, result->headers, result->body),
+              std::tuple(status, "", "first"));
+    EXPECT_EQ(heard.size(), 1u);
+  }
+}
+
+TEST_F(OutboundCallerTest, ASendingThatWasCarriedOutCountsBeforeOneThatWasRefused) {
+  may_have_been_sent = true;
+  formers = {{.result = Response{429}}, {.result = Response{200}}, {.result = Response{409}}};
+  EXPECT_EQ(place({"POST", url + "/busy"}).status, 200);
+}
+
+TEST_F(OutboundCallerTest, AResultThatComesAfterItsGuestHasLeftIsKeptForTheNextGateway) {
+  const Call call{60s, {"POST", url}};
+  const gateway::CallId id{spec.id, 1, checksum(encode(call))};
+  caller.place(spec, 1, call,
+               {.on_end = [](const Response&) {}, .is_current = [] { return false; }});
+  EXPECT_TRUE(caller.news_of(id).is_under_way);
+  ASSERT_TRUE(eventually([&] { return caller.news_of(id).result.has_value(); }));
+  EXPECT_EQ(caller.news_of(id).result.value().body, "approved");
 }
 
 TEST_F(OutboundCallerTest, AReplayIsTheOutcomeWhateverItsStatus) {
@@ -112,7 +177,8 @@ TEST_F(OutboundCallerTest, NothingIsSentAgainWhileTheGuestMayHaveAnotherGateway)
   caller.place(spec, 1, {60s, {"PUT", url + "/busy"}},
                {.on_end = [&](const Response& response) { status = response.status; },
                 .may_have_been_sent = true,
-                .is_current = [&] { return is_current; }});
+                .is_current = [&] { return is_current; },
+                .is_confirmed = [&] { return is_current; }});
   is_current = false;
   ASSERT_TRUE(eventually([&] { return !heard.empty(); }));
   run_for(500ms);

@@ -61,7 +61,8 @@ class RelayTest : public testing::Test {
     const auto find = [this, &node](GuestId) -> std::optional<Relay::Owner> {
       if (node.owner.empty()) return std::nullopt;
       node.address = node.owner + ":1";
-      return Relay::Owner{node.epoch, node.owner == node.id, node.address, format, node.version};
+      return Relay::Owner{node.epoch, node.owner == node.id, node.address,
+                          format,     node.version,          bandwidth_mib};
     };
     const auto submit = [&](GuestId guest, const ClientInput& input, Await await, Respond respond,
                             Arrival arrival) {
@@ -130,6 +131,7 @@ class RelayTest : public testing::Test {
   sim::World world;
   Format format = Format::kThird;
   uint64_t token = 11;
+  uint32_t bandwidth_mib = GuestSpec::kUsualBandwidthMib;
   Node a{world, "a"}, b{world, "b"}, c{world, "c"};
   std::deque<Heard> answers;
 };
@@ -365,6 +367,38 @@ TEST_F(RelayTest, AGuestsLargeMessagesRunOnlyASecondAheadOfItsAllowanceEitherWay
   }
   world.scheduler.run_for(100ms);
   for (const Heard& heard : answers) EXPECT_LT(heard.leaves_at.value_or(now()) - now(), 1s);
+}
+
+TEST_F(RelayTest, AHopCarriesAllThatItsGuestsBandwidthAllowsEitherWay) {
+  bandwidth_mib = 200;
+  warm_up();
+  const Bytes large(kMaxBody, 'x');
+  for (int sent = 0; sent < 150; ++sent) {
+    send(large);
+    world.scheduler.run_for(5ms);
+  }
+  ASSERT_TRUE(gets(b, 150));
+  for (Submitted& request : b.submitted) {
+    EXPECT_LT(std::chrono::abs(request.counts_at - request.came_at), 20ms);
+    reply(b, request, large);
+    world.scheduler.run_for(5ms);
+  }
+  for (const Heard& heard : answers) EXPECT_EQ(verdict_of(heard), Verdict::kReplied);
+}
+
+TEST_F(RelayTest, ALargeReplyCrossesOnceForAllTheRetriesThatJoinedItsRequest) {
+  warm_up();
+  for (int sent = 0; sent < 100; ++sent) send();
+  ASSERT_TRUE(gets(b, 100));
+  const SharedBytes large(Bytes(kMaxBody, 'x'));
+  for (const Submitted& request : b.submitted) {
+    request.respond({.verdict = Verdict::kReplied,
+                     .reply = {false, {200, {}, large.view()}},
+                     .leave_at = b.process.loop.now(),
+                     .owner = &large});
+  }
+  world.scheduler.run_for(50ms);
+  EXPECT_EQ(std::ranges::count(answers, large.view(), &Heard::body), 100);
 }
 
 TEST_F(RelayTest, ACorrectionOfTheClockHoldsNoGuestBackBehindAnothersRequests) {

@@ -132,6 +132,22 @@ TEST_F(ScheduleTest, ANewGatewayGoesOnFromTheLogAndIsTwoSlips) {
   EXPECT_EQ(successor.budget().paid_at(), schedule.budget().paid_at() + 2 * timing.slip_refill);
 }
 
+TEST_F(ScheduleTest, ANewGatewayOwesTheSlipsThatWereReportedAndNotLogged) {
+  const Entry logged = seal(at(1005ms));
+  slip();
+  const LadderState reported = schedule.state(at(1005ms));
+  const auto paid_at = [&](uint64_t slips, VirtualTime now) {
+    Schedule successor(timing, {});
+    successor.adopt(logged);
+    successor.adopt_report(slips, reported.paid_at - at(1005ms), now);
+    EXPECT_EQ(successor.state(now).slips, slips);
+    return successor.budget().paid_at();
+  };
+  EXPECT_EQ(paid_at(reported.slips, at(2s)), reported.paid_at);
+  EXPECT_EQ(paid_at(logged.ladder.slips, at(2s)), logged.ladder.paid_at);
+  EXPECT_EQ(paid_at(reported.slips, at(1h)), at(1h) + timing.slip_refill);
+}
+
 TEST_F(ScheduleTest, GivesNoTimeInACongestionHoweverManyEntriesAreSealed) {
   slip();
   schedule.on_tick({true, Congestion::kLongPause}, at(3s));
