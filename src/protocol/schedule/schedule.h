@@ -65,6 +65,8 @@ class Schedule {
 
   // Each entry of the log that a new gateway adopts, in order.
   void adopt(const Entry& entry);
+  // Then what the last gateway reported, at some time before `now`. See Takeover.
+  void adopt_report(uint64_t slips, Duration debt, VirtualTime now);
   // Then the epoch's first entry, and after it each other one, just before it is sealed. These
   // write into the entry where the guest stands, and whether it is frozen.
   void begin_epoch(Entry& first, bool is_excused = false);  // See Takeover.
@@ -94,6 +96,8 @@ class Schedule {
   void on_late_median(VirtualTime anchor, VirtualTime time);
   // In place of that, for the entry that recalls what was parked, whether or not it is late.
   void on_recalled(VirtualTime anchor, VirtualTime time);
+  // A seat was down, and three vote again.
+  void on_pause_ended() { outputs_.note_cause_gone(); }
   // One of kDeadlines. The guest takes it up on a tick, unless its own is fixed.
   void on_cluster_deadline(Duration deadline);
   // Call it on each tick that next_tick() asks for, with how the hosts stand on that tick.
