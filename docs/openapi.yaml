@@ -117,7 +117,7 @@ paths:
       tags: [controller]
       security: [operator: [], tenant: []]
       responses:
-        "204": {description: Done.}
+        "204": {description: "The guest can confirm nothing more, and is deleted."}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/guests/{guest}/upgrade:

@@ -7,12 +7,16 @@ Five more payments at the first gateway got 200, and were deleted when the cut h
 
 **Cause.** `stop` frees the name as soon as etcd has it. No host need have heard.
 
-**Mended.** The record of a stopped guest's name lists its seats, until two of them have been heard from well after the stop, or are forgotten. While two are silent, and some gateway too, a deployment or restore under that name is refused, and says what would settle it.
+**Tried first.** The stop went through at once, and the name was held while two seats and a gateway were silent. That left the guest confirming payments after its stop had succeeded, which were deleted with it.
+And the name was free in the first 0.75 s of a cut, or of a new controller, before any heartbeat was overdue.
 
-**What cannot be mended.** The stopped guest itself serves on until it hears, and what it confirms meanwhile is deleted with it. Only a lease could prevent that, and then no guest could serve without etcd, which is promised too.
-`test_a_guest_that_is_cut_off_with_its_gateway_*` in `test_open_control.py` shows it, and is expected to fail.
-A successor that is deployed within 0.75 s of the cut, before a heartbeat is overdue, is not refused.
+**Mended.** Only a lease could make a guest that hears nothing stop serving, and guests must serve without etcd. But a stop need not say that it has succeeded.
+It now [fences the guest](../docs/placement.md#stopping-a-guest) with an epoch that no gateway owns, and deletes it only when heartbeats show that the gateway, or two seats, have followed etcd that far. That is positive word, and not the absence of an alarm, so it has no window.
+Without that word the guest gets its gateway back, and the stop is refused. The held name's list of seats is no longer needed, and is gone.
 
-**Tests.** `AStoppedGuest.*` in `unit.controller`.
+The fence is an ordinary assignment, so nodes of earlier releases obey it, and no format changes.
 
-**Cost.** If two of a guest's hosts and a gateway are gone for good, its name can be used again only after `tercet forget`. Each stop costs etcd one more write. An older controller ignores the list.
+**Tests.** `AStop.*` in `unit.controller`, and `test_stops.py`.
+
+**Cost.** A stop takes one more commit, and up to 0.1 s more, or 0.7 s if its gateway is down. One that is refused takes 5 s, and the guest begins a new epoch, which counts as a change of gateway.
+If a gateway and two of a guest's hosts are gone for good, it can be stopped only after `tercet forget`. If the only controller dies during a stop, that guest serves nothing until there is another.

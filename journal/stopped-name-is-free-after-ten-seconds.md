@@ -6,6 +6,6 @@ Script: `stopped-name-is-free-after-ten-seconds`. Found by: a tester of [the fir
 
 **Cause.** The mend took a closed link for proof that the host's process had ended. But the controller itself closes a link that has been silent for 10 s.
 
-**Mended.** A closed link counts for nothing. Instead the name is free if every gateway is heard, since no guest serves without one.
+**Mended.** A closed link counts for nothing. [A stop now waits for positive word](stopped-guest-confirms-payments.md), and the name is taken until then.
 
-**Tests.** `AStoppedGuest.*` in `unit.controller`. **Cost.** Hosts that were killed now hold the name too, for as long as a gateway is also down and not forgotten.
+**Tests.** `AStop.*` in `unit.controller`. **Cost.** Hosts that were killed hold up the stop too, for as long as a gateway is also down and not forgotten.

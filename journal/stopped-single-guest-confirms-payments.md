@@ -6,6 +6,6 @@ Script: `stopped-single-guest-confirms-payments`. Found by: a tester of [the men
 
 **Cause.** The name was held only while two seats were silent, and such a guest serves on one.
 
-**Mended.** The name's record says so, and then one silent seat holds it.
+**Mended.** [A stop waits](stopped-guest-confirms-payments.md) until too few seats are left unheard to serve, which for such a guest is none.
 
-**Test.** `AStoppedGuest.WithASingleSeatKeepsItsNameWhileThatMayNotHaveHeard` in `unit.controller`. **Cost.** One more field in that record, which an older controller ignores.
+**Test.** `AStop.OfASingleSeatIsRefusedWhileThatMayNotHear` in `unit.controller`. **Cost.** None of its own.

@@ -4,7 +4,7 @@ import pathlib
 import shutil
 import subprocess
 
-from harness import ClusterTest, fresh_key, request, wait_until
+from harness import ClusterTest, wait_until
 from open_bugs import demand, open_bug
 
 TRANSFER = {"from": 0, "to": 1, "amount": 7}
@@ -48,16 +48,3 @@ class OpenBugs(ClusterTest):
             self.start_alone(node, commands[node])
         balance = cluster.insist("shop", "GET", "/balance/1").json["balance"]
         demand(balance == confirmed, f"the balance is {balance}, and {confirmed} was confirmed")
-
-    @open_bug
-    def test_a_guest_that_is_cut_off_with_its_gateway_confirms_nothing_once_it_is_stopped(self):
-        cluster = self.start(hosts=3, gateways=1)
-        url = cluster.deploy("shop")
-        cluster.await_whole()
-        for node in ("g1", "h1", "h2", "h3"):
-            cluster.run("inject", node, "--cut", "both", "--peer", "c1", "--cut-etcd")
-        cluster.run("inject", "c1", "--cut", "both", "--peer", "g1,h1,h2,h3")
-        wait_until("the cut is noticed", lambda: cluster.guest("shop")["state"] != "serving")
-        cluster.run("stop", "shop")
-        statuses = [request("POST", url + "/transfer", TRANSFER, fresh_key()).status for _ in range(5)]
-        demand(200 not in statuses, f"{statuses.count(200)} of 5 payments were confirmed after the stop")

@@ -192,10 +192,8 @@ struct QuotaRecord : Quota {};
 // See controller/core/held_names.h.
 struct HeldNameRecord {
   std::string tenant;
-  std::vector<HostId> unheard;  // Its last guest's seats, until too few may still run it.
-  bool one_is_enough = false;   // That guest had a single seat.
 
-  TERCET_FIELDS(tenant, unheard, one_is_enough)
+  TERCET_FIELDS(tenant)
 };
 
 // Both exist for each record above. Parsing refuses a format that this program

@@ -255,6 +255,16 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
   rewrite(guest, std::move(record));
 }
 
+void ClusterState::fence(GuestId id) {
+  Guest& guest = guests_.at(id);
+  guest.is_being_stopped = true;
+  Assignment assignment = guest.assignment();
+  ++assignment.epoch.value;
+  assignment.gateway_incarnation = 0;
+  assignment.forced = false;
+  advance(guest, guest.record, std::move(assignment));
+}
+
 void ClusterState::remove(GuestId id) {
   const Guest guest = std::move(guests_.extract(id).mapped());
   withdraw(guest);

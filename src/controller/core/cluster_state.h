@@ -46,6 +46,10 @@ class ClusterState {
   // Begins a lineage that supersedes its own, and any other with up to `earlier` forced recoveries:
   // those that were forced under another copy of etcd count too.
   void force_recovery(GuestId id, uint64_t earlier);
+  // Begins an epoch that no gateway process owns. The guest is given to none until the fence is
+  // lifted.
+  void fence(GuestId id);
+  void lift_fence(GuestId id) { guests_.at(id).is_being_stopped = false; }
   void remove(GuestId id);
   // For a host on which the guest is not placed.
   void write_tombstone(const HostId& host, const Tombstone& tombstone);

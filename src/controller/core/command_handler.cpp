@@ -18,7 +18,7 @@ void CommandHandler::deploy(Deployment deployment, Done<GuestStatus> done) {
   const Guest* namesake = parts_.state.find(deployment.spec.name);
   if (namesake && namesake->tenant() == deployment.spec.tenant && namesake->report &&
       namesake->report->lifecycle == Lifecycle::kFailedToStart) {
-    remove(*namesake);
+    parts_.stopper.remove(*namesake);
   }
   parts_.deployer.start(std::move(deployment), [this, done](const Outcome<GuestId>& guest) {
     guest ? parts_.waiters.add(*guest, {}, done, timings::kStartUpPatience)
@@ -33,15 +33,7 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
   if (!guest || (tenant && *tenant != guest->tenant())) {
     return done(no_such_guest(name));
   }
-  Action action{"stop", name, guest->tenant()};
-  remove(*guest);
-  note(std::move(action), std::move(done), by);
-}
-
-void CommandHandler::remove(const Guest& guest) {
-  parts_.shares.give_back(guest);
-  parts_.names.hold(guest);
-  parts_.state.remove(guest.id());
+  parts_.stopper.start(*guest, std::move(done), by);
 }
 
 void CommandHandler::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
@@ -49,6 +41,7 @@ void CommandHandler::move(const std::string& name, const GatewayId& gateway, Don
   const Guest* found = parts_.state.find(name);
   if (!found) return done(no_such_guest(name));
   const Guest& guest = *found;
+  if (guest.is_being_stopped) return done(is_being_stopped(name));
   if (!parts_.state.observe(parts_.health).takes_guests(gateway)) {
     return done(refuse(Kind::kNotFound, "no gateway {} is up: see `tercet status`", gateway));
   }

@@ -9,6 +9,7 @@
 #include "controller/core/kept_replicas.h"
 #include "controller/core/seat_reconciler.h"
 #include "controller/core/serving_waiters.h"
+#include "controller/core/stopper.h"
 
 namespace tercet::controller {
 
@@ -24,10 +25,9 @@ class CommandHandler {
     SeatReconciler& seats;
     GatewayReconciler& gateways;
     Deployer& deployer;
+    Stopper& stopper;
     KeptReplicas& kept;
     Quotas& quotas;
-    HeldNames& names;
-    SlipShares& shares;
     ServingWaiters& waiters;
     ActionLog& actions;
   };
@@ -53,8 +53,6 @@ class CommandHandler {
   void set_quota(const std::string& tenant, const Quota& changes, Done<> done, const Actor& by);
 
  private:
-  void remove(const Guest& guest);
-
   const cluster::Context& context_;
   const Parts parts_;
 };

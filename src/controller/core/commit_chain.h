@@ -52,6 +52,8 @@ class CommitChain {
   Duration silence() const { return context_.loop.now() - confirmed_at_; }
   // No other controller had been elected by then: the last commit that held was sent at that time.
   RealTime led_at() const { return led_at_; }
+  // Of the last commit that etcd has confirmed.
+  Store::Revision revision() const { return revision_; }
 
  private:
   struct Step {

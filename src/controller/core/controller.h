@@ -50,7 +50,8 @@ class Controller {
   void deploy(Deployment deployment, Done<GuestStatus> done);
   // Done once the new program has taken over, or the old one goes on.
   void upgrade(UpgradeOrder order, Done<GuestStatus> done);
-  // With a `tenant`, another's guest is not found.
+  // Done once the guest can confirm nothing more, and is deleted. It is refused if the guest may
+  // serve on, cut off. With a `tenant`, another's guest is not found.
   void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done,
             const Actor& by = {});
   // Done once it serves there.

@@ -1,7 +1,5 @@
 #include "controller/core/deployer.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 
 #include "common/base/hash.h"
@@ -126,18 +124,6 @@ Outcome<> Deployer::check(const Deployment& deployment) const {
 
 Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deployment) const {
   const GuestSpec& spec = deployment.spec;
-  if (const auto hosts = tenancy_.names.may_still_serve_on(spec.name); !hosts.empty()) {
-    // A tenant is told nothing of hosts.
-    const std::string remedy =
-        deployment.by.tenant.empty()
-            ? fmt::format(". If {} are switched off for good, `tercet forget` them",
-                          fmt::join(hosts, " and "))
-            : "";
-    return refuse(Kind::kConflict,
-                  "the last guest named {} may still serve, cut off from the controllers: wait "
-                  "until it has heard that it is stopped, or choose another name{}",
-                  spec.name, remedy);
-  }
   if (!deployment.by.tenant.empty()) {
     if (tenancy_.names.is_held_from(spec.name, spec.tenant)) {
       return refuse(Kind::kConflict, "another tenant has only just given up {}", spec.name);

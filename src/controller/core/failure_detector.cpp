@@ -213,6 +213,7 @@ void FailureDetector::hear(Member& member, const Heartbeat& heartbeat) {
   if (member.leaving != heartbeat.leaving) member.leaving_changed_at = now;
   member.leaving = heartbeat.leaving;
   member.hung_up = false;
+  member.followed = heartbeat.revision;
   if (heartbeat.revision >= member.owed) {
     member.owed = heartbeat.revision >= member.newest ? 0 : member.newest;
     member.owed_since = now;

@@ -21,6 +21,8 @@ std::string_view describe(Cause cause) {
       return "since a host knows of a later epoch";
     case Cause::kCutOff:
       return "since it cannot reach hosts that are up";
+    case Cause::kStopWithdrawn:
+      return "since it is not stopped after all";
   }
   return {};
 }
@@ -63,6 +65,14 @@ void GatewayReconciler::on_quiesced(const Guest& guest) {
   if (to) apply({guest.id(), *to, is_ordered ? Cause::kOrdered : Cause::kPlanned});
 }
 
+void GatewayReconciler::hand_back(const Guest& guest) {
+  place_orphans_at_ = context_.loop.now();
+  const GatewayId own = guest.assignment().gateway;
+  const auto record = state_.gateways().find(own);
+  if (record == state_.gateways().end() || !record->second.may_serve(guest.tenant())) return;
+  apply({guest.id(), own, Cause::kStopWithdrawn});
+}
+
 void GatewayReconciler::tick() {
   const Observation seen = state_.observe(health_);
   if (seen.now >= place_orphans_at_) {
@@ -92,6 +102,7 @@ void GatewayReconciler::finish_overdue_moves() {
 
 void GatewayReconciler::apply(const Handover& handover) {
   const Guest& guest = *state_.find(handover.guest);
+  if (guest.is_being_stopped) return;
   context_.log(fmt::format("{}: from {} to {}, {}", guest.name(), guest.assignment().gateway,
                            handover.to, describe(handover.cause)));
   if (handover.cause == Cause::kCutOff) rebalancer_.on_gateway_cut_off(guest.assignment().gateway);

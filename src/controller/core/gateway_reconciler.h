@@ -23,6 +23,8 @@ class GatewayReconciler {
   // Lets the guest's gateway finish what is in flight first.
   void move(const Guest& guest, const GatewayId& to, Handover::Cause cause);
   void on_quiesced(const Guest& guest);
+  // For a guest whose fence has been lifted. Its gateway may follow etcd although it is not heard.
+  void hand_back(const Guest& guest);
   void tick();
 
  private:

@@ -31,9 +31,9 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       gateways_(context, state_, health_, detector),
       modules_(context, mirror, chain_, state_, term),
       quotas_(context, mirror, chain_, state_),
-      names_(context, mirror, chain_, state_,
-             std::bind_front(&FailureDetector::status_of, &detector)),
+      names_(context, mirror, chain_),
       shares_(context, mirror, chain_, state_, quotas_),
+      stopper_(context, {detector, chain_, state_, gateways_, names_, shares_, actions_}),
       deadlines_(context, mirror, chain_, state_),
       kept_specs_(context, mirror, detector, state_, modules_),
       deployer_(context, detector, state_, modules_,
@@ -47,7 +47,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       waiters_(context.loop, state_, reporter_),
       upgrader_(context, chain_, state_, modules_, quotas_, reporter_, actions_),
       commands_(context, {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_,
-                          kept_, quotas_, names_, shares_, waiters_, actions_}) {
+                          stopper_, kept_, quotas_, waiters_, actions_}) {
   detector.begin_term(term, {.on_change = std::bind_front(&Leader::follow_node, this),
                              .on_reports = std::bind_front(&Leader::take_reports, this),
                              .on_quiesced = std::bind_front(&Leader::take_quiesced, this),
@@ -82,6 +82,7 @@ bool Leader::is_out_of_touch() const {
 
 void Leader::end() {
   deployer_.cancel_all({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
+  stopper_.fail_all({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
   upgrader_.fail_all({Refusal::Kind::kUnavailable,
                       "the leader changed meanwhile: see `tercet status` for the outcome"});
   rebuilder_.cancel({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
@@ -121,6 +122,7 @@ void Leader::tick() {
     kept_specs_.tick();
     kept_.tick();
     rebuilder_.tick();
+    stopper_.tick();
     gateways_.tick();
     seats_.tick();
     deployer_.tick();
@@ -133,6 +135,7 @@ void Leader::tick() {
     sweeper_.tick();
   } else if (chain_.stuck()) {
     deployer_.cancel_all(check_writable().error());
+    stopper_.withdraw_all(check_writable().error());
     rebuilder_.cancel(check_writable().error());
   }
   waiters_.poll();

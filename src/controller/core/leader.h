@@ -14,6 +14,7 @@
 #include "controller/core/rebuilder.h"
 #include "controller/core/seat_reconciler.h"
 #include "controller/core/standby_keeper.h"
+#include "controller/core/stopper.h"
 #include "controller/core/tombstone_sweeper.h"
 #include "controller/core/transfer_tally.h"
 #include "controller/core/upgrader.h"
@@ -85,6 +86,7 @@ class Leader {
   Quotas quotas_;
   HeldNames names_;
   SlipShares shares_;
+  Stopper stopper_;
   DeadlineKeeper deadlines_;
   KeptSpecs kept_specs_;
   Deployer deployer_;

@@ -200,6 +200,10 @@ template <class... Arguments>
   return refuse(Refusal::Kind::kNotFound, "there is no guest named {}: see `tercet status`", name);
 }
 
+inline tl::unexpected<Refusal> is_being_stopped(const std::string& name) {
+  return refuse(Refusal::Kind::kNotYet, "{} is being stopped: try again", name);
+}
+
 inline tl::unexpected<Refusal> room_is_spare() {
   return refuse(Refusal::Kind::kNoRoom,
                 "the room that is left is kept for replacements: add hosts");

@@ -40,7 +40,9 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
   }
 
   GuestReport report{.reason = fmt::format("waiting to hear from gateway {}", assignment.gateway)};
-  if (health_.is_orphan(guest)) {
+  if (guest.is_being_stopped) {
+    report.reason = "it is being stopped";
+  } else if (health_.is_orphan(guest)) {
     report.reason = fmt::format("gateway {} is down: start it, or another", assignment.gateway);
   } else if (guest.report) {
     report = *guest.report;

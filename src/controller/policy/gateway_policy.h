@@ -18,6 +18,7 @@ struct Handover {
     kGatewayRestarted,
     kDeposed,  // A host knows of a later epoch.
     kCutOff,   // Its gateway cannot reach hosts that are up.
+    kStopWithdrawn,
   };
 
   GuestId guest;

@@ -24,6 +24,7 @@ struct NodeStatus {
   RealTime leaving_changed_at;
   RealTime up_since;
   RealTime heard_at;
+  int64_t followed = 0;  // The revision of etcd that its last heartbeat gave.
   NodeLoad load;
 };
 

@@ -163,6 +163,11 @@ constexpr Duration kRecoveryGrace = 3s;
 // What free shares owe is written this often. A new leader has them pay at most this much again.
 constexpr Duration kSharesSavePeriod = 60s;
 
+// A stop waits this long to hear that its guest is fenced. A node that is up has said so by then.
+constexpr Duration kFenceLimit = 5s;
+// For the first part of that, only gateways' word counts. Each host has had a heartbeat by its end.
+constexpr Duration kFenceBySeats = 700ms;
+
 // A stopped guest's name is kept from other tenants for as long as its clients may retry a key.
 constexpr Duration kNameHold = 24h;
 constexpr Duration kNameSweepPeriod = 60s;

@@ -134,73 +134,102 @@ TEST_F(Tenancy, ANameThatWasGivenUpIsKeptFromOthersUnderAnyLeader) {
   EXPECT_EQ(count_keys(cluster::keys::kHeldNames), 0u);
 }
 
-class AStoppedGuest : public Tenancy {
+class AStop : public Tenancy {
  protected:
-  AStoppedGuest() {
+  AStop() {
     start_cluster(6);
     EXPECT_TRUE(deploy("shop", {{"h1"}, {"h2"}, {"h3"}}));
+    own = record("shop").assignment.gateway.value;
   }
 
-  void freeze(std::initializer_list<const char*> ids) {
-    for (const char* id : ids) hosts.at(id).process.loop.pause_for(1min);
-    gateways.at("g1").process.loop.pause_for(1min);
+  void freeze(std::initializer_list<std::string> ids) {
+    for (const std::string& id : ids) {
+      (id[0] == 'g' ? gateways.at(id).process : hosts.at(id).process).loop.pause_for(1min);
+    }
   }
+  std::string refusal_of_stop(const std::string& name = "shop") {
+    const Outcome<> stopped = stop(name);
+    return stopped ? "" : stopped.error().message;
+  }
+  void expect_it_to_serve_again() {
+    EXPECT_THAT(refusal_of({.name = "shop"}, false), HasSubstr("already exists"));
+    wait(1min);
+    recoveries_held = false;
+    EXPECT_TRUE(eventually([&] { return status("shop").state == GuestState::kServing; }));
+    EXPECT_EQ(refusal_of_stop(), "");
+    EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
+  }
+
+  std::string own;
 };
 
-TEST_F(AStoppedGuest, KeepsItsNameUnderAnyLeaderWhileTwoSeatsMayNotHaveHeard) {
-  freeze({"h1", "h2"});
-  ASSERT_TRUE(stop("shop"));
-  wait(2s);
-  EXPECT_THAT(refusal_of({.name = "shop"}, false), HasSubstr("h1 and h2"));
+TEST_F(AStop, IsRefusedFromTheFirstMomentInWhichAGatewayAndTwoSeatsMayNotHear) {
+  recoveries_held = true;
+  freeze({own, "h1", "h2"});
+  EXPECT_THAT(refusal_of_stop(), HasSubstr(own + ", nor from h1 or h2"));
   wait(20s);
-  EXPECT_THAT(refusal_of({.name = "shop"}, false), HasSubstr("h1 and h2"))
-      << "with their links closed";
+  EXPECT_THAT(refusal_of_stop(), HasSubstr("h1 or h2")) << "with their links closed";
   change_leader();
-  EXPECT_THAT(refusal_of({.name = "shop"}, false), HasSubstr("may still serve"));
-  wait(1min);
-  EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
+  EXPECT_THAT(refusal_of_stop(), HasSubstr("may still serve"));
+  expect_it_to_serve_again();
 }
 
-TEST_F(AStoppedGuest, GivesUpItsNameIfItsHostsFallSilentOnlyLater) {
-  ASSERT_TRUE(stop("shop"));
-  wait(20s);
-  freeze({"h1", "h2"});
-  change_leader();
-  wait(3s);
-  EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
-}
-
-TEST_F(AStoppedGuest, GivesUpItsNameIfOnlyOneSeatIsSilent) {
-  freeze({"h1"});
-  ASSERT_TRUE(stop("shop"));
-  wait(2s);
-  EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
+TEST_F(AStop, IsNotSatisfiedByAGatewayThatHasNotRecoveredTheGuest) {
+  recoveries_held = true;
+  freeze({own, "h1", "h2"});
+  ASSERT_TRUE(eventually([&] { return record("shop").assignment.gateway.value != own; }));
+  wait(1s);
+  EXPECT_THAT(refusal_of_stop(), HasSubstr(own + ", nor from h1 or h2"));
 }
 
 // A host that seems dead may only be cut off, together with the gateway.
-TEST_F(AStoppedGuest, KeepsItsNameIfOneSeatIsSilentAndOneIsDead) {
+TEST_F(AStop, IsRefusedIfOneSeatIsSilentAndOneIsDeadUntilThatIsForgotten) {
+  recoveries_held = true;
   kill("h2");
-  freeze({"h1"});
-  ASSERT_TRUE(stop("shop"));
-  wait(2s);
-  EXPECT_THAT(refusal_of({.name = "shop"}, false), HasSubstr("h1 and h2"));
-  wait(70s);
-  EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
+  freeze({own, "h1"});
+  EXPECT_THAT(refusal_of_stop(), HasSubstr("h1 or h2"));
+  ASSERT_TRUE(ask([&](auto done) { leader().forget("h2", done); }));
+  EXPECT_EQ(refusal_of_stop(), "");
 }
 
-TEST_F(AStoppedGuest, WithASingleSeatKeepsItsNameWhileThatMayNotHaveHeard) {
+TEST_F(AStop, OfASingleSeatIsRefusedWhileThatMayNotHear) {
   ASSERT_EQ(refusal_of({.name = "solo", .timing = {.rule = TimingRule::kNone}}, false), "");
-  freeze({record("solo").assignment.seats.at(0).host.value.c_str()});
-  ASSERT_TRUE(stop("solo"));
-  wait(2s);
-  EXPECT_THAT(refusal_of({.name = "solo"}, false), HasSubstr("may still serve"));
+  const Assignment solo = record("solo").assignment;
+  freeze({solo.gateway.value, solo.seats.at(0).host.value});
+  EXPECT_THAT(refusal_of_stop("solo"), HasSubstr("may still serve"));
 }
 
-TEST_F(AStoppedGuest, GivesUpItsNameIfEveryGatewayIsHeard) {
-  for (const char* host : {"h1", "h2"}) kill(host);
-  ASSERT_TRUE(stop("shop"));
+TEST_F(AStop, NeedsNoGatewayIfTwoSeatsHear) {
+  recoveries_held = true;
+  freeze({own, "h1"});
+  EXPECT_EQ(refusal_of_stop(), "");
   wait(2s);
   EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
+}
+
+TEST_F(AStop, NeedsNoSeatIfTheGuestsGatewayHears) {
+  for (const char* node : {"h1", "h2", "h3", own == "g1" ? "g2" : "g1"}) kill(node);
+  const GuestId shop = record("shop").spec.id;
+  EXPECT_EQ(refusal_of_stop(), "");
+  EXPECT_FALSE(gateways.at(own).guests.contains(shop));
+  EXPECT_EQ(refusal_of({.name = "shop"}, false), "");
+}
+
+TEST_F(AStop, ThatItsLeaderDoesNotOutliveLeavesTheGuestAsItWas) {
+  recoveries_held = true;
+  freeze({own, "h1", "h2"});
+  leader().stop("shop", std::nullopt, [](const Outcome<>& stopped) { EXPECT_FALSE(stopped); });
+  wait(1s);
+  change_leader();
+  expect_it_to_serve_again();
+}
+
+TEST_F(AStop, ThatEtcdHoldsUpLeavesTheGuestAsItWas) {
+  world.etcd.available = false;
+  EXPECT_NE(refusal_of_stop(), "");
+  world.etcd.available = true;
+  wait(5s);
+  expect_it_to_serve_again();
 }
 
 TEST_F(Tenancy, NoTenantCanHoardNamesOrPushAnothersOut) {
