@@ -11,8 +11,7 @@ And while a guest that was newer than the copy was kept, another tenant could de
 A host with nothing on its disk needs no such word. One that is not vouched for in 10 s exits as before.
 The leader holds the name and the host name of each kept guest for its tenant, by [the settings that it believes](a-name-taken-in-a-rebuild.md).
 
-**What no mend can reach.** While every host that knows better is switched off, a copy of etcd and a guest's former seats are in just the state that they were in when the copy was made. Nothing can tell the two apart.
-`test_former_seats_serve_no_old_ledger_*` in `test_open_control.py` shows it, and is expected to fail.
+If those hosts are switched off, [the controllers' own memory](former-seats-served-an-old-ledger.md) shows it.
 
 **Tests.** `test_hosts_that_joined_since_the_copy_*` and `test_no_other_tenant_takes_the_name_*` in `test_old_etcd.py`.
 

@@ -106,7 +106,7 @@ void Fleet::start(Machine& machine) {
   world_.fabric.power_on(machine.name);
   if (machine.role == Role::kController) {
     return install<ControllerNode>(*this, machine, world_, narration_)
-        .open(record_of<cluster::ControllerRecord>(machine));
+        .open(machine.disk, record_of<cluster::ControllerRecord>(machine));
   }
   Source& source = swear_in(machine);
   machine.role == Role::kHost ? start_host(machine, source) : start_gateway(machine, source);

@@ -75,9 +75,10 @@ void GatewayNode::open(cluster::GatewayRecord self, gateway::GatewayOptions opti
           std::bind_front(&Gateway::set_cluster_deadline, gateway_.get())});
 }
 
-void ControllerNode::open(cluster::ControllerRecord self) {
+void ControllerNode::open(Disk& disk, cluster::ControllerRecord self) {
   context_.seal_key = "the controllers' secret";
-  controller_ = controller::Controller::open(context_, std::move(self)).value();
+  const std::shared_ptr<Disk> lent(&disk, [](Disk*) {});
+  controller_ = controller::Controller::open(context_, std::move(self), lent).value();
 }
 
 }  // namespace tercet::sim

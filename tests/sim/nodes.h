@@ -78,7 +78,7 @@ class ControllerNode final : public Node {
  public:
   using Node::Node;
 
-  void open(cluster::ControllerRecord self);
+  void open(Disk& disk, cluster::ControllerRecord self);
   bool ready() const override { return controller_->leader().has_value(); }
   controller::Controller& controller() { return *controller_; }
 

@@ -59,7 +59,8 @@ struct ControllerRecord : NodeRecord {
   TERCET_FIELDS(id, machine, pid, admin, incarnation, started, formats, address)
 };
 
-// Written by a host while it keeps replicas that it does not serve.
+// Written by a host while it keeps replicas that it does not serve, and by a controller while it
+// remembers later lineages than etcd has.
 struct KeptRecord {
   static constexpr size_t kMaxReplicas = 512;  // Inside the store's limit on one transaction.
 

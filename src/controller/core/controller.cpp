@@ -9,22 +9,26 @@ namespace tercet::controller {
 using namespace cluster;
 
 Result<std::unique_ptr<Controller>> Controller::open(Context context, ControllerRecord self,
+                                                     std::shared_ptr<Disk> disk,
                                                      const Advertise& advertise) {
-  std::unique_ptr<Controller> controller(new Controller(std::move(context), std::move(self)));
+  std::unique_ptr<Controller> controller(
+      new Controller(std::move(context), std::move(self), std::move(disk)));
   TERCET_TRY(controller->join(advertise));
   return controller;
 }
 
-Controller::Controller(Context context, ControllerRecord self)
+Controller::Controller(Context context, ControllerRecord self, std::shared_ptr<Disk> disk)
     : context_(telling_hosts(std::move(context))),
       self_(std::move(self)),
       proxy_(context_),
       detector_(context_, proxy_),
       mirror_(context_, keys::kState, std::bind_front(&Controller::follow, this)),
+      memory_(context_, mirror_, self_.id, std::move(disk)),
       election_(context_, mirror_, self_,
                 [this](PulseRecord pulse, Store::Revision term) {
                   context_.log("elected leader");
-                  leader_ = std::make_unique<Leader>(context_, mirror_, detector_, pulse, term);
+                  leader_ =
+                      std::make_unique<Leader>(context_, mirror_, detector_, memory_, pulse, term);
                   pulse_seen_at_ = context_.loop.now();
                 }),
       timer_(context_.loop.make_timer([this] { tick(); })) {}
@@ -56,6 +60,7 @@ void Controller::follow(const std::vector<Store::Item>& changes) {
   for (const Store::Item& item : changes) {
     if (item.key == keys::kPulse) pulse_seen_at_ = context_.loop.now();
     if (item.key == keys::kFormat) follow_format(item);
+    if (item.key.starts_with(keys::kGuests)) memory_.note(item.key);
     if (item.key == keys::kLeader && leader_ && item.modified > leader_->term()) step_down();
     if (item.key.starts_with(keys::kTenants)) {
       note_tokens(item.key.substr(keys::kTenants.size()),
@@ -80,6 +85,7 @@ void Controller::tick() {
   timer_->set(now + timings::kTick);
   if (!is_fit_) return;
   detector_.tick();
+  memory_.tick();
   if (!leader_) return election_.consider(uplink_->hears_leader());
   leader_->tick();
   if (is_replaced()) return step_down();

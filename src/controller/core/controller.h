@@ -1,5 +1,6 @@
 // A controller: who runs where, in which epoch. Several run, one leads, and all that it must
-// remember is in etcd. It is never on a request's path: guests serve on while it is away.
+// remember is in etcd, but for what shows that etcd is old. It is never on a request's path: guests
+// serve on while it is away.
 #pragma once
 
 #include <functional>
@@ -12,6 +13,7 @@
 #include "cluster/membership/uplink.h"
 #include "controller/core/election.h"
 #include "controller/core/failure_detector.h"
+#include "controller/core/lineage_memory.h"
 #include "controller/core/requests.h"
 
 namespace tercet::controller {
@@ -23,9 +25,11 @@ class Controller {
   // Turns the address that was bound into the one at which other nodes reach it.
   using Advertise = std::function<Address(const Address& bound)>;
 
-  // Listens at `self.address`, where port 0 picks a free port, and stands for election.
+  // Listens at `self.address`, where port 0 picks a free port, and stands for election. Without a
+  // `disk` it remembers nothing: see LineageMemory.
   static Result<std::unique_ptr<Controller>> open(cluster::Context context,
                                                   cluster::ControllerRecord self,
+                                                  std::shared_ptr<Disk> disk = nullptr,
                                                   const Advertise& advertise = std::identity());
   ~Controller();
 
@@ -87,7 +91,7 @@ class Controller {
   bool take_deployment(const std::string& tenant);
 
  private:
-  Controller(cluster::Context context, cluster::ControllerRecord self);
+  Controller(cluster::Context context, cluster::ControllerRecord self, std::shared_ptr<Disk> disk);
 
   cluster::Context telling_hosts(cluster::Context context);
   Result<> join(const Advertise& advertise);
@@ -107,6 +111,7 @@ class Controller {
   cluster::StoreProxy proxy_;
   FailureDetector detector_;
   cluster::Mirror mirror_;
+  LineageMemory memory_;
   bool is_fit_ = true;
   RealTime pulse_seen_at_;
   std::map<std::string, std::string> tenants_;           // By the hash of their token.

@@ -24,20 +24,33 @@ bool is_ahead(const KeptReplica& replica, const Guest& guest) {
 
 }  // namespace
 
-KeptReplicas::KeptReplicas(const Context& context, const Mirror& mirror, ClusterState& state)
+KeptReplicas::KeptReplicas(const Context& context, const Mirror& mirror, ClusterState& state,
+                           const LineageMemory& memory)
     : context_(context), mirror_(mirror), state_(state) {
   read_reports();
   // So that each is looked at once, even if no host keeps it any more.
   for (const auto& [id, guest] : state.guests()) {
     if (guest.record.suspended) kept_.try_emplace(id);
   }
+  // Not by way of etcd, which would leave a moment in which the former seats serve.
+  for (const auto& [id, lineage] : memory.lineages()) {
+    const Guest* guest = state.find(id);
+    if (!guest || guest->record.lineage.continues(lineage)) continue;
+    remembered_[id][{memory.controller()}] = {.guest = id, .lineage = lineage};
+  }
 }
 
 void KeptReplicas::tick() {
   read_reports();
+  read_memories();
+  for (const auto& [id, remembered] : remembered_) kept_.try_emplace(id);
   for (const auto& [id, kept] : kept_) {
     if (const Guest* guest = state_.find(id)) review(*guest, kept);
   }
+  std::erase_if(remembered_, [&](const auto& item) {
+    const Guest* guest = state_.find(item.first);
+    return !guest || !guest->record.suspended;
+  });
   std::erase_if(kept_, [](const auto& item) { return item.second.empty(); });
 }
 
@@ -59,11 +72,35 @@ void KeptReplicas::read_reports() {
   }
 }
 
+// What was once remembered stays true, so nothing is taken back.
+void KeptReplicas::read_memories() {
+  for (const Store::Item& item : mirror_.under(keys::kRemembered)) {
+    if (std::exchange(memories_read_[item.key], item.modified) == item.modified) continue;
+    const HostId controller{item.key.substr(keys::kRemembered.size())};
+    const KeptRecord record = context_.read<KeptRecord>(item).value_or(KeptRecord{});
+    for (const KeptReplica& entry : record.replicas) {
+      remembered_[entry.guest][controller] = entry;
+    }
+  }
+}
+
+std::vector<std::string> KeptReplicas::who_is_ahead(const Guest& guest,
+                                                    const std::map<GuestId, ByHost>& witnesses) {
+  std::vector<std::string> ids;
+  if (const auto found = witnesses.find(guest.id()); found != witnesses.end()) {
+    for (const auto& [node, replica] : found->second) {
+      if (is_ahead(replica, guest)) ids.push_back(node.value);
+    }
+  }
+  return ids;
+}
+
 void KeptReplicas::review(const Guest& guest, const ByHost& kept) {
   const auto has_started = [](const auto& item) { return !item.second.lineage.is_fresh(); };
   Assignment assignment = guest.assignment();
   bool needs_epoch = false;
-  if (assignment.fresh && std::ranges::any_of(kept, has_started)) {
+  if (assignment.fresh &&
+      (std::ranges::any_of(kept, has_started) || !who_is_ahead(guest, remembered_).empty())) {
     TERCET_PROBE("controller: a fresh guest had started");
     assignment.fresh = false;
     needs_epoch = true;
@@ -82,7 +119,7 @@ void KeptReplicas::review(const Guest& guest, const ByHost& kept) {
   }
 
   const bool ahead =
-      std::ranges::any_of(kept, [&](const auto& item) { return is_ahead(item.second, guest); });
+      !who_is_ahead(guest, kept_).empty() || !who_is_ahead(guest, remembered_).empty();
   if (ahead == guest.record.suspended) return;
   state_.set_suspended(guest.id(), ahead);
   if (!ahead) return;
@@ -97,26 +134,27 @@ std::vector<KeptReplica> KeptReplicas::on(const HostId& host) const {
 }
 
 std::string KeptReplicas::explain_suspension(const Guest& guest) const {
-  std::vector<std::string> hosts;
-  if (const auto kept = kept_.find(guest.id()); kept != kept_.end()) {
-    for (const auto& [host, replica] : kept->second) {
-      if (is_ahead(replica, guest)) hosts.push_back(host.value);
-    }
-  }
+  const std::vector<std::string> hosts = who_is_ahead(guest, kept_);
+  const std::string witness =
+      hosts.empty()
+          ? fmt::format("the memory of {}", fmt::join(who_is_ahead(guest, remembered_), ", "))
+          : fmt::format("its replicas on {}", fmt::join(hosts, ", "));
   std::vector<std::string> seats;
   for (const Member& seat : guest.assignment().seats) seats.push_back(seat.host.value);
   return fmt::format(
-      "etcd is older than its replicas on {}: its seats moved under another copy of etcd. Put "
+      "etcd is older than {}: its seats moved under another copy of etcd. Put "
       "back etcd's data as it was when this guest last served. If that is lost, or other guests "
       "need the present copy, start whichever of {} are down and run `tercet recover {} --force`. "
       "That goes on from those former seats, which may lack acknowledged inputs",
-      fmt::join(hosts, ", "), fmt::join(seats, ", "), guest.name());
+      witness, fmt::join(seats, ", "), guest.name());
 }
 
 uint64_t KeptReplicas::most_forced_recoveries(GuestId guest) const {
   uint64_t most = 0;
-  if (const auto kept = kept_.find(guest); kept != kept_.end()) {
-    for (const auto& [host, replica] : kept->second) {
+  for (const auto* witnesses : {&kept_, &remembered_}) {
+    const auto found = witnesses->find(guest);
+    if (found == witnesses->end()) continue;
+    for (const auto& [node, replica] : found->second) {
       most = std::max(most, replica.lineage.forced_recoveries);
     }
   }

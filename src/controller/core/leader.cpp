@@ -10,7 +10,7 @@ namespace tercet::controller {
 using namespace cluster;
 
 Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& detector,
-               PulseRecord pulse, Store::Revision term)
+               const LineageMemory& memory, PulseRecord pulse, Store::Revision term)
     : context_(context),
       mirror_(mirror),
       detector_(detector),
@@ -39,7 +39,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       deployer_(context, detector, state_, modules_,
                 {quotas_, names_, shares_, deadlines_, kept_specs_, formats_}, health_,
                 defragmenter_, standbys_, actions_),
-      kept_(context, mirror, state_),
+      kept_(context, mirror, state_, memory),
       rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_}),
       sweeper_(context, state_),
       formats_(context, mirror, state_, rebuilder_),

@@ -25,7 +25,7 @@ class Leader {
  public:
   // The election wrote `pulse` at revision `term`.
   Leader(const cluster::Context& context, const cluster::Mirror& mirror, FailureDetector& detector,
-         cluster::PulseRecord pulse, Store::Revision term);
+         const LineageMemory& memory, cluster::PulseRecord pulse, Store::Revision term);
   ~Leader();
 
   Store::Revision term() const { return term_; }

@@ -11,6 +11,7 @@
 #include "controller/main/management_api.h"
 #include "controller/main/views.h"
 #include "node/core/node.h"
+#include "platform/net/folder_disk.h"
 
 namespace tercet::controller {
 namespace {
@@ -54,8 +55,14 @@ class ControllerRole final : public node::NodeRole {
       TERCET_TRY(key);
       context.seal_key = *key;
     }
+    std::shared_ptr<Disk> disk;
+    if (!options_.data_dir.empty()) {
+      auto opened = net::open_disk(options_.data_dir);
+      TERCET_TRY(opened);
+      disk = std::move(*opened);
+    }
     auto controller = Controller::open(
-        context, self, [this](const Address& bound) { return node_.advertised(bound); });
+        context, self, disk, [this](const Address& bound) { return node_.advertised(bound); });
     TERCET_TRY(controller);
     controller_ = std::move(*controller);
     api_.emplace(node_, *controller_,

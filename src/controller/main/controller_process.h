@@ -11,6 +11,7 @@
 namespace tercet::controller {
 
 struct ControllerProcessOptions : node::NodeOptions {
+  std::string data_dir;  // For LineageMemory.
   // These let tenants have their guests call partners, and take host names. Both are empty by
   // default: a call to a host's port would time that host, and a name could be another's. List the
   // partners and the domains that tenants need. There is no gain to measure. See

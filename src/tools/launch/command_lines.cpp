@@ -88,6 +88,7 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
   line.add_if(true, "allow-inject");
 
   if (place.role == "controller") {
+    line.add("data-dir", (folder / "controllers" / place.id()).string());
     for (const std::string& origin : settings.tenant_calls) line.add("tenant-call", origin);
     for (const std::string& domain : settings.tenant_domains) line.add("tenant-domain", domain);
     line.add_milliseconds("tick", settings.pacing.tick_ms);

@@ -2,7 +2,7 @@
 //
 //   cluster.json   for commands        credentials/   see node/core/credentials.h
 //   layout.json    see layout.h        logs/ID.log    each process's output
-//   run/ID.json    see process.h       hosts/, etcd/, records/   their data
+//   run/ID.json    see process.h       controllers/, hosts/, etcd/, records/   their data
 #pragma once
 
 #include <filesystem>

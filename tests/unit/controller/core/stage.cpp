@@ -80,7 +80,8 @@ void Stage::start_gateway(const std::string& id) {
 
 void Stage::start_controller(const std::string& id) {
   Chief& chief = controllers.try_emplace(id, world, id).first->second;
-  chief.controller = Controller::open(chief.context(), {{.id = id}, id + ":0"}).value();
+  const auto disk = disks.try_emplace(id, std::make_shared<sim::FakeDisk>()).first->second;
+  chief.controller = Controller::open(chief.context(), {{.id = id}, id + ":0"}, disk).value();
 }
 
 void Stage::kill(const std::string& id) {

@@ -11,6 +11,7 @@
 #include "cluster/membership/gateway_agent.h"
 #include "cluster/membership/host_agent.h"
 #include "controller/core/controller.h"
+#include "sim/fakes/disk.h"
 #include "sim/fakes/world.h"
 #include "tools/lab/plan/referee.h"
 
@@ -115,6 +116,7 @@ class Stage : public testing::Test {
   std::map<std::string, Host> hosts;
   std::map<std::string, Gateway> gateways;
   std::map<std::string, Chief> controllers;
+  std::map<std::string, std::shared_ptr<sim::FakeDisk>> disks;  // The controllers'.
   std::map<GuestId, Ailment> ailments;
   std::map<GuestId, Duration> slip_debts;  // At first, what it was born with and its start.
   std::map<GuestId, Duration> straggler_debts;

@@ -1,16 +1,16 @@
-"""Open bugs of nodes that have not heard what the rest of the cluster has decided."""
+"""etcd is restored from an old copy while every host that knows better is switched off."""
 
+import contextlib
 import pathlib
 import shutil
 import subprocess
 
-from harness import ClusterTest, wait_until
-from open_bugs import demand, open_bug
+from harness import ClusterTest, request, wait_until
 
 TRANSFER = {"from": 0, "to": 1, "amount": 7}
 
 
-class OpenBugs(ClusterTest):
+class FormerSeats(ClusterTest):
     def command_of(self, node):
         return pathlib.Path(f"/proc/{self.cluster.pid(node)}/cmdline").read_text().split("\0")[:-1]
 
@@ -19,12 +19,12 @@ class OpenBugs(ClusterTest):
         with (self.cluster.folder / "logs" / f"{node}.log").open("a") as log:
             process = self.enterContext(subprocess.Popen(command, stdout=log, stderr=log))
         self.addCleanup(process.kill)
+        return process
 
-    @open_bug
-    def test_former_seats_serve_no_old_ledger_under_an_old_etcd_while_the_seats_are_off(self):
+    def test_they_serve_no_old_ledger_under_an_old_etcd_while_the_seats_are_off(self):
         cluster = self.start(hosts=6, gateways=1)
         data, copy = cluster.folder / "etcd", cluster.folder / "old"
-        cluster.deploy("shop", "payments", "--on", "h1,h2,h3")
+        url = cluster.deploy("shop", "payments", "--on", "h1,h2,h3")
         cluster.insist("shop", "POST", "/transfer", TRANSFER)
         cluster.kill("e1")
         shutil.copytree(data, copy)
@@ -42,9 +42,21 @@ class OpenBugs(ClusterTest):
         self.assertEqual(set(cluster.seats("shop")), witnesses)
 
         cluster.down()
-        shutil.rmtree(data)
+        data.rename(cluster.folder / "newest")
         copy.rename(data)
-        for node in sorted(commands.keys() - witnesses):
-            self.start_alone(node, commands[node])
-        balance = cluster.insist("shop", "GET", "/balance/1").json["balance"]
-        demand(balance == confirmed, f"the balance is {balance}, and {confirmed} was confirmed")
+        started = [self.start_alone(node, commands[node]) for node in sorted(commands.keys() - witnesses)]
+
+        def is_refused_with_a_reason():
+            with contextlib.suppress(OSError):
+                self.assertNotEqual(request("GET", url + "/balance/1").status, 200)
+            return "etcd is older" in cluster.run("status", "--json", check=False).stdout
+        wait_until("it says why it does not serve", is_refused_with_a_reason)
+        self.assertProblem(request("GET", url + "/balance/1"), 503)
+
+        for process in started:
+            process.kill()
+            process.wait()
+        shutil.rmtree(data)
+        (cluster.folder / "newest").rename(data)
+        cluster.up()
+        self.assertEqual(cluster.insist("shop", "GET", "/balance/1").json["balance"], confirmed)

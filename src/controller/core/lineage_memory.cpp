@@ -1,0 +1,154 @@
+#include "controller/core/lineage_memory.h"
+
+#include "cluster/membership/keys.h"
+#include "common/base/codec.h"
+#include "common/base/hash.h"
+#include "common/runtime/offload.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace cluster;
+using Entries = std::vector<KeptReplica>;  // With only `guest` and `lineage`.
+
+constexpr const char* kFile = "lineages";
+constexpr const char* kNextFile = "lineages-next";
+constexpr size_t kMaxFileSize = 64 << 20;
+// Parsing is done on the thread that must notice failures.
+constexpr size_t kReadsPerTick = 128;
+// Guests that were stopped, or are newer than this etcd. Another copy may list them.
+constexpr size_t kMostUnlisted = 1024;
+// Inside the store's limit on one transaction.
+constexpr size_t kMostPublished = 2048;
+
+struct Stored {
+  Bytes entries;
+  uint64_t checksum = 0;
+
+  TERCET_FIELDS(entries, checksum)
+};
+
+Result<Entries> read_entries(Disk& disk) {
+  const auto file = disk.open(kFile);
+  TERCET_TRY(file);
+  const Result<uint64_t> size = (*file)->size();
+  TERCET_TRY(size);
+  if (*size == 0) return Entries();
+  Bytes bytes(std::min<uint64_t>(*size, kMaxFileSize), '\0');
+  TERCET_TRY((*file)->read(0, bytes));
+  const auto stored = decode<Stored>(ByteView(bytes));
+  const auto entries = stored && checksum(stored->entries) == stored->checksum
+                           ? decode<Entries>(ByteView(stored->entries))
+                           : std::nullopt;
+  if (!entries) return fail("it is damaged");
+  return *entries;
+}
+
+Result<> write_entries(Disk& disk, const Bytes& entries) {
+  const auto file = disk.open(kNextFile);
+  TERCET_TRY(file);
+  TERCET_TRY((*file)->truncate(0));
+  TERCET_TRY((*file)->write(0, encode(Stored{entries, checksum(entries)})));
+  TERCET_TRY((*file)->sync());
+  TERCET_TRY(disk.rename(kNextFile, kFile));
+  return disk.sync_names();
+}
+
+}  // namespace
+
+LineageMemory::LineageMemory(const Context& context, const Mirror& mirror, std::string id,
+                             std::shared_ptr<Disk> disk)
+    : context_(context), mirror_(mirror), id_(std::move(id)), disk_(std::move(disk)) {
+  if (disk_) load();
+}
+
+void LineageMemory::load() {
+  const Result<Entries> entries = read_entries(*disk_);
+  if (!entries) {
+    return context_.log(fmt::format("cannot read the file {}, and so goes by etcd alone: {}", kFile,
+                                    entries.error().message));
+  }
+  for (const KeptReplica& entry : *entries) lineages_[entry.guest] = entry.lineage;
+}
+
+void LineageMemory::tick() {
+  if (!disk_ || mirror_.revision() == 0) return unread_.clear();
+  for (size_t reads = 0; reads < kReadsPerTick && !unread_.empty(); ++reads) {
+    read(unread_.extract(unread_.begin()).value());
+  }
+  const RealTime now = context_.loop.now();
+  if (!is_saved_ && now >= save_at_) save();
+  if (!is_published_ && now >= publish_at_) publish();
+}
+
+void LineageMemory::read(const std::string& key) {
+  const auto before = listed_.extract(key);
+  const auto record = context_.read<GuestRecord>(mirror_.get(key));
+  const bool was_ahead = before && ahead_.erase(before.mapped()) > 0;
+  is_published_ &= !was_ahead;
+  if (!record) return;
+  const Store::Item spec = mirror_.get(keys::kSpecs + key.substr(keys::kGuests.size()));
+  const std::optional<GuestSpec> named = spec_named(record->spec_checksum, spec.value);
+  if (!named) return;
+  const GuestId guest = listed_[key] = named->id;
+  Lineage& lineage = lineages_[guest];
+  if (!record->lineage.continues(lineage)) {
+    ahead_.insert(guest);
+    is_published_ = false;
+  } else if (lineage != record->lineage) {
+    lineage = record->lineage;
+    is_saved_ = false;
+  }
+}
+
+// Ids rise, so the first are the oldest.
+void LineageMemory::forget_the_oldest_unlisted() {
+  if (!unread_.empty() || lineages_.size() <= listed_.size() + kMostUnlisted) return;
+  std::set<GuestId> listed;
+  for (const auto& [key, guest] : listed_) listed.insert(guest);
+  size_t excess = lineages_.size() - listed_.size() - kMostUnlisted;
+  for (auto at = lineages_.begin(); at != lineages_.end() && excess > 0;) {
+    const bool stays = listed.contains(at->first);
+    at = stays ? std::next(at) : lineages_.erase(at);
+    excess -= stays ? 0 : 1;
+  }
+}
+
+void LineageMemory::save() {
+  forget_the_oldest_unlisted();
+  Entries entries;
+  for (const auto& [guest, lineage] : lineages_) {
+    entries.push_back({.guest = guest, .lineage = lineage});
+  }
+  is_saved_ = true;
+  save_at_ = RealTime::max();
+  offload(
+      context_.loop, Lane::kBulk,
+      [disk = disk_, bytes = encode(entries)] { return write_entries(*disk, bytes); },
+      lifetime_.guard([this](const Result<>& written) {
+        save_at_ = context_.loop.now() + (written ? 0s : timings::kMemoryRetry);
+        is_saved_ &= written.has_value();
+        if (std::exchange(has_failed_to_save_, !written) || written) return;
+        context_.log(fmt::format("cannot write the file {}: {}", kFile, written.error().message));
+      }));
+}
+
+// For the leader, which may have been away, or have a new disk.
+void LineageMemory::publish() {
+  is_published_ = true;
+  KeptRecord record;
+  for (const GuestId guest : ahead_) {
+    if (record.replicas.size() == kMostPublished) break;
+    record.replicas.push_back({.guest = guest, .lineage = lineages_.at(guest)});
+  }
+  const Store::Item item = mirror_.get(keys::kRemembered + id_);
+  const auto value = ahead_.empty() ? std::nullopt : std::optional(print_record(record));
+  if (item.value == value) return;
+  // Once more, until the mirror shows it.
+  is_published_ = false;
+  publish_at_ = context_.loop.now() + timings::kPulsePeriod;
+  context_.store.commit({{{item.key, item.modified}}, {{item.key, value}}}, [](const auto&) {});
+}
+
+}  // namespace tercet::controller

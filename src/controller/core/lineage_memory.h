@@ -1,0 +1,61 @@
+// What a controller remembers on its own disk: the latest lineage that etcd has shown it of each
+// guest. See common/model/replica_config.h.
+//
+// Two seats that were replaced while they were down hold a whole, stale ledger. Under an old copy
+// of etcd they are the seats again, and only the later seats could say otherwise. If those are
+// switched off, the copy and the former seats are just as they were when the copy was made. So
+// somebody else must remember.
+//
+// The leader suspends a guest of which any controller remembers more than etcd does: see
+// KeptReplicas. Nothing waits for the disk, and a controller works on without it.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/membership/mirror.h"
+#include "common/runtime/disk.h"
+#include "common/runtime/lifetime.h"
+
+namespace tercet::controller {
+
+class LineageMemory {
+ public:
+  // Blocks, to read `disk`. That may be null.
+  LineageMemory(const cluster::Context& context, const cluster::Mirror& mirror, std::string id,
+                std::shared_ptr<Disk> disk);
+
+  // The record under this key of keys::kGuests has changed.
+  void note(const std::string& key) { unread_.insert(key); }
+  void tick();
+
+  const std::string& controller() const { return id_; }
+  const std::map<GuestId, Lineage>& lineages() const { return lineages_; }
+
+ private:
+  void load();
+  void read(const std::string& key);
+  void forget_the_oldest_unlisted();
+  void save();
+  void publish();
+
+  const cluster::Context& context_;
+  const cluster::Mirror& mirror_;
+  const std::string id_;
+  const std::shared_ptr<Disk> disk_;
+  std::map<GuestId, Lineage> lineages_;
+  std::set<std::string> unread_;
+  std::map<std::string, GuestId> listed_;  // By key.
+  std::set<GuestId> ahead_;                // Those that etcd lists with an older lineage.
+  bool is_saved_ = true;
+  bool is_published_ = false;
+  bool has_failed_to_save_ = false;
+  RealTime save_at_;
+  RealTime publish_at_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::controller
