@@ -183,7 +183,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): calls' results now get through, but new requests still do not.
 - [A restore charged a timer's work twice](restore-charges-a-timer-twice.md): a rehearsal now finds what a timer's bytes are for. It still can if the timer's next call does not carry them.
 - [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it. It still can if an honest seat fails too.
-- [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md). It still serves on until it hears of the stop.
 - [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk. It can still hold up a replacement with false pages.
 - [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word. As a learner it still costs one long pause.
 - [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
@@ -230,6 +229,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A forged backup took far more memory than it counted for](forged-backup-outgrows-its-room.md): the core is weighed against the guest.
 - [A restore was unpacked before its quota](a-restore-was-unpacked-before-its-quota.md): 5 MiB took 3 GiB.
 - [A stopped guest's name was free again after ten seconds](stopped-name-is-free-after-ten-seconds.md)
+- [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md): a stop now fences its guest first, and is refused if too few hear.
 - [Two more gaps in the mend of held guests](restored-held-guest-never-answers.md): requests that were held back, and credentials that had changed.
 
 ### A guest's calls
@@ -264,6 +264,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [An old etcd undid upgrades](an-old-etcd-undid-upgrades.md): the hosts refuse older settings, and the leader takes the newer ones back from them.
 - [Settings that came back too freely](settings-that-came-back-too-freely.md): two faults in the first mend of an old etcd's upgrades.
 - [An old etcd shut out its witnesses](an-old-etcd-shut-out-its-witnesses.md): hosts that are newer than the copy, and the names of guests that are.
+- [Former seats served an old ledger](former-seats-served-an-old-ledger.md), while all the hosts that knew better were off: the controllers now remember too.
 - [A name taken in a rebuild](a-name-taken-in-a-rebuild.md): what a seal covers, and what is believed without one.
 - [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2.
 - [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)
