@@ -287,6 +287,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A standby was spent on a healthy seat](a-standby-was-spent-on-a-healthy-seat.md): a ready learner goes to the seat that is slow now.
 - [A paused host's seats were replaced too late](a-paused-hosts-seats-were-replaced-late.md): an idle seat has no lag, and a learner kept the next ones waiting.
 - [Standbys shut out new guests](standbys-shut-out-new-guests.md): room that no quota had counted.
+- [A refused deployment deleted its namesake](a-refused-deployment-deleted-its-namesake.md), which had failed to start, even if it was protected.
+- [A deployment was refused for room that it need not have taken](refused-for-room-that-it-need-not-take.md): only one set of hosts was tried.
+- [Two gaps around upgrades](two-gaps-around-an-open-upgrade.md): a token that could not be revoked, and an old etcd that went unnoticed.
 - [The name of a stopped guest with one replica was never held](stopped-single-guest-confirms-payments.md)
 
 ### Slips and speed

@@ -14,12 +14,6 @@ using Kind = Refusal::Kind;
 constexpr size_t kMaxRevoked = 4096;
 
 void CommandHandler::deploy(Deployment deployment, Done<GuestStatus> done) {
-  // A guest that failed to start has no state to lose, and was kept only for its log.
-  const Guest* namesake = parts_.state.find(deployment.spec.name);
-  if (namesake && namesake->tenant() == deployment.spec.tenant && namesake->report &&
-      namesake->report->lifecycle == Lifecycle::kFailedToStart) {
-    parts_.stopper.remove(*namesake);
-  }
   parts_.deployer.start(std::move(deployment), [this, done](const Outcome<GuestId>& guest) {
     guest ? parts_.waiters.add(*guest, {}, done, timings::kStartUpPatience)
           : done(tl::unexpected(guest.error()));
@@ -28,8 +22,8 @@ void CommandHandler::deploy(Deployment deployment, Done<GuestStatus> done) {
 
 void CommandHandler::stop(const std::string& name, const std::optional<std::string>& tenant,
                           Done<> done, const Actor& by) {
-  if (parts_.deployer.cancel(name, tenant)) return done({});
   const Guest* guest = parts_.state.find(name);
+  if (parts_.deployer.cancel(name, tenant) && !guest) return done({});
   if (!guest || (tenant && *tenant != guest->tenant())) {
     return done(no_such_guest(name));
   }
@@ -124,13 +118,16 @@ void CommandHandler::set_caller_token(const std::string& name, const TokenChange
   if (!guest || (!by.tenant.empty() && by.tenant != guest->tenant())) {
     return done(no_such_guest(name));
   }
-  // Its end would bring back the token that it was ordered under.
-  if (guest->record.spec.upgrade) {
-    return done(refuse(Kind::kNotYet, "{} is being upgraded: try again", name));
-  }
+  const auto changed = [&](const GuestSpec& spec) {
+    return fmt::to_string(fmt::join(change.applied_to(caller_token_hashes(spec)), ","));
+  };
   GuestRecord record = guest->record;
-  record.spec.caller_token_hash =
-      fmt::to_string(fmt::join(change.applied_to(caller_token_hashes(record.spec)), ","));
+  // The upgrade's end would bring back the token that it was ordered with. Nor can the change wait
+  // for that end, which never comes while the guest is paused.
+  if (std::optional<Upgrade>& upgrade = record.spec.upgrade) {
+    upgrade->to.caller_token_hash = changed(revised(record.spec, upgrade->to));
+  }
+  record.spec.caller_token_hash = changed(record.spec);
   parts_.state.revise(record, record.assignment);
   note({"caller-token", name, guest->tenant(), change.describe()}, std::move(done), by);
 }

@@ -23,6 +23,11 @@ using Kind = Refusal::Kind;
 constexpr size_t kMaxPending = 2048;
 constexpr size_t kMaxPendingBytes = 512 << 20;
 
+tl::unexpected<Refusal> name_is_taken(const std::string& name) {
+  return refuse(Kind::kConflict, "a guest named {} already exists: stop it, or choose another name",
+                name);
+}
+
 // A forgotten seat reserves no pair of hosts, and its guest may be unable to take a learner just
 // yet. A new guest must not use up the last room for that, or the old one would be paused for good.
 bool would_strand_a_guest(const Observation& seen, const placement::Start& start,
@@ -77,9 +82,18 @@ Deployer::Deployer(const cluster::Context& context, const FailureDetector& detec
       standbys_(standbys),
       actions_(actions) {}
 
-bool Deployer::is_taken(const std::string& host_name) const {
+// A guest that failed to start has no state to lose, and was kept only for its log.
+const Guest* Deployer::find_replaced(const GuestSpec& spec) const {
+  const Guest* guest = state_.find(spec.name);
+  const bool is_spent = guest && guest->tenant() == spec.tenant && guest->report &&
+                        guest->report->lifecycle == Lifecycle::kFailedToStart &&
+                        !guest->record.spec.protect && !guest->record.spec.upgrade;
+  return is_spent ? guest : nullptr;
+}
+
+bool Deployer::is_taken(const std::string& host_name, const Guest* replaced) const {
   const auto of_guest = [&](const auto& each) {
-    return each.second.record.spec.host_name == host_name;
+    return each.second.record.spec.host_name == host_name && &each.second != replaced;
   };
   const auto of_pending = [&](const auto& each) {
     return each.second.deployment.spec.host_name == host_name;
@@ -99,15 +113,12 @@ Outcome<> Deployer::check(const Deployment& deployment) const {
     return refuse(Kind::kInvalid, "the module is larger than {} MiB: strip or optimise it",
                   kMaxModuleSize >> 20);
   }
-  if (state_.find(spec.name) || pending_.contains(spec.name)) {
-    return refuse(Kind::kConflict,
-                  "a guest named {} already exists: stop it, or choose another name", spec.name);
-  }
-  if (!spec.host_name.empty() && is_taken(spec.host_name)) {
+  if (pending_.contains(spec.name)) return name_is_taken(spec.name);
+  TERCET_TRY(check_tenancy(deployment));
+  if (!spec.host_name.empty() && is_taken(spec.host_name, find_replaced(spec))) {
     return refuse(Kind::kConflict, "a guest or a gateway has the host name {}: choose another",
                   spec.host_name);
   }
-  TERCET_TRY(check_tenancy(deployment));
   size_t own = 1, own_bytes = deployment.wasm.size(), all_bytes = own_bytes;
   for (const auto& [name, pending] : pending_) {
     all_bytes += pending.module_size;
@@ -124,6 +135,8 @@ Outcome<> Deployer::check(const Deployment& deployment) const {
 
 Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deployment) const {
   const GuestSpec& spec = deployment.spec;
+  const Guest* replaced = find_replaced(spec);
+  if (state_.find(spec.name) != replaced) return name_is_taken(spec.name);
   if (!deployment.by.tenant.empty()) {
     if (tenancy_.names.is_held_from(spec.name, spec.tenant)) {
       return refuse(Kind::kConflict, "another tenant has only just given up {}", spec.name);
@@ -131,9 +144,9 @@ Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deplo
     if (tenancy_.kept.is_held_from(spec)) {
       return refuse(Kind::kConflict, "hosts keep another tenant's guest of that name");
     }
-    TERCET_TRY(tenancy_.quotas.check(spec));
+    TERCET_TRY(tenancy_.quotas.check(spec, replaced));
   }
-  return tenancy_.shares.inheritance_of(spec);
+  return tenancy_.shares.inheritance_of(spec, replaced);
 }
 
 void Deployer::start(Deployment deployment, Done<GuestId> done) {
@@ -219,6 +232,19 @@ bool Deployer::leaves_enough_room(const GuestSpec& spec,
            lacks_room_for_standby(state_.fleet(), GuestId{}, {demand, seats}));
 }
 
+// The hosts that are best for the guest may be the last that could step in for another. That is no
+// reason to refuse it, if others would do. Each try looks at every guest.
+std::optional<std::vector<placement::Place>> Deployer::find_harmless_seats(const GuestSpec& spec) {
+  constexpr size_t kMostLooks = 8192;
+  placement::Start start = start_of(spec);
+  start.lot = checksum(context_.loop.random_bytes(8));
+  const size_t tries = kMostLooks / (state_.guests().size() + 1);
+  for (const auto& seats : list_seats(state_.fleet(), start, tries)) {
+    if (leaves_enough_room(spec, seats)) return seats;
+  }
+  return std::nullopt;
+}
+
 // Or one tenant's guests, by growing, would take a third more than its quota, and shut others out.
 // No standby is given up for a guest that would be refused all the same.
 std::optional<std::vector<placement::Place>> Deployer::take_room_of_uncounted_standbys(
@@ -241,7 +267,18 @@ std::optional<std::vector<placement::Place>> Deployer::take_room_of_uncounted_st
   return seats;
 }
 
+// A guest that is replaced lends its room to the search, and is deleted only if that succeeds.
 void Deployer::place(const std::string& name) {
+  const Guest* replaced = find_replaced(pending_.at(name).deployment.spec);
+  if (!replaced) return seat(name);
+  const GuestId id = replaced->id();
+  placement::Fleet& fleet = state_.fleet();
+  fleet.put(id, {});
+  seat(name);
+  if (const Guest* kept = state_.find(id)) fleet.put(id, footprint_of(*kept, fleet));
+}
+
+void Deployer::seat(const std::string& name) {
   const Pending& pending = pending_.at(name);
   const Deployment& deployment = pending.deployment;
   const bool may_wait = context_.loop.now() < *pending.deadline;
@@ -259,11 +296,15 @@ void Deployer::place(const std::string& name) {
   }
   if (!deployment.by.tenant.empty() && !detector_.awaits(Role::kHost) &&
       !(seats && leaves_enough_room(deployment.spec, *seats))) {
-    if (auto freed = take_room_of_uncounted_standbys(deployment.spec, search)) seats = *freed;
+    auto others =
+        seats && deployment.on.empty() ? find_harmless_seats(deployment.spec) : std::nullopt;
+    if (!others) others = take_room_of_uncounted_standbys(deployment.spec, search);
+    if (others) seats = *others;
   }
   if (!seats) {
     if (may_wait && detector_.awaits(Role::kHost)) return;
-    if (may_wait && deployment.on.empty() &&
+    // No replica may be moved into room that is only lent.
+    if (may_wait && deployment.on.empty() && !state_.find(name) &&
         defragmenter_.work_towards(deployment.spec.tenant, start_of(deployment.spec))) {
       return;
     }
@@ -310,6 +351,7 @@ void Deployer::place(const std::string& name) {
   if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));
   assignment = state_.handed_to(*gateway, std::move(assignment));
   tenancy_.formats.raise_now();
+  if (const Guest* replaced = state_.find(name)) tenancy_.stopper.remove(*replaced);
   const Guest& guest = state_.add(std::move(spec), std::move(assignment), deployment.gateway,
                                   !deployment.on.empty());
   actions_.note(deployment.by, {deployment.spec.origin.empty() ? "deploy" : "restore", name,

@@ -17,6 +17,7 @@
 #include "controller/core/module_store.h"
 #include "controller/core/slip_shares.h"
 #include "controller/core/standby_keeper.h"
+#include "controller/core/stopper.h"
 #include "controller/policy/health.h"
 
 namespace tercet::controller {
@@ -31,6 +32,7 @@ class Deployer {
     const DeadlineKeeper& deadlines;
     const KeptSpecs& kept;
     FormatRaiser& formats;
+    Stopper& stopper;
   };
 
   Deployer(const cluster::Context& context, const FailureDetector& detector, ClusterState& state,
@@ -53,18 +55,22 @@ class Deployer {
     Lifetime lifetime;
   };
 
-  bool is_taken(const std::string& host_name) const;
+  // The guest of that name, if the deployment is to take its place.
+  const Guest* find_replaced(const GuestSpec& spec) const;
+  bool is_taken(const std::string& host_name, const Guest* replaced) const;
   Outcome<> check(const Deployment& deployment) const;
   // What the guest would inherit, if its tenant may have it.
   Outcome<SlipShares::Inheritance> check_tenancy(const Deployment& deployment) const;
   // Sets `hash`, which is a part of `pending`.
   void store(Pending& pending, SharedBytes bytes, std::string& hash, Task then);
   void place(const std::string& name);
+  void seat(const std::string& name);
   Outcome<std::vector<placement::Place>> find_seats(const Deployment& deployment,
                                                     const std::vector<HostId>& last_hosts);
   bool takes_room_for_replacements(placement::Demand demand,
                                    const std::vector<placement::Place>& seats);
   bool leaves_enough_room(const GuestSpec& spec, const std::vector<placement::Place>& seats);
+  std::optional<std::vector<placement::Place>> find_harmless_seats(const GuestSpec& spec);
   std::optional<std::vector<placement::Place>> take_room_of_uncounted_standbys(
       const GuestSpec& spec, const StandbyKeeper::Search& search);
   void finish(const std::string& name, Outcome<GuestId> outcome);

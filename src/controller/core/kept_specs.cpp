@@ -134,13 +134,11 @@ bool KeptSpecs::may_go_on(const ReplicaConfig& config, const Guest& guest) {
 void KeptSpecs::restore(const Guest& guest, GuestSpec spec) {
   GuestRecord record = guest.record;
   const std::optional<Upgrade> ordered = record.spec.upgrade;
-  const bool took_over = ordered && ordered->to == revision_of(spec);
   // The callers' token changes with no new revision, so it may have been revoked under this etcd.
-  // No token is changed while an upgrade is open.
-  if (!took_over) {
-    spec.caller_token_hash = record.spec.caller_token_hash;
-    if (spec.upgrade) spec.upgrade->to.caller_token_hash = spec.caller_token_hash;
-  }
+  if (ordered) spec.caller_token_hash = ordered->to.caller_token_hash;
+  const bool took_over = ordered && ordered->to == revision_of(spec);
+  if (!took_over) spec.caller_token_hash = record.spec.caller_token_hash;
+  if (spec.upgrade) spec.upgrade->to.caller_token_hash = spec.caller_token_hash;
   record.spec = std::move(spec);
   if (!check_guest(guest.name(), record)) return;
   TERCET_PROBE("controller: took a guest's settings back from its hosts");

@@ -37,7 +37,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       deadlines_(context, mirror, chain_, state_),
       kept_specs_(context, mirror, detector, state_, modules_),
       deployer_(context, detector, state_, modules_,
-                {quotas_, names_, shares_, deadlines_, kept_specs_, formats_}, health_,
+                {quotas_, names_, shares_, deadlines_, kept_specs_, formats_, stopper_}, health_,
                 defragmenter_, standbys_, actions_),
       kept_(context, mirror, state_, memory),
       rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_}),

@@ -55,14 +55,15 @@ std::vector<QuotaUse> Quotas::use_of(const Tenant& tenant) const {
   return uses;
 }
 
-Outcome<> Quotas::check(const GuestSpec& spec) const {
+Outcome<> Quotas::check(const GuestSpec& spec, const Guest* replaced) const {
   const Quota quota = of(spec.tenant);
   for (const QuotaKind& kind : quota_kinds()) {
     if (!kind.amount) continue;
     const uint64_t had = spec.upgrade ? kind.amount(spec) : 0;
     uint64_t wanted = kind.taken_by(spec);
     if (wanted <= had) continue;
-    if (kind.scope == Scope::kAllGuests) wanted += used_by(spec.tenant, kind) - had;
+    const uint64_t freed = replaced ? kind.taken_by(replaced->record.spec) : 0;
+    if (kind.scope == Scope::kAllGuests) wanted += used_by(spec.tenant, kind) - had - freed;
     const uint64_t most = quota.most(kind.limit);
     if (wanted > most) return over_quota(spec.tenant, kind, wanted, most);
   }

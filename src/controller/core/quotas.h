@@ -26,7 +26,8 @@ class Quotas {
 
   // Whether its tenant may have this guest: a new one, or one that has just been given an upgrade.
   // Only what grows is checked, so a guest may keep what the operator has given it.
-  Outcome<> check(const GuestSpec& spec) const;
+  // `replaced` is a guest of that tenant which goes when this one comes.
+  Outcome<> check(const GuestSpec& spec, const Guest* replaced = nullptr) const;
   // False if the tenant has made too many of late. A new leader has counted none.
   bool take_deployment(const Tenant& tenant);
 

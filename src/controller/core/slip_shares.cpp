@@ -45,14 +45,15 @@ uint32_t SlipShares::quota_of(const Tenant& tenant) const {
   return static_cast<uint32_t>(quotas_.of(tenant).most(&Quota::max_guests));
 }
 
-Outcome<SlipShares::Inheritance> SlipShares::inheritance_of(const GuestSpec& spec) const {
+Outcome<SlipShares::Inheritance> SlipShares::inheritance_of(const GuestSpec& spec,
+                                                            const Guest* replaced) const {
   if (spec.tenant.empty()) return Inheritance{spec.slip_debt};
   const uint32_t quota = quota_of(spec.tenant);
-  const auto guests = static_cast<int64_t>(state_.guests_of(spec.tenant));
+  const auto guests = static_cast<int64_t>(state_.guests_of(spec.tenant)) - (replaced ? 1 : 0);
   if (guests >= quota) return over_quota(spec.tenant, quota_kinds().front(), guests + 1, quota);
   const auto found = accounts_.find(spec.tenant);
-  if (found == accounts_.end()) return Inheritance{};
-  const Account& account = found->second;
+  Account account = found == accounts_.end() ? Account{} : found->second;
+  if (replaced) add_share_of(*replaced, account);
   const RealTime now = context_.loop.now();
   if (account.free.empty()) return Inheritance{.straggler_debt = account.straggler_debt(now)};
   const auto& [paid_at, hosts] = *next_share(account.free, quota - guests);
@@ -87,6 +88,11 @@ void SlipShares::take(const Guest& guest) {
 
 void SlipShares::give_back(const Guest& guest) {
   if (guest.tenant().empty()) return;
+  add_share_of(guest, accounts_[guest.tenant()]);
+  save(guest.tenant());
+}
+
+void SlipShares::add_share_of(const Guest& guest, Account& account) const {
   const GuestSpec& spec = guest.record.spec;
   const Timing& timing = spec.timing;
   const RealTime now = context_.loop.now();
@@ -98,12 +104,10 @@ void SlipShares::give_back(const Guest& guest) {
     paid_at = std::max(paid_at, now + most_debt(timing) + timing.slip_refill);
   }
   if (timing.is_scheduled()) paid_at += kSlipsOutsideTheGateway * timing.slip_refill;
-  Account& account = accounts_[guest.tenant()];
   account.free.emplace(paid_at, guest.assignment().seat_hosts());
   account.stragglers_paid_at =
       std::max(account.stragglers_paid_at,
                guest.ladder ? guest.ladder->stragglers_paid_at : now + spec.straggler_debt);
-  save(guest.tenant());
 }
 
 void SlipShares::save(const Tenant& tenant) {

@@ -37,8 +37,9 @@ class SlipShares {
              const ClusterState& state, const Quotas& quotas);
 
   // What a new guest would get from the free share that owes least. Refuses if the quota is used
-  // up, or if the guest would start suspended.
-  Outcome<Inheritance> inheritance_of(const GuestSpec& spec) const;
+  // up, or if the guest would start suspended. `replaced` is a guest of the same tenant that is
+  // to be given back first.
+  Outcome<Inheritance> inheritance_of(const GuestSpec& spec, const Guest* replaced) const;
   // Call take() after the guest has been added, and give_back() before it is removed. Then if etcd
   // gets only the first of the two changes, a debt is counted twice, and not lost.
   void take(const Guest& guest);
@@ -60,6 +61,7 @@ class SlipShares {
   };
 
   uint32_t quota_of(const Tenant& tenant) const;
+  void add_share_of(const Guest& guest, Account& account) const;
   void save(const Tenant& tenant);
 
   const cluster::Context& context_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <tuple>
 
 #include "common/base/codec.h"
@@ -48,21 +49,63 @@ std::optional<ReplicaConfig> newest_attested(const Holdings& holdings, const Sea
   return newest ? std::optional(*newest) : std::nullopt;
 }
 
+struct SoleWitness {
+  HostId host;
+  ReplicaConfig config;
+  ReplicaConfig before;  // The newest that another disk has.
+};
+
 // An older seal still proves that a later config existed. If a single seat has it, both others have
-// missed it, which no intruder can bring about. To go by those would bring back a revoked token.
-std::optional<ReplicaConfig> heard_by_one_seat(const Holdings& holdings, const Seals& seals) {
+// missed it. To go by those would bring back a revoked token.
+std::optional<SoleWitness> heard_by_one_seat(const Holdings& holdings, const Seals& seals) {
   const auto newest = std::ranges::max_element(
       holdings, {}, [](const auto& item) { return age_of(item.second.config); });
   const ReplicaConfig& config = newest->second.config;
-  bool is_a_seat = false;
-  for (const auto& [host, other] : holdings) {
+  const ReplicaConfig* before = nullptr;
+  for (const auto& [host, holding] : holdings) {
+    const ReplicaConfig& other = holding.config;
     if (host == newest->first) continue;
-    if (age_of(other.config) == age_of(config)) return std::nullopt;
-    is_a_seat |= identity_of(other.config.spec) == identity_of(config.spec) &&
-                 std::ranges::count(other.config.seats, newest->first) > 0;
+    if (age_of(other) == age_of(config)) return std::nullopt;
+    const bool knows_the_seat = identity_of(other.spec) == identity_of(config.spec) &&
+                                std::ranges::count(other.seats, newest->first) > 0;
+    if (knows_the_seat && (!before || age_of(other) > age_of(*before))) before = &other;
   }
-  const bool counts = is_a_seat && seals.at(newest->first) != SealCovers::kNothing;
-  return counts ? std::optional(config) : std::nullopt;
+  if (!before || seals.at(newest->first) == SealCovers::kNothing) return std::nullopt;
+  return SoleWitness{newest->first, config, *before};
+}
+
+// Some fields can be encoded only after a format.
+template <class Field>
+struct InFormat {
+  Format format;
+  std::remove_cvref_t<Field> field;
+
+  TERCET_FIELDS(format, field)
+};
+
+std::vector<std::string> settings_that_differ(const GuestSpec& one, const GuestSpec& other) {
+  const auto encoded = [](const auto&... fields) {
+    return std::vector{encode(InFormat<decltype(fields)>{Format::kThird, fields})...};
+  };
+  const std::vector<Bytes> ones = std::apply(encoded, one.fields());
+  const std::vector<Bytes> others = std::apply(encoded, other.fields());
+  std::vector<std::string> differing;
+  size_t at = 0;
+  for (const auto name : std::views::split(GuestSpec::kFieldNames, std::string_view(", "))) {
+    if (ones[at] != others[at]) differing.emplace_back(name.begin(), name.end());
+    ++at;
+  }
+  return differing;
+}
+
+// A callers' token is in no log, so no second disk could ever vouch for a new one. The seal shows
+// that a config was written within one epoch and lineage, as it is for such a change.
+bool has_only_a_new_token(const SoleWitness& witness) {
+  const auto& [host, config, before] = witness;
+  GuestSpec spec = before.spec;
+  spec.caller_token_hash = config.spec.caller_token_hash;
+  return encode(spec) == encode(config.spec) && !spec.caller_token_hash.empty() &&
+         config.epoch == before.epoch && config.lineage == before.lineage;
 }
 
 bool is_disputed(const ReplicaConfig& config, const Holdings& holdings) {
@@ -131,8 +174,12 @@ Testimony weigh_claims(ByteView seal_key, Holdings claims) {
   });
   bool is_proven = believed && !is_disputed(*believed, testimony.holdings);
   if (const auto later = is_proven ? std::nullopt : heard_by_one_seat(testimony.holdings, seals)) {
-    believed = later;
-    is_proven = true;
+    believed = later->config;
+    is_proven = has_only_a_new_token(*later);
+    if (!is_proven) {
+      testimony.sole_witness = later->host;
+      testimony.unattested = settings_that_differ(later->config.spec, later->before.spec);
+    }
   }
   if (believed) {
     for (auto& [host, holding] : testimony.holdings) holding.config.spec = believed->spec;

@@ -4,11 +4,15 @@
 // guest another tenant's name, and be sent that tenant's callers after a rebuild. So settings are
 // believed only under a whole seal, or from two disks. The second way is for replica configs from
 // before format 3, and for a cluster that has lost its `seal.key` too. Under such an older seal,
-// the one seat that heard of the last change is believed of all but the guest's names.
+// the one seat that heard of the last change is believed only of a new token for callers. Of
+// anything else, only the operator can say whether that change was made.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
+#include <string>
+#include <vector>
 
 #include "common/model/holding.h"
 
@@ -19,6 +23,10 @@ struct Testimony {
   std::map<HostId, Holding> holdings;
   std::set<HostId> discredited;  // What these said cannot be true. They count as lost disks.
   bool is_proven = false;
+  // If it is not proven only because this host alone has the last settings. `holdings` then have
+  // those, and a second disk agrees on the guest's names.
+  std::optional<HostId> sole_witness;
+  std::vector<std::string> unattested;  // The settings in which that disk differs.
 };
 
 // `claims` is not empty.

@@ -32,8 +32,11 @@ bool has_taken_over(const UpgradeOrder& order, const GuestRecord& record) {
 // KeptSpecs mends that, unless etcd was lost before any seat had heard how the upgrade ended.
 bool is_behind(const Guest& guest) {
   const GuestSpec& spec = guest.record.spec;
-  return guest.report && !spec.upgrade && guest.report->upgrade.failure.empty() &&
-         guest.report->upgrade.number > spec.revision;
+  if (!guest.report || spec.upgrade) return false;
+  const UpgradeOutcome& last = guest.report->upgrade;
+  if (last.failure.empty()) return last.number > spec.revision;
+  // The last was undone, but one before it that etcd does not know of may have taken over.
+  return last.number > std::max(spec.revision, guest.record.upgraded.number) + 1;
 }
 
 tl::unexpected<Refusal> was_stopped(const UpgradeOrder& order) {

@@ -174,6 +174,22 @@ std::optional<std::vector<Place>> choose_seats(const Fleet& fleet, const Start& 
   return std::nullopt;
 }
 
+std::vector<std::vector<Place>> list_seats(const Fleet& fleet, const Start& start, size_t limit) {
+  const std::vector<Place> places = list_for(fleet, start, {}, kAll);
+  std::vector<std::vector<Place>> choices;
+  if (start.seats == 1) {
+    for (const Place place : places) choices.push_back({place});
+  } else if (limit > 0) {
+    std::vector<Triple> triples =
+        list_triples(fleet, places, machine_counts_to_try(fleet).back(), limit);
+    const TenantCost cost(fleet, start.tenant);
+    std::ranges::stable_sort(triples, {}, [&](const Triple& one) { return cost_of(cost, one); });
+    for (const Triple& triple : triples) choices.emplace_back(triple.begin(), triple.end());
+  }
+  choices.resize(std::min(choices.size(), limit));
+  return choices;
+}
+
 bool can_start(const Fleet& fleet, const Start& start) {
   if (start.seats == 1) return choose_seats(fleet, start).has_value();
   return first_triple(fleet, start, {}, machine_counts_to_try(fleet).back()).has_value();

@@ -42,6 +42,8 @@ struct Replacement {
 
 std::optional<std::vector<Place>> choose_seats(const Fleet& fleet, const Start& start,
                                                const Avoid& avoid = {});
+// Up to `limit` of the choices that the rule allows, those first that keep tenants apart best.
+std::vector<std::vector<Place>> list_seats(const Fleet& fleet, const Start& start, size_t limit);
 // Quicker than choosing well.
 bool can_start(const Fleet& fleet, const Start& start);
 // For seats that an operator chose.

@@ -1,8 +1,11 @@
 // What a tenant may take: its quota, no room that replacements need, and no name of another's.
 #include "controller/core/quotas.h"
 
+#include <random>
+
 #include "cluster/membership/keys.h"
 #include "controller/core/held_names.h"
+#include "controller/placement/room.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {
@@ -132,6 +135,78 @@ TEST_F(Tenancy, ANameThatWasGivenUpIsKeptFromOthersUnderAnyLeader) {
   EXPECT_EQ(refusal_of({.name = "shop"}), "");
   EXPECT_EQ(refusal_of({.name = "till", .tenant = "bob"}, false), "");
   EXPECT_EQ(count_keys(cluster::keys::kHeldNames), 0u);
+}
+
+class AGuestThatFailedToStart : public Tenancy {
+ protected:
+  // It has the only room that there is, and all of its tenant's quota.
+  void leave_one(bool protect) {
+    start_cluster(3);
+    set_quota({.max_guests = 1, .max_mips = kMipsPerCore});
+    ASSERT_EQ(refusal_of({.name = "shop", .host_name = "shop.test", .protect = protect}), "");
+    failed = record("shop").spec.id;
+    failed_to_start.insert(failed);
+    wait(100ms);
+  }
+
+  GuestId failed;
+};
+
+TEST_F(AGuestThatFailedToStart, MakesWayOnlyForADeploymentThatIsTaken) {
+  leave_one(/*protect=*/false);
+  EXPECT_THAT(refusal_of({.name = "shop", .mips = 0}), HasSubstr("at least 1"));
+  EXPECT_THAT(refusal_of({.name = "shop", .mips = kMipsPerCore + 1}), HasSubstr("quota"));
+  Deployment misplaced = deployment_of({.name = "shop"}, false);
+  misplaced.on = {{"h1"}, {"h2"}, {"h9"}};
+  EXPECT_FALSE(ask<GuestStatus>([&](auto done) { leader().deploy(misplaced, done); }));
+  EXPECT_THAT(refusal_of({.name = "till", .tenant = "bob"}), HasSubstr("cannot place"));
+  ASSERT_TRUE(leader().guest_status("shop"));
+  EXPECT_EQ(record("shop").spec.id, failed);
+
+  EXPECT_EQ(refusal_of({.name = "shop", .host_name = "shop.test"}), "");
+  EXPECT_NE(record("shop").spec.id, failed);
+}
+
+TEST_F(AGuestThatFailedToStart, MakesWayForNoDeploymentIfItIsProtected) {
+  leave_one(/*protect=*/true);
+  EXPECT_THAT(refusal_of({.name = "shop"}), HasSubstr("already exists"));
+  EXPECT_EQ(record("shop").spec.id, failed);
+}
+
+TEST_F(Tenancy, NoGuestIsRefusedForTakingSpareRoomIfOtherHostsWouldTakeNone) {
+  start_cluster(11, 1, 1);
+  std::mt19937 random(1);
+  std::vector<std::string> running;
+  size_t refusals = 0;
+  for (int step = 0; step < 150; ++step) {
+    const std::string name = fmt::format("g{}", step);
+    const GuestSpec spec{.name = name, .tenant = name, .timing = {.release = ReleaseRule::kAtOnce}};
+    const std::string refusal = refusal_of(spec);
+    if (refusal.empty()) {
+      running.push_back(name);
+      continue;
+    }
+    wait(1s);
+    placement::Fleet fleet;
+    for (const auto& [id, host] : hosts) fleet.set_host(fleet.place_of({id}), {{id, 12}}, true);
+    for (const std::string& each : running) {
+      placement::Footprint footprint;
+      for (const HostId& seat : record(each).assignment.seat_hosts()) {
+        footprint.seats.push_back(fleet.place_of(seat));
+      }
+      fleet.put(record(each).spec.id, footprint);
+    }
+    if (refusal.find("kept for replacements") != std::string::npos) {
+      ++refusals;
+      for (const auto& seats : list_seats(fleet, {}, 1000)) {
+        ASSERT_TRUE(takes_spare_room(fleet, GuestId{}, {.seats = seats})) << "at step " << step;
+      }
+    }
+    std::swap(running[random() % running.size()], running.back());
+    ASSERT_TRUE(stop(running.back()));
+    running.pop_back();
+  }
+  EXPECT_GT(refusals, 0u);
 }
 
 class AStop : public Tenancy {

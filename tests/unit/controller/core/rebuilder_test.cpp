@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/membership/keys.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
@@ -195,12 +197,60 @@ TEST_P(Forgery, OfANoticeNeitherSeatsAHostTwiceNorUsesUpTheEpochs) {
   EXPECT_LT(record("evil").assignment.epoch.value, UINT64_MAX / 2);
 }
 
-TEST_P(Forgery, IsNotSuspectedOfTheOneSeatThatHeardOfLaterSettings) {
+TEST_P(Forgery, IsNotSuspectedOfTheOneSeatThatHeardOfANewCallersToken) {
+  ++intruders().config.version;
+  intruders().config.spec.caller_token_hash = "new";
+  seal({"h7"}, intruders().config);
+  expect_both_back();
+  EXPECT_EQ(record("evil").spec.caller_token_hash, "new");
+}
+
+TEST_P(Forgery, OfOtherSettingsIsRuledOutByAWholeSealOrByTheOperator) {
   ++intruders().config.version;
   intruders().config.spec.env = {"LATER=1"};
   seal({"h7"}, intruders().config);
-  expect_both_back();
+  if (GetParam() == Format::kSecond) {
+    EXPECT_THAT(rebuild().at(1).reason, HasSubstr("differ from the other disks' in env. "));
+    EXPECT_FALSE(rebuild({.forced = {{8}}}).at(0).forced) << "no input is given up";
+  } else {
+    expect_both_back();
+  }
   EXPECT_EQ(record("evil").spec.env.size(), 1u);
+}
+
+TEST_P(Forgery, OfSettingsByTheOneSeatThatHeardOfTheLastEpochIsNotBelieved) {
+  ReplicaConfig& config = intruders().config;
+  ++config.epoch.value;
+  seal({"h7"}, config);
+  config.spec.caller_token_hash = "forged";
+  rebuild();
+  EXPECT_EQ(leader().guest_status("evil").value_or(GuestStatus{}).spec.caller_token_hash, "");
+  rebuild({.lost = {{"h7"}}});
+  EXPECT_EQ(record("evil").spec.caller_token_hash, "");
+}
+
+TEST_P(Forgery, OfAnUpgradeByTheOneSeatThatHeardOfTheLastChangeIsNotBelieved) {
+  ReplicaConfig& config = intruders().config;
+  ++config.version;
+  seal({"h7"}, config);
+  config.spec.upgrade.emplace(revision_of(config.spec)).to.allowed_calls = {"https://mal:443"};
+  rebuild();
+  EXPECT_FALSE(leader().guest_status("evil").value_or(GuestStatus{}).spec.upgrade);
+}
+
+// An open bug on disks of format 2, so the promise is expected to fail there. The intruder's disk
+// is byte for byte that of an honest seat which alone heard of that token.
+TEST_P(Forgery, OpenBugOfACallersTokenIsBelievedOfTheOneSeatThatHeardOfAnother) {
+  ++intruders().config.version;
+  seal({"h7"}, intruders().config);
+  intruders().config.spec.caller_token_hash = "forged";
+  rebuild();
+  const std::string token = record("evil").spec.caller_token_hash;
+  if (GetParam() == Format::kSecond) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(token, "forged"), "forged");
+  } else {
+    EXPECT_NE(token, "forged");
+  }
 }
 
 TEST_P(Forgery, OfSettingsByOneOfThreeSeatsThatHeardTheSameIsOutvoted) {
@@ -218,6 +268,8 @@ TEST_P(Forgery, OfOldSettingsDoesNotOutvoteTheSeatThatHasTheLatest) {
   intruders().config.seal = seal_of("", {"h7"}, honest, sha256(encode(honest.spec)), GetParam());
   if (GetParam() == Format::kSecond) {
     EXPECT_THAT(rebuild().at(1).reason, HasSubstr("do not agree on its settings"));
+    EXPECT_THAT(rebuild({.lost = {{"h7"}}}).at(0).reason, HasSubstr("only h1 has its last"));
+    rebuild({.lost = {{"h7"}}, .forced = {{8}}});
   }
   rebuild({.lost = {{"h7"}}});
   EXPECT_EQ(record("evil").spec.env.size(), 1u);

@@ -164,6 +164,7 @@ void Stage::play_gateway(Gateway& gateway) {
                                                       : state;
     }
     report.snapshot_mib = snapshot_mib[guest];
+    if (failed_to_start.contains(guest)) report.lifecycle = Lifecycle::kFailedToStart;
     if (report.state != GuestState::kRecovering) report.slip_debt = slip_debts[guest];
     report.straggler_debt = straggler_debts[guest];
     report.counters.rebuilds += last.wants_swap && !assignment.learner;

@@ -123,6 +123,7 @@ class Stage : public testing::Test {
   std::map<std::string, std::string> machine_of;  // A node that is not here has its own.
   std::map<GuestId, UpgradeOutcome> upgrade_outcomes;
   std::map<GuestId, uint16_t> snapshot_mib;
+  std::set<GuestId> failed_to_start;
   uint64_t settled_upgrade = 0;
   FormatRange formats_of_hosts = known_formats();
   Format format_of_logs = Format::kFirst;

@@ -103,6 +103,30 @@ TEST_F(Upgrading, IsNotConfusedWithAnEarlierOneOfTheSameNumber) {
   EXPECT_EQ(record("shop").spec.upgrade.value().to.number, 2);
 }
 
+TEST_F(Upgrading, WithNoModuleIsRefusedIfOneThatEtcdDoesNotKnowCameBeforeOneThatWasUndone) {
+  upgrade_outcomes[shop.id] = {.number = 2, .failure = "it trapped", .nonce = 7};
+  wait(100ms);
+  const Outcome<GuestStatus> answer = ask<GuestStatus>([&](auto done) {
+    leader().upgrade({"one", shop, {revision_of(shop)}}, done);
+  });
+  EXPECT_THAT(answer.error().message, HasSubstr("name its module"));
+}
+
+TEST_F(Upgrading, ThatDoesNotEndKeepsNoCallersTokenFromBeingRevokedForGood) {
+  const auto replace_token = [&](const std::string& hash) {
+    return ask([&](auto done) {
+      leader().set_caller_token("shop", {TokenChange::Kind::kReplace, hash}, done, {});
+    });
+  };
+  ASSERT_TRUE(replace_token("leaked"));
+  shop = status("shop").spec;
+  const Answer answer = order("one", "new module");
+  ASSERT_TRUE(replace_token("new"));
+  EXPECT_EQ(record("shop").spec.caller_token_hash, "new");
+  end("");
+  EXPECT_EQ(await(answer).value().spec.caller_token_hash, "new");
+}
+
 TEST_F(Upgrading, WithNoModuleIsRefusedWhileTheGuestRunsALaterRevisionThanEtcdKnows) {
   upgrade_outcomes[shop.id] = {.number = 1, .nonce = 7};
   wait(100ms);
