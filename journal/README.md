@@ -182,8 +182,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 - [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it. It still can if an honest seat fails too.
 - [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md). It still serves on until it hears of the stop.
-- [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk. It can still hold up a replacement with false pages.
-- [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word. As a learner it still costs one long pause.
+- [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word. As a large guest's learner it still costs one long pause.
 - [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
 
 ### Disks and memory
@@ -192,6 +191,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Rot under a paused guest](rot-under-a-paused-guest.md): it waited for a snapshot, which waited for a seat, which waited for it.
 - [A bit that flipped before a snapshot was written](a-flip-before-a-snapshots-write.md): its checksums held, and no restore would accept it.
 - [The stronger hash slowed a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): its own writes did the hashing.
+- [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk, or hold it up for minutes with false pages.
+- [Seats that were nearly alike were blamed](seats-that-were-nearly-alike.md): 2 ms of a step of 700.
 - [A snapshot that was moved aside](a-snapshot-that-was-moved-aside.md): its host went on writing to it.
 - [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
 - [A flipped index understated a log](a-flipped-index-understated-a-log.md): no checksum covered where a log starts.

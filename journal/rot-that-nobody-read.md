@@ -24,7 +24,7 @@ A host reads all its files again every 15 s, at 8 MiB/s at most, and past the pa
 - A page that has changed since is in the next snapshot, which the seat asks for by saying that its guest has run. So no message changed, and it works under a gateway of the last release.
 - A snapshot with a damaged index is no longer overwritten when it is opened. It stays until another replaces it.
 
-What is left takes three faults within a minute: pages that the guest has changed since its last snapshot rot on two seats, and the third seat is lost. The guest is then paused until that seat is back. Nothing is discarded.
+What is left takes three faults within a minute: the same changed page rots on two seats, and the third seat is lost. The guest is then paused until that seat is back. Nothing is discarded.
 
 ## The tests
 

@@ -16,13 +16,25 @@ A seat was lost with no host free. A bit then rotted in each of the other two sn
 
 When a replica has run and no snapshot has followed for 38 s, its host compares the snapshot with the replica, page by page, and keeps in memory the file's version of each page that differs. From then on any page can be put back.
 
-Rot that comes before those copies are made lasts until the pause ends, and is the one damaged seat that the guest can bear. To mend that too, the two replicas would have to take a snapshot where they stand, at an entry that is no checkpoint. That was not built.
-`sim.open-bug.rot-as-a-pause-begins` shows it, in 5 seeds of 10, and is expected to fail.
+That left rot that came before those copies were made, and the pages of a replica that is kept, which does not run. But the other seats have stored the same checkpoint.
+So a host that ends a round of scrubbing with damaged pages asks them for those, by number and checksum (`host/core/page_exchange.h`). No gateway takes part: one has told each seat beforehand where the others are, and that is in its log.
+A host gives pages only to a seat of its own replica config.
 
-## The test
+| other ways | why not |
+| --- | --- |
+| Keep each page's old content from its first write on | Every busy guest would hold up to twice its memory, and a kept replica has none. |
+| A snapshot where the replicas stand | It needs a gateway to sign it. |
+| A second copy on the disk | When etcd is lost every replica is kept, and a host whose disk is full exits. |
 
-The simulator's `rot-in-a-pause`. `rot-meets-a-transfer` now also runs with a standby, which takes a seat with no transfer, and demands that all three files are sound a minute later.
+The copies in memory remain, for a guest with one seat or of an older format. A page stays damaged if no other seat that can be reached has it, as when all gateways fail just as some seats have stored a newer snapshot.
+
+## The tests
+
+The simulator's `rot-in-a-pause`, `rot-as-a-pause-begins` and `rot-while-kept`, and `Rot.test_with_no_gateway_*` in `tests/cluster/test_disks.py`. `test_broken_host.py` asks for pages as a stranger.
+
+In half of its seeds `rot-in-a-pause` had not paused its guest, since the two seats decided its requests before the gateway missed the third. It now waits for the pause, and demands that both files are mended.
+With `--large`, `rot-meets-a-transfer` had a standby take the seat with no transfer, and excused the disks. It now has a new standby built from the rotted files, and excuses nothing. `rot-meets-a-standby` is the former case, with the disks checked a minute later.
 
 ## The cost
 
-A guest that falls idle has its pages compared once. A paused one holds a second copy of those that it has changed, for which placement already keeps room.
+A guest that falls idle has its pages compared once. A paused one holds a second copy of those that it has changed, for which placement already keeps room. Format 3 has one more message and one more record of the log.

@@ -76,8 +76,11 @@ class Link:
             return None
 
 
-def hello_to_host(host, snapshot_of=None):
-    wanted = (0,) if snapshot_of is None else (1, snapshot_of, 0)
+SINGLE_PAGES = 2**64 - 1
+
+
+def hello_to_host(host, snapshot_of=None, at_least=0):
+    wanted = (0,) if snapshot_of is None else (1, snapshot_of, at_least)
     return encode(golden("hello_to_host", "wire version"), host, *wanted)
 
 

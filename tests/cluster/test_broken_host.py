@@ -106,6 +106,12 @@ class AnothersGuest(Intrusion):
             link.send(links.hello_to_host("h4", snapshot_of=self.id), b"")
             return link.receive()
 
+    def ask_for_pages(self, credentials):
+        """For none, so the answer is empty if there is one."""
+        with self.dial("h4", credentials) as link:
+            link.send(links.hello_to_host("h4", self.id, links.SINGLE_PAGES), links.encode(0))
+            return link.receive()
+
     def test_it_cannot_read_the_guests_secrets(self):
         loot = self.everything_on("h1")
         for secret in (SECRET, self.cluster.token, sha256(f"viewer of {self.cluster.token}")):
@@ -131,6 +137,8 @@ class AnothersGuest(Intrusion):
         wait_until("h4 has a snapshot", lambda: self.ask(
             "h4", f"POST /v1/hosted/{self.id}/export", self.cluster.token) == 200)
         self.assertIsNone(self.ask_for_snapshot())
+        self.assertIsNone(self.ask_for_pages(self.stolen))
+        self.assertEqual(self.ask_for_pages(self.keys("h5")), b"")
         self.assertIsNone(self.pose_as_its_gateway(self.stolen))
         with self.dial("h4", self.keys("g1")) as link:
             link.send(links.hello_to_host("h4"), links.frame_to_host(self.id, 0, "Supply", "h1"))

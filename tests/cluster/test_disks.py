@@ -3,6 +3,7 @@
 There are only three hosts, so the one that returns cannot be replaced: it must catch up.
 """
 
+import json
 import pathlib
 import random
 import resource
@@ -161,6 +162,23 @@ class Rot(ClusterTest):
         self.cluster.kill("h1")
         wait_until("h4 has the seat", lambda: "h4" in self.cluster.seats("shop"))
         self.assert_nothing_is_lost()
+
+    def test_with_no_gateway_changed_pages_are_mended_from_the_other_seats(self):
+        folder = self.cluster.data_dir("h2")
+        places = json.loads((self.cluster.folder / "layout.json").read_text())["places"]
+        ports = [f":{place['port']}".encode() for place in places if place["role"] == "host"]
+        wait_until("h2 knows where h3 is", lambda: any(
+            ports[2] in path.read_bytes() for path in folder.glob("log-*")))
+        export = f"{self.cluster.nodes['h2']['admin_url']}/v1/hosted/{self.cluster.guest('shop')['id']}/export"
+        self.cluster.insist("shop", "POST", "/transfer", TRANSFER)
+        self.cluster.kill(*(node for node in self.cluster.nodes if node.startswith("g")))
+
+        [path] = folder.glob("snapshot-*")
+        with faults.paused(self.cluster, "h2"):
+            for offset in range(2 * 4096, path.stat().st_size, 4096):
+                self.rot(path, offset)
+        wait_until("h2 can restore its snapshot", lambda: request(
+            "POST", export, "{}", token=self.cluster.token).status == 200, 60)
 
     def test_every_kind_of_file_is_mended_unasked_and_then_outlasts_a_restart(self):
         mended = []

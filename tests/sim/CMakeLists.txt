@@ -39,15 +39,14 @@ tercet_open_bug(large-guest-loses-two "inbound delivery pauses only briefly"
                 --story large-guest-loses-two --seeds 1)
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
 foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forged-state
-              flip-before-a-write)
+              flip-before-a-write rot-as-a-pause-begins rot-meets-a-standby rot-while-kept
+              false-pages false-core quick-forger)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfer --seeds 30)
-tercet_open_bug(rot-as-a-pause-begins "has not mended its snapshot"
-                --story rot-as-a-pause-begins --seeds 10)
 add_test(NAME sim.key-behind-bodies
          COMMAND simulate --story key-behind-bodies --first 7000001 --seeds 2)
-tercet_open_bug(false-pages "replies in spite of false pages" --story false-pages --seeds 4)
+add_test(NAME sim.flood-of-false-pages COMMAND simulate --story flood-of-false-pages --seeds 4)
 add_test(NAME sim.long-pause COMMAND simulate --story long-pause --seeds 20)
 # In this seed the hosts recover just as a slip ends on the top rung.
 add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)
@@ -61,6 +60,11 @@ add_test(NAME sim.standby-called-while-busy COMMAND simulate --large --first 103
 add_test(NAME sim.standby-starves-once-called COMMAND simulate --large --first 103113 --seeds 1)
 add_test(NAME sim.large-learner-starves
          COMMAND simulate --large --story learner-starves --first 7000001 --seeds 300)
+# In these a request of 0.7 s takes two seats a hundredth longer than the third.
+foreach(seed 50069 8005684 8033984)
+  add_test(NAME sim.seats-nearly-alike-${seed}
+           COMMAND simulate --story slow-request --first ${seed} --seeds 1)
+endforeach()
 # In this one a guest with a long `delay` owes a 202 while delivery is paused.
 add_test(NAME sim.saved-in-a-pause COMMAND simulate --first 22142 --seeds 1)
 # In this one a disk rots, its host meets another fault, and only then does it restart.

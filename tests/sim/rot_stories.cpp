@@ -90,11 +90,18 @@ void take_a_host_away(Simulation& run, Nemesis& nemesis, GuestId guest) {
   });
 }
 
-// Another port on a broken host's machine. It sends made-up pages, a little faster than it must.
+// Another port on a broken host's machine, which sends made-up pages.
 class FalseSupplier {
  public:
-  FalseSupplier(World& world, const std::string& machine)
+  enum class Way {
+    kSlowly,  // A little faster than it must, not to be given up.
+    kAsFastAsAsked,
+    kAfterAHugeCore,  // For which it is given time.
+  };
+
+  FalseSupplier(World& world, const std::string& machine, Way way)
       : address(machine + ":7999"),
+        way_(way),
         process_(world, machine),
         pace_(process_.loop.make_timer([this] { send_pages(); })),
         listener_(process_.network.listen(address, std::bind_front(&FalseSupplier::accept, this))
@@ -105,19 +112,25 @@ class FalseSupplier {
  private:
   void accept(std::unique_ptr<Link> link) {
     link_ = std::move(link);
-    link_->start({[](const SharedBytes&) {}, [this] { pace_->cancel(); }});
-    link_->send(encode(Checkpoint{.index = 1'000'000}, uint32_t{4}));
+    const auto on_message = [this](const SharedBytes&) {
+      if (way_ == Way::kAsFastAsAsked) send_pages();
+    };
+    link_->start({on_message, [this] { pace_->cancel(); }});
+    const uint32_t core_size = way_ == Way::kAfterAHugeCore ? 120 << 20 : 4;
+    link_->send(encode(Checkpoint{.index = 1'000'000}, core_size));
     next_page_ = 0;
-    send_pages();
+    for (int part = 0; part < 16 && way_ == Way::kAsFastAsAsked; ++part) send_pages();
+    if (way_ == Way::kSlowly) send_pages();
   }
 
   void send_pages() {
     Delta piece{.core = next_page_ == 0 ? "core" : "", .data = Bytes(64 * kPageSize, 'x')};
     while (piece.pages.size() < 64) piece.pages.push_back(next_page_++);
     link_->send(encode(piece) + '\0');
-    pace_->set(process_.loop.now() + 40ms);
+    if (way_ == Way::kSlowly) pace_->set(process_.loop.now() + 40ms);
   }
 
+  const Way way_;
   Process process_;
   std::unique_ptr<Timer> pace_;
   std::unique_ptr<Listener> listener_;
@@ -154,19 +167,49 @@ uint64_t rot_in_turn(uint64_t seed, bool tracing) {
 }
 
 uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing) {
-  Simulation run(seed, tracing, draw_setup_of_one_guest(seed));
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  if (Simulation::guests_are_large) setup.fleet.hosts = setup.fleet.labels = 5;
+  Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
   const GuestId guest = run.census.guests().begin()->first;
   warm_up(run);
   come_to_rest(run);
-  for (Machine* host : seats_of(run, guest)) {
-    // A standby takes its seat before the snapshots are mended, so no disk can be held to account.
-    if (Simulation::guests_are_large) run.custody.note_damage(*host);
-    rot_snapshot(run, *host);
+  for (Machine* host : seats_of(run, guest)) rot_snapshot(run, *host);
+  if (Simulation::guests_are_large) {
+    // A standby that is ready would take the seat with no transfer.
+    Machine& standby = await_standby(run, guest);
+    nemesis.kill(standby, kForGood);
+    run.pass(100ms);
+    run.await("another standby", 10s, [&] {
+      const auto& next = run.census.find(guest)->assignment.standby;
+      return next && next->member.host.value != standby.name;
+    });
+    await_standby(run, guest);
   }
   take_a_host_away(run, nemesis, guest);
   expect_replies(run, "replies from the new seats", 1s);
   run.pass(kTimeToMend);
+  for (const Machine* host : seats_of(run, guest)) check_files(run, *host, guest);
+  return conclude(run, nemesis);
+}
+
+uint64_t rot_meets_a_standby(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.large_guests = true;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  warm_up(run);
+  come_to_rest(run);
+  await_standby(run, guest);
+  for (Machine* host : seats_of(run, guest)) rot_snapshot(run, *host);
+  // Nothing reads the rot before the swap, so the disks answer for that when they have had their
+  // time to mend.
+  const auto check_swap = std::exchange(run.census.on_swap, [](const auto&) {});
+  take_a_host_away(run, nemesis, guest);
+  run.pass(kTimeToMend);
+  run.census.on_swap = check_swap;
+  check_swap(*run.census.find(guest));
   for (const Machine* host : seats_of(run, guest)) check_files(run, *host, guest);
   return conclude(run, nemesis);
 }
@@ -184,18 +227,22 @@ uint64_t rot_in_a_pause(uint64_t seed, bool tracing) {
   run.await("the clients", 10s, [&] { return run.clients.idle(); });
   const std::vector<Machine*> seats = seats_of(run, guest);
   nemesis.cut_power(*seats[0], kForGood);
+  const Errand* waiting = nullptr;
   if (run.random.percent(50)) {
     for (Machine* gateway : run.fleet.with_role(Role::kGateway)) nemesis.kill(*gateway, kForGood);
+    if (run.random.percent(50)) nemesis.kill(*seats[1], 10ms);
   } else {
-    send_burst(run, 3, 100ms);
+    // Until the gateway misses the third seat, the other two decide what comes.
+    run.await("a pause", 5s, [&] { return run.report_of(guest)->state == GuestState::kPaused; });
+    waiting = &run.clients.send(guest, kTallyCount, 0, {});
   }
-  run.pass(run.random.spread(1s, kTimeToMend));
+  run.pass(run.random.spread(100ms, kTimeToMend));
   for (Machine* host : {seats[1], seats[2]}) {
-    run.custody.note_damage(*host);
     rot_snapshot(run, *host);
     run.pass(kTimeToMend);
+    check_files(run, *host, guest);
   }
-  check_files(run, *seats[2], guest);
+  if (waiting && !waiting->reply.empty()) run.narration.violation("the guest was not paused");
   seats[0]->disk.restore({});
   run.custody.note_damage(*seats[0]);
   return conclude(run, nemesis);
@@ -222,6 +269,44 @@ uint64_t rot_as_a_pause_begins(uint64_t seed, bool tracing) {
   run.pass(2 * kTimeToMend);
   check_files(run, *seats[1], guest);
   return conclude(run, nemesis);
+}
+
+uint64_t rot_while_kept(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup(seed);
+  setup.guests = 0;
+  Simulation run(seed, tracing, setup);
+  run.await("a leader", 5s, [&] { return run.fleet.leader(); });
+  run.pass(2s);
+  const Etcd::Copy older = run.world.etcd.copy();
+  run.deploy("newer");
+  run.await("the guest to serve", 5s, [&] {
+    return !run.census.guests().empty() && run.healthy(run.census.guests().begin()->first);
+  });
+  const GuestId guest = run.census.guests().begin()->first;
+  warm_up(run);
+  come_to_rest(run);
+  const std::vector<Machine*> seats = seats_of(run, guest);
+
+  run.narration.say("FAULT: etcd is restored to before the guest");
+  for (Machine& machine : run.fleet.machines()) run.fleet.cut_power(machine);
+  run.world.etcd.restore(older);
+  run.census.recount();
+  for (Machine& machine : run.fleet.machines()) run.fleet.start(machine);
+  run.await("the replicas to be kept", 5s, [&] {
+    return std::ranges::all_of(
+        seats, [](const Machine* host) { return host->host()->host().counters().kept_replicas; });
+  });
+  for (Machine* host : seats) {
+    rot_snapshot(run, *host);
+    run.pass(kTimeToMend);
+    check_files(run, *host, guest);
+    // Its log has been written again since, and must still say where the other seats are.
+    for (Machine* each : seats) {
+      run.fleet.cut_power(*each);
+      run.fleet.start(*each);
+    }
+  }
+  return run.narration.fingerprint();
 }
 
 uint64_t flip_before_a_write(uint64_t seed, bool tracing) {
@@ -292,14 +377,21 @@ uint64_t forged_state(uint64_t seed, bool tracing) {
   return conclude(run, nemesis, 2s);
 }
 
-uint64_t false_pages(uint64_t seed, bool tracing) {
+namespace {
+
+uint64_t face_a_false_supplier(uint64_t seed, bool tracing, FalseSupplier::Way way) {
   using protocol::ToFollower;
-  Simulation run(seed, tracing, draw_setup_of_one_guest(seed));
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  if (way == FalseSupplier::Way::kAsFastAsAsked) {
+    setup.spec.memory_mib = GuestSpec{}.memory_mib;
+    setup.fleet.pace.bulk = 1ms;
+  }
+  Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
   warm_up(run);
   come_to_rest(run);
   const std::vector<Machine*> seats = seats_of(run, run.census.guests().begin()->first);
-  const FalseSupplier liar(run.world, seats[0]->name);
+  const FalseSupplier liar(run.world, seats[0]->name, way);
   // A broken host can answer on its own port as it likes, and can be the first by not lagging.
   const auto tamper_before = run.world.fabric.tamper;
   run.world.fabric.tamper = [&](const std::string& from, const std::string& to, Bytes& message) {
@@ -322,6 +414,49 @@ uint64_t false_pages(uint64_t seed, bool tracing) {
   nemesis.kill(*seats[1], kForGood);
   run.pass(100ms);
   expect_replies(run, "replies in spite of false pages", 2s);
+  run.world.fabric.tamper = tamper_before;
+  return conclude(run, nemesis);
+}
+
+}  // namespace
+
+uint64_t false_pages(uint64_t seed, bool tracing) {
+  return face_a_false_supplier(seed, tracing, FalseSupplier::Way::kSlowly);
+}
+
+uint64_t flood_of_false_pages(uint64_t seed, bool tracing) {
+  return face_a_false_supplier(seed, tracing, FalseSupplier::Way::kAsFastAsAsked);
+}
+
+uint64_t false_core(uint64_t seed, bool tracing) {
+  return face_a_false_supplier(seed, tracing, FalseSupplier::Way::kAfterAHugeCore);
+}
+
+uint64_t quick_forger(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = setup.fleet.labels = 4;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  warm_up(run);
+  come_to_rest(run);
+  const std::vector<Machine*> seats = seats_of(run, run.census.guests().begin()->first);
+  const auto tamper_before = run.world.fabric.tamper;
+  run.world.fabric.tamper = [&](const std::string& from, const std::string& to, Bytes& message) {
+    tamper_before(from, to, message);
+    if (from != seats[0]->name || !to.starts_with('h')) return;
+    Decoder decoder(message);
+    auto checkpoint = decoder.take<Checkpoint>();
+    const auto core_size = decoder.take<uint32_t>();
+    if (!decoder.ok() || !decoder.at_end()) return;
+    run.narration.say("FAULT: {} gives {} a snapshot that was not agreed", from, to);
+    checkpoint.mac.low ^= 1;
+    message = encode(checkpoint, core_size);
+  };
+  seats[2]->node->process.loop.pace.bulk = 200ms;
+  nemesis.kill(*seats[1], kForGood);
+  run.pass(100ms);
+  const GuestId guest = run.census.guests().begin()->first;
+  run.await("the slow supplier's snapshot to be taken", 5s, [&] { return run.healthy(guest); });
   run.world.fabric.tamper = tamper_before;
   return conclude(run, nemesis);
 }

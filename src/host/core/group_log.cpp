@@ -14,7 +14,7 @@ constexpr size_t kMaxKeptBuffer = 1 << 20;
 constexpr Duration kMaxSegmentAge = 20s;
 
 // Each record is its guest, one of these, and what that says.
-enum class Kind : uint8_t { kOfFollower, kConfig, kErasure, kNotice };
+enum class Kind : uint8_t { kOfFollower, kConfig, kErasure, kNotice, kPeers };
 
 bool replay(std::map<GuestId, GroupLog::Records>& guests, Decoder& decoder,
             protocol::Ticket ticket) {
@@ -29,6 +29,9 @@ bool replay(std::map<GuestId, GroupLog::Records>& guests, Decoder& decoder,
       return decoder.ok();
     case Kind::kNotice:
       guests[guest].notice = decoder.take<SwapNotice>();
+      return decoder.ok();
+    case Kind::kPeers:
+      guests[guest].peers = decoder.take<std::vector<Member>>();
       return decoder.ok();
     case Kind::kErasure:
       guests.erase(guest);
@@ -68,6 +71,11 @@ GroupLog::Ticket GroupLog::write_config(const ReplicaConfig& config) {
 
 GroupLog::Ticket GroupLog::write_notice(GuestId guest, const SwapNotice& notice) {
   encode_to(block_, guest, Kind::kNotice, notice);
+  return ticket_;
+}
+
+GroupLog::Ticket GroupLog::write_peers(GuestId guest, const std::vector<Member>& peers) {
+  encode_to(block_, guest, Kind::kPeers, peers);
   return ticket_;
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "common/model/assignment.h"
 #include "common/model/holding.h"
 #include "common/runtime/lifetime.h"
 #include "common/runtime/loop.h"
@@ -28,6 +29,7 @@ class GroupLog {
   struct Records {
     std::optional<ReplicaConfig> config;  // The last that was written.
     std::optional<SwapNotice> notice;     // Likewise.
+    std::vector<Member> peers;            // Likewise.
     protocol::FollowerLog log;
   };
 
@@ -40,6 +42,7 @@ class GroupLog {
   Ticket write(GuestId guest, const protocol::LogRecord& record);
   Ticket write_config(const ReplicaConfig& config);
   Ticket write_notice(GuestId guest, const SwapNotice& notice);
+  Ticket write_peers(GuestId guest, const std::vector<Member>& peers);
   // Voids all that was written of this guest.
   Ticket write_erasure(GuestId guest);
   // Of the last write so far.

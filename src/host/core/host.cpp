@@ -49,6 +49,7 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                .pages_at_once = options_.checkpoint_pages_at_once,
                .request_poll = [this](HostedReplica& hosted) { request_poll(hosted); },
                .write_notice = std::bind_front(&Inventory::write_notice, &inventory_),
+               .write_peers = std::bind_front(&Inventory::write_peers, &inventory_),
                .on_disk_failure = [this](const Error& error) { stop(error); },
                .warn = [this](const std::string& message) { warn(message); }},
       inventory_(loop, disk, log_,
@@ -178,8 +179,9 @@ void Host::on_message(Connections::iterator connection, const SharedBytes& messa
   connection->heard_at = loop_.now();
   if (connection->upload) return connection->upload->on_acknowledgement(message);
   if (connection->wanted) return close(connection);
-  const bool understood =
-      connection->gateway ? on_frame(*connection->gateway, message) : greet(connection, message);
+  const bool understood = connection->gateway ? on_frame(*connection->gateway, message)
+                          : connection->pages_of != GuestId{} ? give_pages(*connection, message)
+                                                              : greet(connection, message);
   if (!understood) close(connection);
 }
 
@@ -195,8 +197,22 @@ bool Host::greet(Connections::iterator connection, const SharedBytes& message) {
     connection->gateway.emplace(loop_, *connection->link, counters_.frames_sent);
     return true;
   }
+  if (hello->snapshot->at_least == protocol::kSinglePages) {
+    connection->pages_of = hello->snapshot->guest;
+    return inventory_.snapshots_of(connection->pages_of) != nullptr;
+  }
   connection->wanted = hello->snapshot;
   return supply_snapshot(connection);
+}
+
+// Only to a seat, which has the guest's state anyway.
+bool Host::give_pages(Connection& connection, const SharedBytes& request) {
+  const auto is_a_seat = [&](const NodeIdentity& peer) {
+    return peer.role == Role::kHost && inventory_.has_seat(connection.pages_of, HostId{peer.id});
+  };
+  if (!connection.link->peer_may_be(is_a_seat)) return false;
+  if (!connection.giver) connection.giver.emplace(loop_, *connection.link, transfers_);
+  return connection.giver->on_request(request, inventory_.snapshots_of(connection.pages_of));
 }
 
 // A host may hear its gateway's order a moment before its supplier does. So it is left waiting.
@@ -426,6 +442,7 @@ void Host::scrub_snapshot(GuestId guest, uint32_t first_slot, storage::SnapshotF
       note_damage(fmt::format("the snapshot of guest {}", guest));
     }
     if (HostedReplica* hosted = replica_of(guest)) hosted->mend_snapshot(scrubbed->wanted);
+    if (!scrubbed->next_slot) ask_for_pages(guest);
     done(*scrubbed);
   };
   snapshots->scrub(first_slot, look, lifetime_.guard(take));
@@ -438,6 +455,23 @@ void Host::scrub_snapshot_now(GuestId guest, uint32_t first_slot) {
                    if (scrubbed.next_slot) return scrub_snapshot_now(guest, *scrubbed.next_slot);
                    suspects_.erase(guest);
                  });
+}
+
+// All at once, so that a broken one delays nothing.
+void Host::ask_for_pages(GuestId guest) {
+  const auto find_snapshots = [this, guest] { return inventory_.snapshots_of(guest); };
+  if (stopped_ || !find_snapshots() || !find_snapshots()->is_damaged()) return;
+  for (const Member& peer : inventory_.peers_of(guest)) {
+    if (peer.host == options_.id || peer.is_vacated()) continue;
+    const std::pair key(guest, peer.host);
+    const auto on_end = [this, key](const Result<>& written) {
+      askers_.erase(key);
+      if (!written) return stop(written.error());
+      if (HostedReplica* hosted = replica_of(key.first)) hosted->mend_snapshot({});
+    };
+    askers_.try_emplace(key, loop_, context_.network, guest, peer,
+                        PageAsker::Handler{find_snapshots, on_end});
+  }
 }
 
 void Host::note_damage(const std::string& file) {
@@ -457,6 +491,7 @@ void Host::stop(const Error& error) {
   loop_.defer(lifetime_.guard([this, error] {
     listener_.reset();
     connections_.clear();
+    askers_.clear();
     replicas_.clear();
     polled_.clear();
     if (options_.on_failure) options_.on_failure(error);

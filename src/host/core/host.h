@@ -18,6 +18,7 @@
 #include "host/core/hosted_replica.h"
 #include "host/core/inventory.h"
 #include "host/core/module_shelf.h"
+#include "host/core/page_exchange.h"
 
 namespace tercet::host {
 
@@ -94,12 +95,14 @@ class Host {
   const protocol::FollowerLog* log_of(GuestId guest);
 
  private:
-  // After its HostHello it is a gateway's link or an upload.
+  // After its HostHello it is a gateway's link, an upload, or a seat's that asks for pages.
   struct Connection {
     std::unique_ptr<Link> link;
     std::optional<GatewayLink> gateway;
     std::optional<protocol::SnapshotRequest> wanted;  // Until a gateway has named its peer.
     std::optional<Upload> upload;
+    std::optional<PageGiver> giver;
+    GuestId pages_of;
     RealTime heard_at;
     unsigned silent_periods = 0;
   };
@@ -116,6 +119,7 @@ class Host {
   void accept(std::unique_ptr<Link> link);
   void on_message(Connections::iterator connection, const SharedBytes& message);
   bool greet(Connections::iterator connection, const SharedBytes& message);
+  bool give_pages(Connection& connection, const SharedBytes& request);
   bool supply_snapshot(Connections::iterator connection);
   void supply_awaited_snapshots();
   bool on_frame(GatewayLink& gateway, const SharedBytes& frame);
@@ -136,6 +140,7 @@ class Host {
   void scrub_snapshot(GuestId guest, uint32_t first_slot, storage::SnapshotFile::Look look,
                       std::function<void(const SnapshotStore::Scrubbed&)> done);
   void scrub_snapshot_now(GuestId guest, uint32_t first_slot);
+  void ask_for_pages(GuestId guest);
   void note_damage(const std::string& file);
   void stop(const Error& error);
   void warn(const std::string& message) const;
@@ -172,6 +177,7 @@ class Host {
   DiskWatch disk_watch_;
   DiskScrubber scrubber_{loop_, [this] { return scrubs(); }};
   std::set<GuestId> suspects_;  // Whose snapshots are being scrubbed at full speed.
+  std::map<std::pair<GuestId, HostId>, PageAsker> askers_;
   RealTime warned_of_damage_at_ = RealTime::min();
   trace::Sink* sink_ = nullptr;
   HostCounters counters_;

@@ -67,6 +67,11 @@ void HostedReplica::receive(GatewayLink& from, protocol::Session session,
     return from.send(spec_.id, session, *lost);
   gateway_ = &from;
   context_.request_poll(*this);
+  if (const auto* peers = std::get_if<protocol::Peers>(&message)) {
+    context_.write_peers(spec_.id, peers->seats);
+  } else if (const auto* size = std::get_if<protocol::SnapshotSize>(&message)) {
+    hints_.size = uint64_t{size->mib} << 20;
+  }
   follower_.receive(session, std::move(message), arrival);
 }
 
@@ -202,6 +207,7 @@ void HostedReplica::do_housekeeping(RealTime now) {
     next_compared_ = 0;
   }
   adopt_revision();
+  if (follower_.has_caught_up()) hints_.fruitless = 0;
   if (failed_restore_ && now >= failed_restore_->retry_at && program_ && !installing_)
     restore_again();
 }
@@ -449,6 +455,7 @@ void HostedReplica::download(protocol::Rebuild order) {
   handler.on_received = [this](size_t bytes) { downloaded_ += bytes; };
   handler.on_done = [this, end](const Checkpoint& checkpoint, auto replica) {
     end();
+    ++hints_.fruitless;
     adopt_installed(checkpoint, std::move(replica));
   };
   const auto await_program = [this](const std::function<void(SharedProgram)>& take) {
@@ -457,7 +464,7 @@ void HostedReplica::download(protocol::Rebuild order) {
   when_loaded([] {});  // So that it loads meanwhile.
   download_ = std::make_unique<Download>(context_.loop, context_.network, context_.transfers,
                                          *snapshots_, await_program, spec_, std::move(order),
-                                         std::move(handler), leniency_);
+                                         std::move(handler), leniency_, hints_);
 }
 
 }  // namespace tercet::host

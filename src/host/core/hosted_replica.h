@@ -30,6 +30,7 @@ struct HostContext {
   // Asks for a call of that replica's poll() soon.
   std::function<void(HostedReplica&)> request_poll;
   std::function<protocol::Ticket(GuestId, const SwapNotice&)> write_notice;
+  std::function<void(GuestId, const std::vector<Member>&)> write_peers;
   std::function<void(const Error&)> on_disk_failure;
   std::function<void(const std::string&)> warn;
 };
@@ -120,6 +121,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   bool installing_ = false;
   std::unique_ptr<Download> download_;
   Download::Leniency leniency_;
+  Download::Hints hints_;
   // Until it has a replica again, from its own snapshot or from another host's.
   struct FailedRestore {
     bool is_damaged = false;

@@ -24,6 +24,7 @@ Result<> Inventory::read_disk() {
     Replica& replica = find_or_add(guest);
     replica.config = std::move(records.config);
     replica.notice = std::move(records.notice);
+    replica.peers = std::move(records.peers);
     replica.log = std::move(records.log);
   }
   return {};
@@ -136,6 +137,23 @@ protocol::Ticket Inventory::write_notice(GuestId guest, const SwapNotice& notice
   return replica.notice_written = log_.write_notice(guest, notice);
 }
 
+void Inventory::write_peers(GuestId guest, const std::vector<Member>& peers) {
+  Replica& replica = replicas_.at(guest);
+  if (std::exchange(replica.peers, peers) == peers) return;
+  replica.peers_written = log_.write_peers(guest, peers);
+}
+
+std::vector<Member> Inventory::peers_of(GuestId guest) const {
+  const auto found = replicas_.find(guest);
+  return found == replicas_.end() ? std::vector<Member>() : found->second.peers;
+}
+
+bool Inventory::has_seat(GuestId guest, const HostId& host) const {
+  const auto found = replicas_.find(guest);
+  return found != replicas_.end() && found->second.config &&
+         std::ranges::count(found->second.config->seats, host) > 0;
+}
+
 bool Inventory::needs_module(const std::string& hash) const {
   return std::ranges::any_of(replicas_, [&](const auto& item) {
     return item.second.config &&
@@ -172,6 +190,9 @@ void Inventory::rewrite_configs(protocol::Ticket first_retained) {
     }
     if (replica.notice && replica.notice_written < first_retained) {
       replica.notice_written = log_.write_notice(guest, *replica.notice);
+    }
+    if (!replica.peers.empty() && replica.peers_written < first_retained) {
+      replica.peers_written = log_.write_peers(guest, replica.peers);
     }
   }
 }

@@ -47,6 +47,11 @@ class Inventory {
   SnapshotStore* snapshots_of(GuestId guest) const;
   // For a guest that runs.
   protocol::Ticket write_notice(GuestId guest, const SwapNotice& notice);
+  void write_peers(GuestId guest, const std::vector<Member>& peers);
+  // Where its seats were, when a gateway last said.
+  std::vector<Member> peers_of(GuestId guest) const;
+  // By the replica config under which the guest last served here.
+  bool has_seat(GuestId guest, const HostId& host) const;
   // Whether any replica here may need this module.
   bool needs_module(const std::string& hash) const;
 
@@ -54,7 +59,7 @@ class Inventory {
   size_t log_weight() const;
   // Writes again what is older than `overdue`, and returns the oldest write that is still needed.
   protocol::Ticket rewrite_logs(protocol::Ticket overdue);
-  // Writes again the replica configs and notices that are older than `first_retained`.
+  // Writes again the replica configs, notices and peers that are older than `first_retained`.
   void rewrite_configs(protocol::Ticket first_retained);
 
   bool has_tombstones() const { return !erasures_.empty(); }
@@ -68,6 +73,8 @@ class Inventory {
     protocol::Ticket config_written = 0;
     std::optional<SwapNotice> notice;
     protocol::Ticket notice_written = 0;
+    std::vector<Member> peers;
+    protocol::Ticket peers_written = 0;
     std::shared_ptr<SnapshotStore> snapshots;
     bool accepted = false;
 

@@ -32,14 +32,14 @@ SnapshotStore::Restored restore_from(storage::SnapshotReader& reader, const Shar
 
 class SnapshotStore::Import {
  public:
-  explicit Import(GuestSpec spec) : spec_(std::move(spec)) {}
+  Import(GuestSpec spec, size_t track) : spec_(std::move(spec)), track_(track) {}
 
   Imported<> add(Disk& disk, const SharedBytes& part) {
     if (error_) return tl::unexpected(*error_);
     const std::optional<SharedBytes> piece = joiner_.add(part);
     if (!piece) return {};
     if (!writer_) {
-      auto writer = storage::SnapshotWriter::create(disk, spec_.id);
+      auto writer = storage::SnapshotWriter::create(disk, spec_.id, track_);
       if (!writer) return abort(ImportFault::kDisk, writer.error());
       writer_ = std::move(*writer);
       restorer_.emplace(spec_);
@@ -66,10 +66,14 @@ class SnapshotStore::Import {
     auto written = writer_->finish(checkpoint);
     if (!written) return abort(ImportFault::kDisk, written.error());
     file = std::move(*written);
+    writer_.reset();
     return std::move(*replica);
   }
 
-  void free_replica() { restorer_.reset(); }
+  void discard() {
+    restorer_.reset();
+    if (writer_) std::exchange(writer_, nullptr)->discard();
+  }
 
  private:
   // As a SnapshotReader gives them: the core in the first, and each page once, in order.
@@ -86,6 +90,7 @@ class SnapshotStore::Import {
   }
 
   GuestSpec spec_;
+  size_t track_;
   PartJoiner joiner_;
   bool has_core_ = false;
   uint64_t next_page_ = 0;
@@ -190,6 +195,22 @@ void SnapshotStore::mend(Delta present, std::function<void(Result<>)> done) {
       std::move(done));
 }
 
+void SnapshotStore::list_damaged(uint32_t first_slot, size_t most,
+                                 std::function<void(const storage::StoredPages&)> done) {
+  enqueue([this, first_slot,
+           most] { return file_ ? file_->list_damaged(first_slot, most) : storage::StoredPages(); },
+          std::move(done));
+}
+
+void SnapshotStore::mend_from(SharedBytes pages, std::function<void(Result<>)> done) {
+  enqueue(
+      [this, pages = std::move(pages)] {
+        if (!file_) return Result<>();
+        return change_file([&](auto& file) { return file.mend_from(pages.view()); });
+      },
+      std::move(done));
+}
+
 void SnapshotStore::erase(std::function<void(Result<>)> done) {
   reader_.reset();
   ++erasures_;
@@ -205,8 +226,9 @@ void SnapshotStore::erase(std::function<void(Result<>)> done) {
       });
 }
 
-std::shared_ptr<SnapshotStore::Import> SnapshotStore::begin_import(const GuestSpec& spec) {
-  return std::make_shared<Import>(spec);
+std::shared_ptr<SnapshotStore::Import> SnapshotStore::begin_import(const GuestSpec& spec,
+                                                                   size_t track) {
+  return std::make_shared<Import>(spec, track);
 }
 
 void SnapshotStore::import_part(std::shared_ptr<Import> import, SharedBytes part,
@@ -217,7 +239,7 @@ void SnapshotStore::import_part(std::shared_ptr<Import> import, SharedBytes part
 void SnapshotStore::abandon_import(std::shared_ptr<Import> import) {
   enqueue(
       [import] {
-        import->free_replica();
+        import->discard();
         return true;
       },
       [](bool) {});

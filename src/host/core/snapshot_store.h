@@ -59,11 +59,14 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   void scrub(uint32_t first_slot, storage::SnapshotFile::Look look,
              std::function<void(Result<Scrubbed>)> done);
   void mend(Delta present, std::function<void(Result<>)> done);
+  void list_damaged(uint32_t first_slot, size_t most,
+                    std::function<void(const storage::StoredPages&)> done);
+  void mend_from(SharedBytes pages, std::function<void(Result<>)> done);
   void erase(std::function<void(Result<>)> done);
 
   // The snapshot is written and restored as it comes, and replaces the old one only if it hashes
-  // to its checkpoint.
-  std::shared_ptr<Import> begin_import(const GuestSpec& spec);
+  // to its checkpoint. See SnapshotWriter for the track.
+  std::shared_ptr<Import> begin_import(const GuestSpec& spec, size_t track);
   void import_part(std::shared_ptr<Import> import, SharedBytes part,
                    std::function<void(Imported<>)> done);
   // Frees what it has built, off the loop. No other call for it may follow.

@@ -1,5 +1,7 @@
 #include "host/core/transfer.h"
 
+#include <deque>
+
 #include "common/base/check.h"
 #include "common/base/probe.h"
 #include "common/model/replica_memory.h"
@@ -16,6 +18,13 @@ constexpr Duration kPatiencePerCoreByte = 20ns;
 // Half the pace to which a budget can hold a supplier.
 constexpr Duration kPatiencePerByte = 250ns;
 constexpr unsigned kMostDoublings = 10;
+
+// A supplier is doubted when it has fallen this far behind the brisk pace, which brings the largest
+// snapshot that has no standby in a second, and behind half of the receiver's own budget.
+constexpr Duration kMostInHand = 200ms;
+constexpr Duration kBriskPerByte = 15ns;
+// Or when it has sent a quarter more than the seats last said, and this.
+constexpr uint64_t kSizeMayGrowBy = 4 << 20;
 
 struct TransferHeader {
   Checkpoint checkpoint;
@@ -69,9 +78,151 @@ void Upload::read_next() {
       }));
 }
 
+// What one supplier sends. Whatever gives it up destroys it.
+class Download::Attempt {
+ public:
+  Attempt(Download& download, size_t track, const Member& supplier)
+      : import(download.snapshots_.begin_import(download.spec_, track)),
+        download_(download),
+        loop_(download.loop_),
+        track_(track),
+        patience_(loop_.make_timer([this] { give_up(); })),
+        doubt_(loop_.make_timer([this] { on_out_of_time(); })),
+        pace_(loop_.make_timer([this] { acknowledge_what_is_due(); })),
+        link_(download.network_.connect(supplier.address,
+                                        the_node(Role::kHost, supplier.host.value))) {
+    link_->start(
+        {[this](SharedBytes message) { on_message(std::move(message)); }, [this] { give_up(); }});
+    link_->send(
+        protocol::encode_hello({supplier.host, {{download.spec_.id, download.order_.at_least}}}));
+    expect_message();
+  }
+
+  bool is_whole() const { return !link_; }
+  bool is_doubted() const { return is_doubted_; }
+
+  const std::shared_ptr<SnapshotStore::Import> import;
+  std::optional<Checkpoint> checkpoint;
+  Lifetime lifetime;
+
+ private:
+  void give_up() { download_.give_up(track_); }
+  void refuse_as_too_large() {
+    download_.was_too_large_ = true;
+    give_up();
+  }
+  void doubt() {
+    if (!std::exchange(is_doubted_, true)) download_.ask_another_if_due();
+  }
+
+  void on_message(SharedBytes message) {
+    if (!checkpoint) return on_header(message);
+    if (message.empty()) {
+      link_.reset();
+      expect_message();
+      return download_.finish_one();
+    }
+    const size_t size = message.size();
+    received_ += size;
+    if (received_ > download_.room_) return refuse_as_too_large();
+    if (is_too_slow()) return give_up();
+    if (++parts_queued_ + acknowledgements_due_.size() > kPartsInFlight) return give_up();
+    download_.handler_.on_received(size);
+    download_.snapshots_.import_part(
+        import, std::move(message), lifetime.guard([this, size](SnapshotStore::Imported<> added) {
+          added ? on_part_imported(size) : download_.on_error(track_, added.error());
+        }));
+    expect_message();
+    const Duration earned =
+        std::max(static_cast<int64_t>(size) * kBriskPerByte, 2 * download_.share_.cost_of(size));
+    in_hand_ = std::min(in_hand_ + earned, kMostInHand);
+    if (received_ > download_.doubted_beyond_) doubt();
+  }
+
+  void on_header(const SharedBytes& message) {
+    const auto header = decode<TransferHeader>(message);
+    // Genesis needs no MAC, so no state may come under its name.
+    const Index least = std::max(download_.order_.at_least, Checkpoint{}.index + 1);
+    if (!header || header->checkpoint.index < least) return give_up();
+    if (header->core_size > download_.room_) return refuse_as_too_large();
+    checkpoint = header->checkpoint;
+    download_.handler_.on_received(header->core_size);
+    expect_message(header->core_size * kPatiencePerCoreByte);
+    if (header->core_size > download_.doubted_beyond_) doubt();
+  }
+
+  // While parts wait for our own disk, silence is not the supplier's fault.
+  void expect_message(Duration extra_patience = 0ns) {
+    if (link_ && parts_queued_ == 0) {
+      patience_->set(loop_.now() + kPatience + extra_patience);
+      waiting_since_ = loop_.now() + extra_patience;
+    } else {
+      waiting_since_.reset();
+      patience_->cancel();
+    }
+    watch_pace();
+  }
+
+  // Its time in hand runs down only while it alone is awaited: not our disk, nor our budget.
+  void watch_pace() {
+    const RealTime now = loop_.now();
+    if (idle_since_) in_hand_ -= now - *std::exchange(idle_since_, std::nullopt);
+    if (!link_ || parts_queued_ > 0 || !acknowledgements_due_.empty()) return doubt_->cancel();
+    idle_since_ = now;
+    doubt_->set(now + in_hand_);
+  }
+
+  void on_out_of_time() {
+    if (download_.share_.is_urgent()) return doubt();
+    idle_since_.reset();
+    in_hand_ = kMostInHand;
+    watch_pace();
+  }
+
+  bool is_too_slow() {
+    if (waiting_since_) waited_ += std::max(0ns, loop_.now() - *waiting_since_);
+    const Duration allowed = kPatience + static_cast<int64_t>(received_) * kPatiencePerByte;
+    const bool is_alone = download_.order_.suppliers.size() == 1;
+    if (is_alone || waited_ / (1 << download_.leniency_.of_time) <= allowed) return false;
+    return download_.was_too_slow_ = true;
+  }
+
+  void on_part_imported(size_t size) {
+    --parts_queued_;
+    acknowledgements_due_.push_back(download_.share_.spend(size));
+    acknowledge_what_is_due();
+    expect_message();
+  }
+
+  void acknowledge_what_is_due() {
+    for (; link_ && !acknowledgements_due_.empty(); acknowledgements_due_.pop_front()) {
+      const RealTime due = acknowledgements_due_.front();
+      if (due > loop_.now()) return pace_->set(due);
+      link_->send(Bytes(download_.share_.is_urgent() ? "!" : ""));
+    }
+    watch_pace();
+  }
+
+  Download& download_;
+  Loop& loop_;
+  const size_t track_;
+  const std::unique_ptr<Timer> patience_;
+  const std::unique_ptr<Timer> doubt_;
+  const std::unique_ptr<Timer> pace_;
+  std::unique_ptr<Link> link_;  // Until all has come.
+  uint64_t received_ = 0;
+  std::optional<RealTime> waiting_since_;
+  Duration waited_{};  // Beyond what its core may take.
+  std::optional<RealTime> idle_since_;
+  Duration in_hand_ = kMostInHand;
+  bool is_doubted_ = false;
+  size_t parts_queued_ = 0;
+  std::deque<RealTime> acknowledgements_due_;
+};
+
 Download::Download(Loop& loop, Network& network, TransferBudget& budget, SnapshotStore& snapshots,
                    AwaitProgram await_program, const GuestSpec& spec, protocol::Rebuild order,
-                   Handler handler, Leniency leniency)
+                   Handler handler, Leniency leniency, Hints hints)
     : loop_(loop),
       network_(network),
       snapshots_(snapshots),
@@ -81,13 +232,16 @@ Download::Download(Loop& loop, Network& network, TransferBudget& budget, Snapsho
       handler_(std::move(handler)),
       leniency_(leniency),
       room_(room_for(spec) << leniency.of_size),
-      patience_(loop.make_timer([this] { try_next_supplier(); })),
+      doubted_beyond_(hints.size ? *hints.size + *hints.size / 4 + kSizeMayGrowBy : room_),
+      races_from_(loop.now() + 1s * ((1 << std::min(hints.fruitless, kMostDoublings)) - 1)),
       share_(budget),
-      pace_(loop.make_timer([this] { acknowledge_what_is_due(); })) {
+      race_(loop.make_timer([this] { ask_another_if_due(); })) {
   share_.set_urgent(order_.is_urgent);
   TERCET_CHECK(!order_.suppliers.empty());
-  try_next_supplier();
+  ask_another_if_due();
 }
+
+Download::~Download() = default;
 
 Download::Leniency Download::next_leniency() const {
   return {std::min(leniency_.of_size + was_too_large_, kMostDoublings),
@@ -95,109 +249,67 @@ Download::Leniency Download::next_leniency() const {
 }
 
 void Download::abandon_import() {
-  if (import_) snapshots_.abandon_import(std::exchange(import_, nullptr));
+  race_->cancel();
+  for (std::unique_ptr<Attempt>& attempt : attempts_) {
+    if (attempt) snapshots_.abandon_import(std::exchange(attempt, nullptr)->import);
+  }
 }
 
-void Download::try_next_supplier() {
-  abandon_import();
-  if (next_supplier_ == order_.suppliers.size()) return Task(handler_.on_no_supplier)();
+bool Download::has_an_attempt() const {
+  return !std::ranges::all_of(attempts_, std::logical_not());
+}
+
+void Download::ask_another_if_due() {
+  const auto free = std::ranges::find_if(attempts_, std::logical_not());
+  const auto is_trusted = [](const auto& attempt) { return attempt && !attempt->is_doubted(); };
+  if (free == attempts_.end() || next_supplier_ == order_.suppliers.size() ||
+      std::ranges::any_of(attempts_, is_trusted)) {
+    return;
+  }
+  if (has_an_attempt()) {
+    if (loop_.now() < races_from_) return race_->set(races_from_);
+    TERCET_PROBE("host: let two suppliers race");
+  }
   if (next_supplier_ > 0) TERCET_PROBE("host: tried a second supplier");
-  const Member& supplier = order_.suppliers[next_supplier_++];
-
-  attempt_.renew();
-  checkpoint_.reset();
-  received_ = parts_queued_ = 0;
-  waited_ = {};
-  acknowledgements_due_.clear();
-  import_ = snapshots_.begin_import(spec_);
-  link_ = network_.connect(supplier.address, the_node(Role::kHost, supplier.host.value));
-  link_->start({[this](SharedBytes message) { on_message(std::move(message)); },
-                [this] { try_next_supplier(); }});
-  link_->send(protocol::encode_hello({supplier.host, {{spec_.id, order_.at_least}}}));
-  expect_message();
+  *free = std::make_unique<Attempt>(*this, free - attempts_.begin(),
+                                    order_.suppliers[next_supplier_++]);
 }
 
-// While parts wait for our own disk, silence is not the supplier's fault.
-void Download::expect_message(Duration extra_patience) {
-  if (link_ && parts_queued_ == 0) {
-    patience_->set(loop_.now() + kPatience + extra_patience);
-    waiting_since_ = loop_.now() + extra_patience;
-  } else {
-    waiting_since_.reset();
-    patience_->cancel();
-  }
+void Download::give_up(size_t track) {
+  snapshots_.abandon_import(std::exchange(attempts_[track], nullptr)->import);
+  if (finishing_ == track) finishing_.reset();
+  ask_another_if_due();
+  if (has_an_attempt()) return finish_one();
+  Task(handler_.on_no_supplier)();
 }
 
-void Download::on_message(SharedBytes message) {
-  if (!checkpoint_) {
-    const auto header = decode<TransferHeader>(message);
-    // Genesis needs no MAC, so no state may come under its name.
-    const Index least = std::max(order_.at_least, Checkpoint{}.index + 1);
-    if (!header || header->checkpoint.index < least) return try_next_supplier();
-    if (header->core_size > room_) return refuse_as_too_large();
-    checkpoint_ = header->checkpoint;
-    handler_.on_received(header->core_size);
-    return expect_message(header->core_size * kPatiencePerCoreByte);
-  }
-  if (!message.empty()) {
-    const size_t size = message.size();
-    received_ += size;
-    if (received_ > room_) return refuse_as_too_large();
-    if (is_too_slow()) return try_next_supplier();
-    if (++parts_queued_ + acknowledgements_due_.size() > kPartsInFlight) return try_next_supplier();
-    handler_.on_received(size);
-    snapshots_.import_part(import_, std::move(message),
-                           attempt_.guard([this, size](SnapshotStore::Imported<> added) {
-                             added ? on_part_imported(size) : on_error(added.error());
-                           }));
-  } else {
-    link_.reset();
-    await_program_(attempt_.guard([this](SharedProgram program) { finish(std::move(program)); }));
-  }
-  expect_message();
+void Download::finish_one() {
+  const auto whole = std::ranges::find_if(
+      attempts_, [](const auto& attempt) { return attempt && attempt->is_whole(); });
+  if (finishing_ || whole == attempts_.end()) return;
+  finishing_ = whole - attempts_.begin();
+  await_program_((*whole)->lifetime.guard(
+      [this, track = *finishing_](SharedProgram program) { finish(track, std::move(program)); }));
 }
 
-bool Download::is_too_slow() {
-  if (waiting_since_) waited_ += std::max(0ns, loop_.now() - *waiting_since_);
-  const Duration allowed = kPatience + static_cast<int64_t>(received_) * kPatiencePerByte;
-  if (order_.suppliers.size() == 1 || waited_ / (1 << leniency_.of_time) <= allowed) return false;
-  return was_too_slow_ = true;
+void Download::finish(size_t track, SharedProgram program) {
+  const Attempt& attempt = *attempts_[track];
+  const auto take = [this, track, checkpoint = attempt.checkpoint.value()](auto replica) {
+    if (!replica) return on_error(track, replica.error());
+    attempts_[track].reset();
+    abandon_import();
+    const auto on_done = handler_.on_done;
+    on_done(checkpoint, std::move(*replica));
+  };
+  snapshots_.finish_import(attempt.import, std::move(program), *attempt.checkpoint,
+                           attempt.lifetime.guard(take));
 }
 
-void Download::refuse_as_too_large() {
-  was_too_large_ = true;
-  try_next_supplier();
-}
-
-void Download::on_part_imported(size_t size) {
-  --parts_queued_;
-  acknowledgements_due_.push_back(share_.spend(size));
-  acknowledge_what_is_due();
-  expect_message();
-}
-
-void Download::acknowledge_what_is_due() {
-  for (; link_ && !acknowledgements_due_.empty(); acknowledgements_due_.pop_front()) {
-    const RealTime due = acknowledgements_due_.front();
-    if (due > loop_.now()) return pace_->set(due);
-    link_->send(Bytes(share_.is_urgent() ? "!" : ""));
-  }
-}
-
-void Download::finish(SharedProgram program) {
-  snapshots_.finish_import(import_, std::move(program), *checkpoint_,
-                           attempt_.guard([this](auto replica) {
-                             if (!replica) return on_error(replica.error());
-                             const auto on_done = handler_.on_done;
-                             on_done(Checkpoint(*checkpoint_), std::move(*replica));
-                           }));
-}
-
-void Download::on_error(const SnapshotStore::ImportError& error) {
+void Download::on_error(size_t track, const SnapshotStore::ImportError& error) {
   if (error.fault == SnapshotStore::ImportFault::kDisk)
     return handler_.on_disk_failure(error.error);
   TERCET_PROBE("host: was sent a bad snapshot");
-  try_next_supplier();
+  give_up(track);
 }
 
 }  // namespace tercet::host

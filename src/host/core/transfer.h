@@ -7,7 +7,7 @@
 // the supplier by delaying parts and the receiver by delaying acknowledgements.
 #pragma once
 
-#include <deque>
+#include <array>
 #include <functional>
 #include <memory>
 
@@ -45,12 +45,16 @@ class Upload {
   Lifetime lifetime_;
 };
 
-// Tries each supplier in turn. Any callback may destroy it.
+// Tries the suppliers in turn, and at most two at once. Any callback may destroy it.
 //
-// Nothing of a snapshot can be checked until all of it is here, so a liar could send pages until
-// the disk or the memory was full. A supplier is therefore given up when it has sent more than the
-// guest's limits allow. It could also dole its pages out for ever, so one that is too slow is given
-// up too, if there is another.
+// Nothing of a snapshot can be checked until all of it is here, so a liar could send false pages,
+// or true ones slowly, for minutes. But an honest supplier may be slow too, and to start over with
+// another would lose what it has sent. So a supplier is *doubted* when it has sent more than the
+// snapshot should have, or is slow while the guest waits. The next is then asked as well, and the
+// first to give a sound snapshot wins.
+//
+// So that a liar fills neither the disk nor the memory, and a round always ends, a supplier is
+// given up when it has sent more than the guest's limits allow, or is very slow and not alone.
 class Download {
  public:
   // A true snapshot may be larger, from an earlier revision's limits, and every supplier may be
@@ -61,6 +65,14 @@ class Download {
     unsigned of_time = 0;
   };
   Leniency next_leniency() const;
+
+  struct Hints {
+    std::optional<uint64_t> size;  // See protocol::SnapshotSize.
+    // Snapshots that were installed since the replica last caught up. A liar could win every race
+    // with a small state of its own, which only the gateway can refuse. So after each of these the
+    // first supplier is left alone for twice as long.
+    unsigned fruitless = 0;
+  };
 
   struct Handler {
     std::function<void(const Checkpoint&, std::unique_ptr<replica::Replica>)> on_done;
@@ -74,22 +86,22 @@ class Download {
 
   Download(Loop& loop, Network& network, TransferBudget& budget, SnapshotStore& snapshots,
            AwaitProgram await_program, const GuestSpec& spec, protocol::Rebuild order,
-           Handler handler, Leniency leniency = {0, 0});
+           Handler handler, Leniency leniency = {0, 0}, Hints hints = {std::nullopt, 0});
+  ~Download();
 
   void set_urgent(bool is_urgent) { share_.set_urgent(is_urgent); }
   // Before it is destroyed unfinished, has what it has received freed off the loop.
   void abandon_import();
 
  private:
-  void try_next_supplier();
-  void on_message(SharedBytes message);
-  bool is_too_slow();
-  void refuse_as_too_large();
-  void on_part_imported(size_t size);
-  void acknowledge_what_is_due();
-  void finish(SharedProgram program);
-  void on_error(const SnapshotStore::ImportError& error);
-  void expect_message(Duration extra_patience = 0ns);
+  class Attempt;
+
+  bool has_an_attempt() const;
+  void ask_another_if_due();
+  void give_up(size_t track);
+  void finish_one();
+  void finish(size_t track, SharedProgram program);
+  void on_error(size_t track, const SnapshotStore::ImportError& error);
 
   Loop& loop_;
   Network& network_;
@@ -100,22 +112,17 @@ class Download {
   const Handler handler_;
   const Leniency leniency_;
   const uint64_t room_;
+  const uint64_t doubted_beyond_;
+  const RealTime races_from_;
   bool was_too_large_ = false;
   bool was_too_slow_ = false;
-  const std::unique_ptr<Timer> patience_;
   TransferBudget::Share share_;
-  const std::unique_ptr<Timer> pace_;
+  const std::unique_ptr<Timer> race_;
 
   size_t next_supplier_ = 0;
-  std::unique_ptr<Link> link_;
-  std::optional<Checkpoint> checkpoint_;
-  std::shared_ptr<SnapshotStore::Import> import_;
-  uint64_t received_ = 0;
-  std::optional<RealTime> waiting_since_;
-  Duration waited_{};  // For this supplier, beyond what its core may take.
-  size_t parts_queued_ = 0;
-  std::deque<RealTime> acknowledgements_due_;
-  Lifetime attempt_;
+  std::array<std::unique_ptr<Attempt>, storage::SnapshotWriter::kTracks> attempts_;
+  // One at a time, or the second would replace the snapshot under the first one's replica.
+  std::optional<size_t> finishing_;
 };
 
 }  // namespace tercet::host

@@ -50,14 +50,17 @@ void TransferBudget::Share::set_urgent(bool is_urgent) {
   budget_.reweigh(before, weight());
 }
 
-RealTime TransferBudget::Share::spend(size_t bytes) {
-  const RealTime now = budget_.loop_.now();
-  if (budget_.bytes_per_second_ == 0) return now;
+Duration TransferBudget::Share::cost_of(size_t bytes) const {
+  if (budget_.bytes_per_second_ == 0) return 0ns;
   const double part = weight() / (1.0 * budget_.own_weight_ + budget_.others_weight_);
   const double rate = std::max(
       kLeastBytesPerSecond, budget_.bytes_per_second_ * part * (is_urgent_ ? 1 : kUnhurriedPart));
-  const auto cost = std::chrono::duration_cast<Duration>(1.0s * bytes / rate);
-  paid_until_ = std::max(paid_until_, now - kMostSaved) + cost;
+  return std::chrono::duration_cast<Duration>(1.0s * bytes / rate);
+}
+
+RealTime TransferBudget::Share::spend(size_t bytes) {
+  const RealTime now = budget_.loop_.now();
+  paid_until_ = std::max(paid_until_, now - kMostSaved) + cost_of(bytes);
   return std::max(now, paid_until_);
 }
 

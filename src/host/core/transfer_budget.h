@@ -29,6 +29,8 @@ class TransferBudget {
     void set_urgent(bool is_urgent);
     // Returns when the transfer may go on.
     RealTime spend(size_t bytes);
+    // How long that would hold it up, from a standing start.
+    Duration cost_of(size_t bytes) const;
 
    private:
     uint32_t weight() const;

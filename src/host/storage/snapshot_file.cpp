@@ -13,8 +13,8 @@ namespace {
 constexpr size_t kPagesPerRead = 32;
 
 constexpr std::string_view kCurrent = "snapshot";
-constexpr std::string_view kIncoming = "incoming";
-constexpr std::array kPrefixes = {kCurrent, kIncoming};
+constexpr std::array<std::string_view, SnapshotWriter::kTracks> kIncoming = {"incoming", "rival"};
+constexpr std::array kPrefixes = {kCurrent, kIncoming[0], kIncoming[1]};
 
 constexpr uint32_t kSlotsPerScrub = 64;
 
@@ -76,6 +76,19 @@ Result<std::optional<Delta>> SnapshotReader::next() {
   for (const StoredPage& page : pages) piece.pages.push_back(page.id);
   pages_read_ += pages.size();
   return piece;
+}
+
+Bytes SnapshotReader::find(std::span<const StoredPage> wanted) const {
+  Bytes found;
+  for (const StoredPage& each : wanted) {
+    for (const std::span pages : {layout_->pages(), layout_->core()}) {
+      const auto own = std::ranges::lower_bound(pages, each.id, {}, &StoredPage::id);
+      if (own == pages.end() || own->id != each.id || own->checksum != each.checksum) continue;
+      found += layout_->read({&*own, 1}).value_or("");
+      break;
+    }
+  }
+  return found;
 }
 
 SnapshotFile::SnapshotFile(Disk& disk, SnapshotLayout layout)
@@ -202,6 +215,31 @@ Result<> SnapshotFile::mend(const Delta& present) {
   return has_written ? layout_->file->sync() : Result<>();
 }
 
+StoredPages SnapshotFile::list_damaged(uint32_t first_slot, size_t most) const {
+  StoredPages pages;
+  for (auto at = damaged_.lower_bound(first_slot); at != damaged_.end() && pages.size() < most;
+       ++at) {
+    pages.push_back(at->second);
+  }
+  return pages;
+}
+
+Result<> SnapshotFile::mend_from(ByteView pages) {
+  std::map<uint64_t, ByteView> by_checksum;
+  for (; pages.size() >= kPageSize; pages.remove_prefix(kPageSize)) {
+    by_checksum.emplace(checksum(pages.substr(0, kPageSize)), pages.substr(0, kPageSize));
+  }
+  const size_t before = damaged_.size();
+  for (auto next = damaged_.begin(); next != damaged_.end();) {
+    const auto at = next++;
+    const auto found = by_checksum.find(at->second.checksum);
+    if (found == by_checksum.end()) continue;
+    TERCET_TRY(put_back(at->second, found->second));
+    damaged_.erase(at);
+  }
+  return damaged_.size() < before ? layout_->file->sync() : Result<>();
+}
+
 void SnapshotFile::keep_spare(const StoredPage& page) {
   if (spares_.contains(page.slot) || damaged_.contains(page.slot)) return;
   if (auto content = layout_->read({&page, 1})) spares_[page.slot] = std::move(*content);
@@ -239,14 +277,17 @@ std::unique_ptr<SnapshotReader> SnapshotFile::read() const {
   return std::make_unique<SnapshotReader>(layout_);
 }
 
-Result<std::unique_ptr<SnapshotWriter>> SnapshotWriter::create(Disk& disk, GuestId guest) {
-  const std::string name = file_name(kIncoming, guest.value);
+Result<std::unique_ptr<SnapshotWriter>> SnapshotWriter::create(Disk& disk, GuestId guest,
+                                                               size_t track) {
+  const std::string name = file_name(kIncoming.at(track), guest.value);
   auto file = disk.open(name);
   TERCET_TRY(file);
   TERCET_TRY((*file)->truncate(0));
   return std::unique_ptr<SnapshotWriter>(
-      new SnapshotWriter(disk, {.file = std::move(*file), .guest = guest}));
+      new SnapshotWriter(disk, name, {.file = std::move(*file), .guest = guest}));
 }
+
+void SnapshotWriter::discard() { std::ignore = disk_.remove(name_); }
 
 Result<> SnapshotWriter::add(const Delta& piece) { return draft_.add(piece); }
 
@@ -254,7 +295,7 @@ Result<std::unique_ptr<SnapshotFile>> SnapshotWriter::finish(const Checkpoint& c
   auto layout = draft_.seal(checkpoint);
   TERCET_TRY(layout);
   const uint64_t guest = layout->guest.value;
-  TERCET_TRY(disk_.rename(file_name(kIncoming, guest), file_name(kCurrent, guest)));
+  TERCET_TRY(disk_.rename(name_, file_name(kCurrent, guest)));
   TERCET_TRY(disk_.sync_names());
   return std::unique_ptr<SnapshotFile>(new SnapshotFile(disk_, std::move(*layout)));
 }

@@ -27,6 +27,8 @@ class SnapshotReader {
   // The next piece: up to 128 KiB of pages, and in the first the core. Empty after the last. Each
   // page comes once, and one of zeros not at all.
   Result<std::optional<Delta>> next();
+  // Those pages of the state or the core that have these ids and checksums, and are sound.
+  Bytes find(std::span<const StoredPage> wanted) const;
 
  private:
   SharedLayout layout_;
@@ -73,6 +75,10 @@ class SnapshotFile {
   // Of those that have changed it keeps the file's version in memory, and so too a large core,
   // until the next checkpoint: nothing else could give them again.
   Result<> mend(const Delta& present);
+  // The first of those that scrub() could not mend, by slot.
+  StoredPages list_damaged(uint32_t first_slot, size_t most) const;
+  // Takes any of these pages that has the checksum of a damaged one.
+  Result<> mend_from(ByteView pages);
   // Something that scrub() found has been neither mended, nor replaced by a later checkpoint.
   bool is_damaged() const { return !damaged_.empty(); }
 
@@ -94,21 +100,30 @@ class SnapshotFile {
 };
 
 // Writes a snapshot that comes from another host. The old file stands until finish() succeeds.
-// Creating a writer ends any earlier one of that guest, and finish() ends its old SnapshotFile:
-// neither may be in use then, or be used afterwards.
+// Creating a writer ends any earlier one of that guest and track, and finish() ends its old
+// SnapshotFile: neither may be in use then, or be used afterwards.
 class SnapshotWriter {
  public:
-  static Result<std::unique_ptr<SnapshotWriter>> create(Disk& disk, GuestId guest);
+  // So many can be on their way at once.
+  static constexpr size_t kTracks = 2;
+
+  static Result<std::unique_ptr<SnapshotWriter>> create(Disk& disk, GuestId guest,
+                                                        size_t track = 0);
 
   Result<> add(const Delta& piece);
   PageSum sum() const { return draft_.sum(); }
   Result<std::unique_ptr<SnapshotFile>> finish(const Checkpoint& checkpoint);
+  // In place of finish(). What cannot be removed goes with the guest, or with the next writer.
+  void discard();
 
  private:
-  SnapshotWriter(Disk& disk, SnapshotLayout empty)
-      : disk_(disk), draft_(std::make_shared<SnapshotLayout>(std::move(empty))) {}
+  SnapshotWriter(Disk& disk, std::string name, SnapshotLayout empty)
+      : disk_(disk),
+        name_(std::move(name)),
+        draft_(std::make_shared<SnapshotLayout>(std::move(empty))) {}
 
   Disk& disk_;
+  const std::string name_;
   SnapshotDraft draft_;
 };
 

@@ -13,9 +13,12 @@ namespace tercet::protocol {
 
 constexpr uint32_t kWireVersion = 7;
 
+// See host/core/page_exchange.h. A host of an earlier release has no such snapshot, and says no.
+constexpr Index kSinglePages = std::numeric_limits<Index>::max();
+
 struct SnapshotRequest {
   GuestId guest;
-  Index at_least = 0;
+  Index at_least = 0;  // Or kSinglePages.
 
   TERCET_FIELDS(guest, at_least)
 };

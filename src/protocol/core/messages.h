@@ -14,6 +14,8 @@
 //   Rewind             ->       its replica is wrong, and starts over
 //   SwapNotice         ->       puts on its disk who may be about to take a seat
 //                      <-       Noted
+//   Peers              ->       puts on its disk where the other seats are
+//   SnapshotSize       ->       knows how much to expect of the Rebuild that follows
 //
 // Each Fence opens a session, which ends with the link, with Lost, or with the next Fence. Within a
 // session nothing is lost or reordered.
@@ -102,8 +104,22 @@ struct Rewind {
   TERCET_FIELDS()
 };
 
-using ToFollower =
-    std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, SwapNotice, Supply, StandBy>;
+// From the third format on. A host mends its snapshot from these, even with no gateway.
+struct Peers {
+  std::vector<Member> seats;
+
+  TERCET_FIELDS(seats)
+};
+
+// From the third format on. By the word of two seats, rounded down.
+struct SnapshotSize {
+  uint16_t mib = 0;
+
+  TERCET_FIELDS(mib)
+};
+
+using ToFollower = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, SwapNotice,
+                                Supply, StandBy, Peers, SnapshotSize>;
 
 // A guest's virtual time, as a host's monotonic clock has carried it on from one epoch's gateway.
 struct ClockReading {

@@ -122,7 +122,10 @@ class Follower {
   void handle(Append& append, const Arrival& arrival);
   void handle(const Admit& admit, const Arrival& arrival);
   void handle(StandBy, const Arrival&);
-  static void handle(const Supply&, const Arrival&) {}  // That is for its host.
+  // These three are for its host.
+  static void handle(const Supply&, const Arrival&) {}
+  static void handle(const Peers&, const Arrival&) {}
+  static void handle(const SnapshotSize&, const Arrival&) {}
   void handle(Rewind, const Arrival&);
   void handle(const SwapNotice& notice, const Arrival&);
   void give_up_session(Lost::Cause cause);

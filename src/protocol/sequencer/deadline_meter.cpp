@@ -109,7 +109,8 @@ void DeadlineMeter::count(const Step& step, Slots seats, Duration deadline, Virt
   ++steps_in_minute_;
   // If two are late, it is more likely the guest, the gateway or the deadline than their hosts.
   if (third.first > deadline && second.first <= deadline) ++seats_[third.second].late_steps;
-  if (step.load != Load::kLight) stragglers_.on_loaded_step(seats & step.completed, step.took);
+  if (step.load == Load::kLight) return;
+  stragglers_.on_loaded_step(seats & step.completed, step.took, deadline);
 }
 
 void DeadlineMeter::end_minute(VirtualTime now) {

@@ -16,6 +16,10 @@ class HoldUpWatch {
   enum class Stake {
     kNothing,   // It is a seat, so a learner only races it. The first to be ready has the place.
     kItsBuild,  // It is a learner, or starts a fresh guest, and is given up for the next.
+    // The same, but it is the first learner, and has no upgrade or long work to repeat. If it is
+    // honest after all, the next has the full time.
+    kALightBuild,
+    kItsStandingBy,  // It is a standby, for which nobody waits yet.
   };
   struct Replica {
     Stake stake = Stake::kNothing;
@@ -27,6 +31,7 @@ class HoldUpWatch {
 
   // Two seats have needed this long for something that a new replica may have to repeat.
   void note_work(Duration took) { longest_work_ = std::max(longest_work_, took); }
+  void note_program(uint64_t size) { program_size_ = std::max(program_size_, size); }
   // `bytes` are those of the snapshot and the log. `has_quorum` says that two seats are admitted.
   void observe_guest(size_t bytes, bool has_quorum, RealTime now) {
     bytes_ = bytes;
@@ -58,6 +63,12 @@ class HoldUpWatch {
   // Enough to load a large module. The rest is what CatchUpMonitor allows the slowest host.
   static constexpr Duration kForABuild = 15s;
   static constexpr Duration kPerByte = 250ns;
+  // It leaves time for the next learner within the longest pause.
+  static constexpr Duration kForALightBuild = 1250ms;
+  // The slowest pace to which a budget holds a transfer, and a twentieth of that of a translation.
+  static constexpr Duration kPerByteOfALightBuild = 120ns;
+  // A standby's module may wait behind others', and its snapshot is not hurried.
+  static constexpr int kBuildsPerStandby = 4;
   static constexpr int kPerWork = 4;
   static constexpr Duration kPerRelapse = 2min;
   static constexpr int kRelapsesBorne = 2;
@@ -81,8 +92,12 @@ class HoldUpWatch {
   }
 
   Duration limit_for(const Watched& watched, int leniency) const {
-    if (watched.stake == Stake::kItsBuild) {
-      return leniency *
+    if (watched.stake == Stake::kALightBuild) {
+      const auto bytes = static_cast<int64_t>(bytes_ + program_size_);
+      return kForALightBuild + bytes * kPerByteOfALightBuild + kPerWork * longest_work_;
+    }
+    if (watched.stake != Stake::kNothing) {
+      return (watched.stake == Stake::kItsStandingBy ? kBuildsPerStandby : leniency) *
              (kForABuild + static_cast<int64_t>(bytes_) * kPerByte + kPerWork * longest_work_);
     }
     if (watched.was_admitted) return kForASeat;
@@ -94,6 +109,7 @@ class HoldUpWatch {
   std::optional<Duration> quorum_took_;
   Duration longest_work_{};
   size_t bytes_ = 0;
+  uint64_t program_size_ = 0;
 };
 
 }  // namespace tercet::protocol

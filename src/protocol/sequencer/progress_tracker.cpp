@@ -80,6 +80,8 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
       CatchUpMonitor monitor(learners_given_up_);
       if (slot == last_standby && slot == learner_) monitor.carry_over(follower.catch_up());
       follower.catch_up() = monitor;
+      is_learner_light_.reset();
+      if (learners_given_up_ > 0 || slot == last_standby) is_learner_light_ = false;
       hold_ups_.forget(slot);
     }
   }
@@ -294,6 +296,18 @@ RealTime ProgressTracker::next_wake(RealTime now) const {
   return wake;
 }
 
+// From the snapshot that two seats have stored. What they say of a replay is as of the newest.
+bool ProgressTracker::has_little_to_repeat() const {
+  const SequencerLog& log = shared_.log;
+  const Index stored = std::max(reached(quorum_, &Replicator::stored), Checkpoint{}.index);
+  if (!log.contains(stored) || (has_origin_ && stored == Checkpoint{}.index)) return false;
+  for (Index index = stored; index <= log.last(); ++index) {
+    const bool is_newer = index > stored && log[index].checkpoint && !log[index].compares_only;
+    if (is_newer || !log[index].upgrade.empty()) return false;
+  }
+  return seats_agree([](const GuestDemand& demand) { return !demand.replay_is_long; });
+}
+
 // A seat that is down or lags is replaced for that, so it is not awaited in this sense.
 void ProgressTracker::watch_hold_ups(std::optional<Index> batch, Slots proposers, RealTime now) {
   using enum HoldUpWatch::Stake;
@@ -311,11 +325,17 @@ void ProgressTracker::watch_hold_ups(std::optional<Index> batch, Slots proposers
     };
     const bool is_needed = slot == learner_ ? voters.any() && voters != quorum_.seats
                                             : has_quorum && is_the_last_of(voters);
-    const bool builds = is_needed && state_by_lag(slot, now) == ReplicaState::kCatchingUp;
+    const bool builds = (is_needed || (is_standby(slot) && has_quorum)) &&
+                        state_by_lag(slot, now) == ReplicaState::kCatchingUp;
+    HoldUpWatch::Stake stake = is_seat(slot) && !is_fresh_ ? kNothing : kItsBuild;
+    if (is_standby(slot)) stake = kItsStandingBy;
+    if (slot == learner_ && builds && !is_learner_light_)
+      is_learner_light_ = has_little_to_repeat();
+    if (slot == learner_ && is_learner_light_.value_or(false)) stake = kALightBuild;
     const bool withholds = batch && voters == quorum_.seats && is_the_last_of(proposers) &&
                            follower.executed() >= *batch;
     hold_ups_.observe(slot,
-                      {.stake = is_seat(slot) && !is_fresh_ ? kNothing : kItsBuild,
+                      {.stake = stake,
                        .is_admitted = follower.is_admitted(),
                        .is_awaited = builds || withholds,
                        .others_vote = is_the_last_of(voters),

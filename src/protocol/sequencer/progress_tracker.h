@@ -111,6 +111,11 @@ class ProgressTracker {
   // proposal, and delivery has in effect paused long before that seat is down.
   bool is_held_up(RealTime now) const { return now >= held_up_from_; }
 
+  // A new replica may have to load a program of this size, or a backup's state.
+  void note_program(uint64_t size, bool has_origin = false) {
+    hold_ups_.note_program(size);
+    has_origin_ = has_origin_ || has_origin;
+  }
   // Call it once the epoch has begun, after anything that may have changed who is awaited.
   // `batch` is the oldest undecided one, if any, and `proposers` have proposed for it.
   void watch_hold_ups(std::optional<Index> batch, Slots proposers, RealTime now);
@@ -144,6 +149,7 @@ class ProgressTracker {
   bool owes_a_sync(Slot slot) const;
   void note_arrears(Slot slot, RealTime now);
   bool hangs_the_guest(Slot slot, RealTime now) const;
+  bool has_little_to_repeat() const;
   bool leaver_may_recover(RealTime now) const;
   size_t most_log_kept() const;
   bool swap_is_noted() const;
@@ -166,6 +172,8 @@ class ProgressTracker {
   Slots presumed_;
   RealTime presumed_since_;
   HoldUpWatch hold_ups_;
+  bool has_origin_ = false;
+  std::optional<bool> is_learner_light_;  // It is judged when the guest first waits for it.
   bool is_fresh_ = false;
   bool is_hurried_ = false;  // See Assignment::hurried_learner.
 };

@@ -152,7 +152,7 @@ void Replicator::send(const ToFollower& message) {
 
 void Replicator::fence(RealTime now) {
   session_ = ++shared_.last_session.number;
-  notice_given_ = noted_ = 0;
+  notice_given_ = noted_ = peers_named_ = 0;
   enter(Stage::kFencing, now);
   send(Fence{named_in_});
 }
@@ -228,6 +228,12 @@ void Replicator::stand_by(RealTime now) {
 
 void Replicator::give_notice(const SwapNotice& notice) {
   if (is_admitted() && std::exchange(notice_given_, notice.version) != notice.version) send(notice);
+}
+
+void Replicator::name_peers(const Assignment& assignment) {
+  if (!is_admitted() || stored_ <= Checkpoint{}.index || peers_named_ == assignment.version) return;
+  peers_named_ = assignment.version;
+  send(Peers{assignment.seats});
 }
 
 void Replicator::close_session(RealTime now) {

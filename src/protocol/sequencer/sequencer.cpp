@@ -53,11 +53,13 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, ByteVi
                     spec.first_revision ? spec.first_revision->format : spec.format) {
   tracker_.apply(assignment);
   if (assignment.takeover.is_clean) carried_over_ = tracker_.quorum().seats;
+  tracker_.note_program(spec.program_size, /*has_origin=*/!spec.origin.empty());
   order_upgrade(spec.upgrade);
 }
 
 void Sequencer::order_upgrade(const std::optional<Upgrade>& upgrade) {
   upgrades_.order(upgrade);
+  if (upgrade) tracker_.note_program(upgrade->to.program_size);
   Schedule* schedule = release_->schedule();
   if (upgrade && schedule) schedule->allow_for_bandwidth(upgrade->to.bandwidth_mib);
 }
@@ -505,6 +507,7 @@ void Sequencer::hear_of_later_epoch(Slot slot, RealTime now) {
 void Sequencer::supervise(Slot slot, RealTime now) {
   Replicator& follower = tracker_[slot];
   if (tracker_.is_presumption_over(now)) stop_presuming(slot);
+  if (format() >= Format::kThird && timing_.seats() > 1) follower.name_peers(assignment_);
   switch (tracker_.supervise(slot, now)) {
     case Replicator::Due::kNothing:
       return;
@@ -513,6 +516,7 @@ void Sequencer::supervise(Slot slot, RealTime now) {
       if (!tracker_.is_outdated(slot) && follower.start_following(clock_.offset(), now)) return;
       stop_presuming(slot);
       if (tracker_.is_seat(slot)) follower.mark_rebuilding();
+      if (format() >= Format::kThird) follower.send(SnapshotSize{tracker_.snapshot_mib()});
       return follower.order_rebuild(tracker_.rebuild_order(slot, now), now);
     case Replicator::Due::kCaughtUp:
       if (!tracker_.is_standby(slot)) return admit(slot, now);

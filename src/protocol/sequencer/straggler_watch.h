@@ -28,10 +28,13 @@ enum class Load { kLight, kLargeEntry, kComputation };
 class StragglerWatch {
  public:
   // Every one of `seats` has completed a loaded step, so long after it began.
-  void on_loaded_step(Slots seats, const PerSlot<Duration>& took) {
+  void on_loaded_step(Slots seats, const PerSlot<Duration>& took, Duration allowed) {
     for (Slot slot = 0; slot < kSlots; ++slot) {
       for (Slot other = 0; other < kSlots; ++other) {
         if (!seats[slot] || !seats[other] || took[slot] - took[other] < kClearlyBehind) continue;
+        // No two hosts are quite alike, and a step that was late on both kept neither alone late.
+        if (took[other] > allowed && took[slot] - took[other] < took[other] / kAlikeWithin)
+          continue;
         races_[slot][other].add(true);
         races_[other][slot].add(false);
       }
@@ -62,6 +65,7 @@ class StragglerWatch {
 
  private:
   static constexpr Duration kClearlyBehind = 2ms;
+  static constexpr int kAlikeWithin = 16;  // One part in so many.
   // If no host has room for the seat at once, one may have later.
   static constexpr Duration kBlameLasts = 1h;
 

@@ -57,10 +57,12 @@ void list_segment(const SharedBytes& file, Listing& listing) {
       const auto kind = decoder.take<uint8_t>();
       listing.add_bytes(
           encode(kind),
-          std::array{"a seat's record", "a replica config", "an erasure", "a notice"}.at(kind));
+          std::array{"a seat's record", "a replica config", "an erasure", "a notice", "peers"}.at(
+              kind));
       if (kind == 0) listing.add("it", decoder.take<protocol::LogRecord>());
       if (kind == 1) listing.add("", decoder.take<ReplicaConfig>());
       if (kind == 3) listing.add("", decoder.take<SwapNotice>());
+      if (kind == 4) listing.add("", decoder.take<std::vector<Member>>());
     }
   }
   listing.heading("The rest");
@@ -86,6 +88,7 @@ TEST(Golden, ALogSegment) {
   commit(log.write_erasure(kGuest));
   log.write_config(config);
   log.write_notice(config.spec.id, sample<SwapNotice>());
+  log.write_peers(config.spec.id, sample<std::vector<Member>>());
   commit(log.write(config.spec.id, entry));
 
   sim::FakeDisk golden;
@@ -97,6 +100,7 @@ TEST(Golden, ALogSegment) {
   const host::GroupLog::Records& found = guests.at(config.spec.id);
   EXPECT_EQ(encode(found.config.value()), encode(config));
   EXPECT_EQ(encode(found.notice.value()), encode(sample<SwapNotice>()));
+  EXPECT_EQ(found.peers, sample<std::vector<Member>>());
   EXPECT_EQ(encode(found.log[entry.index]), encode(entry));
 }
 

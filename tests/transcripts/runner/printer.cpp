@@ -82,6 +82,8 @@ void Printer::print_arrival(const HostId& to, const ToFollower& message) {
             say("sessions", admit.proposes ? "Admit" : "Admit: but do not propose");
           },
           [&](const Supply& supply) { say("sessions", "Supply to " + supply.to.value); },
+          [&](const Peers&) { say("sessions", "Peers"); },
+          [&](const SnapshotSize&) { say("sessions", "SnapshotSize"); },
           [&](const StandBy&) { say("sessions", "StandBy"); },
           [&](const Rewind&) { say("sessions", "Rewind"); },
           [&](const SwapNotice& notice) {

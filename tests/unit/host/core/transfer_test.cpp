@@ -6,6 +6,7 @@
 #include "common/base/files.h"
 #include "sim/fakes/world.h"
 #include "support/collision.h"
+#include "wasm_kit/text.h"
 
 namespace tercet::host {
 namespace {
@@ -78,6 +79,60 @@ TEST(Download, TakesTheNextSupplierWhenASnapshotLacksTheAgreedHash) {
   EXPECT_GT(wrong.bytes_sent, state.data.size());
   EXPECT_GT(right.bytes_sent, state.data.size());
   EXPECT_EQ(snapshots->checkpoint(), agreed);
+}
+
+// Which suppliers send anything, when the first keeps to `first_mib` a second.
+class Race : public testing::Test {
+ protected:
+  bool is_second_asked(uint64_t first_mib, bool is_urgent, Download::Hints hints) {
+    const Bytes module = wasm::kit::assemble(R"((memory (export "memory") 256)
+        (func (export "_start") (memory.fill (i32.const 0) (i32.const 7) (i32.const 0x800000))
+                                (loop (br 0))))");
+    const SharedProgram program = replica::load_program(module).value();
+    const auto original = replica::Replica::start(program, spec).value();
+    std::vector<Output> outputs;
+    original->run(VirtualTime(100ms), UINT64_MAX, outputs);
+    const auto [hash, state] = original->snapshot();
+    const Checkpoint agreed{.index = 2, .hash = hash};
+
+    sim::World world;
+    Supplier first(world, "h1", spec.id, agreed, state, first_mib << 20);
+    Supplier second(world, "h2", spec.id, agreed, state);
+    sim::FakeDisk disk;
+    sim::Process process(world, "h3");
+    const auto snapshots = std::make_shared<SnapshotStore>(process.loop, disk, spec.id, nullptr);
+    TransferBudget budget(process.loop, 0, [](uint32_t) {});
+    int done = 0;
+    const Download download(
+        process.loop, process.network, budget, *snapshots, [&](const auto& take) { take(program); },
+        spec, {agreed.index, {first.member, second.member}, is_urgent},
+        {.on_done = [&](const Checkpoint&, auto) { ++done; },
+         .on_received = [](size_t) {},
+         .on_no_supplier = [] { ADD_FAILURE(); }},
+        {0, 0}, hints);
+    world.scheduler.run_for(5s);
+    EXPECT_EQ(done, 1);
+    EXPECT_EQ(snapshots->checkpoint(), agreed);
+    EXPECT_EQ(disk.image().size(), 1) << "the loser's file is to go";
+    return second.bytes_sent > 0;
+  }
+
+  const GuestSpec spec{.id = {1}, .seed = "seed"};
+};
+
+TEST_F(Race, ABriskSupplierIsLeftAlone) { EXPECT_FALSE(is_second_asked(0, true, {8 << 20})); }
+
+TEST_F(Race, ASlowSupplierIsRacedOnlyIfTheGuestWaits) {
+  EXPECT_TRUE(is_second_asked(10, true, {8 << 20}));
+  EXPECT_FALSE(is_second_asked(10, false, {8 << 20}));
+}
+
+TEST_F(Race, ASupplierThatSendsMoreThanWasSaidIsRacedButMayStillWin) {
+  EXPECT_TRUE(is_second_asked(0, false, {0}));
+}
+
+TEST_F(Race, AfterASnapshotThatCameToNothingTheFirstSupplierHasLonger) {
+  EXPECT_FALSE(is_second_asked(10, true, {0, /*fruitless=*/1}));
 }
 
 TEST(Restorer, TakesAForgedStateOnlyUnderTheOldHashAndThenSaysSo) {

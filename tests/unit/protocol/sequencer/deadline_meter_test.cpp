@@ -66,6 +66,14 @@ TEST_F(Stragglers, TheSeatThatTrailsInLoadedStepsIsBlamedHoweverManyOthersThereA
   EXPECT_FALSE(slip(Load::kComputation));
 }
 
+TEST_F(Stragglers, AStepThatIsLateOnAllSeatsCountsOnlyAgainstOneThatIsMuchSlower) {
+  heavy_step({707ms, 700ms, 707ms});
+  EXPECT_FALSE(slip(Load::kLargeEntry));
+  meter.forget(1);
+  heavy_step({700ms, 700ms, 770ms});
+  EXPECT_TRUE(slip(Load::kLargeEntry));
+}
+
 TEST_F(Stragglers, NoSeatIsBlamedForALightStep) {
   for (int steps = 0; steps < 10; ++steps) heavy_step({5ms, 5ms, 15ms});
   EXPECT_FALSE(slip(Load::kLight));

@@ -253,9 +253,12 @@ TEST_F(OneLiar, CannotPauseItsGuestByKeepingBackTheProposalThatAMedianNeeds) {
   EXPECT_LT(claim_work("a", 1min), 1s);
 }
 
-TEST_F(OneLiar, CannotPauseAGuestForEverAsItsLearner) {
+// If one was given up before it, it may well be honest, and the work long.
+TEST_F(OneLiar, CannotPauseAGuestForEverAsItsSecondLearner) {
   recover_with({"a", "b", "c"});
   sequencer.on_link_lost(member("a"), now);
+  assignment.learner = {member("e"), {"a"}, ++assignment.version};
+  sequencer.reassign(assignment, now);
   assignment.learner = {member("d"), {"a"}, ++assignment.version};
   sequencer.reassign(assignment, now);
   poll();
@@ -265,8 +268,7 @@ TEST_F(OneLiar, CannotPauseAGuestForEverAsItsLearner) {
   EXPECT_LT(borne, 20s);
 }
 
-// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST_F(OneLiar, OpenBugPausesAGuestForLongerThanPromisedAsItsLearner) {
+TEST_F(OneLiar, CannotPauseAGuestForLongAsItsLearner) {
   constexpr Duration kLongestPause = 2s;
   recover_with({"a", "b", "c"});
   sequencer.on_link_lost(member("a"), now);
@@ -276,7 +278,41 @@ TEST_F(OneLiar, OpenBugPausesAGuestForLongerThanPromisedAsItsLearner) {
   say("d", intact_log(0));
   const Duration pause = claim_work("d", 10min);
   ASSERT_EQ(state_of("d"), ReplicaState::kStalled);
+  EXPECT_LT(pause, kLongestPause);
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_F(OneLiar, OpenBugPausesALargerGuestForLongerThanPromisedAsItsLearner) {
+  constexpr Duration kLongestPause = 2s;
+  recover_with({"a", "b", "c"});
+  const Index last = gateway.last_sent;
+  for (const char* host : {"b", "c"}) {
+    say(host, Progress{.synced = last, .executed = last, .stored_mib = 40});
+  }
+  sequencer.on_link_lost(member("a"), now);
+  assignment.learner = {member("d"), {"a"}, ++assignment.version};
+  sequencer.reassign(assignment, now);
+  poll();
+  say("d", intact_log(0));
+  const Duration pause = claim_work("d", 10min);
+  ASSERT_LT(pause, 7s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(pause, kLongestPause), "kLongestPause");
+}
+
+TEST_F(OneLiar, CannotStayUnreadyAsAStandby) {
+  recover_with({"a", "b", "c"});
+  assignment.standby = {member("d"), {}, ++assignment.version};
+  sequencer.reassign(assignment, now);
+  poll();
+  say("d", intact_log(0));
+  const RealTime began = now;
+  for (Work work; sequencer.report(now).standby != ReplicaState::kStalled; poll()) {
+    ASSERT_LT(now - began, 2min);
+    now += kStep;
+    work = {work.bytes_fetched + (4 << 20), work.cpu_time + kStep};
+    say("d", work);
+  }
+  EXPECT_GT(now - began, 30s);
 }
 
 }  // namespace
