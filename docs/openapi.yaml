@@ -133,7 +133,7 @@ paths:
           description: The new program has taken over.
           content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Guest"}, {$ref: "#/components/schemas/TenantGuest"}]}}}
         "400": {$ref: "#/components/responses/Problem", description: The module or a setting is refused.}
-        "422": {$ref: "#/components/responses/Problem", description: "It was tried, and the old program goes on."}
+        "422": {$ref: "#/components/responses/Problem", description: "It was tried, and the old program goes on. Or the new one has taken over, but the callers' token that came with it is not in force: the text says which."}
         "507": {$ref: "#/components/responses/Problem", description: One of its hosts has no room for the new limits.}
         default: {$ref: "#/components/responses/Refusal"}
 

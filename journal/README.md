@@ -311,6 +311,11 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Standbys shut out new guests](standbys-shut-out-new-guests.md): room that no quota had counted.
 - [A refused deployment deleted its namesake](a-refused-deployment-deleted-its-namesake.md), which had failed to start, even if it was protected.
 - [A deployment was refused for room that it need not have taken](refused-for-room-that-it-need-not-take.md): only one set of hosts was tried.
+- [An old etcd forgot an upgrade that was under way](old-etcd-forgets-an-open-upgrade.md): the hosts took settings without its order, and deleted its module.
+- [An upgrade succeeded without its token](upgrade-succeeds-without-its-token.md): an order that came back from the hosts was given the old etcd's token.
+- [A rebuild preferred an abandoned guest of the same name](rebuild-prefers-an-abandoned-namesake.md): it went by ids, and by the disks that answered.
+- [A deployment deleted inputs that had their 202](deploy-deletes-saved-requests.md): they had come while a guest was starting that then failed.
+- [A tenant's start took another's standby](a-start-took-anothers-standby.md): now only from a tenant with more guests. Still open in a full cluster.
 - [Two gaps around upgrades](two-gaps-around-an-open-upgrade.md): a token that could not be revoked, and an old etcd that went unnoticed.
 - [The name of a stopped guest with one replica was never held](stopped-single-guest-confirms-payments.md)
 

@@ -10,4 +10,4 @@ Script: `old-etcd-leaves-an-upgrade-open-for-good`, `old-etcd-unrevokes-a-caller
 
 **Tests.** `LaterSettings.BringBackAnUpgradeUnderWayOnlyIfItsModuleIsToBeHad` and `.DoNotBringBackACallersTokenThatWasRevokedMeanwhile`.
 
-**Cost.** A token that an upgrade set after the copy was made must be set again, like any other.
+**Cost.** A token that an upgrade set after the copy was made must be set again, like any other. [One that is still under way keeps its token](upgrade-succeeds-without-its-token.md).

@@ -11,4 +11,4 @@ None is given up for a guest that would be refused all the same. A guest with a 
 
 **Test.** `Standbys.ThatNoQuotaCountsMakeWayForATenantsNewGuests`.
 
-**Cost.** In a cluster that is nearly full, a guest that has outgrown 64 MiB can lose its standby to another tenant's start. `tercet status` and TercetNoStandby then say so.
+**Cost.** In a cluster that is nearly full, a guest that has outgrown 64 MiB can lose its standby to another tenant's start. `tercet status` and TercetNoStandby then say so. [That has since been narrowed](a-start-took-anothers-standby.md).

@@ -17,4 +17,5 @@ Now a single seat is believed only of a new token for callers, and only if the s
 **Cost.** On disks of format 2 only, a guest whose last upgrade is on a single disk needs one more command.
 
 **What cannot be mended.** The token itself can still be forged, on disks of format 2. A seat that alone heard of a true token and one that has put its own in that place hold the same bytes but for the hash, and nothing else ever held it.
+No controller of that format kept anything outside etcd, and a gateway has the hash only in its memory. To let neither token in would shut out the callers of an honest guest.
 To refuse both would break the promise that a guest comes back with one disk old. `Seals/Forgery.OpenBug*` shows it.

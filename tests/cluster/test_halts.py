@@ -1,5 +1,7 @@
 """Guests that trap or exit: while they start, and later."""
 
+import concurrent.futures
+
 from harness import ClusterTest, fresh_key, request, wait_until, wasm
 
 ASYNC = {"Prefer": "respond-async"}
@@ -23,6 +25,26 @@ class Halts(ClusterTest):
         self.try_deploy("--env=DEATH=trap")
         self.assertRefused(self.try_deploy("--tenant=another"), "already exists")
         self.assertIn("is serving", self.try_deploy(WORK).stdout)
+
+    def test_a_failed_start_that_has_given_a_202_gives_way_to_none_but_an_upgrade(self):
+        self.addCleanup(self.cluster.run, "stop", "mortal", check=False)
+        url = self.cluster.nodes["g1"]["url"] + "/g/mortal"
+
+        def save_one_while_it_starts():
+            self.cluster.run("stop", "mortal", check=False)
+            with concurrent.futures.ThreadPoolExecutor() as pool:
+                deployed = pool.submit(self.cluster.run, "deploy", "mortal", wasm("mortal"), WORK,
+                                       "--mips=40", "--env=DEATH=trap", check=False)
+                wait_until("it takes one, or is dead", lambda: statuses.append(request(
+                    "POST", url, headers=fresh_key() | ASYNC).status) or 202 in statuses or deployed.done())
+            return 202 in statuses
+
+        statuses = []
+        wait_until("an input is saved", save_one_while_it_starts)
+        wait_until("it has halted", lambda: self.cluster.guest("mortal")["state"] == "halted")
+        self.assertRefused(self.try_deploy(), "have had their 202")
+        self.cluster.run("upgrade", "mortal", "--force", "--unset-env=DEATH", "--unset-env=WORK")
+        self.assertEqual(self.cluster.insist("mortal", "POST", "/", headers=fresh_key()).body, b"2")
 
     def test_a_guest_that_halts_after_it_has_served_gives_way_to_none(self):
         request("POST", self.deploy("mortal", "mortal") + "/trap")

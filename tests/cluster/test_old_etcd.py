@@ -4,10 +4,12 @@ import contextlib
 import itertools
 import json
 import shutil
+import signal
+import subprocess
 
 import faults
 import modules
-from harness import ClusterTest, request, tercet, wait_until, wasm
+from harness import TERCET, ClusterTest, fresh_key, request, tercet, wait_until, wasm
 
 TRANSFER = {"from": 0, "to": 1, "amount": 7}
 
@@ -206,3 +208,56 @@ class OldEtcd(ClusterTest):
         self.cluster.run("token", "mal", "--out", file)
         self.assertRefused(tercet("deploy", "newer", wasm("payments"), "--cluster", file, check=False),
                            "taken")
+
+
+class WithAnUpgradeUnderWay(ClusterTest):
+    """Its gateway is stopped, so the order is on the hosts' disks and cannot end."""
+
+    def setUp(self):
+        cluster = self.start(hosts=3, gateways=1)
+        cluster.deploy("shop")
+        self.assertEqual(cluster.insist("shop", "POST", "/transfer", TRANSFER).status, 200)
+        cluster.kill("e1")
+        shutil.copytree(cluster.folder / "etcd", cluster.folder / "old")
+        cluster.up()
+        second = cluster.folder / "second.wasm"
+        second.write_bytes(modules.enlarged(wasm("payments").read_bytes(), 1 << 20))
+        self.epoch = cluster.guest("shop")["epoch"]
+        cluster.send(signal.SIGSTOP, "g1")
+        self.command = subprocess.Popen(
+            [TERCET, "upgrade", "shop", second, "--caller-token=secret", "--cluster", cluster.file],
+            stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        self.addCleanup(self.command.communicate)
+        self.addCleanup(self.command.kill)
+        wait_until("the hosts have both modules", lambda: all(
+            len(list(cluster.data_dir(host).glob("module-*"))) == 2 for host in cluster.ids("h")))
+
+    def switch_off_and_remove_etcd(self):
+        self.cluster.kill("e1", *self.cluster.nodes)
+        shutil.rmtree(self.cluster.folder / "etcd")
+
+    def await_the_upgrade(self):
+        wait_until("it has taken over", lambda: self.cluster.guest("shop")["revision"] == 1)
+        self.assertProblem(self.cluster.insist("shop", "GET", "/total"), 401)
+        reply = self.cluster.insist("shop", "POST", "/transfer", TRANSFER,
+                                    {"Authorization": "Bearer secret"} | fresh_key())
+        self.assertEqual(reply.json["to_balance"], 1_000_014)
+
+    def test_it_ends_with_its_token_under_a_copy_from_before_its_order(self):
+        self.command.kill()
+        self.switch_off_and_remove_etcd()
+        (self.cluster.folder / "old").rename(self.cluster.folder / "etcd")
+        # This starts all but the hosts, whose first word from etcd is then of a later epoch.
+        self.cluster.run("rebuild", "--dir", self.cluster.folder, "--dry-run", "--lost=h1,h2,h3")
+        wait_until("it has a new epoch", lambda: self.cluster.guest("shop")["epoch"] > self.epoch)
+        self.cluster.up()
+        self.await_the_upgrade()
+
+    def test_its_command_says_that_it_may_yet_end_when_etcd_is_lost_and_so_it_does(self):
+        self.switch_off_and_remove_etcd()
+        (self.cluster.folder / "etcd").mkdir(mode=0o700)
+        self.cluster.run("rebuild", "--dir", self.cluster.folder, "--dry-run")
+        wait_until("the command ends", lambda: self.command.poll() is not None)
+        self.assertIn("may have been done", self.command.stderr.read())
+        self.cluster.run("rebuild", "--dir", self.cluster.folder)
+        self.await_the_upgrade()

@@ -92,6 +92,26 @@ class HalfwayThroughAnUpgrade(RebuildTest):
         wait_until("it has its old format", lambda: cluster.status()["format"] == before)
 
 
+class OfNamesakes(RebuildTest):
+    def test_the_one_that_was_stopped_behind_its_hosts_backs_never_takes_the_name(self):
+        cluster = self.start(hosts=6, gateways=1)
+        cluster.deploy("shop", "payments", "--on", "h1,h2,h3")
+        self.assertEqual(cluster.insist("shop", "GET", "/total").status, 200)
+        wait_until("the disks have the module", lambda: list(cluster.data_dir("h1").glob("module-*")))
+        cluster.kill("h1", "h2", "h3")
+        cluster.run("stop", "shop")
+        cluster.deploy("shop", "payments", "--on", "h4,h5,h6")
+        self.assertEqual(cluster.insist("shop", "POST", "/transfer", TRANSFER).status, 200)
+        wait_until("the disks have the module", lambda: list(cluster.data_dir("h4").glob("module-*")))
+        cluster.kill("h4", "h5", "h6")
+        self.lose_etcd()
+        self.assertIn("Start that one's hosts",
+                      self.rebuild("--lost=h4,h5,h6", succeeds=False)["shop"]["reason"])
+        self.rebuild(succeeds=False)
+        self.assertEqual(cluster.insist("shop", "POST", "/transfer", TRANSFER).json["to_balance"],
+                         1_000_014)
+
+
 class AtRest(RebuildTest):
     def setUp(self):
         self.start(hosts=5, gateways=1)

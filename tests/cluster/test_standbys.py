@@ -1,5 +1,7 @@
 """A guest that is too large to be copied within a pause fails over to its standby."""
 
+import shutil
+
 import faults
 from harness import ClusterTest, wait_until, wasm
 
@@ -22,6 +24,30 @@ class Standbys(ClusterTest):
                 self.load.await_replies()
             self.assertIn(standby, self.cluster.seats("load-1"))
         self.verify(max_pause="2s")
+
+    def test_a_standby_makes_way_for_a_forgotten_seat_whose_host_has_come_back(self):
+        # At this rate no replica of `big` is ready before its stalled seat is back.
+        cluster = self.start(hosts=5, transfer_mib=8)
+        cluster.deploy("big", "payments", "--on=h1,h2,h3", "--memory-mib=256", "--env=STATE_MIB=100")
+        cluster.deploy("shop", "payments", "--on=h3,h4,h5")
+        self.assertEqual(cluster.insist("big", "GET", "/total").status, 200)
+        snapshot = f"snapshot-{cluster.guest('big')['id']:016x}"
+        wait_until("its state is in its snapshots", lambda: all(any(
+            file.stat().st_size > 100 << 20 for file in cluster.data_dir(host).glob(snapshot))
+            for host in ("h2", "h3")))
+        cluster.kill("h5")
+        wait_until("it is forgotten", lambda: cluster.run("forget", "h5", check=False).returncode == 0)
+        shutil.rmtree(cluster.data_dir("h5"))
+
+        def replicas():
+            return {replica["host"]: replica["state"] for replica in cluster.guest("big")["replicas"]}
+
+        with faults.paused(cluster, "h1"):
+            wait_until("the seat is down", lambda: replicas()["h1"] == "down")
+            cluster.up()
+            wait_until("the large guest has taken the host", lambda: "h5" in replicas())
+        self.assertEqual(cluster.insist("shop", "GET", "/total").status, 200)
+        self.assertIn("h5", cluster.seats("shop"))
 
     def test_the_operator_is_warned_if_no_host_can_stand_by(self):
         self.start(hosts=3)

@@ -139,7 +139,7 @@ uint64_t upgrade_and_old_disk(uint64_t seed, bool tracing) {
   run.pass(run.random.between(100ms, 390ms));
   const FakeDisk::Image old = host.disk.image();
   run.await("etcd to let go of the retired module", 20s,
-            [&] { return !spec().upgrade && spec().retired.empty(); });
+            [&] { return !spec().upgrade && modules_of(spec()).size() == 1; });
 
   run.narration.say("FAULT: {} comes back with an old disk", host.name);
   nemesis.kill(host, run.random.spread(1ms, 1s));

@@ -213,11 +213,12 @@ struct GuestReport {
   // The gateway seals no more, since the guest is to move. Its whole log is saved, and all vote.
   Since<Format::kThird, bool> is_handed_over;
   Since<Format::kThird, VirtualTime> upgraded_at;  // When `upgrade` ended.
+  Since<Format::kThird, bool> has_acknowledged;    // Some input has had a 202 in this epoch.
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby,
                 snapshot_mib, wants_swap, slips, slip_debt, deadline, rung, slowdown, slowed_for,
                 straggler_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
-                settled_upgrade, crashes, saved, is_handed_over, upgraded_at)
+                settled_upgrade, crashes, saved, is_handed_over, upgraded_at, has_acknowledged)
 };
 
 }  // namespace tercet

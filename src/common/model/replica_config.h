@@ -47,13 +47,22 @@ struct ReplicaConfig {
   bool suspended = false;     // Some host has a later replica than etcd knows of: serve nothing.
   std::string seal;           // See controller/core/seal.h.
 
+  // So it was written in format 3 or later: see controller/core/seal.h.
+  bool has_two_half_seals() const {
+    constexpr size_t kDigitsInAHalf = 32;
+    return seal.size() > kDigitsInAHalf;
+  }
+  // Such settings would have the host delete a module that the replica runs, or that its log may
+  // call for. A leader of an earlier format keeps no count of the upgrades that were undone.
+  bool forgets_an_upgrade_of(const ReplicaConfig& earlier) const {
+    if (lineage.forced_recoveries != earlier.lineage.forced_recoveries) return false;
+    return spec.revision < earlier.spec.revision ||
+           (earlier.has_two_half_seals() && !knows_upgrades_of(spec, earlier.spec));
+  }
   // Whether a replica that has served under `earlier` may serve under this.
   bool follows(const ReplicaConfig& earlier) const {
     const bool same_epoch = epoch == earlier.epoch && epoch_nonce == earlier.epoch_nonce;
-    // Settings from before an upgrade would have the host delete the module that the replica runs.
-    const bool forgets_an_upgrade = spec.revision < earlier.spec.revision &&
-                                    lineage.forced_recoveries == earlier.lineage.forced_recoveries;
-    return lineage.continues(earlier.lineage) && !forgets_an_upgrade &&
+    return lineage.continues(earlier.lineage) && !forgets_an_upgrade_of(earlier) &&
            (epoch > earlier.epoch || (same_epoch && version >= earlier.version));
   }
 

@@ -44,6 +44,11 @@ struct Upgrade {
   // An etcd that was restored or rebuilt may give a number out for a second time.
   uint64_t nonce = 0;
 
+  // Its callers' token may have been changed since.
+  bool is_same_order_as(const Upgrade& other) const {
+    return to.number == other.to.number && nonce == other.nonce;
+  }
+
   bool operator==(const Upgrade&) const = default;
   TERCET_FIELDS(to, force, nonce)
 };
@@ -53,6 +58,7 @@ struct RetiredModule {
   std::string module;
   uint64_t by_upgrade = 0;
 
+  bool operator==(const RetiredModule&) const = default;
   TERCET_FIELDS(module, by_upgrade)
 };
 

@@ -20,10 +20,31 @@ auto revisable_fields(Spec& spec) {
 
 }  // namespace
 
+uint64_t last_ended_upgrade(const GuestSpec& spec) {
+  uint64_t last = spec.revision;
+  for (const RetiredModule& retired : spec.retired) last = std::max(last, retired.by_upgrade);
+  return last;
+}
+
+void note_ended_upgrade(GuestSpec& spec, uint64_t number) {
+  if (last_ended_upgrade(spec) >= number) return;
+  std::erase_if(spec.retired, [&](const RetiredModule& old) { return old.module == spec.module; });
+  spec.retired.push_back({spec.module, number});
+}
+
+bool knows_upgrades_of(const GuestSpec& spec, const GuestSpec& other) {
+  const uint64_t ended = last_ended_upgrade(spec);
+  if (ended < last_ended_upgrade(other)) return false;
+  return !other.upgrade || other.upgrade->to.number <= ended ||
+         (spec.upgrade && spec.upgrade->is_same_order_as(*other.upgrade));
+}
+
 std::vector<std::string> modules_of(const GuestSpec& spec) {
   std::vector<std::string> modules{spec.module};
   if (spec.upgrade) modules.push_back(spec.upgrade->to.module);
-  for (const RetiredModule& retired : spec.retired) modules.push_back(retired.module);
+  for (const RetiredModule& retired : spec.retired) {
+    if (retired.module != spec.module) modules.push_back(retired.module);
+  }
   return modules;
 }
 

@@ -158,6 +158,13 @@ struct GuestSpec {
                 first_revision, upgrade, retired, protect, origin, listen, former_calls)
 };
 
+// The number of the last upgrade that is over: it took over, was undone, or was given up.
+uint64_t last_ended_upgrade(const GuestSpec& spec);
+// Has last_ended_upgrade() be at least `number`. Where no other module shows that, the guest's own
+// is listed as retired by that upgrade, which needs no new format and keeps nothing more.
+void note_ended_upgrade(GuestSpec& spec, uint64_t number);
+// Whether `spec` tells of every upgrade that `other` does, be it over or only ordered.
+bool knows_upgrades_of(const GuestSpec& spec, const GuestSpec& other);
 // All that a replica may have to load.
 std::vector<std::string> modules_of(const GuestSpec& spec);
 // The SHA-256, in hex, of each token that callers may show: none if anyone may call, and two while

@@ -172,6 +172,8 @@ void ClusterState::hand_over(GuestId id, const GatewayId& gateway, const Takeove
 
 void ClusterState::revise(GuestRecord record, Assignment assignment) {
   Guest& guest = guests_.at(record.spec.id);
+  // Or its hosts would take this etcd for an old one.
+  note_ended_upgrade(record.spec, last_ended_upgrade(guest.record.spec));
   count_modules(record.spec, 1);
   count_modules(guest.record.spec, -1);
   advance(guest, std::move(record), std::move(assignment));

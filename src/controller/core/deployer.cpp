@@ -28,6 +28,25 @@ tl::unexpected<Refusal> name_is_taken(const std::string& name) {
                 name);
 }
 
+// A guest with raised limits was admitted only if it could have a standby. Others have one because
+// they have grown, and no quota has counted it.
+bool is_uncounted(const Guest& guest) { return !has_raised_limits(guest.record.spec); }
+
+// An input may have had its 202 while the guest was starting, and an upgrade would deliver it. A
+// gateway gives no more once it reports the halt, but it knows only of its own epoch.
+bool may_hold_inputs(const Guest& guest) {
+  const GuestReport& report = *guest.report;
+  const bool may_have_acknowledged = report.format >= Format::kThird ? report.has_acknowledged.value
+                                                                     : report.counters.requests > 0;
+  return may_have_acknowledged || guest.assignment().epoch > Epoch{1} ||
+         !guest.record.spec.origin.empty() || guest.record.spec.revision > 0;
+}
+
+bool has_failed_to_start(const Guest* guest, const Tenant& tenant) {
+  return guest && guest->tenant() == tenant && guest->report &&
+         guest->report->lifecycle == Lifecycle::kFailedToStart;
+}
+
 // A forgotten seat reserves no pair of hosts, and its guest may be unable to take a learner just
 // yet. A new guest must not use up the last room for that, or the old one would be paused for good.
 bool would_strand_a_guest(const Observation& seen, const placement::Start& start,
@@ -82,11 +101,10 @@ Deployer::Deployer(const cluster::Context& context, const FailureDetector& detec
       standbys_(standbys),
       actions_(actions) {}
 
-// A guest that failed to start has no state to lose, and was kept only for its log.
+// A guest that failed to start and holds no input has nothing to lose. It was kept for its log.
 const Guest* Deployer::find_replaced(const GuestSpec& spec) const {
   const Guest* guest = state_.find(spec.name);
-  const bool is_spent = guest && guest->tenant() == spec.tenant && guest->report &&
-                        guest->report->lifecycle == Lifecycle::kFailedToStart &&
+  const bool is_spent = has_failed_to_start(guest, spec.tenant) && !may_hold_inputs(*guest) &&
                         !guest->record.spec.protect && !guest->record.spec.upgrade;
   return is_spent ? guest : nullptr;
 }
@@ -136,7 +154,15 @@ Outcome<> Deployer::check(const Deployment& deployment) const {
 Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deployment) const {
   const GuestSpec& spec = deployment.spec;
   const Guest* replaced = find_replaced(spec);
-  if (state_.find(spec.name) != replaced) return name_is_taken(spec.name);
+  if (const Guest* namesake = state_.find(spec.name); namesake != replaced) {
+    if (!has_failed_to_start(namesake, spec.tenant) || !may_hold_inputs(*namesake))
+      return name_is_taken(spec.name);
+    return refuse(Kind::kUndone,
+                  "{0} already exists. It failed to start, but may hold inputs that have had their "
+                  "202. `tercet upgrade {0} FILE --force` delivers them, and `tercet stop {0}` "
+                  "deletes them",
+                  spec.name);
+  }
   if (!deployment.by.tenant.empty()) {
     if (tenancy_.names.is_held_from(spec.name, spec.tenant)) {
       return refuse(Kind::kConflict, "another tenant has only just given up {}", spec.name);
@@ -221,7 +247,7 @@ Outcome<std::vector<placement::Place>> Deployer::find_seats(const Deployment& de
 bool Deployer::takes_room_for_replacements(placement::Demand demand,
                                            const std::vector<placement::Place>& seats) {
   const auto takes = [&] { return takes_spare_room(state_.fleet(), GuestId{}, {demand, seats}); };
-  return takes() && standbys_.holds_without(StandbyKeeper::Yield::kUncounted, takes);
+  return takes() && standbys_.holds_without(is_uncounted, takes);
 }
 
 bool Deployer::leaves_enough_room(const GuestSpec& spec,
@@ -246,7 +272,8 @@ std::optional<std::vector<placement::Place>> Deployer::find_harmless_seats(const
 }
 
 // Or one tenant's guests, by growing, would take a third more than its quota, and shut others out.
-// No standby is given up for a guest that would be refused all the same.
+// No standby is given up for a guest that would be refused all the same, nor for a tenant that
+// would then have as many guests as the standby's: it could deploy in order to take them away.
 std::optional<std::vector<placement::Place>> Deployer::take_room_of_uncounted_standbys(
     const GuestSpec& spec, const StandbyKeeper::Search& search) {
   placement::Fleet& fleet = state_.fleet();
@@ -254,7 +281,7 @@ std::optional<std::vector<placement::Place>> Deployer::take_room_of_uncounted_st
   std::vector<placement::Place> seats;
   const auto find_all_places = [&] {
     std::vector<placement::Place> places = seats = search();
-    if (seats.empty() || takes_spare_room(fleet, GuestId{}, {demand, seats})) places.clear();
+    if (seats.empty() || takes_room_for_replacements(demand, seats)) places.clear();
     if (places.empty() || !has_raised_limits(spec)) return places;
     fleet.put(GuestId{}, {demand, seats});
     const auto standby = choose_learner(fleet, {GuestId{}});
@@ -262,8 +289,13 @@ std::optional<std::vector<placement::Place>> Deployer::take_room_of_uncounted_st
     standby ? places.push_back(*standby) : places.clear();
     return places;
   };
-  if (!standbys_.make_way({demand}, find_all_places, StandbyKeeper::Yield::kUncounted))
-    return std::nullopt;
+  std::map<Tenant, size_t> guests_of{{spec.tenant, state_.find(spec.name) ? 0 : 1}};
+  for (const auto& [id, guest] : state_.guests()) ++guests_of[guest.tenant()];
+  const auto yields = [&](const Guest& guest) {
+    return is_uncounted(guest) &&
+           (guest.tenant() == spec.tenant || guests_of[guest.tenant()] > guests_of[spec.tenant]);
+  };
+  if (!standbys_.make_way({demand}, find_all_places, yields)) return std::nullopt;
   return seats;
 }
 

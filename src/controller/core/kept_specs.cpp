@@ -24,8 +24,14 @@ constexpr size_t kMostBytesOfAHost = 4 << 20;
 bool is_later(const GuestSpec& kept, const GuestRecord& record) {
   const GuestSpec& listed = record.spec;
   if (kept.revision != listed.revision) return kept.revision > listed.revision;
-  return kept.upgrade && kept.upgrade->to.number > record.upgraded.number &&
-         (!listed.upgrade || kept.upgrade->to.number > listed.upgrade->to.number);
+  const uint64_t ended = std::max(last_ended_upgrade(listed), record.upgraded.number);
+  return last_ended_upgrade(kept) > ended ||
+         (kept.upgrade && kept.upgrade->to.number > ended && !knows_upgrades_of(listed, kept));
+}
+
+// Of its seats, enough to begin an upgrade, and so enough that the others could not.
+ptrdiff_t quorum_of(const Guest& guest) {
+  return std::min<ptrdiff_t>(std::ssize(guest.assignment().seats), kQuorum);
 }
 
 }  // namespace
@@ -41,6 +47,7 @@ KeptSpecs::KeptSpecs(const Context& context, const Mirror& mirror, FailureDetect
 
 void KeptSpecs::tick() {
   ask_hosts();
+  has_news_ |= weigh_again_at_ && context_.loop.now() >= *weigh_again_at_;
   if (std::exchange(has_news_, false)) weigh();
   retriever_.tick();
   if (context_.loop.now() >= next_retrieval_) retrieve_modules();
@@ -107,6 +114,7 @@ void KeptSpecs::weigh() {
     }
   }
   unlisted_.clear();
+  weigh_again_at_.reset();
   for (auto& [id, by_host] : claims) {
     const Testimony testimony = weigh_claims(context_.seal_key, std::move(by_host));
     if (!testimony.is_proven) continue;
@@ -116,35 +124,106 @@ void KeptSpecs::weigh() {
       unlisted_[id] = config.spec;
       continue;
     }
-    if (config.spec.upgrade && !may_go_on(config, *guest)) config.spec.upgrade.reset();
-    if (is_later(config.spec, guest->record)) restore(*guest, std::move(config.spec));
+    catch_up(*guest, std::move(config));
   }
+  if (!weigh_again_at_) unbegun_since_.clear();
 }
 
-// An upgrade whose module is nowhere has not begun, and never could. If the guest has been rebuilt
-// since, the rebuild has already judged that.
+void KeptSpecs::catch_up(const Guest& guest, ReplicaConfig config) {
+  const GuestSpec kept = config.spec;
+  const bool is_open = kept.upgrade && kept.revision >= guest.record.spec.revision &&
+                       kept.upgrade->to.number > guest.record.upgraded.number;
+  if (kept.upgrade && !may_go_on(config, guest)) config.spec.upgrade.reset();
+  if (is_later(config.spec, guest.record)) restore(guest, std::move(config.spec));
+
+  // Its host waits until etcd tells of all its upgrades, if only to say that they are over.
+  if (!config.has_two_half_seals() || kept.revision > guest.record.spec.revision ||
+      knows_upgrades_of(guest.record.spec, kept)) {
+    return;
+  }
+  if (is_open && !has_not_begun(kept, guest)) {
+    weigh_again_at_ = context_.loop.now() + timings::kKeptQuestionGap;
+    return;
+  }
+  TERCET_PROBE("controller: gave up an upgrade that only hosts knew of");
+  const uint64_t last =
+      std::max(last_ended_upgrade(kept), kept.upgrade ? kept.upgrade->to.number : 0);
+  context_.log(fmt::format("{}: upgrade {}, which a host keeps, is over", guest.name(), last));
+  GuestRecord record = guest.record;
+  note_ended_upgrade(record.spec, last);
+  state_.revise(record, record.assignment);
+  unbegun_since_.erase(guest.id());
+}
+
+const Holding* KeptSpecs::find_order(const HostId& host, const GuestSpec& spec) const {
+  const auto witness = witnesses_.find(host);
+  if (witness == witnesses_.end()) return nullptr;
+  for (const Holding& holding : witness->second.holdings) {
+    const GuestSpec& held = holding.config.spec;
+    if (held.id == spec.id && held.upgrade && held.upgrade->is_same_order_as(*spec.upgrade))
+      return &holding;
+  }
+  return nullptr;
+}
+
+bool KeptSpecs::shows_that_it_may_have_begun(const HostId& host, const GuestSpec& spec) const {
+  const Holding* holding = find_order(host, spec);
+  const Revision& next = spec.upgrade->to;
+  return holding && (holding->last_upgrade >= next.number ||
+                     witnesses_.at(host).modules_of_upgrades.contains(next.module));
+}
+
+// An upgrade whose module is nowhere has not begun, and never could. A rebuild of an earlier format
+// left no count of one that it dropped. One seat's word displaces no order that etcd has.
 bool KeptSpecs::may_go_on(const ReplicaConfig& config, const Guest& guest) {
-  if (guest.record.lineage.swaps >= config.lineage.swaps + kLeap) return false;
-  const std::string& module = config.spec.upgrade->to.module;
-  return modules_.has(module) || std::ranges::any_of(witnesses_, [&](const auto& item) {
-           return item.second.modules_of_upgrades.contains(module);
-         });
+  const GuestSpec& spec = config.spec;
+  if (!config.has_two_half_seals() && guest.record.lineage.swaps >= config.lineage.swaps + kLeap)
+    return false;
+  const std::vector<HostId> seats = guest.assignment().seat_hosts();
+  const auto has_order = [&](const HostId& seat) { return find_order(seat, spec) != nullptr; };
+  if (guest.record.spec.upgrade && std::ranges::count_if(seats, has_order) < quorum_of(guest))
+    return false;
+  return modules_.has(spec.upgrade->to.module) ||
+         std::ranges::any_of(
+             seats, [&](const HostId& seat) { return shows_that_it_may_have_begun(seat, spec); });
+}
+
+// A seat that is away, or has yet to say what it keeps, may have it in its log.
+bool KeptSpecs::has_not_begun(const GuestSpec& spec, const Guest& guest) {
+  const auto shows_no_sign = [&](const HostId& seat) {
+    if (guest.has_forgotten(seat)) return true;
+    const auto witness = witnesses_.find(seat);
+    return detector_.status_of(Role::kHost, seat.value).liveness == Liveness::kUp &&
+           (witness == witnesses_.end() || witness->second.has_answered) &&
+           !shows_that_it_may_have_begun(seat, spec);
+  };
+  if (std::ranges::count_if(guest.assignment().seat_hosts(), shows_no_sign) < quorum_of(guest)) {
+    unbegun_since_.erase(guest.id());
+    return false;
+  }
+  const RealTime now = context_.loop.now();
+  return now - unbegun_since_.try_emplace(guest.id(), now).first->second >=
+         timings::kKeptReportPatience;
 }
 
 void KeptSpecs::restore(const Guest& guest, GuestSpec spec) {
   GuestRecord record = guest.record;
   const std::optional<Upgrade> ordered = record.spec.upgrade;
+  const std::string kept_token = spec.caller_token_hash;
   // The callers' token changes with no new revision, so it may have been revoked under this etcd.
   if (ordered) spec.caller_token_hash = ordered->to.caller_token_hash;
   const bool took_over = ordered && ordered->to == revision_of(spec);
   if (!took_over) spec.caller_token_hash = record.spec.caller_token_hash;
-  if (spec.upgrade) spec.upgrade->to.caller_token_hash = spec.caller_token_hash;
+  // If it has not changed, an order keeps the token that came with it.
+  if (spec.upgrade && spec.caller_token_hash != kept_token)
+    spec.upgrade->to.caller_token_hash = spec.caller_token_hash;
   record.spec = std::move(spec);
   if (!check_guest(guest.name(), record)) return;
   TERCET_PROBE("controller: took a guest's settings back from its hosts");
-  context_.log(fmt::format("{}: etcd is older than its revision {}, which its hosts have supplied",
-                           guest.name(), record.spec.revision));
-  record.upgraded.number = std::max(record.upgraded.number, record.spec.revision);
+  context_.log(fmt::format(
+      "{}: etcd is older than its revision {}{}, which its hosts have supplied", guest.name(),
+      record.spec.revision, record.spec.upgrade ? " with an upgrade under way" : ""));
+  record.upgraded.number = std::max(record.upgraded.number, last_ended_upgrade(record.spec));
   record.upgraded.failure = "etcd was behind the guest: try again";
   // The copy may have been made in the middle of the upgrade, and its caller may still be asking.
   if (took_over) {

@@ -3,7 +3,8 @@
 //
 // A guest that was upgraded since the copy gets its settings and its modules back from its hosts.
 // They refuse to serve it until then: see ReplicaConfig::follows(). Otherwise no new replica could
-// load its state, and its next upgrade would bring back the old code.
+// load its state, and its next upgrade would bring back the old code. The same goes for an upgrade
+// that was only ordered. If that cannot go on, it is counted as over, and the hosts then serve.
 //
 // A guest that is newer than the copy keeps its names, or another tenant could be sent its callers.
 #pragma once
@@ -44,7 +45,12 @@ class KeptSpecs {
 
   void ask_hosts();
   void weigh();
+  void catch_up(const Guest& guest, ReplicaConfig config);
+  // Null unless that host keeps the guest under this very order.
+  const Holding* find_order(const HostId& host, const GuestSpec& spec) const;
+  bool shows_that_it_may_have_begun(const HostId& host, const GuestSpec& spec) const;
   bool may_go_on(const ReplicaConfig& config, const Guest& guest);
+  bool has_not_begun(const GuestSpec& spec, const Guest& guest);
   void restore(const Guest& guest, GuestSpec spec);
   void retrieve_modules();
 
@@ -56,6 +62,9 @@ class KeptSpecs {
   ModuleRetriever retriever_;
   std::map<HostId, Witness> witnesses_;
   bool has_news_ = false;
+  // Since when enough seats have shown no sign of an order that another keeps.
+  std::map<GuestId, RealTime> unbegun_since_;
+  std::optional<RealTime> weigh_again_at_;
   std::map<GuestId, GuestSpec> unlisted_;
   RealTime next_retrieval_;
 };

@@ -40,7 +40,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
                 {quotas_, names_, shares_, deadlines_, kept_specs_, formats_, stopper_}, health_,
                 defragmenter_, standbys_, actions_),
       kept_(context, mirror, state_, memory),
-      rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_}),
+      rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_, memory}),
       sweeper_(context, state_),
       formats_(context, mirror, state_, rebuilder_),
       reporter_(context, mirror, detector, chain_, state_, health_, seats_, kept_, shares_),

@@ -1,5 +1,7 @@
 #include "controller/core/lineage_memory.h"
 
+#include <algorithm>
+
 #include "cluster/membership/keys.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
@@ -10,7 +12,16 @@ namespace tercet::controller {
 namespace {
 
 using namespace cluster;
-using Entries = std::vector<KeptReplica>;  // With only `guest` and `lineage`.
+
+struct Entry {
+  GuestId guest;
+  Lineage lineage;
+  std::string name;  // If it was the last to bear that,
+  WallTime born;     // and then this too.
+
+  TERCET_FIELDS(guest, lineage, name, born)
+};
+using Entries = std::vector<Entry>;
 
 constexpr const char* kFile = "lineages";
 constexpr const char* kNextFile = "lineages-next";
@@ -69,7 +80,15 @@ void LineageMemory::load() {
     return context_.log(fmt::format("cannot read the file {}, and so goes by etcd alone: {}", kFile,
                                     entries.error().message));
   }
-  for (const KeptReplica& entry : *entries) lineages_[entry.guest] = entry.lineage;
+  for (const Entry& entry : *entries) {
+    lineages_[entry.guest] = entry.lineage;
+    if (!entry.name.empty()) bearers_[entry.name] = {entry.guest, entry.born};
+  }
+}
+
+std::optional<LineageMemory::Bearer> LineageMemory::bearer_of(const std::string& name) const {
+  const auto found = bearers_.find(name);
+  return found == bearers_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void LineageMemory::tick() {
@@ -87,11 +106,17 @@ void LineageMemory::read(const std::string& key) {
   const auto record = context_.read<GuestRecord>(mirror_.get(key));
   const bool was_ahead = before && ahead_.erase(before.mapped()) > 0;
   is_published_ &= !was_ahead;
-  if (!record) return;
-  const Store::Item spec = mirror_.get(keys::kSpecs + key.substr(keys::kGuests.size()));
+  const std::string name = key.substr(keys::kGuests.size());
+  if (!record) {
+    is_saved_ &= bearers_.erase(name) == 0;
+    return;
+  }
+  const Store::Item spec = mirror_.get(keys::kSpecs + name);
   const std::optional<GuestSpec> named = spec_named(record->spec_checksum, spec.value);
   if (!named) return;
   const GuestId guest = listed_[key] = named->id;
+  const Bearer bearer{guest, named->born};
+  is_saved_ &= std::exchange(bearers_[name], bearer) == bearer;
   Lineage& lineage = lineages_[guest];
   if (!record->lineage.continues(lineage)) {
     ahead_.insert(guest);
@@ -113,13 +138,17 @@ void LineageMemory::forget_the_oldest_unlisted() {
     at = stays ? std::next(at) : lineages_.erase(at);
     excess -= stays ? 0 : 1;
   }
+  std::erase_if(bearers_, [&](const auto& item) { return !lineages_.contains(item.second.guest); });
 }
 
 void LineageMemory::save() {
   forget_the_oldest_unlisted();
   Entries entries;
-  for (const auto& [guest, lineage] : lineages_) {
-    entries.push_back({.guest = guest, .lineage = lineage});
+  for (const auto& [guest, lineage] : lineages_) entries.push_back({guest, lineage});
+  for (const auto& [name, bearer] : bearers_) {
+    Entry& entry = *std::ranges::lower_bound(entries, bearer.guest, {}, &Entry::guest);
+    entry.name = name;
+    entry.born = bearer.born;
   }
   is_saved_ = true;
   save_at_ = RealTime::max();

@@ -8,6 +8,9 @@
 //
 // The leader suspends a guest of which any controller remembers more than etcd does: see
 // KeptReplicas. Nothing waits for the disk, and a controller works on without it.
+//
+// It also remembers which guest had each name last. The disks may keep two of one name, and a
+// rebuild must not serve the one that was abandoned.
 #pragma once
 
 #include <map>
@@ -24,6 +27,13 @@ namespace tercet::controller {
 
 class LineageMemory {
  public:
+  struct Bearer {
+    GuestId guest;
+    WallTime born;
+
+    bool operator==(const Bearer&) const = default;
+  };
+
   // Blocks, to read `disk`. That may be null.
   LineageMemory(const cluster::Context& context, const cluster::Mirror& mirror, std::string id,
                 std::shared_ptr<Disk> disk);
@@ -34,6 +44,8 @@ class LineageMemory {
 
   const std::string& controller() const { return id_; }
   const std::map<GuestId, Lineage>& lineages() const { return lineages_; }
+  // The guest that etcd last listed under that name, unless it was seen to be stopped.
+  std::optional<Bearer> bearer_of(const std::string& name) const;
 
  private:
   void load();
@@ -47,6 +59,7 @@ class LineageMemory {
   const std::string id_;
   const std::shared_ptr<Disk> disk_;
   std::map<GuestId, Lineage> lineages_;
+  std::map<std::string, Bearer> bearers_;  // By name. Each is among `lineages_`.
   std::set<std::string> unread_;
   std::map<std::string, GuestId> listed_;  // By key.
   std::set<GuestId> ahead_;                // Those that etcd lists with an older lineage.

@@ -99,8 +99,8 @@ void Rebuilder::weigh(Round& round) {
     }
     testimony.is_proven |= testimony.sole_witness && round.order.forced.contains(guest);
     if (!testimony.is_proven) continue;
-    GuestId& last = round.last_of_name[newest_config(testimony.holdings).spec.name];
-    last = std::max(last, guest);
+    const GuestSpec& spec = newest_config(testimony.holdings).spec;
+    round.namesakes[spec.name].push_back({guest, spec.born});
   }
 }
 
@@ -174,11 +174,8 @@ Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
       "its disks do not agree on its settings, or only one has them, and no seal covers them. "
       "Start any host of it that is away, or name one that you doubt with --lost");
   if (testimony.is_proven) {
-    const GuestId namesake = round.last_of_name.at(newest_config(evidence.holdings).spec.name);
-    proven =
-        namesake == guest
-            ? prove(evidence, now)
-            : fail("the later guest {} has its name, so it has probably been stopped", namesake);
+    const Result<> named = check_bears_its_name(round, newest_config(evidence.holdings).spec);
+    proven = named.and_then([&] { return prove(evidence, now); });
   }
   if (proven) return proven;
   if (round.order.forced.contains(guest)) return guess(evidence, now);
@@ -186,6 +183,38 @@ Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
       "{0}. `tercet rebuild --force {1}` goes on from what there is, and `tercet discard "
       "{1} --force` deletes it",
       proven.error().message, guest);
+}
+
+// An etcd that was old or new may give a later guest a lower id, and a calendar may have been set
+// back. So one guest is later than another only by two of three signs: the id, the time of its
+// deployment, and this controller's memory, if that knows both. Otherwise the operator must choose.
+Result<> Rebuilder::check_bears_its_name(const Round& round, const GuestSpec& spec) const {
+  if (round.order.forced.contains(spec.id)) return {};
+  const LineageMemory::Bearer own{spec.id, spec.born};
+  const auto last = parts_.memory.bearer_of(spec.name);
+  const auto is_later = [&](const LineageMemory::Bearer& one, const LineageMemory::Bearer& other) {
+    const auto& known = parts_.memory.lineages();
+    const bool knows_both = known.contains(one.guest) && known.contains(other.guest);
+    if (knows_both && last == other) return false;
+    const bool is_last = knows_both && last == one;
+    return (one.guest > other.guest) + (one.born >= other.born) + is_last >= 2;
+  };
+  for (const LineageMemory::Bearer& rival : round.namesakes.at(spec.name)) {
+    if (rival == own) continue;
+    if (round.order.forced.contains(rival.guest))
+      return fail("you have chosen guest {}, which has its name", rival.guest);
+    if (is_later(rival, own))
+      return fail("the later guest {} has its name, so it has probably been stopped", rival.guest);
+    if (!is_later(own, rival)) {
+      return fail("guest {} has its name too, and nothing shows which had it last", rival.guest);
+    }
+  }
+  if (last && last != own && is_later(*last, own)) {
+    return fail(
+        "the later guest {} has its name, so it has probably been stopped. Start that one's hosts",
+        last->guest);
+  }
+  return {};
 }
 
 // Beside the guests that etcd has by now.
@@ -249,6 +278,7 @@ void Rebuilder::drop_unbegun_upgrade(Round& round, GuestSpec& spec) {
   if (is_to_be_had || holders.size() >= kQuorum) return;
   if (std::ranges::any_of(round.guests.at(spec.id).holdings, has_begun)) return;
   TERCET_PROBE("rebuild: dropped an upgrade that had not begun");
+  note_ended_upgrade(spec, next.number);
   spec.upgrade.reset();
 }
 

@@ -13,6 +13,7 @@
 #include <set>
 
 #include "controller/core/action_log.h"
+#include "controller/core/lineage_memory.h"
 #include "controller/core/module_retriever.h"
 #include "controller/core/testimony.h"
 #include "controller/policy/evidence.h"
@@ -29,6 +30,7 @@ class Rebuilder {
     const Health& health;
     ModuleStore& modules;
     ActionLog& actions;
+    const LineageMemory& memory;
   };
 
   Rebuilder(const cluster::Context& context, const Parts& parts);
@@ -58,7 +60,7 @@ class Rebuilder {
     std::map<GuestId, std::map<HostId, Holding>> claims;
     std::map<GuestId, Testimony> guests;  // Once the claims have been weighed.
     std::map<std::string, std::vector<HostId>> module_holders;
-    std::map<std::string, GuestId> last_of_name;
+    std::map<std::string, std::vector<LineageMemory::Bearer>> namesakes;  // Those that are proven.
   };
 
   void weigh(Round& round);
@@ -66,6 +68,7 @@ class Rebuilder {
   void declare_all_listed();
   void expect_another_round(const RebuildReport& report);
   Result<Revival> judge(const Round& round, GuestId guest) const;
+  Result<> check_bears_its_name(const Round& round, const GuestSpec& spec) const;
   Result<> check_fits(const Round& round, const Revival& revival) const;
   Result<bool> has_modules(Round& round, const GuestSpec& spec);
   void drop_unbegun_upgrade(Round& round, GuestSpec& spec);

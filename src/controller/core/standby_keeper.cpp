@@ -83,19 +83,18 @@ void StandbyKeeper::drop(const Guest& guest, std::string_view why) {
   state_.reassign(guest.id(), std::move(assignment));
 }
 
-std::map<GuestId, Footprint> StandbyKeeper::with_standbys(Yield yield) const {
+std::map<GuestId, Footprint> StandbyKeeper::with_standbys(const Yield& yields) const {
   std::map<GuestId, Footprint> guests;
   for (const auto& [id, footprint] : state_.fleet().guests()) {
     if (!footprint.standby) continue;
-    if (yield == Yield::kAll || !has_raised_limits(state_.find(id)->record.spec))
-      guests[id] = footprint;
+    if (!yields || yields(*state_.find(id))) guests[id] = footprint;
   }
   return guests;
 }
 
-bool StandbyKeeper::holds_without(Yield yield, const std::function<bool()>& check) {
+bool StandbyKeeper::holds_without(const Yield& yields, const std::function<bool()>& check) {
   placement::Fleet& fleet = state_.fleet();
-  const std::map<GuestId, Footprint> guests = with_standbys(yield);
+  const std::map<GuestId, Footprint> guests = with_standbys(yields);
   for (auto [id, footprint] : guests) {
     footprint.standby.reset();
     fleet.put(id, std::move(footprint));
@@ -105,13 +104,13 @@ bool StandbyKeeper::holds_without(Yield yield, const std::function<bool()>& chec
   return holds;
 }
 
-bool StandbyKeeper::make_way(const Footprint& has, const Search& search, Yield yield) {
+bool StandbyKeeper::make_way(const Footprint& has, const Search& search, const Yield& yields) {
   const placement::Demand demand = has.demand;
   std::vector<Place> all = has.seats;  // `has` may be in the fleet, which changes below.
   const placement::Fleet& fleet = state_.fleet();
-  const std::map<GuestId, Footprint> guests = with_standbys(yield);
+  const std::map<GuestId, Footprint> guests = with_standbys(yields);
   std::vector<Place> found;
-  if (guests.empty() || !holds_without(yield, [&] { return !(found = search()).empty(); })) {
+  if (guests.empty() || !holds_without(yields, [&] { return !(found = search()).empty(); })) {
     return false;
   }
 

@@ -14,9 +14,8 @@ class StandbyKeeper {
  public:
   // Seeks hosts for new replicas in the cluster's fleet. Empty if there are none.
   using Search = std::function<std::vector<placement::Place>()>;
-  // Which standbys make way. A guest with raised limits was admitted only if it could have one.
-  // Others have one because they have grown, and no quota has counted it.
-  enum class Yield { kAll, kUncounted };
+  // Whether that guest's standby makes way. If this is empty, all do.
+  using Yield = std::function<bool(const Guest&)>;
 
   StandbyKeeper(const cluster::Context& context, ClusterState& state, Health& health)
       : context_(context), state_(state), health_(health) {}
@@ -25,14 +24,14 @@ class StandbyKeeper {
 
   // For a guest that finds no room. If `search` succeeds in a fleet without standbys, drops those
   // that are in the way of what it found, and returns true. `has` are the guest's present hosts.
-  bool make_way(const placement::Footprint& has, const Search& search, Yield yield = Yield::kAll);
+  bool make_way(const placement::Footprint& has, const Search& search, const Yield& yields = {});
   // Whether `check` holds in a fleet without those standbys.
-  bool holds_without(Yield yield, const std::function<bool()>& check);
+  bool holds_without(const Yield& yields, const std::function<bool()>& check);
 
  private:
   // False if that took no search.
   bool review(const Observation& seen, const Guest& guest);
-  std::map<GuestId, placement::Footprint> with_standbys(Yield yield) const;
+  std::map<GuestId, placement::Footprint> with_standbys(const Yield& yields) const;
   void drop(const Guest& guest, std::string_view why);
 
   const cluster::Context& context_;

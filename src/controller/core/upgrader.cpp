@@ -29,6 +29,12 @@ bool has_taken_over(const UpgradeOrder& order, const GuestRecord& record) {
   return std::ranges::count(record.upgrade_nonces, nonce_of(order)) != 0;
 }
 
+bool lacks_token_of(const UpgradeOrder& order, const GuestSpec& spec) {
+  const std::string& wanted = order.upgrade.to.caller_token_hash;
+  return wanted != order.from.caller_token_hash && wanted != spec.caller_token_hash &&
+         std::ranges::count(caller_token_hashes(spec), wanted) == 0;
+}
+
 // KeptSpecs mends that, unless etcd was lost before any seat had heard how the upgrade ended.
 bool is_behind(const Guest& guest) {
   const GuestSpec& spec = guest.record.spec;
@@ -106,7 +112,8 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   spec.upgrade = order.upgrade;
   // A copy of etcd may be older than the guest's log.
   const uint64_t reported = guest->report ? guest->report->upgrade.number : 0;
-  spec.upgrade->to.number = std::max({record.upgraded.number, spec.revision, reported}) + 1;
+  spec.upgrade->to.number =
+      std::max({record.upgraded.number, last_ended_upgrade(spec), reported}) + 1;
   spec.upgrade->to.format =
       std::max(state_.format(), guest->report ? guest->report->format : Format::kFirst);
   spec.upgrade->nonce = nonce_of(order);
@@ -180,9 +187,14 @@ void Upgrader::review(GuestId id) {
   const auto is_spent = [settled = guest.report->settled_upgrade](const RetiredModule& retired) {
     return retired.by_upgrade <= settled;
   };
-  if (std::ranges::none_of(spec.retired, is_spent)) return;
+  // That one only keeps count: see note_ended_upgrade().
+  const auto is_to_go = [&](const RetiredModule& retired) {
+    const bool counts = retired.module == spec.module && retired.by_upgrade > spec.revision;
+    return is_spent(retired) && !counts;
+  };
+  if (std::ranges::none_of(spec.retired, is_to_go)) return;
   GuestRecord record = guest.record;
-  std::erase_if(record.spec.retired, is_spent);
+  std::erase_if(record.spec.retired, is_to_go);
   state_.revise(record, record.assignment);
 }
 
@@ -245,6 +257,13 @@ void Upgrader::answer_if_ended(Place caller) {
   }
   // If the guest was held, a new epoch has yet to begin.
   if (!guest->report || guest->is(GuestState::kRecovering)) return;
+  if (lacks_token_of(caller->order, guest->record.spec)) {
+    return finish_once_committed(
+        caller, refuse(Kind::kUndone,
+                       "{} was upgraded, but not with the callers' token that you gave: another "
+                       "was set meanwhile, or etcd was restored. See `tercet caller-token`",
+                       guest->name()));
+  }
   finish_once_committed(caller, reporter_.describe(*guest));
 }
 

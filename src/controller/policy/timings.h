@@ -204,6 +204,8 @@ constexpr Duration kMemoryRetry = 1s;
 constexpr Duration kDiskQuestionPatience = 2s;
 // Between two questions to one host about the replicas that it keeps.
 constexpr Duration kKeptQuestionGap = 500ms;
+// For a host that is up to have said what it keeps.
+constexpr Duration kKeptReportPatience = 3s;
 // After the last round, hosts may bring their disks for this long: time for an operator to start
 // one that was missed, and no standing leave for a host that is pointed at the wrong etcd.
 constexpr Duration kRebuildOpen = 10min;

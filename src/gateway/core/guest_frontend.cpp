@@ -434,6 +434,7 @@ GuestReport GuestFrontend::report(RealTime now) const {
   report.halt_reason = halt_reason_.value_or("");
   report.upgrade = upgrade_;
   report.upgraded_at = {upgraded_at_};
+  report.has_acknowledged = {pending_.has_acknowledged()};
   if (halt_reason_ && report.state == GuestState::kServing) {
     report.state = GuestState::kHalted;
     report.reason = *halt_reason_;

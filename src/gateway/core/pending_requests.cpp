@@ -233,6 +233,7 @@ bool PendingRequests::acknowledge_next(
     if (client.await != Await::kSaved) continue;
     trace({batch.id, input_id(batch.id.index, place)});
     --batch.waiting;
+    has_acknowledged_ = true;
     const Answer answer{.verdict = Verdict::kSaved, .leave_at = leave_at};
     usage_.count(answer, 1 + client.joined);
     std::exchange(client.respond, nullptr)(answer);

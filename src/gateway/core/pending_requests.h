@@ -69,6 +69,7 @@ class PendingRequests {
   // The guest has halted, so clients are no longer told that their inputs are saved. From now on
   // they get the replica's reply instead, unless that has gone by already.
   void stop_acknowledging();
+  bool has_acknowledged() const { return has_acknowledged_; }
   // From then on: whether the replicas have yet to hear of some client that it will get no 202.
   bool has_dismissals() const { return !to_dismiss_.empty(); }
   // Appends some of those as inputs, and one for all clients of the batch that must be taken next.
@@ -130,6 +131,7 @@ class PendingRequests {
   std::deque<Batch> sealed_;
   std::deque<Index> unacknowledged_;
   bool acknowledging_ = true;
+  bool has_acknowledged_ = false;
   bool is_next_batch_dismissed_ = false;
   std::deque<InputId> to_dismiss_;  // Of clients in `sealed_`, in order.
   Index last_sealed_ = 0;

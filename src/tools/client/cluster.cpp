@@ -159,7 +159,7 @@ Result<api::GuestView> Cluster::deploy(const api::DeployRequest& deployment, Byt
 // Its id makes it safe to repeat, so it outlasts the loss of a leader.
 Result<api::GuestView> Cluster::upgrade(const std::string& name, api::UpgradeRequest upgrade,
                                         ByteView wasm) const {
-  constexpr uint16_t kOutcomeUnknown = 504;
+  constexpr uint16_t kUnauthorized = 401, kNotFound = 404, kOutcomeUnknown = 504;
   std::random_device entropy;
   upgrade.id = fmt::format("{:08x}{:08x}{:08x}", entropy(), entropy(), entropy());
   json::Value choices = json::to_value(upgrade);
@@ -168,6 +168,7 @@ Result<api::GuestView> Cluster::upgrade(const std::string& name, api::UpgradeReq
 
   const RealTime deadline = real_now() + kLeaderTimeout;
   Conversation conversation = messenger_.converse();
+  bool may_be_ordered = false;
   for (bool may_be_done = false;; may_be_done = true) {
     const Result<std::string> leader = find_leader(conversation);
     if (!leader && !may_be_done) return tl::unexpected(leader.error());
@@ -175,11 +176,18 @@ Result<api::GuestView> Cluster::upgrade(const std::string& name, api::UpgradeReq
       return conversation.ask({"POST", url + path_of("guests", name, "/upgrade"), body},
                               kLeaderTimeout);
     });
-    const bool again = !answer || answer->try_again || answer->status == kOutcomeUnknown;
+    const bool is_unknown = !answer || answer->status == kOutcomeUnknown;
+    const bool again = is_unknown || answer->try_again;
+    may_be_ordered |= is_unknown;
     if (again && real_now() < deadline) {
       std::this_thread::sleep_for(100ms);
     } else if (!answer) {
       return fail("{}. It may have been done: see `tercet status`", answer.error().message);
+    } else if (may_be_ordered && (answer->status == kNotFound || answer->status == kUnauthorized)) {
+      return fail(
+          "the cluster no longer knows {}. If etcd was lost or restored, the upgrade may have been "
+          "done, or go on when the guest is back: see `tercet status` then",
+          answer->status == kNotFound ? name : "your token");
     } else {
       return answer->outcome().and_then(json::parse<api::GuestView>);
     }

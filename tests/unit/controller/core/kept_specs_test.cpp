@@ -105,6 +105,98 @@ TEST_F(LaterSettings, DoNotBringBackACallersTokenThatWasRevokedMeanwhile) {
   EXPECT_EQ(record("shop").spec.caller_token_hash, "new");
 }
 
+class AnOpenOrder : public LaterSettings {
+ protected:
+  ReplicaConfig with_order(const std::string& host, const std::string& module) {
+    ReplicaConfig config = hosts.at(host).configs.at(0);
+    config.spec.first_revision = revision_of(config.spec);
+    config.spec.upgrade = {.to = revision_of(config.spec), .nonce = 7};
+    Revision& next = config.spec.upgrade->to;
+    next.number = 1;
+    next.module = to_hex(sha256(module));
+    next.caller_token_hash = "ordered";
+    seal(host, config, Format::kThird);
+    return config;
+  }
+  // Whether that host would serve in a later epoch of what etcd now has.
+  bool is_followed(const std::string& host, const ReplicaConfig& kept) {
+    ReplicaConfig config = hosts.at(host).configs.at(0);
+    ++config.epoch.value;
+    return config.follows(kept);
+  }
+};
+
+TEST_F(AnOpenOrder, IsNotForgottenAndComesBackWithItsToken) {
+  const ReplicaConfig kept = with_order("h1", "module");
+  EXPECT_FALSE(is_followed("h1", kept));
+  keep("h1", kept);
+  EXPECT_TRUE(is_followed("h1", kept));
+  upgrade_outcomes[kept.spec.id] = {.number = 1, .nonce = 7};
+  ASSERT_TRUE(eventually([&] { return revision() == 1; }));
+  EXPECT_EQ(record("shop").spec.caller_token_hash, "ordered");
+}
+
+TEST_F(AnOpenOrder, UndoesNoLaterChangeOfTheToken) {
+  const ReplicaConfig kept = with_order("h1", "module");
+  ASSERT_TRUE(ask([&](auto done) {
+    leader().set_caller_token("shop", {TokenChange::Kind::kReplace, "new"}, done, {});
+  }));
+  keep("h1", kept);
+  EXPECT_EQ(record("shop").spec.upgrade.value().to.caller_token_hash, "new");
+}
+
+TEST_F(AnOpenOrder, WithNoModuleIsGivenUpOnlyWhenTwoSeatsShowThatItNeverBegan) {
+  const ReplicaConfig kept = with_order("h1", "nowhere");
+  kill("h2");
+  kill("h3");
+  keep("h1", kept);
+  wait(10s);
+  EXPECT_FALSE(is_followed("h1", kept));
+  start_host("h2");
+  EXPECT_TRUE(eventually([&] { return is_followed("h1", kept); }));
+  EXPECT_FALSE(record("shop").spec.upgrade);
+}
+
+TEST_F(AnOpenOrder, OfTwoSeatsDisplacesAnotherOfItsNumberOnceAndForAll) {
+  const ReplicaConfig first = with_order("h1", "module"), second = with_order("h2", "module");
+  leader().upgrade({"rival", first.spec, {revision_of(first.spec)}}, [](const auto&) {});
+  wait(1s);
+  const ReplicaConfig third = hosts.at("h3").configs.at(0);
+  keep("h1", first);
+  EXPECT_NE(record("shop").spec.upgrade.value().nonce, 7u);
+  keep("h2", second);
+  keep("h3", third);
+  wait(10s);
+  EXPECT_EQ(record("shop").spec.upgrade.value().nonce, 7u);
+  EXPECT_TRUE(is_followed("h1", first) && is_followed("h3", third));
+}
+
+TEST_F(AnOpenOrder, ThatWasUndoneHoldsUpNoHostThatMissedItsEnd) {
+  const GuestSpec before = record("shop").spec;
+  leader().upgrade({"one", before, {revision_of(before)}, "new module"}, [](const auto&) {});
+  wait(1s);
+  const ReplicaConfig missed = hosts.at("h1").configs.at(0);
+  upgrade_outcomes[before.id] = {1, "it trapped", missed.spec.upgrade.value().nonce};
+  settled_upgrade = 1;
+  wait(2s);
+  EXPECT_EQ(modules_of(record("shop").spec).size(), 1u);
+  EXPECT_TRUE(is_followed("h1", missed));
+  const uint64_t version = record("shop").assignment.version;
+  wait(2s);
+  EXPECT_EQ(record("shop").assignment.version, version);
+}
+
+// A replica that replays its log tries that module again.
+TEST_F(AnOpenOrder, ThatWasUndoneSinceTheCopyKeepsItsModule) {
+  ReplicaConfig kept = with_order("h1", "tried");
+  kept.spec.retired = {{std::exchange(kept.spec.upgrade, std::nullopt)->to.module, 1}};
+  seal("h1", kept, Format::kThird);
+  EXPECT_FALSE(is_followed("h1", kept));
+  keep("h1", kept);
+  EXPECT_TRUE(is_followed("h1", kept));
+  EXPECT_EQ(modules_of(record("shop").spec).size(), 2u);
+}
+
 // The gateway has noticed the restored etcd before the hosts have, or else nobody has.
 TEST_F(LaterSettings, HaveAnUpgradeThatCameFirstTriedAgain) {
   for (const bool gateway_knows : {true, false}) {

@@ -167,6 +167,19 @@ TEST_F(AGuestThatFailedToStart, MakesWayOnlyForADeploymentThatIsTaken) {
   EXPECT_NE(record("shop").spec.id, failed);
 }
 
+TEST_F(AGuestThatFailedToStart, MakesWayForNoDeploymentIfAnyGatewayMayHaveGivenA202) {
+  format_of_logs = Format::kThird;
+  leave_one(/*protect=*/false);
+  acknowledged.insert(failed);
+  wait(100ms);
+  EXPECT_THAT(refusal_of({.name = "shop"}), HasSubstr("have had their 202"));
+  acknowledged.clear();
+  kill(record("shop").assignment.gateway.value);
+  wait(5s);
+  EXPECT_THAT(refusal_of({.name = "shop"}), HasSubstr("have had their 202"));
+  EXPECT_EQ(record("shop").spec.id, failed);
+}
+
 TEST_F(AGuestThatFailedToStart, MakesWayForNoDeploymentIfItIsProtected) {
   leave_one(/*protect=*/true);
   EXPECT_THAT(refusal_of({.name = "shop"}), HasSubstr("already exists"));

@@ -119,6 +119,70 @@ TEST_F(Rebuild, OfTwoNamesakesRefusesTheEarlier) {
   EXPECT_EQ(verdicts.at(1).kind, Verdict::kRebuilt);
 }
 
+// The second was deployed under an old copy of etcd, or else by a calendar that was behind.
+TEST_F(Rebuild, OfTwoNamesakesTakesNeitherIfTheirIdsAndTimesDisagree) {
+  keep({.id = {8}, .name = "shop", .born = WallTime(1h)}, kFree);
+  keep({.id = {7}, .name = "shop", .born = WallTime(2h)}, {{"h1"}, {"h4"}, {"h7"}});
+  for (const RebuildVerdict& verdict : rebuild())
+    EXPECT_THAT(verdict.reason, HasSubstr("nothing shows which had it last"));
+  EXPECT_FALSE(rebuild({.forced = {{7}}}).at(0).forced) << "no input is given up";
+  EXPECT_EQ(record("shop").spec.id.value, 7u);
+}
+
+class ANamesake : public Rebuild {
+ protected:
+  void SetUp() override {
+    start_cluster(7, 1, 1);
+    wait(1s);
+    empty = world.etcd.copy();
+  }
+  GuestSpec deploy_shop(const std::vector<HostId>& on) {
+    const GuestSpec spec = deploy("shop", on).value().spec;
+    wait(1s);
+    return spec;
+  }
+  void empty_etcd() {
+    for (const char* id : {"c1", "g1", "h1", "h2", "h3", "h4", "h5", "h6", "h7"}) kill(id);
+    wait(5s);
+    world.etcd.restore(empty);
+    start_cluster(7, 1, 1);
+  }
+  // It puts the module into etcd.
+  void deploy_carrier() { ASSERT_TRUE(deploy("carrier", {{"h1"}, {"h4"}, {"h7"}})); }
+
+  const std::vector<HostId> kFirst{{"h1"}, {"h2"}, {"h3"}};
+  sim::Etcd::Copy empty;
+};
+
+TEST_F(ANamesake, ThatWasAbandonedStaysAwayThoughTheLaterOnesHostsAreAway) {
+  const GuestSpec abandoned = deploy_shop(kFirst);
+  ASSERT_TRUE(stop("shop"));
+  const GuestSpec later = deploy_shop(kFree);
+  empty_etcd();
+  deploy_carrier();
+  keep(abandoned, kFirst);
+  EXPECT_THAT(rebuild().at(0).reason, HasSubstr("Start that one's hosts"));
+  keep(later, kFree);
+  rebuild();
+  EXPECT_EQ(record("shop").spec.id, later.id);
+}
+
+TEST_F(ANamesake, ThatWasAbandonedStaysAwayThoughItsIdIsTheHigher) {
+  GuestSpec earlier = deploy_shop(kFirst);
+  empty_etcd();
+  GuestSpec later = deploy_shop(kFree);
+  for (; later.id > earlier.id; later = deploy_shop(kFree)) {
+    earlier = later;
+    empty_etcd();
+  }
+  empty_etcd();
+  deploy_carrier();
+  keep(earlier, kFirst);
+  keep(later, kFree);
+  rebuild();
+  EXPECT_EQ(record("shop").spec.id, later.id);
+}
+
 TEST_F(Rebuild, AModuleThatNoHostHasHoldsUpNoOtherGuest) {
   keep({.id = {7}, .name = "one", .module = to_hex(sha256("gone"))}, kFree);
   keep({.id = {8}, .name = "other"}, {{"h1"}, {"h4"}, {"h7"}});

@@ -165,6 +165,7 @@ void Stage::play_gateway(Gateway& gateway) {
     }
     report.snapshot_mib = snapshot_mib[guest];
     if (failed_to_start.contains(guest)) report.lifecycle = Lifecycle::kFailedToStart;
+    report.has_acknowledged = {acknowledged.contains(guest)};
     if (report.state != GuestState::kRecovering) report.slip_debt = slip_debts[guest];
     report.straggler_debt = straggler_debts[guest];
     report.counters.rebuilds += last.wants_swap && !assignment.learner;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "common/model/replica_memory.h"
 #include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
@@ -193,6 +195,38 @@ TEST_F(Standbys, ThatNoQuotaCountsMakeWayForATenantsNewGuests) {
   for (const char* name : {"a", "b", "c", "d", "e"}) ASSERT_NE(standby_of(name), "");
   EXPECT_TRUE(start("bob", "shop"));
   EXPECT_TRUE(start("bob", "till"));
+}
+
+class AGrownGuest : public Standbys {
+ protected:
+  Outcome<GuestStatus> start(const std::string& tenant, const std::string& name) {
+    return try_deploy({.spec = {.name = name, .tenant = tenant}, .wasm = "module", .by = {tenant}});
+  }
+  void grow(const std::string& name) {
+    snapshot_mib[start("ann", name).value().spec.id] = 70;
+    ASSERT_TRUE(eventually([&] { return !standby_of(name).empty(); }));
+  }
+};
+
+TEST_F(AGrownGuest, KeepsItsStandbyHoweverManyGuestsAnotherTenantStarts) {
+  start_cluster(7, 2, 1, /*slots=*/1);
+  grow("shop");
+  const std::string standby = standby_of("shop");
+  for (const char* name : {"a", "b", "c"}) {
+    std::ignore = start("mal", name);
+    EXPECT_EQ(standby_of("shop"), standby);
+  }
+}
+
+// An open bug, so the promise is expected to fail. With one slot a host, there is room for Bob's
+// guest or for both standbys, and Ann's must not shut him out.
+TEST_F(AGrownGuest, OpenBugKeepsItsStandbyInAFullClusterThoughItsTenantHasMostGuests) {
+  start_cluster(10, 2, 1, /*slots=*/1);
+  grow("shop");
+  grow("till");
+  ASSERT_TRUE(start("bob", "stall"));
+  const bool both_have_one = !standby_of("shop").empty() && !standby_of("till").empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(both_have_one), "both_have_one");
 }
 
 TEST_F(Standbys, MakeWayForTheOperatorsChoiceOfHosts) {

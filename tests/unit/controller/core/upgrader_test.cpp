@@ -127,6 +127,20 @@ TEST_F(Upgrading, ThatDoesNotEndKeepsNoCallersTokenFromBeingRevokedForGood) {
   EXPECT_EQ(await(answer).value().spec.caller_token_hash, "new");
 }
 
+TEST_F(Upgrading, IsNoSuccessIfTheTokenThatCameWithItIsNotInForce) {
+  UpgradeOrder order{"one", shop, {revision_of(shop)}};
+  order.upgrade.to.caller_token_hash = "ordered";
+  const Answer answer = std::make_shared<Answer::element_type>();
+  leader().upgrade(order, [answer](Outcome<GuestStatus> outcome) { *answer = std::move(outcome); });
+  ASSERT_TRUE(ask([&](auto done) {
+    leader().set_caller_token("shop", {TokenChange::Kind::kReplace, "other"}, done, {});
+  }));
+  end("");
+  const Outcome<GuestStatus> outcome = await(answer);
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("not with the callers' token that you gave"));
+}
+
 TEST_F(Upgrading, WithNoModuleIsRefusedWhileTheGuestRunsALaterRevisionThanEtcdKnows) {
   upgrade_outcomes[shop.id] = {.number = 1, .nonce = 7};
   wait(100ms);
