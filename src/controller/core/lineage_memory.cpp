@@ -13,7 +13,7 @@ namespace {
 
 using namespace cluster;
 
-struct Entry {
+struct RememberedGuest {
   GuestId guest;
   Lineage lineage;
   std::string name;  // If it was the last to bear that,
@@ -21,7 +21,7 @@ struct Entry {
 
   TERCET_FIELDS(guest, lineage, name, born)
 };
-using Entries = std::vector<Entry>;
+using Entries = std::vector<RememberedGuest>;
 
 constexpr const char* kFile = "lineages";
 constexpr const char* kNextFile = "lineages-next";
@@ -80,7 +80,7 @@ void LineageMemory::load() {
     return context_.log(fmt::format("cannot read the file {}, and so goes by etcd alone: {}", kFile,
                                     entries.error().message));
   }
-  for (const Entry& entry : *entries) {
+  for (const RememberedGuest& entry : *entries) {
     lineages_[entry.guest] = entry.lineage;
     if (!entry.name.empty()) bearers_[entry.name] = {entry.guest, entry.born};
   }
@@ -146,7 +146,8 @@ void LineageMemory::save() {
   Entries entries;
   for (const auto& [guest, lineage] : lineages_) entries.push_back({guest, lineage});
   for (const auto& [name, bearer] : bearers_) {
-    Entry& entry = *std::ranges::lower_bound(entries, bearer.guest, {}, &Entry::guest);
+    RememberedGuest& entry =
+        *std::ranges::lower_bound(entries, bearer.guest, {}, &RememberedGuest::guest);
     entry.name = name;
     entry.born = bearer.born;
   }
