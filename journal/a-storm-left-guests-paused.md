@@ -32,3 +32,7 @@ The first script's longest silence is now 0.1 s, and the second's victim does no
 
 A tester then ran each twice on three busy cores. `flood-and-recover` began 65 and 51 replicas, against 57 before, and its longest stalls were 3.5 and 3.7 s, against 4.2.
 `hiccups` replaced 6 and 7 seats, where it had replaced none, and its longest stalls were 1.8 and 1.3 s, against 1.3. So a hiccup that pauses a guest can now cost a sound host its seat.
+
+That was traced later, in runs that replaced 8 and 13 seats where commit 9f02c04a replaced none. All came in the hiccups of two machines, and nearly all were plainly of guests that had lost two seats at once.
+The cause is not this mend but [that of two hung seats](two-hung-disks-look-healthy.md): such a guest saves nothing, and after 0.9 s its gateway gives up the second seat, so that the first can be swapped.
+Two seats that stop for 1.4 s cannot be told from two that stay away, in time to replace both within 2 s. So it stays. `flood-and-recover` then began 49 replicas and replaced 4, changed no gateway, and recovered.

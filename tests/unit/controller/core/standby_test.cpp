@@ -208,14 +208,14 @@ class AGrownGuest : public Standbys {
   }
 };
 
-TEST_F(AGrownGuest, KeepsItsStandbyHoweverManyGuestsAnotherTenantStarts) {
-  start_cluster(7, 2, 1, /*slots=*/1);
+TEST_F(AGrownGuest, KeepsItsStandbyFromATenantThatWouldHaveAsManyGuests) {
+  start_cluster(13, 2, 1, /*slots=*/1);
   grow("shop");
-  const std::string standby = standby_of("shop");
-  for (const char* name : {"a", "b", "c"}) {
-    std::ignore = start("mal", name);
-    EXPECT_EQ(standby_of("shop"), standby);
-  }
+  grow("till");
+  const std::vector before{standby_of("shop"), standby_of("till")};
+  EXPECT_TRUE(start("mal", "first"));
+  EXPECT_FALSE(start("mal", "second"));
+  EXPECT_EQ((std::vector{standby_of("shop"), standby_of("till")}), before);
 }
 
 // An open bug, so the promise is expected to fail. With one slot a host, there is room for Bob's
