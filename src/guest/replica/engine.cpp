@@ -148,6 +148,7 @@ void Engine::park(Index batch, VirtualTime now, SharedBytes inputs) {
   if (inputs.empty()) return;
   parked_.push_back({input_id(batch, 0), now, std::move(inputs)});
   streams_.put_off_expiry(true);
+  keys_.note_parked(batch, now);
 }
 
 size_t Engine::recall(VirtualTime time) {
@@ -679,6 +680,9 @@ void Engine::take_input(VirtualTime now) {
   look_ahead();
   if (!taken) return;
   if (batch_of(taken->id) != kImportedBatch) streams_.note_new_input(now);
+  // Requests are taken in their order, but a result may overtake those that are set aside.
+  if (std::holds_alternative<ClientInput>(taken->input) || !inbox_.has_aside())
+    keys_.come_to(batch_of(taken->id));
   process().charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
   if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
     note_checked_token(CheckedKey::split(request->key).token_hash);

@@ -23,7 +23,8 @@ KeyTable::KeyTable(const GuestSpec& spec, const Memories& memories, State state)
       forgotten_(state.forgotten),
       index_(count_),
       inherited_seed_(std::move(state.inherited_seed)),
-      restored_at_(state.restored_at.value) {
+      restored_at_(state.restored_at.value),
+      arrivals_(state.arrivals.value.begin(), state.arrivals.value.end()) {
   std::memcpy(&index_secret_, guest::derive_secret(spec.seed, "key index").data(),
               sizeof index_secret_);
   static_assert(KeyIndex::kBytesPerKey <= ReplicaMemory::kIndexBytesPerKey);
@@ -42,7 +43,7 @@ void KeyTable::index_all() {
 
 KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now, Bytes& response) const {
   if (const auto place = place_of(key.name)) return check(position_of(*place), key, now, response);
-  const KeyHistory::Finding past = history_.find(key, clocks_.measured(now));
+  const KeyHistory::Finding past = history_.find(key, measured_for_judging(now));
   if (past == KeyHistory::Finding::kKnown) return Finding::kTooOld;
   const bool is_forgotten = key.stamp != kNoStamp && (past == KeyHistory::Finding::kExpired ||
                                                       forgotten_.contains(key, stamp_at(now)));
@@ -51,8 +52,9 @@ KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now, Bytes& respons
 
 KeyTable::Finding KeyTable::judge_age(const Key& key, VirtualTime now) const {
   if (key.stamp == kNoStamp) return Finding::kNew;
-  if (predates_restore(key.stamp, now) || key.stamp < stamp_at(now - lifetime_))
-    return Finding::kTooOld;
+  Stamp oldest = stamp_at(now - lifetime_);
+  if (!arrivals_.empty()) oldest = std::min(oldest, arrivals_.front().stamp - lifetime_ / 1ms);
+  if (predates_restore(key.stamp, now) || key.stamp < oldest) return Finding::kTooOld;
   return key.stamp > stamp_at(now + kMaxClockLead) ? Finding::kTooNew : Finding::kNew;
 }
 
@@ -73,6 +75,10 @@ void KeyTable::set_clocks(const ClockSetting& clocks, Format format) {
   clocks_ = clocks;
   if (format >= Format::kThird && !inherited_seed_.empty() && !restored_at_)
     restored_at_ = stamp_at({});
+}
+
+void KeyTable::note_parked(Index batch, VirtualTime now) {
+  arrivals_.push_back({batch, clocks_.measured(now), stamp_at(now)});
 }
 
 void KeyTable::set_limits(const GuestSpec& spec, VirtualTime now) {
@@ -106,7 +112,7 @@ void KeyTable::remember(const Key& key, VirtualTime now, ByteView response) {
   }
   // Two for one clears expired keys away in time, without a stall after a long idle spell.
   for (int i = 0; i < 2 && count_ > 0 && has_expired(oldest_, now); ++i) forget_oldest(now);
-  history_.expire(record.answered, forgotten_.stamps());
+  history_.expire(measured_for_judging(now), forgotten_.stamps());
   index(key.name, records_.end());
   records_.append(&record, sizeof record);
   records_.append(response.data(), response.size());
@@ -139,8 +145,8 @@ void KeyTable::for_each(VirtualTime now, bool consuming,
 void KeyTable::for_each_run(VirtualTime now,
                             const std::function<void(KeyHistory::Run, Bytes)>& visit) const {
   history_.for_each([&](KeyHistory::Run run, Bytes fingerprints) {
-    run.first_answered -= clocks_.measured(now);
-    run.last_answered -= clocks_.measured(now);
+    run.first_answered -= measured_for_judging(now);
+    run.last_answered -= measured_for_judging(now);
     visit(std::move(run), std::move(fingerprints));
   });
 }
@@ -181,8 +187,13 @@ KeyTable::Record KeyTable::record_at(uint64_t position) const {
   return record;
 }
 
+Duration KeyTable::measured_for_judging(VirtualTime now) const {
+  const Duration measured = clocks_.measured(now);
+  return arrivals_.empty() ? measured : std::min(measured, arrivals_.front().measured);
+}
+
 Duration KeyTable::age_of(const Record& record, VirtualTime now) const {
-  return clocks_.measured(now) - record.answered;
+  return measured_for_judging(now) - record.answered;
 }
 
 bool KeyTable::has_expired(const Record& record, VirtualTime now) const {
@@ -198,8 +209,8 @@ void KeyTable::forget_oldest(VirtualTime now) {
   // A stamp from a fast clock must not go into the history. It might still be ahead when its run is
   // dropped, and would then keep fresh keys out.
   const Key& key = oldest_.key;
-  const Stamp harmless =
-      key.stamp == kNoStamp ? kNoStamp : stamp_at(now - age_of(oldest_, now) / 2);
+  const Duration true_age = clocks_.measured(now) - oldest_.answered;
+  const Stamp harmless = key.stamp == kNoStamp ? kNoStamp : stamp_at(now - true_age / 2);
   if (key.stamp <= harmless && !has_expired(oldest_, now)) {
     history_.add(key, oldest_.answered, forgotten_.stamps());
   } else if (key.stamp != kNoStamp) {

@@ -5,8 +5,10 @@
 // make every delta as large as the table, so it is rebuilt after a restore instead.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "common/model/clock_setting.h"
 #include "common/model/spec.h"
@@ -25,6 +27,15 @@ class KeyTable {
   // keys out: see ForgottenKeys.
   static constexpr Duration kMaxClockLead = 5min;
 
+  // The clocks as they stood when a batch was parked.
+  struct Arrival {
+    Index batch = 0;
+    Duration measured{};
+    Stamp stamp = kNoStamp;
+
+    TERCET_FIELDS(batch, measured, stamp)
+  };
+
   struct State {
     ByteQueue::State records;
     uint64_t count = 0;
@@ -33,8 +44,9 @@ class KeyTable {
     std::optional<ClockSetting> clocks;  // Empty for a new guest.
     Bytes inherited_seed;                // Empty unless the guest was restored: see KeyHasher.
     Since<Format::kThird, std::optional<Stamp>> restored_at;  // By the first calendar to be voted.
+    Since<Format::kThird, std::vector<Arrival>> arrivals;
 
-    TERCET_FIELDS(records, count, history, forgotten, clocks, inherited_seed, restored_at)
+    TERCET_FIELDS(records, count, history, forgotten, clocks, inherited_seed, restored_at, arrivals)
   };
 
   enum class Finding : uint8_t { kNew, kRepeat, kOtherCaller, kOtherRequest, kTooOld, kTooNew };
@@ -52,11 +64,20 @@ class KeyTable {
   // `memories` must outlive the table, and hold the pages that go with `state`.
   KeyTable(const GuestSpec& spec, const Memories& memories, State state);
   State state() const {
-    return {records_.state(), count_,          history_.state(), forgotten_.state(),
-            clocks_,          inherited_seed_, {restored_at_}};
+    return {records_.state(), count_,
+            history_.state(), forgotten_.state(),
+            clocks_,          inherited_seed_,
+            {restored_at_},   {{arrivals_.begin(), arrivals_.end()}}};
   }
 
   void set_clocks(const ClockSetting& clocks, Format format);
+
+  // A request that is parked is judged as of when it came, however long it waits. So no key grows
+  // older than it was then, until the guest has come to a later batch.
+  void note_parked(Index batch, VirtualTime now);
+  void come_to(Index batch) {
+    while (!arrivals_.empty() && arrivals_.front().batch < batch) arrivals_.pop_front();
+  }
 
   // Its memories must have the capacity for them. What lower limits leave no room for is forgotten
   // and freed at once, since placement counts only what the limits allow.
@@ -102,6 +123,7 @@ class KeyTable {
   void index(const Digest& name, uint64_t position);
   void index_all();
   Record record_at(uint64_t position) const;
+  Duration measured_for_judging(VirtualTime now) const;
   Duration age_of(const Record& record, VirtualTime now) const;
   bool has_expired(const Record& record, VirtualTime now) const;
   bool predates_restore(Stamp stamp, VirtualTime now) const;
@@ -122,6 +144,7 @@ class KeyTable {
   Digest index_secret_;
   Bytes inherited_seed_;
   std::optional<Stamp> restored_at_;
+  std::deque<Arrival> arrivals_;
 };
 
 }  // namespace tercet::replica

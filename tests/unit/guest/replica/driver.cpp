@@ -57,6 +57,12 @@ void Driver::provide_modules(Replica& replica) const {
   }
 }
 
+InputId Driver::park(const Sent& request) {
+  replica_->raise_format(Format::kThird);
+  replica_->park(++last_batch_, now_, SharedBytes(encode(request.input())));
+  return input_id(last_batch_, 0);
+}
+
 void Driver::order_upgrade(const GuestSpec& next, VirtualTime at, bool force) {
   Upgrade order{revision_of(next), force};
   order.to.number = ++last_upgrade_;

@@ -51,6 +51,8 @@ class Driver {
   // Delivers now, without running.
   InputId deliver(const Input& input);
   InputId send(const Sent& request) { return deliver(request.input()); }
+  // As while a seat is down. Replica::recall() delivers it.
+  InputId park(const Sent& request);
   // Without running. `next.module` is the name of a guest, or empty to keep it.
   void order_upgrade(const GuestSpec& next, VirtualTime at, bool force = false);
   // Orders it, and runs until it has ended. Returns why it failed, or nothing.

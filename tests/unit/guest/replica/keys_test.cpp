@@ -198,6 +198,40 @@ TEST(Keys, ExpireAndMayThenBeUsedAgain) {
   EXPECT_EQ(count(driver, "d").body, "5");
 }
 
+TEST(Keys, OfParkedRequestsAreJudgedAsOfWhenThoseCame) {
+  Driver driver("puppet", remembering(2, 10s));
+  for (const char* key : {"without a reply", "a", "b"}) count(driver, key);
+  driver.run_for(5s);
+  const auto park = [&](const std::string& key) { return driver.park({"/count", "", key}); };
+  const InputId repeat = park("a"), fresh = park(uuid_at(driver.now()));
+  const InputId late_repeat = park("without a reply");
+  driver.run_for(1min);
+  const InputId used_again = park("b");
+  driver.restore();
+  driver.run_for(1min);
+  driver.replica().recall(driver.now());
+  driver.run_for(1s);
+
+  EXPECT_EQ(driver.reply_to(repeat).value().body, "2");
+  EXPECT_EQ(driver.reply_to(fresh).value().body, "4");
+  EXPECT_EQ(driver.reply_to(late_repeat).value().status, 410);
+  EXPECT_EQ(driver.reply_to(used_again).value().body, "5");
+  driver.run_for(10s);
+  EXPECT_EQ(count(driver, "b").body, "6") << "keys age again";
+}
+
+TEST(Keys, OfParkedRequestsAreJudgedLikewiseByARestoredGuest) {
+  const GuestSpec spec = remembering(100, 10s);
+  Driver driver("puppet", spec);
+  count(driver, "a");
+  driver.park({"/count", "", "a"});
+  for (const uint32_t number : {1, 2}) driver.park({"/count", "", uuid_at(driver.now(), number)});
+  driver.run_for(1min);
+  driver.replica().skip_to(driver.now());
+  Driver copy("puppet", spec, driver.back_up());
+  EXPECT_EQ(count(copy, "b").body, "4");
+}
+
 TEST(Keys, LargeRepliesPushOlderKeysOut) {
   Driver driver("puppet", remembering(100));
   std::vector<std::string> bodies;
