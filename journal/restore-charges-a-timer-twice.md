@@ -20,21 +20,28 @@ Up to the draw, the original's host has seen the same in both. We first took tha
 
 - A timer's work is named by the call that it makes. Its seed is a hash of one secret for all timers, the call, and how many like calls timers have made. A backup holds the secret and the counts. The copy uses them for overdue timers, which come before any new request, and then takes a secret of its own.
 - When a timer draws, the host rehearses: it runs a second process on the guest's memory, with stand-ins for the bytes, until that makes a call. Then it puts the pages back, and gives the guest the bytes of that call.
-- Only a call that carries the bytes counts. Otherwise a timer that first asks for a token, alike for every order, would give two orders one key.
-- The copy has other clocks, so its rehearsal may find another time in the call's body. Before this mend it kept its key then, if the original had taken no input. So the host that makes a backup also runs it on to the first call of a timer, and the copy follows that forecast.
+- Only a draw that the call carries counts, which a second rehearsal with other bytes shows. Otherwise a timer that first asks for a token, alike for every order, would give two orders one key.
+- Each call that follows from the result of a timer's call is named in the same way, by itself.
+- The copy has other clocks, so its rehearsal may find another time in the call's body. Before this mend it kept its key then, if the original had taken no input. So the host that makes a backup also runs it on to its timers' next calls, once on time and once late. Where those differ, the copy follows the forecast.
 
-**What is left.** If the original took an input first, a drawn key is still lost in these cases. [backups.md](../docs/backups.md#calls-that-the-original-made-too) says what a guest can do.
+A tester found [five faults in the first form of this mend](five-faults-in-the-keys-of-timers.md).
+
+**What is left.** A key is still lost in these cases, most of them only if the original took an input first. [backups.md](../docs/backups.md#calls-that-the-original-made-too) says what a guest can do.
 
 | case | why |
 | --- | --- |
-| Another call comes between the draw and the call that carries it, or comes before the draw. | A rehearsal cannot go past a call, since the result is not known. So the two cases above look the same again. |
-| The call holds the time. | To a host it is another call, like the other order of the second case. |
+| Another call comes between the draw and the call that carries it. | A rehearsal cannot go past a call, since the result is not known. So the two cases above look the same again. |
+| The call holds the time. | To a host it is another call, like the other order of the second case. The forecast reaches only a first call, since it does not know the results. |
+| The original's timers make their 16,384th different call, or a multiple, after the backup. | The counts are then dropped and the secret is replaced. A count that was simply forgotten would give a repeated order an old key, and bounded state cannot keep them all. |
 | The timer fell due while the guest was busy with a request, and the guest ran it with no wait between. | To a host it is that request's work. |
 
 Two like calls cannot be told apart either. If a lost request planned an order with the very same call as the renewal, the copy's renewal has the key of whichever the original made first.
 
-**The tests.** `Keys/RestoredTimers.*` and `test_restored_timers.py`. `OpenBugADrawnKeyIsLostIfAnotherCallComesFirst` shows the first row.
+For the same reason two orders can get one key, if the guest draws it once, and sends it first with a call that is alike for both. That could not happen before this mend, unless the copy took its timers in another order.
+We keep the mend, since the old bug needed only one request after the backup.
 
-**The cost.** A timer's work from a draw to its call is counted twice, or three times if the key is not in `Idempotency-Key`, with about 0.15 ms more each time. Rehearsals that find no such call take a twentieth of a guest's time at most.
-A host holds up to 8 MiB of pages during one. A snapshot has up to 45 KB of counts. A backup has a new part, and tells whoever has it the keys that the original's timers give their calls from then on.
-One case has got worse. A timer that hears a result, looks for events without waiting, and then draws a key for a call that holds the time, kept that key if the original took no other input. It does not now.
+**The tests.** `Keys/RestoredTimers.*` and `test_restored_timers.py`. Those named `OpenBug*` show what is left.
+
+**The cost.** A timer's work from a draw to its call is counted three times, with about 0.3 ms more, and so for each of up to nine draws. Rehearsals that find no such call take a twentieth of a guest's time at most.
+A host holds up to 8 MiB of pages during one. A snapshot has up to 180 KB of counts. A backup of a guest that may make calls runs it on for up to 100 million instructions, twice. It has a new part, and tells whoever has it the keys that the original's timers give their calls from then on.
+One case has got worse. A timer that hears a result, and then draws a key for a call that holds the time, kept that key if the original took no other input. It does not now.

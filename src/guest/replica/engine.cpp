@@ -323,31 +323,38 @@ void Engine::rehearse(uint64_t budget) {
   }
 }
 
-// Unless the call has a key in the usual header, a second rehearsal with other bytes shows whether
-// it carries them.
+void Engine::begin_rehearsal(std::optional<uint64_t> varied) {
+  rehearsal_ = supervisor_.rehearse({streams_.stand_in(0), streams_.stand_in(1), varied});
+}
+
+// A second rehearsal, with other bytes for this draw, shows whether the call carries it. Two for
+// each draw of a long run would cost too much. So the call is taken to carry all of that if it
+// carries the first and the last. If it lacks the first, only the last few are tried.
 void Engine::conclude_rehearsal(Rehearsal::Outcome outcome) {
+  constexpr uint64_t kTriedSingly = 8;
   rehearsal_.reset();
-  const Rehearsal::Outcome& first = first_rehearsal_ ? *first_rehearsal_ : outcome;
-  std::optional<TimerWork::Lead> lead;
-  if (first.call) {
-    const Request call = decode<Request>(*first.call).value();
-    const bool only_reads = call.method == "GET" || call.method == "HEAD";
-    if (!only_reads && !first_rehearsal_ && idempotency_key_in(call.headers).empty()) {
-      first_rehearsal_ = std::move(outcome);
-      rehearsal_ = supervisor_.rehearse(streams_.stand_in(1));
-      return;
+  rehearsed_.push_back(std::move(outcome));
+  const Rehearsal::Outcome& first = rehearsed_.front();
+  const bool is_long = first.draws > kTriedSingly;
+  const auto call = first.call ? decode<Request>(*first.call) : std::nullopt;
+  TimerWork::Lead lead{.draws = first.draws};
+  if (call && call->method != "GET" && call->method != "HEAD") {
+    if (rehearsed_.size() == 1) return begin_rehearsal(0);
+    if (rehearsed_[1].call == first.call) {
+      lead.draws = is_long ? first.draws - kTriedSingly : 1;
+    } else {
+      if (is_long && rehearsed_.size() == 2) return begin_rehearsal(first.draws - 1);
+      lead.content = key_hasher_.fingerprint({call->method, call->target, call->body});
+      if (!is_long || rehearsed_[2].call == first.call) lead.draws = 1;
     }
-    if (!only_reads && (!first_rehearsal_ || first.call != outcome.call))
-      lead = {key_hasher_.fingerprint({call.method, call.target, call.body}), first.draws};
   }
 
   const VirtualTime began = process().now();
-  for (const Rehearsal::Outcome& each :
-       {std::exchange(first_rehearsal_, {}).value_or(Rehearsal::Outcome{}), outcome}) {
+  for (const Rehearsal::Outcome& each : std::exchange(rehearsed_, {})) {
     process().charge(each.instructions);
     process().charge(each.time);
   }
-  if (!lead) streams_.timers().note_waste(process().now() - began, began);
+  if (!lead.content) streams_.timers().note_waste(process().now() - began, began);
   streams_.take_lead(lead);
 }
 
@@ -476,23 +483,27 @@ bool Engine::is_about_to_crash() {
   return supervisor_.plain().stage == Supervisor::Stage::kReplaying;
 }
 
-// It ends once a timer has made a call and the guest waits, for the call's result would come next.
-TimerWork::Forecast Engine::forecast() {
-  constexpr uint64_t kInstructionsTried = 50'000'000;
-  constexpr int kWaitsTried = 64;
+// A restored guest takes the parked inputs first. The calls of timers get a made-up result, so that
+// a guest that makes one at a time shows the next ones too.
+TimerWork::Forecast Engine::forecast(Duration late_by) {
+  constexpr uint64_t kInstructionsTried = 100'000'000;
+  constexpr int kWaitsTried = 200'000;
   const uint64_t limit = instructions() + kInstructionsTried;
+  recall(process().now());
+  if (late_by > 0ns) skip_to(process().now() + late_by);
   const VirtualTime horizon = process().now() + 24h * 3650;
-  const auto is_timers_call = [](const TimerWork::Step& s) { return s.is_call && s.is_of_timer; };
-  std::vector<Output> ignored;
-  outputs_ = &ignored;
-  streams_.begin_forecast();
-  for (int waits = 0; keys_timers() && instructions() < limit && next_step() < horizon;) {
-    if (next_step() > process().now() && inbox_.empty() &&
-        (++waits > kWaitsTried || std::ranges::any_of(streams_.forecast(), is_timers_call))) {
-      break;
-    }
+  std::vector<Output> outputs;
+  outputs_ = &outputs;
+  streams_.begin_forecast(/*is_late=*/late_by > 0ns);
+  for (int waits = 0; keys_timers() && instructions() < limit && next_step() < horizon &&
+                      !streams_.is_forecast_full();) {
+    if (next_step() > process().now() && ++waits > kWaitsTried) break;
     step(next_step(), horizon, limit);
-    ignored.clear();
+    for (const Output& output : std::exchange(outputs, {})) {
+      if (output.kind != OutputKind::kCall || !streams_.timers().is_in_hand()) continue;
+      deliver(kImportedBatch, process().now(),
+              SharedBytes(encode(Input(CallResult{output.id, {.status = 200}}))));
+    }
   }
   outputs_ = nullptr;
   return streams_.forecast();
@@ -846,7 +857,7 @@ void Engine::log(ByteView text) {
 
 bool Engine::is_ready_to_draw() {
   if (supervisor_.is_busy() || !streams_.needs_rehearsal(process().stopped_at())) return true;
-  rehearsal_ = supervisor_.rehearse(streams_.stand_in(0));
+  begin_rehearsal(/*varied=*/std::nullopt);
   return false;
 }
 

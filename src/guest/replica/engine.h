@@ -69,7 +69,7 @@ class Engine final : private Supervisor::Effects {
   ExportedCore export_core(std::optional<TimerWork::Forecast> forecast);
   // As Replica's.
   bool is_about_to_crash();
-  TimerWork::Forecast forecast();
+  TimerWork::Forecast forecast(Duration late_by);
   // What open() takes. `exported` has been checked, and its process imported.
   static Bytes core_from(ExportedCore exported, KeyTable::State keys, Format format);
   // Once it has been opened from that. It refuses what only an engine can judge.
@@ -154,6 +154,7 @@ class Engine final : private Supervisor::Effects {
   void wake(VirtualTime time);
   void run_guest(VirtualTime horizon, uint64_t limit);
   [[gnu::cold]] void rehearse(uint64_t budget);
+  void begin_rehearsal(std::optional<uint64_t> varied);
   void conclude_rehearsal(Rehearsal::Outcome outcome);
   void look_ahead();
   void take_input(VirtualTime now);
@@ -196,7 +197,7 @@ class Engine final : private Supervisor::Effects {
   std::optional<Key> next_key_;  // Of the input that is next in the inbox, if it has one.
   // These take no virtual time, and so are empty at every snapshot.
   std::unique_ptr<Rehearsal> rehearsal_;
-  std::optional<Rehearsal::Outcome> first_rehearsal_;
+  std::vector<Rehearsal::Outcome> rehearsed_;  // For the same draw, before that one.
   OutputArena arena_;
   std::vector<Output>* outputs_ = nullptr;  // During run().
   Bytes payload_;                           // Scratch space: the last Reply that was sent.

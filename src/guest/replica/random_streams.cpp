@@ -54,7 +54,7 @@ void RandomStreams::begin_result(uint64_t call, uint64_t content, bool is_of_res
   const auto found = std::ranges::find(state_.calls, call, &OpenCall::number);
   TERCET_CHECK(found != state_.calls.end());
   state_.current = {.seed = found->seed.derive(Purpose::kResult, content)};
-  timers().begin_result(call, content);
+  timers().begin_result(call);
   state_.calls.erase(found);
   Heritage* left = heritage();
   if (!left || !state_.inherits_until) return;
@@ -82,18 +82,15 @@ bool RandomStreams::needs_rehearsal(VirtualTime now) {
   if (!timers().has_timed_out() && !timers().has_forecast()) return false;
   current_seed(now);
   if (timers().has_lead()) return false;
-  const std::optional<TimerWork::Step> foreseen = timers().follow(place(), /*is_call=*/false);
-  if (!timers().is_in_hand()) {
-    note_step(/*is_call=*/false);
-    return false;
-  }
-  if (!foreseen && timers().may_rehearse(now)) return true;
-  take_lead(foreseen ? foreseen->lead : std::nullopt);
+  timers().follow(place(), /*is_call=*/false);
+  if (timers().is_in_hand() && timers().may_rehearse(now)) return true;
+  note_step(/*is_call=*/false);
   return false;
 }
 
-void RandomStreams::take_lead(const std::optional<TimerWork::Lead>& lead) {
-  note_step(/*is_call=*/false, lead);
+void RandomStreams::take_lead(TimerWork::Lead lead) {
+  if (lead.content && !is_late_) lead.content = timers().as_foreseen(place(), *lead.content);
+  note_step(/*is_call=*/false, lead.content);
   timers().take_lead(secret_, lead);
 }
 
@@ -104,9 +101,13 @@ uint64_t RandomStreams::place() const {
       .first.low;
 }
 
-void RandomStreams::note_step(bool is_call, const std::optional<TimerWork::Lead>& lead) {
-  if (!forecast_ || !timers().has_timed_out() || forecast_->size() == TimerWork::kMaxSteps) return;
-  forecast_->push_back({place(), is_call, timers().is_in_hand(), lead});
+void RandomStreams::note_step(bool is_call, std::optional<uint64_t> content) {
+  if (!forecast_ || !timers().has_timed_out() || is_forecast_full()) return;
+  // Or a tick that draws would fill the forecast.
+  const TimerWork::Step* last = forecast_->empty() ? nullptr : &forecast_->back();
+  if (!is_call && !content && last && !last->is_call && last->is_of_timer == timers().is_in_hand())
+    return;
+  forecast_->push_back({place(), is_call, timers().is_in_hand(), content});
 }
 
 guest::Draw RandomStreams::draw(VirtualTime now) {
@@ -122,16 +123,15 @@ Digest RandomStreams::open_call(uint64_t number, uint64_t content, const Likenes
   // Each result begins a new stream, so only a few hundred calls are ever made under one seed.
   const auto earlier = static_cast<uint32_t>(state_.current.calls++);
   const std::optional<Seed> repeated = heritage() ? take_interrupted(likeness) : std::nullopt;
-  const TimerWork::Opened of_timer =
-      repeated ? timers().open_repeat(*repeated)
-               : timers().open_call(secret_, number, content, likeness, earlier);
-  const Seed seed = of_timer.of_result.value_or(of_event.derive(Purpose::kCall, content, earlier));
+  const std::optional<Seed> of_deed =
+      timers().open_call(secret_, number, content, /*needs_key=*/!likeness);
+  const Seed seed = repeated.value_or(of_event.derive(Purpose::kCall, content, earlier));
   if (Heritage* left = heritage(); left && (repeated || left->is_in_hand ||
                                             (timers().is_in_hand() && timers().is_inherited()))) {
     left->calls.push_back(number);
   }
   state_.calls.push_back({number, seed});
-  return of_timer.of_key.value_or(seed).derive(Purpose::kKey, 0).first;
+  return of_deed.value_or(seed).derive(Purpose::kKey, 0).first;
 }
 
 std::optional<Seed> RandomStreams::take_interrupted(const Likeness& likeness) {
@@ -175,9 +175,9 @@ void RandomStreams::extend_inheritance(Duration skipped) {
 
 void RandomStreams::stop_inheriting() {
   if (!state_.inherits_until) return;
+  timers().forget_calls();
   begin_new_work();
   for (OpenCall& call : state_.calls) call.seed = renewed(call.seed);
-  timers().forget_calls();
   state_.inherits_until.reset();
   if (Heritage* left = heritage()) *left = {};
 }

@@ -134,7 +134,7 @@ class RandomStreams {
   // Call it before each draw. If so, rehearse with stand_in(), and then call take_lead().
   bool needs_rehearsal(VirtualTime now);
   guest::Secret stand_in(uint64_t attempt) { return timers().stand_in(secret_, attempt); }
-  void take_lead(const std::optional<TimerWork::Lead>& lead);
+  void take_lead(TimerWork::Lead lead);
 
   guest::Draw draw(VirtualTime now);
   // Returns the call's key. `content` is a hash of the method, the URL and the body.
@@ -173,7 +173,14 @@ class RandomStreams {
   Exported export_begun_work(VirtualTime now);
   Seed seed_of(const Stream& stream) const;
   // From now on it notes what a forecast needs.
-  void begin_forecast() { forecast_ = forecast_.value_or(TimerWork::Forecast{}); }
+  // A late one stays out of the backup, so it may be longer. It has the calls just as they are.
+  void begin_forecast(bool is_late = false) {
+    forecast_ = forecast_.value_or(TimerWork::Forecast{});
+    is_late_ = is_late;
+  }
+  bool is_forecast_full() const {
+    return forecast_.value().size() >= TimerWork::kMaxSteps * (is_late_ ? 64 : 1);
+  }
   const TimerWork::Forecast& forecast() const { return forecast_.value(); }
   std::optional<TimerWork> export_timers(std::optional<TimerWork::Forecast> forecast) const {
     return timers().exported(secret_, std::move(forecast));
@@ -187,7 +194,7 @@ class RandomStreams {
   std::optional<Seed> take_interrupted(const Likeness& likeness);
   const Seed& current_seed(VirtualTime now);
   uint64_t place() const;
-  void note_step(bool is_call, const std::optional<TimerWork::Lead>& lead = {});
+  void note_step(bool is_call, std::optional<uint64_t> content = {});
   Seed renewed(const Seed& seed) const;
 
   Seed secret_;
@@ -195,6 +202,7 @@ class RandomStreams {
   bool is_put_off_ = false;
   const OpenRequests& requests_;
   std::optional<TimerWork::Forecast> forecast_;
+  bool is_late_ = false;
 };
 
 }  // namespace tercet::replica

@@ -9,10 +9,10 @@ namespace cost = guest::cost;
 
 Rehearsal::Rehearsal(const guest::Process& process, const guest::Executable& executable,
                      const GuestSpec& spec, Memories& memories, Savepoint& savepoint,
-                     const guest::Secret& stand_in)
+                     const StandIns& stand_ins)
     : memories_(memories),
       savepoint_(savepoint),
-      stand_in_(stand_in),
+      stand_ins_(stand_ins),
       guest_size_(memories.guest->size()),
       files_size_(memories.files->size()),
       start_(process.instructions()),
@@ -67,6 +67,11 @@ bool Rehearsal::is_over() const {
 std::optional<uint64_t> Rehearsal::call(const Call& call) {
   outcome_.call = encode(call.request);
   return std::nullopt;
+}
+
+guest::Draw Rehearsal::draw() {
+  const uint64_t number = outcome_.draws++;
+  return {number == stand_ins_.varied ? stand_ins_.other : stand_ins_.usual, number};
 }
 
 void Rehearsal::before_first_write(PageId page, ByteView content) {

@@ -29,10 +29,17 @@ class Rehearsal final : private guest::Outside, private memory::PagedMemory::Wat
     Duration time{};
   };
 
+  // The draw of that number comes from `other`.
+  struct StandIns {
+    guest::Secret usual;
+    guest::Secret other;
+    std::optional<uint64_t> varied;
+  };
+
   // `process` is in its call of `random_get`, and must not run while this exists.
   Rehearsal(const guest::Process& process, const guest::Executable& executable,
             const GuestSpec& spec, Memories& memories, Savepoint& savepoint,
-            const guest::Secret& stand_in);
+            const StandIns& stand_ins);
   Rehearsal(const Rehearsal&) = delete;
   ~Rehearsal();
 
@@ -43,13 +50,13 @@ class Rehearsal final : private guest::Outside, private memory::PagedMemory::Wat
   bool reply(uint64_t, const Response&) override { return true; }
   std::optional<uint64_t> call(const Call& call) override;
   void log(ByteView) override {}
-  guest::Draw draw() override { return {stand_in_, outcome_.draws++}; }
+  guest::Draw draw() override;
   void before_first_write(PageId page, ByteView content) override;
   bool is_over() const;
 
   Memories& memories_;
   Savepoint& savepoint_;
-  const guest::Secret stand_in_;
+  const StandIns stand_ins_;
   const size_t guest_size_;
   const size_t files_size_;
   const uint64_t start_;

@@ -349,7 +349,24 @@ bool Replica::is_about_to_crash() {
 
 Bytes Replica::forecast() {
   parts_->idle_core.reset();
-  return encode(parts_->engine->forecast());
+  return encode(parts_->engine->forecast(/*late_by=*/0ns));
+}
+
+bool Replica::is_incomplete(ByteView forecast) {
+  return std::ranges::any_of(decode<TimerWork::Forecast>(forecast).value(),
+                             [](const TimerWork::Step& step) { return step.content.has_value(); });
+}
+
+Bytes Replica::complete(ByteView forecast) {
+  parts_->idle_core.reset();
+  // A yearly timer is overdue by then, and a time differs in whatever unit it is given.
+  const TimerWork::Forecast late = parts_->engine->forecast(400 * 24h + 1h + 1min + 1001001001ns);
+  TimerWork::Forecast steps = decode<TimerWork::Forecast>(forecast).value();
+  for (TimerWork::Step& step : steps) {
+    step.is_dated =
+        step.content && std::ranges::count(late, step.content, &TimerWork::Step::content) == 0;
+  }
+  return encode(steps);
 }
 
 uint64_t Replica::instructions() const { return parts_->engine->instructions(); }

@@ -133,6 +133,10 @@ class Replica {
   // Runs on with no more input, to see what its timers do next. It may follow is_about_to_crash().
   // The replica is of no further use.
   Bytes forecast();
+  // If so, some other replica in the same state is to complete it. That one runs as if it had been
+  // restored long after, which shows the calls that hold the time. It is of no further use.
+  static bool is_incomplete(ByteView forecast);
+  Bytes complete(ByteView forecast);
 
   // All that its clock has counted.
   uint64_t instructions() const;

@@ -126,9 +126,9 @@ void Supervisor::note_result(uint64_t result) {
   if (result != 0) plain_.suspect = 0;
 }
 
-std::unique_ptr<Rehearsal> Supervisor::rehearse(const guest::Secret& stand_in) {
+std::unique_ptr<Rehearsal> Supervisor::rehearse(const Rehearsal::StandIns& stand_ins) {
   return std::make_unique<Rehearsal>(*process_, *executables_.at(spec_.module), spec_, memories_,
-                                     savepoint_, stand_in);
+                                     savepoint_, stand_ins);
 }
 
 // An upgrade's limits are on the time that the guest is given.

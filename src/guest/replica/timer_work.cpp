@@ -11,7 +11,7 @@ namespace {
 using Purpose = Seed::Purpose;
 
 // Then the secret is replaced by one that follows from it, and counting begins again.
-constexpr size_t kMaxCounts = 4096;
+constexpr size_t kMaxCounts = 16384;
 // A guest that counts its timeouts in milliseconds may give the last one as zero.
 constexpr Duration kRounding = 1ms;
 // A twentieth of its time, and 100 ms at once.
@@ -28,23 +28,18 @@ void TimerWork::note_timeout(VirtualTime now, bool has_waited, bool has_requests
   if (has_waited) draws_.reset();
   const bool is_due = due_ && now + kRounding >= *due_;
   if (is_due) due_.reset();
-  if (source_ == Source::kNone || (has_requests && !has_output_ && !of_keys_)) return;
-  // A guest that has waited for one timer's call may be late for the next timer.
-  is_in_hand_ = is_in_hand_ || is_due || of_keys_;
+  if (source_ == Source::kNone || (has_requests && !has_output_)) return;
+  is_in_hand_ = is_in_hand_ || is_due;
 }
 
 void TimerWork::end() {
   is_in_hand_ = has_timed_out_ = has_output_ = false;
   draws_.reset();
-  of_keys_.reset();
 }
 
-void TimerWork::begin_result(uint64_t call, uint64_t content) {
+void TimerWork::begin_result(uint64_t call) {
   end();
-  const auto found = std::ranges::find(calls_, call, &KeyedCall::number);
-  if (found == calls_.end()) return;
-  of_keys_ = found->of_keys.derive(Purpose::kResult, content);
-  calls_.erase(found);
+  is_in_hand_ = has_timed_out_ = std::erase(calls_, call) > 0;
 }
 
 bool TimerWork::may_rehearse(VirtualTime now) const { return wasted_until_ <= now + kMostWaste; }
@@ -57,59 +52,60 @@ guest::Secret TimerWork::stand_in(const Seed& own, uint64_t attempt) {
   return secret(own).derive(Purpose::kStandIn, attempt).secret();
 }
 
-void TimerWork::take_lead(const Seed& own, const std::optional<Lead>& lead) {
-  draws_ = lead ? Draws{next_deed(own, lead->content), lead->draws} : Draws{};
+void TimerWork::take_lead(const Seed& own, const Lead& lead) {
+  draws_ = {.left = lead.draws};
+  if (lead.content) draws_->deed = next_deed(own, *lead.content);
 }
 
 // They are numbered back from the call, since a restored guest runs all overdue timers at once, and
 // so may draw for others first.
 std::optional<guest::Draw> TimerWork::draw() {
-  if (!draws_ || !draws_->deed) return std::nullopt;
-  const uint64_t made = draws_->made++;
-  return guest::Draw{draws_->deed->secret(),
-                     made < draws_->expected ? draws_->expected - 1 - made : made};
+  if (!draws_) return std::nullopt;
+  const Draws draws = *draws_;
+  if (draws_->left-- <= 1) draws_.reset();
+  if (!draws.deed) return std::nullopt;
+  return guest::Draw{draws.deed->secret(), draws.left};
 }
 
-TimerWork::Opened TimerWork::open_call(const Seed& own, uint64_t number, uint64_t content,
-                                       std::optional<uint64_t> likeness, uint32_t place) {
-  const std::optional<Draws> draws = std::exchange(draws_, std::nullopt);
-  Opened opened;
-  if (draws && draws->deed) {
-    opened.of_key = opened.of_result = draws->deed->derive(Purpose::kCall, content);
-  } else if (is_in_hand_) {
-    opened.of_key = next_deed(own, likeness.value_or(content)).derive(Purpose::kCall, content);
-    if (likeness) opened.of_result = opened.of_key;
-  } else if (of_keys_) {
-    opened.of_key = of_keys_->derive(Purpose::kCall, content, place);
-  }
-  if (opened.of_key) calls_.push_back({number, *opened.of_key});
-  if (is_in_hand_ && is_inherited()) head_start_ = kHeadStart;
-  return opened;
+std::optional<Seed> TimerWork::open_call(const Seed& own, uint64_t number, uint64_t content,
+                                         bool needs_key) {
+  draws_.reset();
+  if (!is_in_hand_) return std::nullopt;
+  calls_.push_back(number);
+  if (is_inherited()) head_start_ = kHeadStart;
+  if (!needs_key) return std::nullopt;
+  return next_deed(own, content).derive(Purpose::kCall, content);
 }
 
 void TimerWork::drop_calls(uint64_t first, uint64_t last) {
-  std::erase_if(calls_,
-                [&](const KeyedCall& call) { return call.number >= first && call.number <= last; });
+  std::erase_if(calls_, [&](uint64_t call) { return call >= first && call <= last; });
 }
 
-std::optional<TimerWork::Step> TimerWork::follow(uint64_t place, bool is_call) {
+const TimerWork::Step* TimerWork::find_step(uint64_t place, bool is_call) const {
   const auto found = std::ranges::find_if(
       forecast_, [&](const Step& step) { return step.place == place && step.is_call == is_call; });
-  if (found == forecast_.end()) {
-    // It has gone another way, and the rest would name the wrong deeds.
-    if (is_in_hand_) forecast_.clear();
-    return std::nullopt;
-  }
-  const Step step = *found;
-  forecast_.erase(found);
-  is_in_hand_ = step.is_of_timer;
+  return found == forecast_.end() ? nullptr : &*found;
+}
+
+void TimerWork::follow(uint64_t place, bool is_call) {
+  const Step* step = find_step(place, is_call);
+  if (!step) return;
+  is_in_hand_ = step->is_of_timer;
   has_timed_out_ = true;
-  return step;
+}
+
+// A call that the original makes too, at whatever place, is itself: a restored guest may take its
+// overdue timers in another order. Any other is the one at this place, if that holds the time.
+uint64_t TimerWork::as_foreseen(uint64_t place, uint64_t content) const {
+  const Step* step = find_step(place, /*is_call=*/false);
+  if (!step || !step->is_dated) return content;
+  const bool is_foreseen =
+      std::ranges::count(forecast_, std::optional(content), &Step::content) > 0;
+  return is_foreseen ? content : step->content.value_or(content);
 }
 
 void TimerWork::begin_new_work() {
-  of_keys_.reset();
-  if (std::exchange(source_, Source::kOwn) == Source::kOwn) return;
+  if (!calls_.empty() || std::exchange(source_, Source::kOwn) == Source::kOwn) return;
   secret_.reset();
   counts_.clear();
   draws_.reset();

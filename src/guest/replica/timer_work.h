@@ -12,14 +12,17 @@
 // A backup holds that secret and the counts. The restored guest uses them for the timers that are
 // overdue, and has its own from its first new work on.
 //
-// Tercet's key for a timer's call comes from the deed's seed, and so do those of the calls that
-// follow from its result. Bytes are drawn before the call is made, so a Rehearsal finds the call
-// first. They come from the deed's seed only if that call carries them. Otherwise it might be the
-// same for every order, like a request for a token, and they stay with the last event's stream.
+// Each call that follows from the result of a timer's call is a deed of its own. The first may be
+// alike for every order, like a request for a token. And a restored guest may go straight on from
+// one order's result to the next order, for which the original had to wait.
+//
+// Tercet's key for such a call comes from the deed's seed. Bytes are drawn before the call is made,
+// so a Rehearsal finds the call first. A draw comes from the deed's seed only if that call carries
+// it. Otherwise it may be for a later call, and it stays with the last event's stream.
 //
 // A restored guest has other clocks. Its call may differ by the time in its body, and it may find a
 // timer due without waiting for it. So a backup also has a forecast of what the original does if no
-// more input comes, and a restored guest follows that where its streams are at the same place.
+// more input comes, and a restored guest consults that where its streams are at the same place.
 #pragma once
 
 #include <optional>
@@ -35,21 +38,20 @@ class TimerWork {
  public:
   static constexpr size_t kMaxSteps = 256;
 
-  // What a rehearsal has found: a hash of the call, and how many draws come before it.
+  // What rehearsals have found of so many draws: a hash of the call, if that carries them.
   struct Lead {
-    uint64_t content = 0;
-    uint64_t draws = 0;
-
-    TERCET_FIELDS(content, draws)
+    std::optional<uint64_t> content;
+    uint64_t draws = 1;
   };
-  // Of a forecast: a call, or the first draw on the way to one.
+  // Of a forecast: a call, or a draw.
   struct Step {
     uint64_t place = 0;  // A hash of where the event's stream is.
     bool is_call = false;
     bool is_of_timer = false;
-    std::optional<Lead> lead;
+    std::optional<uint64_t> content;  // Of a draw's Lead.
+    bool is_dated = false;            // The guest was not seen to make that call when it ran late.
 
-    TERCET_FIELDS(place, is_call, is_of_timer, lead)
+    TERCET_FIELDS(place, is_call, is_of_timer, content, is_dated)
   };
   using Forecast = std::vector<Step>;
 
@@ -63,32 +65,21 @@ class TimerWork {
   void note_output() { has_output_ = true; }
   // The guest is given an input, or has lost its memory.
   void end();
-  void begin_result(uint64_t call, uint64_t content);
+  void begin_result(uint64_t call);
 
-  // Whether it is settled where the draws before the next call come from.
+  // Whether it is settled where the next draw comes from.
   bool has_lead() const { return draws_.has_value(); }
   // Rehearsals that find nothing may take only so much of a guest's time.
   bool may_rehearse(VirtualTime now) const;
   void note_waste(Duration time, VirtualTime now);
   // `own` is the guest's secret, here and below.
   guest::Secret stand_in(const Seed& own, uint64_t attempt);
-  void take_lead(const Seed& own, const std::optional<Lead>& lead);
+  void take_lead(const Seed& own, const Lead& lead);
   // Empty if the event's stream is to be used.
   std::optional<guest::Draw> draw();
 
-  struct Opened {
-    std::optional<Seed> of_key;
-    std::optional<Seed> of_result;
-  };
-  // `likeness` is empty unless the call has a key of the guest's own. What is empty in the answer
-  // follows from the event's stream.
-  Opened open_call(const Seed& own, uint64_t number, uint64_t content,
-                   std::optional<uint64_t> likeness, uint32_t place);
-  // For the repeat of a call that a restore has interrupted, whose seed that was.
-  Opened open_repeat(const Seed& seed) {
-    draws_.reset();
-    return {seed, seed};
-  }
+  // The seed of Tercet's key for the call, unless that follows from the event's stream.
+  std::optional<Seed> open_call(const Seed& own, uint64_t number, uint64_t content, bool needs_key);
   void drop_calls(uint64_t first, uint64_t last);
 
   // Restored guests.
@@ -96,8 +87,11 @@ class TimerWork {
   // Whether a timeout that is due comes before a new request, which would end the inheritance.
   bool comes_first() const { return is_inherited() && head_start_ > 0; }
   bool has_forecast() const { return !forecast_.empty(); }
-  // Takes the step at that place out of the forecast, and goes by it.
-  std::optional<Step> follow(uint64_t place, bool is_call);
+  // The work is a timer's if the forecast says so of that place.
+  void follow(uint64_t place, bool is_call);
+  // What the original's call is known by, if a rehearsal at that place has found `content`.
+  uint64_t as_foreseen(uint64_t place, uint64_t content) const;
+  // It does nothing while a timer's call is open, since the calls that follow need the same secret.
   void begin_new_work();
   void forget_calls() { calls_.clear(); }
 
@@ -108,7 +102,7 @@ class TimerWork {
   static TimerWork imported(std::optional<TimerWork> exported);
 
   TERCET_FIELDS(source_, secret_, counts_, due_, is_in_hand_, has_timed_out_, has_output_, draws_,
-                of_keys_, calls_, wasted_until_, forecast_, head_start_)
+                calls_, wasted_until_, forecast_, head_start_)
 
  private:
   // Of the secret. An earlier release's backup has none, and its timers used the events' streams.
@@ -121,18 +115,12 @@ class TimerWork {
   };
   struct Draws {
     std::optional<Seed> deed;
-    uint64_t expected = 0;
-    uint64_t made = 0;
+    uint64_t left = 0;
 
-    TERCET_FIELDS(deed, expected, made)
-  };
-  struct KeyedCall {
-    uint64_t number = 0;
-    Seed of_keys;
-
-    TERCET_FIELDS(number, of_keys)
+    TERCET_FIELDS(deed, left)
   };
 
+  const Step* find_step(uint64_t place, bool is_call) const;
   const Seed& secret(const Seed& own);
   Seed next_deed(const Seed& own, uint64_t content);
 
@@ -145,8 +133,7 @@ class TimerWork {
   bool has_timed_out_ = false;
   bool has_output_ = false;
   std::optional<Draws> draws_;
-  std::optional<Seed> of_keys_;  // If that input was the result of one of `calls_`.
-  std::vector<KeyedCall> calls_;
+  std::vector<uint64_t> calls_;  // The open ones that timers' work has made.
   VirtualTime wasted_until_;
   Forecast forecast_;
   uint32_t head_start_ = 0;  // In timeouts.

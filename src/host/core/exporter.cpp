@@ -24,14 +24,18 @@ tl::expected<std::unique_ptr<replica::Replica>, ExportFault> copy_from(
 
 }  // namespace
 
-// The trial and the export each use up a copy of the replica, and only one is there at a time.
+// The trials and the export each use up a copy of the replica, and only one is there at a time.
 Exported export_snapshot(const storage::SnapshotReader& reader, const SharedProgram& program,
                          const GuestSpec& spec) {
-  const auto forecast =
-      copy_from(reader, program, spec).and_then([](const auto& trial) -> Exported {
-        if (trial->is_about_to_crash()) return tl::unexpected(ExportFault::kUnsettled);
-        return trial->forecast();
-      });
+  auto forecast = copy_from(reader, program, spec).and_then([](const auto& trial) -> Exported {
+    if (trial->is_about_to_crash()) return tl::unexpected(ExportFault::kUnsettled);
+    return trial->forecast();
+  });
+  if (forecast && replica::Replica::is_incomplete(*forecast)) {
+    forecast = copy_from(reader, program, spec).and_then([&](const auto& trial) -> Exported {
+      return trial->complete(*forecast);
+    });
+  }
   if (!forecast) return tl::unexpected(forecast.error());
 
   const auto copy = copy_from(reader, program, spec);

@@ -116,7 +116,9 @@ std::string Driver::log() const {
 
 Bytes Driver::back_up() {
   const Digest hash = snapshot();
-  const Bytes forecast = or_throw(rebuild(deltas_, hash))->forecast();
+  Bytes forecast = or_throw(rebuild(deltas_, hash))->forecast();
+  if (Replica::is_incomplete(forecast))
+    forecast = or_throw(rebuild(deltas_, hash))->complete(forecast);
   return replica_->export_state(/*consuming=*/false, forecast).value();
 }
 

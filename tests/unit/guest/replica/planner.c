@@ -4,7 +4,13 @@
 //
 //   KEYS    1: It draws a key for each call, for the header. 2: For the body, after a '#'.
 //   DATED   The body of /authorize has the time, after a '#', as it was read before the draw.
+//           2: That of /capture has it instead.
 //   TOKEN   It first draws the key for /authorize, and then calls /token, alike for every order.
+//           2: That call has a drawn key of its own. 3: It has, and the other is drawn after it.
+//           4: It has the key of /authorize, with a suffix.
+//   SERIAL  It has one order's calls open at a time.
+//   AT_ONCE It draws the keys of all its orders when the first is due.
+//   TICK    It wakes every so many milliseconds. With JITTER it then draws a byte.
 //   LEDGER  Between a draw and its call it grows its memory, and writes to that and to a file.
 //   DICE    It draws each millisecond, for nothing.
 #include <fcntl.h>
@@ -22,9 +28,9 @@ typedef struct {
   char name[32];
 } Order;
 
-static Order orders[64];
+static Order orders[256];
 static size_t planned;
-static int ledger, entries, throws;
+static int ledger, entries, throws, under_way;
 
 static void send_call(Order* order, const char* step, int64_t time) {
   char url[64], headers[64] = "", body[128];
@@ -35,16 +41,27 @@ static void send_call(Order* order, const char* step, int64_t time) {
   }
   sprintf(url, "http://issuer.test/%s", step);
   if (keys == 1) sprintf(headers, "Idempotency-Key: %llx\r\n", order->key);
+  if (*step == 't' && setting("TOKEN", 0, 0, 4) > 1) {
+    unsigned long long key = order->key;
+    if (setting("TOKEN", 0, 0, 4) != 4) getentropy(&key, sizeof key);
+    sprintf(headers, "Idempotency-Key: %llx-token\r\n", key);
+  }
   sprintf(body, "%s#%llx", strcmp(step, "token") == 0 ? "" : order->name,
           keys == 2 ? order->key : time);
   order->step = step;
+  ++under_way;
   order->call = tercet_call(TERCET_TEXT("POST"), tercet_string(url), tercet_string(headers),
                             tercet_string(body), 1000000000);
 }
 
 static void begin_step(Order* order, const char* step) {
-  const int64_t time = getenv("DATED") && *step == 'a' ? tercet_now() : 0;
-  if (getenv("KEYS")) getentropy(&order->key, sizeof order->key);
+  const int64_t time = *step == "-ac"[setting("DATED", 0, 0, 2)] ? tercet_now() : 0;
+  if (getenv("AT_ONCE") && *step == 'a') {
+    for (Order* each = orders; order == orders && each < orders + planned; ++each)
+      getentropy(&each->key, sizeof each->key);
+  } else if (getenv("KEYS")) {
+    getentropy(&order->key, sizeof order->key);
+  }
   send_call(order, step, time);
 }
 
@@ -73,20 +90,23 @@ int main(void) {
   ledger = open("/data/ledger", O_CREAT | O_WRONLY);
   for (tercet_event event;;) {
     int64_t timeout = getenv("DICE") ? 1000000 : TERCET_FOREVER;
+    if (getenv("TICK")) timeout = setting("TICK", 0, 0, 1000) * 1000000;
     for (Order* order = orders; order < orders + planned; ++order) {
-      if (order->step) continue;
+      if (order->step || (under_way && getenv("SERIAL"))) continue;
       const int64_t left = order->due - tercet_now();
       if (left <= 0) begin_step(order, getenv("TOKEN") ? "token" : "authorize");
       if (left > 0 && (timeout == TERCET_FOREVER || left < timeout)) timeout = left;
     }
     if (!tercet_next(&event, timeout)) {
-      if (getenv("DICE")) throws += getentropy(&event, 1) == 0;
+      if (getenv("DICE") || getenv("JITTER")) throws += getentropy(&event, 1) == 0;
     } else if (event.kind == TERCET_REQUEST) {
       take(&event);
     } else {
       for (Order* order = orders; order < orders + planned; ++order) {
         if (order->call != (int64_t)event.id) continue;
+        --under_way;
         if (*order->step == 'a') begin_step(order, "capture");
+        if (*order->step == 't' && setting("TOKEN", 0, 0, 4) == 3) begin_step(order, "authorize");
         if (*order->step == 't') send_call(order, "authorize", 0);
       }
     }

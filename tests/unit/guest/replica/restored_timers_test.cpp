@@ -6,6 +6,7 @@
 
 #include "common/base/codec.h"
 #include "driver.h"
+#include "guest/replica/timer_work.h"
 
 namespace tercet::replica {
 namespace {
@@ -100,6 +101,79 @@ TEST_P(RestoredTimers, NeverGetTheKeyOfAnotherOrderThatBeginsWithTheSameCall) {
   original.plan("2000 A");
   restore_after(original, {{"/swap", "L"}});
   expect_charged("AL");
+}
+
+TEST_P(RestoredTimers, NeverGetTheKeyOfAnotherOrderThoughTheSameFirstCallHasAKey) {
+  for (const char* token : {"TOKEN=2", "TOKEN=3"}) {
+    env_ = {token};
+    deeds_.clear();
+    Planner original = start();
+    original.plan("2000 A");
+    restore_after(original, {{"/swap", "L"}});
+    expect_charged("AL");
+  }
+}
+
+TEST_P(RestoredTimers, NeverGetTheKeyOfAnotherOrderThoughARunDrawsAllItsKeysFirst) {
+  env_ = {"AT_ONCE=1"};
+  Planner original = start();
+  for (int i = 0; i < 20; ++i) original.plan(fmt::format("2000 {}", i));
+  restore_after(original, {{"/swap", "L"}});
+  EXPECT_EQ(deeds_.count("authorize 0"), 1);
+  EXPECT_EQ(deeds_.count("authorize 19"), 1);
+  EXPECT_EQ(deeds_.count("authorize L"), 1);
+}
+
+TEST_P(RestoredTimers, KeepAKeyThatIsDrawnAfterAFirstCall) {
+  env_ = {"TOKEN=3"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {{"/health"}});
+  expect_charged("A");
+}
+
+TEST_P(RestoredTimers, KeepTheirKeysIfTheCopyTakesThemInAnotherOrderOrOneAtATime) {
+  for (const std::vector<std::string>& env : {std::vector<std::string>{}, {"SERIAL=1"}}) {
+    env_ = env;
+    deeds_.clear();
+    Planner original = start();
+    for (const char* order : {"3000 B", "2000 A", "4000 C"}) original.plan(order);
+    restore_after(original, {});
+    expect_charged("ABC");
+  }
+}
+
+TEST_P(RestoredTimers, KeepTheirKeysIfTheCopyBeginsWithOneThatNoForecastReaches) {
+  Planner original = start();
+  original.plan("4000 Z");
+  for (int i = 0; i < 100; ++i) original.plan(fmt::format("{} {}", 2000 + 10 * i, i));
+  restore_after(original, {});
+  EXPECT_EQ(deeds_.size(), 2 * 101);
+}
+
+TEST_P(RestoredTimers, KeepTheirKeysBehindATickThatDraws) {
+  env_ = {"TICK=100", "JITTER=1"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {});
+  expect_charged("A");
+}
+
+TEST_P(RestoredTimers, KeepADrawnKeyForACallWithTheTimeThatIsManyTicksAway) {
+  if (GetParam() != 1) return;
+  env_ = {"TICK=10", "DATED=1"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {});
+  expect_charged("A");
+}
+
+TEST_P(RestoredTimers, KeepTheirKeysThoughARequestIsParkedInTheBackup) {
+  Planner original = start();
+  original.plan("2000 A");
+  original.driver.park({"/health"});
+  restore_after(original, {});
+  expect_charged("A");
 }
 
 TEST_P(RestoredTimers, ThatANewRequestPlansHaveNewKeysThoughTheirCallsAreAlike) {
@@ -206,8 +280,39 @@ TEST_P(RestoredTimers, OpenBugADrawnKeyIsLostIfAnotherCallComesFirst) {
   Planner original = start();
   original.plan("2000 A");
   restore_after(original, {{"/health"}});
-  ASSERT_EQ(deeds_.count("authorize A"), deeds_.count("capture A"));
+  EXPECT_EQ(deeds_.count("capture A"), 1);
   EXPECT_NONFATAL_FAILURE(expect_charged("A"), "deeds_");
+}
+
+TEST_P(RestoredTimers, OpenBugADrawnKeyIsLostIfALaterCallHoldsTheTime) {
+  if (GetParam() != 1) return;
+  env_ = {"DATED=2"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {});
+  EXPECT_NONFATAL_FAILURE(expect_charged("A"), "deeds_");
+}
+
+TEST_P(RestoredTimers, OpenBugTwoOrdersShareAKeyThatALikeFirstCallCarriesToo) {
+  if (GetParam() != 1) return;
+  env_ = {"TOKEN=4"};
+  Planner original = start();
+  original.plan("2000 A");
+  EXPECT_NONFATAL_FAILURE(restore_after(original, {{"/swap", "L"}}), "have one key");
+}
+
+TEST(TimerCounts, OpenBugAKeyIsLostIfTheOriginalFillsThemAfterTheBackup) {
+  const Seed own;
+  TimerWork original;
+  const auto key_of = [&](TimerWork& work, uint64_t call) {
+    work.take_lead(own, {.content = call});
+    return work.draw().value().key;
+  };
+  TimerWork copy = TimerWork::imported(original.exported(own, {}));
+  for (uint64_t other = 1; other < 16'000; ++other) key_of(original, other);
+  EXPECT_EQ(key_of(original, 0), key_of(copy, 0));
+  for (uint64_t other = 16'000; other < 17'000; ++other) key_of(original, other);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(key_of(original, 0), key_of(copy, 0)), "key_of");
 }
 
 INSTANTIATE_TEST_SUITE_P(Keys, RestoredTimers, testing::Values(0, 1, 2));
