@@ -192,6 +192,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### Disks and memory
 
 - [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
+- [A guest that had lost two disks could not be forced on](a-guest-that-could-not-be-recovered.md): its gateway lived, so it did not count as waiting.
 - [A repeat that was parked outlived its key](a-parked-repeat-outlived-its-key.md): keys aged while their requests waited for a third seat.
 - [Rot under a paused guest](rot-under-a-paused-guest.md): it waited for a snapshot, which waited for a seat, which waited for it.
 - [A bit that flipped before a snapshot was written](a-flip-before-a-snapshots-write.md): its checksums held, and no restore would accept it.

@@ -58,7 +58,14 @@ void CommandHandler::force_recovery(const std::string& name, Done<> done, const 
     return done(
         refuse(Kind::kNotYet, "no gateway has tried to recover {} yet: see that one is up", name));
   }
-  if (!guest.is(GuestState::kRecovering)) {
+  // The one seat that is left may have only a snapshot that is older than all of its gateway's log.
+  const auto votes = [&](const Member& seat) {
+    const ReplicaState state = guest.replica_on(seat.host).state;
+    return state == ReplicaState::kVoting || state == ReplicaState::kSlow;
+  };
+  const bool lacks_a_quorum =
+      guest.is(GuestState::kPaused) && std::ranges::count_if(guest.assignment().seats, votes) <= 1;
+  if (!guest.is(GuestState::kRecovering) && !lacks_a_quorum) {
     return done(
         refuse(Kind::kConflict, "{} is not waiting for its hosts, so there is no need", name));
   }
