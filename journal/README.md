@@ -326,6 +326,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.
 - [One slow host stalled a guest that changed gateway](a-slow-host-stalled-a-moving-guest.md): a new gateway could not tell a slow seat from one that is down.
 - [A throttle stopped growing](a-throttle-that-stopped-growing.md): a deep cut of a quiet guest could be for good.
+- [A queue that was draining was taken for an overload](a-draining-queue-was-refused.md): each sample was compared only with the last.
 - [A reply could beat its deadline](a-reply-before-its-deadline.md): a frame that HTTP/2 ignores made every later request look merged.
 - [A branch that carries 256 values cost one instruction](a-wide-branch-outruns-its-clock.md): moved values are now counted.
 

@@ -84,6 +84,8 @@ add_test(NAME sim.deadline-on-a-tick COMMAND simulate --story same-slips --first
 # These two seeds draw disks that could not keep up with the snapshots that they draw.
 add_test(NAME sim.passing-queue-on-a-slow-disk
          COMMAND simulate --story passing-queue --first 7700841 --seeds 1)
+add_test(NAME sim.passing-queue-by-chance
+         COMMAND simulate --story passing-queue --first 5083 --seeds 1)
 add_test(NAME sim.one-slow-host-on-a-slow-disk
          COMMAND simulate --story one-slow-host --listen --large --first 7000044 --seeds 1)
 add_test(NAME sim.hung-disks COMMAND simulate --story hung-disks --seeds 100)

@@ -338,21 +338,34 @@ uint64_t passing_queue(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.gateway.reply_timeout = 10s;
   setup.spec.mips = 4;  // So a thousand rounds take about 2 ms.
-  while (true) {
+  uint64_t fingerprint = 0;
+  // The requests come at the same times, whether or not there is a fault.
+  const auto count_refusals = [&](bool has_fault) {
     Telling telling(seed, tracing, setup);
     Simulation& run = telling.run;
     for (int request = 0; request < 250; ++request) {
-      if (request == 50 && seed % 2 == 0) telling.nemesis.kill(*telling.seats.front(), kForGood);
-      const bool is_slow = request == 50 && seed % 2 == 1;
-      run.clients.send(telling.guest, kTallyCompute,
-                       is_slow ? run.random.between(50'000, 500'000) : 5000, {});
+      uint32_t rounds = 5000;
+      if (request == 50 && seed % 2 == 1) {
+        const uint32_t many = run.random.between(50'000, 500'000);
+        if (has_fault) rounds = many;
+      } else if (request == 50 && has_fault) {
+        telling.nemesis.kill(*telling.seats.front(), kForGood);
+      }
+      run.clients.send(telling.guest, kTallyCompute, rounds, {});
       run.pass(run.random.between(10ms, 35ms));
     }
     const uint64_t refused = run.report_of(telling.guest).value().counters.refused;
-    const uint64_t fingerprint = conclude(run, telling.nemesis);
-    if (refused == 0) return fingerprint;
-    if (!let_disks_keep_up(setup)) run.narration.violation("{} requests were refused", refused);
+    fingerprint += conclude(run, telling.nemesis);
+    return refused;
+  };
+  uint64_t refused = count_refusals(true);
+  // Only a scene that refuses requests with no fault at all says nothing of a passing queue.
+  if (refused > 0 && count_refusals(false) > 0 && let_disks_keep_up(setup)) {
+    refused = count_refusals(true);
   }
+  if (refused > 0)
+    Comparison(seed, tracing).narration.violation("{} requests were refused", refused);
+  return fingerprint;
 }
 
 uint64_t same_slips_with_a_seat_down(uint64_t seed, bool tracing) {

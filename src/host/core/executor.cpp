@@ -192,12 +192,14 @@ bool Executor::sample_backlog(VirtualTime time, Slice& slice) {
     const Duration age = *at - replica_->oldest_waiting().value_or(*at);
     const size_t taken_so_far = delivered_bytes_ - replica_->backlog();
     const size_t taken = taken_so_far - std::exchange(taken_at_sample_, taken_so_far);
-    const size_t untaken_before = std::exchange(untaken_at_sample_, untaken);
     // A batch that has only just come is no queue, however little came before it.
     const bool is_queued = taken > 0 && untaken > taken && age > protocol::kBacklogSamplePeriod / 4;
+    // One that has been shrinking fast has some credit, since chance may stop that for a moment.
+    const size_t to_stand = queue_to_stand_ - std::min(queue_to_stand_, taken / 16);
+    queue_to_stand_ = is_queued ? std::clamp(to_stand, untaken, untaken + taken / 2) : untaken;
     backlog_.add(*at, untaken > protocol::kMaxUntakenBytes || age > protocol::kMaxInputAge,
                  untaken - replica_->bytes_set_aside() > protocol::kMaxUntakenBytes, is_queued,
-                 is_queued && untaken + taken / 16 >= untaken_before);
+                 is_queued && untaken >= to_stand);
   }
   return true;
 }

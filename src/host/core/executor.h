@@ -89,7 +89,7 @@ class Executor {
   // Of inputs. What the replica had in its inbox when it was restored counts as delivered.
   size_t delivered_bytes_ = replica_->backlog();
   size_t taken_at_sample_ = 0;
-  size_t untaken_at_sample_ = 0;
+  size_t queue_to_stand_ = 0;  // At the next sample, give or take a little.
   OverrunMeter overrun_{kSlice};
   // From the meter, for this slice. It is set at the end of the last, while the replica is cached.
   bool is_excused_ = is_starting_or_upgrading();
