@@ -14,7 +14,7 @@ proposal that a median needs, and as a learner.
 | the replica | its limit | what follows |
 | --- | --- | --- |
 | A seat that has voted under this gateway | 0.5 s | A learner races it, and the first to be ready has the place. |
-| A seat that has not | 1.25 s, or half of what the other two took | The same. |
+| A seat that has not | 0.75 s, or 1.25 s after long work, or half of what the other two took | The same. |
 | A learner, or a seat of a fresh guest | 15 s, a second for each 4 MB of snapshot and log, and four times the longest work of two seats. It doubles with each later try, like all its allowances. | It is given up for another host. |
 | The first learner, if two seats say that it has no long work to repeat, and the log has no upgrade | 1.25 s, a second for each 8 MB of snapshot, log and program, and four times that longest work | The same. If it was honest, the next has the full time. |
 | A standby | Four times a learner's full time | It is replaced 10 s later. |
@@ -28,4 +28,4 @@ A first trial raced every seat after 0.7 s. It built needless replicas when a ga
 **What is left.** A liar that is chosen to replace a dead seat costs one pause of its limit, and that is over 2 s for a guest of more than 4 MB or so. No limit can mend that, since an honest host may need as long.
 It would take two learners that race, and an assignment names one. `OneLiar.OpenBugPausesALargerGuest*` shows the pause, and expects the promise to fail.
 
-By reading, and with no test: a liar that answers a new gateway late, gives no log and then claims to catch up can stretch that failover to about 2.8 s.
+A liar could also [stretch a gateway's failover](a-liar-stretched-a-failover.md).

@@ -90,8 +90,15 @@ add_test(NAME sim.one-slow-host-on-a-slow-disk
          COMMAND simulate --story one-slow-host --listen --large --first 7000044 --seeds 1)
 add_test(NAME sim.hung-disks COMMAND simulate --story hung-disks --seeds 100)
 add_test(NAME sim.scheming-host COMMAND simulate --story scheming-host --seeds 500)
-tercet_open_bug(withheld-from-a-new-gateway "two pasts"
-                --story scheming-host-and-a-silent-one --seeds 500)
+add_test(NAME sim.withheld-from-a-new-gateway
+         COMMAND simulate --story scheming-host-and-a-silent-one --seeds 500)
+add_test(NAME sim.withheld-from-a-new-leader
+         COMMAND simulate --story scheming-host-and-a-lost-leader --seeds 200)
+tercet_open_bug(withheld-from-everybody "two pasts"
+                --story scheming-host-and-an-unheard-gateway --seeds 200)
+add_test(NAME sim.dawdling-host COMMAND simulate --story dawdling-host --seeds 200)
+tercet_open_bug(dawdling-host-and-a-deaf-gateway "in spite of a dawdler"
+                --story dawdling-host-and-a-deaf-gateway --seeds 20)
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)

@@ -103,10 +103,13 @@ void evict(Simulation& run, Machine& host) {
   run.fleet.start(host);
 }
 
+// What befalls the controllers when a gateway dies that an honest seat lags behind.
+enum class Control { kHears, kLosesItsLeader, kIsCutOff };
+
 // One round. One honest seat may lag behind the last gateway, and the other take up to `silence` to
 // answer the next.
 void disturb_the_honest(Simulation& run, Nemesis& nemesis, const cluster::GuestRecord& record,
-                        Duration silence) {
+                        Duration silence, Control control) {
   const bool is_h2 = run.random.percent(50);
   Machine& one = run.fleet.named(is_h2 ? "h2" : "h3");
   Machine& other = run.fleet.named(is_h2 ? "h3" : "h2");
@@ -115,7 +118,17 @@ void disturb_the_honest(Simulation& run, Nemesis& nemesis, const cluster::GuestR
   const uint64_t how = run.random.below(8);
   if (how == 0) nemesis.pause(one, run.random.between(10ms, kRound));
   if (how == 1 || how == 2) nemesis.cut(gateway.name, one.name, kRound);
+  for (const Machine* controller : run.fleet.with_role(Role::kController)) {
+    if (how != 2 || control != Control::kIsCutOff) break;
+    nemesis.cut(gateway.name, controller->name, 2 * kRound);
+  }
   run.pass(kRound - 1ms);
+  if (Machine* leader = run.fleet.leader();
+      leader && how == 2 && control == Control::kLosesItsLeader) {
+    nemesis.kill(*leader, silence / 2);
+    // Or what it has sent would reach the laggard during the election.
+    run.fleet.cut_power(gateway);
+  }
   if (how == 2 || how == 3) {
     run.fleet.kill(gateway);
     run.fleet.start(gateway);
@@ -125,12 +138,13 @@ void disturb_the_honest(Simulation& run, Nemesis& nemesis, const cluster::GuestR
   run.pass(2ms);
 }
 
-uint64_t scheme(uint64_t seed, bool tracing, Duration silence) {
+uint64_t scheme(uint64_t seed, bool tracing, Duration silence, Control control = Control::kHears) {
   Simulation::Setup setup = draw_setup(seed);
   setup.guests = 0;
   // With no spare, the schemer keeps its seat whatever it does.
   setup.fleet.hosts = setup.fleet.labels = seed % 4 == 0 ? 5 : 3;
   setup.fleet.gateways = 2;
+  if (control == Control::kLosesItsLeader) setup.fleet.controllers = 2;
   Simulation run(seed, tracing, setup);
   Machine& host = run.fleet.named("h1");
   run.deploy("held", {}, {{"h1"}, {"h2"}, {"h3"}});
@@ -146,7 +160,7 @@ uint64_t scheme(uint64_t seed, bool tracing, Duration silence) {
   {
     Schemer schemer(run, host, guest);
     for (uint64_t rounds = run.random.between(10, 60); rounds > 0; --rounds) {
-      disturb_the_honest(run, nemesis, *run.census.find(guest), silence);
+      disturb_the_honest(run, nemesis, *run.census.find(guest), silence, control);
     }
     nemesis.heal();
     evict(run, host);
@@ -195,6 +209,14 @@ uint64_t scheming_host(uint64_t seed, bool tracing) { return scheme(seed, tracin
 
 uint64_t scheming_host_and_a_silent_one(uint64_t seed, bool tracing) {
   return scheme(seed, tracing, 2s);
+}
+
+uint64_t scheming_host_and_an_unheard_gateway(uint64_t seed, bool tracing) {
+  return scheme(seed, tracing, 2s, Control::kIsCutOff);
+}
+
+uint64_t scheming_host_and_a_lost_leader(uint64_t seed, bool tracing) {
+  return scheme(seed, tracing, 4s, Control::kLosesItsLeader);
 }
 
 uint64_t hostile_host_in_recovery(uint64_t seed, bool tracing) {

@@ -15,7 +15,11 @@ uint64_t hostile_host_in_recovery(uint64_t seed, bool tracing);
 // A Schemer holds a seat from the guest's birth, while gateways die and honest seats have hiccups.
 // No wrong output may leave, no node abort, and no saved input be lost.
 uint64_t scheming_host(uint64_t seed, bool tracing);
-// The same, but an honest seat may be silent for longer than a new gateway can wait. This fails.
+// The same, but an honest seat may be silent for longer than a new gateway can wait.
 uint64_t scheming_host_and_a_silent_one(uint64_t seed, bool tracing);
+// And the leading controller dies with the gateway.
+uint64_t scheming_host_and_a_lost_leader(uint64_t seed, bool tracing);
+// Or the gateway is cut off from the controllers just before it dies. This is an open bug.
+uint64_t scheming_host_and_an_unheard_gateway(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

@@ -7,6 +7,7 @@
 
 #include "common/base/probe.h"
 #include "sim/calls_story.h"
+#include "sim/dawdler_story.h"
 #include "sim/etcd_lost.h"
 #include "sim/etcd_restored.h"
 #include "sim/held_story.h"
@@ -530,8 +531,12 @@ constexpr std::array kStories = {
     Story{"many-tenants", 0, many_tenants},
     Story{"hostile-host", 0, hostile_host},
     Story{"hostile-host-in-recovery", 0, hostile_host_in_recovery},
+    Story{"dawdling-host", 0, dawdling_host},
+    Story{"dawdling-host-and-a-deaf-gateway", 0, dawdling_host_and_a_deaf_gateway},
     Story{"scheming-host", 0, scheming_host},
     Story{"scheming-host-and-a-silent-one", 0, scheming_host_and_a_silent_one},
+    Story{"scheming-host-and-a-lost-leader", 0, scheming_host_and_a_lost_leader},
+    Story{"scheming-host-and-an-unheard-gateway", 0, scheming_host_and_an_unheard_gateway},
     Story{"etcd-restored", 0, etcd_restored},
     Story{"etcd-older-than-upgrade", 0, etcd_older_than_upgrade},
     Story{"etcd-lost", 0, etcd_lost},

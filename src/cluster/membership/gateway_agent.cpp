@@ -10,6 +10,8 @@ namespace tercet::cluster {
 namespace {
 
 constexpr Duration kReportPeriod = 1s;
+// However many guests have a seat that lags, a gateway sends the controller this few marks.
+constexpr Duration kBetweenMarks = 2ms;
 constexpr Duration kLeaveLimit = 3s;
 // A move needs etcd and a controller, and a running guest must need neither. The requests that are
 // held back for a move would be refused after 2 s, so the move is given up before that.
@@ -33,6 +35,7 @@ GatewayAgent::GatewayAgent(Context context, GatewayRecord self, Handler handler)
                .on_quiesce = [this](const Quiesce& order) { quiesce(order); },
                .on_let_go = [this](const LetGo& let_go) { hear(let_go); }}),
       report_timer_(context_.loop.make_timer([this] { report_all(); })),
+      marks_timer_(context_.loop.make_timer([this] { send_marks(); })),
       leave_timer_(context_.loop.make_timer([this] {
         if (on_left_) std::exchange(on_left_, {})();
       })) {}
@@ -46,6 +49,18 @@ void GatewayAgent::report(const GuestReport& report) {
 
 void GatewayAgent::send(std::vector<GuestReport> reports) {
   uplink_.send(Reports{std::move(reports), context_.loop.now().time_since_epoch()});
+}
+
+void GatewayAgent::tell_saved(GuestId guest, const SavedMark& saved) {
+  if (marks_.guests.empty()) {
+    marks_timer_->set(std::max(context_.loop.now(), marks_sent_at_ + kBetweenMarks));
+  }
+  marks_.guests.push_back({guest, saved});
+}
+
+void GatewayAgent::send_marks() {
+  marks_sent_at_ = context_.loop.now();
+  uplink_.send_to_all(std::exchange(marks_, {}));
 }
 
 void GatewayAgent::report_all() {

@@ -49,6 +49,8 @@ class GatewayAgent {
 
   // For GatewayOptions::on_report.
   void report(const GuestReport& report);
+  // For GatewayOptions::on_barely_saved.
+  void tell_saved(GuestId guest, const SavedMark& saved);
 
   // Until knows_routes(), an unknown guest may yet exist.
   Route find(std::string_view name) const;
@@ -90,6 +92,7 @@ class GatewayAgent {
   void resume(GuestId guest);
   void report_all();
   void send(std::vector<GuestReport> reports);
+  void send_marks();
   void finish_leaving();
 
   const Context context_;
@@ -106,6 +109,9 @@ class GatewayAgent {
   Mirror mirror_;
   Uplink uplink_;
   std::unique_ptr<Timer> report_timer_;
+  SavedMarks marks_;  // Yet to be sent.
+  RealTime marks_sent_at_;
+  std::unique_ptr<Timer> marks_timer_;
   Task on_left_;
   bool is_leaving_ = false;
   std::unique_ptr<Timer> leave_timer_;

@@ -67,6 +67,20 @@ struct Reports {
   TERCET_FIELDS(guests, sent_at)
 };
 
+// From a gateway, from format 3 on: these logs are saved so far, but on two seats alone. It goes
+// to every controller, since the leader may be lost with the gateway. Nothing waits for it.
+struct SavedMarks {
+  struct Of {
+    GuestId guest;
+    SavedMark saved;
+
+    TERCET_FIELDS(guest, saved)
+  };
+  std::vector<Of> guests;
+
+  TERCET_FIELDS(guests)
+};
+
 // To a gateway: refuse this guest's new inputs, and finish the others.
 // From a gateway: that is done, and the guest is ready for a new epoch.
 struct Quiesce {
@@ -144,7 +158,7 @@ struct Chunk {
 };
 
 using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello,
-                                  TransferWeight, LetGo>;
+                                  TransferWeight, LetGo, SavedMarks>;
 using FromController =
     std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight, LetGo>;
 

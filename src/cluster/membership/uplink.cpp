@@ -42,6 +42,10 @@ void Uplink::send(const ToController& message) {
   if (ControllerLink* link = leader()) link->send(message);
 }
 
+void Uplink::send_to_all(const ToController& message) {
+  for (const auto& [incarnation, link] : links_) link->send(message);
+}
+
 void Uplink::announce_leaving(bool leaving) {
   leaving_ = leaving;
   beat();

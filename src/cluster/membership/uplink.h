@@ -53,6 +53,8 @@ class Uplink {
 
   // Dropped if no leader is taking messages.
   void send(const ToController& message);
+  // To each controller that answers, whether or not it leads.
+  void send_to_all(const ToController& message);
   // See Heartbeat::leaving.
   void announce_leaving(bool leaving);
 

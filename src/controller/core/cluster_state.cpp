@@ -165,6 +165,16 @@ void ClusterState::reassign(GuestId id, Assignment assignment) {
   advance(guest, guest.record, std::move(assignment));
 }
 
+void ClusterState::note_saved(uint64_t gateway_incarnation, GuestId id, const SavedMark& saved) {
+  const auto found = guests_.find(id);
+  if (found == guests_.end()) return;
+  Guest& guest = found->second;
+  if (guest.assignment().gateway_incarnation == gateway_incarnation &&
+      guest.assignment().epoch == saved.epoch) {
+    guest.mark = std::max(guest.mark, saved);
+  }
+}
+
 void ClusterState::hand_over(GuestId id, const GatewayId& gateway, const Takeover& takeover) {
   Guest& guest = guests_.at(id);
   advance(guest, guest.record, handed_to(gateway, guest.assignment()), takeover);
@@ -249,6 +259,7 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
     guest.epoch_since = context_.loop.now();
     guest.epoch_version = assignment.version;
     guest.report.reset();
+    guest.mark = {};
     guest.replicas.clear();
     guest.sampled_at.reset();
   }

@@ -38,6 +38,8 @@ class ClusterState {
   // Gives `assignment` the next version. A learner takes the place of any standby, and if it is on
   // the same host it keeps that replica.
   void reassign(GuestId id, Assignment assignment);
+  // Only if it is of the guest's present epoch, and from the gateway that has that.
+  void note_saved(uint64_t gateway_incarnation, GuestId id, const SavedMark& saved);
   void hand_over(GuestId id, const GatewayId& gateway, const Takeover& takeover);
   // For a record whose spec has changed. Hosts and the gateway are told.
   void revise(cluster::GuestRecord record, Assignment assignment);

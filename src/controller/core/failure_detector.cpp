@@ -11,6 +11,8 @@ namespace {
 using namespace cluster;
 
 constexpr size_t kMaxBacklog = 1 << 20;
+// Far more than a cluster has guests, so that those which go are of guests that were stopped.
+constexpr size_t kMaxMarks = 1 << 16;
 
 void send_on(Link& link, const Bytes& encoded) {
   if (link.backlog() < kMaxBacklog) link.send(encoded);
@@ -48,6 +50,7 @@ void FailureDetector::begin_term(Store::Revision term, Handler handler) {
   for (auto& [name, member] : members_) member.reported = false;
   term_ = term;
   handler_ = std::move(handler);
+  for (const auto& [guest, mark] : marks_) handler_.on_mark(mark.incarnation, guest, mark.saved);
   for (auto& [number, connection] : connections_) echo(connection);
 }
 
@@ -177,6 +180,7 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
     }
     return echo(connection);
   }
+  if (const auto* marks = std::get_if<SavedMarks>(&*decoded)) return hear(from, *marks);
   if (!member || term_ == 0) return;
   if (from.role == Role::kHost) {
     if (const auto* held = std::get_if<Holdings>(&*decoded)) handler_.on_holdings({from.id}, *held);
@@ -224,6 +228,21 @@ void FailureDetector::hear(Member& member, const Heartbeat& heartbeat) {
   member.behind = now - member.owed_since > timings::kRelistAfter && now >= member.next_nudge;
   if (member.behind) member.next_nudge = now + timings::kRelistGap;
   member.lost_track = now - member.owed_since > timings::kMaxEtcdLag;
+}
+
+// A gateway that has been deposed may not know it yet, and must not displace its successor's mark.
+void FailureDetector::hear(const Hello& from, const SavedMarks& marks) {
+  if (from.role != Role::kGateway) return;
+  const RealTime now = context_.loop.now();
+  for (const auto& [guest, saved] : marks.guests) {
+    if (term_ != 0) handler_.on_mark(from.incarnation, guest, saved);
+    Marked& known = marks_[guest];
+    if (saved > known.saved) known = {from.incarnation, saved, now};
+  }
+  while (marks_.size() > kMaxMarks) {
+    const auto heard_at = [](const auto& entry) { return entry.second.heard_at; };
+    marks_.erase(std::ranges::min_element(marks_, {}, heard_at));
+  }
 }
 
 void FailureDetector::echo(Connection& connection) {

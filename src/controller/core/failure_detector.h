@@ -23,6 +23,8 @@ class FailureDetector {
     std::function<void(Role, const std::string& id)> on_change;
     std::function<void(const cluster::Hello& from, const cluster::Reports&, RealTime made_at)>
         on_reports;
+    // A term begins with those that came before it, perhaps from a gateway that is gone.
+    std::function<void(uint64_t incarnation, GuestId, const SavedMark&)> on_mark;
     std::function<void(const cluster::Hello& from, const cluster::Quiesce&)> on_quiesced;
     std::function<void(const HostId& from, const cluster::Holdings&)> on_holdings;
     std::function<void(const HostId& from, const cluster::Chunk&)> on_chunk;
@@ -88,9 +90,16 @@ class FailureDetector {
     bool lost_track = false;
   };
 
+  struct Marked {
+    uint64_t incarnation = 0;
+    SavedMark saved;
+    RealTime heard_at;
+  };
+
   void receive(uint64_t number, const SharedBytes& message);
   void greet(Connection& connection, const cluster::Hello& hello);
   void hear(Member& member, const cluster::Heartbeat& heartbeat);
+  void hear(const cluster::Hello& from, const cluster::SavedMarks& marks);
   void echo(Connection& connection);
   void close(uint64_t number);
   void wake();
@@ -105,6 +114,7 @@ class FailureDetector {
   std::map<uint64_t, Connection> connections_;
   uint64_t accepted_ = 0;
   std::map<Name, Member> members_;
+  std::map<GuestId, Marked> marks_;  // The latest.
   Store::Revision term_ = 0;
   uint8_t format_ = context_.formats.oldest;
   Handler handler_;

@@ -50,6 +50,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
                           stopper_, kept_, quotas_, waiters_, actions_}) {
   detector.begin_term(term, {.on_change = std::bind_front(&Leader::follow_node, this),
                              .on_reports = std::bind_front(&Leader::take_reports, this),
+                             .on_mark = std::bind_front(&ClusterState::note_saved, &state_),
                              .on_quiesced = std::bind_front(&Leader::take_quiesced, this),
                              .on_holdings = std::bind_front(&Leader::take_holdings, this),
                              .on_chunk = std::bind_front(&Leader::take_chunk, this),

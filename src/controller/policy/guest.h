@@ -37,6 +37,7 @@ struct Guest {
   RealTime epoch_since;
   uint64_t epoch_version = 0;                // Older reports speak of another epoch.
   std::optional<GuestReport> report;         // The latest of this epoch.
+  SavedMark mark;                            // Likewise. See cluster::SavedMarks.
   std::map<HostId, ReplicaStatus> replicas;  // How long each has been as that report says,
   ReplicaStatus standby;                     // and its standby, if it has one.
   std::optional<Ladder> ladder;              // These three outlast an epoch.
@@ -62,7 +63,8 @@ struct Guest {
     return report && report->version == assignment().version ? &*report : nullptr;
   }
   SavedMark saved() const {
-    return std::max(assignment().takeover.saved, report ? report->saved.value : SavedMark{});
+    return std::max(
+        {assignment().takeover.saved, mark, report ? report->saved.value : SavedMark{}});
   }
   bool is_where_the_operator_put_it() const {
     return record.chosen_hosts && record.lineage.swaps == 0;

@@ -271,6 +271,9 @@ std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
   if (saved_ != sequencer_.commit_index()) saved_at_ = now.real;
   saved_ = sequencer_.commit_index();
   if (sequencer_.deposed()) close("the guest has moved");
+  if (const auto mark = sequencer_.take_mark(now.real); mark && options_.on_barely_saved) {
+    options_.on_barely_saved(spec_.id, *mark);
+  }
   const std::optional<RealTime> for_egress = egress_->poll();
   const bool has_drained = drain(now.real);
 

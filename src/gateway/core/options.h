@@ -38,6 +38,8 @@ struct GatewayOptions {
   std::function<void(GuestId, Epoch ended, const ClientInput&, Await, Respond, Arrival)> pass_on;
   // A guest's report changed in more than its lags and counters.
   std::function<void(const GuestReport&)> on_report;
+  // See protocol::Sequencer::take_mark().
+  std::function<void(GuestId, const SavedMark&)> on_barely_saved;
   // Makes a voted outbound call. The call's views last only until this returns. Every gateway that
   // makes it is given the same `number`.
   std::function<void(const GuestSpec&, uint64_t number, const Call&, CallHandler)> place_call;

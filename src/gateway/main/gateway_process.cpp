@@ -287,6 +287,9 @@ class GatewayRole final : public node::NodeRole {
       relay_->pass_on(std::forward<decltype(request)>(request)...);
     };
     options.on_report = [this](const GuestReport& report) { agent_->report(report); };
+    options.on_barely_saved = [this](GuestId guest, const SavedMark& saved) {
+      agent_->tell_saved(guest, saved);
+    };
     options.place_call = [this](const GuestSpec& spec, uint64_t number, const Call& call,
                                 gateway::CallHandler handler) {
       caller_->place(spec, number, call, std::move(handler));

@@ -26,12 +26,18 @@ class HoldUpWatch {
     bool is_admitted = false;
     bool is_awaited = false;
     bool others_vote = false;
-    int leniency = 1;  // See CatchUpMonitor.
+    bool has_short_work = false;  // By the word of two seats.
+    int leniency = 1;             // See CatchUpMonitor.
   };
 
   // Two seats have needed this long for something that a new replica may have to repeat.
   void note_work(Duration took) { longest_work_ = std::max(longest_work_, took); }
   void note_program(uint64_t size) { program_size_ = std::max(program_size_, size); }
+  // These seats have kept the recovery waiting, which has used up some of their time.
+  void note_laggards(Slots seats, Duration patience_left) {
+    laggards_ = seats;
+    for_a_laggard_ = std::max(kLeastForALaggard, patience_left + kForALaggard);
+  }
   // `bytes` are those of the snapshot and the log. `has_quorum` says that two seats are admitted.
   void observe_guest(size_t bytes, bool has_quorum, RealTime now) {
     bytes_ = bytes;
@@ -44,9 +50,12 @@ class HoldUpWatch {
       watched = {.stake = replica.stake, .was_admitted = replica.is_admitted};
     }
     note_absence(watched, replica, now);
-    watched.meter.observe(replica.is_awaited, limit_for(watched, replica.leniency), now);
+    watched.meter.observe(replica.is_awaited, limit_for(slot, replica), now);
   }
-  void forget(Slot slot) { watched_[slot] = {}; }
+  void forget(Slot slot) {
+    watched_[slot] = {};
+    laggards_.reset(slot);
+  }
 
   const HoldUpMeter& operator[](Slot slot) const { return watched_[slot].meter; }
   // It has lost its place three times within minutes, while the other seats kept theirs. Each time
@@ -58,8 +67,13 @@ class HoldUpWatch {
  private:
   // Longer than a small guest's replica takes to start over, and a quarter of the longest pause.
   static constexpr Duration kForASeat = 500ms;
-  // A new gateway does not know what long work the seats had begun, which spreads them out.
-  static constexpr Duration kForASeatOfANewGateway = 1250ms;
+  // It leaves time for a learner, even if the last gateway was lost in silence.
+  static constexpr Duration kForASeatOfANewGateway = 750ms;
+  // Long work that the seats had begun under the last gateway spreads them out.
+  static constexpr Duration kForASeatAtLongWork = 1250ms;
+  // After the recovery's own patience, which ends a second into the failover.
+  static constexpr Duration kForALaggard = 250ms;
+  static constexpr Duration kLeastForALaggard = 50ms;
   // Enough to load a large module. The rest is what CatchUpMonitor allows the slowest host.
   static constexpr Duration kForABuild = 15s;
   static constexpr Duration kPerByte = 250ns;
@@ -91,20 +105,25 @@ class HoldUpWatch {
     }
   }
 
-  Duration limit_for(const Watched& watched, int leniency) const {
+  Duration limit_for(Slot slot, const Replica& replica) const {
+    const Watched& watched = watched_[slot];
     if (watched.stake == Stake::kALightBuild) {
       const auto bytes = static_cast<int64_t>(bytes_ + program_size_);
       return kForALightBuild + bytes * kPerByteOfALightBuild + kPerWork * longest_work_;
     }
     if (watched.stake != Stake::kNothing) {
-      return (watched.stake == Stake::kItsStandingBy ? kBuildsPerStandby : leniency) *
+      return (watched.stake == Stake::kItsStandingBy ? kBuildsPerStandby : replica.leniency) *
              (kForABuild + static_cast<int64_t>(bytes_) * kPerByte + kPerWork * longest_work_);
     }
     if (watched.was_admitted) return kForASeat;
-    return std::max(kForASeatOfANewGateway, quorum_took_.value_or(0ns) / 2);
+    const Duration limit = replica.has_short_work ? kForASeatOfANewGateway : kForASeatAtLongWork;
+    return std::max(laggards_[slot] ? std::min(limit, for_a_laggard_) : limit,
+                    quorum_took_.value_or(0ns) / 2);
   }
 
   PerSlot<Watched> watched_;
+  Slots laggards_;
+  Duration for_a_laggard_{};
   std::optional<RealTime> began_;
   std::optional<Duration> quorum_took_;
   Duration longest_work_{};

@@ -134,6 +134,15 @@ Index ProgressTracker::reached(const Quorum& quorum, Index (Replicator::*measure
   return quorum.reached(points_of(measure));
 }
 
+Index ProgressTracker::synced_by_all() const {
+  Index least = shared_.log.last();
+  const Slots seats = quorum_.seats | quorum_.next_seats.value_or(Slots());
+  for (const Slot slot : order_) {
+    if (seats[slot]) least = std::min(least, (*this)[slot].synced());
+  }
+  return least;
+}
+
 VirtualTime ProgressTracker::time_reached() const {
   return quorum_.reached(points_of(&Replicator::reached));
 }
@@ -329,6 +338,8 @@ void ProgressTracker::watch_hold_ups(std::optional<Index> batch, Slots proposers
   if (const Index next = pace_.passed() + 1; has_quorum && log.contains(next)) {
     hold_ups_.note_work(now - log.note(next).when);
   }
+  const bool has_short_work =
+      seats_agree([](const GuestDemand& demand) { return !demand.replay_is_long; });
   for (const Slot slot : order_) {
     Replicator& follower = (*this)[slot];
     const auto is_the_last_of = [&](Slots done) {
@@ -350,6 +361,7 @@ void ProgressTracker::watch_hold_ups(std::optional<Index> batch, Slots proposers
                        .is_admitted = follower.is_admitted(),
                        .is_awaited = builds || withholds,
                        .others_vote = is_the_last_of(voters),
+                       .has_short_work = has_short_work,
                        .leniency = follower.catch_up().leniency()},
                       now);
   }

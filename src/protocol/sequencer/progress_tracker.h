@@ -64,6 +64,8 @@ class ProgressTracker {
 
   // The furthest that the admitted members of `quorum` have come, by one measure.
   Index reached(const Quorum& quorum, Index (Replicator::*measure)() const) const;
+  // Every seat says that it has this entry on its disk, and so does a learner that may be one now.
+  Index synced_by_all() const;
   // A quorum has sent every output that was made before this.
   VirtualTime time_reached() const;
   // What an admitted follower says of the guest at this entry, which it must have executed last.
@@ -118,6 +120,9 @@ class ProgressTracker {
   void note_program(uint64_t size, bool has_origin = false) {
     hold_ups_.note_program(size);
     has_origin_ = has_origin_ || has_origin;
+  }
+  void note_laggards(Slots seats, Duration patience_left) {
+    hold_ups_.note_laggards(seats, patience_left);
   }
   // Call it once the epoch has begun, after anything that may have changed who is awaited.
   // `batch` is the oldest undecided one, if any, and `proposers` have proposed for it.

@@ -86,7 +86,12 @@ bool Recovery::is_worth_waiting(Slots seats, const Assignment& assignment, RealT
   const Takeover& takeover = assignment.takeover;
   if (takeover.is_clean && furthest_of(statuses(seats, assignment)) == takeover.saved) return false;
   return (tracker_.quorum().seats & ~seats & ~unreachable_ & ~doubted_).any() &&
-         now - began_.value_or(now) < std::max(kLeastWaitForAHolder, takeover.third_seat_wait);
+         now < patience_ends(assignment);
+}
+
+RealTime Recovery::patience_ends(const Assignment& assignment) const {
+  return began_.value_or(RealTime()) +
+         std::max(kLeastWaitForAHolder, assignment.takeover.third_seat_wait);
 }
 
 bool Recovery::may_adopt(Slots seats, const Assignment& assignment, RealTime now) {
@@ -99,7 +104,10 @@ bool Recovery::may_adopt(Slots seats, const Assignment& assignment, RealTime now
   enough_since_ = enough_since_.value_or(now);
   const bool waits = now - *enough_since_ < (safe ? kThirdSeatWait : kForcedWait) ||
                      is_worth_waiting(seats, assignment, now);
-  if (heard.size() < assignment.seats.size() && waits) return false;
+  if (heard.size() < assignment.seats.size() && waits) {
+    if (now - *enough_since_ >= kThirdSeatWait) laggards_ |= tracker_.quorum().seats & ~seats;
+    return false;
+  }
 
   if (!safe) TERCET_PROBE("recovery: forced");
   const size_t intact = std::ranges::count_if(heard, &LogStatus::intact);
@@ -131,6 +139,7 @@ bool Recovery::is_overdue(const Source& source, RealTime now) const {
 void Recovery::doubt(Slot slot) {
   if (doubted_[slot]) return;
   doubted_ = Slots().set(slot);
+  laggards_.set(slot);
   ++doubts_;
 }
 

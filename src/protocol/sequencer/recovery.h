@@ -13,7 +13,8 @@
 // A liar can also claim less than it has. Say that a payment is saved on A and B, and C lags. If A
 // denies it and B is slow to answer, A and C are two intact seats, and the payment is gone. So the
 // third seat is waited for unless its link has failed, and no log is adopted that is shorter than
-// earlier gateways have told the controller was saved.
+// earlier gateways have told the controller was saved. They tell it before an entry that a seat
+// lacks is acknowledged: see Sequencer::take_mark().
 #pragma once
 
 #include <optional>
@@ -38,6 +39,11 @@ class Recovery {
   void on_link_lost(Slot slot) { unreachable_.set(slot); }
   // For the operator.
   ByteView why_it_waits() const;
+
+  // The seats without which the log could have been adopted sooner.
+  Slots laggards() const { return laggards_; }
+  // When it stops waiting for a seat that has not answered.
+  RealTime patience_ends(const Assignment& assignment) const;
 
   // What the seats' monotonic clocks make of the guest's clock, once the log is adopted.
   std::vector<VirtualTime> clock_readings(RealTime now) const;
@@ -71,6 +77,7 @@ class Recovery {
   Slots doubted_;                 // At most one.
   size_t doubts_ = 0;
   Slots refused_;
+  Slots laggards_;
   Slots unreachable_;  // Since they were last fenced.
   bool has_met_a_forgery_ = false;
   bool lacks_saved_entries_ = false;

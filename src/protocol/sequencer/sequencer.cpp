@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kPrunePeriod = 1s;
 // A guest that was kept from running for longer than this finds that its clock has jumped.
 constexpr Duration kMaxTimeOwed = 250ms;
+// A mark may wait so long to share a message with those of other guests.
+constexpr Duration kToSendAMark = 2ms;
 // Longer than it takes to replace a seat.
 constexpr Duration kLoneRefusalPatience = 3s;
 
@@ -179,7 +181,8 @@ std::optional<RealTime> Sequencer::next_wake(RealTime now) const {
   if (deposed_) return std::nullopt;
   const RealTime wake =
       std::min({tracker_.next_wake(now), next_entry_due(now).value_or(RealTime::max()),
-                release_->next_tick(position(now)).value_or(RealTime::max())});
+                release_->next_tick(position(now)).value_or(RealTime::max()),
+                mark_due().value_or(RealTime::max())});
   return wake == RealTime::max() ? std::nullopt : std::optional(wake);
 }
 
@@ -225,6 +228,7 @@ void Sequencer::begin_epoch(Now now) {
   }
   release_->begin_epoch(first, assignment_.takeover);
   epoch_start_ = append(std::move(first), {now.real}).index;
+  tracker_.note_laggards(recovery_->laggards(), recovery_->patience_ends(assignment_) - now.real);
   recovery_.reset();
 }
 
@@ -633,6 +637,24 @@ GuestState Sequencer::state() const {
     return tracker_.all_seats_vote() ? GuestState::kStarted : GuestState::kRecovering;
   }
   return tracker_.no_seat_is_down() ? GuestState::kServing : GuestState::kPaused;
+}
+
+// The third seat has until the last tick before the deadline, so a healthy guest has few marks.
+std::optional<RealTime> Sequencer::mark_due() const {
+  if (commit_index_ <= marked_ || commit_index_ < epoch_start_ || format() < Format::kThird)
+    return std::nullopt;
+  const Index first = std::max(marked_, tracker_.synced_by_all()) + 1;
+  if (first > commit_index_) return std::nullopt;
+  const RealTime sealed = log_.note(std::max(first, log_.first())).when;
+  const Schedule* schedule = release_->schedule();
+  const Duration wait = schedule ? std::max(0ns, schedule->deadline() - kToSendAMark - 1ns) : 0ns;
+  return round_down(round_down(sealed, timing_.tick) + wait, timing_.tick);
+}
+
+std::optional<SavedMark> Sequencer::take_mark(RealTime now) {
+  if (now < mark_due().value_or(RealTime::max())) return std::nullopt;
+  marked_ = commit_index_;
+  return SavedMark{assignment_.epoch, marked_};
 }
 
 bool Sequencer::is_handed_over() const {

@@ -96,6 +96,10 @@ class Sequencer {
 
   // Every entry up to here is saved, that is, synced on two seats.
   Index commit_index() const { return commit_index_; }
+  // How far the log is saved, if the controller must hear that now. An entry that a seat lacks may
+  // have only one honest holder. If that one is slow to answer the next gateway, a liar could deny
+  // the entry. So this comes before anything that rests on such an entry is due to leave.
+  std::optional<SavedMark> take_mark(RealTime now);
   // Whether an earlier epoch may have released an output that the guest made then.
   bool is_inherited(VirtualTime made) const { return made <= inherited_until_; }
   bool deposed() const { return deposed_; }
@@ -126,6 +130,7 @@ class Sequencer {
  private:
   void begin_epoch(Now now);
   SavedMark mark_of(Index index) const { return {log_[index].epoch, index}; }
+  std::optional<RealTime> mark_due() const;
   bool is_handed_over() const;
   bool has_quorum() const;
   ByteView why_not_serving() const;
@@ -188,6 +193,7 @@ class Sequencer {
   VirtualTime inherited_until_ = VirtualTime::min();
   std::optional<Index> wants_entry_after_;
   Index commit_index_ = 0;
+  Index marked_ = 0;  // By take_mark().
 
   EpochClock clock_;
   Timekeeper timekeeper_;
