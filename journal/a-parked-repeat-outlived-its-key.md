@@ -1,8 +1,8 @@
 # A repeat that was parked outlived its key, and was carried out again
 
-Script: none. The tests below show it.
+Script: `parked-repeat-is-charged-twice`
 
-Found by: a review of [the parking of inputs](outputs-stop-while-an-input-waits.md)
+Found by: a tester, and a review of [the parking of inputs](outputs-stop-while-an-input-waits.md)
 
 **How it showed.** A guest kept keys for 10 s. One of its three hosts was down for longer than that, with no spare. A payment's repeat had been sent and saved in good time, and was paid a second time when the host came back.
 A new request with a UUIDv7, which had had its 202, got 410 and was never carried out. With the default lifetime it takes a pause of a day, or a repeat that comes late in its key's day.

@@ -27,6 +27,6 @@ The ticks of the parking and of the recall do not show.
 
 - It needs format 3, in which each entry has two more fields.
 - Outputs behind a waiting input still wait until the seat has been down for 0.9 s, or for 2 s if a third replica is being built. That is a late step, as in any failover.
-- The guest's own timeouts now run while the result of a call is parked.
+- [The result of a call is not parked](a-parked-result-timed-out.md), so a guest still stops at the first that comes.
 - Each snapshot writes all that is parked, up to 96 MiB. Beyond 12 MiB, hashes are compared every 15 to 30 s and not every 2 to 4, until the pause ends.
 - A guest that computes without rest can outrun a slow newcomer. It is then stopped for that replica, as it was before.

@@ -13,6 +13,8 @@ Any change to the system gives each seed another run, so a check that is wrong i
 
 The stories are their own tests: `sim.passing-queue-on-a-slow-disk` and `sim.one-slow-host-on-a-slow-disk` keep the two seeds whose scenes were wrong.
 
+Seed 20035008 showed a mistake in the audit. A gateway's decision died with it, the next parked that batch, and the audit compared indexes of two epochs to conclude that the decision had stood. `Audit.LetsOnlyALaterGatewayPark*` has that.
+
 `passing-queue` also failed on seed 5083, which was [the system's fault](a-draining-queue-was-refused.md).
 The script's other three seeds are bugs in the system: a standby that strands a guest, a key behind large bodies, and a standby that is starved once it is called.
 

@@ -37,6 +37,8 @@ add_test(NAME sim.etcd-older-than-upgrade
          COMMAND simulate --story etcd-older-than-upgrade --seeds 100)
 tercet_open_bug(large-guest-loses-two "inbound delivery pauses only briefly"
                 --story large-guest-loses-two --seeds 1)
+tercet_open_bug(outputs-behind-a-result "a reply while a replica is down"
+                --story outputs-behind-a-result --seeds 100)
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
 foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forged-state
               flip-before-a-write rot-as-a-pause-begins rot-meets-a-standby rot-while-kept

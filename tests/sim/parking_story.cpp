@@ -39,9 +39,7 @@ void disturb(Simulation& run, Nemesis& nemesis, const std::vector<Machine*>& sea
   }
 }
 
-}  // namespace
-
-uint64_t outputs_go_on(uint64_t seed, bool tracing) {
+uint64_t tell(uint64_t seed, bool tracing, bool has_a_call_open) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.hosts = 3;
   setup.fleet.gateway.reply_timeout = 10s;
@@ -52,8 +50,9 @@ uint64_t outputs_go_on(uint64_t seed, bool tracing) {
   warm_up(run);
   run.await("the first clients", 10s, [&] { return run.clients.idle(); });
   run.clients.send(guest, kTallyTick, run.random.spread(20ms, 2s) / 1us, {});
-  run.clients.send(guest, kTallyCallSlow, 0, {});
+  if (has_a_call_open) run.clients.send(guest, kTallyCallSlow, 0, {});
   demand_outputs_alone(run, nemesis, guest, *seats[0]);
+  if (!has_a_call_open) run.clients.send(guest, kTallyCallSlow, 0, {});
 
   for (uint64_t rounds = run.random.between(1, 4); rounds > 0; --rounds) {
     const Duration span = run.random.spread(10ms, 4s);
@@ -68,5 +67,10 @@ uint64_t outputs_go_on(uint64_t seed, bool tracing) {
   }
   return conclude(run, nemesis);
 }
+
+}  // namespace
+
+uint64_t outputs_go_on(uint64_t seed, bool tracing) { return tell(seed, tracing, false); }
+uint64_t outputs_behind_a_result(uint64_t seed, bool tracing) { return tell(seed, tracing, true); }
 
 }  // namespace tercet::sim

@@ -7,5 +7,7 @@ namespace tercet::sim {
 // One of only three hosts is down for seconds, while inputs come. What the guest has taken is still
 // answered, and nothing new is delivered. Then the two that are left, or the gateway, meet a fault.
 uint64_t outputs_go_on(uint64_t seed, bool tracing);
+// The same, but the result of a call may come before those outputs are due. This is an open bug.
+uint64_t outputs_behind_a_result(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

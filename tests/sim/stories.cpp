@@ -473,6 +473,7 @@ constexpr std::array kStories = {
     Story{"no-spare-host", 20, no_spare_host},
     Story{"long-pause", 0, long_pause},
     Story{"outputs-go-on", 0, outputs_go_on},
+    Story{"outputs-behind-a-result", 0, outputs_behind_a_result},
     Story{"restores-with-a-seat-down", 0, restores_with_a_seat_down},
     Story{"same-slips-with-a-seat-down", 0, same_slips_with_a_seat_down},
     Story{"forced-recovery", 20, forced_recovery},

@@ -25,9 +25,13 @@ Bytes compress(ByteView bytes) {
 
 bool is_compressed(ByteView bytes) { return bytes.starts_with("\x28\xb5\x2f\xfd"); }
 
+// An error, and a size that is not given, are the two highest numbers.
+uint64_t decompressed_size(ByteView frame) {
+  return ZSTD_getFrameContentSize(frame.data(), frame.size());
+}
+
 Result<Bytes> decompress(ByteView frame, size_t most) {
-  // An error, and a size that is not given, are the two highest numbers.
-  const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  const uint64_t size = decompressed_size(frame);
   if (size > most) return fail("a compressed part is damaged, or too large");
   Bytes bytes(size, '\0');
   if (ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size()) != size) {

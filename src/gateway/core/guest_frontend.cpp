@@ -174,7 +174,9 @@ bool GuestFrontend::has_bulk_waiting() const {
 // clients do from the refusals, which begin and end at the same times.
 bool GuestFrontend::takes_results(RealTime now) const {
   const auto why = sequencer_.congestion(now);
-  return !why || why == protocol::Congestion::kBacklog;
+  // Only a result that is sealed stops the clock of a guest whose inputs are parked.
+  return !why || why == protocol::Congestion::kBacklog ||
+         (why == protocol::Congestion::kLogFull && sequencer_.has_parked());
 }
 
 // In an older format the replicas refuse every request to a halted guest by themselves.

@@ -12,8 +12,9 @@ namespace tercet::replica {
 namespace {
 
 constexpr size_t kPartSize = 1 << 20;
-// The core is the one large part, for it holds the inputs that wait.
-constexpr size_t kMaxPartSize = 96 << 20;
+// The core is the one large part, for it holds the inputs that wait. A long pause leaves over
+// 96 MiB of them, each with a seed that may be larger than itself.
+constexpr size_t kMaxPartSize = 512 << 20;
 // A list ends with the item that takes it past kPartSize. Decoded, it may take ten times its bytes.
 constexpr size_t kMaxListSize = 3 * kPartSize;
 // A host holds a few copies of the core while it starts a replica. So the core may weigh a third of
@@ -62,10 +63,12 @@ class ExportWriter {
   void add(const ExportedPart& part) {
     if (!fits_) return;
     // Only address space. A buffer that grew by doubling would be there twice for a while.
-    if (state_.size() > 4 * kPartSize) state_.reserve(kMaxExportedState + kMaxPartSize);
+    if (state_.size() > 4 * kPartSize) state_.reserve(kMaxExportedState + kMaxListSize);
     const Bytes encoded = encode(part);
-    encode_to(state_, compress(encoded));
-    fits_ = encoded.size() <= kMaxPartSize && state_.size() <= kMaxExportedState;
+    const Bytes frame = compress(encoded);
+    fits_ = encoded.size() <= kMaxPartSize && state_.size() + frame.size() <= kMaxExportedState;
+    if (fits_) encode_to(state_, frame);
+    fits_ = fits_ && state_.size() <= kMaxExportedState;
   }
 
   void add_pages(memory::PagedMemory& memory, bool of_files,
@@ -328,10 +331,10 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
   for (Decoder frames(state); !frames.at_end();) {
     const auto frame = frames.take<ByteView>();
     if (!frames.ok()) break;
+    const size_t size = decompressed_size(frame);
+    if (size <= kMaxPartSize) TERCET_TRY(reader.check_room(size));
     Result<Bytes> encoded = decompress(frame, kMaxPartSize);
     TERCET_TRY(encoded);
-    const size_t size = encoded->size();
-    TERCET_TRY(reader.check_room(size));
     auto part = decode<ExportedPart>(std::exchange(*encoded, {}));
     if (!part) return fail("a part is malformed");
     const bool is_list =

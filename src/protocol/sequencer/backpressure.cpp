@@ -73,9 +73,10 @@ Index Backpressure::first_unfinished() const {
 // count.
 bool Backpressure::log_is_full() const {
   if (!log_.empty() && log_[log_.last()].parked.value > kMaxTailBytes) return true;
-  if (log_.weight() <= kMaxTailBytes) return false;
+  const size_t room = kMaxTailBytes - std::min(kMaxTailBytes, tracker_.recalled());
+  if (log_.weight() <= room) return false;
   const Index stored = tracker_.reached(tracker_.quorum(), &Replicator::stored);
-  return stored == 0 || log_.weight_after(stored - 1) > kMaxTailBytes;
+  return stored == 0 || log_.weight_after(stored - 1) > room;
 }
 
 bool Backpressure::quorum_is_behind(RealTime now) const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/check.h"
+#include "common/model/exchange.h"
 #include "protocol/core/median.h"
 
 namespace tercet::protocol {
@@ -37,6 +38,7 @@ void Decider::note(const Entry& entry) {
   }
   if (entry.parks()) return undecided_.clear();
   if (!entry.is_batch() || entry.decides_itself()) return;
+  if (!calls_answered_in(entry.inputs.view()).empty()) last_with_a_result_ = entry.index;
   undecided_.push_back({.id = entry.id(),
                         .anchor = entry.anchor,
                         .recalls = entry.recalls.value,

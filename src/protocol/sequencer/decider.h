@@ -52,6 +52,10 @@ class Decider {
     return undecided_.empty() ? nullptr : &undecided_.front();
   }
   size_t undecided_weight() const;
+  // Some undecided batch holds the result of a call.
+  bool holds_up_a_result() const {
+    return !undecided_.empty() && undecided_.front().id.index <= last_with_a_result_;
+  }
   const Decision& last_decision() const { return last_; }
   // The newest decided batches. The slowest seat's proposal is added when it comes.
   const std::deque<Batch>& history() const { return history_; }
@@ -63,6 +67,7 @@ class Decider {
   std::deque<Batch> undecided_;
   std::deque<Batch> history_;
   std::shared_ptr<const PerSlot<HostId>> hosts_ = std::make_shared<PerSlot<HostId>>();
+  Index last_with_a_result_ = 0;  // Of the batches that did not decide themselves.
   Decision last_;
   PerSlot<VirtualTime> floors_{};
   PerSlot<Index> proposed_for_{};  // The last batch, since the seat was opened.

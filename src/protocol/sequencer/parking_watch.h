@@ -14,6 +14,9 @@
 //
 // Parking is put off while a failover may still end in time. The guest sees nothing of such a
 // failover, since its batches keep their anchors, and one host's short absence must not move those.
+//
+// The result of a call is never parked, or the guest's own timeout for that call would run out. Its
+// batch recalls what is parked, and the guest stops there until a third seat has proposed.
 #pragma once
 
 #include <optional>

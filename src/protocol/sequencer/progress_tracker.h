@@ -107,6 +107,9 @@ class ProgressTracker {
   // A swap may have been prepared between two stalls. The second is given its time too.
   bool wants_swap(RealTime now) const { return swap_is_safe() && !leaver_may_recover(now); }
 
+  // The weight of what has been recalled, and still awaits its time.
+  void note_recalled(size_t weight) { recalled_ = weight; }
+  size_t recalled() const { return recalled_; }
   // When the oldest undecided batch was sealed, if there is one.
   void note_undecided(std::optional<RealTime> sealed_at);
   // The same for the oldest entry that is not saved. Call it after note_undecided(). Batches are
@@ -180,6 +183,7 @@ class ProgressTracker {
   Slots presumed_;
   RealTime presumed_since_;
   HoldUpWatch hold_ups_;
+  size_t recalled_ = 0;
   bool has_origin_ = false;
   std::optional<bool> is_learner_light_;  // It is judged when the guest first waits for it.
   bool is_fresh_ = false;

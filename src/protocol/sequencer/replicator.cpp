@@ -67,6 +67,7 @@ bool Replicator::is_possible(const Progress& progress) const {
 void Replicator::on_progress(const Progress& progress, VirtualTime horizon, RealTime now) {
   if (!has_caught_up()) catch_up_.on_replay(measure_replay(progress, horizon), now);
   if (progress.executed > executed_) note_advance(now);
+  if (progress.synced != synced_) synced_before_ = synced_;
   synced_ = progress.synced;
   executed_ = progress.executed;
   stored_ = progress.stored;
@@ -133,7 +134,7 @@ RealTime Replicator::next_wake(bool has_seat, RealTime now) const {
 }
 
 bool Replicator::is_outrun(RealTime now) const {
-  return stage_ == Stage::kFollowing && executed_ >= target_ &&
+  return stage_ == Stage::kFollowing && executed_ >= target_ && executed_ < synced_before_ &&
          now - advanced_at_ < kLongestSilence;
 }
 
@@ -243,7 +244,7 @@ void Replicator::name_peers(const Assignment& assignment) {
 
 void Replicator::close_session(RealTime now) {
   session_ = 0;
-  sent_ = synced_ = executed_ = settled_ = 0;
+  sent_ = synced_ = synced_before_ = executed_ = settled_ = 0;
   reached_ = {};
   enter(Stage::kWaiting, now);
   retry_at_ = now + std::min(kLongestRetry, kFirstRetry * (1 << std::min(failures_++, 8u)));

@@ -99,7 +99,8 @@ class Replicator {
   bool is_admitted() const { return stage_ == Stage::kAdmitted; }
   // It has followed for a while, and its host has neither run an entry nor done any work for it.
   bool is_stuck() const { return is_stuck_; }
-  // It is at work, and has run what it was meant to, but is still too far behind to count.
+  // It is at work, and has run what it was meant to, but is still too far behind to count. One
+  // that only waits for its disk is not, since it would gain nothing if the guest stopped.
   bool is_outrun(RealTime now) const;
   ReplicaState state(bool lags, bool is_learner, RealTime now) const;
 
@@ -154,6 +155,7 @@ class Replicator {
   Index target_ = 0;  // It has caught up when it has executed this.
   Index sent_ = 0;
   Index synced_ = 0;
+  Index synced_before_ = 0;  // Its last sync but one.
   Index executed_ = 0;
   Index stored_ = 0;
   uint16_t stored_mib_ = 0;

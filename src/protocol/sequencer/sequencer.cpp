@@ -153,6 +153,7 @@ void Sequencer::poll(Now now) {
   decide();
   parking_.observe(tracker_.look_for_a_third(now.real), now.real);
   const Decider::Batch* undecided = decider_.first_undecided();
+  tracker_.note_recalled(undecided && undecided->recalls ? undecided->weight : 0);
   const bool is_dated = undecided && log_.contains(undecided->id.index);
   tracker_.note_undecided(is_dated ? std::optional(log_.note(undecided->id.index).when)
                                    : std::nullopt);
@@ -283,7 +284,7 @@ std::optional<RealTime> Sequencer::upgrade_due(RealTime now) const {
 // A checkpoint of an older format would leave parked batches out.
 std::optional<RealTime> Sequencer::parks_from() const {
   const std::optional<RealTime> from = parking_.parks_from();
-  if (!from || tracker_.no_seat_is_down()) return std::nullopt;
+  if (!from || tracker_.no_seat_is_down() || decider_.holds_up_a_result()) return std::nullopt;
   const Decider::Batch* undecided = decider_.first_undecided();
   const Format of_oldest =
       undecided ? log_[std::max(undecided->id.index, log_.first())].format : format();
@@ -296,12 +297,14 @@ bool Sequencer::is_recall_due() const {
 
 void Sequencer::stamp_parking(Entry& entry, RealTime now) const {
   entry.parked = {parked()};
-  entry.recalls = {is_recall_due()};
+  const bool would_park = entry.parks() || now >= parks_from().value_or(RealTime::max());
+  const bool stops_the_guest = would_park && !calls_answered_in(entry.inputs.view()).empty();
+  entry.recalls = {is_recall_due() || (entry.parks() && stops_the_guest)};
   if (entry.recalls.value) {
     TERCET_PROBE("sequencer: recalled what was parked");
     return;
   }
-  if (!entry.parks() && now < parks_from().value_or(RealTime::max())) return;
+  if (!would_park || stops_the_guest) return;
   const size_t added = decider_.undecided_weight() + (entry.is_batch() ? entry.weight() : 0);
   entry.parked = {static_cast<uint32_t>(std::min<size_t>(parked() + added, UINT32_MAX))};
 }

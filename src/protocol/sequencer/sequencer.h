@@ -102,6 +102,7 @@ class Sequencer {
   std::optional<SavedMark> take_mark(RealTime now);
   // Whether an earlier epoch may have released an output that the guest made then.
   bool is_inherited(VirtualTime made) const { return made <= inherited_until_; }
+  bool has_parked() const { return parked() > 0; }
   bool deposed() const { return deposed_; }
   const EpochClock& clock() const { return clock_; }
   // Null unless the guest's releases are scheduled.

@@ -72,8 +72,11 @@ class DeliveryChecker {
     tally_.unchecked(kPromise, "only one replica was recording");
   }
 
-  // A gateway's last decisions may die with it, and the next may then decide otherwise.
+  // A gateway's last decisions may die with it, and the next may then decide otherwise, or
+  // park the batch.
   bool surely_stood(const Batch::Decision& decision, const Delivered& delivery) const {
+    if (delivery.time == Delivered::kParked && delivery.decided_in.epoch > decision.epoch)
+      return false;
     const auto last = last_decided_.find(decision.gateway_run);
     return delivery.batch.epoch == history_.last_epoch || delivery.decided_in == delivery.batch ||
            (last != last_decided_.end() && last->second.index >= delivery.decided_in.index);

@@ -31,9 +31,69 @@ class ParkingOfABusyGuest : public Parking {
   }
 };
 
+class ParkingOfACallingGuest : public Parking {
+ protected:
+  ParkingOfACallingGuest() {
+    spec.env = {"CALL_URL=http://outside/"};
+    spec.allowed_calls = {"http://outside"};
+  }
+
+  // Returns how much longer the call took by the guest's clock than it really did.
+  Duration answer_a_call_in_a_long_pause(const std::function<void()>& meanwhile) {
+    send("caller", Await::kSaved);
+    EXPECT_TRUE(world.scheduler.run_until([&] { return calls_placed == 1; }, 1s));
+    const sim::Instant placed = world.scheduler.now();
+    const CallHandler handler = last_call;
+    lose_a_seat();
+    meanwhile();
+    const Duration took = world.scheduler.now() - placed;
+    handler.on_end({.status = 200});
+    world.scheduler.run_for(5s);
+    EXPECT_TRUE(is_answered(send("", Await::kSaved)));
+    start_gateway();
+    world.scheduler.run_for(5s);
+    start_host(2);
+    EXPECT_TRUE(reaches(GuestState::kServing));
+    world.scheduler.run_for(2s);
+    return Duration(call("caller").field("call_ns")) - took;
+  }
+};
+
 const auto kRules = testing::Values(ReleaseRule::kScheduled, ReleaseRule::kAtOnce);
 INSTANTIATE_TEST_SUITE_P(, Parking, kRules);
 INSTANTIATE_TEST_SUITE_P(, ParkingOfABusyGuest, kRules);
+INSTANTIATE_TEST_SUITE_P(, ParkingOfACallingGuest, kRules);
+
+TEST_P(ParkingOfACallingGuest, DoesNotBeginWhileAResultWaits) {
+  EXPECT_LT(answer_a_call_in_a_long_pause([] {}), 100ms);
+}
+
+TEST_P(ParkingOfACallingGuest, EndsWhenAResultComes) {
+  const auto park_a_request = [&] {
+    send("", Await::kSaved);
+    world.scheduler.run_for(2s);
+  };
+  EXPECT_LT(answer_a_call_in_a_long_pause(park_a_request), 100ms);
+}
+
+TEST_P(ParkingOfACallingGuest, TakesAResultButNoMoreRequestsOnceItIsFull) {
+  const Bytes body(kMaxBody, 'x');
+  const auto saves_one_more = [&] {
+    const Heard& heard = send("", Await::kSaved, body);
+    return is_answered(heard, 5s) && heard.verdict != Verdict::kUnavailable;
+  };
+  send("", Await::kSaved);
+  ASSERT_TRUE(world.scheduler.run_until([&] { return calls_placed == 1; }, 1s));
+  lose_a_seat();
+  world.scheduler.run_for(1s);
+  for (size_t saved = 0; saves_one_more(); ++saved) ASSERT_LT(saved, 110u);
+
+  last_call.on_end({.status = 200});
+  world.scheduler.run_for(3s);
+  const protocol::FollowerLog& log = *machines[0].host->log_of(spec.id);
+  EXPECT_FALSE(log[log.last()].parks());
+  EXPECT_FALSE(saves_one_more());
+}
 
 TEST_P(ParkingOfABusyGuest, LetsItAnswerWhatItHasTaken) {
   const Heard& taken = send();
@@ -60,6 +120,20 @@ TEST_P(ParkingOfABusyGuest, EndsForAThirdReplicaThatCannotGainOnIt) {
   machines[2].process->loop.pace.guest_piece = 40ms;  // Half the guest's speed.
   EXPECT_TRUE(
       world.scheduler.run_until([&] { return report().state == GuestState::kServing; }, 30s));
+}
+
+TEST_P(Parking, GoesOnBesideAThirdReplicaThatOnlyWaitsForItsDisk) {
+  machines[2].process->loop.pace.log = 2200ms;
+  const protocol::FollowerLog& log = *machines[0].host->log_of(spec.id);
+  Duration stopped{}, longest{};
+  for (int request = 0; request < 600; ++request) {
+    send("", Await::kSaved);
+    world.scheduler.run_for(50ms);
+    const bool runs_on = report().state == GuestState::kServing || log[log.last()].parks();
+    stopped = runs_on ? 0ns : stopped + 50ms;
+    longest = std::max(longest, stopped);
+  }
+  EXPECT_LT(longest, 2500ms);
 }
 
 TEST_P(Parking, DoesNotMoveTheInputsOfAShortAbsence) {

@@ -169,6 +169,17 @@ TEST_F(Backups, HoldMoreParkedBatchesThanTheyMayHaveBatches) {
   EXPECT_EQ(copy.ask({"/count"}).number(), kParked + 1);
 }
 
+TEST_F(Backups, HoldAllThatAPauseCanPark) {
+  constexpr int kParked = 100;
+  const Sent large{.target = "/count", .body = std::string(kMaxBody, 'x')};
+  for (int request = 0; request < kParked; ++request) original_.park(large);
+  GuestSpec spec = later_spec();
+  spec.memory_mib = 512;
+  Driver copy("puppet", spec, original_.back_up());
+  copy.run_for(1min);
+  EXPECT_EQ(copy.ask({"/count"}).number(), kParked + 1);
+}
+
 TEST_F(Backups, CarryOutAWaitingRequestWhateverTheCalendarSaysOfItsKey) {
   const Sent waiting{.target = "/count", .key = uuid_at({}, 1)};
   original_.send(waiting);

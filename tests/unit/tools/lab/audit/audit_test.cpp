@@ -281,6 +281,21 @@ Story lost_beside_a_learner(std::string_view hosts, Duration joint_from) {
 
 constexpr Duration kBeforeDeciding = 49s, kAfterDeciding = 52s;
 
+TEST(Audit, LetsOnlyALaterGatewayParkABatchThatWasDecided) {
+  const auto parked_in = [](Epoch epoch) {
+    Story story;
+    story.doctor<Delivered>("abc", 10, [&](auto& event, auto&) {
+      event.time = Delivered::kParked;
+      event.decided_in = {event.batch.index + 1, epoch};
+    });
+    return story;
+  };
+  Story by_the_next = parked_in(Epoch{Story::kEpoch.value + 1});
+  expect_clean(by_the_next);
+  Story by_the_same = parked_in(Story::kEpoch);
+  expect_broken(by_the_same, Promise::kMedian);
+}
+
 TEST(Audit, ExcusesALostBatchOnlyIfThoseWhoHadItWereNeverAQuorum) {
   for (const char* hosts : {"ad", "bd", "ab"}) {
     Story too_few = lost_beside_a_learner(hosts, kBeforeDeciding);
