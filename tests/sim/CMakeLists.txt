@@ -37,6 +37,8 @@ add_test(NAME sim.etcd-older-than-upgrade
          COMMAND simulate --story etcd-older-than-upgrade --seeds 100)
 tercet_open_bug(large-guest-loses-two "inbound delivery pauses only briefly"
                 --story large-guest-loses-two --seeds 1)
+tercet_open_bug(outputs-behind-a-result "a reply while a replica is down"
+                --story outputs-behind-a-result --seeds 100)
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
 foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forged-state
               flip-before-a-write rot-as-a-pause-begins rot-meets-a-standby rot-while-kept
@@ -84,12 +86,21 @@ add_test(NAME sim.deadline-on-a-tick COMMAND simulate --story same-slips --first
 # These two seeds draw disks that could not keep up with the snapshots that they draw.
 add_test(NAME sim.passing-queue-on-a-slow-disk
          COMMAND simulate --story passing-queue --first 7700841 --seeds 1)
+add_test(NAME sim.passing-queue-by-chance
+         COMMAND simulate --story passing-queue --first 5083 --seeds 1)
 add_test(NAME sim.one-slow-host-on-a-slow-disk
          COMMAND simulate --story one-slow-host --listen --large --first 7000044 --seeds 1)
 add_test(NAME sim.hung-disks COMMAND simulate --story hung-disks --seeds 100)
 add_test(NAME sim.scheming-host COMMAND simulate --story scheming-host --seeds 500)
-tercet_open_bug(withheld-from-a-new-gateway "two pasts"
-                --story scheming-host-and-a-silent-one --seeds 500)
+add_test(NAME sim.withheld-from-a-new-gateway
+         COMMAND simulate --story scheming-host-and-a-silent-one --seeds 500)
+add_test(NAME sim.withheld-from-a-new-leader
+         COMMAND simulate --story scheming-host-and-a-lost-leader --seeds 200)
+tercet_open_bug(withheld-from-everybody "two pasts"
+                --story scheming-host-and-an-unheard-gateway --seeds 200)
+add_test(NAME sim.dawdling-host COMMAND simulate --story dawdling-host --seeds 200)
+tercet_open_bug(dawdling-host-and-a-deaf-gateway "in spite of a dawdler"
+                --story dawdling-host-and-a-deaf-gateway --seeds 20)
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)

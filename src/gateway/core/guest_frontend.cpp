@@ -174,7 +174,9 @@ bool GuestFrontend::has_bulk_waiting() const {
 // clients do from the refusals, which begin and end at the same times.
 bool GuestFrontend::takes_results(RealTime now) const {
   const auto why = sequencer_.congestion(now);
-  return !why || why == protocol::Congestion::kBacklog;
+  // Only a result that is sealed stops the clock of a guest whose inputs are parked.
+  return !why || why == protocol::Congestion::kBacklog ||
+         (why == protocol::Congestion::kLogFull && sequencer_.has_parked());
 }
 
 // In an older format the replicas refuse every request to a halted guest by themselves.
@@ -271,6 +273,9 @@ std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
   if (saved_ != sequencer_.commit_index()) saved_at_ = now.real;
   saved_ = sequencer_.commit_index();
   if (sequencer_.deposed()) close("the guest has moved");
+  if (const auto mark = sequencer_.take_mark(now.real); mark && options_.on_barely_saved) {
+    options_.on_barely_saved(spec_.id, *mark);
+  }
   const std::optional<RealTime> for_egress = egress_->poll();
   const bool has_drained = drain(now.real);
 
