@@ -1,6 +1,6 @@
 # A gateway that was cut off took a revoked token
 
-Script: `stale-gateway-takes-a-revoked-token`
+Script: `stale-gateway-takes-a-revoked-token`, `former-owner-passes-on-a-revoked-token`
 
 Found by: a tester of the clients
 
@@ -11,6 +11,8 @@ Found by: a tester of the clients
 **The mend.** A request that is passed on carries a short mark of the token that it was accepted with, or of having needed none. The owner checks that against its own settings, unless the sender's are newer. If it fails, the request gets 503 and is not saved.
 The gateway that is cut off still refuses the new token until it hears of it.
 
-**The tests.** `RelayTest.TheOwnerChecksTheCallersTokenTooEvenAfterASecondHop`, `RelayTest.AnOwnerThatIsBehindTakesANewTokenOnTheWordOfAGatewayThatIsNot`, and `test_a_token_that_was_revoked_meanwhile_does_not_get_through_it` on real processes.
+A tester of that mend found a second way. A gateway that was cut off, and still took itself for the owner, passed its waiting requests on when the cut ended, and had not kept their marks. It now does.
+
+**The tests.** `Handovers.PassWaitingRequestsOnWithTheTokensThatTheyCameWith`, `RelayTest.TheOwnerChecksTheCallersTokenTooEvenAfterASecondHop`, `RelayTest.AnOwnerThatIsBehindTakesANewTokenOnTheWordOfAGatewayThatIsNot`, and `test_a_token_that_was_revoked_meanwhile_does_not_get_through_it` on real processes.
 
 **The cost.** A new message between gateways, in format 3.

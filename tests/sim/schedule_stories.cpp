@@ -261,7 +261,13 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
   comparison.demand_alike(quick, slow, when_slips_differ(quick, slow));
 
   VirtualTime alike_until = VirtualTime::max();
+  VirtualTime first_cut = VirtualTime::max();
   for (const trace::Slipped& slip : slow.charges) {
+    // Replicas may be so slow that a queue stands. The guest is then spared some of its requests.
+    if (slip.kind == SlipKind::kOverload) {
+      first_cut = std::min(first_cut, slip.at);
+      continue;
+    }
     // A long end follows a slip of another kind, which is judged here in its own right.
     if (slip.kind == SlipKind::kLateStep || slip.kind == SlipKind::kLongEnd) continue;
     if (slip.kind != SlipKind::kCongestion && alike_until == VirtualTime::max()) {
@@ -272,7 +278,8 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
   }
   const auto [entry, other] =
       std::ranges::mismatch(quick.history, slow.history, {}, &TallyEntry::hash, &TallyEntry::hash);
-  if (entry != quick.history.end() && VirtualTime(Duration(entry->now)) < alike_until) {
+  if (entry != quick.history.end() &&
+      VirtualTime(Duration(entry->now)) < std::min(alike_until, first_cut)) {
     comparison.narration.violation("slow replicas changed what the guest observed at {} ns",
                                    entry->now);
   }

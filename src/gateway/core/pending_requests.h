@@ -89,6 +89,7 @@ class PendingRequests {
     Await await;
     RealTime arrived;
     uint64_t connection = 0;
+    uint64_t token = 0;  // To be checked again, if the request is passed on.
     uint32_t request = 0;
     uint32_t offset = 0;  // Of its input in the batch's.
     uint32_t size = 0;
@@ -96,7 +97,7 @@ class PendingRequests {
     uint8_t joined = 0;
 
     Arrival arrival() const {
-      return {.connection = connection, .time = arrived, .request = request};
+      return {.connection = connection, .time = arrived, .request = request, .token = token};
     }
   };
   struct Batch {

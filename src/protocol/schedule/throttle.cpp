@@ -104,14 +104,18 @@ uint64_t Throttle::admitted_before(VirtualTime time) const {
 }
 
 void CapacityMeter::on_progress(VirtualTime settled, Duration queue, VirtualTime now) {
-  capacity_.reset();
+  const std::optional<double> measured = std::exchange(capacity_, std::nullopt);
   // What was admitted before the last cut says nothing of whether that was enough.
   if (queue < kShortestQueue || settled < cut_at_) return busy_.reset();
   if (!busy_ || now - busy_->progressed_at > kStall) {
     busy_ = {now, settled, now, settled};
     on_stall(now - settled, now);
   }
-  if (settled <= busy_->settled) return;
+  if (settled <= busy_->settled) {
+    // The third seat's report often follows the second's, before a tick has made the cut.
+    if (busy_->since < now) capacity_ = measured;
+    return;
+  }
   busy_->progressed_at = now;
   busy_->settled = settled;
 

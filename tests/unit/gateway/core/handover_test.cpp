@@ -79,6 +79,16 @@ TEST_F(Handovers, KeepASlipThatNoSeatHasLogged) {
   EXPECT_GT(report().slip_debt, last.slip_debt - 2s);
 }
 
+TEST_F(Handovers, PassWaitingRequestsOnWithTheTokensThatTheyCameWith) {
+  std::optional<Arrival> passed;
+  Gateway former(gateway_process->loop, gateway_process->network,
+                 {.pass_on = [&](auto, auto, auto&&, auto, auto&&, Arrival arrival) { passed = arrival; }});
+  former.assign(spec, assignment);
+  former.submit(spec.id, {}, Await::kReply, [](const Answer&) {}, {.token = 11});
+  former.unassign(spec.id);
+  EXPECT_EQ(passed.value().token, 11u);
+}
+
 // It computes for ten seconds, and so needs an entry on every tick.
 class HandoversOfABusyGuest : public Handovers {
  protected:
