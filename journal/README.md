@@ -173,26 +173,38 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Outputs stop while a replica is down and an input waits](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
 - [A guest that is down to two seats cannot be backed up](no-backup-with-a-seat-down.md), while an input waits.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU.
+- [A lost machine leaves a guest that makes calls without a reply for 2.5 s](lost-machine-pauses-a-calling-guest.md), now and then.
+- [Limits that stand](limits-that-stand.md): a key through one host, a concurrent server that is held, and others that were known before.
 - [Limits that stand](limits-that-stand.md): a concurrent server that is held, and others that were known before.
 - [The stronger hash slows a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): a cost of a mend.
 
 ### Mended in part
 
+- [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): calls' results now get through, but new requests still do not.
+- [A restore charged a timer's work twice](restore-charges-a-timer-twice.md): a rehearsal now finds what a timer's bytes are for. It still can if the timer's next call does not carry them.
 - [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it. It still can if an honest seat fails too.
-- [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md). It still serves on until it hears of the stop.
 - [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk. It can still hold up a replacement with false pages.
 - [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word. As a learner it still costs one long pause.
+- [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md). It still serves on until it hears of the stop.
+- [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word. As a large guest's learner it still costs one long pause.
 - [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
 
 ### Disks and memory
 
 - [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
 - [Rot under a paused guest](rot-under-a-paused-guest.md): it waited for a snapshot, which waited for a seat, which waited for it.
+- [A bit that flipped before a snapshot was written](a-flip-before-a-snapshots-write.md): its checksums held, and no restore would accept it.
+- [The stronger hash slowed a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): its own writes did the hashing.
+- [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk, or hold it up for minutes with false pages.
+- [Seats that were nearly alike were blamed](seats-that-were-nearly-alike.md): 2 ms of a step of 700.
 - [A snapshot that was moved aside](a-snapshot-that-was-moved-aside.md): its host went on writing to it.
 - [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
 - [A flipped index understated a log](a-flipped-index-understated-a-log.md): no checksum covered where a log starts.
 - [A flipped bit in translated code was never mended](a-flipped-bit-in-translated-code.md): every rebuild used the same translation.
 - [A flipped bit in an idle guest's stack was not found](idle-stack-is-never-checked.md): scrubbing read only pages.
+- [Outputs stopped while a replica was down and an input waited](outputs-stop-while-an-input-waits.md): the clock stopped at the anchor of an input that two seats may not time.
+- [A guest that was down to two seats could not be backed up](no-backup-with-a-seat-down.md), while an input waited.
+- [An overloaded guest's cut was never made](a-cut-that-was-never-made.md): a report of a sync wiped out the verdict before each tick.
 - [The end of a long pause flooded the hosts](a-long-pause-flooded-the-hosts.md): each of its checkpoints copied all the inputs that waited.
 - [A short lack of memory paused a guest for good](a-short-lack-of-memory-paused-for-good.md): a failed restore was never tried again.
 - [Two hung disks stopped a guest that was said to serve](two-hung-disks-look-healthy.md)
@@ -221,6 +233,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A forged backup took far more memory than it counted for](forged-backup-outgrows-its-room.md): the core is weighed against the guest.
 - [A restore was unpacked before its quota](a-restore-was-unpacked-before-its-quota.md): 5 MiB took 3 GiB.
 - [A stopped guest's name was free again after ten seconds](stopped-name-is-free-after-ten-seconds.md)
+- [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md): a stop now fences its guest first, and is refused if too few hear.
 - [Two more gaps in the mend of held guests](restored-held-guest-never-answers.md): requests that were held back, and credentials that had changed.
 
 ### A guest's calls
@@ -235,6 +248,12 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### The SDKs
 
+- [SQLite failed once its tables were not tiny](sqlite-has-no-temporary-folder.md): the recipe gave it no temporary folder.
+- [JavaScript sent a used body again, empty](javascript-resends-an-empty-body.md): a stream did not know that it had been read.
+- [JavaScript lost the store's keys that were not text](javascript-loses-keys-that-are-bytes.md): `keys()` decoded them.
+- [A Rust relay turned an approval into a 502](rust-relay-fails-an-echoed-key.md): the partner had echoed the call's key.
+- [Sleeps that were due hung a Rust guest](rust-sleepers-hang-the-guest.md): they always went before events.
+- [A panic after an early reply cost the next client's request](early-reply-fails-the-next-client.md): Go's server had read one byte of it.
 - [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
 - [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
 - [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
@@ -249,6 +268,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [An old etcd undid upgrades](an-old-etcd-undid-upgrades.md): the hosts refuse older settings, and the leader takes the newer ones back from them.
 - [Settings that came back too freely](settings-that-came-back-too-freely.md): two faults in the first mend of an old etcd's upgrades.
 - [An old etcd shut out its witnesses](an-old-etcd-shut-out-its-witnesses.md): hosts that are newer than the copy, and the names of guests that are.
+- [Former seats served an old ledger](former-seats-served-an-old-ledger.md), while all the hosts that knew better were off: the controllers now remember too.
 - [A name taken in a rebuild](a-name-taken-in-a-rebuild.md): what a seal covers, and what is believed without one.
 - [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2.
 - [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)
@@ -257,6 +277,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### Gateways and proxies
 
+- [HEAD said that a file was empty](head-says-a-file-is-empty.md): the length of the missing body was given.
+- [A streamed upload ended its HTTP/2 connection](streamed-upload-ends-an-http2-connection.md): short frames were taken for a flood.
+- [One guest's reply shut nginx for all tenants](one-reply-shuts-nginx-for-all.md): its headers outgrew a buffer, and nginx took each gateway for dead.
+- [A stranger's trailer refused the next client's payment](a-trailer-refuses-the-next-clients-payment.md): the parser heeded `Connection: close` after a body.
 - [Behind HAProxy, a gateway's death made clients pay twice](haproxy-refuses-a-paid-stream.md)
 - [nginx sent a second request at a guest's word](nginx-obeyed-a-guests-redirect.md)
 - [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.
@@ -285,6 +309,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A standby was spent on a healthy seat](a-standby-was-spent-on-a-healthy-seat.md): a ready learner goes to the seat that is slow now.
 - [A paused host's seats were replaced too late](a-paused-hosts-seats-were-replaced-late.md): an idle seat has no lag, and a learner kept the next ones waiting.
 - [Standbys shut out new guests](standbys-shut-out-new-guests.md): room that no quota had counted.
+- [A refused deployment deleted its namesake](a-refused-deployment-deleted-its-namesake.md), which had failed to start, even if it was protected.
+- [A deployment was refused for room that it need not have taken](refused-for-room-that-it-need-not-take.md): only one set of hosts was tried.
+- [Two gaps around upgrades](two-gaps-around-an-open-upgrade.md): a token that could not be revoked, and an old etcd that went unnoticed.
 - [The name of a stopped guest with one replica was never held](stopped-single-guest-confirms-payments.md)
 
 ### Slips and speed

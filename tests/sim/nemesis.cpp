@@ -386,6 +386,12 @@ void Nemesis::corrupt(Machine& host, Duration) {
   }
 }
 
+void Nemesis::flip_bit_of_next_snapshot(Machine& host, GuestId guest) {
+  simulation_.narration.say("FAULT: a bit is to flip in the next snapshot of {}", host.name);
+  gave_cause_to_diverge_ = true;
+  host.host()->host().corrupt_next_snapshot(guest, random_.below(UINT64_MAX));
+}
+
 void Nemesis::flip_bit(Machine& host, GuestId guest) {
   if (!host.node || !host.host()->host().corrupt(guest)) return;
   TERCET_PROBE("fault: a bit flips in a replica");
@@ -395,7 +401,7 @@ void Nemesis::flip_bit(Machine& host, GuestId guest) {
 // Half the time it is one bit of a batch's inputs, and otherwise any field.
 void Nemesis::damage(protocol::Entry& entry) {
   simulation_.narration.say("FAULT: a copy of entry {} is damaged", entry.index);
-  if (!entry.is_batch() || random_.percent(50)) return Mangler(random_)(entry);
+  if (entry.inputs.empty() || random_.percent(50)) return Mangler(random_)(entry);
   Bytes inputs(entry.inputs.view());
   inputs[random_.below(inputs.size())] ^= static_cast<char>(1 << random_.below(8));
   entry.inputs = SharedBytes(std::move(inputs));

@@ -14,6 +14,7 @@
 #include "sim/key_stories.h"
 #include "sim/many_tenants.h"
 #include "sim/noisy_neighbour.h"
+#include "sim/parking_story.h"
 #include "sim/restores_story.h"
 #include "sim/rot_stories.h"
 #include "sim/scenes.h"
@@ -304,7 +305,9 @@ uint64_t long_pause(uint64_t seed, bool tracing) {
   }
   const auto written = [] { return probe_count("disk: wrote 64 KiB") << 16; };
   const uint64_t before = written();
-  const size_t log = seats[1]->host()->host().log_of(guest)->weight();
+  // The log is cut while inputs are parked, so this is what it would hold of them.
+  const protocol::FollowerLog& entries = *seats[1]->host()->host().log_of(guest);
+  const size_t log = entries[entries.last()].parked.value;
   nemesis.heal();
   run.await("the pause to end", 10s, [&] { return run.healthy(guest); });
   run.pass(3s);
@@ -468,6 +471,9 @@ constexpr std::array kStories = {
     Story{"host-lost", 80, host_lost},
     Story{"no-spare-host", 20, no_spare_host},
     Story{"long-pause", 0, long_pause},
+    Story{"outputs-go-on", 0, outputs_go_on},
+    Story{"restores-with-a-seat-down", 0, restores_with_a_seat_down},
+    Story{"same-slips-with-a-seat-down", 0, same_slips_with_a_seat_down},
     Story{"forced-recovery", 20, forced_recovery},
     Story{"gateway-lost", 60, gateway_lost},
     Story{"gateway-leaves", 10, gateway_leaves},
@@ -477,10 +483,16 @@ constexpr std::array kStories = {
     Story{"damaged-log", 0, damaged_log},
     Story{"rot-in-turn", 0, rot_in_turn},
     Story{"rot-meets-a-transfer", 0, rot_meets_a_transfer},
+    Story{"rot-meets-a-standby", 0, rot_meets_a_standby},
+    Story{"rot-while-kept", 0, rot_while_kept},
     Story{"rot-in-a-pause", 0, rot_in_a_pause},
     Story{"rot-as-a-pause-begins", 0, rot_as_a_pause_begins},
     Story{"restores-fail", 0, restores_fail},
+    Story{"flip-before-a-write", 0, flip_before_a_write},
     Story{"false-pages", 0, false_pages},
+    Story{"flood-of-false-pages", 0, flood_of_false_pages},
+    Story{"false-core", 0, false_core},
+    Story{"quick-forger", 0, quick_forger},
     Story{"forged-state", 0, forged_state},
     Story{"two-disks-lost", 80, two_disks_lost},
     Story{"slow-tenant", 10, slow_tenant},

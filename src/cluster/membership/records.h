@@ -59,7 +59,8 @@ struct ControllerRecord : NodeRecord {
   TERCET_FIELDS(id, machine, pid, admin, incarnation, started, formats, address)
 };
 
-// Written by a host while it keeps replicas that it does not serve.
+// Written by a host while it keeps replicas that it does not serve, and by a controller while it
+// remembers later lineages than etcd has.
 struct KeptRecord {
   static constexpr size_t kMaxReplicas = 512;  // Inside the store's limit on one transaction.
 
@@ -192,10 +193,8 @@ struct QuotaRecord : Quota {};
 // See controller/core/held_names.h.
 struct HeldNameRecord {
   std::string tenant;
-  std::vector<HostId> unheard;  // Its last guest's seats, until too few may still run it.
-  bool one_is_enough = false;   // That guest had a single seat.
 
-  TERCET_FIELDS(tenant, unheard, one_is_enough)
+  TERCET_FIELDS(tenant)
 };
 
 // Both exist for each record above. Parsing refuses a format that this program

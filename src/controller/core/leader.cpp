@@ -10,7 +10,7 @@ namespace tercet::controller {
 using namespace cluster;
 
 Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& detector,
-               PulseRecord pulse, Store::Revision term)
+               const LineageMemory& memory, PulseRecord pulse, Store::Revision term)
     : context_(context),
       mirror_(mirror),
       detector_(detector),
@@ -31,15 +31,15 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       gateways_(context, state_, health_, detector),
       modules_(context, mirror, chain_, state_, term),
       quotas_(context, mirror, chain_, state_),
-      names_(context, mirror, chain_, state_,
-             std::bind_front(&FailureDetector::status_of, &detector)),
+      names_(context, mirror, chain_),
       shares_(context, mirror, chain_, state_, quotas_),
+      stopper_(context, {detector, chain_, state_, gateways_, names_, shares_, actions_}),
       deadlines_(context, mirror, chain_, state_),
       kept_specs_(context, mirror, detector, state_, modules_),
       deployer_(context, detector, state_, modules_,
-                {quotas_, names_, shares_, deadlines_, kept_specs_, formats_}, health_,
+                {quotas_, names_, shares_, deadlines_, kept_specs_, formats_, stopper_}, health_,
                 defragmenter_, standbys_, actions_),
-      kept_(context, mirror, state_),
+      kept_(context, mirror, state_, memory),
       rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_}),
       sweeper_(context, state_),
       formats_(context, mirror, state_, rebuilder_),
@@ -47,7 +47,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       waiters_(context.loop, state_, reporter_),
       upgrader_(context, chain_, state_, modules_, quotas_, reporter_, actions_),
       commands_(context, {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_,
-                          kept_, quotas_, names_, shares_, waiters_, actions_}) {
+                          stopper_, kept_, quotas_, waiters_, actions_}) {
   detector.begin_term(term, {.on_change = std::bind_front(&Leader::follow_node, this),
                              .on_reports = std::bind_front(&Leader::take_reports, this),
                              .on_quiesced = std::bind_front(&Leader::take_quiesced, this),
@@ -83,6 +83,7 @@ bool Leader::is_out_of_touch() const {
 
 void Leader::end() {
   deployer_.cancel_all({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
+  stopper_.fail_all({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
   upgrader_.fail_all({Refusal::Kind::kUnavailable,
                       "the leader changed meanwhile: see `tercet status` for the outcome"});
   rebuilder_.cancel({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
@@ -122,6 +123,7 @@ void Leader::tick() {
     kept_specs_.tick();
     kept_.tick();
     rebuilder_.tick();
+    stopper_.tick();
     gateways_.tick();
     seats_.tick();
     deployer_.tick();
@@ -134,6 +136,7 @@ void Leader::tick() {
     sweeper_.tick();
   } else if (chain_.stuck()) {
     deployer_.cancel_all(check_writable().error());
+    stopper_.withdraw_all(check_writable().error());
     rebuilder_.cancel(check_writable().error());
   }
   waiters_.poll();

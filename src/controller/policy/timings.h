@@ -163,6 +163,11 @@ constexpr Duration kRecoveryGrace = 3s;
 // What free shares owe is written this often. A new leader has them pay at most this much again.
 constexpr Duration kSharesSavePeriod = 60s;
 
+// A stop waits this long to hear that its guest is fenced. A node that is up has said so by then.
+constexpr Duration kFenceLimit = 5s;
+// For the first part of that, only gateways' word counts. Each host has had a heartbeat by its end.
+constexpr Duration kFenceBySeats = 700ms;
+
 // A stopped guest's name is kept from other tenants for as long as its clients may retry a key.
 constexpr Duration kNameHold = 24h;
 constexpr Duration kNameSweepPeriod = 60s;
@@ -191,6 +196,9 @@ constexpr Duration kCompactedAfter = 60s;
 constexpr Duration kTombstoneSweep = 1h;
 // A look at which formats the nodes know reads every node's record.
 constexpr Duration kFormatLook = 1s;
+
+// After a controller has failed to write what it remembers to its disk.
+constexpr Duration kMemoryRetry = 1s;
 
 // In a rebuild. A host that takes longer to answer counts as away for that round.
 constexpr Duration kDiskQuestionPatience = 2s;

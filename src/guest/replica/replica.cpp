@@ -1,5 +1,6 @@
 #include "guest/replica/replica.h"
 
+#include "common/base/codec.h"
 #include "common/model/replica_memory.h"
 #include "guest/replica/engine.h"
 #include "guest/replica/state_export.h"
@@ -21,6 +22,7 @@ struct Replica::Parts {
   // Of a checkpoint that has begun.
   Bytes core;
   bool copying = false;
+  PageSum sum = 0;
   bool is_imported = false;
   Format hashes_as = Format::kFirst;
   bool rests_on_a_weak_hash = false;
@@ -102,7 +104,8 @@ Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView orig
   const auto replica = Replica::start(borrowed, spec, origin);
   TERCET_TRY(replica);
   std::vector<Output> ignored;
-  (*replica)->run(VirtualTime(Duration(1us) * kTrialInstructions / spec.mips), UINT64_MAX, ignored);
+  const VirtualTime horizon(Duration(1us) * kTrialInstructions / spec.mips);
+  while (!(*replica)->run(horizon, UINT64_MAX, ignored)) continue;
 
   // Piece by piece, since a restored state may take gigabytes.
   constexpr size_t kPagesAtOnce = 256;
@@ -211,6 +214,18 @@ void Replica::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
   if (prefetcher_.is_survey_due()) survey();
 }
 
+void Replica::park(Index batch, VirtualTime now, SharedBytes inputs) {
+  parts_->idle_core.reset();
+  parts_->engine->park(batch, now, std::move(inputs));
+}
+
+bool Replica::has_parked() const { return parts_->engine->has_parked(); }
+
+size_t Replica::recall(VirtualTime time) {
+  parts_->idle_core.reset();
+  return parts_->engine->recall(time);
+}
+
 void Replica::survey() {
   if (!prefetcher_.is_survey_complete()) return parts_->engine->watch();
   memory::GuestLines lines;
@@ -300,10 +315,13 @@ std::optional<Digest> Replica::continue_checkpoint(size_t most_pages, std::vecto
   if (!thawed) return std::nullopt;
 
   Bytes core = std::exchange(parts_->core, {});
+  if (parts_->copying) parts_->sum = memories.sum(core);
   const Digest hash = memories.hash(core, parts_->hashes_as);
   if (parts_->copying) pieces.push_back({.core = std::move(core)});
   return hash;
 }
+
+PageSum Replica::page_sum() const { return parts_->sum; }
 
 Delta Replica::read_pages(std::span<const PageId> pages, bool are_lost) {
   Delta present;
@@ -319,14 +337,19 @@ bool Replica::is_settled() const {
   return parts_->engine && !parts_->engine->supervisor().is_busy();
 }
 
-std::optional<Bytes> Replica::export_state(bool consuming) {
+std::optional<Bytes> Replica::export_state(bool consuming, ByteView forecast) {
   TERCET_CHECK(is_settled());
-  return write_export(*parts_->engine, parts_->memories, consuming);
+  return write_export(*parts_->engine, parts_->memories, consuming, forecast);
 }
 
 bool Replica::is_about_to_crash() {
   parts_->idle_core.reset();
   return parts_->engine->is_about_to_crash();
+}
+
+Bytes Replica::forecast() {
+  parts_->idle_core.reset();
+  return encode(parts_->engine->forecast());
 }
 
 uint64_t Replica::instructions() const { return parts_->engine->instructions(); }
@@ -379,6 +402,7 @@ Result<std::unique_ptr<Replica>> Restorer::finish(std::shared_ptr<const Program>
   TERCET_TRY(parts);
   // The hash comes first, so that nothing below need doubt what it decodes.
   const Memories& memories = (*parts)->memories;
+  (*parts)->sum = memories.sum(core_);
   const bool is_strong = memories.hash(core_, Format::kThird) == expected;
   (*parts)->rests_on_a_weak_hash = !is_strong;
   if (is_strong) (*parts)->hashes_as = Format::kThird;

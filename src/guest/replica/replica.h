@@ -16,6 +16,7 @@
 #include "common/model/clock_setting.h"
 #include "common/model/exchange.h"
 #include "common/model/lifecycle.h"
+#include "common/model/page_sum.h"
 #include "common/model/snapshot.h"
 #include "common/model/spec.h"
 #include "guest/replica/prefetcher.h"
@@ -43,6 +44,12 @@ class Replica {
   // Queues a batch, which the guest can take from `time` on. Batches come in order, their times
   // never decrease, and none is earlier than a horizon that was already given to run().
   void deliver(Index batch, VirtualTime time, SharedBytes inputs);
+  // Keeps a batch that has no time yet. The guest sees nothing of it. `now` is a reached horizon.
+  // No snapshot of a format before the third holds it.
+  void park(Index batch, VirtualTime now, SharedBytes inputs);
+  bool has_parked() const;
+  // Delivers those, and returns their bytes. Only at a reached horizon, and before any later batch.
+  size_t recall(VirtualTime time);
 
   // Runs for about `budget` instructions at most, appending to `outputs` in order of time. The
   // guest sees nothing of what happens at or after `horizon`. True once it has reached `horizon`,
@@ -108,6 +115,8 @@ class Replica {
   // Reads some pages, and appends what there is of the delta. The last part gives the hash, and
   // only then may another checkpoint or snapshot begin.
   std::optional<Digest> continue_checkpoint(size_t most_pages, std::vector<Delta>& pieces);
+  // Of the last checkpoint that copied and has ended, or of the state that it was restored from.
+  PageSum page_sum() const;
   // Gives these pages of its last snapshot as they are now. If they `are_lost` there, it puts them
   // in its next delta too.
   Delta read_pages(std::span<const PageId> pages, bool are_lost);
@@ -116,10 +125,14 @@ class Replica {
   bool is_settled() const;
   // For a backup, of a replica that is settled. Empty if that takes more than kMaxExportedState.
   // `consuming` frees the replica's memory as the export grows, and leaves it of no further use.
-  std::optional<Bytes> export_state(bool consuming = false);
+  // `forecast` is that of another replica in the same state.
+  std::optional<Bytes> export_state(bool consuming = false, ByteView forecast = {});
   // An export has no way back to before the request that the guest took last. This runs on for a
   // while, to see whether that request crashes it. The replica is of no further use.
   bool is_about_to_crash();
+  // Runs on with no more input, to see what its timers do next. It may follow is_about_to_crash().
+  // The replica is of no further use.
+  Bytes forecast();
 
   // All that its clock has counted.
   uint64_t instructions() const;

@@ -120,6 +120,7 @@ bool Executor::continue_checkpoint(Slice& slice) {
   const auto [index, epoch] = checkpoint_->entry;
   SnapshotPieces pieces{index};
   const std::optional<Digest> hash = replica_->continue_checkpoint(pages_at_once_, pieces.deltas);
+  if (hash) pieces.sum = replica_->page_sum();
   if (!pieces.deltas.empty()) slice.pieces.push_back(std::move(pieces));
   if (!hash) return false;
   slice.outcome.hashes.push_back({index, epoch, *hash});
@@ -136,9 +137,19 @@ bool Executor::take(const protocol::BeginUpgrade& upgrade, Slice& slice) {
   return !slice.missing_module;
 }
 
-bool Executor::take(protocol::Delivery& delivery, Slice&) {
+bool Executor::take(protocol::Delivery& delivery, Slice& slice) {
+  if (replica_->has_parked()) {
+    if (!run_to(delivery.anchor, slice)) return false;
+    delivered_bytes_ += replica_->recall(delivery.time);
+  }
   delivered_bytes_ += delivery.inputs.size();
   replica_->deliver(delivery.batch.index, delivery.time, std::move(delivery.inputs));
+  return true;
+}
+
+bool Executor::take(protocol::Park& park, Slice& slice) {
+  if (!run_to(park.time, slice)) return false;
+  replica_->park(park.batch.index, park.time, std::move(park.inputs));
   return true;
 }
 

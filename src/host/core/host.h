@@ -18,6 +18,7 @@
 #include "host/core/hosted_replica.h"
 #include "host/core/inventory.h"
 #include "host/core/module_shelf.h"
+#include "host/core/page_exchange.h"
 
 namespace tercet::host {
 
@@ -88,16 +89,20 @@ class Host {
 
   // Fault injection: flips a bit in the memory of this guest's replica. False if there is none.
   bool corrupt(GuestId guest);
+  // Likewise in its next snapshot, between the hashing and the writing.
+  void corrupt_next_snapshot(GuestId guest, uint64_t entropy);
   // The entries that it holds in memory for this guest. Null if it has no replica.
   const protocol::FollowerLog* log_of(GuestId guest);
 
  private:
-  // After its HostHello it is a gateway's link or an upload.
+  // After its HostHello it is a gateway's link, an upload, or a seat's that asks for pages.
   struct Connection {
     std::unique_ptr<Link> link;
     std::optional<GatewayLink> gateway;
     std::optional<protocol::SnapshotRequest> wanted;  // Until a gateway has named its peer.
     std::optional<Upload> upload;
+    std::optional<PageGiver> giver;
+    GuestId pages_of;
     RealTime heard_at;
     unsigned silent_periods = 0;
   };
@@ -119,6 +124,7 @@ class Host {
   void accept(std::unique_ptr<Link> link);
   void on_message(Connections::iterator connection, const SharedBytes& message);
   bool greet(Connections::iterator connection, const SharedBytes& message);
+  bool give_pages(Connection& connection, const SharedBytes& request);
   bool supply_snapshot(Connections::iterator connection);
   void supply_awaited_snapshots();
   bool on_frame(GatewayLink& gateway, const SharedBytes& frame);
@@ -139,6 +145,7 @@ class Host {
   void scrub_snapshot(GuestId guest, uint32_t first_slot, storage::SnapshotFile::Look look,
                       std::function<void(const SnapshotStore::Scrubbed&)> done);
   void scrub_snapshot_now(GuestId guest, uint32_t first_slot);
+  void ask_for_pages(GuestId guest);
   void note_damage(const std::string& file);
   void stop(const Error& error);
   void warn(const std::string& message) const;
@@ -176,6 +183,7 @@ class Host {
   DiskWatch disk_watch_;
   DiskScrubber scrubber_{loop_, [this] { return scrubs(); }};
   std::set<GuestId> suspects_;  // Whose snapshots are being scrubbed at full speed.
+  std::map<std::pair<GuestId, HostId>, PageAsker> askers_;
   RealTime warned_of_damage_at_ = RealTime::min();
   trace::Sink* sink_ = nullptr;
   HostCounters counters_;

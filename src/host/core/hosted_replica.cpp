@@ -36,6 +36,12 @@ void dispose_of(std::shared_ptr<Executor> executor, Loop& loop) {
       Lane::kBulk, [executor = std::move(executor)] { executor->dispose(); }, [] {});
 }
 
+void flip_a_bit(std::vector<Delta>& deltas, uint64_t entropy) {
+  Delta& delta = deltas[(entropy >> 32) % deltas.size()];
+  Bytes& bytes = delta.data.empty() ? delta.core : delta.data;
+  bytes[entropy % bytes.size()] ^= 1;
+}
+
 }  // namespace
 
 HostedReplica::HostedReplica(const HostContext& context, const GuestSpec& spec, Epoch epoch,
@@ -61,6 +67,11 @@ void HostedReplica::receive(GatewayLink& from, protocol::Session session,
     return from.send(spec_.id, session, *lost);
   gateway_ = &from;
   context_.request_poll(*this);
+  if (const auto* peers = std::get_if<protocol::Peers>(&message)) {
+    context_.write_peers(spec_.id, peers->seats);
+  } else if (const auto* size = std::get_if<protocol::SnapshotSize>(&message)) {
+    hints_.size = uint64_t{size->mib} << 20;
+  }
   follower_.receive(session, std::move(message), arrival);
 }
 
@@ -176,7 +187,10 @@ void HostedReplica::on_slice(Executor::Slice slice) {
   if (slice.checkpointing && !checkpointing_since_) checkpointing_since_ = context_.loop.now();
   if (slice.outcome.executed && !has_changed_since_) has_changed_since_ = context_.loop.now();
   if (!slice.present.pages.empty()) put_back(std::move(slice.present));
-  for (SnapshotPieces& pieces : slice.pieces) feed_.add(std::move(pieces));
+  for (SnapshotPieces& pieces : slice.pieces) {
+    if (snapshot_flip_) flip_a_bit(pieces.deltas, *std::exchange(snapshot_flip_, std::nullopt));
+    feed_.add(std::move(pieces));
+  }
   follower_.on_outcome(std::move(slice.outcome));
 }
 
@@ -193,6 +207,7 @@ void HostedReplica::do_housekeeping(RealTime now) {
     next_compared_ = 0;
   }
   adopt_revision();
+  if (follower_.has_caught_up()) hints_.fruitless = 0;
   if (failed_restore_ && now >= failed_restore_->retry_at && program_ && !installing_)
     restore_again();
 }
@@ -327,6 +342,12 @@ void HostedReplica::prepare(const std::optional<Upgrade>& upgrade) {
 
 void HostedReplica::store(const Checkpoint& checkpoint) {
   feed_.store(checkpoint, [this, checkpoint] {
+    // The last snapshot and the log after it are still there, so the replica makes this one again.
+    if (snapshots_->is_spoiled()) {
+      TERCET_PROBE("host: a snapshot changed on its way to the disk");
+      context_.warn(fmt::format("a snapshot of guest {} changed by itself in memory", spec_.name));
+      return follower_.on_memory_corrupt();
+    }
     has_changed_since_ = context_.loop.now();
     next_compared_.reset();
     note_snapshot();
@@ -434,6 +455,7 @@ void HostedReplica::download(protocol::Rebuild order) {
   handler.on_received = [this](size_t bytes) { downloaded_ += bytes; };
   handler.on_done = [this, end](const Checkpoint& checkpoint, auto replica) {
     end();
+    ++hints_.fruitless;
     adopt_installed(checkpoint, std::move(replica));
   };
   const auto await_program = [this](const std::function<void(SharedProgram)>& take) {
@@ -442,7 +464,7 @@ void HostedReplica::download(protocol::Rebuild order) {
   when_loaded([] {});  // So that it loads meanwhile.
   download_ = std::make_unique<Download>(context_.loop, context_.network, context_.transfers,
                                          *snapshots_, await_program, spec_, std::move(order),
-                                         std::move(handler), leniency_);
+                                         std::move(handler), leniency_, hints_);
 }
 
 }  // namespace tercet::host

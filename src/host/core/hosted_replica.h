@@ -30,6 +30,7 @@ struct HostContext {
   // Asks for a call of that replica's poll() soon.
   std::function<void(HostedReplica&)> request_poll;
   std::function<protocol::Ticket(GuestId, const SwapNotice&)> write_notice;
+  std::function<void(GuestId, const std::vector<Member>&)> write_peers;
   std::function<void(const Error&)> on_disk_failure;
   std::function<void(const std::string&)> warn;
 };
@@ -65,6 +66,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   // it has not changed since. The others are in its next snapshot, which it asks for.
   void mend_snapshot(std::span<const PageId> pages);
   bool corrupt(uint64_t entropy);
+  void corrupt_next_snapshot(uint64_t entropy) { snapshot_flip_ = entropy; }
   // Before it is destroyed, has its memory freed off the loop.
   void retire();
   // By the guest, since the last call.
@@ -119,6 +121,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   bool installing_ = false;
   std::unique_ptr<Download> download_;
   Download::Leniency leniency_;
+  Download::Hints hints_;
   // Until it has a replica again, from its own snapshot or from another host's.
   struct FailedRestore {
     bool is_damaged = false;
@@ -135,7 +138,8 @@ class HostedReplica final : private protocol::Follower::Effects {
   RealTime scrubbed_at_;
   std::optional<RealTime> checkpointing_since_;
   SnapshotFeed feed_;
-  std::set<PageId> damaged_pages_;  // Yet to be asked of the replica.
+  std::optional<uint64_t> snapshot_flip_;  // An injected fault.
+  std::set<PageId> damaged_pages_;         // Yet to be asked of the replica.
   bool is_putting_back_ = false;
   // Since when the replica may have changed pages of which the snapshot has the only old copy.
   std::optional<RealTime> has_changed_since_;

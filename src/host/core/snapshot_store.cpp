@@ -32,14 +32,14 @@ SnapshotStore::Restored restore_from(storage::SnapshotReader& reader, const Shar
 
 class SnapshotStore::Import {
  public:
-  explicit Import(GuestSpec spec) : spec_(std::move(spec)) {}
+  Import(GuestSpec spec, size_t track) : spec_(std::move(spec)), track_(track) {}
 
   Imported<> add(Disk& disk, const SharedBytes& part) {
     if (error_) return tl::unexpected(*error_);
     const std::optional<SharedBytes> piece = joiner_.add(part);
     if (!piece) return {};
     if (!writer_) {
-      auto writer = storage::SnapshotWriter::create(disk, spec_.id);
+      auto writer = storage::SnapshotWriter::create(disk, spec_.id, track_);
       if (!writer) return abort(ImportFault::kDisk, writer.error());
       writer_ = std::move(*writer);
       restorer_.emplace(spec_);
@@ -60,13 +60,20 @@ class SnapshotStore::Import {
     if (!writer_) return abort(ImportFault::kBadSnapshot, {"it is empty"});
     auto replica = restorer_->finish(program, checkpoint.hash);
     if (!replica) return abort(ImportFault::kBadSnapshot, replica.error());
+    if (writer_->sum() != (*replica)->page_sum()) {
+      return abort(ImportFault::kBadSnapshot, {"it changed on its way to the disk"});
+    }
     auto written = writer_->finish(checkpoint);
     if (!written) return abort(ImportFault::kDisk, written.error());
     file = std::move(*written);
+    writer_.reset();
     return std::move(*replica);
   }
 
-  void free_replica() { restorer_.reset(); }
+  void discard() {
+    restorer_.reset();
+    if (writer_) std::exchange(writer_, nullptr)->discard();
+  }
 
  private:
   // As a SnapshotReader gives them: the core in the first, and each page once, in order.
@@ -83,6 +90,7 @@ class SnapshotStore::Import {
   }
 
   GuestSpec spec_;
+  size_t track_;
   PartJoiner joiner_;
   bool has_core_ = false;
   uint64_t next_page_ = 0;
@@ -109,6 +117,7 @@ void SnapshotStore::start_next() {
   cpu_->offload(Lane::kBulk, std::move(jobs_.front().work), [self = shared_from_this()] {
     if (self->erasures_ == 0) self->reader_ = reader_of(self->file_.get());
     self->is_damaged_ = self->file_ && self->file_->is_damaged();
+    self->is_spoiled_ = self->has_refused_a_sum_;
     const Task done = std::move(self->jobs_.front().done);
     self->jobs_.pop_front();
     if (!self->jobs_.empty()) self->start_next();
@@ -137,11 +146,14 @@ void SnapshotStore::stage(std::vector<Delta> deltas, std::function<void(Result<>
 }
 
 void SnapshotStore::store(const Checkpoint& checkpoint, std::vector<Delta> deltas,
-                          std::function<void(Result<>)> done) {
+                          std::optional<PageSum> sum, std::function<void(Result<>)> done) {
   enqueue(
-      [this, checkpoint, deltas = std::move(deltas)]() mutable {
-        return change_file(
-            [&](auto& file) { return file.advance(checkpoint, std::exchange(deltas, {})); });
+      [this, checkpoint, deltas = std::move(deltas), sum]() mutable {
+        return change_file([&](storage::SnapshotFile& file) -> Result<> {
+          TERCET_TRY(file.stage(std::exchange(deltas, {})));
+          if (sum && *sum != file.staged_sum()) has_refused_a_sum_ = true;
+          return has_refused_a_sum_ ? Result<>() : file.advance(checkpoint, {});
+        });
       },
       std::move(done));
 }
@@ -151,6 +163,7 @@ void SnapshotStore::restore(SharedProgram program, const GuestSpec& spec, Shared
   enqueue(
       [this, program, spec, origin = std::move(origin)]() mutable -> Restored {
         if (file_) file_->forget_staged();
+        has_refused_a_sum_ = false;
         auto reader = reader_of(file_.get());
         // The origin is freed here, and not with this job on the loop.
         if (reader) return restore_from(*reader, program, spec);
@@ -182,6 +195,22 @@ void SnapshotStore::mend(Delta present, std::function<void(Result<>)> done) {
       std::move(done));
 }
 
+void SnapshotStore::list_damaged(uint32_t first_slot, size_t most,
+                                 std::function<void(const storage::StoredPages&)> done) {
+  enqueue([this, first_slot,
+           most] { return file_ ? file_->list_damaged(first_slot, most) : storage::StoredPages(); },
+          std::move(done));
+}
+
+void SnapshotStore::mend_from(SharedBytes pages, std::function<void(Result<>)> done) {
+  enqueue(
+      [this, pages = std::move(pages)] {
+        if (!file_) return Result<>();
+        return change_file([&](auto& file) { return file.mend_from(pages.view()); });
+      },
+      std::move(done));
+}
+
 void SnapshotStore::erase(std::function<void(Result<>)> done) {
   reader_.reset();
   ++erasures_;
@@ -197,8 +226,9 @@ void SnapshotStore::erase(std::function<void(Result<>)> done) {
       });
 }
 
-std::shared_ptr<SnapshotStore::Import> SnapshotStore::begin_import(const GuestSpec& spec) {
-  return std::make_shared<Import>(spec);
+std::shared_ptr<SnapshotStore::Import> SnapshotStore::begin_import(const GuestSpec& spec,
+                                                                   size_t track) {
+  return std::make_shared<Import>(spec, track);
 }
 
 void SnapshotStore::import_part(std::shared_ptr<Import> import, SharedBytes part,
@@ -209,7 +239,7 @@ void SnapshotStore::import_part(std::shared_ptr<Import> import, SharedBytes part
 void SnapshotStore::abandon_import(std::shared_ptr<Import> import) {
   enqueue(
       [import] {
-        import->free_replica();
+        import->discard();
         return true;
       },
       [](bool) {});
@@ -222,6 +252,7 @@ void SnapshotStore::finish_import(
       [this, import, program = std::move(program), checkpoint] {
         auto replica = import->finish(program, checkpoint, file_);
         if (replica) broken_.reset();
+        if (replica) has_refused_a_sum_ = false;
         return replica;
       },
       std::move(done));

@@ -132,6 +132,11 @@ RealTime Replicator::next_wake(bool has_seat, RealTime now) const {
   return wake;
 }
 
+bool Replicator::is_outrun(RealTime now) const {
+  return stage_ == Stage::kFollowing && executed_ >= target_ &&
+         now - advanced_at_ < kLongestSilence;
+}
+
 ReplicaState Replicator::state(bool lags, bool is_learner, RealTime now) const {
   if (is_admitted()) {
     const bool slow = lags && now - since_ > kProbation;
@@ -152,7 +157,7 @@ void Replicator::send(const ToFollower& message) {
 
 void Replicator::fence(RealTime now) {
   session_ = ++shared_.last_session.number;
-  notice_given_ = noted_ = 0;
+  notice_given_ = noted_ = peers_named_ = 0;
   enter(Stage::kFencing, now);
   send(Fence{named_in_});
 }
@@ -228,6 +233,12 @@ void Replicator::stand_by(RealTime now) {
 
 void Replicator::give_notice(const SwapNotice& notice) {
   if (is_admitted() && std::exchange(notice_given_, notice.version) != notice.version) send(notice);
+}
+
+void Replicator::name_peers(const Assignment& assignment) {
+  if (!is_admitted() || stored_ <= Checkpoint{}.index || peers_named_ == assignment.version) return;
+  peers_named_ = assignment.version;
+  send(Peers{assignment.seats});
 }
 
 void Replicator::close_session(RealTime now) {

@@ -85,6 +85,8 @@ class Replicator {
   void stand_by(RealTime now);
   // Once in each session, and only while it is admitted.
   void give_notice(const SwapNotice& notice);
+  // Once in each session for each version of the assignment, when it votes and has a snapshot.
+  void name_peers(const Assignment& assignment);
   bool has_noted(const SwapNotice& notice) const { return noted_ == notice.version; }
   // It will be fenced again, after a wait that grows with each session that came to nothing.
   void close_session(RealTime now);
@@ -97,6 +99,8 @@ class Replicator {
   bool is_admitted() const { return stage_ == Stage::kAdmitted; }
   // It has followed for a while, and its host has neither run an entry nor done any work for it.
   bool is_stuck() const { return is_stuck_; }
+  // It is at work, and has run what it was meant to, but is still too far behind to count.
+  bool is_outrun(RealTime now) const;
   ReplicaState state(bool lags, bool is_learner, RealTime now) const;
 
   RealTime stage_since() const { return since_; }
@@ -160,6 +164,7 @@ class Replicator {
   VirtualTime reached_;
   uint64_t notice_given_ = 0;  // The versions of SwapNotices, in this session.
   uint64_t noted_ = 0;
+  uint64_t peers_named_ = 0;  // The assignment's version, likewise.
 };
 
 }  // namespace tercet::protocol

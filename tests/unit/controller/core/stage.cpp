@@ -80,7 +80,8 @@ void Stage::start_gateway(const std::string& id) {
 
 void Stage::start_controller(const std::string& id) {
   Chief& chief = controllers.try_emplace(id, world, id).first->second;
-  chief.controller = Controller::open(chief.context(), {{.id = id}, id + ":0"}).value();
+  const auto disk = disks.try_emplace(id, std::make_shared<sim::FakeDisk>()).first->second;
+  chief.controller = Controller::open(chief.context(), {{.id = id}, id + ":0"}, disk).value();
 }
 
 void Stage::kill(const std::string& id) {
@@ -163,6 +164,7 @@ void Stage::play_gateway(Gateway& gateway) {
                                                       : state;
     }
     report.snapshot_mib = snapshot_mib[guest];
+    if (failed_to_start.contains(guest)) report.lifecycle = Lifecycle::kFailedToStart;
     if (report.state != GuestState::kRecovering) report.slip_debt = slip_debts[guest];
     report.straggler_debt = straggler_debts[guest];
     report.counters.rebuilds += last.wants_swap && !assignment.learner;
