@@ -276,9 +276,11 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
 
   VirtualTime alike_until = VirtualTime::max();
   VirtualTime first_cut = VirtualTime::max();
+  bool has_been_late = false;
   for (const trace::Slipped& slip : slow.charges) {
-    // Replicas may be so slow that a queue stands. The guest is then spared some of its requests.
-    if (slip.kind == SlipKind::kOverload) {
+    // Replicas that have been late may be so slow that a queue stands, and requests are refused.
+    has_been_late = has_been_late || slip.kind == SlipKind::kLateStep;
+    if (slip.kind == SlipKind::kOverload && has_been_late) {
       first_cut = std::min(first_cut, slip.at);
       continue;
     }

@@ -76,8 +76,9 @@ void PendingRequests::add(const ClientInput& input, Await await, Respond respond
   Batch& batch = unsealed_.back();
   const size_t offset = batch.inputs.size();
   encode_to(batch.inputs, Input(input));
-  batch.enter({std::move(respond), await, arrival.time, arrival.connection, arrival.token, arrival.request},
-              offset);
+  batch.enter(
+      {std::move(respond), await, arrival.time, arrival.connection, arrival.token, arrival.request},
+      offset);
 }
 
 void PendingRequests::answer_all(Batch batch, const Answer& answer) {

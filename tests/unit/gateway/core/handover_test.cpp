@@ -81,8 +81,9 @@ TEST_F(Handovers, KeepASlipThatNoSeatHasLogged) {
 
 TEST_F(Handovers, PassWaitingRequestsOnWithTheTokensThatTheyCameWith) {
   std::optional<Arrival> passed;
-  Gateway former(gateway_process->loop, gateway_process->network,
-                 {.pass_on = [&](auto, auto, auto&&, auto, auto&&, Arrival arrival) { passed = arrival; }});
+  Gateway former(
+      gateway_process->loop, gateway_process->network,
+      {.pass_on = [&](auto, auto, auto&&, auto, auto&&, Arrival arrival) { passed = arrival; }});
   former.assign(spec, assignment);
   former.submit(spec.id, {}, Await::kReply, [](const Answer&) {}, {.token = 11});
   former.unassign(spec.id);

@@ -1,8 +1,13 @@
 // Hosts that are offered three times what they can run, by clients that never retry.
+#include <gtest/gtest-spi.h>
+
 #include "stage.h"
 
 namespace tercet::gateway {
 namespace {
+
+constexpr int kCapacity = 190;  // In requests a second, at the pace below.
+constexpr Duration kLongestP99 = 250ms;
 
 class OverloadedHosts : public Stage {
  protected:
@@ -35,8 +40,11 @@ class OverloadedHosts : public Stage {
     std::vector<Duration> took;
     for (const auto& [at, heard] : sent) {
       EXPECT_TRUE(is_answered(*heard, 10s));
-      if (heard->verdict == Verdict::kUnavailable) ++outcome.refused;
-      else took.push_back(heard->when - at);
+      if (heard->verdict == Verdict::kUnavailable) {
+        ++outcome.refused;
+      } else {
+        took.push_back(heard->when - at);
+      }
     }
     std::ranges::sort(took);
     outcome.served = took.size() / to_seconds(span);
@@ -46,13 +54,25 @@ class OverloadedHosts : public Stage {
   }
 };
 
-TEST_F(OverloadedHosts, Explore) {
-  const auto show = [&](Outcome o) { auto r = report(); fmt::print("served {} refused {} p50 {} p99 {} slips {} cuts {} slow {}\n", o.served, o.refused, o.p50/1ms, o.p99/1ms, r.slips, r.counters.slips_by_kind[14], r.slowdown); };
-  const Duration period = atoi(getenv("PERIOD")) * 1ms;
-  show(offer(10, 3s));
-  for (int i = 0; i < 8; ++i) show(offer(atoi(getenv("RATE")), 10s, period));
-  show(offer(10, 10s));
-  show(offer(10, 3s));
+TEST_F(OverloadedHosts, AnswerWhatIsAdmittedPromptlyAndAreAsBeforeOnceTheLoadFalls) {
+  const Outcome before = offer(10, 3s);
+  offer(3 * kCapacity, 10s);
+  const Outcome during = offer(3 * kCapacity, 10s);
+  EXPECT_LE(during.p99, kLongestP99);
+  EXPECT_GE(during.served, 0.8 * kCapacity);
+  offer(10, 10s);
+  const Outcome after = offer(10, 3s);
+  EXPECT_EQ(after.refused, 0u);
+  EXPECT_LE(after.p50, before.p50 + 5ms);
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_F(OverloadedHosts, OpenBugAnswerLateWhatComesInBursts) {
+  offer(10, 3s);
+  offer(3 * kCapacity, 10s, 500ms);
+  const Outcome during = offer(3 * kCapacity, 10s, 500ms);
+  ASSERT_GT(during.refused, 0u);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(during.p99, kLongestP99), "kLongestP99");
 }
 
 }  // namespace
