@@ -8,8 +8,10 @@ import itertools
 import json
 import os
 import pathlib
+import signal
 import ssl
 import subprocess
+import time
 
 from harness import BUILD, ClusterTest, request, wait_until
 from payers import Curl, H2load, Program
@@ -168,6 +170,37 @@ class Clients(ClusterTest):
             wait_until("the guest has them all", lambda: self.counts() == {7: len(waiting)})
             self.cluster.kill("g1", "g2", "g3")
             self.assertEqual([each.result() for each in waiting], ["504"] * len(waiting))
+
+    def test_a_frozen_gateway_keeps_few_requests_and_none_for_long(self):
+        """Its kernel goes on taking requests, on every connection that a proxy has kept."""
+        self.await_guest("shop")
+        numbers = itertools.count()
+
+        def pay(proxy):
+            number = next(numbers)
+            return number, self.ask(proxy, "/g/shop/v1/charges", "POST", token=TOKEN, timeout=45,
+                                    body=f"description={number}").status
+
+        with concurrent.futures.ThreadPoolExecutor(400) as pool:
+            def pay_steadily(seconds):
+                """One at a time through each proxy, unless one takes long."""
+                sent, until = [], time.monotonic() + seconds
+                while time.monotonic() < until:
+                    sent += [pool.submit(pay, proxy) for proxy in self.proxies.values()]
+                    concurrent.futures.wait(sent[-len(self.proxies):], timeout=0.2)
+                return sent
+
+            rush = list(pool.map(pay, [*self.proxies.values()] * 150))  # It leaves connections.
+            self.cluster.send(signal.SIGSTOP, "g2")
+            self.addCleanup(self.cluster.send, signal.SIGCONT, "g2")
+            early, late = pay_steadily(8), pay_steadily(4)
+            early, late = [each.result() for each in early], [each.result() for each in late]
+
+        self.assertEqual({status for _, status in rush + late}, {200})
+        self.assertLessEqual({status for _, status in early}, {200, 504})
+        self.assertLess(sum(status == 504 for _, status in early), len(early) / 6)
+        self.assertEqual(self.counts(),
+                         {number: 1 for number, status in rush + early + late if status == 200})
 
     def test_a_guest_cannot_have_a_proxy_send_another_request(self):
         self.await_guest("shop")
