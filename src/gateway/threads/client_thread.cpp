@@ -28,6 +28,7 @@ ClientThread::ClientThread(Surroundings surroundings)
       front_(routes_, std::bind_front(&ClientThread::submit, this), departures_.hold()),
       load_timer_(loop_.make_punctual_timer([this] { measure_load(); })) {
   loop_.poller().keep_bulk_apart();
+  loop_.poller().except_from_rests(std::bind_front(&RequestBatcher::excepts, &batcher_));
   const auto pace = [this, &uploads = surroundings.uploads](const Request& head, size_t bytes,
                                                             const http::Responder& client) {
     routes_.refresh();

@@ -2,7 +2,8 @@
 //
 // Pipelined requests cost the core thread more than they cost a client thread. If they queued at
 // the core, every guest would wait behind a flood. So while the core is behind they are left in
-// their sockets, which are read in fair shares, and where a flood waits behind itself.
+// their sockets, which are read in fair shares, and where a flood waits behind itself. A
+// few more are read all the while, of guests that ask for little.
 #pragma once
 
 #include <algorithm>
@@ -21,11 +22,12 @@ class IntakeLimit {
   };
 
   size_t per_tick() const { return is_paused_ ? 0 : limit_; }
+  size_t per_tick_with_the_quiet() const { return per_tick() + (is_full_ ? 0 : kLeast / 2); }
 
   // After each tick: how many were read for it.
   void note(size_t taken, CoreLoad core, RealTime now) {
-    if (std::exchange(is_paused_,
-                      core.busy_for > kBehind || core.untaken_bytes > kMaxUntakenBytes)) {
+    is_full_ = core.untaken_bytes > kMaxUntakenBytes;
+    if (std::exchange(is_paused_, core.busy_for > kBehind || is_full_)) {
       last_paused_ = now;
     } else if (!is_paused_) {
       limit_ = std::min(kMost, limit_ + limit_ / 32);
@@ -45,6 +47,7 @@ class IntakeLimit {
 
   size_t limit_ = kMost;
   bool is_paused_ = false;
+  bool is_full_ = false;
   RealTime last_paused_ = RealTime::min();
 };
 

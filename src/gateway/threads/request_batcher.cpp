@@ -39,8 +39,23 @@ void RequestBatcher::add(RequestParcel::Item item, const ClientInput& input, Rea
   if (unready_at >= pass_at_) item.arrival.merged = false;
   parcel_.items.push_back(item);
   encode_to(parcel_.inputs, input);
-  if (++taken_ == limit_.per_tick()) handler_.set_resting(true);
+  count_request(item.guest);
   if (!routes_.is_local(item.guest)) pass_on_soon();
+}
+
+// By the time of the next pass, which saves a look at the clock.
+void RequestBatcher::count_request(GuestId guest) {
+  const net::Party party = net::party_of(guest);
+  // A flood gets in during a rest by way of new connections.
+  if (limit_.per_tick() == 0 && !quiet_.contains(party, pass_at_)) {
+    quiet_.count_request(net::Party::kUnidentified, pass_at_);
+  }
+  quiet_.count_request(party, pass_at_);
+  if (++taken_ == limit_.per_tick()) handler_.set_resting(true);
+}
+
+bool RequestBatcher::excepts(net::Party party) const {
+  return taken_ < limit_.per_tick_with_the_quiet() && quiet_.contains(party, pass_at_);
 }
 
 void RequestBatcher::note_shed(GuestId guest) {

@@ -10,6 +10,7 @@
 
 #include "gateway/threads/core_channel.h"
 #include "gateway/threads/intake_limit.h"
+#include "gateway/threads/quiet_parties.h"
 #include "gateway/threads/route_cache.h"
 #include "gateway/threads/secret_draws.h"
 
@@ -30,8 +31,11 @@ class RequestBatcher {
   void add(RequestParcel::Item item, const ClientInput& input, RealTime unready_at);
   void note_shed(GuestId guest);
   void withdraw(Withdrawal withdrawal);
+  // Whether this party is to be read although the thread rests.
+  bool excepts(net::Party party) const;
 
  private:
+  void count_request(GuestId guest);
   void note_activity(RealTime arrived);
   void plan_pass(RealTime after, size_t expected);
   void on_timer();
@@ -46,6 +50,7 @@ class RequestBatcher {
   SecretDraws draws_;
   RequestParcel parcel_;
   IntakeLimit limit_;
+  QuietParties quiet_;
   size_t taken_ = 0;  // Since the last pass.
 
   const std::unique_ptr<Timer> timer_;

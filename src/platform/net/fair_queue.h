@@ -6,6 +6,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <functional>
 #include <list>
 #include <vector>
 
@@ -46,6 +47,8 @@ class FairQueue {
 
   // Takes the next out of the queue, which must not be empty. Followed by charge().
   Member& take();
+  // The same, from among these parties alone. Null if none of them waits.
+  Member* take_among(const std::function<bool(Party)>& is_eligible);
   // The time that went to the one last taken, even if that has been destroyed since.
   void charge(Duration spent);
   // For work that a party has caused, and that is done in another's turn.
@@ -64,6 +67,7 @@ class FairQueue {
     Duration served{};
   };
 
+  Member& take_from(Line& line);
   Line& enrol(Party party);
   void withdraw(Line& line);
   static Duration wait_in(const Line& line, RealTime now);
@@ -71,7 +75,7 @@ class FairQueue {
   absl::node_hash_map<Party, Line> lines_;
   std::vector<Line*> busy_;  // Those in which somebody waits.
   Line* serving_ = nullptr;
-  Duration level_{};  // What the line last taken from had been served. None that waits has less.
+  Duration level_{};  // What take() last found the least served to have. None that waits has less.
   size_t size_ = 0;
 };
 

@@ -110,8 +110,10 @@ void Poller::wait_for_bulk(RealTime deadline, RealTime curfew) {
 
 void Poller::serve(RealTime now, RealTime curfew) {
   const RealTime latest = std::min(now + kSpell, curfew);
-  while (has_undelivered() && now < latest && !resting_) {
-    auto& watch = static_cast<Watch&>(queue_.take());
+  while (has_undelivered() && now < latest) {
+    FairQueue::Member* const next = resting_ ? queue_.take_among(is_excepted_) : &queue_.take();
+    if (!next) return;
+    auto& watch = static_cast<Watch&>(*next);
     const bool is_urgent = watch.party() == Party::kUrgent;
     watch.deliver();
     receive_stamp.reset();

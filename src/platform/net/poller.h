@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <functional>
 #include <list>
 #include <optional>
 #include <span>
@@ -105,8 +106,11 @@ class Poller {
   bool may_wait_for_bulk(RealTime now) const {
     return keeps_bulk_apart_ && !resting_ && vigils_ == 0 && now < watchful_until_;
   }
-  // While it rests it calls no watcher, and what becomes ready waits in the queue.
+  // While it rests, what becomes ready waits in the queue, unless its party is excepted.
   void set_resting(bool resting) { resting_ = resting; }
+  void except_from_rests(std::function<bool(Party)> is_excepted) {
+    is_excepted_ = std::move(is_excepted);
+  }
   bool is_resting() const { return resting_; }
   // For how long its loop has had work without a break. Any thread may ask.
   Duration busy_for(RealTime now) const { return now - std::min(now, awake_since_.load()); }
@@ -161,6 +165,7 @@ class Poller {
   std::atomic<RealTime> awake_since_ = RealTime::max();
   std::atomic<RealTime> pressed_since_ = RealTime::max();
   bool resting_ = false;
+  std::function<bool(Party)> is_excepted_ = [](Party) { return false; };
   std::array<epoll_event, 256> events_;
   std::array<char, 64 << 10> buffer_;
 };

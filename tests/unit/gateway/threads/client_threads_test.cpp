@@ -2,6 +2,7 @@
 #include "gateway/threads/client_threads.h"
 
 #include <deque>
+#include <thread>
 
 #include "support/loop_test.h"
 
@@ -138,6 +139,27 @@ TEST_F(ClientThreadsTest, ARequestWhoseStreamIsCancelledIsWithdrawnAndItsNeighbo
   ASSERT_TRUE(eventually([&] { return !withdrawals.empty(); }));
   EXPECT_FALSE(withdrawals[0].covers(submitted[0].arrival));
   EXPECT_TRUE(withdrawals[0].covers(submitted[1].arrival));
+}
+
+TEST_F(ClientThreadsTest, AQuietGuestIsReadWhileTheCoreIsBehind) {
+  route("quiet", 2);
+  const RawPeer& loud = ask("/");
+  Bytes flood;
+  for (int each = 0; each < 100; ++each) flood += get("/g/shop/");
+  loud.stream->write(flood);
+  const RawPeer& quiet = connect(get("/g/quiet/"));
+  ASSERT_TRUE(eventually([&] { return submitted.size() == 102; }));
+
+  // The core has no break from here on.
+  const auto work_until = [&](const std::function<bool()>& is_done, Duration longest) {
+    for (const RealTime end = loop.now() + longest; !is_done() && loop.now() < end;) {
+      std::this_thread::sleep_for(1ms);
+    }
+  };
+  work_until([] { return false; }, 100ms);
+  quiet.stream->write(get("/g/quiet/"));
+  work_until([&] { return threads->counters().requests == 103; }, 10s);
+  EXPECT_EQ(threads->counters().requests, 103u);
 }
 
 TEST_F(ClientThreadsTest, AChangeOfRoutesHoldsForTheVeryNextRequest) {

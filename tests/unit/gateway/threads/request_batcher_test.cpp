@@ -116,6 +116,26 @@ TEST_F(RequestBatcherTest, NothingIsReadWhileTheCoreStallsAndAllAsSoonAsItIsBack
   EXPECT_EQ(flood(2, 0ms), 1000u);
 }
 
+TEST_F(RequestBatcherTest, AFewRequestsOfQuietGuestsAreReadWhileTheCoreIsBehind) {
+  flood(100, 50ms);
+  EXPECT_FALSE(batcher.excepts(net::party_of(kLocal)));
+  uint64_t guest = 2;
+  for (; guest < 1000 && batcher.excepts(net::party_of(GuestId{guest})); ++guest) {
+    add({guest, process.loop.now()}, GuestId{guest});
+  }
+  EXPECT_GT(guest, 10u);
+  EXPECT_LT(guest, 100u);
+}
+
+TEST_F(RequestBatcherTest, NewConnectionsAreReadDuringARestOnlyUntilAFloodComesByThem) {
+  flood(10, 50ms);
+  EXPECT_TRUE(batcher.excepts(net::Party::kUnidentified));
+  for (int each = 0; each < 128; ++each) add({2, process.loop.now()});
+  flood(2, 50ms);
+  EXPECT_FALSE(batcher.excepts(net::Party::kUnidentified));
+  EXPECT_TRUE(batcher.excepts(net::party_of(GuestId{2})));
+}
+
 TEST_F(RequestBatcherTest, WhileTheCoreKeepsFallingBehindLessIsReadForEachTick) {
   for (int each = 0; each < 10; ++each) {
     flood(2, 50ms);
@@ -133,6 +153,7 @@ TEST_F(RequestBatcherTest, NothingIsReadWhileTooManyBytesWaitForTheCore) {
   }
   world.scheduler.run_for(3 * length);
   EXPECT_TRUE(is_resting);
+  EXPECT_FALSE(batcher.excepts(net::party_of(GuestId{2})));
   take_whether_in_time();
   world.scheduler.run_for(length * 3 / 2);
   EXPECT_FALSE(is_resting);

@@ -1,0 +1,21 @@
+# Quiet guests were left unread along with a flood
+
+Script: `tests/promises/run.py --timed --episodes quiet_beside_flood:deep quiet_beside_flood:wide`
+
+Found by: the long check of the promises, rule `quiet-hardly-waits`
+
+**How it showed.** On a gateway with 5% of a core, a guest with 30 requests a second had a p90 of 0.3 to 0.9 s beside a flood.
+
+**The cause.** We timed each stage of its requests. While the core thread was behind, the client threads read nobody, for up to 0.3 s at a time. Only the reading between those rests was shared out fairly.
+
+**The mend.** During a rest a thread still reads the guests that have lately sent it under 200 requests a second, up to 32 requests for each tick. It reads new connections too, until a flood comes by them. The 64 MiB that may wait for the core thread still stop everything.
+
+The p90 of the quiet guest's wait to be read fell from between 58 and 120 ms to between 25 and 59, in three and four episodes.
+
+**What is left.** The core thread itself. On a machine whose load average was twice its cores, a tick's frames took about all of the millisecond that the gateway had in every 20. What had been read at the start of a flood then kept it busy for 0.2 s, the quiet guest's steps were late, and it climbed the ladder. Its p90 was still 0.35 to 0.45 s in two episodes of eight.
+
+We tried to hold the threads to a lower limit, with what they read beyond it made up for later. At 8 requests a tick the p90 was 0.13 to 0.23 s, but the gateway served a quarter as much, and busy guests waited 10 s. At 32 nothing was gained. Neither was kept.
+
+**The tests.** `ClientThreadsTest.AQuietGuestIsReadWhileTheCoreIsBehind`, and for its bounds `RequestBatcherTest.AFewRequestsOfQuietGuests*` and `NewConnectionsAreRead*`.
+
+**The cost.** One lookup in a small table for each request.
