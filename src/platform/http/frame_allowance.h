@@ -30,10 +30,9 @@ class FrameAllowance {
   }
   void note_answer() { earn(kFramesPerAnswer * kBytesPerFrame); }
   void note_body(size_t bytes) { earn(static_cast<int64_t>(bytes)); }
-  // A client that streams a body sends a frame for each write. So 8 bytes pay for their own frame.
-  void note_upload(size_t bytes) {
-    note_body(std::max(bytes, std::min<size_t>(8 * bytes, kBytesPerFrame)));
-  }
+  // A client that streams a body sends a frame for each write. So 8 bytes pay for a frame, and a
+  // record for the separator that follows it.
+  void note_upload(size_t bytes) { note_body(8 * bytes); }
 
   // These return false once the client has overdrawn it.
   bool take_frame() { return take_waste(kBytesPerFrame); }

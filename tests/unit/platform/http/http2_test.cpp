@@ -251,6 +251,18 @@ TEST_F(Http2Test, ABodyMayBeStreamedLineByLine) {
   EXPECT_EQ(arrivals.size(), 1u);
 }
 
+TEST_F(Http2Test, ABodyMayBeStreamedWithAFrameForEachSeparator) {
+  serve();
+  Bytes frames = begin_post(1);
+  for (int record = 0; record < 20'000; ++record) {
+    frames += Frame{Frame::kData, 0, 1, R"({"amount":12345})"}.print();
+    frames += Frame{Frame::kData, 0, 1, ","}.print();
+  }
+  const RawPeer& peer = raw(frames + Frame{Frame::kData, Frame::kEndStream, 1}.print());
+  ASSERT_TRUE(eventually([&] { return peer.closed || !arrivals.empty(); }));
+  EXPECT_EQ(arrivals.size(), 1u);
+}
+
 TEST_F(Http2Test, AMalformedRequestIsResetAndNeverHandled) {
   serve();
   const RawPeer& peer = raw(get(1, "/now", pack("Upper", "case")) +
