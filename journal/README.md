@@ -241,6 +241,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 - [A cut HTTPS response looked whole](a-cut-https-response.md): the end of a TCP stream is nobody's word.
 - [A call that was sent again looked refused](a-repeated-call-looked-refused.md): the bank's 409 was about the second sending, and the card was charged.
+- [A call got the refusal of its first sending, though its second was carried out](moved-call-gets-a-stale-refusal.md): a gateway between had died.
+- [The checkout declined a card that its first attempt had charged](checkout-declines-a-charged-card.md): the second met a rate limit.
 - [An upgrade and a move failed a call that was carried out](an-open-call-lost-its-origin.md): the new gateway judged an old call by the new settings.
 - [A move turned an approved payment into a 502](moved-call-fails-a-rust-relay.md): a header that only a repeated call brings.
 - [A 304 with a length never reached the guest](responses-that-have-no-body.md): llhttp leaves some of the framing to its caller.

@@ -86,10 +86,12 @@ static void hear_issuer(const tercet_event* result) {
   Charge* const charge = *link;
   *link = charge->next;
 
-  // An issuer answers 409 while it is still working on an earlier attempt. And a refusal
-  // that is marked as repeated says nothing of an earlier sending, whose answer was lost.
+  // An earlier attempt may have been carried out, and so may an earlier sending of one that is
+  // marked as repeated. A refusal, such as 409 for a key in use, says nothing of those.
+  const bool is_refusal = result->status == 408 || result->status == 409 || result->status == 425 ||
+                          result->status == 429;
   const bool unsettled = result->status == 0 || result->status >= 500 ||
-                         (result->status == 409 && charge->attempts > 1) ||
+                         (is_refusal && charge->attempts > 1) ||
                          tercet_header(result, "Tercet-Repeated").data;
   if (unsettled && charge->attempts < max_attempts && ask_issuer(charge)) return;
 

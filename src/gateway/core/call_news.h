@@ -28,8 +28,10 @@ struct CallId {
 struct CallNews {
   bool is_under_way = false;
   std::optional<Response> result;  // With neither, it knows nothing.
+  // To the end of this epoch, the result's was the call's only sending. Zero if it was a repeat.
+  Epoch alone_through;
 
-  TERCET_FIELDS(is_under_way, result)
+  TERCET_FIELDS(is_under_way, result, alone_through)
 };
 
 using HearCallNews = std::function<void(const CallNews&)>;

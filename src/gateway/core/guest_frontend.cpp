@@ -359,7 +359,7 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
     case OutputKind::kCall:
       return calls_.place(
           output.id, output.payload.view(),
-          sequencer_.is_inherited(output.at) ? std::optional(output.at) : std::nullopt);
+          sequencer_.is_inherited(output.at) ? std::optional(output.at) : std::nullopt, epoch_);
     case OutputKind::kLog:
       return keep_log_line(output);
     case OutputKind::kUpgrade:

@@ -24,6 +24,7 @@ struct CallHandler {
   // Optional, and stricter: two seats have only just said so. If they have not, they are asked. A
   // gateway that is cut off takes seconds to notice, and must not repeat a call all that while.
   std::function<bool()> is_confirmed;
+  Epoch epoch;
 };
 
 struct GatewayOptions {

@@ -29,7 +29,7 @@ void OutboundCalls::note_logged(ByteView inputs) {
 }
 
 void OutboundCalls::place(uint64_t number, ByteView encoded_call,
-                          std::optional<VirtualTime> inherited) {
+                          std::optional<VirtualTime> inherited, Epoch epoch) {
   const auto call = decode<Call>(encoded_call);
   if (!call) return add_result(number, {.body = "the call is malformed"});
   if (!options_.place_call) {
@@ -40,7 +40,8 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call,
       lifetime_.guard(std::bind_front(&OutboundCalls::await_room, this, number)),
       inherited.has_value(),
       [this, alive = lifetime_.observe()] { return !alive.expired() && is_current_(); },
-      [this, alive = lifetime_.observe()] { return !alive.expired() && is_confirmed_(); }};
+      [this, alive = lifetime_.observe()] { return !alive.expired() && is_confirmed_(); },
+      epoch};
   if (!inherited || spec_.former_calls.value.empty())
     return options_.place_call(spec_, number, *call, std::move(handler));
   GuestSpec as_it_was = spec_;

@@ -42,7 +42,8 @@ class OutboundCalls {
   void note_voted(uint64_t number) { settled_.insert(number); }
   // When a voted call is due to leave. If an earlier epoch may have sent it, `inherited` is when
   // the guest made it.
-  void place(uint64_t number, ByteView encoded_call, std::optional<VirtualTime> inherited = {});
+  void place(uint64_t number, ByteView encoded_call, std::optional<VirtualTime> inherited = {},
+             Epoch epoch = {});
 
   bool has_results() const { return !results_.empty(); }
   size_t waiting_bytes() const { return waiting_bytes_; }

@@ -9,8 +9,10 @@ size_t cost_of(const Bytes& result) { return result.size() + 160; }
 
 }  // namespace
 
-void LeftResults::keep(const gateway::CallId& id, const Response& result, RealTime now) {
-  const auto [kept, is_new] = results_.try_emplace(id, encode(result));
+void LeftResults::keep(const gateway::CallId& id, const Response& result, Epoch alone_through,
+                       RealTime now) {
+  const auto [kept, is_new] =
+      results_.try_emplace(id, encode(gateway::CallNews{false, result, alone_through}));
   if (!is_new) return;
   bytes_ += cost_of(kept->second);
   by_age_.emplace_back(now, id);
@@ -19,10 +21,10 @@ void LeftResults::keep(const gateway::CallId& id, const Response& result, RealTi
   }
 }
 
-std::optional<Response> LeftResults::find(const gateway::CallId& id) const {
+gateway::CallNews LeftResults::find(const gateway::CallId& id) const {
   const auto found = results_.find(id);
-  if (found == results_.end()) return std::nullopt;
-  return decode<Response>(found->second).value();
+  if (found == results_.end()) return {};
+  return decode<gateway::CallNews>(found->second).value();
 }
 
 }  // namespace tercet::front

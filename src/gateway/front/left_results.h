@@ -15,12 +15,12 @@ class LeftResults {
   static constexpr Duration kLifetime = 2min;
   static constexpr size_t kMaxBytes = 16 << 20;
 
-  void keep(const gateway::CallId& id, const Response& result, RealTime now);
+  void keep(const gateway::CallId& id, const Response& result, Epoch alone_through, RealTime now);
   // Its views last until the next keep().
-  std::optional<Response> find(const gateway::CallId& id) const;
+  gateway::CallNews find(const gateway::CallId& id) const;
 
  private:
-  std::map<gateway::CallId, Bytes> results_;  // Encoded.
+  std::map<gateway::CallId, Bytes> results_;  // Each an encoded CallNews.
   std::deque<std::pair<RealTime, gateway::CallId>> by_age_;
   size_t bytes_ = 0;
 };

@@ -75,6 +75,10 @@ bool says_key_is_in_use(const Response& refusal) {
           absl::AsciiStrToLower(std::string(refusal.body)).find("idempoten") != std::string::npos);
 }
 
+bool comes_next(Epoch earlier, Epoch later) {
+  return earlier != Epoch{} && later.value == earlier.value + 1;
+}
+
 Response as_result(const Result<Response>& response) {
   return response ? *response : Response{.body = response.error().message};
 }
@@ -136,27 +140,32 @@ void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& c
 
   const CallId id{spec.id, number, checksum(encode(call))};
   const auto [entry, is_new] = under_way_.try_emplace(id);
+  // In an epoch between, another gateway may have sent it.
+  const bool is_alone =
+      !may_have_been_sent || (!is_new && comes_next(entry->second.alone_through, handler.epoch));
+  entry->second.alone_through = is_alone ? handler.epoch : Epoch{};
   entry->second.handler = std::move(handler);
   const Duration timeout = std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout);
   if (std::optional<Kept>& kept = entry->second.kept) {
     kept->is_repeat |= may_have_been_sent;
     kept->deadline = loop_.now() + timeout;
   }
-  if (!is_new) return ask_for_room(entry->second);
+  if (!is_new && (is_alone || entry->second.kept)) return ask_for_room(entry->second);
   vigil_.emplace(loop_.poller());
   const Bytes headers = outbound_headers(call);
   const Request request{call.request.method, *url, headers, call.request.body};
   if (!may_have_been_sent && turns_.take(spec.id)) return send(id, spec.tenant, request, timeout);
   entry->second.kept = Kept{spec.tenant, encode(request), loop_.now() + timeout, may_have_been_sent,
                             http::find_header(call.request.headers, "idempotency-key").has_value()};
-  send_in_turn(id);
+  is_new ? send_in_turn(id) : ask_for_room(entry->second);
 }
 
 gateway::CallNews OutboundCaller::news_of(const CallId& id) const {
-  if (const std::optional<Response> result = left_.find(id)) return {.result = result};
+  gateway::CallNews news = left_.find(id);
   const auto call = under_way_.find(id);
   // Nobody reads on in a large response once its guest has left.
-  return {call != under_way_.end() && call->second.is_sent && !call->second.read_on};
+  news.is_under_way = call != under_way_.end() && call->second.is_sent && !call->second.read_on;
+  return news;
 }
 
 void OutboundCaller::send_in_turn(const CallId& id) {
@@ -200,7 +209,7 @@ void OutboundCaller::take_response(const CallId& id, const Result<Response>& res
     return call.kept->has_inquired ? repeat_later(id) : inquire(id);
   }
   if (call.handler.is_current && !call.handler.is_current() && !was_large) {
-    left_.keep(id, as_result(response), loop_.now());
+    left_.keep(id, as_result(response), call.alone_through, loop_.now());
   }
   end(id, response);
 }
@@ -209,20 +218,32 @@ void OutboundCaller::inquire(const CallId& id) {
   Kept& kept = under_way_.at(id).kept.value();
   kept.inquiry = std::make_shared<Inquiry>();
   // This gateway may have had the guest before, too.
-  if (const auto result = left_.find(id)) kept.inquiry->result = encode(*result);
+  note_news(id, left_.find(id));
   const auto hear = [this, id, asked = std::weak_ptr(kept.inquiry)](const gateway::CallNews& news) {
     const std::shared_ptr<Inquiry> inquiry = asked.lock();
     if (!inquiry) return;
-    inquiry->is_under_way |= news.is_under_way;
-    // A later sending may have been carried out where the first was not.
-    if (news.result && (!inquiry->result || is_outcome(*news.result))) {
-      inquiry->result = encode(*news.result);
-    }
+    note_news(id, news);
     if (--inquiry->unanswered == 0) after(id, 0ns, [this, id] { conclude_inquiry(id); });
   };
   kept.inquiry->unanswered = inquire_ ? inquire_(id, hear) : 0;
   after(id, kept.inquiry->unanswered > 0 ? kInquiryPatience : 0ns,
         [this, id] { conclude_inquiry(id); });
+}
+
+void OutboundCaller::note_news(const CallId& id, const gateway::CallNews& news) {
+  const UnderWay& call = under_way_.at(id);
+  const Kept& kept = call.kept.value();
+  Inquiry& inquiry = *kept.inquiry;
+  inquiry.is_under_way |= news.is_under_way;
+  if (!news.result) return;
+  // A later sending may have been carried out where the first was not: that of a gateway between,
+  // which may be dead by now, or this gateway's own, if a proxy gave it 503.
+  if (is_refusal(*news.result)) {
+    const uint16_t own_status = decode<Response>(kept.refusal.value()).value().status;
+    if (!comes_next(news.alone_through, call.handler.epoch)) return;
+    if (own_status == 503 && news.result->status != 503) return;
+  }
+  if (!inquiry.result || is_outcome(*news.result)) inquiry.result = encode(*news.result);
 }
 
 void OutboundCaller::conclude_inquiry(const CallId& id) {

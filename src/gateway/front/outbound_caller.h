@@ -5,7 +5,8 @@
 // while it works on the first, and then charges the card. So after a refusal:
 //
 // 1. The guest's former gateways are asked. One that has the first sending gives its result, when
-//    that comes. Nothing more is sent meanwhile.
+//    that comes. Nothing more is sent meanwhile. If that is a refusal too, it counts only if
+//    no other sending can have been carried out.
 // 2. If none knows, as after a crash, the call is sent again until the server gives another answer.
 // 3. If it never does, the refusal is the result, with a header that tells the guest of the doubt.
 #pragma once
@@ -82,6 +83,7 @@ class OutboundCaller {
     std::optional<Kept> kept;  // If it has had to wait, or an earlier epoch may have sent it.
     Task read_on;  // Once the response has proved large. A later epoch must find room for it too.
     bool is_sent = false;  // And not yet answered.
+    Epoch alone_through;   // See CallNews.
   };
 
   http::Client& client_of(const std::string& tenant);
@@ -91,6 +93,7 @@ class OutboundCaller {
   void after(const CallId& id, Duration wait, Task task);
   void take_response(const CallId& id, const Result<Response>& response);
   void inquire(const CallId& id);
+  void note_news(const CallId& id, const gateway::CallNews& news);
   void conclude_inquiry(const CallId& id);
   void repeat_later(const CallId& id);
   void end_with_refusal(const CallId& id);

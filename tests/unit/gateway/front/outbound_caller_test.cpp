@@ -38,7 +38,7 @@ class OutboundCallerTest : public test::LoopTest {
                  {[&](const Response& response) {
                     outcome = {response.status, Bytes(response.headers), Bytes(response.body)};
                   },
-                  nullptr, may_have_been_sent});
+                  nullptr, may_have_been_sent, nullptr, nullptr, epoch});
     EXPECT_TRUE(eventually([&] { return outcome.has_value(); }));
     return outcome.value();
   }
@@ -60,6 +60,7 @@ class OutboundCallerTest : public test::LoopTest {
   uint16_t busy_status = 409;
   ByteView busy_headers;
   bool may_have_been_sent = false;
+  Epoch epoch{1};
   std::vector<gateway::CallNews> formers;  // What each of the guest's former gateways says.
   size_t inquiries = 0;
   std::unique_ptr<http::Server> issuer = *http::Server::listen(
@@ -139,9 +140,10 @@ TEST_F(OutboundCallerTest, AfterARefusalTheFirstSendingsResultIsAwaitedAndNothin
     const auto on_end = [&](const Response& given) {
       result = {given.status, Bytes(given.headers), Bytes(given.body)};
     };
-    caller.place(spec, 1, {60s, {"POST", url + "/busy"}}, {on_end, nullptr, true});
+    caller.place(spec, 1, {60s, {"POST", url + "/busy"}},
+                 {.on_end = on_end, .may_have_been_sent = true, .epoch = {2}});
     ASSERT_TRUE(eventually([&] { return inquiries > 3; }));
-    formers[1] = {.result = Response{status, "", "first"}};
+    formers[1] = {.result = Response{status, "", "first"}, .alone_through = {1}};
     ASSERT_TRUE(eventually([&] { return result.has_value(); }));
     EXPECT_EQ(std::tie(result->status, result->headers, result->body),
               std::tuple(status, "", "first"));
@@ -153,6 +155,33 @@ TEST_F(OutboundCallerTest, ASendingThatWasCarriedOutCountsBeforeOneThatWasRefuse
   may_have_been_sent = true;
   formers = {{.result = Response{429}}, {.result = Response{200}}, {.result = Response{409}}};
   EXPECT_EQ(place({"POST", url + "/busy"}).status, 200);
+}
+
+TEST_F(OutboundCallerTest, AFirstSendingsRefusalIsNotTheResultIfAGatewayBetweenMayHaveSentItToo) {
+  may_have_been_sent = true;
+  epoch = {3};
+  busy_for = 1;
+  formers = {{}, {.result = Response{429}, .alone_through = {1}}};
+  EXPECT_EQ(place({"POST", url + "/busy"}).status, 201);
+}
+
+TEST_F(OutboundCallerTest, NorIsItIfTheServerMayHaveActedOnThisGatewaysSending) {
+  may_have_been_sent = true;
+  epoch = {2};
+  busy_status = 503;
+  formers = {{.result = Response{429}, .alone_through = {1}}};
+  EXPECT_EQ(place({"POST", url + "/busy"}).status, 503);
+}
+
+TEST_F(OutboundCallerTest, NorIsItIfTheGuestHasBeenElsewhereWhileThatSendingWasUnderWay) {
+  for (const uint64_t returns_in : {2, 3}) {
+    busy_for = heard.size() + 1;
+    caller.place(spec, 1, {30s, {"POST", url + "/busy"}},
+                 {.on_end = [](const Response&) {}, .epoch = {1}});
+    may_have_been_sent = true;
+    epoch = {returns_in};
+    EXPECT_EQ(place({"POST", url + "/busy"}).status, returns_in == 2 ? 409 : 201);
+  }
 }
 
 TEST_F(OutboundCallerTest, AResultThatComesAfterItsGuestHasLeftIsKeptForTheNextGateway) {

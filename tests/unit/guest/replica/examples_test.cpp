@@ -69,6 +69,17 @@ TEST(Checkout, RetriesAChargeWithTheSameKeyAndGivesTheNextAnother) {
   EXPECT_NE(request(1), request(2));
 }
 
+TEST(Checkout, DoesNotDeclineACardForARefusalOfALaterAttempt) {
+  for (const uint16_t status : {408, 409, 425, 429}) {
+    Driver driver("checkout", usual_spec({"ISSUER_URL=http://issuer.test/ask", "ATTEMPTS=2"}));
+    const InputId charge = driver.send({"/charge", R"({"card":1,"amount":5})"});
+    driver.deliver(CallResult{1, {0, "", "timed out"}});
+    driver.deliver(CallResult{2, {status}});
+    driver.run_for(1s);
+    EXPECT_EQ(driver.reply_to(charge).value().status, 502) << status;
+  }
+}
+
 TEST(HelloInC, ReadsAHeaderAndLogs) {
   Driver driver("hello");
   EXPECT_EQ(driver.ask({.target = "/a", .headers = "X-Names: no\r\nx-name:  Ada\r\n"}).body,
