@@ -663,6 +663,19 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotOrder"}}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/hosted/{id}/backed-up:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+    post:
+      summary: Say that a backup has been made of that snapshot. With 409 it must be made again.
+      operationId: concludeBackup
+      tags: [gateway]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotOrder"}}}}
+      responses:
+        "200":
+          description: No request that waits in it has had 503 for a halt, and none will.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotOrder"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/hosted/{id}/export:
     parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
     post:

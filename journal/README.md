@@ -229,6 +229,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A restore charged a partner twice](restore-charges-twice.md): a repeat rejoins the chain of seeds, and a slow call does not end it.
 - [A restored request that computed for long lost its keys](restore-charges-a-busy-request-twice.md): a gap in the mend before.
 - [Four bugs in the mends of held and restored guests](held-and-restored-guests.md): a repeat that was none, and dismissals that came late.
+- [A held guest said that a kept request was gone](restored-held-guest-calls-a-kept-request-gone.md): its key's age was judged again.
+- [A held guest that kept uploads refused every repeat](held-guest-with-uploads-refuses-every-repeat.md): a backlog that no wait would end.
+- [A backup carried out a request that then got 503](backup-carries-out-a-refused-request.md): the gateway did not know what a backup held.
+- [A newer backup was taken by an older cluster](newer-backup-on-an-older-cluster.md): it did not name its format.
 - [A calendar that stepped back undid a restore's 410](stepped-calendar-undoes-a-restores-410.md): the restore was dated by the present calendar.
 - [A forged backup took far more memory than it counted for](forged-backup-outgrows-its-room.md): the core is weighed against the guest.
 - [A restore was unpacked before its quota](a-restore-was-unpacked-before-its-quota.md): 5 MiB took 3 GiB.
@@ -258,6 +262,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
 - [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
 - [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
+- [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.
+- [Go's `Serve` passed a cut reply for a whole one](go-serve-passes-a-cut-reply.md): it made up the length.
 - [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
 - [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
 - [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.
@@ -294,6 +300,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 - [A gateway that was cut off took a revoked token](a-stale-gateway-took-a-revoked-token.md): only the first gateway checked it.
 - [Turning a callers' token on or off refused identical repeats](new-token-refuses-old-repeats.md): the credentials followed the settings.
+- [A token that was turned on and then replaced refused old repeats](replaced-token-refuses-old-repeats.md): gateways now log the tokens that they check. One case of format 2 is left.
 - [Repeating a failed overlap ended the token that was in use](repeated-overlap-ends-the-token.md)
 - [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
 - [Two gaps in the mend of the callers' token](checked-tokens-were-forgotten.md): a backup, and a gateway that is behind.

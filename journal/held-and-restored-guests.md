@@ -13,7 +13,7 @@ All four came with the mends of [a held guest](held-guest-drops-saved-inputs.md)
 | A held guest's backup carried out requests that had got 503. | Each request was kept for a tick, until the batch with its dismissal. | Once the gateway knows of the halt, each batch ends with a dismissal of all its requests. A backup leaves out those whose dismissal waits. |
 | A held guest that was restored and revived took one kept request each 5 s. | Each waited for inherited work, as if it were new. | A kept request that came with the backup does not wait. |
 
-A backup that is taken in the moment of the halt, or of a change of gateway, may still have a request that gets 503 just after. It was saved and unanswered then, like any other that a backup carries out.
+A backup that is taken in the moment of the halt, or of a change of gateway, could still have a request that got 503 just after. That was [mended later](backup-carries-out-a-refused-request.md).
 
 **The tests.** `RestoredCalls.OfTheNextOrderNeverHaveTheKeyOfALikeCallThatWasOpen`, and the last three of `Held.*`.
 

@@ -13,4 +13,4 @@ If a repeat's credentials differ from its record's, the replica tries the forms 
 
 **The tests.** `CallersToken.*` and `test_repeats_get_their_replies_after_the_callers_token_is_turned_on_and_off`.
 
-**The cost.** 33 bytes in the log, or a SHA-256 on each host, for each request that has both a key and a bearer token. Replies that were recorded before format 3 are not mended. Nor are those of a guest that has had its token since before then, until its first upgrade.
+**The cost.** 33 bytes in the log, or a SHA-256 on each host, for each request that has both a key and a bearer token. [A later mend](replaced-token-refuses-old-repeats.md) took up what this one left.

@@ -2,6 +2,7 @@ package tercet
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -11,6 +12,12 @@ import (
 )
 
 var errBadTarget = errors.New("tercet: a request's target is malformed")
+
+var errCutShort = errors.New("tercet: a reply's body does not have its Content-Length")
+
+// Without this key httputil.ReverseProxy takes itself to be in a test. It then does not abort when
+// its upstream's body breaks off, and the part that it has would pass for a whole reply.
+var inServer = context.WithValue(context.Background(), http.ServerContextKey, &http.Server{})
 
 type body struct{ bytes.Reader }
 
@@ -68,10 +75,10 @@ func readRequest(first []byte, rest io.Reader) (*http.Request, error) {
 	line, lines := cutLine(string(first[:end]))
 	method, target, _ := strings.Cut(strings.TrimSuffix(line, " HTTP/1.1"), " ")
 	header := parseHeader(lines)
-	request := &http.Request{
+	request := (&http.Request{
 		Method: method, RequestURI: target, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
 		Header: header, Host: header["Host"][0], Body: http.NoBody,
-	}
+	}).WithContext(inServer)
 	delete(header, "Host")
 
 	if length := header["Content-Length"]; length != nil && length[0] != "0" {
@@ -95,7 +102,10 @@ type responseWriter struct {
 	status  int
 	head    []byte
 	hasType bool
+	length  int // That the handler has declared, or else negative.
 	body    []byte
+	// After a write beyond that length no other counts, or the body would have a gap.
+	isTooLong bool
 }
 
 func (writer *responseWriter) Header() http.Header {
@@ -110,6 +120,7 @@ func (writer *responseWriter) WriteHeader(status int) {
 		return
 	}
 	writer.status = status
+	writer.length = declaredLength(writer.header)
 	head := strconv.AppendInt(append(make([]byte, 0, 256), "HTTP/1.1 "...), int64(status), 10)
 	head = append(head, " \r\n"...)
 	for name, values := range writer.header {
@@ -124,6 +135,29 @@ func (writer *responseWriter) WriteHeader(status int) {
 	writer.head = head
 }
 
+// As in net/http, a Transfer-Encoding comes first.
+func declaredLength(header http.Header) int {
+	values := header["Content-Length"]
+	if len(values) == 0 {
+		return -1
+	}
+	length, err := strconv.Atoi(values[0])
+	if encoding := header.Get("Transfer-Encoding"); err != nil || (encoding != "" && encoding != "identity") {
+		return -1
+	}
+	return length
+}
+
+func (writer *responseWriter) hasBody() bool {
+	return writer.status != http.StatusNoContent && writer.status != http.StatusNotModified
+}
+
+// Once the handler has returned. Behind an http.Server its client would see the connection break.
+func (writer *responseWriter) isCutShort(method string) bool {
+	writer.WriteHeader(http.StatusOK)
+	return len(writer.body) < writer.length && writer.hasBody() && method != http.MethodHead
+}
+
 // A line break would let a client's text add headers of its own.
 func appendOnOneLine(head []byte, text string) []byte {
 	if strings.IndexByte(text, '\n') >= 0 {
@@ -134,8 +168,14 @@ func appendOnOneLine(head []byte, text string) []byte {
 
 func (writer *responseWriter) Write(part []byte) (int, error) {
 	writer.WriteHeader(http.StatusOK)
-	if writer.status == http.StatusNoContent || writer.status == http.StatusNotModified {
+	if !writer.hasBody() {
 		return 0, http.ErrBodyNotAllowed
+	}
+	if writer.length >= 0 && len(writer.body)+len(part) > writer.length {
+		writer.isTooLong = true
+	}
+	if writer.isTooLong {
+		return 0, http.ErrContentLength
 	}
 	writer.body = append(writer.body, part...)
 	return len(part), nil

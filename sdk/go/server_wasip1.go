@@ -68,6 +68,10 @@ func exchange(peer socket, first []byte, handler http.Handler) error {
 	} else {
 		handler.ServeHTTP(&response, request)
 	}
+	if response.isCutShort(request.Method) {
+		log.Print(errCutShort)
+		return errCutShort
+	}
 	return peer.writeAll(response.print(request.Method))
 }
 

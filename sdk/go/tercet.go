@@ -14,8 +14,9 @@ import (
 // http.DefaultServeMux. Requests are served concurrently whenever a handler waits.
 //
 // It does what http.Serve would on Listen's listener, in far fewer instructions, since the gateway
-// has checked each request already. A reply leaves when its handler returns. After a panic the
-// client gets 502. A handler that calls os.Exit(1) has its request undone: see docs/upgrades.md.
+// has checked each request already. A reply leaves when its handler returns. After a panic, or a
+// body that falls short of its Content-Length, the client gets 502. A handler that calls os.Exit(1)
+// has its request undone: see docs/upgrades.md.
 func Serve(handler http.Handler) error {
 	if handler == nil {
 		handler = http.DefaultServeMux

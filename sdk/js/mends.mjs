@@ -65,6 +65,38 @@ const MENDS = [
   },
   { file: "quickjs.c", pattern: /void JS_RunGC\(JSRuntime \*rt\)\s+\{/g, replacement: "$& count_open_variables(rt);" },
   { file: "quickjs.c", pattern: /^    gc_scan\(rt\);/gm, replacement: "$& uncount_open_variables(rt);" },
+  // See native/awaited_close.h. It is for code that is given to `eval`, which esbuild does not see.
+  { file: "quickjs.c", pattern: /uint8_t has_iterator : 1;/g, replacement: "int is_open_variable; $&" },
+  { file: "quickjs.c", pattern: /be->has_iterator = false;/g, replacement: "$& be->is_open_variable = -1;" },
+  { file: "quickjs.c", pattern: /static __exception int emit_break\([^)]*\)\s+\{/g, replacement: '#include "awaited_close.h"\n$&' },
+  { file: "quickjs.c", pattern: /emit_op\(s, OP_iterator_close\);(?=\s+i \+= 3;)/g, replacement: "emit_close(s, top);" },
+  {
+    file: "quickjs.c",
+    pattern: /(?<=\/\* stack: iter_obj next ret_val \*\/\s+)if \(top->has_iterator\)/g,
+    replacement: "if (top->is_open_variable >= 0) { emit_op(s, OP_nip); emit_op(s, OP_swap); emit_awaited_close(s, top); } else $&",
+  },
+  { file: "quickjs.c", pattern: /int pos_next, pos_expr;/g, replacement: "$& int label_thrown = -1;" },
+  {
+    file: "quickjs.c",
+    pattern: /emit_op\(s, OP_for_await_of_start\);/g,
+    replacement: "{ $& if ((label_thrown = begin_awaited_loop(s, &break_entry)) < 0) return -1; }",
+  },
+  {
+    file: "quickjs.c",
+    pattern: /\/\* call the next method \*\/[^}]*emit_op\(s, OP_iterator_get_value_done\);/g,
+    replacement: `emit_op(s, OP_push_false); emit_is_open(s, OP_put_loc, &break_entry);
+                  $& emit_op(s, OP_dup); emit_op(s, OP_lnot); emit_is_open(s, OP_put_loc, &break_entry);`,
+  },
+  {
+    file: "quickjs.c",
+    pattern: /(?<=\/\* close and drop enum_rec \*\/[^}]{0,200})emit_op\(s, OP_iterator_close\);/g,
+    replacement: "emit_close(s, &break_entry); if (is_async) emit_close_after_exception(s, &break_entry, label_thrown);",
+  },
+  // See native/last_match.h.
+  { file: "quickjs.c", pattern: /static JSValue js_regexp_exec\([^)]*\)\s+\{/g, replacement: '#include "last_match.h"\n$&' },
+  { file: "quickjs.c", pattern: /rc = lre_exec\(/g, replacement: "rc = match_and_note(str, " },
+  { file: "quickjs.c", pattern: /ret = lre_exec\(/g, replacement: "ret = match_and_note(str, " },
+  { file: "quickjs.c", pattern: /js_regexp_funcs\[\] = \{/g, replacement: "$& MATCHED_PARTS," },
   // Doubles lie twice as far apart above a power of two, so its shortest digits may be the next above the nearest.
   {
     file: "dtoa.c",

@@ -1,5 +1,7 @@
 """Guests that trap or exit: while they start, and later."""
 
+import concurrent.futures
+
 from harness import ClusterTest, fresh_key, request, wait_until, wasm
 
 ASYNC = {"Prefer": "respond-async"}
@@ -52,6 +54,23 @@ class Halts(ClusterTest):
         revive()
         self.assertEqual(self.cluster.insist("mortal", "POST", "/", headers=fresh_key()).body, b"2")
         self.assertEqual(self.cluster.insist("mortal", "POST", "/", headers=key).body, b"1")
+
+    def test_a_backup_carries_out_no_request_that_gets_503(self):
+        url, key = self.deploy("mortal", "mortal"), fresh_key()
+        path = self.cluster.folder / "mortal.backup"
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            request("POST", url + "/doze")
+            waiting = pool.submit(request, "POST", url, headers=key)
+            self.cluster.run("backup", "mortal", path)
+            wait_until("it is held", lambda: self.cluster.guest("mortal")["state"] == "halted")
+            self.assertProblem(request("POST", url, headers=fresh_key()), 503)
+            self.cluster.run("stop", "mortal")
+            status = waiting.result().status
+        self.cluster.run("restore", "mortal", path, check=False)
+        wait_until("the copy is held", lambda: self.cluster.guest("mortal")["state"] == "halted")
+        self.cluster.run("upgrade", "mortal", "--force")
+        is_carried_out = self.cluster.insist("mortal", "POST", "/", headers=fresh_key()).body != b"1"
+        self.assertIn((status, is_carried_out), {(503, False), (504, False), (504, True)})
 
     def test_a_guest_that_never_waits_is_deployed(self):
         self.deploy("busy", "spinner", "--mips=1")

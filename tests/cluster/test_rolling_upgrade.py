@@ -82,6 +82,26 @@ class RollingUpgrade(ClusterTest):
         self.assertEqual(self.cluster.insist("quiet", "GET", "/total").status, 200)
 
 
+class NewerBackups(ClusterTest):
+    def test_they_are_refused_until_the_cluster_has_their_format(self):
+        newer, key = self.start(hosts=3), fresh_key() | {"Authorization": "Bearer ours"}
+        newer.deploy("shop")
+        paid = newer.insist("shop", "POST", "/transfer", TRANSFER, key)
+        path = newer.folder / "shop.backup"
+        newer.run("backup", "shop", path)
+
+        older = self.start(nodes_build=LAST_RELEASE, hosts=3)
+        for node in ("c1", "g1"):
+            self.assertRefused(older.run("restore", "shop", path, check=False), f"format {NEWEST_FORMAT}")
+            older.kill(node, how=signal.SIGTERM)
+            older.up()
+        older.down()
+        older.up()
+        wait_until("it has the new format", lambda: older.status()["format"] == NEWEST_FORMAT)
+        older.run("restore", "shop", path)
+        self.assertEqual(older.insist("shop", "POST", "/transfer", TRANSFER, key).body, paid.body)
+
+
 class RollingUpgradeFromTheFirstFormat(RollingUpgrade):
     OLD_BUILD, OLD_FORMAT = BUILD / "first-release", 1
     CRASHES_COUNTED = 1  # That format does not count the one before the upgrade.

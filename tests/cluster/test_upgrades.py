@@ -40,6 +40,26 @@ class Upgrades(ClusterTest):
         self.assertEqual((ask(before).body, ask(during).body), (first.body, second.body))
         self.assertProblem(ask(during, None), 422)
 
+    def test_a_reply_can_be_fetched_after_the_callers_token_is_turned_on_and_then_replaced(self):
+        def by_upgrade(name, token):
+            self.cluster.run("upgrade", name, f"--caller-token={token}")
+
+        def by_command(name, token):
+            (self.cluster.folder / "token").write_text(token)
+            self.cluster.run("caller-token", name, self.cluster.folder / "token")
+
+        for name, change in (("upgraded", by_upgrade), ("rotated", by_command)):
+            url, key, foreign = self.deploy(name, "probe"), fresh_key(), fresh_key()
+            first = request("POST", url, headers=key, token="first")
+            request("POST", url, headers=foreign, token="a stranger's")
+            for token, refused in (("first", "second"), ("second", "first")):
+                change(name, token)
+                wait_until("it is checked", lambda url=url, bad=refused: request("GET", url, token=bad).status == 401)
+            second = {"Authorization": "Bearer second"}
+            self.assertEqual(self.cluster.insist(name, "POST", "", headers=key | second).body, first.body)
+            self.assertProblem(self.cluster.insist(name, "POST", "", headers=foreign | second), 422)
+            self.cluster.run("stop", name)
+
     def test_force_replaces_a_guest_that_loops_or_is_held(self):
         url = self.deploy("stuck", "spinner", "--mips=1")
         self.cluster.run("upgrade", "stuck", wasm("mortal"), "--force", "--mips=100")

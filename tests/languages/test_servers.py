@@ -75,6 +75,13 @@ class StockGo(RustSdk):
         self.assertProblem(self.get("/panic"), 502)
         self.assertEqual(self.get("/count").body, b"1")
 
+    def test_a_reply_that_is_cut_short_gives_502(self):
+        for path in ("/abort", "/declare?5", "/declare?3", "/proxy"):
+            with self.subTest(path):
+                self.assertProblem(self.get(path), 502)
+        self.assertEqual(self.get("/declare?4").body, b"part")
+        self.assertEqual(request("HEAD", f"{self.url}/declare?5").status, 200)
+
     def test_long_headers_and_a_head_leave_the_connection_in_step(self):
         long = "x" * 10_000
         self.assertEqual(self.get("/echo", {"x-sent": long}).headers["X-Seen"], f"GET /echo {long}")

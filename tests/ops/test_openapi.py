@@ -139,6 +139,9 @@ class Description(ClusterTest):
         self.call("download", 404, piece=parcel["id"] + ".0")
 
         order = self.call("orderSnapshot", 200, {"at_least": 1, "revision": 0}, id=guest["id"]).json
+        self.call("concludeBackup", 409, order, id=guest["id"])
+        later = self.call("orderSnapshot", 200, {"at_least": 0, "revision": 0}, id=guest["id"]).json
+        self.call("concludeBackup", 200, later, id=guest["id"])
         order["revision"] = self.cluster.guest("shop")["revision"]
         wait_until("h1 has the snapshot", lambda: self.send("exportState", order, id=guest["id"]).status == 200)
         parcel = self.call("exportState", 200, order, id=guest["id"]).json

@@ -8,6 +8,16 @@ export class TextEncoder {
   encode(text = "") {
     return new Uint8Array(native.encode(String(text)));
   }
+
+  // Only whole characters. One of four bytes is two units of the text.
+  encodeInto(text, destination) {
+    if (!(destination instanceof Uint8Array)) throw new TypeError("The destination must be a Uint8Array");
+    const fitting = this.encode(String(text).slice(0, destination.length)).subarray(0, destination.length);
+    const bytes = fitting.subarray(0, fitting.length - unfinished(fitting));
+    destination.set(bytes);
+    const read = bytes.reduce((sum, byte) => sum + (byte >= 0xf0 ? 2 : byte >> 6 === 2 ? 0 : 1), 0);
+    return { read, written: bytes.length };
+  }
 }
 
 // How many bytes at the end begin a character that they do not finish.

@@ -80,7 +80,7 @@ class Body {
     const record = this[internal];
     if (record.content === USED) {
       const spent = streamOf(new ArrayBuffer(0));
-      spent.cancel();
+      spent.getReader().cancel();
       return spent;
     }
     if (record.content !== null && !(record.content instanceof ReadableStream)) {

@@ -67,12 +67,17 @@ export class ReadableStream {
   }
 
   tee() {
-    const all = chunksOf(this);
-    const start = async (controller) => {
-      for (const chunk of await all) controller.enqueue(chunk);
-      controller.close();
-    };
-    return [new ReadableStream({ start }), new ReadableStream({ start })];
+    const all = chunksOf(this.getReader());
+    const branchOf = (chunks) => new ReadableStream({
+      async start(controller) {
+        for (const chunk of await chunks) controller.enqueue(chunk);
+        controller.close();
+      },
+    });
+    // One branch's reader may write to its bytes.
+    const copied = (chunk) => (chunk instanceof Uint8Array ? new Uint8Array(chunk) : chunk);
+    const copies = all.then((chunks) => chunks.map(copied));
+    return [branchOf(all), branchOf(copies)];
   }
 
   async *[Symbol.asyncIterator]() {
@@ -116,9 +121,10 @@ export class ReadableStream {
   }
 }
 
-async function chunksOf(stream) {
+// The stream stays locked, or whoever reads it next would take it for an empty one.
+async function chunksOf(reader) {
   const chunks = [];
-  for await (const chunk of stream) chunks.push(chunk);
+  for (let read; !(read = await reader.read()).done; ) chunks.push(read.value);
   return chunks;
 }
 
@@ -133,7 +139,7 @@ export function streamOf(buffer) {
 
 // All of its bytes, as one ArrayBuffer.
 export async function drain(stream) {
-  const chunks = await chunksOf(stream);
+  const chunks = await chunksOf(stream.getReader());
   if (!chunks.every(isBytes)) throw new TypeError("A body's chunks must be bytes");
   const whole = new Uint8Array(chunks.reduce((size, chunk) => size + chunk.byteLength, 0));
   let at = 0;

@@ -1,5 +1,7 @@
 #include "cluster/api/backup_file.h"
 
+#include <algorithm>
+
 #include "common/base/codec.h"
 #include "common/base/compression.h"
 #include "common/base/hash.h"
@@ -9,7 +11,8 @@ namespace tercet::api {
 namespace {
 
 constexpr ByteView kMagic = "TercetBk";
-constexpr uint32_t kFormat = 2;
+constexpr uint32_t kOldestFormat = number_of(Format::kSecond);
+constexpr uint32_t kNewestFormat = number_of(Format::kThird);
 constexpr size_t kChecksumSize = 32;
 constexpr size_t kMaxSettingsSize = 512 << 10;
 
@@ -22,7 +25,7 @@ struct BackupBody {
   TERCET_FIELDS(settings, provenance, wasm, state)
 };
 
-Result<BackupFile> unpack(ByteView bytes) {
+Result<BackupFile> unpack(ByteView bytes, Format format) {
   const auto body = decode<BackupBody>(bytes);
   if (!body || body->state.empty() ||
       body->settings.size() + body->provenance.size() > kMaxSettingsSize) {
@@ -35,7 +38,7 @@ Result<BackupFile> unpack(ByteView bytes) {
   auto wasm = decompress(body->wasm, kMaxModuleSize);
   TERCET_TRY(wasm);
   return BackupFile{std::move(*settings), std::move(*provenance), std::move(*wasm),
-                    Bytes(body->state)};
+                    Bytes(body->state), format};
 }
 
 }  // namespace
@@ -77,11 +80,12 @@ Result<BackupFile> BackupFile::parse(ByteView file) {
         "it is damaged or cut off, for its checksum is wrong: copy it again, or use another");
   }
   Decoder decoder(covered.substr(kMagic.size()));
-  if (const auto format = decoder.take<uint32_t>(); format != kFormat) {
-    return fail("it is of format {}, and this build reads {}: use the build that wrote it", format,
-                kFormat);
+  const auto format = decoder.take<uint32_t>();
+  if (format < kOldestFormat || format > kNewestFormat) {
+    return fail("it is of format {}, and this build reads {} to {}: use the build that wrote it",
+                format, kOldestFormat, kNewestFormat);
   }
-  return unpack(decoder.rest()).map_error([](const Error& error) {
+  return unpack(decoder.rest(), static_cast<Format>(format)).map_error([](const Error& error) {
     return Error{"it is malformed: " + error.message};
   });
 }
@@ -89,8 +93,8 @@ Result<BackupFile> BackupFile::parse(ByteView file) {
 // The state is a BackupBody's last field, so all else goes in front of it.
 Bytes BackupFile::print() && {
   Bytes head(kMagic);
-  encode_to(head, kFormat, json::print(settings), json::print(provenance), compress(wasm),
-            state.size());
+  encode_to(head, std::max<uint32_t>(kOldestFormat, number_of(format)), json::print(settings),
+            json::print(provenance), compress(wasm), state.size());
   Bytes file = std::move(state);
   file.insert(0, head);
   file += sha256(file);

@@ -6,6 +6,7 @@
 
 #include "cluster/api/requests.h"
 #include "common/base/bytes.h"
+#include "common/base/format.h"
 #include "common/base/result.h"
 
 namespace tercet::api {
@@ -27,6 +28,8 @@ struct BackupFile {
   Provenance provenance;   // this stands for both.
   Bytes wasm;
   Bytes state;  // From Replica::export_state().
+  // That its state needs. The first two are alike in a backup.
+  Format format = Format::kSecond;
 };
 
 }  // namespace tercet::api

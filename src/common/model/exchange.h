@@ -63,8 +63,20 @@ struct Dismissal {
   TERCET_FIELDS(request)
 };
 
+// From Format::kThird on, a gateway says that it checks this callers' token, or has done so. A
+// replica could not tell from its settings, which change outside the log. See CheckedKey.
+struct CheckedToken {
+  ByteView hash;
+
+  TERCET_FIELDS(hash)
+};
+
 // A batch is encoded Inputs, back to back.
-using Input = std::variant<ClientInput, CallResult, Dismissal>;
+using Input = std::variant<ClientInput, CallResult, Dismissal, CheckedToken>;
+// The others are a gateway's word to the replicas, and no backup holds them.
+inline bool is_for_the_guest(const Input& input) {
+  return std::holds_alternative<ClientInput>(input) || std::holds_alternative<CallResult>(input);
+}
 // The numbers of the calls whose results a batch holds.
 std::vector<uint64_t> calls_answered_in(ByteView batch);
 

@@ -351,6 +351,13 @@ void Deployer::seat(const std::string& name) {
   if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));
   assignment = state_.handed_to(*gateway, std::move(assignment));
   tenancy_.formats.raise_now();
+  if (deployment.least_format > state_.format()) {
+    return finish(name,
+                  refuse(Kind::kConflict,
+                         "the backup is of format {}, and this cluster still uses {}: finish "
+                         "its upgrade first. `tercet status` names the nodes that it waits for",
+                         number_of(deployment.least_format), number_of(state_.format())));
+  }
   if (const Guest* replaced = state_.find(name)) tenancy_.stopper.remove(*replaced);
   const Guest& guest = state_.add(std::move(spec), std::move(assignment), deployment.gateway,
                                   !deployment.on.empty());

@@ -40,9 +40,10 @@ using Done = std::function<void(Outcome<T>)>;
 struct Deployment {
   GuestSpec spec;  // The controller fills in `id`, `born`, the module and, if empty, `seed`.
   Bytes wasm;      // The caller has checked that it loads.
-  std::vector<HostId> on;               // Empty to let the controller choose,
-  std::optional<GatewayId> gateway;     // and likewise.
-  std::shared_ptr<const Bytes> origin;  // For a restore, the backup's state. It is checked too.
+  std::vector<HostId> on;                // Empty to let the controller choose,
+  std::optional<GatewayId> gateway;      // and likewise.
+  std::shared_ptr<const Bytes> origin;   // For a restore, the backup's state. It is checked too.
+  Format least_format = Format::kFirst;  // That the cluster must have for that state.
   Actor by;  // The operator is held to no quota but a tenant's number of guests.
 };
 

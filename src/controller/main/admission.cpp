@@ -12,6 +12,7 @@
 #include "controller/core/host_name.h"
 #include "controller/core/quotas.h"
 #include "controller/main/module_check.h"
+#include "guest/replica/state_export.h"
 #include "node/core/credentials.h"
 #include "platform/net/address.h"
 
@@ -249,6 +250,8 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
   if (!deployment) return refuse(Kind::kInvalid, "{}", deployment.error().message);
   if (asked.caller_token.empty()) deployment->spec.caller_token_hash = provenance.caller_token_hash;
   deployment->origin = origin;
+  if (origin)
+    deployment->spec.format = deployment->least_format = replica::format_of_export(*origin);
   TERCET_TRY(check_may_unpack(deployment->spec, applicant));
   const Outcome<size_t> program_size =
       check_module(deployment->wasm, deployment->spec, origin ? ByteView(*origin) : "");

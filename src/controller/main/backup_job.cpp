@@ -5,6 +5,7 @@
 #include "cluster/api/backup_file.h"
 #include "common/model/replica_memory.h"
 #include "common/runtime/offload.h"
+#include "guest/replica/state_export.h"
 
 namespace tercet::controller {
 namespace {
@@ -150,10 +151,7 @@ void BackupJob::compare() {
     host_.reset();
     digest_.reset();
     no_witness_->cancel();
-    trouble_ = "its module could not be read from etcd";
-    return modules_.fetch(
-        guest_.spec.module, [this](SharedBytes wasm) { assemble(std::move(wasm)); },
-        lifetime_.observe());
+    return replica::format_of_export(state_) >= Format::kThird ? conclude() : fetch_module();
   }
   const auto has_answered = [&](const AdminPort& host) {
     return host.node != giver && witnesses_[host.node].has_answered;
@@ -163,6 +161,24 @@ void BackupJob::compare() {
   // The one that has answered may be the liar, and the other merely slower. Or that one may hang.
   const RealTime now = node_.loop().now();
   if (answers > 0) no_witness_->set(now + (now - asked_at_) + kNodeTimeout);
+}
+
+void BackupJob::conclude() {
+  const Outcome<GuestStatus> guest = controller_.guest_status(guest_.spec.name);
+  if (!guest) return finish(tl::unexpected(guest.error()));
+  send(guest->gateway_admin, "POST", fmt::format("/v1/hosted/{}/backed-up", guest_.spec.id),
+       json::print(order_), kNodeTimeout, [this](const Response& answer) {
+         if (answer.status == 200) return fetch_module();
+         order_.at_least = 0;
+         try_again("it has halted or changed its gateway meanwhile");
+       });
+}
+
+void BackupJob::fetch_module() {
+  trouble_ = "its module could not be read from etcd";
+  modules_.fetch(
+      guest_.spec.module, [this](SharedBytes wasm) { assemble(std::move(wasm)); },
+      lifetime_.observe());
 }
 
 void BackupJob::post_export(const AdminPort& host, bool digest_only,
@@ -193,7 +209,9 @@ void BackupJob::assemble(SharedBytes wasm) {
   offload(
       node_.loop(), Lane::kBulk,
       [spec = guest_.spec, wasm = std::move(wasm), state = std::move(state_)]() mutable {
-        return api::BackupFile::of(spec, Bytes(wasm.view()), std::move(state)).print();
+        auto file = api::BackupFile::of(spec, Bytes(wasm.view()), std::move(state));
+        file.format = replica::format_of_export(file.state);
+        return std::move(file).print();
       },
       lifetime_.guard([this](Bytes file) { finish(std::move(file)); }));
 }

@@ -4,6 +4,9 @@
 // A broken host could make up the export, so the other voting seats make it too, as *witnesses*,
 // and give only its SHA-256. The backup stands once one of theirs is that of what was downloaded.
 //
+// A restore carries out the requests that wait in a backup. So at the end the gateway must say that
+// it has given none of them 503 for a halt, and never will.
+//
 // Whatever fails is tried again, with the guest's gateway and hosts as they are by then.
 #pragma once
 
@@ -47,6 +50,8 @@ class BackupJob {
   };
   void download(const std::shared_ptr<Fetching>& fetching);
   void compare();
+  void conclude();
+  void fetch_module();
   void assemble(SharedBytes wasm);
   void send(const AdminPort& to, const char* method, const std::string& path, ByteView body,
             Duration timeout, std::function<void(const Response&)> on_answer);

@@ -285,6 +285,11 @@ std::optional<Index> Gateway::order_snapshot(GuestId guest, Index at_least) {
   return frontend->sequencer().order_snapshot(at_least);
 }
 
+bool Gateway::conclude_backup(GuestId guest, Index snapshot) {
+  GuestFrontend* frontend = frontend_of(guest);
+  return frontend && frontend->conclude_backup(snapshot);
+}
+
 DeadlineTrials Gateway::deadline_trials_of(GuestId guest) const {
   const GuestFrontend* frontend = frontend_of(guest);
   if (!frontend) return {};

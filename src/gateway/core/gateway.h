@@ -56,6 +56,8 @@ class Gateway {
   std::vector<trace::Decided> decisions_of(GuestId guest) const;
   // As the Sequencer's. Empty too if the guest is not here.
   std::optional<Index> order_snapshot(GuestId guest, Index at_least);
+  // As the GuestFrontend's. False too if the guest is not here.
+  bool conclude_backup(GuestId guest, Index snapshot);
   DeadlineTrials deadline_trials_of(GuestId guest) const;
 
   // Null to stop recording.

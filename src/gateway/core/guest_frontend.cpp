@@ -31,6 +31,14 @@ ByteView tell_client(protocol::Congestion why) {
   return why == kBacklog || why == kUnread || why == kSuspended ? explain(why) : kNotNow;
 }
 
+Bytes from_hex(const std::string& text) {
+  Bytes bytes;
+  for (size_t at = 0; at + 2 <= text.size(); at += 2) {
+    bytes += static_cast<char>(std::strtoul(text.substr(at, 2).c_str(), nullptr, 16));
+  }
+  return bytes;
+}
+
 // A gateway that has yet to hear of a guest's upgrade to the third format checks its token, and
 // does not say so in the key. This is the key that it would have sent. Empty if it needs no other.
 Bytes checked_key_for(const GuestSpec& spec, ByteView key, uint64_t token) {
@@ -39,12 +47,7 @@ Bytes checked_key_for(const GuestSpec& spec, ByteView key, uint64_t token) {
     return {};
   }
   for (const std::string& hash : caller_token_hashes(spec)) {
-    if (mark_of_token(hash) != token) continue;
-    Bytes checked = Bytes(key) + '\n';
-    for (size_t at = 0; at + 2 <= hash.size(); at += 2) {
-      checked += static_cast<char>(std::strtoul(hash.substr(at, 2).c_str(), nullptr, 16));
-    }
-    return checked;
+    if (mark_of_token(hash) == token) return Bytes(key) + '\n' + from_hex(hash);
   }
   return {};
 }
@@ -72,7 +75,8 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
       egress_(Egress::choose(
           spec, loop, sequencer_, pending_,
           {std::bind_front(&GuestFrontend::release, this),
-           std::bind_front(&GuestFrontend::acknowledge_before, this), request_poll_})) {
+           std::bind_front(&GuestFrontend::acknowledge_before, this), request_poll_})),
+      unlogged_tokens_(caller_token_hashes(spec)) {
   set_members(assignment.members());
 }
 
@@ -85,6 +89,13 @@ void GuestFrontend::set_members(std::vector<Member> members) {
 
 void GuestFrontend::adopt(const GuestSpec& spec) {
   if (spec.rate_limit != spec_.rate_limit) rate_limit_ = TokenBucket(spec.rate_limit);
+  if (spec.caller_token_hash != spec_.caller_token_hash) {
+    constexpr size_t kMostUnlogged = 8;
+    for (std::string& hash : caller_token_hashes(spec)) {
+      if (unlogged_tokens_.size() < kMostUnlogged) unlogged_tokens_.push_back(std::move(hash));
+    }
+    has_token_changed_ = !unlogged_tokens_.empty();
+  }
   spec_ = spec;
 }
 
@@ -142,7 +153,11 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   }
   if (pending_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
   if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
-  if (const auto why = sequencer_.refusal(now)) {
+  // What a held guest keeps is a backlog that no wait would end. A request adds nothing to it, as
+  // it is dismissed with its batch, and a repeat must get its reply or its 409.
+  const bool is_held = halt_reason_ && dismisses();
+  if (const auto why = sequencer_.refusal(now);
+      why && !(is_held && why == protocol::Congestion::kBacklog)) {
     return refuse(Verdict::kUnavailable, tell_client(*why));
   }
 
@@ -178,12 +193,25 @@ bool GuestFrontend::takes_results(RealTime now) const {
 }
 
 // In an older format the replicas refuse every request to a halted guest by themselves.
-bool GuestFrontend::dismisses() const {
-  return halt_voted_ && std::max(spec_.format, sequencer_.format()) >= Format::kThird;
+bool GuestFrontend::dismisses() const { return halt_voted_ && has_third_format(); }
+
+bool GuestFrontend::has_third_format() const {
+  return std::max(spec_.format, sequencer_.format()) >= Format::kThird;
+}
+
+// They go with a batch that is sealed anyway. But after a change they have one of their own, ahead
+// of the repeats that need them.
+size_t GuestFrontend::take_tokens(Bytes& inputs) {
+  if (unlogged_tokens_.empty() || !has_third_format()) return 0;
+  for (const std::string& hash : unlogged_tokens_) {
+    encode_to(inputs, Input(CheckedToken{from_hex(hash)}));
+  }
+  has_token_changed_ = false;
+  return std::exchange(unlogged_tokens_, {}).size();
 }
 
 bool GuestFrontend::has_inputs_for(RealTime tick) const {
-  return (!quiescing_ && pending_.has_inputs_for(tick)) || has_dismissals() ||
+  return (!quiescing_ && pending_.has_inputs_for(tick)) || has_dismissals() || has_token_news() ||
          (calls_.has_results_for(tick) && takes_results(tick));
 }
 
@@ -199,9 +227,10 @@ void GuestFrontend::seal(RealTime now) {
   if (!has_inputs_for(tick) || !sequencer_.takes_batch(now)) return sequencer_.seal_if_needed(now);
 
   auto results = takes_results(tick) ? calls_.take_results(tick) : OutboundCalls::Results{};
+  // While it quiesces, those who are already in may be waiting for these results.
+  if (quiescing_ || has_token_news()) pending_.hold_back();
+  results.count += take_tokens(results.inputs);
   if (dismisses()) results.count += pending_.take_dismissals(results.inputs);
-  // Those who are already in may be waiting for these results.
-  if (quiescing_) pending_.hold_back();
   auto batch = pending_.take_batch(tick, results.inputs, results.count);
   pending_.sealed_as(sequencer_.seal(std::move(batch), now), now);
 }
@@ -227,6 +256,12 @@ void GuestFrontend::resume() {
   sequencer_.set_handing_over(false);
   quiescing_ = false;
   drained_ = nullptr;
+}
+
+// What an earlier gateway has dismissed is not known here.
+bool GuestFrontend::conclude_backup(Index snapshot) {
+  return sequencer_.can_seal() && snapshot > sequencer_.epoch_start() &&
+         pending_.spare_for_backup(snapshot);
 }
 
 void GuestFrontend::close(ByteView reason) {
@@ -293,7 +328,8 @@ std::optional<RealTime> GuestFrontend::next_tick(std::optional<RealTime> for_egr
 
   RealTime next = sequencer_.next_wake(now).value_or(RealTime::max());
   const auto by = [&](RealTime time) { next = std::min(next, time); };
-  if (pending_.has_unsealed() || calls_.has_results() || has_dismissals()) by(now);
+  if (pending_.has_unsealed() || calls_.has_results() || has_dismissals() || has_token_news())
+    by(now);
   if (for_egress) by(*for_egress);
   if (drained_) by(drain_until_);
   if (const auto sealed = pending_.oldest_sealed()) by(*sealed + options_.reply_timeout);

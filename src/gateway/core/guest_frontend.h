@@ -36,6 +36,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void count_refusal();
   void quiesce(Task drained);
   void resume();
+  // As PendingRequests::spare_for_backup().
+  bool conclude_backup(Index snapshot);
   const std::vector<Member>& members() const { return members_; }
   // Passes on the requests that no host has seen, and answers everybody else who still waits.
   void close(ByteView reason);
@@ -74,6 +76,10 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool drain(RealTime now);
   bool dismisses() const;
   bool has_dismissals() const { return pending_.has_dismissals() && dismisses(); }
+  bool has_third_format() const;
+  bool has_token_news() const { return has_token_changed_ && has_third_format(); }
+  // Appends a CheckedToken for each that the log may lack, and returns how many.
+  size_t take_tokens(Bytes& inputs);
   bool has_inputs_for(RealTime tick) const;
   void seal(RealTime now);
   void notice_halt();
@@ -102,6 +108,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   PendingRequests pending_{spec_, usage_};
   OutboundCalls calls_;
   const std::unique_ptr<Egress> egress_;
+  std::vector<std::string> unlogged_tokens_;  // Their hashes.
+  bool has_token_changed_ = false;
 
   RealTime last_tick_;
   std::optional<RealTime> tick_due_;

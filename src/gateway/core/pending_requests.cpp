@@ -153,6 +153,7 @@ void PendingRequests::sealed_as(const protocol::Entry& entry, RealTime now) {
   batch.sealed_inputs = entry.inputs;
   last_sealed_ = entry.index;
   if (batch.acknowledges) unacknowledged_.push_back(entry.index);
+  if (std::exchange(does_next_batch_dismiss_earlier_, false)) last_dismissing_ = entry.index;
   if (!std::exchange(is_next_batch_dismissed_, false) && !acknowledging_)
     note_unacknowledged(batch);
   drop_answered();
@@ -256,6 +257,7 @@ void PendingRequests::stop_acknowledging() {
 }
 
 void PendingRequests::note_unacknowledged(const Batch& batch) {
+  if (batch.id.index <= last_spared_) return;
   for (size_t place = 0; place < batch.clients.size(); ++place) {
     const Client& client = batch.clients[place];
     if (client.respond && !client.has_reply) to_dismiss_.push_back(input_id(batch.id.index, place));
@@ -269,7 +271,14 @@ size_t PendingRequests::take_dismissals(Bytes& inputs) {
   }
   encode_to(inputs, Input(Dismissal{Dismissal::kWholeBatch}));
   is_next_batch_dismissed_ = true;
+  does_next_batch_dismiss_earlier_ = count > 0;
   return count + 1;
+}
+
+bool PendingRequests::spare_for_backup(Index snapshot) {
+  if (has_dismissals() || last_dismissing_ >= snapshot) return false;
+  last_spared_ = last_sealed_;
+  return true;
 }
 
 std::optional<RealTime> PendingRequests::oldest_sealed() const {

@@ -74,6 +74,10 @@ class PendingRequests {
   // Appends some of those as inputs, and one for all clients of the batch that must be taken next.
   // Returns how many inputs that is.
   size_t take_dismissals(Bytes& inputs);
+  // A backup has been made of a snapshot with that index or a later one, and would carry out the
+  // requests that wait in it. False if one of them may have been dismissed since. Otherwise none
+  // will be: after a halt they stay kept, and their clients hear that the outcome is unknown.
+  bool spare_for_backup(Index snapshot);
 
   // When the client that has waited longest was sealed.
   std::optional<RealTime> oldest_sealed() const;
@@ -132,6 +136,9 @@ class PendingRequests {
   bool acknowledging_ = true;
   bool is_next_batch_dismissed_ = false;
   std::deque<InputId> to_dismiss_;  // Of clients in `sealed_`, in order.
+  bool does_next_batch_dismiss_earlier_ = false;
+  Index last_dismissing_ = 0;  // The last batch that dismissed a client of an earlier one.
+  Index last_spared_ = 0;
   Index last_sealed_ = 0;
   OverdueRequests overdue_;
   Index last_overdue_ = 0;

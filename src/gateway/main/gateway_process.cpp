@@ -116,6 +116,8 @@ class GatewayRole final : public node::NodeRole {
                     });
     add_guest_route("POST", "/v1/hosted/*/snapshot",
                     std::bind_front(&GatewayRole::order_snapshot, this));
+    add_guest_route("POST", "/v1/hosted/*/backed-up",
+                    std::bind_front(&GatewayRole::conclude_backup, this));
     add_guest_route("GET", "/v1/hosted/*/decisions",
                     [this](GuestId guest, const node::Exchange& exchange) {
                       exchange.reply(api::view_all(gateway_.decisions_of(guest)));
@@ -374,6 +376,13 @@ class GatewayRole final : public node::NodeRole {
     const std::optional<Index> index = gateway_.order_snapshot(guest, order->at_least);
     if (!index) return exchange.refuse_for_now("the guest's log takes no entries just now");
     exchange.reply(api::SnapshotOrder{*index});
+  }
+
+  void conclude_backup(GuestId guest, const node::Exchange& exchange) {
+    const auto order = exchange.parse_body<api::SnapshotOrder>();
+    if (!order) return;
+    if (gateway_.conclude_backup(guest, order->at_least)) return exchange.reply(*order);
+    exchange.refuse(409, "a request that waits in that snapshot may have been refused since");
   }
 
   void add_guest_route(const char* method, const char* pattern,

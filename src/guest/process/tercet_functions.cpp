@@ -43,8 +43,8 @@ EventContent content_of(const GuestEvent& event) {
                    const auto& [status, headers, body] = result.response;
                    return EventContent{EventContent::kCallResult, status, {"", "", headers, body}};
                  },
-                 // Only a forged backup gives a guest one of these.
-                 [](const Dismissal&) {
+                 // Only a forged backup gives a guest any other.
+                 [](const auto&) {
                    return EventContent{EventContent::kRequest, 0, {}};
                  }},
       Decoder(event.input.view()).take<Input>());

@@ -439,7 +439,7 @@ void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
     const VirtualTime now = std::max(process().now(), batch.time);
     for (Inbox inbox({.batches = {batch}}); inbox.peek() != nullptr;) {
       const Inbox::Taken taken = *inbox.take();
-      if (std::holds_alternative<Dismissal>(taken.input)) continue;
+      if (!is_for_the_guest(taken.input)) continue;
       if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
         const Seed seed = streams.seed_of(streams.next_request());
         if (is_dismissed(taken.id)) continue;
@@ -678,6 +678,10 @@ void Engine::take_input(VirtualTime now) {
   auto taken = inbox_.take();
   look_ahead();
   if (!taken) return;
+  if (const auto* token = std::get_if<CheckedToken>(&taken->input)) {
+    process().charge(cost::kInput);
+    return note_checked_token(token->hash);
+  }
   if (batch_of(taken->id) != kImportedBatch) streams_.note_new_input(now);
   process().charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
   if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
@@ -710,7 +714,9 @@ void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes
   const RandomStreams::Stream stream = streams_.next_request();
   // A request that came with a backup was saved in time, however long the backup has lain.
   const bool is_judged = batch_of(id) == kImportedBatch;
-  if (key && settle_by_key(id, *key, encoded.view(), is_judged, now)) return;
+  if (key && !(is_halted() && repeats_an_untried(*key, encoded.view())) &&
+      settle_by_key(id, *key, encoded.view(), is_judged, now))
+    return;
   if (is_halted() && format_ < Format::kThird) return send(id, problem::kHalted, now);
   if (is_halted()) return kept_.add({id, key, stream, std::move(encoded)});
   streams_.begin(stream, now);
@@ -719,12 +725,16 @@ void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes
 
 // Its key was young enough when it came, however long the guest has been held since.
 void Engine::take_kept(VirtualTime now) {
+  const bool was_tried = kept_.first().key && kept_.was_tried(*kept_.first().key);
   KeptRequests::Kept request = kept_.take_first();
   if (request.is_answered) request.id = input_id(kImportedBatch, 0);  // Nobody awaits those.
   process().charge(cost::kInput + cost::of_bytes(request.encoded.size()));
-  if (request.key &&
-      settle_by_key(request.id, *request.key, request.encoded.view(), /*is_judged=*/true, now))
+  if (was_tried) {
+    // The guest may have been held again after that try, until the key was forgotten.
+    if (!settle_by_key(request.id, *request.key, request.encoded.view(), /*is_judged=*/true, now))
+      send(request.id, problem::kKeyTooOld, now);
     return;
+  }
   streams_.begin(request.stream, now);
   supervisor_.give_request({requests_.open(request.id, request.key), std::move(request.encoded)});
 }
@@ -733,23 +743,31 @@ void Engine::take_kept(VirtualTime now) {
 void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
   for (const auto& [id, key, stream, encoded, is_answered] : kept_.remove(first, last)) {
     // A revived program may have taken its first try since.
-    if (key && !kept_.is_promised(key) &&
+    if (key && !kept_.is_promised(key) && !repeats_an_untried(*key, encoded.view()) &&
         settle_by_key(id, *key, encoded.view(), /*is_judged=*/true, now))
       continue;
-    send(id, key && promise_kept(*key, encoded.view()) ? problem::kKept : problem::kHalted, now);
+    const std::optional<Key> first_try = key ? kept_as(*key, encoded.view()) : std::nullopt;
+    if (first_try) kept_.promise(*first_try);
+    send(id, first_try ? problem::kKept : problem::kHalted, now);
   }
 }
 
-// As KeptRequests::promise(), under any form that the caller's credentials may have had.
-bool Engine::promise_kept(Key key, ByteView encoded) {
-  if (kept_.promise(key)) return true;
+// The key under which this request is kept. The caller's credentials may have had another form.
+std::optional<Key> Engine::kept_as(Key key, ByteView encoded) const {
+  if (kept_.has(key)) return key;
   const auto input = std::get<ClientInput>(Decoder(encoded).take<Input>());
   for (const uint64_t credentials :
        key_hasher_.former_credentials(input, plain_.checked_tokens.value)) {
     key.credentials = credentials;
-    if (kept_.promise(key)) return true;
+    if (kept_.has(key)) return key;
   }
-  return false;
+  return std::nullopt;
+}
+
+// Then it is yet to be carried out, however old its key has grown, and though it predates a
+// restore.
+bool Engine::repeats_an_untried(const Key& key, ByteView encoded) const {
+  return !kept_.was_tried(key) && kept_as(key, encoded);
 }
 
 void Engine::note_checked_token(ByteView hash) {

@@ -49,6 +49,7 @@ class Engine final : private Supervisor::Effects {
   // `fits` says whether its limits are allowed.
   void upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits);
   Lifecycle lifecycle() const;
+  Format format() const override { return format_; }
   uint64_t crashes() const { return plain_.crashes.value; }
   const Supervisor& supervisor() const { return supervisor_; }
 
@@ -119,7 +120,6 @@ class Engine final : private Supervisor::Effects {
   void log(ByteView text) override;
   bool is_ready_to_draw() override;
   guest::Draw draw() override;
-  Format format() const override { return format_; }
   void tell_tenant(ByteView text, VirtualTime at) override;
   void on_contained(uint64_t request) override;
   void on_memory_lost() override;
@@ -161,7 +161,8 @@ class Engine final : private Supervisor::Effects {
   void take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                     VirtualTime now);
   void take_kept(VirtualTime now);
-  bool promise_kept(Key key, ByteView encoded);
+  std::optional<Key> kept_as(Key key, ByteView encoded) const;
+  bool repeats_an_untried(const Key& key, ByteView encoded) const;
   void dismiss(InputId first, InputId last, VirtualTime now);
   void take_result(const CallResult& result, InputId id, SharedBytes encoded, VirtualTime now);
   RandomStreams::Likeness likeness_of(const Request& call) const;

@@ -7,16 +7,22 @@
 namespace tercet::replica {
 
 KeptRequests::KeptRequests(const State& state)
-    : promised_(state.promised.begin(), state.promised.end()) {
+    : promised_(state.promised.begin(), state.promised.end()),
+      tried_(state.tried.begin(), state.tried.end()) {
   for (const Kept& request : state.requests) add(request);
 }
 
-bool KeptRequests::promise(const Key& key) {
-  Bytes name = encode(key);
-  if (!copies_.contains(name)) return false;
-  promised_.insert(std::move(name));
-  return true;
+bool KeptRequests::has(const Key& key) const { return copies_.contains(encode(key)); }
+
+// An encoded key begins with its name.
+bool KeptRequests::has_name(const Bytes& name) const {
+  const auto next = copies_.lower_bound(name);
+  return next != copies_.end() && next->first.starts_with(name);
 }
+
+bool KeptRequests::was_tried(const Key& key) const { return tried_.contains(encode(key.name)); }
+
+void KeptRequests::promise(const Key& key) { promised_.insert(encode(key)); }
 
 bool KeptRequests::is_promised(const std::optional<Key>& key) const {
   return key && promised_.contains(encode(*key));
@@ -28,6 +34,11 @@ void KeptRequests::add(Kept request) {
   bytes_ += request.encoded.size();
   if (request.key) ++copies_[encode(*request.key)];
   requests_.push_back(std::move(request));
+}
+
+KeptRequests::Kept KeptRequests::take_first() {
+  if (first().key) tried_.insert(encode(first().key->name));
+  return take(requests_.begin());
 }
 
 // Those that came with a backup are in no order of ids, but come before all that a gateway names.
@@ -51,6 +62,7 @@ KeptRequests::Kept KeptRequests::take(const std::deque<Kept>::iterator& place) {
   if (request.key) {
     const auto copies = copies_.find(encode(*request.key));
     if (--copies->second == 0) promised_.erase(copies_.extract(copies).key());
+    if (const Bytes name = encode(request.key->name); !has_name(name)) tried_.erase(name);
   }
   return request;
 }

@@ -31,35 +31,45 @@ class KeptRequests {
   struct State {
     std::vector<Kept> requests;
     std::vector<Bytes> promised;  // Encoded keys.
+    std::vector<Bytes> tried;     // Encoded names.
 
-    TERCET_FIELDS(requests, promised)
+    TERCET_FIELDS(requests, promised, tried)
   };
 
   explicit KeptRequests(const State& state);
   State state() const {
-    return {{requests_.begin(), requests_.end()}, {promised_.begin(), promised_.end()}};
+    return {{requests_.begin(), requests_.end()},
+            {promised_.begin(), promised_.end()},
+            {tried_.begin(), tried_.end()}};
   }
 
   bool empty() const { return requests_.empty(); }
   size_t bytes() const { return bytes_; }
   const Kept& first() const { return requests_.front(); }
-  // False unless one of them is this request, under this key. Otherwise a client may now be told
-  // that it will be delivered, and so remove() leaves the last of its copies.
-  bool promise(const Key& key);
+  // Whether one of them is this request, under this key.
+  bool has(const Key& key) const;
+  // Whether take_first() has given out one with the name of this one, since this one was kept.
+  // Otherwise its key is as new as when it came, whatever the key table has forgotten since.
+  bool was_tried(const Key& key) const;
+  // Of one that it has. A client may now be told that it will be delivered, and so remove() leaves
+  // the last of its copies.
+  void promise(const Key& key);
   bool is_promised(const std::optional<Key>& key) const;
 
   // In the order of delivery.
   void add(Kept request);
-  Kept take_first() { return take(requests_.begin()); }
+  Kept take_first();
   // Returns those that are kept from `first` to `last`.
   std::vector<Kept> remove(InputId first, InputId last);
 
  private:
+  bool has_name(const Bytes& name) const;
   Kept take(const std::deque<Kept>::iterator& place);
 
   std::deque<Kept> requests_;
   std::map<Bytes, size_t> copies_;  // By the encoded key.
   std::set<Bytes> promised_;
+  std::set<Bytes> tried_;
   size_t bytes_ = 0;
 };
 

@@ -80,7 +80,10 @@ std::vector<uint64_t> KeyHasher::former_credentials(const ClientInput& input,
                                                     std::span<const Bytes> checked_tokens) const {
   const Credentials shown = credentials_in(input.request.headers, Format::kThird);
   if (const ByteView checked = CheckedKey::split(input.key).token_hash; !checked.empty()) {
-    return {shown.others, shown.others + of_token(checked)};
+    std::vector<uint64_t> former{shown.others, shown.others + of_token(checked)};
+    // Its own may have replaced the one with which the check was turned on.
+    for (const Bytes& hash : checked_tokens) former.push_back(shown.others + of_token(hash));
+    return former;
   }
   if (shown.token_hash.empty()) return {};
   std::vector<uint64_t> former{shown.others + shown.plain_token};

@@ -51,9 +51,10 @@ struct ExportedRun {
 };
 
 // The core comes last, so a state that is cut off has none. Runs and then keys come oldest first.
+// From the third format on, the Format comes first. An earlier release does not know that part.
 using ExportedPart =
     std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
-                 std::vector<RandomStreams::Interrupted>, std::vector<Bytes>, TimerWork>;
+                 std::vector<RandomStreams::Interrupted>, std::vector<Bytes>, TimerWork, Format>;
 
 class ExportWriter {
  public:
@@ -150,7 +151,7 @@ bool is_valid_batch(const SharedBytes& batch) {
   Decoder decoder(batch.view());
   for (size_t count = 0; !decoder.at_end(); ++count) {
     const size_t before = decoder.rest().size();
-    if (std::holds_alternative<Dismissal>(decoder.take<Input>())) return false;
+    if (!is_for_the_guest(decoder.take<Input>())) return false;
     if (count == kMaxBatchInputs || before - decoder.rest().size() > kMaxInputSize) return false;
   }
   return decoder.ok() && !batch.empty();
@@ -312,6 +313,7 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool
                                   ByteView forecast) {
   ExportedCore core = engine.export_core(decode<TimerWork::Forecast>(forecast));
   ExportWriter writer(consuming);
+  if (engine.format() >= Format::kThird) writer.add(engine.format());
   writer.add_pages(*memories.guest, false, [](size_t) { return true; });
   const files::Volume volume(*memories.files);
   writer.add_pages(*memories.files, true, [&](size_t page) { return volume.is_in_use(page); });
@@ -321,6 +323,13 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool
   if (core.timers) writer.add(*core.timers);
   writer.add(std::move(core));
   return std::move(writer).finish();
+}
+
+Format format_of_export(ByteView state) {
+  constexpr size_t kMostForAFormat = 8;
+  const Result<Bytes> first = decompress(Decoder(state).take<ByteView>(), kMostForAFormat);
+  const std::optional<ExportedPart> part = decode<ExportedPart>(first.value_or(""));
+  return part && std::holds_alternative<Format>(*part) ? std::get<Format>(*part) : Format::kFirst;
 }
 
 Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memories) {
@@ -349,6 +358,8 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(std::move(*tokens)));
     } else if (auto* timers = std::get_if<TimerWork>(&*part)) {
       TERCET_TRY(reader.add(std::move(*timers)));
+    } else if (const auto* format = std::get_if<Format>(&*part)) {
+      if (*format > spec.format) return fail("it needs format {}", number_of(*format));
     } else if (frames.at_end()) {
       return reader.finish(std::get<ExportedCore>(std::move(*part)), size);
     } else {

@@ -113,6 +113,7 @@ class Sequencer {
   // Has the replicas store a snapshot with this index or a later one, and returns that index. Zero
   // stands for the next entry's, whose snapshot has every input so far. Empty if it cannot seal.
   std::optional<Index> order_snapshot(Index at_least);
+  Index epoch_start() const { return epoch_start_; }
 
   GuestReport report(RealTime now) const;
   std::vector<trace::Decided> recent_decisions() const;

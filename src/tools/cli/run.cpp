@@ -26,6 +26,7 @@ struct RunArguments {
 Result<GuestSpec> spec_from(const api::BackupFile& backup, const GuestSpec& chosen) {
   Result<GuestSpec> spec = controller::make_spec(backup.settings, {});
   TERCET_TRY(spec);
+  spec->format = chosen.format;
   spec->id = chosen.id;
   spec->name = chosen.name;
   spec->seed = chosen.seed;

@@ -42,7 +42,8 @@ front::Directory::Location SoloGuest::locate(ByteView name) const {
 }
 
 void SoloGuest::submit(const ClientInput& input, gateway::Await await, gateway::Respond respond) {
-  if (replica_->backlog() > kMaxBacklog) {
+  // A halted guest keeps none of these requests, and still knows its keys.
+  if (replica_->backlog() > kMaxBacklog && !has_halted(replica_->lifecycle())) {
     return respond({Verdict::kUnavailable, {}, "The guest is not taking its requests."});
   }
   if (profiler_) profiler_->count_request();

@@ -540,6 +540,83 @@ export const cases = {
     return seen;
   },
 
+  // What is given to `eval` does not pass through esbuild, which writes such loops out.
+  async loopsInEval() {
+    const [AsyncFunction, AsyncGenerator] = [async () => {}, async function* () {}].map((f) => f.constructor);
+    const [seen, step] = [[], async (what) => { await sleep(0); seen.push(what); }];
+    const rowsWith = (name, changes) => ({ [Symbol.asyncIterator]() {
+      let count = 0;
+      return { next: async () => ({ value: count, done: count++ === 2 }), return: async () => (await step(`${name} closed`), {}), ...changes };
+    } });
+    const sources = [
+      (name) => rowsWith(name), (name) => rowsWith(name, { return: undefined }), (name) => rowsWith(name, { return: async () => 1 }),
+      (name) => rowsWith(name, { return: () => Promise.reject(new RangeError()) }), (name) => rowsWith(name, { return: 1 }),
+      (name) => rowsWith(name, { next: () => Promise.reject(new URIError()) }), (name) => rowsWith(name, { next: async () => 1 }),
+      async function* (name) { try { yield 0; yield 1; } finally { await step(`${name} ended`); } },
+      function* (name) { try { yield 0; yield Promise.resolve(1); } finally { seen.push(`${name} ended`); } },
+    ];
+    const bodies = ["", "break", "continue", "continue outer", "break outer", "return row", "throw new EvalError()",
+      "try { break } finally { await step('finally') }", "try { return 7 } finally { continue }", "try { throw 1 } catch { if (row) return 8 }",
+      "for (const _ of [1]) return 9", "switch (row) { case 1: return 10 }", "for await (const [_] of rows('inner'));",
+      "for await (const _ of rows('inner')) continue outer", "for await (const _ of rows('inner')) return 11", "YIELD row"];
+    for (const rows of sources) {
+      for (const body of bodies) {
+        const code = `outer: for (const _ of [1, 2]) { for await (const row of rows("loop")) { seen.push(row); ${body} } seen.push("after") }`;
+        const [plain, generator] = [[AsyncFunction, ""], [AsyncGenerator, "yield"]].map(([Kind, word]) => new Kind("rows", "seen", "step", code.replace("YIELD", word)));
+        const leave = async (iterator) => [await iterator.next(), await iterator.return(12)];
+        seen.push(body, await outcomeOf(() => plain(rows, seen, step)) ?? "left", await outcomeOf(() => leave(generator(rows, seen, step))));
+      }
+    }
+    return seen;
+  },
+
+  // Only outside strict mode are they tied to the parameters.
+  argumentsOfGenerators: () => new Function(`
+    function* tied(a, b) { yield arguments.length; a = 5; yield [...arguments]; arguments[0] = 6; arguments[1] = 7; yield [a, b]; }
+    function* leak(order) { order.work = yield arguments; yield; }
+    const kept = [];
+    for (let id = 0; id < 50; id++) {
+      const work = leak({ id, lines: [id] });
+      kept.push(work.next().value);
+      work.next(work);
+      if (id % 2) kept[id][1000] = "no plain array";
+    }
+    // Only the collector frees these, and without it they would not fit.
+    for (let turn = 0; turn < 400; turn++) { const junk = { bytes: new ArrayBuffer(1 << 16) }; junk.self = junk; }
+    return [[...tied()], [...tied(1)], [...tied(1, 2, 3)], kept.map(([order]) => [order.id, order.lines])];`)(),
+
+  lastMatch() {
+    const names = ["$1", "$2", "$3", "$9", "input", "$_", "lastMatch", "$&", "lastParen", "$+", "leftContext", "$`", "rightContext", "$'"];
+    return [
+      () => /(y+)-(x)?(é)/.test("a yyyy-é€ b"), () => /(no)/.test("match"), () => "1a2b".replace(/(\d)/g, ""), () => "k=v".match(/(\w)=(\w)/),
+      () => "a, b; c".split(/([,;]) /), () => "ab".replace(/(.)/g, "$1$1"), () => /(1)(2)(3)(4)(5)(6)(7)(8)(9)(0)/.exec("1234567890"), () => "abc".search(/b/),
+    ].map((match) => [match(), names.map((name) => RegExp[name])]);
+  },
+
+  encodeInto: () => each(["", "abc", "aé€😀z", "\ud800a", "😀😀"], (text) => times(12, (size) => {
+    const bytes = new Uint8Array(size + 1).fill(1);
+    return [new TextEncoder().encodeInto(text, bytes.subarray(1)), [...bytes]];
+  })),
+
+  spentBodies() {
+    const posted = (body = "card=4242") => new Request("http://shop/", { method: "POST", body });
+    const count = async (stream) => { let size = 0; for await (const chunk of stream) size += chunk.length; return size; };
+    const masked = (mask, body) => async () => { const request = posted(body); await mask(request); return request.text(); };
+    const maskChunks = async (stream) => { for await (const chunk of stream) chunk.fill(42, 5); };
+    const bytes = new TextEncoder().encode("card=4242");
+    return outcomes(
+      async () => { const request = posted(); await request.text(); return count(request.body); },
+      async () => { const request = posted(); await request.text(); return request.body.tee().length; },
+      async () => { const request = posted(), { body } = request; await request.text(); return count(body); },
+      async () => { const { body } = posted(); await count(body.tee()[0]); return count(body); },
+      async () => { const [first, second] = posted().body.tee(); await maskChunks(first); return new Response(second).text(); },
+      masked((request) => request.body && maskChunks(request.clone().body)),
+      masked((request) => maskChunks(request.clone().body), bytes),
+      masked(async (request) => (await request.clone().bytes?.() ?? []).fill(42), bytes),
+      masked(async (request) => new Uint8Array(await request.clone().arrayBuffer()).fill(42), bytes),
+    );
+  },
+
   newerLanguage() {
     class Odd {
       get;

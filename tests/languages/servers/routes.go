@@ -6,9 +6,12 @@ import (
 	"io"
 	"math/rand"
 	"net/http"
+	"net/http/httputil"
 	"os"
 	"runtime"
+	"strings"
 	"sync/atomic"
+	"testing/iotest"
 	"time"
 )
 
@@ -19,6 +22,14 @@ func churn(isDone *atomic.Bool) {
 		}
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// An upstream whose body breaks off.
+type broken struct{}
+
+func (broken) RoundTrip(*http.Request) (*http.Response, error) {
+	body := io.MultiReader(strings.NewReader("part"), iotest.ErrReader(io.ErrUnexpectedEOF))
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: -1, Body: io.NopCloser(body)}, nil
 }
 
 func addRoutes() {
@@ -52,6 +63,16 @@ func addRoutes() {
 		fmt.Fprint(w, count.Add(1))
 	})
 	http.HandleFunc("/panic", func(http.ResponseWriter, *http.Request) { panic("on request") })
+	http.HandleFunc("/abort", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, "part")
+		w.(http.Flusher).Flush()
+		panic(http.ErrAbortHandler)
+	})
+	http.HandleFunc("/declare", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", r.URL.RawQuery)
+		fmt.Fprint(w, "part")
+	})
+	http.Handle("/proxy", &httputil.ReverseProxy{Director: func(*http.Request) {}, Transport: broken{}})
 	http.HandleFunc("/early", func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusNoContent)
 		w.(http.Flusher).Flush()

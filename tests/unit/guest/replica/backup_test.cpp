@@ -164,7 +164,9 @@ TEST_F(Backups, HoldMoreParkedBatchesThanTheyMayHaveBatches) {
   const SharedBytes input(encode(Input(ClientInput{.request = {"GET", "/count"}})));
   for (Index batch = 1; batch <= kParked; ++batch) original_.replica().park(batch, {}, input);
   original_.restore();
-  Driver copy = restored();
+  GuestSpec spec = later_spec();
+  spec.format = Format::kThird;
+  Driver copy("puppet", spec, state());
   copy.run_for(1min);
   EXPECT_EQ(copy.ask({"/count"}).number(), kParked + 1);
 }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "common/model/checked_key.h"
 #include "unit/guest/replica/driver.h"
 #include "wasm_kit/text.h"
@@ -80,6 +82,26 @@ TEST(CallersToken, ARepeatGetsItsReplyThoughTheCheckHasBeenTurnedOnOrOff) {
   EXPECT_EQ(driver.ask(bearing("theirs", "before")).status, 422);
 }
 
+TEST(CallersToken, ARepeatGetsItsReplyThoughTheCheckHasBeenTurnedOnAndTheTokenReplaced) {
+  Driver driver("puppet", spec_of(Format::kThird));
+  driver.ask(bearing("first", "ours"));
+  driver.ask(bearing("theirs", "foreign"));
+  driver.deliver(CheckedToken{sha256("first")});
+  EXPECT_TRUE(check_fits(*program_named("puppet"), spec_of(Format::kThird), driver.back_up()));
+  driver.restore();
+  EXPECT_TRUE(driver.ask(checked("second", "ours")).replayed);
+  EXPECT_EQ(driver.ask(checked("second", "foreign")).status, 422);
+  EXPECT_EQ(driver.ask(bearing("theirs", "ours")).status, 422);
+}
+
+TEST(Format, ABackupOfTheThirdStartsNoGuestOfAnEarlierOne) {
+  Driver driver("puppet", spec_of(Format::kSecond));
+  EXPECT_TRUE(check_fits(*program_named("puppet"), spec_of(Format::kFirst), driver.back_up()));
+  driver.replica().raise_format(Format::kThird);
+  EXPECT_FALSE(check_fits(*program_named("puppet"), spec_of(Format::kSecond), driver.back_up()));
+  EXPECT_TRUE(check_fits(*program_named("puppet"), spec_of(Format::kThird), driver.back_up()));
+}
+
 TEST(CallersToken, ARestoredGuestKnowsWhichWereChecked) {
   Driver driver("puppet", spec_of(Format::kThird));
   driver.ask(checked("ours", "key"));
@@ -104,6 +126,24 @@ TEST(CallersToken, ARepeatGetsTheReplyThatWasRecordedInTheSecondFormat) {
   EXPECT_TRUE(driver.ask(bearing("ours", "unchecked")).replayed);
   EXPECT_EQ(driver.ask(bearing("theirs", "unchecked")).status, 422);
   EXPECT_TRUE(driver.ask(checked("ours", "checked")).replayed);
+}
+
+TEST(CallersToken, AReplyOfTheSecondFormatCanBeFetchedOnceTheCheckIsTurnedOff) {
+  Driver driver("puppet", spec_of(Format::kSecond));
+  driver.ask({.target = "/count", .key = "checked"});
+  driver.replica().raise_format(Format::kThird);
+  driver.deliver(CheckedToken{sha256("ours")});
+  EXPECT_TRUE(driver.ask(bearing("ours", "checked")).replayed);
+  EXPECT_EQ(driver.ask(bearing("theirs", "checked")).status, 422);
+}
+
+TEST(CallersToken, OpenBugAReplyOfTheSecondFormatCannotBeFetchedOnceTheCheckIsTurnedOn) {
+  Driver driver("puppet", spec_of(Format::kSecond));
+  driver.ask(bearing("ours", "unchecked"));
+  driver.replica().raise_format(Format::kThird);
+  driver.deliver(CheckedToken{sha256("ours")});
+  const Received repeat = driver.ask(checked("ours", "unchecked"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat.status, 200), "422");
 }
 
 TEST(CallersToken, ARequestThatWaitsWhileTheFormatIsRaisedHasOneKeyOnEveryReplica) {

@@ -81,6 +81,49 @@ TEST_F(Held, AKeptRequestIsDeliveredHoweverOldItsKeyHasGrown) {
   EXPECT_EQ(driver.reply_to(kept).value().status, 200);
 }
 
+TEST_F(Held, ARepeatOfAKeptRequestGets409HoweverOldItsKeyHasGrownAndAfterARestore) {
+  const Sent saved{"/count", "", uuid_at(driver.now())};
+  driver.send(saved);
+  driver.run_for(2h);
+  EXPECT_EQ(status_of(saved), 409);
+  EXPECT_EQ(status_of({"/count", "another", saved.key}), 410);
+
+  GuestSpec spec = third();
+  spec.born += 3h;
+  driver = Driver("puppet", spec, driver.back_up());
+  EXPECT_EQ(status_of(saved), 409);
+  EXPECT_EQ(status_of({"/count", "", uuid_at(VirtualTime(3h - 1s))}), 410);
+  revive();
+  EXPECT_EQ(driver.ask(saved).number(), 1);
+  EXPECT_EQ(driver.ask({"/count"}).number(), 2);
+}
+
+TEST_F(Held, AKeptRequestIsDeliveredThoughALaterKeyIsForgottenFirst) {
+  revive();
+  const Sent saved{"/count", "", uuid_at(driver.now())};
+  driver.ask({"/count", "", uuid_at(driver.now() + 1ms)});
+  driver.ask({"/trap", "after a call"});
+  // The replies to these clear the expired keys away.
+  for (const char* key : {"one", "two", "three"}) driver.send({"/count", "", key});
+  const InputId kept = driver.send(saved);
+  driver.run_for(2h);
+  revive();
+  EXPECT_EQ(driver.reply_to(kept).value().status, 200);
+}
+
+TEST_F(Held, AKeptRepeatIsNotDeliveredThoughItsFirstTryHasBeenForgotten) {
+  const Sent twice{"/count", "", "twice"};
+  driver.send(twice);
+  driver.send({"/trap", "after a call"});
+  const InputId repeat = driver.send(twice);
+  driver.run_for(1ms);
+  revive();
+  driver.run_for(2h);
+  driver.restore();
+  revive();
+  EXPECT_EQ(driver.reply_to(repeat).value().status, 410);
+}
+
 TEST_F(Held, KeptRequestsAreABacklogThatDoesNotAge) {
   driver.send({"/count", Bytes(1000, 'x')});
   driver.run_for(1s);
