@@ -881,6 +881,8 @@ components:
         replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: "The seats, then any learner."}
         standby: {type: string, description: "The host of its standby. Empty if it has none."}
         standby_state: {type: string, enum: [ready, catching-up, stalled, down, unneeded, awaited, no-host]}
+        reserve: {type: string, description: "The host of its second standby. Empty if it has none."}
+        reserve_state: {type: string, enum: [ready, catching-up, stalled, down, ""]}
         snapshot_mib: {type: integer, description: "What a new replica would have to fetch."}
         requests: {type: integer}
         replies: {type: integer}

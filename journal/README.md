@@ -187,7 +187,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word. As a learner it still costs one long pause.
 - [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md). It still serves on until it hears of the stop.
 - [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word. As a large guest's learner it still costs one long pause.
-- [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by. A second loss within the time of a copy is still open.
+- [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by, and a very large guest has a reserve. A third loss within the time of a copy is still open.
+- [A stall halved a guest's speed](a-stall-halved-a-guests-speed.md). Noise that is taken for a straggler still can.
 
 ### Disks and memory
 
@@ -196,6 +197,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A bit that flipped before a snapshot was written](a-flip-before-a-snapshots-write.md): its checksums held, and no restore would accept it.
 - [The stronger hash slowed a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): its own writes did the hashing.
 - [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk, or hold it up for minutes with false pages.
+- [A race on a narrow link](a-race-on-a-narrow-link.md): two honest suppliers held each other up.
 - [Seats that were nearly alike were blamed](seats-that-were-nearly-alike.md): 2 ms of a step of 700.
 - [A snapshot that was moved aside](a-snapshot-that-was-moved-aside.md): its host went on writing to it.
 - [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
@@ -308,6 +310,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A diverged seat ignored the standby](a-diverged-seat-ignored-the-standby.md): a copy of 1 GiB, beside a replica that was ready.
 - [A standby was spent on a healthy seat](a-standby-was-spent-on-a-healthy-seat.md): a ready learner goes to the seat that is slow now.
 - [A paused host's seats were replaced too late](a-paused-hosts-seats-were-replaced-late.md): an idle seat has no lag, and a learner kept the next ones waiting.
+- [A busy guest had seconds to replay, and no standby](a-busy-guest-had-no-standby.md): only its size counted.
 - [Standbys shut out new guests](standbys-shut-out-new-guests.md): room that no quota had counted.
 - [A refused deployment deleted its namesake](a-refused-deployment-deleted-its-namesake.md), which had failed to start, even if it was protected.
 - [A deployment was refused for room that it need not have taken](refused-for-room-that-it-need-not-take.md): only one set of hosts was tried.
@@ -330,4 +333,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### Tests that were wrong
 
 - [Four of the simulator's own checks failed a few seeds](simulator-checks-that-were-wrong.md)
+- [A sweep of every story with large guests](a-sweep-with-large-guests.md): one more wrong check, two new stories, and where each suspicion of the audit ended.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)

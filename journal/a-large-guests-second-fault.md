@@ -24,11 +24,30 @@ So is one whose successor was itself such a leaver, or two bad hosts could pass 
 
 **Tests.** `sim.large-learner-starves`, and a line of `CatchUp.*`. **Cost.** Up to a second of its work may be done twice.
 
-## Open: a second loss
+## Mended: a second loss
 
-When a host is really lost, the guest has three replicas left. A second loss needs a whole copy, which takes 2.5 s for 500 MiB at the default 200 MiB/s, less whatever the next standby has already fetched.
+**Cause.** When a host is really lost, the guest has three replicas left. A second loss needed a whole copy, less whatever the next standby had fetched at a quarter of the budget.
 
-Building that standby at full speed would shorten the window to a quarter. But it would not close it, and after a machine's loss those builds would take the budget from small guests that are paused.
-Only a second standby closes it. That is a fifth replica: the gateway has four slots for a guest, an assignment has one extra, and the guest would use up ten pairs of hosts where it now uses six. It has not been built.
+| option | why not, or why |
+| --- | --- |
+| Build the next standby at full speed | Done, but it is not enough: 500 MiB take 2.5 s at the default 200 MiB/s, and the second loss may come at once. |
+| Let a newcomer propose before it has the state | Each output would wait for the slower of two hosts. See [a fourth replica](a-fourth-replica.md#options). |
+| A second standby that is placed like the first | Every search, quota and refusal would have to know of it, and it would take ten pairs of hosts from guests that have no standby yet. |
+| **A second standby that no search sees** | Chosen. It is [a reserve](../docs/standbys.md#the-reserve). |
 
-`sim.open-bug.large-guest-loses-two` shows it, and is expected to fail. A guest that has only just started is in the same position.
+**Mend.** A guest of 128 MiB or more has a reserve. The leader keeps reserves apart from the fleet in which it seeks hosts. Before it writes any change to a guest, it gives up each reserve that the change would put in breach of a rule or a budget.
+So the placement rule holds at every revision of etcd, and nothing is ever refused for a reserve. A gateway has a fifth slot for it.
+
+An unhurried transfer now has its whole share after its first 32 MiB. Its weight is still an eighth of an urgent one's, so a paused guest gets what it got.
+
+The scripts' second pauses are now under 0.1 s. The first of them passed in four runs of five. The other run shared its cores with a build, had no reserve ready at the second loss, and paused for 2.8 s. We did not keep its log.
+
+**Tests.** `Reserves.*`, `TransferBudget.GivesTheRestOfALargeSnapshot*`, `test_a_very_large_guest_loses_two_hosts_in_a_row`, `sim.large-guest-loses-two` and `sim.huge*`.
+The story's guest, whose new replica takes 4 s, now declares 128 MiB where it declared 16. Its faults and its limit are the same.
+
+**Cost.** A quarter more CPU and memory for such a guest, where hosts have them to spare. While a standby is built, its two machines use their whole budget for transfers. One field more in an assignment and one in a report, in format 3.
+
+## Open: a third loss, or a full cluster
+
+No number of standbys outlasts hosts that fail faster than a copy takes. A third loss within 0.5 s and a second for each 200 MiB still costs the rest of that copy, and so does a second where there is no room for a reserve.
+`sim.open-bug.large-guest-loses-three` shows it, and is expected to fail.

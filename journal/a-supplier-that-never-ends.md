@@ -34,6 +34,8 @@ That still let a liar send false pages at 4 MB/s until the room was used up. Wit
 The race begins when the first supplier has sent a quarter more than two seats say that their snapshots have, which the gateway passes on from format 3.
 It also begins when the guest waits and the supplier is 0.2 s behind 66 MB/s, not counting the receiver's own disk and budget.
 
+[A race that gains nothing](a-race-on-a-narrow-link.md) is ended.
+
 A liar can win any race with a small state of its own, which only the gateway refuses. So after each snapshot that came to nothing the first supplier is left alone for longer: 1 s, 3 s, 7 s and so on.
 
 ## The tests

@@ -23,6 +23,19 @@ class Standbys(ClusterTest):
             self.assertIn(standby, self.cluster.seats("load-1"))
         self.verify(max_pause="2s")
 
+    def test_a_very_large_guest_loses_two_hosts_in_a_row(self):
+        # At this rate its 128 MiB take 4 s.
+        self.start(hosts=6, machines=6, transfer_mib=32)
+        self.start_load(["h1,h2,h3"], "--env=STATE_MIB=128", "--memory-mib=160")
+        self.await_standby("load-1")
+        wait_until("the reserve is ready",
+                   lambda: self.cluster.guest("load-1")["reserve_state"] == "ready")
+        for victim in ("h1", "h2"):
+            self.cluster.kill(victim)
+            wait_until("it is replaced", lambda v=victim: v not in self.cluster.seats("load-1"))
+            self.load.await_replies()
+        self.verify(max_pause="2s")
+
     def test_the_operator_is_warned_if_no_host_can_stand_by(self):
         self.start(hosts=3)
         self.assertEqual(self.cluster.run("deploy", "small", wasm("probe")).stderr, "")

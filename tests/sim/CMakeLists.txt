@@ -35,8 +35,13 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
 endforeach()
 add_test(NAME sim.etcd-older-than-upgrade
          COMMAND simulate --story etcd-older-than-upgrade --seeds 100)
-tercet_open_bug(large-guest-loses-two "inbound delivery pauses only briefly"
-                --story large-guest-loses-two --seeds 1)
+foreach(story large-guest-loses-two lost-files weeks)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
+endforeach()
+add_test(NAME sim.huge COMMAND simulate --huge --seeds 200)
+add_test(NAME sim.huge-many-tenants COMMAND simulate --huge --story many-tenants --seeds 30)
+tercet_open_bug(large-guest-loses-three "inbound delivery pauses only briefly"
+                --story large-guest-loses-three --seeds 1)
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
 foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forged-state
               flip-before-a-write rot-as-a-pause-begins rot-meets-a-standby rot-while-kept
@@ -53,6 +58,8 @@ endforeach()
 add_test(NAME sim.long-pause COMMAND simulate --story long-pause --seeds 20)
 # In this seed the hosts recover just as a slip ends on the top rung.
 add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)
+# In this one they are slow for long enough to have the guest's requests cut.
+add_test(NAME sim.slow-replicas-are-cut COMMAND simulate --story slow-replicas --first 361 --seeds 1)
 # In these two a gateway calls a sound seat slow just as it is cut off.
 add_test(NAME sim.lost-gateways-word COMMAND simulate --first 9856 --seeds 1)
 add_test(NAME sim.standby-goes-where-needed

@@ -42,6 +42,7 @@ std::vector<HostId> members_of(const Assignment& assignment) {
   for (const Member& seat : assignment.seats) members.push_back(seat.host);
   if (assignment.learner) members.push_back(assignment.learner->member.host);
   if (assignment.standby) members.push_back(assignment.standby->member.host);
+  if (assignment.reserve) members.push_back(assignment.reserve->member.host);
   return members;
 }
 

@@ -49,6 +49,14 @@ void Custody::note_damage(const Machine& host, Toll toll) {
   }
 }
 
+void Custody::expect_rot(const Machine& host) {
+  for (const auto& [guest, record] : census_.guests()) {
+    for (const Errand& errand : clients_.history_of(guest).errands()) {
+      if (holds(guest, {host.name}, errand)) before_rot_.emplace(host.name, errand.order.token);
+    }
+  }
+}
+
 // A replica has caught up when it has answered a batch that was sealed after the damage.
 void Custody::observe(const Machine& machine, GuestId guest, const trace::Event& event) {
   if (const auto* sealed = std::get_if<trace::Sealed>(&event)) {
@@ -87,6 +95,7 @@ bool Custody::holds(GuestId guest, const HostId& host, const Errand& errand) con
   const ByteView token(reinterpret_cast<const char*>(&errand.order.token), sizeof(uint64_t));
   const Machine& machine = fleet_.named(host.value);
   if (host == liar || machine.disk.holds_durably(token)) return true;
+  if (before_rot_.contains({host.value, errand.order.token})) return true;
   const auto found = damages_.find({guest, host.value});
   if (found == damages_.end() || found->second.mended) return false;
   const Damage& damage = found->second;

@@ -23,6 +23,11 @@ class Custody {
   // Its current process, if any, proves nothing: only a later one reads the disk again.
   void note_damage(const Machine& host, Toll toll = Toll::kAtOnce);
 
+  // Until forget_rot(), what this disk holds durably now is taken to be there, although its
+  // snapshots are about to rot unseen. What it is yet to be given must be on it as ever.
+  void expect_rot(const Machine& host);
+  void forget_rot() { before_rot_.clear(); }
+
   void observe(const Machine& machine, GuestId guest, const trace::Event& event);
 
   HostId liar;  // Its word is not checked, and counts as it does for the gateway.
@@ -50,6 +55,7 @@ class Custody {
   Clients& clients_;
   std::map<Seat, Damage> damages_;
   std::set<std::string> ever_damaged_;
+  std::set<std::pair<std::string, uint64_t>> before_rot_;  // Hosts, and requests' tokens.
   std::map<std::pair<GuestId, trace::EntryId>, Instant> sealed_;
 };
 

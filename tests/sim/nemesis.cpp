@@ -341,6 +341,21 @@ void Nemesis::wipe(Machine& host, Duration lasts) {
   host.disk.restore({});
 }
 
+void Nemesis::lose_files(Machine& host, Duration lasts) {
+  crash(host, lasts);
+  if (!simulation_.custody.may_damage(host)) return;
+  FakeDisk::Image image = host.disk.image();
+  for (int count = random_.percent(70) ? 1 : 3; count > 0 && !image.empty(); --count) {
+    const std::string name = random_.pick(image).first;
+    simulation_.narration.say("FAULT: {} of {} is gone", name, host.name);
+    image.erase(name);
+    // A log with a part missing is refused, which counts as a divergence.
+    gave_cause_to_diverge_ |= name.starts_with("log-");
+  }
+  simulation_.custody.note_damage(host);
+  host.disk.restore(image);
+}
+
 void Nemesis::restore_old_disk(Machine& host, Duration lasts) {
   if (!backups_.contains(&host) || !simulation_.custody.may_damage(host)) {
     backups_[&host] = host.disk.image();

@@ -44,6 +44,8 @@ class Nemesis {
   void drain(Machine& host, Duration lasts);
   void flip_bit(Machine& host, GuestId guest);
   void flip_bit_of_next_snapshot(Machine& host, GuestId guest);
+  // One to three of them, of any kind, as it crashes.
+  void lose_files(Machine& host, Duration lasts);
   // One entry, in its memory.
   void damage_log(Machine& host, Duration);
   void stop_etcd(Machine&, Duration lasts);

@@ -202,14 +202,16 @@ uint64_t rot_meets_a_standby(uint64_t seed, bool tracing) {
   warm_up(run);
   come_to_rest(run);
   await_standby(run, guest);
-  for (Machine* host : seats_of(run, guest)) rot_snapshot(run, *host);
-  // Nothing reads the rot before the swap, so the disks answer for that when they have had their
-  // time to mend.
-  const auto check_swap = std::exchange(run.census.on_swap, [](const auto&) {});
+  // Nothing reads the rot before the swap. So the swap is checked against what the seats held
+  // before it, and again against the disks alone when they have had their time to mend.
+  for (Machine* host : seats_of(run, guest)) {
+    run.custody.expect_rot(*host);
+    rot_snapshot(run, *host);
+  }
   take_a_host_away(run, nemesis, guest);
   run.pass(kTimeToMend);
-  run.census.on_swap = check_swap;
-  check_swap(*run.census.find(guest));
+  run.custody.forget_rot();
+  run.census.on_swap(*run.census.find(guest));
   for (const Machine* host : seats_of(run, guest)) check_files(run, *host, guest);
   return conclude(run, nemesis);
 }

@@ -275,10 +275,15 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
   comparison.demand_alike(quick, slow, when_slips_differ(quick, slow));
 
   VirtualTime alike_until = VirtualTime::max();
+  bool has_been_late = false;
   for (const trace::Slipped& slip : slow.charges) {
+    has_been_late |= slip.kind == SlipKind::kLateStep;
     // A long end follows a slip of another kind, which is judged here in its own right.
     if (slip.kind == SlipKind::kLateStep || slip.kind == SlipKind::kLongEnd) continue;
-    if (slip.kind != SlipKind::kCongestion && alike_until == VirtualTime::max()) {
+    // Both refuse requests. A cut is for hosts that have a queue but are not yet a second behind.
+    const bool refuses =
+        slip.kind == SlipKind::kCongestion || (slip.kind == SlipKind::kOverload && has_been_late);
+    if (!refuses && alike_until == VirtualTime::max()) {
       comparison.narration.violation("slow replicas made a slip of kind {}",
                                      static_cast<int>(slip.kind));
     }

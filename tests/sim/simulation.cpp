@@ -47,8 +47,9 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
       spec_(setup.spec) {
   spec_.listen = guests_listen;
   if (guests_are_large || setup.large_guests) {
-    spec_.program_size = controller::kSmallestProgramWithStandby;
+    spec_.program_size = std::max(spec_.program_size, controller::kSmallestProgramWithStandby);
   }
+  if (guests_are_huge) spec_.program_size = controller::kSmallestGuestWithReserve;
   world.fabric.latency = setup.latency;
   fleet.on_event = std::bind_front(&Simulation::observe, this);
   for (const auto& [label, error] : setup.calendar_errors) fleet.set_calendar_error(label, error);

@@ -26,6 +26,7 @@ class Simulation {
   static inline bool guests_listen = false;
   // Likewise: as Setup::large_guests.
   static inline bool guests_are_large = false;
+  static inline bool guests_are_huge = false;
 
   // Returns when every guest serves.
   Simulation(uint64_t seed, bool tracing, const Setup& setup);

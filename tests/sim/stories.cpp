@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/base/probe.h"
+#include "controller/policy/standby_policy.h"
 #include "sim/calls_story.h"
 #include "sim/etcd_lost.h"
 #include "sim/etcd_restored.h"
@@ -209,23 +210,72 @@ uint64_t hung_disks(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
-// An open bug: the second loss comes before the next standby is ready.
-uint64_t large_guest_loses_two(uint64_t seed, bool tracing) {
+// Each loss comes long before a new replica could be ready.
+uint64_t lose_in_a_row(int losses, uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_roomy_setup(seed);
-  setup.large_guests = true;
+  setup.spec.program_size = controller::kSmallestGuestWithReserve;
   make_guests_slow(setup, /*to_load=*/4s, 1ms);
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
   const GuestId guest = run.census.guests().begin()->first;
   await_standby(run, guest);
   warm_up(run);
-  for (int loss = 0; loss < 2; ++loss) {
+  for (int loss = 0; loss < losses; ++loss) {
     nemesis.kill(*seats_of(run, guest)[0], kForGood);
     send_burst(run, 20, 500ms);
     run.pass(500ms);
     run.await("a new seat", 20s, [&] { return run.healthy(guest); });
   }
   return conclude(run, nemesis, 2s);
+}
+
+uint64_t large_guest_loses_two(uint64_t seed, bool tracing) {
+  return lose_in_a_row(2, seed, tracing);
+}
+// An open bug: there is no third standby.
+uint64_t large_guest_loses_three(uint64_t seed, bool tracing) {
+  return lose_in_a_row(3, seed, tracing);
+}
+
+// One host at a time loses some of its files, among other faults.
+uint64_t lost_files(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup(seed);
+  if (setup.guests == 1 && seed % 2 == 0) setup.fleet.hosts = 3;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run, 1s);
+  for (uint64_t rounds = run.random.between(2, 6); rounds > 0; --rounds) {
+    warm_up(run);
+    const Duration outage = run.random.spread(1ms, 2s);
+    nemesis.lose_files(nemesis.some_host(), outage);
+    if (run.random.percent(20)) nemesis.black_out(nemesis.some_host(), outage);
+    if (run.random.percent(40)) run.random.percent(50) ? nemesis.strike() : nemesis.ambush();
+    run.pass(run.random.spread(10ms, 3s));
+  }
+  return conclude(run, nemesis);
+}
+
+// Heartbeats would take too long to simulate, so every machine sleeps through the days, or is off.
+uint64_t weeks(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup(seed);
+  setup.spec.key_lifetime = 365 * 24h;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run, 1s);
+  for (uint64_t rounds = run.random.between(3, 6); rounds > 0; --rounds) {
+    warm_up(run);
+    if (run.random.percent(60)) nemesis.strike();
+    run.pass(run.random.spread(10ms, 2s));
+    nemesis.heal();
+    run.await("the clients", 20s, [&] { return run.clients.idle(); });
+    const Duration days = run.random.between(25h, 20 * 24h);
+    run.narration.say("{} hours pass", days / 1h);
+    const bool is_off = run.random.percent(30);
+    for (Machine& machine : run.fleet.machines()) {
+      is_off ? nemesis.cut_power(machine, days) : nemesis.pause(machine, days);
+    }
+    run.pass(days);
+    expect_replies(run, "replies after days", 20s);
+  }
+  return conclude(run, nemesis);
 }
 
 // A hot host that has two guests gives up its busiest, if that has a seat there.
@@ -501,6 +551,9 @@ constexpr std::array kStories = {
     Story{"noisy-standby", 0, noisy_standby},
     Story{"large-guest-fails-over", 0, large_guest_fails_over},
     Story{"large-guest-loses-two", 0, large_guest_loses_two},
+    Story{"large-guest-loses-three", 0, large_guest_loses_three},
+    Story{"lost-files", 0, lost_files},
+    Story{"weeks", 0, weeks},
     Story{"hot-host", 0, hot_host_among_standbys},
     Story{"one-slow-host", 0, one_slow_host},
     Story{"slow-replicas", 0, slow_replicas},

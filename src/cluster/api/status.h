@@ -112,6 +112,9 @@ struct GuestView : TenantGuestView {
   std::string standby;  // Its host. Empty if it has none.
   // "ready", "catching-up", "stalled" or "down". Without one: "unneeded", "awaited" or "no-host".
   std::string standby_state;
+  std::string
+      reserve;  // The host of its second standby, and how that stands. Empty if it has none.
+  std::string reserve_state;
   uint32_t snapshot_mib = 0;
   uint64_t requests = 0;
   uint64_t replies = 0;
@@ -142,10 +145,11 @@ struct GuestView : TenantGuestView {
 
   TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, module, revision,
                 upgrading, slowed, gateway, displaced, epoch, replicas, standby, standby_state,
-                snapshot_mib, requests, replies, refused, batches, late_medians, missed_ticks,
-                slips, slips_by_kind, slips_left, slip_budget, debt_s, deadline_ms, rung, slowdown,
-                suspended, leak_bound, divergences, last_diverged, rebuilds, longest_pause_ms,
-                latencies, counted_for_ms, yields, format, clock_format, crashes)
+                reserve, reserve_state, snapshot_mib, requests, replies, refused, batches,
+                late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget, debt_s,
+                deadline_ms, rung, slowdown, suspended, leak_bound, divergences, last_diverged,
+                rebuilds, longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format,
+                crashes)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.

@@ -68,13 +68,17 @@ Result<> check_guest(const std::string& name, const GuestRecord& record) {
 
 std::vector<HostId> drop_unsound_extras(Assignment& assignment) {
   const std::optional<Learner>& extra = assignment.extra();
-  if (!extra) return {};
+  const std::vector<Member> members = assignment.members();
+  const auto has_its_own_host = [&](const std::optional<Learner>& each) {
+    return !each || std::ranges::count(members, each->member.host, &Member::host) == 1;
+  };
   const bool is_sound =
-      seats_on(assignment, extra->member.host) == 0 &&
+      has_its_own_host(extra) && has_its_own_host(assignment.reserve) &&
       (!assignment.learner || (!assignment.standby && seats_on(assignment, extra->replaces) > 0));
   if (is_sound) return {};
   std::vector<HostId> dropped;
-  for (std::optional<Learner>* each : {&assignment.learner, &assignment.standby}) {
+  for (std::optional<Learner>* each :
+       {&assignment.learner, &assignment.standby, &assignment.reserve}) {
     if (const auto gone = std::exchange(*each, std::nullopt)) dropped.push_back(gone->member.host);
   }
   return dropped;

@@ -12,5 +12,7 @@ constexpr size_t kSeats = 3;
 constexpr size_t kQuorum = kSeats / 2 + 1;
 // Seats are replaced one at a time.
 constexpr size_t kMaxLearners = 1;
+// A very large guest has a second standby, which stays while the first is the learner.
+constexpr size_t kMaxReserves = 1;
 
 }  // namespace tercet

@@ -104,6 +104,8 @@ struct Assignment {
   // The `named_in` of a learner that other guests' learners are waiting for. It takes its seat as
   // soon as it is ready, although the leaver may yet recover. It is set from format 3.
   uint64_t hurried_learner = 0;
+  // A second standby, beside the first or the learner. It is set from format 3.
+  std::optional<Learner> reserve;
 
   std::vector<HostId> seat_hosts() const {
     std::vector<HostId> hosts;
@@ -112,16 +114,17 @@ struct Assignment {
   }
   // The learner or the standby.
   const std::optional<Learner>& extra() const { return learner ? learner : standby; }
-  // The seats in order, then any learner or standby.
+  // The seats in order, then any learner or standby, then any reserve.
   std::vector<Member> members() const {
     std::vector<Member> all = seats;
     if (extra()) all.push_back(extra()->member);
+    if (reserve) all.push_back(reserve->member);
     return all;
   }
 
   bool operator==(const Assignment&) const = default;
   TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, gateway_machine, seats, learner,
-                standby, fresh, forced, forgotten, format, takeover, hurried_learner)
+                standby, fresh, forced, forgotten, format, takeover, hurried_learner, reserve)
 };
 
 enum class ReplicaState : uint8_t {
@@ -213,11 +216,15 @@ struct GuestReport {
   // The gateway seals no more, since the guest is to move. Its whole log is saved, and all vote.
   Since<Format::kThird, bool> is_handed_over;
   Since<Format::kThird, VirtualTime> upgraded_at;  // When `upgrade` ended.
+  Since<Format::kThird, ReplicaState> reserve;     // If the assignment has one.
+  // A new replica would lately have had much work to repeat, since snapshots take long to write.
+  Since<Format::kThird, bool> is_slow_to_repeat;
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby,
                 snapshot_mib, wants_swap, slips, slip_debt, deadline, rung, slowdown, slowed_for,
                 straggler_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
-                settled_upgrade, crashes, saved, is_handed_over, upgraded_at)
+                settled_upgrade, crashes, saved, is_handed_over, upgraded_at, reserve,
+                is_slow_to_repeat)
 };
 
 }  // namespace tercet

@@ -7,6 +7,7 @@
 #include "cluster/membership/keys.h"
 #include "cluster/membership/record_checks.h"
 #include "common/base/hash.h"
+#include "common/base/probe.h"
 #include "controller/core/seal.h"
 #include "controller/policy/footprint.h"
 #include "controller/policy/timings.h"
@@ -35,6 +36,19 @@ Member member_of(const HostRecord& host) { return {HostId{host.id}, host.address
 bool drops_learner(const Assignment& before, const Assignment& after) {
   return before.learner &&
          (!after.learner || after.learner->member.host != before.learner->member.host);
+}
+
+// One that stays on its host keeps its replica, and so its number.
+void name_extras(const Assignment& before, Assignment& after) {
+  for (std::optional<Learner>* extra : {&after.learner, &after.standby, &after.reserve}) {
+    if (!*extra || (*extra)->named_in != 0) continue;
+    (*extra)->named_in = after.version;
+    for (const std::optional<Learner>& earlier : {before.extra(), before.reserve}) {
+      if (earlier && earlier->member.host == (*extra)->member.host) {
+        (*extra)->named_in = earlier->named_in;
+      }
+    }
+  }
 }
 
 Lineage lineage_after(const GuestRecord& record, const Assignment& next) {
@@ -143,6 +157,7 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
                         .epoch_nonce = draw_nonce()});
   guest.ladder = {.paid_at = context_.loop.now() + guest.record.spec.slip_debt,
                   .stragglers_paid_at = context_.loop.now() + guest.record.spec.straggler_debt};
+  displace_reserves(guest);
   write(nullptr, &guest.record);
   return guest;
 }
@@ -152,6 +167,7 @@ void ClusterState::revive(GuestSpec spec, Assignment assignment, Lineage lineage
                         .assignment = std::move(assignment),
                         .epoch_nonce = draw_nonce(),
                         .lineage = std::move(lineage)});
+  displace_reserves(guest);
   write(nullptr, &guest.record);
 }
 
@@ -226,11 +242,9 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
       std::ranges::count(record.assignment.seats, standby->member.host, &Member::host) > 0) {
     guest.former_seat = standby->member.host;
   }
-  const std::optional<Learner>& before = record.assignment.extra();
-  if (auto& extra = assignment.learner ? assignment.learner : assignment.standby;
-      extra && extra->named_in == 0) {
-    const bool stays = before && before->member.host == extra->member.host;
-    extra->named_in = stays ? before->named_in : assignment.version;
+  name_extras(record.assignment, assignment);
+  if (!record.assignment.reserve || assignment.epoch != record.assignment.epoch) {
+    guest.reserve = {.since = context_.loop.now()};
   }
   if (!record.assignment.standby || assignment.epoch != record.assignment.epoch) {
     guest.standby = {.since = context_.loop.now()};
@@ -296,6 +310,10 @@ bool ClusterState::take(const GuestReport& report, RealTime made_at) {
       report.standby != guest.standby.state) {
     guest.standby = {report.standby, context_.loop.now()};
   }
+  if (guest.assignment().reserve && report.version == guest.assignment().version &&
+      report.reserve.value != guest.reserve.state) {
+    guest.reserve = {report.reserve.value, context_.loop.now()};
+  }
   guest.report = report;
   sample_rate(guest);
   if (report.state != GuestState::kRecovering && report.state != GuestState::kDeposed) {
@@ -335,6 +353,9 @@ void ClusterState::sample_rate(Guest& guest) {
 
 void ClusterState::enter(const Guest& guest) {
   fleet_.put(guest.id(), footprint_of(guest, fleet_));
+  if (const auto& reserve = guest.assignment().reserve) {
+    reserves_.put(guest.id(), fleet_.place_of(reserve->member.host));
+  }
   GatewayLoad& load = loads_[guest.assignment().gateway];
   ++load.guests;
   load.requests += guest.load();
@@ -342,9 +363,27 @@ void ClusterState::enter(const Guest& guest) {
 
 void ClusterState::withdraw(const Guest& guest) {
   fleet_.erase(guest.id());
+  reserves_.put(guest.id(), std::nullopt);
   const auto load = loads_.find(guest.assignment().gateway);
   load->second.requests -= guest.load();
   if (--load->second.guests == 0) loads_.erase(load);
+}
+
+// For a change that has been entered and is yet to be written.
+void ClusterState::displace_reserves(Guest& guest) {
+  while (const auto id = reserves_.find_displaced_by(guest.id())) {
+    Guest& loser = guests_.at(*id);
+    GuestRecord& record = loser.record;
+    const GuestRecord before = record;
+    record.assignment.reserve.reset();
+    reserves_.put(*id, std::nullopt);
+    if (&loser == &guest) continue;
+    TERCET_PROBE("controller: a reserve made way");
+    context_.log(fmt::format("{}: giving up the reserve on {}, to make room", loser.name(),
+                             before.assignment.reserve->member.host));
+    ++record.assignment.version;
+    write(&before, &record);
+  }
 }
 
 void ClusterState::rewrite(Guest& guest, GuestRecord record) {
@@ -355,10 +394,16 @@ void ClusterState::rewrite(Guest& guest, GuestRecord record) {
       seat = member_of(hosts_.at(seat.host));
     }
   }
-  write(&guest.record, &record);
+  if (record.assignment.reserve && !record.assignment.extra()) {
+    TERCET_PROBE("controller: a reserve became the standby");
+    record.assignment.standby = std::exchange(record.assignment.reserve, std::nullopt);
+    guest.standby = guest.reserve;
+  }
   withdraw(guest);
-  guest.record = std::move(record);
+  const GuestRecord before = std::exchange(guest.record, std::move(record));
   enter(guest);
+  displace_reserves(guest);
+  write(&before, &guest.record);
 }
 
 // A spec is written only where it is new: see spec_named().
@@ -404,6 +449,14 @@ void ClusterState::write_tombstone(const HostId& host, const Tombstone& tombston
                   print_record(PlacementRecord{.tombstone = tombstone})}});
 }
 
+std::vector<GuestId> ClusterState::guests_on(const HostId& host) const {
+  std::vector<GuestId> guests = fleet_.guests_on(host);
+  if (const auto place = fleet_.find(host)) {
+    std::ranges::copy(reserves_.on(*place), std::back_inserter(guests));
+  }
+  return guests;
+}
+
 Member ClusterState::member_on(const HostId& host) const { return member_of(hosts_.at(host)); }
 
 void ClusterState::set_host(const HostId& host, std::optional<HostRecord> record, bool up) {
@@ -418,7 +471,7 @@ void ClusterState::set_host(const HostId& host, std::optional<HostRecord> record
                   up && !is_draining(host));
   hosts_[host] = *record;
 
-  for (const GuestId id : fleet_.guests_on(host)) {
+  for (const GuestId id : guests_on(host)) {
     Assignment assignment = guests_.at(id).assignment();
     const auto correct = [&](Member& member) {
       if (member.host == host && !member.is_vacated()) member = member_of(*record);
@@ -426,6 +479,7 @@ void ClusterState::set_host(const HostId& host, std::optional<HostRecord> record
     std::ranges::for_each(assignment.seats, correct);
     if (assignment.learner) correct(assignment.learner->member);
     if (assignment.standby) correct(assignment.standby->member);
+    if (assignment.reserve) correct(assignment.reserve->member);
     if (assignment != guests_.at(id).assignment()) reassign(id, std::move(assignment));
   }
 }
@@ -439,11 +493,13 @@ void ClusterState::set_draining(const HostId& host, bool draining, bool up) {
 }
 
 void ClusterState::forget_host(const HostId& host) {
-  for (const GuestId id : fleet_.guests_on(host)) {
+  for (const GuestId id : guests_on(host)) {
     Guest& guest = guests_.at(id);
     GuestRecord record = guest.record;
     if (const auto& extra = record.assignment.extra(); extra && extra->member.host == host) {
       record.assignment.learner = record.assignment.standby = std::nullopt;
+    } else if (std::ranges::count(record.assignment.seats, host, &Member::host) == 0) {
+      record.assignment.reserve.reset();
     } else {
       record.assignment.forgotten.push_back(host);
     }

@@ -11,6 +11,7 @@
 
 #include "cluster/membership/mirror.h"
 #include "controller/core/commit_chain.h"
+#include "controller/placement/reserves.h"
 #include "controller/policy/observation.h"
 
 namespace tercet::controller {
@@ -36,7 +37,8 @@ class ClusterState {
   void revive(GuestSpec spec, Assignment assignment, Lineage lineage);
   void choose_gateway(GuestId id, const GatewayId& gateway);
   // Gives `assignment` the next version. A learner takes the place of any standby, and if it is on
-  // the same host it keeps that replica.
+  // the same host as that or the reserve it keeps that replica. With neither a learner nor a
+  // standby, the reserve becomes the standby.
   void reassign(GuestId id, Assignment assignment);
   void hand_over(GuestId id, const GatewayId& gateway, const Takeover& takeover);
   // For a record whose spec has changed. Hosts and the gateway are told.
@@ -79,6 +81,9 @@ class ClusterState {
 
   placement::Fleet& fleet() { return fleet_; }
   const placement::Fleet& fleet() const { return fleet_; }
+  const placement::Reserves& reserves() const { return reserves_; }
+  // Those with a reserve there too.
+  std::vector<GuestId> guests_on(const HostId& host) const;
 
  private:
   void load(const std::string& name, cluster::GuestRecord record);
@@ -89,6 +94,7 @@ class ClusterState {
   void count_modules(const GuestSpec& spec, int change);
   void enter(const Guest& guest);
   void withdraw(const Guest& guest);
+  void displace_reserves(Guest& guest);
   void rewrite(Guest& guest, cluster::GuestRecord record);
   void write(const cluster::GuestRecord* before, cluster::GuestRecord* after);
   void sample_rate(Guest& guest);
@@ -104,6 +110,7 @@ class ClusterState {
   std::map<GatewayId, GatewayLoad> loads_;
   std::map<std::string, int> module_users_;
   placement::Fleet fleet_;
+  placement::Reserves reserves_{fleet_};
 };
 
 }  // namespace tercet::controller

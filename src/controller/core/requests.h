@@ -149,6 +149,7 @@ struct GuestStatus {
   bool needs_standby = false;
   bool lacks_standby_host = false;                   // It needs one, and no host can be that.
   ReplicaState standby = ReplicaState::kCatchingUp;  // If the assignment has one.
+  ReplicaState reserve = ReplicaState::kCatchingUp;  // The same.
   uint16_t snapshot_mib = 0;
   GuestCounters counters;  // `slips` and `rebuilds` count from the deployment, not the epoch.
   Duration deadline{};

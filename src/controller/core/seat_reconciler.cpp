@@ -169,7 +169,7 @@ void SeatReconciler::take_room_for_forgotten_seat(const Guest& guest) {
       const bool will_do = can_be_learner(seen.fleet, seen.replacing(guest, seat), *place);
       return will_do ? std::vector{*place} : std::vector<placement::Place>();
     };
-    const bool has_a_host = !search().empty() || has_sound_standby(seen, guest) ||
+    const bool has_a_host = !search().empty() || find_sound_standby(seen, guest) ||
                             find_host(seen, guest, seen.replacing(guest, seat), true);
     if (!has_a_host && standbys_.make_way(seen.fleet.footprint(guest.id()), search)) return;
   }
@@ -206,8 +206,7 @@ void SeatReconciler::apply(const Guest& guest, const Reinstate& reinstate) {
 }
 
 void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
-  const std::optional<Learner>& standby = guest.assignment().standby;
-  const bool stood_by = standby && standby->member.host == add.host;
+  const bool stood_by = stands_by_on(guest, add.host);
   if (stood_by) TERCET_PROBE("controller: called on a standby");
   context_.log(fmt::format("{}: {} {}, {} on {}", guest.name(), add.serves.seat,
                            describe(add.serves.need),

@@ -26,10 +26,16 @@ size_t most_builds(const placement::Fleet& fleet) {
 void StandbyKeeper::tick() {
   const Observation seen = state_.observe(health_);
   std::erase_if(retry_at_, [&](const auto& entry) { return entry.second <= seen.now; });
+  std::erase_if(retry_reserve_at_, [&](const auto& entry) { return entry.second <= seen.now; });
   std::erase_if(building_, [&](GuestId id) {
     const Guest* guest = seen.find(id);
     return !guest || !guest->assignment().standby ||
            guest->standby.state != ReplicaState::kCatchingUp;
+  });
+  std::erase_if(building_reserves_, [&](GuestId id) {
+    const Guest* guest = seen.find(id);
+    return !guest || !guest->assignment().reserve ||
+           guest->reserve.state != ReplicaState::kCatchingUp;
   });
   auto next = seen.guests.upper_bound(last_);
   for (size_t looks = 0, searches = 0; looks < kLooksPerTick && searches < kSearchesPerTick;
@@ -40,7 +46,7 @@ void StandbyKeeper::tick() {
     }
     const Guest& guest = next++->second;
     last_ = guest.id();
-    searches += review(seen, guest);
+    searches += review(seen, guest) || review_reserve(seen, guest);
   }
 }
 
@@ -72,6 +78,42 @@ bool StandbyKeeper::review(const Observation& seen, const Guest& guest) {
   building_.insert(guest.id());
   state_.reassign(guest.id(), std::move(assignment));
   return true;
+}
+
+// First standbys come first: no reserve keeps one from being built.
+bool StandbyKeeper::review_reserve(const Observation& seen, const Guest& guest) {
+  if (should_drop_reserve(seen, state_.reserves(), guest)) {
+    if (guest.reserve.state == ReplicaState::kStalled ||
+        guest.reserve.state == ReplicaState::kDown) {
+      health_.hear_of_late_seat(guest, guest.assignment().reserve->member.host, seen.now);
+    }
+    drop_reserve(guest, "which is of no use");
+  }
+  if (!should_add_reserve(seen, guest) || retry_reserve_at_.contains(guest.id()) ||
+      building_.size() + building_reserves_.size() >= most_builds(seen.fleet)) {
+    return false;
+  }
+  const std::optional<Place> place = find_reserve_host(seen, state_.reserves(), guest, building_);
+  if (!place) {
+    retry_reserve_at_[guest.id()] = seen.now + timings::kReserveRetry;
+    return true;
+  }
+  const HostId& host = seen.fleet.host(*place).id;
+  context_.log(fmt::format("{}: building a reserve on {}", guest.name(), host));
+  Assignment assignment = guest.assignment();
+  assignment.reserve = {state_.member_on(host)};
+  building_reserves_.insert(guest.id());
+  state_.reassign(guest.id(), std::move(assignment));
+  return true;
+}
+
+void StandbyKeeper::drop_reserve(const Guest& guest, std::string_view why) {
+  Assignment assignment = guest.assignment();
+  context_.log(fmt::format("{}: giving up the reserve on {}, {}", guest.name(),
+                           assignment.reserve->member.host, why));
+  assignment.reserve.reset();
+  retry_reserve_at_[guest.id()] = context_.loop.now() + timings::kReserveRetry;
+  state_.reassign(guest.id(), std::move(assignment));
 }
 
 void StandbyKeeper::drop(const Guest& guest, std::string_view why) {
@@ -123,7 +165,10 @@ bool StandbyKeeper::make_way(const Footprint& has, const Search& search, Yield y
     const bool takes_room = std::ranges::count(found, place) > 0 && !fleet.host(place).fits(demand);
     if (!takes_a_pair && !takes_room) continue;
     TERCET_PROBE("controller: a standby made way");
-    drop(*state_.find(id), "to make room");
+    // Or it would become the standby, and might be in the way itself.
+    const Guest& guest = *state_.find(id);
+    if (guest.assignment().reserve) drop_reserve(guest, "to make room");
+    drop(guest, "to make room");
   }
   return true;
 }

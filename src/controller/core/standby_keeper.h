@@ -33,13 +33,17 @@ class StandbyKeeper {
   // False if that took no search.
   bool review(const Observation& seen, const Guest& guest);
   std::map<GuestId, placement::Footprint> with_standbys(Yield yield) const;
+  bool review_reserve(const Observation& seen, const Guest& guest);
   void drop(const Guest& guest, std::string_view why);
+  void drop_reserve(const Guest& guest, std::string_view why);
 
   const cluster::Context& context_;
   ClusterState& state_;
   Health& health_;
   std::set<GuestId> building_;
+  std::set<GuestId> building_reserves_;
   std::map<GuestId, RealTime> retry_at_;
+  std::map<GuestId, RealTime> retry_reserve_at_;
   GuestId last_;  // The guests are gone through in turn, a few at each tick.
 };
 

@@ -70,9 +70,11 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
   status.lacks_standby_host =
       status.needs_standby && !assignment.extra() && !can_replace(state_.fleet(), {guest.id()});
   status.standby = guest.standby.state;
+  status.reserve = guest.reserve.state;
   status.snapshot_mib = report.snapshot_mib;
   for (const Member& member : assignment.members()) {
     if (assignment.standby && member == assignment.standby->member) continue;
+    if (assignment.reserve && member == assignment.reserve->member) continue;
     if (member.is_vacated() || guest.has_forgotten(member.host)) continue;
     const auto replica = std::ranges::find(report.replicas, member.host, &ReplicaReport::host);
     status.replicas.push_back(replica == report.replicas.end() ? ReplicaReport{member.host}
@@ -109,8 +111,7 @@ Status StatusReporter::status(const ControllerRecord& self) const {
   for (const auto& [id, record] : state_.hosts()) {
     const bool works = health_.is_up(id) && !health_.has_hung_disk(id);
     status.hosts.push_back({record, works, state_.is_draining(id),
-                            static_cast<uint32_t>(state_.fleet().guests_on(id).size()),
-                            kept_.on(id)});
+                            static_cast<uint32_t>(state_.guests_on(id).size()), kept_.on(id)});
   }
   for (const auto& [id, record] : state_.gateways()) {
     status.gateways.push_back({record, is_up(Role::kGateway, id.value), owned[id]});

@@ -166,6 +166,10 @@ api::GuestView view(const GuestStatus& guest) {
                          : guest.lacks_standby_host ? "no-host"
                          : guest.needs_standby      ? "awaited"
                                                     : "unneeded";
+  if (guest.assignment.reserve) {
+    status.reserve = guest.assignment.reserve->member.host.value;
+    status.reserve_state = name_of(guest.reserve);
+  }
   status.snapshot_mib = guest.snapshot_mib;
   const GuestCounters& counters = guest.counters;
   status.requests = counters.requests;

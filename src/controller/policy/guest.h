@@ -38,7 +38,8 @@ struct Guest {
   uint64_t epoch_version = 0;                // Older reports speak of another epoch.
   std::optional<GuestReport> report;         // The latest of this epoch.
   std::map<HostId, ReplicaStatus> replicas;  // How long each has been as that report says,
-  ReplicaStatus standby;                     // and its standby, if it has one.
+  ReplicaStatus standby;                     // its standby, if it has one,
+  ReplicaStatus reserve;                     // and its reserve.
   std::optional<Ladder> ladder;              // These three outlast an epoch.
   std::optional<HostId> former_seat;         // The last that became its standby.
   std::string halt_reason;

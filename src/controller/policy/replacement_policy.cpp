@@ -58,9 +58,8 @@ bool waits_for_the_storm(const Observation& seen, const Guest& guest, const Seat
 // seat catches up. Unbounded, such builds overload more hosts, whose seats go down in their turn.
 bool may_feed_the_storm(const Observation& seen, const Guest& guest, const AddLearner& add) {
   constexpr size_t kBuildsWithHeadroom = 2;
-  const std::optional<Learner>& standby = guest.assignment().standby;
   if (!seen.health.is_stormy() || !seen.health.is_strained(add.serves.seat, seen.now) ||
-      (standby && standby->member.host == add.host)) {
+      stands_by_on(guest, add.host)) {
     return false;
   }
   return seen.health.lacks_headroom(add.host, seen.now) ||
@@ -129,9 +128,7 @@ bool has_vacated_a_host_that_is_back(const Observation& seen, const Guest& guest
 
 std::optional<AddLearner> place_learner(const Observation& seen, const Guest& guest,
                                         const SeatNeed& wanted) {
-  if (has_sound_standby(seen, guest)) {
-    return AddLearner{guest.assignment().standby->member.host, wanted};
-  }
+  if (const auto standby = find_sound_standby(seen, guest)) return AddLearner{*standby, wanted};
   auto place = find_host(seen, guest, seen.replacing(guest, wanted.seat), wanted.is_urgent());
   const bool vacates =
       !place && wanted.need == Need::kDown && !may_be_the_last_copy(seen, guest, wanted.seat);

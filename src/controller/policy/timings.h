@@ -116,6 +116,8 @@ constexpr Duration kRoomLimit = 10s;
 constexpr Duration kSeparationGap = 200ms;
 // After a search for a standby's host that failed, or a standby that was given up.
 constexpr Duration kStandbyRetry = 1s;
+// The same for a reserve, for which a full cluster may never have room.
+constexpr Duration kReserveRetry = 5s;
 // A seat that has fallen back to catching up has this long before a ready standby is called in its
 // place. It may only have begun a new session.
 constexpr Duration kStandbyHeadStart = 100ms;

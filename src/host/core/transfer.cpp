@@ -26,6 +26,11 @@ constexpr Duration kBriskPerByte = 15ns;
 // Or when it has sent a quarter more than the seats last said, and this.
 constexpr uint64_t kSizeMayGrowBy = 4 << 20;
 
+// A race is tried for this long. Unless the two together are this much faster than the first was
+// alone, the limit is the receiver's own link, and each would only hold the other up.
+constexpr Duration kRaceTrial = 120ms;
+constexpr double kLeastGainOfARace = 1.3;
+
 struct TransferHeader {
   Checkpoint checkpoint;
   uint32_t core_size = 0;
@@ -86,9 +91,11 @@ class Download::Attempt {
         download_(download),
         loop_(download.loop_),
         track_(track),
+        turn_(download.next_supplier_),
         patience_(loop_.make_timer([this] { give_up(); })),
         doubt_(loop_.make_timer([this] { on_out_of_time(); })),
         pace_(loop_.make_timer([this] { acknowledge_what_is_due(); })),
+        trial_timer_(loop_.make_timer([this] { end_trial(); })),
         link_(download.network_.connect(supplier.address,
                                         the_node(Role::kHost, supplier.host.value))) {
     link_->start(
@@ -106,6 +113,13 @@ class Download::Attempt {
   Lifetime lifetime;
 
  private:
+  // How a race stood when its newcomer's first part came.
+  struct Trial {
+    uint64_t own = 0;
+    uint64_t rivals = 0;
+    double rivals_pace = 0;  // In bytes a second, while it was alone.
+  };
+
   void give_up() { download_.give_up(track_); }
   void refuse_as_too_large() {
     download_.was_too_large_ = true;
@@ -113,6 +127,49 @@ class Download::Attempt {
   }
   void doubt() {
     if (!std::exchange(is_doubted_, true)) download_.ask_another_if_due();
+  }
+
+  // An earlier attempt that is doubted for its pace alone, and has never yet been trusted again.
+  Attempt* find_slow_rival() const {
+    Attempt* rival = download_.attempts_[1 - track_].get();
+    const bool is_slow = rival && turn_ == download_.next_supplier_ && rival->link_ &&
+                         rival->first_part_at_ && rival->per_byte_ == kBriskPerByte &&
+                         !rival->is_oversized_;
+    return is_slow ? rival : nullptr;
+  }
+
+  void begin_trial() {
+    const Attempt* rival = find_slow_rival();
+    if (!rival || loop_.now() - *rival->first_part_at_ < kRaceTrial) return;
+    const Duration alone = loop_.now() - *rival->first_part_at_;
+    trial_ = {received_, rival->received_, rival->received_ / to_seconds(alone)};
+    trial_timer_->set(loop_.now() + kRaceTrial);
+  }
+
+  // The rival must then keep to the pace that the link has shown, or this supplier is asked again.
+  void end_trial() {
+    Attempt* rival = find_slow_rival();
+    if (!rival || !link_ || rival->received_ == trial_.rivals) return;
+    const uint64_t both = received_ - trial_.own + rival->received_ - trial_.rivals;
+    const double pace = both / to_seconds(loop_.now() - *first_part_at_);
+    if (pace >= kLeastGainOfARace * trial_.rivals_pace) return;
+    TERCET_PROBE("host: ended a race that gained nothing");
+    rival->trust_down_to(std::max(pace, trial_.rivals_pace) / kLeastGainOfARace);
+    --download_.next_supplier_;
+    give_up();
+  }
+
+  void trust_down_to(double bytes_per_second) {
+    per_byte_ = std::max(kBriskPerByte + 1ns, std::chrono::ceil<Duration>(1.0s / bytes_per_second));
+    is_doubted_ = false;
+    idle_since_.reset();
+    in_hand_ = kMostInHand;
+    watch_pace();
+  }
+
+  void doubt_its_size() {
+    is_oversized_ = true;
+    doubt();
   }
 
   void on_message(SharedBytes message) {
@@ -127,6 +184,10 @@ class Download::Attempt {
     if (received_ > download_.room_) return refuse_as_too_large();
     if (is_too_slow()) return give_up();
     if (++parts_queued_ + acknowledgements_due_.size() > kPartsInFlight) return give_up();
+    if (!first_part_at_) {
+      first_part_at_ = loop_.now();
+      begin_trial();
+    }
     download_.handler_.on_received(size);
     download_.snapshots_.import_part(
         import, std::move(message), lifetime.guard([this, size](SnapshotStore::Imported<> added) {
@@ -134,9 +195,9 @@ class Download::Attempt {
         }));
     expect_message();
     const Duration earned =
-        std::max(static_cast<int64_t>(size) * kBriskPerByte, 2 * download_.share_.cost_of(size));
+        std::max(static_cast<int64_t>(size) * per_byte_, 2 * download_.share_.cost_of(size));
     in_hand_ = std::min(in_hand_ + earned, kMostInHand);
-    if (received_ > download_.doubted_beyond_) doubt();
+    if (received_ > download_.doubted_beyond_) doubt_its_size();
   }
 
   void on_header(const SharedBytes& message) {
@@ -148,7 +209,7 @@ class Download::Attempt {
     checkpoint = header->checkpoint;
     download_.handler_.on_received(header->core_size);
     expect_message(header->core_size * kPatiencePerCoreByte);
-    if (header->core_size > download_.doubted_beyond_) doubt();
+    if (header->core_size > download_.doubted_beyond_) doubt_its_size();
   }
 
   // While parts wait for our own disk, silence is not the supplier's fault.
@@ -206,16 +267,23 @@ class Download::Attempt {
   Download& download_;
   Loop& loop_;
   const size_t track_;
+  const size_t
+      turn_;  // The download's next supplier, for as long as this is the last that it asked.
   const std::unique_ptr<Timer> patience_;
   const std::unique_ptr<Timer> doubt_;
   const std::unique_ptr<Timer> pace_;
+  const std::unique_ptr<Timer> trial_timer_;
   std::unique_ptr<Link> link_;  // Until all has come.
   uint64_t received_ = 0;
   std::optional<RealTime> waiting_since_;
   Duration waited_{};  // Beyond what its core may take.
   std::optional<RealTime> idle_since_;
   Duration in_hand_ = kMostInHand;
+  Duration per_byte_ = kBriskPerByte;
+  std::optional<RealTime> first_part_at_;
+  Trial trial_;
   bool is_doubted_ = false;
+  bool is_oversized_ = false;
   size_t parts_queued_ = 0;
   std::deque<RealTime> acknowledgements_due_;
 };
@@ -271,8 +339,8 @@ void Download::ask_another_if_due() {
     TERCET_PROBE("host: let two suppliers race");
   }
   if (next_supplier_ > 0) TERCET_PROBE("host: tried a second supplier");
-  *free = std::make_unique<Attempt>(*this, free - attempts_.begin(),
-                                    order_.suppliers[next_supplier_++]);
+  const Member& supplier = order_.suppliers[next_supplier_++];
+  *free = std::make_unique<Attempt>(*this, free - attempts_.begin(), supplier);
 }
 
 void Download::give_up(size_t track) {

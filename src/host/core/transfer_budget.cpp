@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint32_t kUrgentWeight = 8;
 constexpr double kUnhurriedPart = 0.25;
+constexpr uint64_t kUnhurriedBytes = 32 << 20;
 // Twice the rate below which a gateway takes a new replica for stalled.
 constexpr double kLeastBytesPerSecond = 8 << 20;
 // A transfer that was held up may make good this much, and so sends no longer burst.
@@ -53,14 +54,16 @@ void TransferBudget::Share::set_urgent(bool is_urgent) {
 Duration TransferBudget::Share::cost_of(size_t bytes) const {
   if (budget_.bytes_per_second_ == 0) return 0ns;
   const double part = weight() / (1.0 * budget_.own_weight_ + budget_.others_weight_);
-  const double rate = std::max(
-      kLeastBytesPerSecond, budget_.bytes_per_second_ * part * (is_urgent_ ? 1 : kUnhurriedPart));
+  const bool is_whole = is_urgent_ || spent_ >= kUnhurriedBytes;
+  const double rate = std::max(kLeastBytesPerSecond,
+                               budget_.bytes_per_second_ * part * (is_whole ? 1 : kUnhurriedPart));
   return std::chrono::duration_cast<Duration>(1.0s * bytes / rate);
 }
 
 RealTime TransferBudget::Share::spend(size_t bytes) {
   const RealTime now = budget_.loop_.now();
   paid_until_ = std::max(paid_until_, now - kMostSaved) + cost_of(bytes);
+  spent_ += bytes;
   return std::max(now, paid_until_);
 }
 

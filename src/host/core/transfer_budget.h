@@ -5,7 +5,9 @@
 // The budget is the whole machine's, for both directions together. Each transfer has a weight. The
 // host tells the leading controller the sum of its own, and hears the sum for the other hosts of
 // its machine. With 200 MiB/s, two urgent transfers on one machine get 100 each, whichever hosts
-// they are on. One that nobody waits for gets a quarter of its share: 50 if it is alone.
+// they are on. One that nobody waits for gets a quarter of its share: 50 if it is alone. But a
+// large snapshot is a standby's, without which its guest is unprotected, so its rest gets the whole
+// share.
 #pragma once
 
 #include <cstdint>
@@ -37,6 +39,7 @@ class TransferBudget {
 
     TransferBudget& budget_;
     bool is_urgent_ = false;
+    uint64_t spent_ = 0;
     RealTime paid_until_;
   };
 

@@ -11,9 +11,9 @@
 
 namespace tercet::protocol {
 
-// A gateway's own number for each replica of a guest: three seats and a learner, in no order.
+// A gateway's own number for each replica of a guest: seats, learner and reserve, in no order.
 using Slot = size_t;
-constexpr size_t kSlots = kSeats + kMaxLearners;
+constexpr size_t kSlots = kSeats + kMaxLearners + kMaxReserves;
 using Slots = std::bitset<kSlots>;
 
 template <class T>

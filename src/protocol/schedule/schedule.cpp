@@ -264,13 +264,15 @@ bool Schedule::begins_congestion(std::optional<Congestion> cause) const {
 
 void Schedule::notice_congestion(const Hosts& hosts, VirtualTime now) {
   const std::optional<Congestion> cause = hosts.congestion;
+  // Hosts that wake from a stall log at once all that they missed, and then have it all to run.
+  const bool follows_a_stall = congested_ && congested_->cause == Congestion::kHostsBehind;
   if (congested_ && congested_->cause != cause) end_congestion(now);
   if (!cause || budget_.is_suspended(now)) return;
   if (!congested_) {
     TERCET_PROBE("schedule: congested");
     budget_.charge(SlipKind::kCongestion, now, static_cast<uint8_t>(*cause));
     // If it is requests that keep the guest so busy, the throttle has already taken those away.
-    if (cause == Congestion::kCannotRun && !is_overloaded())
+    if (cause == Congestion::kCannotRun && !is_overloaded() && !follows_a_stall)
       governor_.slow_down(now, kSixthsToHalve);
     congested_ = {.cause = *cause, .since = now};
   }

@@ -53,11 +53,14 @@ void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
   replay_is_long_ = demand.replay_is_long;
   if (demand.snapshot_pages > 0) snapshot_size_ = demand.snapshot_pages * kPageSize;
   if (replay_is_long_ && !is_upgrading_ && announced_ >= snapshot_) {
-    const Duration writing =
-        share_of(1s, 1.0 * (snapshot_size_ + parked_) / kSnapshotBytesPerSecond);
-    const VirtualTime soonest = snapshot_anchor_ + std::max(kLeastSnapshotGap, writing);
+    const VirtualTime soonest = soonest_snapshot();
     checkpoint_due_ = std::min(checkpoint_due_.value_or(soonest), soonest);
   }
+}
+
+VirtualTime Checkpointer::soonest_snapshot() const {
+  const Duration writing = share_of(1s, 1.0 * (snapshot_size_ + parked_) / kSnapshotBytesPerSecond);
+  return snapshot_anchor_ + std::max(kLeastSnapshotGap, writing);
 }
 
 void Checkpointer::on_upgrade_ended() {

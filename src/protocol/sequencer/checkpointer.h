@@ -50,6 +50,11 @@ class Checkpointer {
   // Puts in an entry that is being sealed any checkpoint that is due, and any new agreement.
   void stamp(Entry& entry, bool may_mark = true) const;
   Index last_marked() const { return marked_; }
+  // The guest's work calls for a snapshot, but the last was so large that this one must wait long.
+  bool puts_off_a_snapshot() const {
+    return replay_is_long_ && !is_upgrading_ &&
+           soonest_snapshot() - last_anchor_ > kLeastSnapshotGap;
+  }
 
   // False if every seat has now given a hash, and no two are the same.
   [[nodiscard]] bool hear(Slot slot, const Checkpoint& hash, const Quorum& quorum);
@@ -62,6 +67,7 @@ class Checkpointer {
   double draw(Index checkpoint) const;
   std::optional<VirtualTime> next_checkpoint() const;
   size_t most_log() const;
+  VirtualTime soonest_snapshot() const;
   bool wants_snapshot(VirtualTime anchor) const;
 
   GuestId guest_;

@@ -24,7 +24,8 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
   TERCET_CHECK(members.size() <= kSlots);
 
   Change change;
-  const std::optional<Slot> last_learner = learner_, last_standby = standby_;
+  const std::optional<Slot> last_learner = learner_;
+  const Slots last_standbys = std::exchange(standbys_, {});
   for (const Slot slot : order_) {
     if (std::ranges::count(members, (*this)[slot].member().host, &Member::host) > 0) continue;
     replicators_[slot].reset();
@@ -58,34 +59,42 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
   }
 
   learner_.reset();
-  standby_.reset();
+  reserve_.reset();
   if (change.seated.any()) learners_given_up_ = 0;
   if (last_learner && change.left[*last_learner]) ++learners_given_up_;
   if (assignment.learner) {
-    learner_ = order_.back();
+    learner_ = order_[assignment.seats.size()];
     leaver_ = find(assignment.learner->replaces).value();
     notice_ = {assignment.epoch, assignment.version, assignment.seat_hosts(),
                assignment.learner->replaces, assignment.learner->member.host};
   } else if (assignment.standby) {
-    standby_ = order_.back();
+    standbys_.set(order_[assignment.seats.size()]);
   }
-  // A standby that becomes the learner starts a new session, and so must catch up with the log as
-  // it is now, like any other newcomer.
-  if (const std::optional<Learner>& extra = assignment.extra()) {
-    const Slot slot = order_.back();
-    Replicator& follower = (*this)[slot];
-    if (follower.named_in() != extra->named_in || standby_ != last_standby) {
-      if (follower.named_in() != 0) change.moved.set(slot);
-      follower.set_named_in(extra->named_in);
-      CatchUpMonitor monitor(learners_given_up_);
-      if (slot == last_standby && slot == learner_) monitor.carry_over(follower.catch_up());
-      follower.catch_up() = monitor;
-      is_learner_light_.reset();
-      if (learners_given_up_ > 0 || slot == last_standby) is_learner_light_ = false;
-      hold_ups_.forget(slot);
-    }
+  if (assignment.reserve) {
+    reserve_ = order_.back();
+    standbys_.set(*reserve_);
+    name(*assignment.reserve, last_standbys, change);
   }
+  if (assignment.extra()) name(*assignment.extra(), last_standbys, change);
   return change;
+}
+
+// A standby that becomes the learner starts a new session, and so must catch up with the log as it
+// is now, like any other newcomer.
+void ProgressTracker::name(const Learner& extra, Slots last_standbys, Change& change) {
+  const Slot slot = find(extra.member.host).value();
+  Replicator& follower = (*this)[slot];
+  const bool stood_by = last_standbys[slot];
+  if (follower.named_in() == extra.named_in && is_standby(slot) == stood_by) return;
+  if (follower.named_in() != 0) change.moved.set(slot);
+  follower.set_named_in(extra.named_in);
+  CatchUpMonitor monitor(learners_given_up_);
+  if (stood_by && slot == learner_) monitor.carry_over(follower.catch_up());
+  follower.catch_up() = monitor;
+  hold_ups_.forget(slot);
+  if (slot != learner_) return;
+  is_learner_light_.reset();
+  if (learners_given_up_ > 0 || stood_by) is_learner_light_ = false;
 }
 
 std::optional<Slot> ProgressTracker::find(const HostId& host) const {
@@ -235,7 +244,7 @@ Rebuild ProgressTracker::rebuild_order(Slot slot, RealTime now) const {
   // A snapshot that comes too slowly is also in vain, since the log after it is gone by then.
   order.is_urgent =
       shared_.log.weight() > most_log_kept() / 2 || std::ranges::any_of(order_, [&](Slot each) {
-        return is_seat(each) && state(each, now) != ReplicaState::kVoting;
+        return !is_reserve(slot) && is_seat(each) && state(each, now) != ReplicaState::kVoting;
       });
   return order;
 }

@@ -34,7 +34,7 @@ class ProgressTracker {
   // A follower that stays keeps its slot.
   Change apply(const Assignment& assignment);
 
-  // The seats in the assignment's order, then any learner or standby.
+  // The seats in the assignment's order, then any learner or standby, then any reserve.
   const std::vector<Slot>& slots() const { return order_; }
   Replicator& operator[](Slot slot) { return *replicators_[slot]; }
   const Replicator& operator[](Slot slot) const { return *replicators_[slot]; }
@@ -42,7 +42,9 @@ class ProgressTracker {
 
   const Quorum& quorum() const { return quorum_; }
   bool is_seat(Slot slot) const { return quorum_.seats[slot]; }
-  bool is_standby(Slot slot) const { return slot == standby_; }
+  // A reserve is one too.
+  bool is_standby(Slot slot) const { return standbys_[slot]; }
+  bool is_reserve(Slot slot) const { return slot == reserve_; }
   bool is_leaving(Slot slot) const { return learner_ && slot == leaver_; }
   Slots admitted() const;
   // Those whose disks hold more than genesis.
@@ -149,6 +151,7 @@ class ProgressTracker {
     RealTime hung_at = RealTime::max();  // Unless it syncs something by then.
   };
 
+  void name(const Learner& extra, Slots last_standbys, Change& change);
   bool owes_a_sync(Slot slot) const;
   void note_arrears(Slot slot, RealTime now);
   bool hangs_the_guest(Slot slot, RealTime now) const;
@@ -163,7 +166,8 @@ class ProgressTracker {
   std::vector<Slot> order_;
   Quorum quorum_;
   std::optional<Slot> learner_;
-  std::optional<Slot> standby_;
+  Slots standbys_;
+  std::optional<Slot> reserve_;
   Slot leaver_ = 0;
   Index swap_target_ = 0;
   SwapNotice notice_;               // While there is a learner.

@@ -404,7 +404,7 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   if (is_restoring_) is_restoring_ = !tracker_.quorum().met_by(tracker_.with_snapshots());
   advance_commit_index();
   tracker_.measure_pace(now);
-  hear_demand(progress);
+  hear_demand(progress, now);
   log_.drop_before(tracker_.first_needed(now));
 
   if (!hear_proposals(slot, progress, now)) return convict(slot, now);
@@ -429,8 +429,24 @@ void Sequencer::advance_commit_index() {
   }
 }
 
-void Sequencer::hear_demand(const Progress& progress) {
+// See GuestReport::is_slow_to_repeat.
+void Sequencer::watch_replay(RealTime now) {
+  // So that a guest whose load comes and goes does not have a standby built again and again.
+  constexpr Duration kRemembered = 5min;
+  // A standby that the last gateway had is kept until this one can judge.
+  constexpr Duration kToJudge = kSnapshotAge;
+  if (!slow_to_repeat_until_) slow_to_repeat_until_ = now + (assignment_.standby ? kToJudge : 0ns);
+  const auto says_so = [](const GuestDemand& demand) {
+    return demand.replay_is_long && demand.snapshot_pages * kPageSize > kSnapshotBytesPerSecond / 2;
+  };
+  if (checkpointer_.puts_off_a_snapshot() && tracker_.seats_agree(says_so)) {
+    slow_to_repeat_until_ = now + kRemembered;
+  }
+}
+
+void Sequencer::hear_demand(const Progress& progress, RealTime now) {
   checkpointer_.hear_demand(progress.executed, progress.demand);
+  watch_replay(now);
   forecast_.hear(progress.executed, progress.demand.next_activity);
   const Lifecycle said = progress.demand.lifecycle;
   const auto says_so = [&](const GuestDemand& demand) { return demand.lifecycle == said; };
@@ -641,8 +657,9 @@ bool Sequencer::is_handed_over() const {
 }
 
 bool Sequencer::has_newcomer() const {
-  return assignment_.learner ||
-         (assignment_.standby && !tracker_[tracker_.slots().back()].has_caught_up());
+  return assignment_.learner || std::ranges::any_of(tracker_.slots(), [&](Slot slot) {
+           return tracker_.is_standby(slot) && !tracker_[slot].has_caught_up();
+         });
 }
 
 ByteView Sequencer::why_not_serving() const {
@@ -702,9 +719,11 @@ GuestReport Sequencer::report(RealTime now) const {
   report.has_snapshots =
       (tracker_.with_snapshots() & tracker_.quorum().seats) == tracker_.quorum().seats;
   report.snapshot_mib = tracker_.snapshot_mib();
+  report.is_slow_to_repeat = {now < slow_to_repeat_until_.value_or(now)};
   for (const Slot slot : tracker_.slots()) {
     if (tracker_.is_standby(slot)) {
-      report.standby = tracker_.state(slot, now);
+      (tracker_.is_reserve(slot) ? report.reserve.value : report.standby) =
+          tracker_.state(slot, now);
       continue;
     }
     const bool votes = tracker_.is_seat(slot) && tracker_[slot].is_admitted();

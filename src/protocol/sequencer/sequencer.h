@@ -150,7 +150,8 @@ class Sequencer {
 
   void on_progress(Slot slot, Progress& progress, RealTime now);
   void advance_commit_index();
-  void hear_demand(const Progress& progress);
+  void hear_demand(const Progress& progress, RealTime now);
+  void watch_replay(RealTime now);
   // False if no honest seat could have made them.
   bool hear_proposals(Slot slot, const Progress& progress, RealTime now);
   void hear_offer(Slot slot, const Progress& progress);
@@ -206,6 +207,7 @@ class Sequencer {
 
   Lifecycle lifecycle_ = Lifecycle::kStartingUp;
   uint64_t crashes_ = 0;
+  std::optional<RealTime> slow_to_repeat_until_;
   std::optional<RealTime> paused_since_;
   GuestCounters counters_;
 };

@@ -28,6 +28,11 @@ std::string describe_replicas(const api::GuestView& guest) {
         fmt::format("[{} {}]", guest.standby,
                     guest.standby_state == "ready" ? "stands by" : guest.standby_state));
   }
+  if (!guest.reserve.empty()) {
+    words.push_back(
+        fmt::format("[{} {}]", guest.reserve,
+                    guest.reserve_state == "ready" ? "in reserve" : guest.reserve_state));
+  }
   return fmt::to_string(fmt::join(words, " "));
 }
 

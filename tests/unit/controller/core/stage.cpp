@@ -157,12 +157,14 @@ void Stage::play_gateway(Gateway& gateway) {
       report.replicas.push_back({learner->member.host, state});
       report.wants_swap = state == ReplicaState::kVoting && !swaps_held;
     }
-    if (const auto& standby = assignment.standby) {
-      const ReplicaState state = state_of(gateway, guest, standby->member);
-      report.standby = state == ReplicaState::kVoting ? ReplicaState::kStandingBy
-                       : state == ReplicaState::kSlow ? ReplicaState::kStalled
-                                                      : state;
-    }
+    const auto standing_of = [&, id = guest](const Learner& standby) {
+      const ReplicaState state = state_of(gateway, id, standby.member);
+      return state == ReplicaState::kVoting ? ReplicaState::kStandingBy
+             : state == ReplicaState::kSlow ? ReplicaState::kStalled
+                                            : state;
+    };
+    if (assignment.standby) report.standby = standing_of(*assignment.standby);
+    if (assignment.reserve) report.reserve = {standing_of(*assignment.reserve)};
     report.snapshot_mib = snapshot_mib[guest];
     if (failed_to_start.contains(guest)) report.lifecycle = Lifecycle::kFailedToStart;
     if (report.state != GuestState::kRecovering) report.slip_debt = slip_debts[guest];

@@ -65,6 +65,87 @@ TEST_F(Standbys, ComeWhenAGuestHasGrownAndGoWhenItHasShrunkToHalf) {
   EXPECT_FALSE(has_one_at(31));
 }
 
+class Reserves : public Standbys {
+ protected:
+  Reserves() { format_of_logs = Format::kThird; }
+
+  void deploy_huge(const std::string& name, std::vector<HostId> on = {}) {
+    deploy_sized(name, kSmallestGuestWithReserve, std::move(on));
+  }
+  std::string reserve_of(const std::string& name) {
+    const std::optional<Learner> reserve = record(name).assignment.reserve;
+    return reserve ? reserve->member.host.value : "";
+  }
+};
+
+TEST_F(Reserves, ComeWhenAGuestIsVeryLargeAndGoWhenItHasShrunkToHalf) {
+  start_cluster(6);
+  deploy_sized("shop", 0, {});
+  const auto has_one_at = [&](uint16_t mib) {
+    snapshot_mib[record("shop").spec.id] = mib;
+    wait(2s);
+    return !reserve_of("shop").empty();
+  };
+  EXPECT_FALSE(has_one_at(127));
+  EXPECT_TRUE(has_one_at(128));
+  EXPECT_TRUE(has_one_at(64));
+  EXPECT_FALSE(has_one_at(63));
+}
+
+TEST_F(Reserves, WaitUntilEveryNodeKnowsThem) {
+  format_of_logs = Format::kSecond;
+  start_cluster(6);
+  deploy_huge("shop");
+  EXPECT_NE(standby_of("shop"), "");
+  EXPECT_EQ(reserve_of("shop"), "");
+}
+
+TEST_F(Reserves, TakeTheSecondLostSeatWithTheReplicaThatTheyHave) {
+  start_cluster(9);
+  deploy_huge("shop");
+  const Assignment before = record("shop").assignment;
+  ASSERT_TRUE(before.standby && before.reserve);
+  EXPECT_EQ(fail_over("shop", 0), before.standby->member.host.value);
+  EXPECT_EQ(record("shop").assignment.standby, before.reserve);
+  EXPECT_EQ(fail_over("shop", 1), before.reserve->member.host.value);
+}
+
+TEST_F(Reserves, AreCalledWhenTheStandbyIsLostWithTheSeat) {
+  start_cluster(9);
+  deploy_huge("shop");
+  const std::string reserve = reserve_of("shop");
+  kill(standby_of("shop"));
+  EXPECT_EQ(fail_over("shop", 0), reserve);
+}
+
+TEST_F(Reserves, MakeWayForANewGuestAndLeaveTheStandby) {
+  start_cluster(6);
+  deploy_huge("shop", {{"h1"}, {"h2"}, {"h3"}});
+  const std::string standby = standby_of("shop"), reserve = reserve_of("shop");
+  std::vector<HostId> on{{"h1"}};
+  for (const char* host : {"h4", "h5", "h6"}) {
+    if (host != standby) on.push_back({host});
+  }
+  deploy_sized("other", 0, on);
+  wait(20s);
+  EXPECT_EQ(standby_of("shop"), standby);
+  EXPECT_EQ(reserve_of("shop"), "");
+  EXPECT_FALSE(hosts.at(reserve).hosts(record("shop").spec.id));
+}
+
+TEST_F(Reserves, LeaveAHostThatIsDrainedOrDead) {
+  start_cluster(9);
+  deploy_huge("shop");
+  const std::string drained = reserve_of("shop");
+  ASSERT_TRUE(ask([&](auto done) { leader().drain({drained}, true, done); }));
+  wait(10s);
+  const std::string dead = reserve_of("shop");
+  ASSERT_THAT(dead, testing::Not(testing::AnyOf("", drained)));
+  kill(dead);
+  wait(10s);
+  EXPECT_THAT(reserve_of("shop"), testing::Not(testing::AnyOf("", drained, dead)));
+}
+
 TEST_F(Standbys, TakeOverEachSeatWithTheReplicaThatTheyHave) {
   start_cluster(9);
   deploy_sized("shop", kLarge, {{"h1"}, {"h2"}, {"h3"}});

@@ -28,21 +28,31 @@ class Supplier {
   const Member member;
   uint64_t bytes_sent = 0;
 
+  // As if they were behind one link.
+  void share_budget_of(Supplier& other) {
+    process_.loop.leap(other.process_.loop.now() - process_.loop.now());
+    budget_in_use_ = &other.budget_;
+  }
+  void crawl() { budget_.set_others_weight(1000); }
+
  private:
   void accept(std::unique_ptr<Link> link) {
+    upload_.reset();
     link_ = std::move(link);
-    link_->start({[this](SharedBytes message) { on_message(message); }, [] {}});
+    link_->start(
+        {[this](SharedBytes message) { on_message(message); }, [this] { upload_.reset(); }});
   }
 
   void on_message(const SharedBytes& message) {
     if (upload_) return upload_->on_acknowledgement(message);
-    upload_.emplace(process_.loop, *link_, budget_, *file_->read(), bytes_sent,
+    upload_.emplace(process_.loop, *link_, *budget_in_use_, *file_->read(), bytes_sent,
                     [](const Error& error) { ADD_FAILURE() << error.message; });
   }
 
   sim::FakeDisk disk_;
   sim::Process process_;
   TransferBudget budget_;
+  TransferBudget* budget_in_use_ = &budget_;
   std::unique_ptr<storage::SnapshotFile> file_;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Link> link_;
@@ -275,6 +285,69 @@ TEST(Download, KeepsToTheBudgetOfEitherEnd) {
 
 TEST(Download, SharesTheBudgetWithTheOtherHostsOfItsMachine) {
   EXPECT_NEAR(measure({.receiver_mib = 40, .others_weight = 8}), 20, 1);
+}
+
+// Two suppliers of 36 MiB, behind one link of 24 MiB/s.
+class NarrowLink : public testing::Test {
+ protected:
+  NarrowLink() { second.share_budget_of(first); }
+
+  static Delta make_state() {
+    Delta state{.core = "core", .data = Bytes(36 << 20, 'x')};
+    for (PageId page = 0; page < (36 << 20) / kPageSize; ++page) state.pages.push_back(page);
+    return state;
+  }
+  double seconds_to_copy() {
+    EXPECT_TRUE(world.scheduler.run_until([&] { return is_whole; }, 10s));
+    return to_seconds(process.loop.now() - began);
+  }
+
+  const GuestSpec spec{.id = {1}, .name = "shop", .seed = "seed"};
+  sim::World world;
+  Supplier first{world, "h1", spec.id, {.index = 2}, make_state(), 24 << 20};
+  Supplier second{world, "h2", spec.id, {.index = 2}, make_state()};
+  sim::FakeDisk disk;
+  sim::Process process{world, "h3"};
+  const std::shared_ptr<SnapshotStore> snapshots =
+      std::make_shared<SnapshotStore>(process.loop, disk, spec.id, nullptr);
+  TransferBudget budget{process.loop, 0, [](uint32_t) {}};
+  const RealTime began = process.loop.now();
+  bool is_whole = false;
+  const Download download{process.loop,
+                          process.network,
+                          budget,
+                          *snapshots,
+                          [this](const auto&) { is_whole = true; },
+                          spec,
+                          {2, {first.member, second.member}, true},
+                          {.on_received = [](size_t) {}, .on_no_supplier = [] { ADD_FAILURE(); }}};
+};
+
+TEST_F(NarrowLink, ARaceThatGainsNothingIsEnded) {
+  EXPECT_LT(seconds_to_copy(), 1.8);
+  EXPECT_GT(second.bytes_sent, 0);
+}
+
+TEST_F(NarrowLink, ASupplierThatSlowsDownOnceItIsAloneIsRacedAgain) {
+  world.scheduler.run_for(700ms);
+  const uint64_t in_the_trial = second.bytes_sent;
+  second.share_budget_of(second);
+  first.crawl();
+  EXPECT_LT(seconds_to_copy(), 2);
+  EXPECT_GT(second.bytes_sent, in_the_trial + (36 << 20));
+}
+
+TEST(TransferBudget, GivesTheRestOfALargeSnapshotItsWholeShareButNoMoreWeight) {
+  sim::World world;
+  sim::Process process(world, "h1");
+  TransferBudget budget(process.loop, 200 << 20, [](uint32_t) {});
+  TransferBudget::Share standby(budget);
+  EXPECT_NEAR(to_seconds(standby.cost_of(100 << 20)), 2, 0.01);
+  standby.spend(32 << 20);
+  EXPECT_NEAR(to_seconds(standby.cost_of(100 << 20)), 0.5, 0.01);
+  TransferBudget::Share learner(budget);
+  learner.set_urgent(true);
+  EXPECT_NEAR(to_seconds(learner.cost_of(100 << 20)), 0.5 * 9 / 8, 0.01);
 }
 
 TEST(Download, TakesAQuarterIfNobodyWaitsButNeverSoLittleThatItSeemsStalled) {

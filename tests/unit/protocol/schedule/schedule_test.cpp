@@ -289,6 +289,18 @@ TEST_F(ScheduleTest, EachRepeatedBlameButOneHalvesTheSpeedUntilItIsPaidOff) {
   EXPECT_EQ(next_gateway.slowdown(at(40min + 2s)), 0u);
 }
 
+TEST_F(ScheduleTest, AGuestThatItsHostsCannotRunIsHalvedButNotOneWhoseHostsWorkOffAStall) {
+  slip();
+  schedule.on_tick({.can_seal = true, .congestion = Congestion::kHostsBehind}, at(2s));
+  schedule.on_tick({.can_seal = true, .congestion = Congestion::kCannotRun}, at(4s));
+  ASSERT_EQ(schedule.congestion(at(4s)), Congestion::kCannotRun);
+  EXPECT_EQ(schedule.slowdown(at(4s)), 0u);
+
+  schedule.on_tick({.can_seal = true}, at(6s));
+  schedule.on_tick({.can_seal = true, .congestion = Congestion::kCannotRun}, at(8s));
+  EXPECT_EQ(slowed_mips(1024, schedule.slowdown(at(8s))), 512u);
+}
+
 TEST_F(ScheduleTest, ALateStepConfirmsOneHostsOverrun) {
   schedule.on_overrun({"a"}, at(1s));
   slip();

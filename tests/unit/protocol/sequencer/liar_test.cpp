@@ -299,6 +299,23 @@ TEST_F(OneLiar, OpenBugPausesALargerGuestForLongerThanPromisedAsItsLearner) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(pause, kLongestPause), "kLongestPause");
 }
 
+TEST_F(OneLiar, CannotAloneHaveAStandbyBuiltForItsGuestsWork) {
+  recover_with({"a", "b", "c"});
+  const auto say_busy = [&](const std::string& host, uint32_t mib) {
+    const GuestDemand demand{.replay_is_long = true,
+                             .snapshot_pages = static_cast<uint32_t>((mib << 20) / kPageSize)};
+    say(host,
+        Progress{.synced = gateway.last_sent, .executed = gateway.last_sent, .demand = demand});
+    return sequencer.report(now).is_slow_to_repeat.value;
+  };
+  EXPECT_FALSE(say_busy("a", 4));
+  EXPECT_FALSE(say_busy("b", 4));
+  EXPECT_FALSE(say_busy("c", 60));
+  EXPECT_TRUE(say_busy("b", 60));
+  EXPECT_TRUE(sequencer.report(now + 4min).is_slow_to_repeat.value);
+  EXPECT_FALSE(sequencer.report(now + 6min).is_slow_to_repeat.value);
+}
+
 TEST_F(OneLiar, CannotStayUnreadyAsAStandby) {
   recover_with({"a", "b", "c"});
   assignment.standby = {member("d"), {}, ++assignment.version};
