@@ -57,6 +57,12 @@ void Driver::provide_modules(Replica& replica) const {
   }
 }
 
+InputId Driver::park(const Sent& request) {
+  replica_->raise_format(Format::kThird);
+  replica_->park(++last_batch_, now_, SharedBytes(encode(request.input())));
+  return input_id(last_batch_, 0);
+}
+
 void Driver::order_upgrade(const GuestSpec& next, VirtualTime at, bool force) {
   Upgrade order{revision_of(next), force};
   order.to.number = ++last_upgrade_;
@@ -110,7 +116,9 @@ std::string Driver::log() const {
 
 Bytes Driver::back_up() {
   const Digest hash = snapshot();
-  const Bytes forecast = or_throw(rebuild(deltas_, hash))->forecast();
+  Bytes forecast = or_throw(rebuild(deltas_, hash))->forecast();
+  if (Replica::is_incomplete(forecast))
+    forecast = or_throw(rebuild(deltas_, hash))->complete(forecast);
   return replica_->export_state(/*consuming=*/false, forecast).value();
 }
 
