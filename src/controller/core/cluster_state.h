@@ -40,6 +40,8 @@ class ClusterState {
   // the same host as that or the reserve it keeps that replica. With neither a learner nor a
   // standby, the reserve becomes the standby.
   void reassign(GuestId id, Assignment assignment);
+  // Only if it is of the guest's present epoch, and from the gateway that has that.
+  void note_saved(uint64_t gateway_incarnation, GuestId id, const SavedMark& saved);
   void hand_over(GuestId id, const GatewayId& gateway, const Takeover& takeover);
   // For a record whose spec has changed. Hosts and the gateway are told.
   void revise(cluster::GuestRecord record, Assignment assignment);

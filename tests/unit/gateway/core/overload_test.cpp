@@ -1,0 +1,79 @@
+// Hosts that are offered three times what they can run, by clients that never retry.
+#include <gtest/gtest-spi.h>
+
+#include "stage.h"
+
+namespace tercet::gateway {
+namespace {
+
+constexpr int kCapacity = 190;  // In requests a second, at the pace below.
+constexpr Duration kLongestP99 = 250ms;
+
+class OverloadedHosts : public Stage {
+ protected:
+  struct Outcome {
+    double served = 0;  // In requests a second.
+    size_t refused = 0;
+    Duration p50{}, p99{};
+  };
+
+  OverloadedHosts() { spec.env = {"WORK=100000"}; }
+
+  void SetUp() override {
+    Stage::SetUp();
+    for (Machine& machine : machines) {
+      machine.process->loop.pace.guest_piece = 20us;
+      machine.process->loop.pace.cpu_percent = 2;
+    }
+  }
+
+  // The requests of each `period` come together.
+  Outcome offer(int per_second, Duration span, Duration period = 1ms) {
+    std::vector<std::pair<sim::Instant, const Heard*>> sent;
+    for (Duration passed = period; passed <= span; passed += period) {
+      while (std::ssize(sent) < passed * per_second / 1s) {
+        sent.emplace_back(world.scheduler.now(), &send());
+      }
+      world.scheduler.run_for(period);
+    }
+    Outcome outcome;
+    std::vector<Duration> took;
+    for (const auto& [at, heard] : sent) {
+      EXPECT_TRUE(is_answered(*heard, 10s));
+      if (heard->verdict == Verdict::kUnavailable) {
+        ++outcome.refused;
+      } else {
+        took.push_back(heard->when - at);
+      }
+    }
+    std::ranges::sort(took);
+    outcome.served = took.size() / to_seconds(span);
+    outcome.p50 = took.at(took.size() / 2);
+    outcome.p99 = took.at(took.size() * 99 / 100);
+    return outcome;
+  }
+};
+
+TEST_F(OverloadedHosts, AnswerWhatIsAdmittedPromptlyAndAreAsBeforeOnceTheLoadFalls) {
+  const Outcome before = offer(10, 3s);
+  offer(3 * kCapacity, 10s);
+  const Outcome during = offer(3 * kCapacity, 10s);
+  EXPECT_LE(during.p99, kLongestP99);
+  EXPECT_GE(during.served, 0.8 * kCapacity);
+  offer(10, 10s);
+  const Outcome after = offer(10, 3s);
+  EXPECT_EQ(after.refused, 0u);
+  EXPECT_LE(after.p50, before.p50 + 5ms);
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_F(OverloadedHosts, OpenBugAnswerLateWhatComesInBursts) {
+  offer(10, 3s);
+  offer(3 * kCapacity, 10s, 500ms);
+  const Outcome during = offer(3 * kCapacity, 10s, 500ms);
+  ASSERT_GT(during.refused, 0u);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(during.p99, kLongestP99), "kLongestP99");
+}
+
+}  // namespace
+}  // namespace tercet::gateway
