@@ -205,6 +205,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A bit that flipped before a snapshot was written](a-flip-before-a-snapshots-write.md): its checksums held, and no restore would accept it.
 - [The stronger hash slowed a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): its own writes did the hashing.
 - [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk, or hold it up for minutes with false pages.
+- [A replica that was given up kept its disk busy](an-erasure-behind-hundreds-of-writes.md): its erasure waited behind 412 writes.
 - [A race on a narrow link](a-race-on-a-narrow-link.md): two honest suppliers held each other up.
 - [Seats that were nearly alike were blamed](seats-that-were-nearly-alike.md): 2 ms of a step of 700.
 - [A snapshot that was moved aside](a-snapshot-that-was-moved-aside.md): its host went on writing to it.

@@ -60,7 +60,9 @@ endforeach()
 add_test(NAME sim.long-pause COMMAND simulate --story long-pause --seeds 20)
 # In this seed the hosts recover just as a slip ends on the top rung.
 add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)
-# In this one they are slow for long enough to have the guest's requests cut.
+# In this one a learner is given up with hundreds of pages yet to write.
+add_test(NAME sim.erasure-behind-writes COMMAND simulate --first 272 --seeds 1)
+# In this one replicas are slow for long enough to have the guest's requests cut.
 add_test(NAME sim.slow-replicas-are-cut COMMAND simulate --story slow-replicas --first 361 --seeds 1)
 # In these two a gateway calls a sound seat slow just as it is cut off.
 add_test(NAME sim.lost-gateways-word COMMAND simulate --first 9856 --seeds 1)

@@ -271,6 +271,8 @@ uint64_t weeks(uint64_t seed, bool tracing) {
     run.narration.say("{} hours pass", days / 1h);
     const bool is_off = run.random.percent(30);
     for (Machine& machine : run.fleet.machines()) {
+      // Nothing corrects a calendar here, and days of drift would leave one minutes wrong.
+      machine.node->process.loop.set_drift(0);
       is_off ? nemesis.cut_power(machine, days) : nemesis.pause(machine, days);
     }
     run.pass(days);

@@ -10,6 +10,9 @@ namespace tercet::host {
 namespace {
 
 constexpr size_t kMostHeld = 3;
+// Beyond so many writes the pieces gather, and go as one. An erasure must wait for all that is
+// queued.
+constexpr size_t kMostQueued = 32;
 
 // Leaves only the last core, and the last of each page.
 void drop_what_is_replaced(std::vector<Delta>& deltas) {
@@ -65,6 +68,7 @@ size_t SnapshotFeed::held() const {
 // Only the oldest checkpoint's pieces may go ahead, for its seal will cover all that is before it.
 void SnapshotFeed::stage_if_worthwhile() {
   if (held_.empty() || size_of(held_.front().deltas) < worth_staging_) return;
+  if (unwritten_ > kMostQueued * worth_staging_) return;
   std::vector<Delta> deltas = std::exchange(held_.front().deltas, {});
   auto done = count_write(deltas, [] {});
   store_.stage(std::move(deltas), std::move(done));
@@ -93,6 +97,7 @@ std::function<void(Result<>)> SnapshotFeed::count_write(const std::vector<Delta>
   return lifetime_.guard([this, size, then = std::move(then)](Result<> written) {
     unwritten_ -= size;
     if (written) then();
+    if (written) stage_if_worthwhile();
     on_written_(std::move(written));
   });
 }
