@@ -338,6 +338,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A rebuild preferred an abandoned guest of the same name](rebuild-prefers-an-abandoned-namesake.md): it went by ids, and by the disks that answered.
 - [A deployment deleted inputs that had their 202](deploy-deletes-saved-requests.md): they had come while a guest was starting that then failed.
 - [A tenant's start took another's standby](a-start-took-anothers-standby.md): now only from a tenant with more guests. Still open in a full cluster.
+- [A rebuild made upgrades refuse](rebuild-makes-upgrades-refuse.md): it lost the count of those that were undone.
+- [A controller's memory suspended a rebuilt guest](rebuilt-guest-is-suspended-by-a-controllers-memory.md): it knew of a forced recovery that no disk had heard of.
 - [Two gaps around upgrades](two-gaps-around-an-open-upgrade.md): a token that could not be revoked, and an old etcd that went unnoticed.
 - [The name of a stopped guest with one replica was never held](stopped-single-guest-confirms-payments.md)
 

@@ -176,13 +176,43 @@ Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
   if (testimony.is_proven) {
     const Result<> named = check_bears_its_name(round, newest_config(evidence.holdings).spec);
     proven = named.and_then([&] { return prove(evidence, now); });
+    if (proven) proven = heed_memory(*proven, evidence);
   }
   if (proven) return proven;
-  if (round.order.forced.contains(guest)) return guess(evidence, now);
+  if (round.order.forced.contains(guest)) {
+    return guess(evidence, now).and_then([&](const Revival& guessed) {
+      return heed_memory(guessed, evidence);
+    });
+  }
   return fail(
       "{0}. `tercet rebuild --force {1}` goes on from what there is, and `tercet discard "
       "{1} --force` deletes it",
       proven.error().message, guest);
+}
+
+// A guest is suspended if it has fewer forced recoveries than a controller remembers. One that was
+// ordered for these very seats, and is on none of their disks, has not taken place.
+Result<Revival> Rebuilder::heed_memory(Revival revival, const Evidence& evidence) const {
+  const auto found = parts_.memory.lineages().find(revival.spec.id);
+  if (found == parts_.memory.lineages().end()) return revival;
+  const Lineage& remembered = found->second;
+  uint64_t& forced = revival.lineage.forced_recoveries;
+  if (revival.forced) forced = std::max(forced, remembered.forced_recoveries + 1);
+  if (remembered.forced_recoveries <= forced) return revival;
+
+  const ReplicaConfig& newest = newest_config(evidence.holdings);
+  const auto has_answered = [&](const HostId& seat) { return evidence.holdings.contains(seat); };
+  // An earlier rebuild that no disk heard of has leapt from the same seats.
+  const bool has_same_seats = remembered.first_seats == newest.lineage.first_seats &&
+                              remembered.swaps >= newest.lineage.swaps &&
+                              (remembered.swaps - newest.lineage.swaps) % kLeap == 0;
+  if (!has_same_seats || !std::ranges::all_of(newest.seats, has_answered)) {
+    return fail(
+        "its recovery was once forced, and these disks have not heard of that. If it then served "
+        "on other hosts, start those");
+  }
+  forced = remembered.forced_recoveries;
+  return revival;
 }
 
 // An etcd that was old or new may give a later guest a lower id, and a calendar may have been set

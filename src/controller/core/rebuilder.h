@@ -69,6 +69,7 @@ class Rebuilder {
   void expect_another_round(const RebuildReport& report);
   Result<Revival> judge(const Round& round, GuestId guest) const;
   Result<> check_bears_its_name(const Round& round, const GuestSpec& spec) const;
+  Result<Revival> heed_memory(Revival revival, const Evidence& evidence) const;
   Result<> check_fits(const Round& round, const Revival& revival) const;
   Result<bool> has_modules(Round& round, const GuestSpec& spec);
   void drop_unbegun_upgrade(Round& round, GuestSpec& spec);

@@ -42,7 +42,7 @@ bool is_behind(const Guest& guest) {
   const UpgradeOutcome& last = guest.report->upgrade;
   if (last.failure.empty()) return last.number > spec.revision;
   // The last was undone, but one before it that etcd does not know of may have taken over.
-  return last.number > std::max(spec.revision, guest.record.upgraded.number) + 1;
+  return last.number > std::max(last_ended_upgrade(spec), guest.record.upgraded.number) + 1;
 }
 
 tl::unexpected<Refusal> was_stopped(const UpgradeOrder& order) {

@@ -183,6 +183,54 @@ TEST_F(ANamesake, ThatWasAbandonedStaysAwayThoughItsIdIsTheHigher) {
   EXPECT_EQ(record("shop").spec.id, later.id);
 }
 
+class AForcedRecoveryThatNoDiskHeardOf : public ANamesake {
+ protected:
+  void SetUp() override {
+    ANamesake::SetUp();
+    shop = deploy_shop(kFirst);
+    recoveries_held = true;
+    kill("g1");
+    start_gateway("g1");
+    wait(3s);
+    ASSERT_TRUE(ask([&](auto done) { leader().force_recovery("shop", done); }));
+    wait(1s);
+    recoveries_held = false;
+    empty_etcd();
+    deploy_carrier();
+    keep(shop, kFirst);
+  }
+  bool is_suspended() {
+    wait(3s);
+    return record("shop").suspended;
+  }
+
+  GuestSpec shop;
+};
+
+TEST_F(AForcedRecoveryThatNoDiskHeardOf, DoesNotSuspendTheGuestAfterARebuild) {
+  EXPECT_FALSE(rebuild().at(0).forced);
+  EXPECT_FALSE(is_suspended());
+}
+
+TEST_F(AForcedRecoveryThatNoDiskHeardOf, MayHaveGoneOnFromASeatThatIsLost) {
+  hosts.at("h3").holdings.clear();
+  EXPECT_THAT(rebuild({.lost = {{"h3"}}}).at(0).reason, HasSubstr("was once forced"));
+  EXPECT_TRUE(rebuild({.lost = {{"h3"}}, .forced = {shop.id}}).at(0).forced);
+  EXPECT_FALSE(is_suspended());
+}
+
+TEST_F(Rebuild, LeavesAGuestWhoseLastTwoUpgradesWereUndoneOpenToAChangeOfSettings) {
+  GuestSpec spec{.id = {7}, .name = "shop", .module = to_hex(sha256("module"))};
+  note_ended_upgrade(spec, 2);
+  keep(spec, kFree);
+  upgrade_outcomes[spec.id] = {.number = 2, .failure = "it trapped"};
+  rebuild();
+  wait(1s);
+  leader().upgrade({"one", spec, {revision_of(spec)}}, [](const auto&) {});
+  wait(1s);
+  EXPECT_TRUE(record("shop").spec.upgrade);
+}
+
 TEST_F(Rebuild, AModuleThatNoHostHasHoldsUpNoOtherGuest) {
   keep({.id = {7}, .name = "one", .module = to_hex(sha256("gone"))}, kFree);
   keep({.id = {8}, .name = "other"}, {{"h1"}, {"h4"}, {"h7"}});

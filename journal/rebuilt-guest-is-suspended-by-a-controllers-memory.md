@@ -1,0 +1,14 @@
+# A controller's memory suspended a rebuilt guest
+
+Script: `rebuilt-guest-is-suspended-by-a-controllers-memory`. Found by: a tester of [that mend](former-seats-served-an-old-ledger.md).
+
+**How it showed.** A recovery was forced while all three hosts were off, and etcd was then lost. The rebuild from three whole disks left the guest suspended, with a false reason.
+
+**Cause.** The controller remembered one forced recovery, and the rebuild wrote the disks' count, which was none.
+
+**Mend.** If the recovery was ordered for the same seats, and all three answer without a trace of it, it never took place, and the rebuild takes the remembered count.
+Otherwise the guest may have served on elsewhere. It is then refused before anything is written, with that reason, and `--force` goes beyond the remembered count.
+
+**Tests.** `AForcedRecoveryThatNoDiskHeardOf.*` in `unit.controller`.
+
+**Cost.** None.
