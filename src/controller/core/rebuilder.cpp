@@ -20,6 +20,23 @@ using Verdict = RebuildVerdict::Kind;
 // For a seat whose host is gone, and was never known to this etcd. Nothing can listen on port 0.
 constexpr const char* kNowhere = "127.0.0.1:0";
 
+// No swap is made without a notice. The last one's learner was told of all before it, so only the
+// last can be unknown to the disks, unless that learner is lost.
+bool has_moved_on(const Lineage& remembered, const Evidence& evidence) {
+  const ReplicaConfig& newest = newest_config(evidence.holdings);
+  if (remembered.forced_recoveries != newest.lineage.forced_recoveries ||
+      !remembered.continues(newest.lineage)) {
+    return false;
+  }
+  const uint64_t unknown = (remembered.swaps - newest.lineage.swaps) % kLeap;
+  const bool has_notice = std::ranges::any_of(evidence.holdings, [&](const auto& item) {
+    const std::optional<SwapNotice>& notice = item.second.notice;
+    return notice &&
+           std::pair(notice->epoch, notice->version) >= std::pair(newest.epoch, newest.version);
+  });
+  return has_notice ? unknown > 1 && evidence.lost.empty() : unknown > 0;
+}
+
 }  // namespace
 
 Rebuilder::Rebuilder(const Context& context, const Parts& parts)
@@ -198,9 +215,12 @@ Result<Revival> Rebuilder::heed_memory(Revival revival, const Evidence& evidence
   const Lineage& remembered = found->second;
   uint64_t& forced = revival.lineage.forced_recoveries;
   if (revival.forced) forced = std::max(forced, remembered.forced_recoveries + 1);
+  const ReplicaConfig& newest = newest_config(evidence.holdings);
+  if (!revival.forced && has_moved_on(remembered, evidence)) {
+    return fail("this controller remembers later seats than these disks do. Start its other hosts");
+  }
   if (remembered.forced_recoveries <= forced) return revival;
 
-  const ReplicaConfig& newest = newest_config(evidence.holdings);
   const auto has_answered = [&](const HostId& seat) { return evidence.holdings.contains(seat); };
   // An earlier rebuild that no disk heard of has leapt from the same seats.
   const bool has_same_seats = remembered.first_seats == newest.lineage.first_seats &&

@@ -183,6 +183,22 @@ TEST_F(ANamesake, ThatWasAbandonedStaysAwayThoughItsIdIsTheHigher) {
   EXPECT_EQ(record("shop").spec.id, later.id);
 }
 
+using FormerSeats = ANamesake;
+
+// The one witness of the swap is lost, and the other two disks are old copies.
+TEST_F(FormerSeats, DoNotPassForCurrentIfTheLeaderRemembersLaterOnes) {
+  const GuestSpec shop = deploy_shop(kFirst);
+  kill("h1");
+  ASSERT_TRUE(eventually([&] { return !sits_on("shop", "h1"); }));
+  wait(1s);
+  empty_etcd();
+  deploy_carrier();
+  keep(shop, kFirst);
+  hosts.at("h3").holdings.clear();
+  EXPECT_THAT(rebuild({.lost = {{"h3"}}}).at(0).reason, HasSubstr("remembers later seats"));
+  EXPECT_TRUE(rebuild({.lost = {{"h3"}}, .forced = {shop.id}}).at(0).forced);
+}
+
 class AForcedRecoveryThatNoDiskHeardOf : public ANamesake {
  protected:
   void SetUp() override {
