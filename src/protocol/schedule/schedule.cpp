@@ -394,8 +394,6 @@ void Schedule::charge(VirtualTime step, const PendingSlip& slip, VirtualTime now
   const uint32_t on_no_grid = sizes_of_a_late_median(timing_) - 1;
   const auto size = parks ? std::nullopt : size_of_late_median(timing_, step, slip.until);
   budget_.note_size(slip.kind, step, size.value_or(on_no_grid));
-  // The step was late for want of a decision, and no later one will be.
-  if (parks) outputs_.let_go_by(now);
 }
 
 std::optional<VirtualTime> Schedule::next_release(VirtualTime now, VirtualTime oldest_held) const {

@@ -52,7 +52,9 @@ void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
   if (demand.has_run) note_run();
   replay_is_long_ = demand.replay_is_long;
   if (demand.snapshot_pages > 0) snapshot_size_ = demand.snapshot_pages * kPageSize;
-  if (replay_is_long_ && !is_upgrading_ && announced_ >= snapshot_) {
+  // The guest stands while all that is parked is hashed, and that may be a slip each time.
+  const bool is_cheap = !is_upgrading_ && parked_ <= kCheckpointBytes;
+  if (replay_is_long_ && is_cheap && announced_ >= snapshot_) {
     const VirtualTime soonest = soonest_snapshot();
     checkpoint_due_ = std::min(checkpoint_due_.value_or(soonest), soonest);
   }

@@ -1,4 +1,6 @@
 // While a replica is down and inputs wait, the guest runs on. See protocol::ParkingWatch.
+#include <gtest/gtest-spi.h>
+
 #include "stage.h"
 
 namespace tercet::gateway {
@@ -95,6 +97,22 @@ TEST_P(ParkingOfACallingGuest, TakesAResultButNoMoreRequestsOnceItIsFull) {
   EXPECT_FALSE(saves_one_more());
 }
 
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_P(ParkingOfACallingGuest, OpenBugLetsThePauseCountAgainstACallThatIsMadeBehindAResult) {
+  send("", Await::kSaved);
+  ASSERT_TRUE(world.scheduler.run_until([&] { return calls_placed == 1; }, 1s));
+  lose_a_seat();
+  last_call.on_end({.status = 200});
+  const Heard& behind = send();
+  world.scheduler.run_for(4s);
+  start_host(2);
+  ASSERT_TRUE(world.scheduler.run_until([&] { return calls_placed == 2; }, 5s));
+  last_call.on_end({.status = 200});
+  ASSERT_TRUE(is_answered(behind, 5s));
+  const Duration took(behind.field("call_ns"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, 2s), "took");
+}
+
 TEST_P(ParkingOfABusyGuest, LetsItAnswerWhatItHasTaken) {
   const Heard& taken = send();
   world.scheduler.run_for(100ms);
@@ -134,6 +152,19 @@ TEST_P(Parking, GoesOnBesideAThirdReplicaThatOnlyWaitsForItsDisk) {
     longest = std::max(longest, stopped);
   }
   EXPECT_LT(longest, 2500ms);
+}
+
+TEST_P(Parking, LeavesTheGuestOnItsRungForAsLongAsItOwes) {
+  if (GetParam() == ReleaseRule::kAtOnce) return;
+  for (int change = 0; change < 15; ++change) {
+    start_gateway();
+    ASSERT_TRUE(reaches(GuestState::kServing));
+    call();
+  }
+  lose_a_seat();
+  send();
+  world.scheduler.run_for(4s);
+  EXPECT_GT(report().rung, 0);
 }
 
 TEST_P(Parking, DoesNotMoveTheInputsOfAShortAbsence) {

@@ -144,6 +144,13 @@ TEST_F(CheckpointerTest, MuchWorkBringsASnapshotForwardAsFarAsItsSizeAllows) {
   EXPECT_EQ(checkpointer.due(), std::nullopt);
 }
 
+TEST_F(CheckpointerTest, MuchWorkBringsNoSnapshotForwardWhileMuchIsParked) {
+  take_first_snapshot();
+  seal({.index = 4, .anchor = at(14s + 16ms), .parked = {90 << 20}});
+  checkpointer.hear_demand(4, {.has_run = true, .replay_is_long = true});
+  EXPECT_GE(checkpointer.due().value(), at(14s + kSnapshotAge / 2));
+}
+
 TEST_F(CheckpointerTest, NoSnapshotIsSoLargeThatTheLogGrowsWithoutBound) {
   take_first_snapshot();
   checkpointer.hear_demand(3, {.snapshot_pages = 1 << 20});
