@@ -275,7 +275,15 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
   comparison.demand_alike(quick, slow, when_slips_differ(quick, slow));
 
   VirtualTime alike_until = VirtualTime::max();
+  VirtualTime first_cut = VirtualTime::max();
+  bool has_been_late = false;
   for (const trace::Slipped& slip : slow.charges) {
+    // Replicas that have been late may be so slow that a queue stands, and requests are refused.
+    has_been_late = has_been_late || slip.kind == SlipKind::kLateStep;
+    if (slip.kind == SlipKind::kOverload && has_been_late) {
+      first_cut = std::min(first_cut, slip.at);
+      continue;
+    }
     // A long end follows a slip of another kind, which is judged here in its own right.
     if (slip.kind == SlipKind::kLateStep || slip.kind == SlipKind::kLongEnd) continue;
     if (slip.kind != SlipKind::kCongestion && alike_until == VirtualTime::max()) {
@@ -286,7 +294,8 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
   }
   const auto [entry, other] =
       std::ranges::mismatch(quick.history, slow.history, {}, &TallyEntry::hash, &TallyEntry::hash);
-  if (entry != quick.history.end() && VirtualTime(Duration(entry->now)) < alike_until) {
+  if (entry != quick.history.end() &&
+      VirtualTime(Duration(entry->now)) < std::min(alike_until, first_cut)) {
     comparison.narration.violation("slow replicas changed what the guest observed at {} ns",
                                    entry->now);
   }
@@ -338,21 +347,34 @@ uint64_t passing_queue(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.gateway.reply_timeout = 10s;
   setup.spec.mips = 4;  // So a thousand rounds take about 2 ms.
-  while (true) {
+  uint64_t fingerprint = 0;
+  // The requests come at the same times, whether or not there is a fault.
+  const auto count_refusals = [&](bool has_fault) {
     Telling telling(seed, tracing, setup);
     Simulation& run = telling.run;
     for (int request = 0; request < 250; ++request) {
-      if (request == 50 && seed % 2 == 0) telling.nemesis.kill(*telling.seats.front(), kForGood);
-      const bool is_slow = request == 50 && seed % 2 == 1;
-      run.clients.send(telling.guest, kTallyCompute,
-                       is_slow ? run.random.between(50'000, 500'000) : 5000, {});
+      uint32_t rounds = 5000;
+      if (request == 50 && seed % 2 == 1) {
+        const uint32_t many = run.random.between(50'000, 500'000);
+        if (has_fault) rounds = many;
+      } else if (request == 50 && has_fault) {
+        telling.nemesis.kill(*telling.seats.front(), kForGood);
+      }
+      run.clients.send(telling.guest, kTallyCompute, rounds, {});
       run.pass(run.random.between(10ms, 35ms));
     }
     const uint64_t refused = run.report_of(telling.guest).value().counters.refused;
-    const uint64_t fingerprint = conclude(run, telling.nemesis);
-    if (refused == 0) return fingerprint;
-    if (!let_disks_keep_up(setup)) run.narration.violation("{} requests were refused", refused);
+    fingerprint += conclude(run, telling.nemesis);
+    return refused;
+  };
+  uint64_t refused = count_refusals(true);
+  // Only a scene that refuses requests with no fault at all says nothing of a passing queue.
+  if (refused > 0 && count_refusals(false) > 0 && let_disks_keep_up(setup)) {
+    refused = count_refusals(true);
   }
+  if (refused > 0)
+    Comparison(seed, tracing).narration.violation("{} requests were refused", refused);
+  return fingerprint;
 }
 
 uint64_t same_slips_with_a_seat_down(uint64_t seed, bool tracing) {

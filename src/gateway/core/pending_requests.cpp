@@ -76,8 +76,9 @@ void PendingRequests::add(const ClientInput& input, Await await, Respond respond
   Batch& batch = unsealed_.back();
   const size_t offset = batch.inputs.size();
   encode_to(batch.inputs, Input(input));
-  batch.enter({std::move(respond), await, arrival.time, arrival.connection, arrival.request},
-              offset);
+  batch.enter(
+      {std::move(respond), await, arrival.time, arrival.connection, arrival.token, arrival.request},
+      offset);
 }
 
 void PendingRequests::answer_all(Batch batch, const Answer& answer) {
@@ -234,6 +235,7 @@ bool PendingRequests::acknowledge_next(
     if (client.await != Await::kSaved) continue;
     trace({batch.id, input_id(batch.id.index, place)});
     --batch.waiting;
+    has_acknowledged_ = true;
     const Answer answer{.verdict = Verdict::kSaved, .leave_at = leave_at};
     usage_.count(answer, 1 + client.joined);
     std::exchange(client.respond, nullptr)(answer);

@@ -49,6 +49,13 @@ bool block_for(ProcessContext& context, const Interest& interest, VirtualTime de
   if (!has_overtaken && !census.has_room_for_request()) blocked.taker.reset();
   const bool takes_input = blocked.taker || interest.events;
 
+  // The next input may be a result, which would push out one that the guest has had no turn to
+  // take.
+  if (!waits && context.format >= Format::kThird && !server.sockets.has_room_for_event() &&
+      server.glances < ServerState::kGlancesOfNeglect) {
+    ++server.glances;
+    return false;
+  }
   server.note_look(waits);
   if (!waits && !(takes_input && is_worth_a_glance(server, interest, census.unanswered))) {
     return false;

@@ -64,6 +64,8 @@ class ProgressTracker {
 
   // The furthest that the admitted members of `quorum` have come, by one measure.
   Index reached(const Quorum& quorum, Index (Replicator::*measure)() const) const;
+  // Every seat says that it has this entry on its disk, and so does a learner that may be one now.
+  Index synced_by_all() const;
   // A quorum has sent every output that was made before this.
   VirtualTime time_reached() const;
   // What an admitted follower says of the guest at this entry, which it must have executed last.
@@ -105,6 +107,9 @@ class ProgressTracker {
   // A swap may have been prepared between two stalls. The second is given its time too.
   bool wants_swap(RealTime now) const { return swap_is_safe() && !leaver_may_recover(now); }
 
+  // The weight of what has been recalled, and still awaits its time.
+  void note_recalled(size_t weight) { recalled_ = weight; }
+  size_t recalled() const { return recalled_; }
   // When the oldest undecided batch was sealed, if there is one.
   void note_undecided(std::optional<RealTime> sealed_at);
   // The same for the oldest entry that is not saved. Call it after note_undecided(). Batches are
@@ -118,6 +123,9 @@ class ProgressTracker {
   void note_program(uint64_t size, bool has_origin = false) {
     hold_ups_.note_program(size);
     has_origin_ = has_origin_ || has_origin;
+  }
+  void note_laggards(Slots seats, Duration patience_left) {
+    hold_ups_.note_laggards(seats, patience_left);
   }
   // Call it once the epoch has begun, after anything that may have changed who is awaited.
   // `batch` is the oldest undecided one, if any, and `proposers` have proposed for it.
@@ -175,6 +183,7 @@ class ProgressTracker {
   Slots presumed_;
   RealTime presumed_since_;
   HoldUpWatch hold_ups_;
+  size_t recalled_ = 0;
   bool has_origin_ = false;
   std::optional<bool> is_learner_light_;  // It is judged when the guest first waits for it.
   bool is_fresh_ = false;
