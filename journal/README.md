@@ -278,6 +278,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.
 - [Go's `Serve` passed a cut reply for a whole one](go-serve-passes-a-cut-reply.md): it made up the length.
 - [A Go job lost its calls' results](go-job-loses-its-calls-results.md): each garbage collection fetched one more, and the oldest was dropped.
+- [Two readers in the Go SDK lost a result](go-two-readers-lose-a-result.md): one asked while the other made its buffer.
 - [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
 - [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
 - [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"sync"
 	"unsafe"
 )
 
@@ -58,8 +59,13 @@ type event struct {
 	headers, body []byte
 }
 
+// Making a buffer may let another goroutine run, whose hostWait would drop the unread event.
+var reading sync.Mutex
+
 // nextEvent does not wait, as that would stop every goroutine.
 func nextEvent() (event, bool) {
+	reading.Lock()
+	defer reading.Unlock()
 	size := hostWait(0)
 	if size == 0 {
 		return event{}, false

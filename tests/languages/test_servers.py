@@ -2,8 +2,9 @@
 
 import concurrent.futures
 import os
+import time
 
-from harness import BUILD, ClusterTest, fresh_key, request, wait_until
+from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
 from open_bugs import demand, open_bug
 
 
@@ -111,6 +112,14 @@ class GoSdk(StockGo):
     GUEST = "sdk-go"
 
 
+class SlowAndLarge(Outside.Handler):
+    """The path says after how many milliseconds it answers."""
+
+    def do_GET(self):
+        time.sleep(int(self.path[1:]) / 1000)
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 1000000\r\n\r\n" + bytes(1_000_000))
+
+
 class Corners(ClusterTest):
     SHARED = {"hosts": 3}
 
@@ -129,6 +138,17 @@ class Corners(ClusterTest):
 
     def test_go_takes_a_calls_result_while_a_sleep_is_always_due(self):
         self.assertEqual(self.deploy("sdk-go", "--listen")("/call").status, 200)
+
+    def test_go_loses_no_result_that_comes_just_as_it_looks_for_one(self):
+        partner = self.enterContext(Outside(is_held=None))
+        partner.RequestHandlerClass = SlowAndLarge
+        get, delay = self.deploy("sdk-go", "--listen", "--allow-call", partner.origin), 180
+        for number in range(12):
+            self.cluster.run("upgrade", "server", f"--env=TRY={number}")
+            reply = get(f"/fetch?{partner.origin}/{delay}")
+            self.assertEqual((reply.status, reply.body.split()[0]), (200, b"1000000"))
+            # It aims at the SDK's second look.
+            delay = max(0, delay + 206 - int(reply.body.split()[1]))
 
     @open_bug
     def test_go_takes_requests_while_a_sleep_is_always_due(self):

@@ -3,13 +3,18 @@
 package main
 
 import (
+	"fmt"
 	"log"
 	"net/http"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"tercet"
 )
+
+// With a large result, the heap then reaches its first collection.
+var ballast []byte
 
 func main() {
 	addRoutes()
@@ -23,6 +28,14 @@ func main() {
 		go churn(&isDone)
 		(&http.Client{Transport: tercet.Transport}).Get("http://not-allowed.invalid/")
 		isDone.Store(true)
+	})
+	http.HandleFunc("/fetch", func(w http.ResponseWriter, r *http.Request) {
+		ballast = make([]byte, 2500<<10)
+		began := time.Now()
+		response, err := (&http.Client{Transport: tercet.Transport}).Get(r.URL.RawQuery)
+		if err == nil {
+			fmt.Fprint(w, response.ContentLength, time.Since(began).Milliseconds())
+		}
 	})
 	tercet.OnUpgrade(func() error { return os.WriteFile("/data/saved", []byte("yes"), 0o600) })
 	log.Fatal(tercet.Serve(nil))
