@@ -228,7 +228,9 @@ TEST(Keys, OfParkedRequestsAreJudgedLikewiseByARestoredGuest) {
   for (const uint32_t number : {1, 2}) driver.park({"/count", "", uuid_at(driver.now(), number)});
   driver.run_for(1min);
   driver.replica().skip_to(driver.now());
-  Driver copy("puppet", spec, driver.back_up());
+  GuestSpec third = spec;
+  third.format = Format::kThird;
+  Driver copy("puppet", third, driver.back_up());
   EXPECT_EQ(count(copy, "b").body, "4");
 }
 

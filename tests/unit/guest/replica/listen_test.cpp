@@ -17,6 +17,7 @@ GuestSpec listening(const std::string& style) {
 }
 
 struct Server : Driver {
+  explicit Server(const GuestSpec& spec) : Driver("server", spec) {}
   explicit Server(const std::string& style, ByteView origin = {})
       : Driver("server", listening(style), origin) {}
 
@@ -330,6 +331,38 @@ TEST(Listening, ResultsThatNobodyWaitsForAreKeptUpToALimit) {
     server.deliver(CallResult{call, {200}});
   }
   EXPECT_EQ(server.ask({"/events"}).number(), SocketTable::kMaxEvents);
+}
+
+class LargeResults : public testing::Test {
+ protected:
+  static constexpr uint64_t kCalls = 8;
+
+  static Server with_open_calls(const std::string& style) {
+    GuestSpec spec = listening(style);
+    spec.format = Format::kThird;
+    Server server(spec);
+    server.send_many(kCalls, {"/forget"});
+    return server;
+  }
+  static void answer_them(Server& server) {
+    const Bytes body(kMaxBody, 'x');
+    for (uint64_t call = 1; call <= kCalls; ++call)
+      server.deliver(CallResult{call, {200, "", body}});
+  }
+};
+
+TEST_F(LargeResults, AreNotLostToAServerThatLooksAtItsSocketsInPassing) {
+  Server server = with_open_calls("keep-alive");
+  server.send({"/job"});
+  answer_them(server);
+  server.run_for(1s);
+  EXPECT_EQ(server.ask({"/ticks"}).number(), kCalls);
+}
+
+TEST_F(LargeResults, KeepNoRequestFromAServerThatSpinsAndNeverAsksForThem) {
+  Server server = with_open_calls("spin");
+  answer_them(server);
+  EXPECT_EQ(server.ask({"/count"}).status, 200);
 }
 
 }  // namespace

@@ -61,6 +61,12 @@ static bool act(int connection, const char* path, int number, const char* body, 
   if (IS("/ticks")) reply_number(connection, ticks);
   if (IS("/call") || IS("/forget")) reply_number(connection, call_and_wait(IS("/call")));
   if (IS("/events")) reply_number(connection, count_events());
+  if (IS("/job")) {
+    reply_number(connection, 0);
+    // As Go's runtime does at each garbage collection.
+    for (int i = 0; i < 1000; ++i) poll(&(struct pollfd){listener, POLLIN, 0}, 1, 0);
+    for (tercet_event event; tercet_next(&event, 1000000);) ++ticks;
+  }
   if (IS("/drain")) reply_number(connection, read(connection, request, 1));
   return !IS("/last");
 }
