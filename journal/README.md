@@ -201,6 +201,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A repeat that was parked outlived its key](a-parked-repeat-outlived-its-key.md): keys aged while their requests waited for a third seat.
 - [A guest that had parked all it may could not be backed up](full-parking-could-not-be-backed-up.md): two bounds of 96 MiB met.
 - [A seat with a slow disk stopped a guest](a-slow-disk-undid-parking.md): it passed for one that the guest had outrun.
+- [Parking took a guest off its rung at once](parking-dropped-a-rung.md): a way down that the schedule does not allow.
+- [Hashing what was parked spent a guest's budget of slips](parked-inputs-spent-the-budget.md): much work brought each snapshot forward.
 - [Rot under a paused guest](rot-under-a-paused-guest.md): it waited for a snapshot, which waited for a seat, which waited for it.
 - [A bit that flipped before a snapshot was written](a-flip-before-a-snapshots-write.md): its checksums held, and no restore would accept it.
 - [The stronger hash slowed a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): its own writes did the hashing.
@@ -277,6 +279,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
 - [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.
 - [Go's `Serve` passed a cut reply for a whole one](go-serve-passes-a-cut-reply.md): it made up the length.
+- [A Go job lost its calls' results](go-job-loses-its-calls-results.md): each garbage collection fetched one more, and the oldest was dropped.
+- [Two readers in the Go SDK lost a result](go-two-readers-lose-a-result.md): one asked while the other made its buffer.
 - [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
 - [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
 - [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.

@@ -15,6 +15,8 @@ struct ServerState {
   static constexpr uint32_t kListenerDescriptor = 4;
   static constexpr uint32_t kEventsDescriptor = 5;
   static constexpr uint32_t kGlancesOfIdleness = 64;  // A guest that looks this often spins.
+  // Before it loses an event. A long computation in Go looks once for each garbage collection.
+  static constexpr uint32_t kGlancesOfNeglect = 4096;
 
   // Of the call that has blocked, until it returns.
   struct Blocked {

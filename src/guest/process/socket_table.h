@@ -51,6 +51,10 @@ class SocketTable {
   Census census() const;
   size_t size() const { return slots() + overtaken_.size(); }
   size_t event_bytes() const;
+  // For the largest, without dropping another.
+  bool has_room_for_event() const {
+    return events_.size() < kMaxEvents && event_bytes() <= kMaxBytes / 2;
+  }
   // For a state that came from outside.
   bool is_within_limits() const;
 

@@ -177,6 +177,7 @@ TEST_F(Backups, HoldAllThatAPauseCanPark) {
   for (int request = 0; request < kParked; ++request) original_.park(large);
   GuestSpec spec = later_spec();
   spec.memory_mib = 512;
+  spec.format = Format::kThird;
   Driver copy("puppet", spec, original_.back_up());
   copy.run_for(1min);
   EXPECT_EQ(copy.ask({"/count"}).number(), kParked + 1);

@@ -1,0 +1,16 @@
+# A Go job lost its calls' results
+
+Script: `go-job-loses-its-calls-results`
+
+Found by: a tester.
+
+**How it showed.** Sixteen goroutines each fetched 800 kB and worked on it. Two or three of the calls never returned, with no fault.
+
+**The cause.** Go's runtime looks at its sockets at each garbage collection, and runs no other goroutine then. Each look was given the next input. Results went to the queue for `wait`, which drops the oldest beyond 4 MiB.
+
+**The mend.** For a guest whose settings are of format 3, a look that does not wait is given no input while that queue is half full. The results wait with the other inputs.
+A server that spins, and never asks for its results, must still get its requests. So the 4,096th look in a row counts, and a goroutine that goes through that many collections without a pause can still lose a result.
+
+**The tests.** `LargeResults.*`.
+
+**The cost.** Such a spinning server takes 4,096 looks for each input, once its queue is that full.
