@@ -292,6 +292,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Settings that came back too freely](settings-that-came-back-too-freely.md): two faults in the first mend of an old etcd's upgrades.
 - [An old etcd shut out its witnesses](an-old-etcd-shut-out-its-witnesses.md): hosts that are newer than the copy, and the names of guests that are.
 - [Former seats served an old ledger](former-seats-served-an-old-ledger.md), while all the hosts that knew better were off: the controllers now remember too.
+- [A stop believed a revision of a former etcd](a-stop-believed-an-old-revision.md), from a gateway that had not noticed the restore.
 - [A name taken in a rebuild](a-name-taken-in-a-rebuild.md): what a seal covers, and what is believed without one.
 - [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2.
 - [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)

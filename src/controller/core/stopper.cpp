@@ -15,6 +15,11 @@ void Stopper::start(const Guest& guest, Done<> done, const Actor& by) {
   const bool has_log =
       guest.report && !guest.is(GuestState::kRecovering) && !guest.is(GuestState::kDeposed);
   stops_[id] = {std::move(done), by, has_log && !guest.assignment().forced};
+  const auto note = [&](Role role, const std::string& node) {
+    stops_[id].followed_before[{role, node}] = parts_.detector.status_of(role, node).followed;
+  };
+  for (const auto& [gateway, record] : parts_.state.gateways()) note(Role::kGateway, gateway.value);
+  for (const HostId& seat : guest.assignment().seat_hosts()) note(Role::kHost, seat.value);
   parts_.state.fence(id);
   parts_.chain.when_committed(lifetime_.guard([this, id](const Outcome<>& committed) {
     const auto stop = stops_.find(id);
@@ -50,7 +55,9 @@ std::vector<std::string> Stopper::unheard(Role role, std::vector<std::string> id
                                           const Stop& stop) const {
   std::erase_if(ids, [&](const std::string& id) {
     const NodeStatus node = parts_.detector.status_of(role, id);
-    return node.incarnation == 0 || node.followed >= *stop.fence;
+    const auto before = stop.followed_before.find({role, id});
+    const bool is_stale = before != stop.followed_before.end() && before->second == node.followed;
+    return node.incarnation == 0 || (node.followed >= *stop.fence && !is_stale);
   });
   return ids;
 }

@@ -54,6 +54,8 @@ class Stopper {
     bool had_one_gateway = false;
     std::optional<Store::Revision> fence;  // Once that is committed,
     RealTime fenced_at;                    // and when.
+    // A node may still give a revision of an etcd that has been replaced by an older copy.
+    std::map<std::pair<Role, std::string>, Store::Revision> followed_before;
   };
 
   // Those of `ids` that are registered, and have not followed etcd past the fence.

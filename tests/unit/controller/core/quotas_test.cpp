@@ -280,6 +280,28 @@ TEST_F(AStop, IsRefusedIfOneSeatIsSilentAndOneIsDeadUntilThatIsForgotten) {
   EXPECT_EQ(refusal_of_stop(), "");
 }
 
+TEST_F(AStop, IsNotSatisfiedByRevisionsOfAnEtcdThatHasBeenReplacedByAnOlderCopy) {
+  const sim::Etcd::Copy copy = world.etcd.copy();
+  for (int i = 0; i < 30; ++i) {
+    ASSERT_TRUE(deploy("other", {{"h4"}, {"h5"}, {"h6"}}));
+    ASSERT_TRUE(stop("other"));
+  }
+  wait(2s);
+  for (const char* id : {"c1", "c2"}) kill(id);
+  world.etcd.restore(copy);
+  recoveries_held = true;
+  start_controller("c1");
+  leader();
+  wait(2s);  // A real gateway starts again once it notices. This one has not noticed.
+  freeze({own, "h1", "h2"});
+  EXPECT_THAT(refusal_of_stop(), HasSubstr("may still serve"));
+}
+
+TEST_F(AStop, NeedsNoSeatIfEveryGatewayHasHeard) {
+  freeze({"h1", "h2", "h3"});
+  EXPECT_EQ(refusal_of_stop(), "");
+}
+
 TEST_F(AStop, OfASingleSeatIsRefusedWhileThatMayNotHear) {
   ASSERT_EQ(refusal_of({.name = "solo", .timing = {.rule = TimingRule::kNone}}, false), "");
   const Assignment solo = record("solo").assignment;
