@@ -123,26 +123,26 @@ class SlowAndLarge(Outside.Handler):
 class Corners(ClusterTest):
     SHARED = {"hosts": 3}
 
-    def deploy(self, guest, *flags):
+    def serve(self, guest, *flags):
         url = self.cluster.report("deploy", "server", BUILD / "languages" / f"{guest}.wasm", *flags)["url"]
         self.addCleanup(self.cluster.run, "stop", "server")
         return lambda path: request("GET", url + path)
 
     def test_rust_takes_requests_while_a_sleep_is_always_due(self):
-        get = self.deploy("sdk-rust")
+        get = self.serve("sdk-rust")
         get("/churn")
         self.assertEqual(get("/count").body, b"1")
 
     def test_rust_passes_on_a_response_that_echoes_a_key(self):
-        self.assertEqual(self.deploy("sdk-rust")("/relay").body, b"passed on")
+        self.assertEqual(self.serve("sdk-rust")("/relay").body, b"passed on")
 
     def test_go_takes_a_calls_result_while_a_sleep_is_always_due(self):
-        self.assertEqual(self.deploy("sdk-go", "--listen")("/call").status, 200)
+        self.assertEqual(self.serve("sdk-go", "--listen")("/call").status, 200)
 
     def test_go_loses_no_result_that_comes_just_as_it_looks_for_one(self):
         partner = self.enterContext(Outside(is_held=None))
         partner.RequestHandlerClass = SlowAndLarge
-        get, delay = self.deploy("sdk-go", "--listen", "--allow-call", partner.origin), 180
+        get, delay = self.serve("sdk-go", "--listen", "--allow-call", partner.origin), 180
         for number in range(12):
             self.cluster.run("upgrade", "server", f"--env=TRY={number}")
             reply = get(f"/fetch?{partner.origin}/{delay}")
@@ -152,12 +152,12 @@ class Corners(ClusterTest):
 
     @open_bug
     def test_go_takes_requests_while_a_sleep_is_always_due(self):
-        get = self.deploy("sdk-go", "--listen")
+        get = self.serve("sdk-go", "--listen")
         self.assertEqual(get("/churn").status, 200)
         demand(all(get("/peek").status == 200 for _ in range(3)),
                "two goroutines that work and sleep by turns keep every request out")
 
     def test_a_panic_after_an_early_reply_does_not_cost_the_next_request(self):
-        get = self.deploy("stock-go", "--listen")
+        get = self.serve("stock-go", "--listen")
         self.assertEqual(get("/early").status, 204)
         self.assertEqual(get("/count").body, b"1")
