@@ -38,15 +38,21 @@ void StandbyKeeper::tick() {
            guest->reserve.state != ReplicaState::kCatchingUp;
   });
   auto next = seen.guests.upper_bound(last_);
-  for (size_t looks = 0, searches = 0; looks < kLooksPerTick && searches < kSearchesPerTick;
-       ++looks) {
+  std::vector<const Guest*> looked_at;
+  size_t searches = 0;
+  while (looked_at.size() < kLooksPerTick && searches < kSearchesPerTick) {
     if (next == seen.guests.end()) {
       last_ = {};
-      return;
+      break;
     }
-    const Guest& guest = next++->second;
+    const Guest& guest = *looked_at.emplace_back(&next++->second);
     last_ = guest.id();
-    searches += review(seen, guest) || review_reserve(seen, guest);
+    searches += review(seen, guest);
+  }
+  // Afterwards, or a reserve could be begun on the host that the next guest's standby takes.
+  for (const Guest* guest : looked_at) {
+    if (searches == 2 * kSearchesPerTick) return;
+    searches += review_reserve(seen, *guest);
   }
 }
 
