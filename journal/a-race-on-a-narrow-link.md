@@ -11,4 +11,6 @@ The first must then keep to the pace that the link has shown. If it does not, or
 
 **The tests.** `NarrowLink.*`.
 
+**Left as it is.** If a receiver is killed in a race, the file `rival-GUEST` stays until its next race or until the replica is deleted. It is never read.
+
 **The cost.** On such a link the trial takes about a tenth of a second from the first supplier. A liar that is nearly as fast as the honest supplier can now have that one sent away once, and so costs the time of its own false copy.
