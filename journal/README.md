@@ -172,7 +172,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A restore can still charge a timer's work twice](restore-charges-a-timer-twice.md): why a host cannot know what a timer is for.
 - [Outputs stop while a replica is down and an input waits](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
 - [A guest that is down to two seats cannot be backed up](no-backup-with-a-seat-down.md), while an input waits.
-- [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU.
+- [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU. But an overload in bursts is shed badly.
 - [A lost machine leaves a guest that makes calls without a reply for 2.5 s](lost-machine-pauses-a-calling-guest.md), now and then.
 - [Limits that stand](limits-that-stand.md): a key through one host, a concurrent server that is held, and others that were known before.
 - [Limits that stand](limits-that-stand.md): a concurrent server that is held, and others that were known before.
@@ -256,6 +256,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A cut HTTPS response looked whole](a-cut-https-response.md): the end of a TCP stream is nobody's word.
 - [A call that was sent again looked refused](a-repeated-call-looked-refused.md): the bank's 409 was about the second sending, and the card was charged.
 - [A call got the refusal of its first sending, though its second was carried out](moved-call-gets-a-stale-refusal.md): a gateway between had died.
+- [A planned move repeated a true refusal until its timeout](planned-move-repeats-a-true-refusal.md): a gateway that had sent nothing looked like one that had crashed.
 - [The checkout declined a card that its first attempt had charged](checkout-declines-a-charged-card.md): the second met a rate limit.
 - [An upgrade and a move failed a call that was carried out](an-open-call-lost-its-origin.md): the new gateway judged an old call by the new settings.
 - [A move turned an approved payment into a 502](moved-call-fails-a-rust-relay.md): a header that only a repeated call brings.

@@ -19,6 +19,20 @@ The same scene, on a busy machine:
 
 **Nothing was changed**, and the script still fails where its generator cannot keep up. `benchmarks/cluster/run shedding` holds the promise with a generator that can.
 
-**What is left.** Under the script's bursts the gateway's own measure had 70 to 89% of replies within 250 ms, and all within a second. So an overload that comes in bursts of half a second is shed less well than a steady one.
+Against a server that answers at once and does nothing else, that generator reported a p99 of 679 and 1,754 ms on a busy machine. The script allows 300.
+Nor could any server pass it under bursts that are half a second apart: to answer in 0.3 s, hosts may be busy for 60% of the time at most, and the script asks for 70%.
 
-**Test.** None. No short one was found that fails every time.
+**What is left** is real all the same: an overload in bursts is shed badly. The limit grows until one burst is more than the hosts run in 128 ms. Their average load is still under their capacity, so no cut comes, and steps are late. When one does come, it leaves next to nothing of a burst.
+
+We tried two changes on simulated hosts that can run 190 requests a second, and are offered 570. These are the third to eighth spans of 10 s:
+
+| | steady: served/s | bursts of 500 ms: served/s | their p99 by span, ms |
+| --- | --- | --- | --- |
+| as it is | 170 | 58 | 285 to 1,404 |
+| the limit may be saved up for 128 ms, not 43 | 139 | 83 | 305 to 945 |
+| a cut is measured against the limit, not what it admitted | 168 | 125 | 1,141 to 6,840 |
+| both | 137 | 133 | 1,136 to 1,693 |
+
+None keeps the promise, so none was kept. A limit on the size of a burst would, but a client whose bursts the hosts can well run would then be refused for ever.
+
+**Tests.** `OverloadedHosts.AnswerWhatIsAdmittedPromptly*` holds a steady overload to a p99 of 250 ms and 80% of the capacity, in exact time. `OverloadedHosts.OpenBugAnswerLateWhatComesInBursts` is expected to fail.

@@ -27,8 +27,9 @@ struct CallId {
 // Of a gateway's own sending of a call. Its views last only for the call that passes it.
 struct CallNews {
   bool is_under_way = false;
-  std::optional<Response> result;  // With neither, it knows nothing.
+  std::optional<Response> result;
   // To the end of this epoch, the result's was the call's only sending. Zero if it was a repeat.
+  // With no result: to the end of this epoch, nobody sent the call at all.
   Epoch alone_through;
 
   TERCET_FIELDS(is_under_way, result, alone_through)

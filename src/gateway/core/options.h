@@ -25,6 +25,8 @@ struct CallHandler {
   // gateway that is cut off takes seconds to notice, and must not repeat a call all that while.
   std::function<bool()> is_confirmed;
   Epoch epoch;
+  // Optional. That epoch has ended here for good, and will place no more calls.
+  std::function<bool()> has_ended;
 };
 
 struct GatewayOptions {

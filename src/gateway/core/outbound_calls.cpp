@@ -17,12 +17,12 @@ constexpr uint32_t kLeastRoomMib = 8;
 
 OutboundCalls::OutboundCalls(const GuestSpec& spec, const GatewayOptions& options,
                              std::function<RealTime()> on_result, std::function<bool()> is_current,
-                             std::function<bool()> is_confirmed)
+                             const std::function<bool()>& is_confirmed)
     : spec_(spec),
       options_(options),
       on_result_(std::move(on_result)),
       is_current_(std::move(is_current)),
-      is_confirmed_(is_confirmed ? std::move(is_confirmed) : is_current_) {}
+      is_confirmed_(is_confirmed ? is_confirmed : is_current_) {}
 
 void OutboundCalls::note_logged(ByteView inputs) {
   for (const uint64_t number : calls_answered_in(inputs)) settled_.insert(number);
@@ -41,7 +41,8 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call,
       inherited.has_value(),
       [this, alive = lifetime_.observe()] { return !alive.expired() && is_current_(); },
       [this, alive = lifetime_.observe()] { return !alive.expired() && is_confirmed_(); },
-      epoch};
+      epoch,
+      [alive = lifetime_.observe()] { return alive.expired(); }};
   if (!inherited || spec_.former_calls.value.empty())
     return options_.place_call(spec_, number, *call, std::move(handler));
   GuestSpec as_it_was = spec_;

@@ -33,7 +33,7 @@ class OutboundCalls {
   // says when that arrived. The other two are for CallHandler.
   OutboundCalls(const GuestSpec& spec, const GatewayOptions& options,
                 std::function<RealTime()> on_result, std::function<bool()> is_current,
-                std::function<bool()> is_confirmed = nullptr);
+                const std::function<bool()>& is_confirmed = nullptr);
 
   // A batch that an earlier epoch sealed.
   void note_logged(ByteView inputs);

@@ -19,6 +19,7 @@ namespace {
 constexpr Duration kBusy = 4ms;
 // About as many as a machine has ports for, to one origin.
 constexpr size_t kMostConnections = 20'000;
+constexpr size_t kGuestsRemembered = 1 << 14;
 
 // With its origin spelt as at deployment. Each spelling would get connections of its own, so a
 // guest could use up the gateway's descriptors.
@@ -138,6 +139,7 @@ void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& c
     }));
   }
 
+  if (!may_have_been_sent) note_new_call(spec.id, number, handler);
   const CallId id{spec.id, number, checksum(encode(call))};
   const auto [entry, is_new] = under_way_.try_emplace(id);
   // In an epoch between, another gateway may have sent it.
@@ -160,8 +162,30 @@ void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& c
   is_new ? send_in_turn(id) : ask_for_room(entry->second);
 }
 
+void OutboundCaller::note_new_call(GuestId guest, uint64_t number,
+                                   const gateway::CallHandler& handler) {
+  if (newest_.size() >= kGuestsRemembered && !newest_.contains(guest)) {
+    std::erase_if(newest_, [](const auto& each) {
+      return !each.second.has_ended || each.second.has_ended();
+    });
+  }
+  Newest& newest = newest_[guest];
+  if (newest.epoch != handler.epoch) newest = {handler.epoch, number, handler.has_ended};
+  newest.number = std::max(newest.number, number);
+}
+
+gateway::CallNews OutboundCaller::past_of(const CallId& id) const {
+  for (const LeftResults* results : {&left_, &refusals_}) {
+    if (const gateway::CallNews news = results->find(id); news.result) return news;
+  }
+  const auto found = newest_.find(id.guest);
+  if (found == newest_.end()) return {};
+  const auto& [epoch, number, has_ended] = found->second;
+  return {.alone_through = id.number > number && has_ended && has_ended() ? epoch : Epoch{}};
+}
+
 gateway::CallNews OutboundCaller::news_of(const CallId& id) const {
-  gateway::CallNews news = left_.find(id);
+  gateway::CallNews news = past_of(id);
   const auto call = under_way_.find(id);
   // Nobody reads on in a large response once its guest has left.
   news.is_under_way = call != under_way_.end() && call->second.is_sent && !call->second.read_on;
@@ -210,6 +234,8 @@ void OutboundCaller::take_response(const CallId& id, const Result<Response>& res
   }
   if (call.handler.is_current && !call.handler.is_current() && !was_large) {
     left_.keep(id, as_result(response), call.alone_through, loop_.now());
+  } else if (response && is_refusal(*response) && !was_large) {
+    refusals_.keep(id, *response, call.alone_through, loop_.now());
   }
   end(id, response);
 }
@@ -218,7 +244,7 @@ void OutboundCaller::inquire(const CallId& id) {
   Kept& kept = under_way_.at(id).kept.value();
   kept.inquiry = std::make_shared<Inquiry>();
   // This gateway may have had the guest before, too.
-  note_news(id, left_.find(id));
+  note_news(id, past_of(id));
   const auto hear = [this, id, asked = std::weak_ptr(kept.inquiry)](const gateway::CallNews& news) {
     const std::shared_ptr<Inquiry> inquiry = asked.lock();
     if (!inquiry) return;
@@ -235,7 +261,12 @@ void OutboundCaller::note_news(const CallId& id, const gateway::CallNews& news) 
   const Kept& kept = call.kept.value();
   Inquiry& inquiry = *kept.inquiry;
   inquiry.is_under_way |= news.is_under_way;
-  if (!news.result) return;
+  if (!news.result) {
+    // This gateway's sending may have been the first after all.
+    if (!inquiry.result && comes_next(news.alone_through, call.handler.epoch))
+      inquiry.result = kept.refusal;
+    return;
+  }
   // A later sending may have been carried out where the first was not: that of a gateway between,
   // which may be dead by now, or this gateway's own, if a proxy gave it 503.
   if (is_refusal(*news.result)) {

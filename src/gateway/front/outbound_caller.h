@@ -86,6 +86,15 @@ class OutboundCaller {
     Epoch alone_through;   // See CallNews.
   };
 
+  // The last call that a guest made in an epoch here. Its later ones have higher numbers.
+  struct Newest {
+    Epoch epoch;
+    uint64_t number = 0;
+    std::function<bool()> has_ended;
+  };
+
+  void note_new_call(GuestId guest, uint64_t number, const gateway::CallHandler& handler);
+  gateway::CallNews past_of(const CallId& id) const;
   http::Client& client_of(const std::string& tenant);
   void send(const CallId& id, const std::string& tenant, const Request& request, Duration timeout);
   void end(const CallId& id, const Result<Response>& response);
@@ -107,6 +116,8 @@ class OutboundCaller {
   CallTurns turns_;
   std::map<CallId, UnderWay> under_way_;
   LeftResults left_;
+  LeftResults refusals_;  // Their guest was here, but may leave before they are in its log.
+  std::map<GuestId, Newest> newest_;
   std::optional<net::Poller::Vigil> vigil_;  // While any is.
   // Tenants share no connection, or one could confuse a server into giving it another's response.
   std::unordered_map<std::string, http::Client> clients_;

@@ -176,12 +176,39 @@ TEST_F(OutboundCallerTest, NorIsItIfTheServerMayHaveActedOnThisGatewaysSending) 
 TEST_F(OutboundCallerTest, NorIsItIfTheGuestHasBeenElsewhereWhileThatSendingWasUnderWay) {
   for (const uint64_t returns_in : {2, 3}) {
     busy_for = heard.size() + 1;
-    caller.place(spec, 1, {30s, {"POST", url + "/busy"}},
+    caller.place(spec, returns_in, {30s, {"POST", url + "/busy"}},
                  {.on_end = [](const Response&) {}, .epoch = {1}});
     may_have_been_sent = true;
     epoch = {returns_in};
-    EXPECT_EQ(place({"POST", url + "/busy"}).status, returns_in == 2 ? 409 : 201);
+    EXPECT_EQ(place({"POST", url + "/busy"}, returns_in).status, returns_in == 2 ? 409 : 201);
   }
+}
+
+TEST_F(OutboundCallerTest, ARefusalIsFinalIfTheEpochBeforeHasEndedWithoutSendingTheCall) {
+  bool has_ended = false;
+  const auto is_marked = [&](uint64_t number, uint64_t in_epoch) {
+    may_have_been_sent = true;
+    epoch = {in_epoch};
+    return http::find_header(place({"POST", url + "/full"}, number).headers, "tercet-repeated")
+        .has_value();
+  };
+  caller.place(
+      spec, 5, {30s, {"POST", url + "/never"}},
+      {.on_end = [](const Response&) {}, .epoch = {1}, .has_ended = [&] { return has_ended; }});
+  EXPECT_TRUE(is_marked(6, 2));
+  has_ended = true;
+  EXPECT_FALSE(is_marked(6, 2));
+  EXPECT_TRUE(is_marked(4, 2));
+  EXPECT_TRUE(is_marked(7, 3));
+}
+
+TEST_F(OutboundCallerTest, ARefusalThatCameJustBeforeItsGuestLeftIsKeptForTheNextGateway) {
+  EXPECT_EQ(place({"POST", url + "/busy"}).status, 409);
+  may_have_been_sent = true;
+  epoch = {2};
+  EXPECT_EQ(http::find_header(place({"POST", url + "/busy"}, 1, 30s).headers, "tercet-repeated"),
+            std::nullopt);
+  EXPECT_EQ(heard.size(), 2u);
 }
 
 TEST_F(OutboundCallerTest, AResultThatComesAfterItsGuestHasLeftIsKeptForTheNextGateway) {

@@ -1,6 +1,8 @@
 // Real client threads and sockets. The test's loop stands in for the core thread.
 #include "gateway/threads/client_threads.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 #include <thread>
 
@@ -28,6 +30,7 @@ class ClientThreadsTest : public test::LoopTest {
     const auto submit = [this](GuestId, const ClientInput& input, Await, Respond respond,
                                Arrival arrival) {
       submitted.push_back({Bytes(input.request.target), std::move(respond), arrival});
+      if (on_submitted) on_submitted();
     };
     threads = ClientThreads::start(
                   loop, routes,
@@ -63,6 +66,7 @@ class ClientThreadsTest : public test::LoopTest {
 
   RouteTable routes;
   std::vector<Submitted> submitted;
+  Task on_submitted;
   std::vector<Withdrawal> withdrawals;
   std::unique_ptr<ClientThreads> threads;
   std::deque<RawPeer> peers;
@@ -160,6 +164,31 @@ TEST_F(ClientThreadsTest, AQuietGuestIsReadWhileTheCoreIsBehind) {
   quiet.stream->write(get("/g/quiet/"));
   work_until([&] { return threads->counters().requests == 103; }, 10s);
   EXPECT_EQ(threads->counters().requests, 103u);
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_F(ClientThreadsTest, OpenBugAQuietGuestWaitsForASlowCoreBehindAFlood) {
+  constexpr Duration kLongestWait = 300ms;
+  route("quiet", 2);
+  const RawPeer& loud = ask("/");
+  const RawPeer& quiet = connect(get("/g/quiet/"));
+  ASSERT_TRUE(eventually([&] { return submitted.size() == 2; }));
+  std::optional<RealTime> sent;
+  std::optional<Duration> waited;
+  on_submitted = [&] {
+    if (submitted.back().target == "/timed") waited = loop.now() - sent.value();
+    if (!sent) {
+      sent = loop.now();
+      quiet.stream->write(get("/g/quiet/timed"));
+    }
+    std::this_thread::sleep_for(5ms);
+  };
+  Bytes flood;
+  for (int each = 0; each < 100; ++each) flood += get("/g/shop/");
+  loud.stream->write(flood);
+  ASSERT_TRUE(eventually([&] { return waited.has_value(); }));
+  on_submitted = nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(waited.value(), kLongestWait), "kLongestWait");
 }
 
 TEST_F(ClientThreadsTest, AChangeOfRoutesHoldsForTheVeryNextRequest) {
