@@ -13,3 +13,6 @@ Only that replacement and a stop ever remove a guest. A deployment or restore th
 **Tests.** `test_a_failed_start_that_has_given_a_202*` in `test_halts.py`, and `AGuestThatFailedToStart.MakesWayForNoDeploymentIfAnyGateway*`.
 
 **Cost.** One byte in a report. A failed guest that has changed gateway must be stopped before its name is used again.
+
+A tester of this mend found a second way (`deploy-deletes-a-request-that-was-said-to-be-saved`). A request that got 504 is kept too, and its repeat is told with 409 that it is saved. The gateway now reports such a request as it does a 202.
+`HaltsInTheThirdFormat.ARequestWhoseOutcomeWasUnknown*` shows it.

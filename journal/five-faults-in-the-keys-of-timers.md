@@ -15,4 +15,7 @@ Found by: a tester of the operator's tools, who attacked [the mend of timers' ke
 Reading found a sixth. A copy that takes its overdue timers in the order of a table, and not of time, gave the first the key that the forecast had for another. The forecast now names a call only if a second, late run shows that it holds the time.
 `KeepTheirKeysIfTheCopyBeginsWithOneThatNoForecastReaches` shows it.
 
+A second tester found a seventh (`busy-tick-makes-a-restored-timer-charge-twice`). A busy tick that draws had used up the time for rehearsals, so the original drew its key without one, and the copy with one.
+That time is now counted for each place that draws. `KeepTheirKeysThoughATickHasUsedUpItsRehearsals` shows it.
+
 **The cost** is in the entry of the first mend.

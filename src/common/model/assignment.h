@@ -216,8 +216,9 @@ struct GuestReport {
   // The gateway seals no more, since the guest is to move. Its whole log is saved, and all vote.
   Since<Format::kThird, bool> is_handed_over;
   Since<Format::kThird, VirtualTime> upgraded_at;  // When `upgrade` ended.
-  Since<Format::kThird, bool> has_acknowledged;    // Some input has had a 202 in this epoch.
-  Since<Format::kThird, ReplicaState> reserve;     // If the assignment has one.
+  Since<Format::kThird, bool>
+      has_acknowledged;  // Some input has had a 202, or a 504, in this epoch.
+  Since<Format::kThird, ReplicaState> reserve;  // If the assignment has one.
   // A new replica would lately have had much work to repeat, since snapshots take long to write.
   Since<Format::kThird, bool> is_slow_to_repeat;
 

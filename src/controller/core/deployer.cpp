@@ -157,11 +157,12 @@ Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deplo
   if (const Guest* namesake = state_.find(spec.name); namesake != replaced) {
     if (!has_failed_to_start(namesake, spec.tenant) || !may_hold_inputs(*namesake))
       return name_is_taken(spec.name);
-    return refuse(Kind::kUndone,
-                  "{0} already exists. It failed to start, but may hold inputs that have had their "
-                  "202. `tercet upgrade {0} FILE --force` delivers them, and `tercet stop {0}` "
-                  "deletes them",
-                  spec.name);
+    return refuse(
+        Kind::kUndone,
+        "{0} already exists. It failed to start, but may hold inputs that have had their "
+        "202, or a 504. `tercet upgrade {0} FILE --force` delivers them, and `tercet stop {0}` "
+        "deletes them",
+        spec.name);
   }
   if (!deployment.by.tenant.empty()) {
     if (tenancy_.names.is_held_from(spec.name, spec.tenant)) {

@@ -280,6 +280,7 @@ size_t PendingRequests::take_dismissals(Bytes& inputs) {
 bool PendingRequests::spare_for_backup(Index snapshot) {
   if (has_dismissals() || last_dismissing_ >= snapshot) return false;
   last_spared_ = last_sealed_;
+  has_acknowledged_ |= !sealed_.empty();
   return true;
 }
 
@@ -295,6 +296,7 @@ void PendingRequests::abandon_sealed(RealTime sealed_before, ByteView reason) {
       unacknowledged_.pop_front();
     }
     drop_answered();
+    has_acknowledged_ = true;
     answer_all(std::move(batch), {.verdict = Verdict::kUnknown, .reason = reason});
   }
 }

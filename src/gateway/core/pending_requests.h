@@ -69,6 +69,7 @@ class PendingRequests {
   // The guest has halted, so clients are no longer told that their inputs are saved. From now on
   // they get the replica's reply instead, unless that has gone by already.
   void stop_acknowledging();
+  // Or left a request undismissed in another way, so that its repeat is told that it is saved.
   bool has_acknowledged() const { return has_acknowledged_; }
   // From then on: whether the replicas have yet to hear of some client that it will get no 202.
   bool has_dismissals() const { return !to_dismiss_.empty(); }

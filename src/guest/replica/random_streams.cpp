@@ -83,7 +83,7 @@ bool RandomStreams::needs_rehearsal(VirtualTime now) {
   current_seed(now);
   if (timers().has_lead()) return false;
   timers().follow(place(), /*is_call=*/false);
-  if (timers().is_in_hand() && timers().may_rehearse(now)) return true;
+  if (timers().is_in_hand()) return true;
   note_step(/*is_call=*/false);
   return false;
 }

@@ -129,5 +129,15 @@ TEST_F(BackupsOfAGuestThatHalts, LeaveTheOutcomeOfARequestThatWaitsInThemUnknown
   EXPECT_EQ(later.verdict, Verdict::kReplied);
 }
 
+TEST_F(HaltsInTheThirdFormat, ARequestWhoseOutcomeWasUnknownIsReportedAsOneThatMayBeKept) {
+  ASSERT_TRUE(is_answered(send("first")));
+  ASSERT_FALSE(report().has_acknowledged.value);
+  for (Machine& machine : machines) machine.process->loop.pace.guest = 20s;
+  const Heard& waiting = send("slow");
+  ASSERT_TRUE(is_answered(waiting, 15s));
+  ASSERT_EQ(waiting.verdict, Verdict::kUnknown);
+  EXPECT_TRUE(report().has_acknowledged.value);
+}
+
 }  // namespace
 }  // namespace tercet::gateway

@@ -10,7 +10,8 @@
 //           4: It has the key of /authorize, with a suffix.
 //   SERIAL  It has one order's calls open at a time.
 //   AT_ONCE It draws the keys of all its orders when the first is due.
-//   TICK    It wakes every so many milliseconds. With JITTER it then draws a byte.
+//   TICK    It wakes every so many milliseconds. With JITTER it then draws a byte, and counts
+//           that far.
 //   LEDGER  Between a draw and its call it grows its memory, and writes to that and to a file.
 //   DICE    It draws each millisecond, for nothing.
 #include <fcntl.h>
@@ -99,6 +100,7 @@ int main(void) {
     }
     if (!tercet_next(&event, timeout)) {
       if (getenv("DICE") || getenv("JITTER")) throws += getentropy(&event, 1) == 0;
+      for (volatile uint64_t left = setting("JITTER", 0, 0, 1000000); left > 0;) left = left - 1;
     } else if (event.kind == TERCET_REQUEST) {
       take(&event);
     } else {

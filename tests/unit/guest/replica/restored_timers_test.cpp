@@ -159,6 +159,14 @@ TEST_P(RestoredTimers, KeepTheirKeysBehindATickThatDraws) {
   expect_charged("A");
 }
 
+TEST_P(RestoredTimers, KeepTheirKeysThoughATickHasUsedUpItsRehearsals) {
+  env_ = {"TICK=10", "JITTER=100000"};
+  Planner original = start();
+  for (const char* order : {"4000 A", "4100 B", "4200 C"}) original.plan(order);
+  restore_after(original, {});
+  expect_charged("ABC");
+}
+
 TEST_P(RestoredTimers, KeepADrawnKeyForACallWithTheTimeThatIsManyTicksAway) {
   if (GetParam() != 1) return;
   env_ = {"TICK=10", "DATED=1"};
