@@ -201,6 +201,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A repeat that was parked outlived its key](a-parked-repeat-outlived-its-key.md): keys aged while their requests waited for a third seat.
 - [A guest that had parked all it may could not be backed up](full-parking-could-not-be-backed-up.md): two bounds of 96 MiB met.
 - [A seat with a slow disk stopped a guest](a-slow-disk-undid-parking.md): it passed for one that the guest had outrun.
+- [Parking took a guest off its rung at once](parking-dropped-a-rung.md): a way down that the schedule does not allow.
+- [Hashing what was parked spent a guest's budget of slips](parked-inputs-spent-the-budget.md): much work brought each snapshot forward.
 - [Rot under a paused guest](rot-under-a-paused-guest.md): it waited for a snapshot, which waited for a seat, which waited for it.
 - [A bit that flipped before a snapshot was written](a-flip-before-a-snapshots-write.md): its checksums held, and no restore would accept it.
 - [The stronger hash slowed a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): its own writes did the hashing.
@@ -278,6 +280,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
 - [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.
 - [Go's `Serve` passed a cut reply for a whole one](go-serve-passes-a-cut-reply.md): it made up the length.
+- [A Go job lost its calls' results](go-job-loses-its-calls-results.md): each garbage collection fetched one more, and the oldest was dropped.
+- [Two readers in the Go SDK lost a result](go-two-readers-lose-a-result.md): one asked while the other made its buffer.
 - [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
 - [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
 - [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.
@@ -289,6 +293,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Settings that came back too freely](settings-that-came-back-too-freely.md): two faults in the first mend of an old etcd's upgrades.
 - [An old etcd shut out its witnesses](an-old-etcd-shut-out-its-witnesses.md): hosts that are newer than the copy, and the names of guests that are.
 - [Former seats served an old ledger](former-seats-served-an-old-ledger.md), while all the hosts that knew better were off: the controllers now remember too.
+- [A stop believed a revision of a former etcd](a-stop-believed-an-old-revision.md), from a gateway that had not noticed the restore.
 - [A name taken in a rebuild](a-name-taken-in-a-rebuild.md): what a seal covers, and what is believed without one.
 - [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2.
 - [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)
@@ -339,6 +344,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A rebuild preferred an abandoned guest of the same name](rebuild-prefers-an-abandoned-namesake.md): it went by ids, and by the disks that answered.
 - [A deployment deleted inputs that had their 202](deploy-deletes-saved-requests.md): they had come while a guest was starting that then failed.
 - [A tenant's start took another's standby](a-start-took-anothers-standby.md): now only from a tenant with more guests. Still open in a full cluster.
+- [A rebuild made upgrades refuse](rebuild-makes-upgrades-refuse.md): it lost the count of those that were undone.
+- [A controller's memory suspended a rebuilt guest](rebuilt-guest-is-suspended-by-a-controllers-memory.md): it knew of a forced recovery that no disk had heard of.
 - [Two gaps around upgrades](two-gaps-around-an-open-upgrade.md): a token that could not be revoked, and an old etcd that went unnoticed.
 - [The name of a stopped guest with one replica was never held](stopped-single-guest-confirms-payments.md)
 

@@ -20,6 +20,23 @@ using Verdict = RebuildVerdict::Kind;
 // For a seat whose host is gone, and was never known to this etcd. Nothing can listen on port 0.
 constexpr const char* kNowhere = "127.0.0.1:0";
 
+// No swap is made without a notice. The last one's learner was told of all before it, so only the
+// last can be unknown to the disks, unless that learner is lost.
+bool has_moved_on(const Lineage& remembered, const Evidence& evidence) {
+  const ReplicaConfig& newest = newest_config(evidence.holdings);
+  if (remembered.forced_recoveries != newest.lineage.forced_recoveries ||
+      !remembered.continues(newest.lineage)) {
+    return false;
+  }
+  const uint64_t unknown = (remembered.swaps - newest.lineage.swaps) % kLeap;
+  const bool has_notice = std::ranges::any_of(evidence.holdings, [&](const auto& item) {
+    const std::optional<SwapNotice>& notice = item.second.notice;
+    return notice &&
+           std::pair(notice->epoch, notice->version) >= std::pair(newest.epoch, newest.version);
+  });
+  return has_notice ? unknown > 1 && evidence.lost.empty() : unknown > 0;
+}
+
 }  // namespace
 
 Rebuilder::Rebuilder(const Context& context, const Parts& parts)
@@ -176,13 +193,46 @@ Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
   if (testimony.is_proven) {
     const Result<> named = check_bears_its_name(round, newest_config(evidence.holdings).spec);
     proven = named.and_then([&] { return prove(evidence, now); });
+    if (proven) proven = heed_memory(*proven, evidence);
   }
   if (proven) return proven;
-  if (round.order.forced.contains(guest)) return guess(evidence, now);
+  if (round.order.forced.contains(guest)) {
+    return guess(evidence, now).and_then([&](const Revival& guessed) {
+      return heed_memory(guessed, evidence);
+    });
+  }
   return fail(
       "{0}. `tercet rebuild --force {1}` goes on from what there is, and `tercet discard "
       "{1} --force` deletes it",
       proven.error().message, guest);
+}
+
+// A guest is suspended if it has fewer forced recoveries than a controller remembers. One that was
+// ordered for these very seats, and is on none of their disks, has not taken place.
+Result<Revival> Rebuilder::heed_memory(Revival revival, const Evidence& evidence) const {
+  const auto found = parts_.memory.lineages().find(revival.spec.id);
+  if (found == parts_.memory.lineages().end()) return revival;
+  const Lineage& remembered = found->second;
+  uint64_t& forced = revival.lineage.forced_recoveries;
+  if (revival.forced) forced = std::max(forced, remembered.forced_recoveries + 1);
+  const ReplicaConfig& newest = newest_config(evidence.holdings);
+  if (!revival.forced && has_moved_on(remembered, evidence)) {
+    return fail("this controller remembers later seats than these disks do. Start its other hosts");
+  }
+  if (remembered.forced_recoveries <= forced) return revival;
+
+  const auto has_answered = [&](const HostId& seat) { return evidence.holdings.contains(seat); };
+  // An earlier rebuild that no disk heard of has leapt from the same seats.
+  const bool has_same_seats = remembered.first_seats == newest.lineage.first_seats &&
+                              remembered.swaps >= newest.lineage.swaps &&
+                              (remembered.swaps - newest.lineage.swaps) % kLeap == 0;
+  if (!has_same_seats || !std::ranges::all_of(newest.seats, has_answered)) {
+    return fail(
+        "its recovery was once forced, and these disks have not heard of that. If it then served "
+        "on other hosts, start those");
+  }
+  forced = remembered.forced_recoveries;
+  return revival;
 }
 
 // An etcd that was old or new may give a later guest a lower id, and a calendar may have been set

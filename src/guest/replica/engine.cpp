@@ -690,11 +690,8 @@ void Engine::take_input(VirtualTime now) {
   auto taken = inbox_.take();
   look_ahead();
   if (!taken) return;
-  if (const auto* token = std::get_if<CheckedToken>(&taken->input)) {
-    process().charge(cost::kInput);
-    return note_checked_token(token->hash);
-  }
-  if (batch_of(taken->id) != kImportedBatch) streams_.note_new_input(now);
+  const auto* token = std::get_if<CheckedToken>(&taken->input);
+  if (batch_of(taken->id) != kImportedBatch && !token) streams_.note_new_input(now);
   // Requests are taken in their order, but a result may overtake those that are set aside.
   if (std::holds_alternative<ClientInput>(taken->input) || !inbox_.has_aside())
     keys_.come_to(batch_of(taken->id));
@@ -703,6 +700,7 @@ void Engine::take_input(VirtualTime now) {
     note_checked_token(CheckedKey::split(request->key).token_hash);
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
+  if (token) return note_checked_token(token->hash);
   if (const auto* dismissal = std::get_if<Dismissal>(&taken->input)) {
     const auto [first, last] = span_of(*dismissal, taken->id);
     return dismiss(first, last, now);
