@@ -676,6 +676,25 @@ def a_new_gateway_forgives_the_debt(record):
     _stand(record, (0, {}), (1, {"epoch": inf, "slips": 5, "debt_s": 40}))
 
 
+def _lose_a_slip(record, second, with_leader):
+    """It is first shown so many seconds in, and is gone at 4 s, with the gateway and a controller."""
+    _stand(record, (0, {}), (second, {"slips": 4, "debt_s": 90}), (4, {"epoch": inf, "debt_s": 70}))
+    last = record.events["status"][-3]
+    controller = next(each["id"] for each in last["controllers"] if each["leader"] == with_leader)
+    record.events["fault"].append({"time": last["time"] + 0.1, "episode": "forged",
+                                   "what": f"kill {last['guests'][0]['gateway']} {controller}"})
+
+
+@forges("nothing-forgiven")
+def a_new_slip_goes_with_its_gateway_though_the_leader_lives(record):
+    _lose_a_slip(record, 3, with_leader=False)
+
+
+@forges("nothing-forgiven")
+def an_old_slip_goes_with_its_gateway_and_the_leader(record):
+    _lose_a_slip(record, 1, with_leader=True)
+
+
 @forges("nothing-forgiven")
 def a_slip_adds_no_debt(record):
     _stand(record, (0, {}), (1, {"slips": 4}))

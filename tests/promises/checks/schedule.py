@@ -1,7 +1,6 @@
 """What can be seen from outside of docs/schedule.md: when replies leave, the debt, and the ladder."""
 
 import cmath
-import re
 from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import replace
@@ -160,14 +159,17 @@ def at_once_guests_have_no_ladder(record):
                 yield "rung-needs-slips", f"{guest.name} at {time:.3f}: {view}"
 
 
+def _leader_at(record, time):
+    return next((each["id"] for status in reversed(record.events["status"]) if status["time"] < time
+                 for each in status["controllers"] if each["leader"]), None)
+
+
 def _lost_with_all_who_knew(record, views, earlier, later):
     """How many slips went, of those that were so new that only a gateway and the leader had them."""
     (then, before), (now, after) = earlier, later
-    struck = (set(fault["what"].split()) for fault in record.events["fault"]
-              if then - STATUS_AGE < fault["time"] < now)
     if before["epoch"] == after["epoch"] or not any(
-            before["gateway"] in nodes and any(re.fullmatch(r"c\d+", each) for each in nodes)
-            for nodes in struck):
+            {before["gateway"], _leader_at(record, fault["time"])} <= set(fault["what"].split())
+            for fault in record.events["fault"] if then - STATUS_AGE < fault["time"] < now):
         return 0
     logged = next((view["slips"] for time, view in reversed(views) if time < then - STATUS_AGE), 0)
     return max(before["slips"] - max(after["slips"], logged), 0)
