@@ -169,14 +169,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### Still open
 
-- [A restore can still charge a timer's work twice](restore-charges-a-timer-twice.md): why a host cannot know what a timer is for.
-- [Outputs stop while a replica is down and an input waits](outputs-stop-while-an-input-waits.md): the clock stops at the anchor of an input that two seats may not time.
-- [A guest that is down to two seats cannot be backed up](no-backup-with-a-seat-down.md), while an input waits.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU. But an overload in bursts is shed badly.
-- [A lost machine leaves a guest that makes calls without a reply for 2.5 s](lost-machine-pauses-a-calling-guest.md), now and then.
-- [Limits that stand](limits-that-stand.md): a key through one host, a concurrent server that is held, and others that were known before.
 - [Limits that stand](limits-that-stand.md): a concurrent server that is held, and others that were known before.
-- [The stronger hash slows a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): a cost of a mend.
 
 ### Mended in part
 
@@ -187,9 +181,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it. It still can if an honest seat fails too, and no controller heard the gateway.
 - [A call timed out because its result was parked](a-parked-result-timed-out.md): a result now stops its guest's clock, and so its later outputs and its backups.
 - [A liar stretched a gateway's failover](a-liar-stretched-a-failover.md): three waits added up. It still can if the gateway goes deaf.
-- [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk. It can still hold up a replacement with false pages.
-- [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word. As a learner it still costs one long pause.
-- [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md). It still serves on until it hears of the stop.
 - [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word. As a large guest's learner it still costs one long pause.
 - [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by, and a very large guest has a reserve. A third loss within the time of a copy is still open.
 - [A stall halved a guest's speed](a-stall-halved-a-guests-speed.md). Noise that is taken for a straggler still can.
