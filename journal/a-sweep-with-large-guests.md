@@ -4,9 +4,9 @@ Script: `simulator-seeds`. Found by: running each story with `simulate --large -
 
 ## What ran
 
-Each story ran 2,000 seeds, or at least 200.
+59 stories ran 2,000 seeds each. For lack of time these ran only 200, and all passed: `etcd-restored`, `slow-tenant`, `passing-queue`, `same-refusals`, `hot-host`, `same-slips`, `same-slips-with-a-seat-down`, `held`, `long-pause`, `same-slips-with-a-straggler`, `flood`.
 
-The stories of the key attack and `blamed-but-not-slowed` take up to minutes a seed, and were left out. So were those that are expected to fail. The sweep ran on three commits in turn, as the mends below came in.
+The stories of the key attack and `blamed-but-not-slowed` take up to minutes a seed, and were left out. So were those that are expected to fail. The sweep ran on four commits in turn, as the mends below came in.
 
 ## What failed
 
