@@ -2,6 +2,7 @@ add_subdirectory(fakes)
 
 tercet_guest(tally tally/tally.c tally/direct.c)
 tercet_guest(listening_tally tally/tally.c tally/sockets.c)
+tercet_guest(late_spy tally/late_spy.c)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(simulate EXCLUDE_FROM_ALL ${sources})
@@ -11,8 +12,9 @@ target_link_libraries(simulate PRIVATE tercet::fakes tercet::tools::lab::audit t
 set_property(SOURCE simulation.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_TALLY_FOLDER="${CMAKE_CURRENT_BINARY_DIR}")
 set_property(SOURCE key_stories.cpp PROPERTY COMPILE_DEFINITIONS
-             TERCET_SPY="${PROJECT_BINARY_DIR}/guests/spy.wasm")
-add_dependencies(simulate spy_wasm tally_wasm listening_tally_wasm)
+             TERCET_SPY="${PROJECT_BINARY_DIR}/guests/spy.wasm"
+             TERCET_LATE_SPY="${CMAKE_CURRENT_BINARY_DIR}/late_spy.wasm")
+add_dependencies(simulate spy_wasm late_spy_wasm tally_wasm listening_tally_wasm)
 add_dependencies(tests simulate)
 
 # tercet_open_bug(NAME FAILURE ARGUMENT...) is the test of a bug that is still open. It passes only
@@ -53,6 +55,10 @@ endforeach()
 add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfer --seeds 30)
 add_test(NAME sim.key-behind-bodies
          COMMAND simulate --story key-behind-bodies --first 7000001 --seeds 2)
+add_test(NAME sim.key-behind-a-start COMMAND simulate --story key-behind-a-start --first 2 --seeds 1)
+foreach(story key-by-a-pause key-by-a-reset key-by-overruns key-under-the-strain)
+  tercet_open_bug(${story} "a key came through one host" --story ${story} --first 2 --seeds 1)
+endforeach()
 add_test(NAME sim.flood-of-false-pages COMMAND simulate --story flood-of-false-pages --seeds 4)
 foreach(story outputs-go-on restores-with-a-seat-down same-slips-with-a-seat-down)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)

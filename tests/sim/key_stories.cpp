@@ -55,10 +55,12 @@ class SimulatedRig final : public key::Rig {
         asked.role == key::SpyRole::kSender || asked.role == key::SpyRole::kSecondSender;
     controller::Deployment deployment{.wasm = spy, .gateway = GatewayId{sends ? "g2" : "g1"}};
     for (const std::string& host : asked.hosts) deployment.on.push_back(HostId{host});
+    if (starts_late) deployment.wasm = read_file(TERCET_LATE_SPY).value();
     GuestSpec& spec = deployment.spec;
     spec.name = fmt::format("spy{}", ++deployments_);
     spec.tenant = asked.tenant;
-    spec.env = {"CYCLE_MIB=1"};
+    spec.env = more_env;
+    spec.env.push_back("CYCLE_MIB=1");
     spec.mips = (asked.mips + kScale - 1) / kScale;
     spec.memory_mib = asked.role == key::SpyRole::kReceiver ? kReceiversMemoryMib : 4;
     spec.key_limit = 1000;
@@ -103,6 +105,9 @@ class SimulatedRig final : public key::Rig {
       node.gateway().submit(guest, {"", {"GET", path, "", body}}, gateway::Await::kReply, hear);
     });
   }
+
+  std::vector<std::string> more_env;
+  bool starts_late = false;
 
   GuestId receiver() { return guest_in(key::SpyRole::kReceiver).value(); }
 
@@ -320,7 +325,274 @@ class PausingAttack {
   Duration wait_{};   // What the latest reply took beyond that.
 };
 
+// The receiver's client sends the same request in each slot, and hears the first slot whose answer
+// differs. In one slot of each frame the sender does something to one host. The first frame's slot
+// is public, and shows how many slots later that is heard.
+class FreshAttack {
+ public:
+  struct Plan {
+    std::function<void(Machine& shared)> push;
+    unsigned digit_bits = 0;
+    Duration slot = kTick;
+    Duration longest_lag = 0ns;  // From a push until it is heard.
+    Duration rest = 0ns;         // After a frame.
+    uint32_t mips = 600;
+    size_t misses = 0;
+    bool hears_its_speed = false;  // Instead of a late reply.
+    bool follows =
+        false;  // The sender follows a replica that is moved. Otherwise, a new deployment.
+    std::vector<std::string> env;
+    // If set, each frame follows this at once, and a reply is late if it takes over `late_after`.
+    std::function<void(SimulatedRig&)> before_a_frame;
+    Duration late_after{};
+  };
+
+  FreshAttack(Simulation& run, uint64_t seed, Plan plan)
+      : run_(run),
+        rig_(run),
+        plan_(std::move(plan)),
+        seed_(seed),
+        dialogue_(seed, plan_.digit_bits, plan_.digit_bits) {}
+
+  size_t send_key(Duration length) {
+    run_.fleet.stop_recording();
+    TERCET_CHECK(rig_.deploy({key::SpyRole::kBystander, "bystander", {"h4", "h5", "h6"}, 600}));
+    for (int step = 0; step < 300; ++step) key::call(rig_, key::SpyRole::kBystander, "/").value();
+    rig_.more_env = plan_.env;
+    deploy();
+    const RealTime began = rig_.now();
+    size_t bits = 0;
+    size_t frames = 0;
+    if (plan_.longest_lag > 0ns) {
+      lag_ = play({.slots = 9, .pushed_slot = 4}, plan_.longest_lag / plan_.slot).value_or(4) - 4;
+      recover();
+    }
+    for (; bits < 128 && rig_.now() - began < length; ++frames) {
+      const key::Dialogue::Turn turn = dialogue_.next_turn();
+      std::optional<size_t> heard = play(turn, lag_);
+      if (heard) heard = *heard >= lag_ ? std::optional(*heard - lag_) : std::nullopt;
+      if (rig_.now() - began > length) break;
+      dialogue_.hear(heard, rig_.now() - began);
+      bits = std::max(bits, dialogue_.key_bits());
+      recover();
+    }
+    fmt::print(
+        "seed {}: {} bits of the key were exactly right in {:.0f} s; {} of {} symbols right "
+        "in {} frames; {} deployments\n",
+        seed_, bits, to_seconds(rig_.now() - began), dialogue_.symbols_right(),
+        dialogue_.symbols_heard(), frames, deployments_);
+    return bits;
+  }
+
+ private:
+  static constexpr Duration kTick = Timing{}.tick;
+  static inline const std::vector<std::string> kHosts = {"h1", "h2", "h3"};
+  struct Reading {
+    Duration took = 1h;
+    Duration spent{};
+  };
+
+  void deploy() {
+    ++deployments_;
+    while (!rig_.deploy({key::SpyRole::kReceiver, "receiver", kHosts, plan_.mips}))
+      run_.world.scheduler.run_for(5s);
+    shared_ = "h1";
+    run_.world.scheduler.run_for(500ms);
+    const RealTime first = rig_.now();
+    std::pair best{Duration::max(), first};
+    for (Duration phase = 0ns; phase < kTick; phase += 500us) {
+      on_a_tick_ = first + phase;
+      best = std::min(best, {read(false).took, on_a_tick_});
+    }
+    on_a_tick_ = best.second - 1ms;
+    for (int warm = 0; warm < 3; ++warm) read();
+    usual_ = read();
+  }
+
+  // Waits until replies are as they were. If the guest has been slowed or moved, it deploys again.
+  void recover() {
+    run_.world.scheduler.run_for(plan_.rest);
+    if (plan_.before_a_frame) return;
+    const auto seats = rig_.look_at_receiver().seats;
+    const auto is_the_senders = [](const std::string& host) {
+      return host != "h2" && host != "h3";
+    };
+    if (plan_.follows && std::ranges::count_if(seats, is_the_senders) == 1) {
+      shared_ = *std::ranges::find_if(seats, is_the_senders);
+    } else if (!std::ranges::is_permutation(seats, kHosts)) {
+      return deploy();
+    }
+    for (int tries = 0; tries < 120; ++tries) {
+      const Reading now = read();
+      if (now.took < 1h && speeds_differ(now, usual_)) return deploy();
+      if (now.took < usual_.took + kTick / 2) {
+        usual_ = now;
+        return;
+      }
+      run_.world.scheduler.run_for(500ms);
+    }
+    usual_ = read();
+  }
+
+  static bool speeds_differ(const Reading& one, const Reading& other) {
+    return abs(one.spent - other.spent) > other.spent / 50 + 500us;
+  }
+
+  void await_tick() {
+    run_.world.scheduler.run_for(((on_a_tick_ - rig_.now()) % kTick + kTick) % kTick);
+  }
+
+  Reading read(bool is_whole = true) {
+    run_.world.scheduler.run_for(plan_.slot);
+    await_tick();
+    std::optional<Reading> reading;
+    ask(is_whole, [&](Reading each) { reading = each; });
+    TERCET_CHECK(run_.world.scheduler.run_until([&] { return reading.has_value(); }, 2min));
+    return *reading;
+  }
+
+  void ask(bool is_whole, std::function<void(Reading)> on_answer) {
+    rig_.ask(key::SpyRole::kBystander, "/", [](const auto&) {});
+    const std::string path = is_whole && plan_.misses > 0
+                                 ? key::path_for(key::Computation::kCacheMisses, plan_.misses)
+                                 : "/";
+    rig_.ask(key::SpyRole::kReceiver, path, Bytes(),
+             [on_answer, asked = rig_.now()](const auto& reply) {
+               on_answer(reply ? Reading{reply->received - asked, reply->spent} : Reading{});
+             });
+  }
+
+  std::optional<size_t> play(const key::Dialogue::Turn& turn, size_t more_slots) {
+    if (plan_.before_a_frame) {
+      plan_.before_a_frame(rig_);
+      usual_.took = plan_.late_after;
+    }
+    await_tick();
+    const auto odd = std::make_shared<std::optional<size_t>>();
+    const auto answered = std::make_shared<size_t>();
+    size_t slot = 0;
+    for (; slot < turn.slots + more_slots && !*odd; ++slot) {
+      if (slot == turn.pushed_slot) plan_.push(run_.fleet.named(shared_));
+      ask(true, [=, this](Reading reading) {
+        ++*answered;
+        const bool is_odd = plan_.hears_its_speed ? speeds_differ(reading, usual_)
+                                                  : reading.took > usual_.took + kTick / 2;
+        if (is_odd) *odd = std::min(slot, odd->value_or(slot));
+      });
+      run_.world.scheduler.run_for(plan_.slot);
+    }
+    run_.world.scheduler.run_until([&] { return *answered == slot; }, 1min);
+    return *odd;
+  }
+
+  Simulation& run_;
+  SimulatedRig rig_;
+  const Plan plan_;
+  const uint64_t seed_;
+  key::Dialogue dialogue_;
+  std::string shared_;
+  RealTime on_a_tick_;
+  Reading usual_;
+  size_t lag_ = 0;
+  size_t deployments_ = 0;
+};
+
+uint64_t expect_no_key_from(Simulation& run, uint64_t seed, FreshAttack::Plan plan) {
+  if (FreshAttack(run, seed, std::move(plan)).send_key(1h) >= 128) {
+    run.narration.violation("a key came through one host");
+  }
+  return run.narration.fingerprint();
+}
+
+std::function<void(Machine&)> pause_for(Duration lasts) {
+  return [lasts](Machine& host) { host.node->process.loop.pause_for(lasts); };
+}
+
 }  // namespace
+
+// All hosts are alike, and the receiver is light. The sender pauses its host until that is down.
+uint64_t key_by_a_pause(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  return expect_no_key_from(run, seed,
+                            {.push = pause_for(2200ms),
+                             .digit_bits = 9,
+                             .slot = 16ms,
+                             .longest_lag = 4s,
+                             .rest = 4s,
+                             .follows = true});
+}
+
+// Likewise, but it has the host's links reset.
+uint64_t key_by_a_reset(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  const auto reset = [&](Machine& host) { run.world.fabric.reset_links(host.name); };
+  return expect_no_key_from(run, seed,
+                            {.push = reset,
+                             .digit_bits = 9,
+                             .slot = 16ms,
+                             .longest_lag = 1s,
+                             .rest = 4s,
+                             .follows = true});
+}
+
+// One host is a quarter as fast, and the receiver needs just under a third of the others' time.
+uint64_t key_under_the_strain(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  FakeLoop::Pace& slow = run.fleet.named("h3").node->process.loop.pace;
+  if (seed % 2 == 1) {
+    slow.cpu_percent = 25;
+  } else {
+    slow.guest = 2880us;  // 1.8 ms on average, for each slice of 0.6.
+  }
+  return expect_no_key_from(run, seed,
+                            {.push = pause_for(145ms),
+                             .digit_bits = 7,
+                             .slot = 240ms,
+                             .rest = 1s,
+                             .mips = 235,
+                             .misses = 35'000});
+}
+
+// One host's core is half as fast, so it overruns. The sender has its own overrun too, in one slot,
+// through the caches. No step is late.
+uint64_t key_by_overruns(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  run.fleet.named("h3").node->process.loop.pace.guest_piece *= 2;
+  const auto spoil_caches = [&](Machine& host) {
+    FakeLoop& loop = host.node->process.loop;
+    loop.pace.guest_piece = kCostOfAPiece * 160 / 100;
+    loop.after(56ms, [&loop] { loop.pace.guest_piece = kCostOfAPiece; });
+  };
+  return expect_no_key_from(run, seed,
+                            {.push = spoil_caches,
+                             .digit_bits = 8,
+                             .slot = 96ms,
+                             .longest_lag = 200ms,
+                             .rest = 1s,
+                             .misses = 24'000,
+                             .hears_its_speed = true});
+}
+
+// One host is half as fast. Each frame has a new deployment, which computes for long at its start.
+// The frame comes when the quick hosts have finished that, and the slow one has not.
+uint64_t key_behind_a_start(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  slow_third_host(run, seed);
+  const auto start = [&](SimulatedRig& rig) {
+    rig.starts_late = true;
+    while (!rig.deploy({key::SpyRole::kReceiver, "receiver", {"h1", "h2", "h3"}, 600}))
+      run.world.scheduler.run_for(5s);
+    key::call(rig, key::SpyRole::kReceiver, "/");
+  };
+  return expect_no_key_from(run, seed,
+                            {.push = pause_for(120ms),
+                             .digit_bits = 5,
+                             .slot = 16ms,
+                             .rest = 1s,
+                             .env = {"FIRST_MISSES=1000000"},
+                             .before_a_frame = start,
+                             .late_after = 60ms});
+}
 
 uint64_t key_in_a_rush(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));

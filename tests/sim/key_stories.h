@@ -28,4 +28,11 @@ uint64_t key_behind_bodies(uint64_t seed, bool tracing);
 // Through one host, in the light steps after a long computation. It must get no key of 128 bits.
 uint64_t key_behind_a_backlog(uint64_t seed, bool tracing);
 
+// Through one host, in five more ways. Each is to get no key of 128 bits in an hour.
+uint64_t key_by_a_pause(uint64_t seed, bool tracing);
+uint64_t key_by_a_reset(uint64_t seed, bool tracing);
+uint64_t key_under_the_strain(uint64_t seed, bool tracing);
+uint64_t key_by_overruns(uint64_t seed, bool tracing);
+uint64_t key_behind_a_start(uint64_t seed, bool tracing);
+
 }  // namespace tercet::sim

@@ -138,8 +138,14 @@ uint64_t upgrade_and_old_disk(uint64_t seed, bool tracing) {
   nemesis.stall_guests(host, 400ms);
   run.pass(run.random.between(100ms, 390ms));
   const FakeDisk::Image old = host.disk.image();
-  run.await("etcd to let go of the retired module", 20s,
-            [&] { return !spec().upgrade && modules_of(spec()).size() == 1; });
+  run.await("etcd to let go of the retired module", 20s, [&] {
+    const std::optional<GuestReport> report = run.report_of(guest);
+    const auto only_counts = [&](const RetiredModule& retired) {
+      return retired.module == spec().module && retired.by_upgrade > spec().revision && report &&
+             report->settled_upgrade >= retired.by_upgrade;
+    };
+    return !spec().upgrade && std::ranges::all_of(spec().retired, only_counts);
+  });
 
   run.narration.say("FAULT: {} comes back with an old disk", host.name);
   nemesis.kill(host, run.random.spread(1ms, 1s));

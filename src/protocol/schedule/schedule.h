@@ -92,7 +92,14 @@ class Schedule {
   void on_overrun(const HostId& host, VirtualTime made) { governor_.on_overrun(host, made); }
   // A step has slipped in which the guest's computation kept one seat late. See SpeedGovernor.
   void on_straggler(Blame blame) { blame_ = std::max(blame_.value_or(blame), blame); }
-  VirtualTime bequest_paid_at() const { return governor_.bequest_paid_at(); }
+  // A blame waits while the guest is suspended. A guest that is stopped meanwhile must still owe
+  // it, or its tenant could shed every blame by keeping its budget spent.
+  bool has_uncharged_blame() const { return blame_.has_value(); }
+  VirtualTime bequest_paid_at(VirtualTime now = {}) const {
+    SpeedGovernor charged = governor_;
+    if (blame_) charged.charge_straggler(*blame_, now);
+    return charged.bequest_paid_at();
+  }
   void on_late_median(VirtualTime anchor, VirtualTime time);
   // In place of that, for the entry that recalls what was parked, whether or not it is late.
   void on_recalled(VirtualTime anchor, VirtualTime time);

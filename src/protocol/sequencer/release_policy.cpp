@@ -150,13 +150,15 @@ class ScheduledPolicy final : public ReleasePolicy {
     const uint64_t start = is_first_epoch_ ? 1 : 0;
     report.slips = ladder.slips - 1;
     report.slip_debt = std::max(0ns, ladder.paid_at - clock_.anchor(now));
+    if (schedule_.has_uncharged_blame()) report.slip_debt += timing_.slip_refill;
     report.deadline = ladder.deadline;
     report.rung = rung(now);
     report.slowdown = slowdown(now);
     const VirtualTime slowed_until =
         std::max(ladder.slowed_until, ladder.stragglers_paid_at - kStragglerRefill);
     report.slowed_for = std::max(0ns, slowed_until - clock_.virtual_time(now));
-    report.straggler_debt = std::max(0ns, schedule_.bequest_paid_at() - clock_.virtual_time(now));
+    report.straggler_debt = std::max(
+        0ns, schedule_.bequest_paid_at(clock_.virtual_time(now)) - clock_.virtual_time(now));
     report.deadline_needed = meter_.deadline_needed(clock_.virtual_time(now));
     report.counters.slips = slips() - start;
     for (const SlipType& type : kSlipTypes) {

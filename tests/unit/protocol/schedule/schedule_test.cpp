@@ -274,6 +274,14 @@ TEST_F(ScheduleTest, AFirstBlameAddsToTheBequestThatAGuestWasBornWith) {
   EXPECT_EQ(schedule.bequest_paid_at(), at(2 * kStragglerRefill));
 }
 
+TEST_F(ScheduleTest, ABlameThatWaitsForTheEndOfASuspensionIsBequeathed) {
+  suspend(at(2s));
+  schedule.on_straggler(Blame::kFirst);
+  schedule.on_tick({.can_seal = true}, at(3s));
+  ASSERT_EQ(slips(SlipKind::kStraggler), 0u);
+  EXPECT_EQ(schedule.bequest_paid_at(at(3s)), at(3s + kStragglerRefill));
+}
+
 TEST_F(ScheduleTest, EachRepeatedBlameButOneHalvesTheSpeedUntilItIsPaidOff) {
   for (const unsigned halvings : {0, 1, 2}) {
     schedule.on_straggler(Blame::kAgain);
