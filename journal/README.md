@@ -279,6 +279,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
 - [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
 - [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.
+- [In JavaScript, axios sent an empty payment](javascript-axios-sends-an-empty-payment.md): the runtime's objects passed for plain ones.
+- [JavaScript passed a failed stream for a whole one](javascript-passes-a-failed-stream-for-whole.md): it lost its chunks, and kept its clean end.
+- [JavaScript's runtime overwrote the last match](javascript-sdk-overwrites-the-last-match.md): its own patterns were noted too.
+- [Go's `Serve` turned a bad status into 200](go-serve-turns-a-bad-status-into-200.md): it took a status of 0 for an interim one.
 - [Go's `Serve` passed a cut reply for a whole one](go-serve-passes-a-cut-reply.md): it made up the length.
 - [A Go job lost its calls' results](go-job-loses-its-calls-results.md): each garbage collection fetched one more, and the oldest was dropped.
 - [Two readers in the Go SDK lost a result](go-two-readers-lose-a-result.md): one asked while the other made its buffer.

@@ -8,7 +8,7 @@ Found by: a tester.
 | --- | --- | --- | --- |
 | In code that was given to `eval`, a `for await` that was left early went on before its iterator had closed. | QuickJS closes it like any other iterator. esbuild writes such loops out, but does not see that code. | The compiler emits an `await` on each way out: `native/awaited_close.h`. | `loopsInEval` |
 | The guest crashed on the `arguments` of a generator that had been collected. | Outside strict mode they point at the parameters, and the collector did not see [that edge](javascript-frees-a-waiting-payment.md) either. | It does. | `argumentsOfGenerators` |
-| `RegExp.$1` and its kin were `undefined`. | QuickJS lacks them. | `native/last_match.h`. They cannot be set. | `lastMatch` |
+| `RegExp.$1` and its kin were `undefined`. | QuickJS lacks them. | `native/last_match.h`. | `lastMatch` |
 | `TextEncoder` had no `encodeInto`. | | It has. | `encodeInto` |
 | After `await request.text()`, `request.body` was an empty stream. And a write to the chunks of a clone changed the original's. | A spent stream was not locked, and `tee()` gave both branches the same bytes. | It stays locked, and one branch has copies. | `spentBodies` |
 

@@ -116,7 +116,14 @@ func (writer *responseWriter) Header() http.Header {
 }
 
 func (writer *responseWriter) WriteHeader(status int) {
-	if writer.status != 0 || status < 200 {
+	if writer.status != 0 {
+		return
+	}
+	// As net/http does, or a failure whose status was never set would leave as a 200.
+	if status < 100 || status > 999 || status == http.StatusSwitchingProtocols {
+		panic("tercet: a reply cannot have the status " + strconv.Itoa(status))
+	}
+	if status < 200 {
 		return
 	}
 	writer.status = status
@@ -125,14 +132,25 @@ func (writer *responseWriter) WriteHeader(status int) {
 	head = append(head, " \r\n"...)
 	for name, values := range writer.header {
 		writer.hasType = writer.hasType || name == "Content-Type"
-		if name == "Content-Length" || name == "Transfer-Encoding" || strings.Contains(name, ":") {
+		if name == "Content-Length" || name == "Transfer-Encoding" || !isToken(name) {
 			continue
 		}
 		for _, value := range values {
-			head = append(appendOnOneLine(append(appendOnOneLine(head, name), ": "...), value), "\r\n"...)
+			head = append(appendOnOneLine(append(append(head, name...), ": "...), value), "\r\n"...)
 		}
 	}
 	writer.head = head
+}
+
+// net/http drops a header whose name is none, too.
+func isToken(name string) bool {
+	for _, letter := range []byte(name) {
+		isPlain := letter == '-' || (letter|0x20)-'a' < 26 || letter-'0' < 10
+		if !isPlain && strings.IndexByte("!#$%&'*+.^_`|~", letter) < 0 {
+			return false
+		}
+	}
+	return name != ""
 }
 
 // As in net/http, a Transfer-Encoding comes first.
@@ -160,7 +178,7 @@ func (writer *responseWriter) isCutShort(method string) bool {
 
 // A line break would let a client's text add headers of its own.
 func appendOnOneLine(head []byte, text string) []byte {
-	if strings.IndexByte(text, '\n') >= 0 {
+	if strings.IndexByte(text, '\n') >= 0 || strings.IndexByte(text, '\r') >= 0 {
 		text = strings.NewReplacer("\r", " ", "\n", " ").Replace(text)
 	}
 	return append(head, text...)

@@ -64,13 +64,22 @@ func readBody(request *http.Request) ([]byte, error) {
 		return nil, nil
 	}
 	defer request.Body.Close()
-	return io.ReadAll(io.LimitReader(request.Body, maxBody+1))
+	body, err := io.ReadAll(io.LimitReader(request.Body, maxBody+1))
+	// What is left of a body must not pass for all of it.
+	if size := len(body); err == nil && size <= maxBody && request.ContentLength > 0 && request.ContentLength != int64(size) {
+		err = fmt.Errorf("tercet: a call has ContentLength %d, and a body of %d bytes", request.ContentLength, size)
+	}
+	return body, err
 }
 
 func responseOf(result event, request *http.Request) (*http.Response, error) {
 	status := int(result.status)
 	if status == 0 {
 		return nil, errors.New(string(result.body))
+	}
+	length := int64(len(result.body))
+	if request.Method == http.MethodHead {
+		length = -1 // Unknown, since the gateway does not pass a Content-Length on.
 	}
 	return &http.Response{
 		Status:        fmt.Sprintf("%d %s", status, http.StatusText(status)),
@@ -80,7 +89,7 @@ func responseOf(result event, request *http.Request) (*http.Response, error) {
 		ProtoMinor:    1,
 		Header:        parseHeader(string(result.headers)),
 		Body:          io.NopCloser(bytes.NewReader(result.body)),
-		ContentLength: int64(len(result.body)),
+		ContentLength: length,
 		Request:       request,
 	}, nil
 }

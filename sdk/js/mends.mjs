@@ -96,7 +96,7 @@ const MENDS = [
   { file: "quickjs.c", pattern: /static JSValue js_regexp_exec\([^)]*\)\s+\{/g, replacement: '#include "last_match.h"\n$&' },
   { file: "quickjs.c", pattern: /rc = lre_exec\(/g, replacement: "rc = match_and_note(str, " },
   { file: "quickjs.c", pattern: /ret = lre_exec\(/g, replacement: "ret = match_and_note(str, " },
-  { file: "quickjs.c", pattern: /js_regexp_funcs\[\] = \{/g, replacement: "$& MATCHED_PARTS," },
+  { file: "quickjs.c", pattern: /js_regexp_funcs\[\] = \{/g, replacement: '$& MATCHED_PARTS, JS_CFUNC_DEF("unnoted", 1, leave_unnoted),' },
   // Doubles lie twice as far apart above a power of two, so its shortest digits may be the next above the nearest.
   {
     file: "dtoa.c",

@@ -6,12 +6,14 @@ import hmac
 import json
 import os
 import pathlib
+import re
 import subprocess
 import uuid
 
 from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
 
 SOURCES = pathlib.Path(__file__).parent / "javascript"
+SDK = pathlib.Path(__file__).parents[2] / "sdk/js"
 
 # Assertions of QuickJS's tests of 2021 that hold for that engine alone: Node fails them too.
 QUIRKS = {
@@ -54,6 +56,19 @@ class JavaScript(ClusterTest):
         for case, expected in in_node.items():
             with self.subTest(case):
                 self.assertEqual(self.await_reply("GET", f"/standard?case={case}").json, expected)
+
+    def test_the_runtimes_own_patterns_leave_the_last_match_alone(self):
+        program = r"""/(\d+)-(\d+)/.test("7-250");
+            const url = new URL("../a b?c=%41#d", " http://e:f@g:81/h");
+            Object.assign(url, { protocol: "https", host: "i:82", hostname: "j", search: "?é", hash: "#k" });
+            [`${new URLSearchParams("?l=%20é")}`, atob("Nw= ="), new TextDecoder("utf8"), console.log("%s", 1)];
+            [...new Request(url, { method: "post", headers: { m: "n" } }).headers];
+            new Response(new URLSearchParams("o=p")).formData();
+            return [RegExp.$1, RegExp.$2, /^utf-?8$/i.test("utf8") && RegExp.lastMatch];"""
+        self.assertEqual(self.await_reply("POST", "/evaluate", program).json, ["7", "250", "utf8"])
+        for path in [*SDK.glob("web/*.js"), *SDK.glob("node/*.js")]:
+            source = path.read_text(encoding="utf-8")
+            self.assertEqual(re.findall(r"(?<!unnoted)(?:[(!]|[=,:?|&] )/[^/* ].*", source), [], path)
 
     def test_the_engines_own_tests_pass_with_the_functions_that_we_replace(self):
         for name in ("language", "builtin", "closure", "loop"):

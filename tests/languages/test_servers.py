@@ -83,6 +83,16 @@ class StockGo(RustSdk):
         self.assertEqual(self.get("/declare?4").body, b"part")
         self.assertEqual(request("HEAD", f"{self.url}/declare?5").status, 200)
 
+    def test_a_status_that_is_none_gives_502(self):
+        for status in (0, -1, 99, 101, 600, 1000):
+            with self.subTest(status):
+                self.assertProblem(self.get(f"/status?{status}"), 502)
+        self.assertEqual([self.get(f"/status?{status}").status for status in (103, 599)], [200, 599])
+
+    def test_untidy_headers_are_cleaned_up(self):
+        reply = self.get("/untidy")
+        self.assertEqual((reply.status, reply.headers["X-Seen"]), (200, "one line"))
+
     def test_long_headers_and_a_head_leave_the_connection_in_step(self):
         long = "x" * 10_000
         self.assertEqual(self.get("/echo", {"x-sent": long}).headers["X-Seen"], f"GET /echo {long}")
@@ -119,6 +129,9 @@ class SlowAndLarge(Outside.Handler):
         time.sleep(int(self.path[1:]) / 1000)
         self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 1000000\r\n\r\n" + bytes(1_000_000))
 
+    def do_HEAD(self):
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 1000000\r\n\r\n")
+
 
 class Corners(ClusterTest):
     SHARED = {"hosts": 3}
@@ -149,6 +162,15 @@ class Corners(ClusterTest):
             self.assertEqual((reply.status, reply.body.split()[0]), (200, b"1000000"))
             # It aims at the SDK's second look.
             delay = max(0, delay + 206 - int(reply.body.split()[1]))
+
+    def test_go_makes_up_no_length_for_a_call(self):
+        partner = self.enterContext(Outside(is_held=None))
+        partner.RequestHandlerClass = SlowAndLarge
+        get = self.serve("sdk-go", "--listen", "--allow-call", partner.origin)
+        with self.subTest("the response to a HEAD"):
+            self.assertEqual(get(f"/head?{partner.origin}/").body, b"-1")
+        with self.subTest("a body that has been read from"):
+            self.assertIn(b"ContentLength", get(f"/spent?{partner.origin}/").body)
 
     @open_bug
     def test_go_takes_requests_while_a_sleep_is_always_due(self):

@@ -1,19 +1,19 @@
 // Node's functions on whole files, for the guest's /data. Where Node gives a Buffer, these give a
 // Uint8Array. Text is always UTF-8.
-import { copyOf, isBytes, native } from "../web/native.js";
+import { copyOf, isBytes, native, unnoted } from "../web/native.js";
 
 const contentOf = (data) => (isBytes(data) ? copyOf(data) : `${data}`);
 
 export function readFileSync(path, options) {
   const encoding = typeof options === "string" ? options : options?.encoding;
   if (!encoding) return new Uint8Array(native.readFile(path));
-  if (!/^utf-?8$/i.test(encoding)) throw new RangeError(`Only UTF-8 is read, and not ${encoding}`);
+  if (!unnoted(/^utf-?8$/i).test(encoding)) throw new RangeError(`Only UTF-8 is read, and not ${encoding}`);
   return native.decode(native.readFile(path), false, true);
 }
 
 export function writeFileSync(path, data, options) {
   const { flag = "w", encoding = "utf8" } = typeof options === "string" ? { encoding: options } : { ...options };
-  if (!/^[wa]$/.test(flag) || !/^utf-?8$/i.test(encoding)) {
+  if (!unnoted(/^[wa]$/).test(flag) || !unnoted(/^utf-?8$/i).test(encoding)) {
     throw new RangeError("Only UTF-8 is written, and only with the flags w and a");
   }
   (flag === "a" ? native.appendFile : native.writeFile)(path, contentOf(data));
@@ -43,7 +43,7 @@ export function readdirSync(path) {
 export function mkdirSync(path, { recursive = false } = {}) {
   if (recursive) {
     if (existsSync(path) && statSync(path).isDirectory()) return;
-    const parent = path.replace(/\/+[^/]+\/*$/, "");
+    const parent = path.replace(unnoted(/\/+[^/]+\/*$/), "");
     if (parent && parent !== path) mkdirSync(parent, { recursive });
   }
   native.makeFolder(path);

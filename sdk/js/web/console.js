@@ -1,5 +1,5 @@
 // The console, which writes to the guest's log.
-import { native } from "./native.js";
+import { native, unnoted } from "./native.js";
 
 function describe(value) {
   if (value instanceof Error) return `${value}\n${value.stack ?? ""}`.trimEnd();
@@ -17,7 +17,7 @@ function describe(value) {
 function log(...values) {
   if (typeof values[0] === "string" && values.length > 1) {
     const rest = values.splice(1);
-    values[0] = values[0].replace(/%[sdifoO]/g, (mark) => (rest.length ? describe(rest.shift()) : mark));
+    values[0] = values[0].replace(unnoted(/%[sdifoO]/g), (mark) => (rest.length ? describe(rest.shift()) : mark));
     values.push(...rest);
   }
   native.log(`${values.map(describe).join(" ")}\n`);

@@ -1,6 +1,6 @@
 // Text as bytes: UTF-8, base 64, and the percent signs of URLs.
 import { DOMException } from "./events.js";
-import { copyOf, native } from "./native.js";
+import { copyOf, native, unnoted } from "./native.js";
 
 export class TextEncoder {
   encoding = "utf-8";
@@ -36,7 +36,7 @@ export class TextDecoder {
   #hasBegun = false;
 
   constructor(label = "utf-8", { fatal = false, ignoreBOM = false } = {}) {
-    if (!/^utf-?8$/i.test(label)) throw new RangeError(`Only UTF-8 is decoded, and not ${label}`);
+    if (!unnoted(/^utf-?8$/i).test(label)) throw new RangeError(`Only UTF-8 is decoded, and not ${label}`);
     Object.assign(this, { fatal, ignoreBOM });
   }
 
@@ -74,8 +74,8 @@ export function btoa(text) {
 }
 
 export function atob(text) {
-  text = `${text}`.replace(/[\t\n\f\r ]/g, "");
-  if (text.length % 4 === 0) text = text.replace(/==?$/, "");
+  text = `${text}`.replace(unnoted(/[\t\n\f\r ]/g), "");
+  if (text.length % 4 === 0) text = text.replace(unnoted(/==?$/), "");
   if (text.length % 4 === 1) throw new DOMException("Invalid length", "InvalidCharacterError");
   return regroup(text, (c) => DIGITS.indexOf(c), 6, String.fromCharCode, 8).result;
 }
@@ -91,7 +91,7 @@ export function percentEncode(text, unsafe) {
 
 export function percentDecode(text) {
   if (!text.includes("%")) return text;
-  return text.replace(/(%[0-9a-f]{2})+/gi, (run) => {
+  return text.replace(unnoted(/(%[0-9a-f]{2})+/gi), (run) => {
     const bytes = Uint8Array.from(run.split("%").slice(1), (digits) => parseInt(digits, 16));
     return native.decode(bytes.buffer, false, true);
   });

@@ -9,21 +9,30 @@ import { AbortController, AbortSignal, DOMException, Event, EventTarget } from "
 import { fetch } from "./fetch.js";
 import { Headers } from "./headers.js";
 import { Request, Response } from "./messages.js";
-import { native } from "./native.js";
+import { native, unnoted } from "./native.js";
 import { URLSearchParams } from "./search_params.js";
 import { ReadableStream } from "./streams.js";
 import { CryptoKey } from "./subtle.js";
 import { clearTimeout, queueMicrotask, setInterval, setTimeout } from "./timers.js";
 import { URL } from "./url.js";
 
-export const env = Object.fromEntries(native.environment().map((entry) => entry.split(/=([^]*)/, 2)));
+const nameAndValue = (entry) => unnoted(/([^=]*)=?([^]*)/).exec(entry).slice(1);
+export const env = Object.fromEntries(native.environment().map(nameAndValue));
 
-Object.assign(globalThis, {
-  AbortController, AbortSignal, DOMException, Event, EventTarget,
-  Headers, ReadableStream, Request, Response, fetch,
-  TextDecoder, TextEncoder, URL, URLSearchParams, atob, btoa,
+const classes = {
+  AbortController, AbortSignal, CryptoKey, DOMException, Event, EventTarget,
+  Headers, ReadableStream, Request, Response, TextDecoder, TextEncoder, URL, URLSearchParams,
+};
+
+// Packages tell kinds by Object.prototype.toString, and would take these for plain objects.
+const tag = (object, value) => Object.defineProperty(object, Symbol.toStringTag, { value, configurable: true });
+for (const [name, { prototype }] of Object.entries(classes)) tag(prototype, name);
+tag(crypto, "Crypto");
+tag(crypto.subtle, "SubtleCrypto");
+
+Object.assign(globalThis, classes, {
+  atob, btoa, console, crypto, fetch, reportError, structuredClone,
   clearInterval: clearTimeout, clearTimeout, queueMicrotask, setInterval, setTimeout,
-  CryptoKey, console, crypto, reportError, structuredClone,
   performance: { now: native.now },
   process: { env, exit: native.exit },
   self: globalThis,

@@ -1,5 +1,5 @@
 // The Fetch Standard's Headers, over the lines of native/headers.c.
-import { internal, native } from "./native.js";
+import { internal, native, unnoted } from "./native.js";
 
 const { headerLine, headerValue, linesOfMembers, withoutHeader } = native;
 const { iterator } = Symbol;
@@ -27,7 +27,7 @@ export function headersOf(lines) {
 function pairsOf(lines) {
   return lines.split("\r\n").slice(0, -1).map((line) => {
     const colon = line.indexOf(":");
-    return [line.slice(0, colon).toLowerCase(), line.slice(colon + 1).replace(/^[ \t]+/, "")];
+    return [line.slice(0, colon).toLowerCase(), line.slice(colon + 1).replace(unnoted(/^[ \t]+/), "")];
   });
 }
 

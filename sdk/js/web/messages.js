@@ -4,7 +4,7 @@
 // So a message holds one record, and makes its Headers, stream and signal only when asked.
 import { AbortController } from "./events.js";
 import { headersOf, linesOf } from "./headers.js";
-import { copyOf, internal, isBytes, native } from "./native.js";
+import { copyOf, internal, isBytes, native, unnoted } from "./native.js";
 import { drain, isDisturbed, ReadableStream, streamOf } from "./streams.js";
 import { URLSearchParams } from "./search_params.js";
 import { URL } from "./url.js";
@@ -105,7 +105,7 @@ class Body {
   // With no files in it, a form is read as URLSearchParams are.
   formData() {
     return read(this, (content) => {
-      if (!/^application\/x-www-form-urlencoded\s*(;|$)/i.test(this.headers.get("content-type"))) {
+      if (!unnoted(/^application\/x-www-form-urlencoded\s*(;|$)/i).test(this.headers.get("content-type"))) {
         throw new TypeError("Only a form that is URL-encoded can be read");
       }
       return new URLSearchParams(`?${decode(content)}`);
@@ -135,7 +135,7 @@ export class Request {
   constructor(input, { method, headers, body, signal, redirect } = {}) {
     const base = input instanceof Request ? input[internal] : { url: new URL(input).href };
     method = String(method ?? base.method ?? "GET");
-    if (/^(delete|get|head|options|post|put)$/i.test(method)) method = method.toUpperCase();
+    if (unnoted(/^(delete|get|head|options|post|put)$/i).test(method)) method = method.toUpperCase();
     const lines = headers === undefined && input instanceof Request ? linesIn(input) : linesOf(headers);
     const record = recordOf(lines, body);
     if (record.content === null && input instanceof Request) {

@@ -2,6 +2,11 @@
 export const native = globalThis.tercetNative;
 delete globalThis.tercetNative;
 
+// Each pattern of this runtime passes through it, or a match would overwrite the program's RegExp.$1.
+// It returns the pattern. A copy, such as `split` makes, is noted again.
+export const { unnoted } = RegExp;
+delete RegExp.unnoted;
+
 // Parts of an object that only this runtime's other files reach for.
 export const internal = Symbol("internal");
 

@@ -1,9 +1,9 @@
 // The URL Standard's URLSearchParams.
 import { percentDecode, percentEncode } from "./encoding.js";
-import { internal } from "./native.js";
+import { internal, unnoted } from "./native.js";
 
 const decode = (text) => percentDecode(text.replaceAll("+", " "));
-const encode = (text) => percentEncode(text, /[^\w*.\- ]+/g).replaceAll(" ", "+");
+const encode = (text) => percentEncode(text, unnoted(/[^\w*.\- ]+/g)).replaceAll(" ", "+");
 
 export function parseQuery(query) {
   return query.split("&").filter(Boolean).map((field) => {
@@ -13,7 +13,7 @@ export function parseQuery(query) {
 }
 
 function pairsOf(init) {
-  if (typeof init !== "object" || init === null) return parseQuery(`${init}`.replace(/^\?/, ""));
+  if (typeof init !== "object" || init === null) return parseQuery(`${init}`.replace(unnoted(/^\?/), ""));
   return Array.from(init[Symbol.iterator] ? init : Object.entries(init), (pair) => {
     if (pair.length !== 2) throw new TypeError("A parameter is a pair");
     return [`${pair[0]}`, `${pair[1]}`];

@@ -1,6 +1,6 @@
 // As much of ReadableStream as a body needs. Tercet moves whole messages, so nothing is in flight,
 // and a source is pulled only for a reader that waits.
-import { copyOf, isBytes } from "./native.js";
+import { copyOf, internal, isBytes } from "./native.js";
 
 // The streams that have been read from, or cancelled.
 const disturbed = new WeakSet();
@@ -13,9 +13,10 @@ export class ReadableStream {
   #chunks = [];
   #reads = [];
   #ending = null; // Once it has closed or failed, what settles a read that finds no chunk.
+  #watchers = []; // Of `closed`. They are settled as such a read is.
   #isPulling = false;
   #hasPulledInVain = false;
-  #isLocked = false;
+  #reader = null;
 
   constructor(source = {}) {
     this.#source = source;
@@ -29,41 +30,53 @@ export class ReadableStream {
       },
       close: () => this.#end((read) => read.resolve({ value: undefined, done: true })),
       error: (reason) => {
-        this.#chunks = [];
+        // Until its last chunk has been read, a stream that was closed can still fail.
+        if (this.#chunks.length) [this.#chunks, this.#ending] = [[], null];
         this.#end((read) => read.reject(reason));
       },
       get desiredSize() {
         return 1 - stream.#chunks.length;
       },
     };
-    this.#started = source.start?.(this.#controller);
+    this.#started = source.start?.(this.#controller)?.then?.(undefined, this.#controller.error);
   }
 
   get locked() {
-    return this.#isLocked;
+    return this.#reader !== null;
   }
 
-  getReader() {
-    if (this.#isLocked) throw new TypeError("The stream already has a reader");
-    this.#isLocked = true;
-    return {
-      read: () =>
+  getReader(options) {
+    if (options?.mode !== undefined) throw new TypeError("There is only the default kind of reader");
+    if (this.locked) throw new TypeError("The stream already has a reader");
+    const released = () => new TypeError("The reader has been released");
+    const ifHeld = (action) => (value) => (this.#reader === reader ? action(value) : Promise.reject(released()));
+    const whenClosed = ifHeld(() => this.#whenClosed());
+    const reader = {
+      read: ifHeld(() =>
         new Promise((resolve, reject) => {
           disturbed.add(this);
           this.#reads.push({ resolve, reject });
           this.#hasPulledInVain = false;
           this.#advance();
-        }),
-      cancel: (reason) => this.cancel(reason),
-      releaseLock: () => void (this.#isLocked = false),
+        })),
+      get closed() {
+        return whenClosed();
+      },
+      cancel: ifHeld((reason) => this.#cancel(reason)),
+      releaseLock: () => {
+        if (this.#reader !== reader) return;
+        this.#reader = null;
+        for (const read of [...this.#reads.splice(0), ...this.#watchers.splice(0)]) read.reject(released());
+      },
+      // Takes all the chunks that are queued.
+      [internal]: () => this.#chunks.splice(0),
     };
+    return (this.#reader = reader);
   }
 
   async cancel(reason) {
-    disturbed.add(this);
-    this.#chunks = [];
-    this.#controller.close();
-    await this.#source.cancel?.(reason);
+    if (this.locked) throw new TypeError("The stream has a reader");
+    await this.#cancel(reason);
   }
 
   tee() {
@@ -94,6 +107,21 @@ export class ReadableStream {
     }
   }
 
+  #whenClosed() {
+    return new Promise((resolve, reject) => {
+      this.#watchers.push({ resolve: () => resolve(), reject });
+      this.#advance();
+    });
+  }
+
+  async #cancel(reason) {
+    disturbed.add(this);
+    if (this.#ending && !this.#chunks.length) return this.#whenClosed();
+    this.#chunks = [];
+    this.#controller.close();
+    await this.#source.cancel?.(reason);
+  }
+
   #end(ending) {
     this.#ending ??= ending;
     this.#advance();
@@ -105,6 +133,7 @@ export class ReadableStream {
       if (this.#chunks.length) read.resolve({ value: this.#chunks.shift(), done: false });
       else this.#ending(read);
     }
+    if (this.#ending && !this.#chunks.length) this.#watchers.splice(0).forEach(this.#ending);
     if (this.#reads.length && !this.#isPulling && !this.#hasPulledInVain) this.#pull();
   }
 
@@ -124,7 +153,10 @@ export class ReadableStream {
 // The stream stays locked, or whoever reads it next would take it for an empty one.
 async function chunksOf(reader) {
   const chunks = [];
-  for (let read; !(read = await reader.read()).done; ) chunks.push(read.value);
+  for (let read; !(read = await reader.read()).done; ) {
+    chunks.push(read.value);
+    for (const chunk of reader[internal]()) chunks.push(chunk);
+  }
   return chunks;
 }
 

@@ -1,15 +1,15 @@
 // The URL Standard's URL, but that a host must be ASCII, and an IP address is left as written.
 import { percentDecode, percentEncode } from "./encoding.js";
-import { internal } from "./native.js";
+import { internal, unnoted } from "./native.js";
 import { parseQuery, URLSearchParams } from "./search_params.js";
 
 const DEFAULT_PORTS = new Map([["http", "80"], ["https", "443"], ["ws", "80"], ["wss", "443"], ["ftp", "21"]]);
 const UNSAFE_IN = {
-  opaque: /[^ -~]+/g,
-  fragment: /[^!#-;=?-_a-~]+/g,
-  query: /[^!$-&(-;=?-~]+/g,
-  path: /[^!$-;=@-_a-z|~]+/g,
-  user: /[^!$-.0-9A-Z_a-z~]+/g,
+  opaque: unnoted(/[^ -~]+/g),
+  fragment: unnoted(/[^!#-;=?-_a-~]+/g),
+  query: unnoted(/[^!$-&(-;=?-~]+/g),
+  path: unnoted(/[^!$-;=@-_a-z|~]+/g),
+  user: unnoted(/[^!$-.0-9A-Z_a-z~]+/g),
 };
 
 // Each is null if it is absent.
@@ -29,12 +29,12 @@ function normalizePath(path) {
 }
 
 function parseAuthority(text, scheme) {
-  const match = /^(?:([^:]*)(?::(.*))?@)?(\[[\da-f:.]+\]|[^:@]*)(?::(\d*))?$/i.exec(text);
+  const match = unnoted(/^(?:([^:]*)(?::(.*))?@)?(\[[\da-f:.]+\]|[^:@]*)(?::(\d*))?$/i).exec(text);
   if (!match || match[4] > 65535) return null;
   let [, username = "", password = "", hostname, port = ""] = match;
   if (DEFAULT_PORTS.has(scheme)) {
     hostname = percentDecode(hostname).toLowerCase();
-    if (!/^(\[[\da-f:.]+\]|[\w!"$&'()*+,.;=`{}~-]+)$/.test(hostname)) return null;
+    if (!unnoted(/^(\[[\da-f:.]+\]|[\w!"$&'()*+,.;=`{}~-]+)$/).test(hostname)) return null;
   }
   port &&= String(Number(port));
   return {
@@ -50,8 +50,8 @@ const isOpaque = (parts) => parts.hostname === null && !parts.path.startsWith("/
 
 // Null if it is not a URL.
 function parse(input, base) {
-  input = input.replace(/^[\0- ]+|[\0- ]+$|[\t\n\r]/g, "");
-  let [, scheme, rest, query, fragment] = /^(?:([a-z][a-z\d+.-]*):)?([^?#]*)(?:\?([^#]*))?(?:#([^]*))?$/i.exec(input);
+  input = input.replace(unnoted(/^[\0- ]+|[\0- ]+$|[\t\n\r]/g), "");
+  let [, scheme, rest, query, fragment] = unnoted(/^(?:([a-z][a-z\d+.-]*):)?([^?#]*)(?:\?([^#]*))?(?:#([^]*))?$/i).exec(input);
   scheme = scheme?.toLowerCase();
   if (scheme && !(scheme === base?.scheme && DEFAULT_PORTS.has(scheme))) base = null;
   scheme ??= base?.scheme;
@@ -61,7 +61,7 @@ function parse(input, base) {
   const ends = { scheme, query: encodeQuery(query), fragment: encodeFragment(fragment) };
 
   if (rest.startsWith("//") || (isSpecial && !base)) {
-    const [, text, path] = (isSpecial ? /^\/*([^/]*)([^]*)$/ : /^\/\/([^/]*)([^]*)$/).exec(rest);
+    const [, text, path] = (isSpecial ? unnoted(/^\/*([^/]*)([^]*)$/) : unnoted(/^\/\/([^/]*)([^]*)$/)).exec(rest);
     const authority = parseAuthority(text, scheme);
     return authority && { ...authority, ...ends, path: path || isSpecial ? normalizePath(path) : "" };
   }
@@ -116,7 +116,7 @@ export class URL {
   }
 
   set protocol(text) {
-    const scheme = /^([a-z][a-z\d+.-]*)(:|$)/.exec(`${text}`.toLowerCase())?.[1];
+    const scheme = unnoted(/^([a-z][a-z\d+.-]*)(:|$)/).exec(`${text}`.toLowerCase())?.[1];
     if (!scheme || DEFAULT_PORTS.has(scheme) !== DEFAULT_PORTS.has(this.#parts.scheme)) return;
     this.#parts.scheme = scheme;
     this.#setHost(this.host);
@@ -143,7 +143,7 @@ export class URL {
   }
 
   set host(text) {
-    this.#setHost(/:\d+$/.test(text) ? `${text}` : `${text}:${this.port}`);
+    this.#setHost(unnoted(/:\d+$/).test(text) ? `${text}` : `${text}:${this.port}`);
   }
 
   get hostname() {
@@ -175,7 +175,7 @@ export class URL {
   }
 
   set search(text) {
-    this.#setQuery(text === "" ? null : encodeQuery(`${text}`.replace(/^\?/, "")));
+    this.#setQuery(text === "" ? null : encodeQuery(`${text}`.replace(unnoted(/^\?/), "")));
   }
 
   get searchParams() {
@@ -191,7 +191,7 @@ export class URL {
   }
 
   set hash(text) {
-    this.#parts.fragment = text === "" ? null : encodeFragment(`${text}`.replace(/^#/, ""));
+    this.#parts.fragment = text === "" ? null : encodeFragment(`${text}`.replace(unnoted(/^#/), ""));
   }
 
   toString() {

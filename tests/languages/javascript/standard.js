@@ -617,6 +617,56 @@ export const cases = {
     );
   },
 
+  // Packages tell kinds apart by these.
+  async kindsOfObjects() {
+    const key = await crypto.subtle.importKey("raw", new Uint8Array(8), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+    return [
+      new URL("http://a"), new URLSearchParams(), new Headers(), new Request("http://a"), new Response(), new Response("a").body,
+      new AbortController(), AbortSignal.abort(), new EventTarget(), new Event("a"), new DOMException(), new TextEncoder(),
+      new TextDecoder(), key, crypto, crypto.subtle, new (class extends URL {})("http://a"),
+    ].map((object) => Object.prototype.toString.call(object));
+  },
+
+  failingStreams() {
+    const fail = () => { throw new RangeError(); };
+    const rows = (source) => ["a", "b", "c"].forEach((text) => source.enqueue(new TextEncoder().encode(text)));
+    const closed = (source) => (rows(source), source.close());
+    const text = (source) => new Response(new ReadableStream(source)).text();
+    const later = async (source) => { const stream = new ReadableStream(source); await sleep(1); return new Response(stream).text(); };
+    const reading = (source, use) => () => { const stream = new ReadableStream(source); return use(stream.getReader(), stream); };
+    return outcomes(
+      () => text({ async pull(source) { closed(source); fail(); } }),
+      () => text({ pull(source) { closed(source); source.error(new RangeError()); } }),
+      () => text({ start(source) { closed(source); source.error(new RangeError()); } }),
+      () => text({ start(source) { source.close(); source.error(new RangeError()); } }),
+      () => text({ start(source) { source.error(new RangeError()); source.error(new URIError()); } }),
+      () => later({ async start(source) { closed(source); fail(); } }),
+      reading({ async pull(source) { closed(source); await sleep(0); fail(); } }, async (reader) => { await reader.read(); await sleep(5); return reader.read(); }),
+      reading({ start: rows }, (_, stream) => stream.cancel()),
+      reading({ start: (source) => source.error(new RangeError()) }, (reader) => reader.cancel()),
+      reading({ start: (source) => source.close(), cancel: fail }, async (reader) => `${await reader.cancel()}`),
+      reading({ start: rows }, (reader) => (reader.releaseLock(), reader.read())),
+      reading({ start: rows }, (reader) => (reader.releaseLock(), reader.cancel())),
+      reading({ start: rows }, (reader) => (reader.releaseLock(), reader.closed)),
+      reading({ start: rows }, (reader, stream) => (reader.releaseLock(), stream.getReader(), reader.releaseLock(), stream.locked)),
+      reading({}, (reader) => { const read = reader.read(); reader.releaseLock(); return read; }),
+      reading({ start: () => sleep(1).then(fail) }, (reader) => reader.closed),
+      reading({ start: closed }, async (reader) => {
+        const seen = [];
+        reader.closed.then(() => seen.push("closed"));
+        for (let turn = 0; turn < 3; turn++) seen.push(await sleep(0).then(() => turn), (await reader.read(), await sleep(0), "read"));
+        return seen;
+      }),
+      () => new ReadableStream().getReader({ mode: "byob" }),
+    );
+  },
+
+  settingTheLastMatch() {
+    /(a)/.test("cab");
+    [RegExp.input, RegExp.$1] = [7, "other"];
+    return [RegExp.input, RegExp.$_, RegExp.$1, RegExp.leftContext, /d/.test("d") && RegExp.input];
+  },
+
   newerLanguage() {
     class Odd {
       get;

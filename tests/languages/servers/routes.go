@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"os"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing/iotest"
@@ -71,6 +72,15 @@ func addRoutes() {
 	http.HandleFunc("/declare", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Length", r.URL.RawQuery)
 		fmt.Fprint(w, "part")
+	})
+	http.HandleFunc("/status", func(w http.ResponseWriter, r *http.Request) {
+		status, _ := strconv.Atoi(r.URL.RawQuery)
+		http.Error(w, "failed", status)
+	})
+	http.HandleFunc("/untidy", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("X-Seen", "one\rline")
+		w.Header().Set("No name", "dropped")
+		w.Header().Set("", "dropped")
 	})
 	http.Handle("/proxy", &httputil.ReverseProxy{Director: func(*http.Request) {}, Transport: broken{}})
 	http.HandleFunc("/early", func(w http.ResponseWriter, _ *http.Request) {

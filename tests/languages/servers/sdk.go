@@ -7,6 +7,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,17 @@ func main() {
 		if err == nil {
 			fmt.Fprint(w, response.ContentLength, time.Since(began).Milliseconds())
 		}
+	})
+	http.HandleFunc("/head", func(w http.ResponseWriter, r *http.Request) {
+		if response, err := (&http.Client{Transport: tercet.Transport}).Head(r.URL.RawQuery); err == nil {
+			fmt.Fprint(w, response.ContentLength)
+		}
+	})
+	http.HandleFunc("/spent", func(w http.ResponseWriter, r *http.Request) {
+		payment, _ := http.NewRequest(http.MethodPost, r.URL.RawQuery, strings.NewReader("amount=250"))
+		payment.Body.Read(make([]byte, 7))
+		_, err := tercet.Transport.RoundTrip(payment)
+		fmt.Fprint(w, err)
 	})
 	tercet.OnUpgrade(func() error { return os.WriteFile("/data/saved", []byte("yes"), 0o600) })
 	log.Fatal(tercet.Serve(nil))
