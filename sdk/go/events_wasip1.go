@@ -58,6 +58,14 @@ var watchEvents = sync.OnceValue(func() error {
 		isReadable = true
 		return false
 	})
+	// This waits for ever, and so tells the host at each poll that the events will be taken. While
+	// a goroutine keeps its turn, the host then holds results back, and drops none.
+	isWaiting := make(chan struct{})
+	go events.Write(func(uintptr) (done bool) {
+		close(isWaiting)
+		return false
+	})
+	<-isWaiting
 	return nil
 })
 

@@ -53,6 +53,12 @@ static void send_many_headers(const tercet_event* request) {
   tercet_reply(request->id, 200, tercet_text_of(text, 16 << 10), TERCET_TEXT(""));
 }
 
+static void send_long_name(const tercet_event* request) {
+  memset(text, 'a', 256);
+  strcpy(text + 256, ": b\r\n");
+  tercet_reply(request->id, 200, tercet_string(text), TERCET_TEXT(""));
+}
+
 int main(void) {
   tercet_event request;
   while (tercet_next(&request, TERCET_FOREVER)) {
@@ -61,6 +67,7 @@ int main(void) {
     if (tercet_equals(request.target, "/counts")) list_counts(&request);
     if (tercet_equals(request.target, "/redirect")) redirect(&request);
     if (tercet_equals(request.target, "/headers")) send_many_headers(&request);
+    if (tercet_equals(request.target, "/long-name")) send_long_name(&request);
     if (tercet_equals(request.target, "/v1/topups")) __builtin_trap();
     if (tercet_equals(request.target, "/v1/payouts")) return 0;
   }

@@ -14,6 +14,7 @@ import subprocess
 import time
 
 from harness import BUILD, ClusterTest, request, wait_until
+from open_bugs import demand, open_bug
 from payers import Curl, H2load, Program
 from proxies import Proxy
 
@@ -214,3 +215,22 @@ class Clients(ClusterTest):
                             *[proxy.origin + "/g/shop/headers"] * 12],
                            env=self.environment, stdout=subprocess.DEVNULL, check=False)
             self.assertEqual(self.ask(proxy, "/g/shop/counts", token=TOKEN).status, 200)
+
+    def status_through(self, kind, path, version):
+        return subprocess.run(
+            ["curl", version, "-s", "-o", "/dev/null", "-w", "%{http_code}", "-H", f"Authorization: Bearer {TOKEN}",
+             self.proxies[kind].origin + path],
+            env=self.environment, stdout=subprocess.PIPE, text=True, check=False).stdout
+
+    def test_a_reply_passes_with_as_many_headers_as_a_guest_may_give(self):
+        self.await_guest("shop")
+        for kind, version in itertools.product(self.proxies, ("--http1.1", "--http2")):
+            with self.subTest(kind=kind, version=version):
+                self.assertEqual(self.status_through(kind, "/g/shop/headers", version), "200")
+
+    @open_bug
+    def test_a_reply_passes_with_a_header_whose_name_has_256_bytes(self):
+        self.await_guest("shop")
+        self.assertEqual(self.status_through("nginx", "/g/shop/long-name", "--http1.1"), "200")
+        demand(self.status_through("haproxy", "/g/shop/long-name", "--http1.1") == "200",
+               "HAProxy cannot hold such a name, and answers 504")

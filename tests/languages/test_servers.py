@@ -163,6 +163,13 @@ class Corners(ClusterTest):
             # It aims at the SDK's second look.
             delay = max(0, delay + 206 - int(reply.body.split()[1]))
 
+    def test_go_loses_no_result_however_long_a_goroutine_keeps_its_turn(self):
+        partner = self.enterContext(Outside(is_held=None))
+        partner.RequestHandlerClass = SlowAndLarge
+        get = self.serve("sdk-go", "--listen", "--allow-call", partner.origin)
+        get(f"/job?{partner.origin}/0")
+        wait_until("each call has its result", lambda: get("/results").body == b"8")
+
     def test_go_makes_up_no_length_for_a_call(self):
         partner = self.enterContext(Outside(is_held=None))
         partner.RequestHandlerClass = SlowAndLarge

@@ -51,10 +51,12 @@ bool block_for(ProcessContext& context, const Interest& interest, VirtualTime de
 
   // The next input may be a result, which would push out one that the guest has had no turn to
   // take.
-  if (!waits && context.format >= Format::kThird && !server.sockets.has_room_for_event() &&
-      server.glances < ServerState::kGlancesOfNeglect) {
-    ++server.glances;
-    return false;
+  if (!waits && context.format >= Format::kThird && !server.sockets.has_room_for_event()) {
+    if (interest.minds_events) return false;
+    if (server.glances < ServerState::kGlancesOfNeglect) {
+      ++server.glances;
+      return false;
+    }
   }
   server.note_look(waits);
   if (!waits && !(takes_input && is_worth_a_glance(server, interest, census.unanswered))) {

@@ -10,7 +10,8 @@ struct Interest {
   std::optional<SocketTable::Socket> connection;  // An idle one.
   bool listener = false;
   bool events = false;
-  bool has_input = false;  // The same call has found something else to read.
+  bool minds_events = false;  // It will take them, however late: see docs/listening.md.
+  bool has_input = false;     // The same call has found something else to read.
 };
 
 // The virtual time of that long after the present call was first made.

@@ -57,7 +57,10 @@ VirtualTime due_time(const ProcessContext& context, const Subscription& wanted) 
 bool check_socket(const SocketTable& sockets, SocketTable::Socket socket, PollEvent& readiness,
                   Interest& interest) {
   const bool is_connection = SocketTable::is_connection(socket);
-  if (readiness.type != Subscription::kRead) return is_connection;
+  if (readiness.type != Subscription::kRead) {
+    interest.minds_events |= socket == SocketTable::kEvents;
+    return is_connection;
+  }
   if (sockets.is_readable(socket)) {
     readiness.bytes = is_connection ? sockets.unread(socket).size() : 1;
     if (readiness.bytes == 0) readiness.flags = PollEvent::kHungUp;

@@ -7,6 +7,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,21 @@ func main() {
 		response, err := (&http.Client{Transport: tercet.Transport}).Get(r.URL.RawQuery)
 		if err == nil {
 			fmt.Fprint(w, response.ContentLength, time.Since(began).Milliseconds())
+		}
+	})
+	var results atomic.Int64
+	http.HandleFunc("/results", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, results.Load()) })
+	http.HandleFunc("/job", func(_ http.ResponseWriter, r *http.Request) {
+		for call := 0; call < 8; call++ {
+			go func() {
+				_, err := (&http.Client{Transport: tercet.Transport}).Get(r.URL.RawQuery)
+				if err == nil && results.Add(1) == 1 {
+					// Each of these looks at the sockets as a garbage collection does, and costs less.
+					for look, stats := 0, new(runtime.MemStats); look < 20_000; look++ {
+						runtime.ReadMemStats(stats)
+					}
+				}
+			}()
 		}
 	})
 	http.HandleFunc("/head", func(w http.ResponseWriter, r *http.Request) {

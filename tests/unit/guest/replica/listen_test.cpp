@@ -359,6 +359,14 @@ TEST_F(LargeResults, AreNotLostToAServerThatLooksAtItsSocketsInPassing) {
   EXPECT_EQ(server.ask({"/ticks"}).number(), kCalls);
 }
 
+TEST_F(LargeResults, WaitHoweverLongForAServerThatSaysItWillTakeThem) {
+  Server server = with_open_calls("keep-alive");
+  server.send({"/long-job"});
+  answer_them(server);
+  server.run_for(5s);
+  EXPECT_EQ(server.ask({"/ticks"}).number(), kCalls);
+}
+
 TEST_F(LargeResults, KeepNoRequestFromAServerThatSpinsAndNeverAsksForThem) {
   Server server = with_open_calls("spin");
   answer_them(server);

@@ -67,6 +67,12 @@ static bool act(int connection, const char* path, int number, const char* body, 
     for (int i = 0; i < 1000; ++i) poll(&(struct pollfd){listener, POLLIN, 0}, 1, 0);
     for (tercet_event event; tercet_next(&event, 1000000);) ++ticks;
   }
+  if (IS("/long-job")) {
+    reply_number(connection, 0);
+    struct pollfd polled[] = {{listener, POLLIN, 0}, {events, POLLOUT, 0}};
+    for (int i = 0; i < 20000; ++i) poll(polled, 2, 0);
+    for (tercet_event event; tercet_next(&event, 1000000);) ++ticks;
+  }
   if (IS("/drain")) reply_number(connection, read(connection, request, 1));
   return !IS("/last");
 }
