@@ -302,6 +302,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [One guest's reply shut nginx for all tenants](one-reply-shuts-nginx-for-all.md): its headers outgrew a buffer, and nginx took each gateway for dead.
 - [A stranger's trailer refused the next client's payment](a-trailer-refuses-the-next-clients-payment.md): the parser heeded `Connection: close` after a body.
 - [The proxies waited two minutes for a frozen gateway](proxies-wait-for-a-frozen-gateway.md): its kernel took requests on the connections that were kept.
+- [The proxies favoured a gateway that refused](proxies-favour-a-gateway-that-refuses.md): it always had the fewest requests under way.
 - [HAProxy refused a reply for its headers](haproxy-refuses-a-replys-headers.md): many now pass, but a name of over 255 bytes still does not.
 - [Behind HAProxy, a gateway's death made clients pay twice](haproxy-refuses-a-paid-stream.md)
 - [nginx sent a second request at a guest's word](nginx-obeyed-a-guests-redirect.md)

@@ -203,6 +203,29 @@ class Clients(ClusterTest):
         self.assertEqual(self.counts(),
                          {number: 1 for number, status in rush + early + late if status == 200})
 
+    def test_a_gateway_that_refuses_at_once_gets_no_more_than_its_turn(self):
+        """It is cut off, and has not heard of the guest. Through the others, requests stay open."""
+        self.await_guest("shop")
+        self.cluster.run("inject", "g2", "--cut-etcd")
+        for controller in self.cluster.ids("c"):
+            self.cluster.run("inject", controller, "--cut", "both", "--peer", "g2")
+        self.add_guest("late", "--gateway=g1")
+        inside = ssl.create_default_context(cafile=self.cluster.folder / "credentials/ca.crt")
+        for gateway in ("g1", "g3"):
+            url = self.cluster.nodes[gateway]["url"] + "/g/late/counts"
+            wait_until(f"{gateway} serves it", lambda: request("GET", url, tls=inside, token=TOKEN).status == 200)
+
+        with concurrent.futures.ThreadPoolExecutor(24) as pool:
+            refused = dict.fromkeys(self.proxies, 0)
+            for number, kind in enumerate(sorted([*self.proxies] * 12)):
+                sent = pool.submit(self.ask, self.proxies[kind], "/g/late/v1/refunds", "POST", token=TOKEN,
+                                   body=f"description={number}")
+                wait_until("it is refused or taken", lambda: sent.done() or
+                           f"{number} 1".encode() in request("GET", url, tls=inside, token=TOKEN).body.splitlines())
+                refused[kind] += sent.done()
+            self.cluster.kill("g1", "g3")
+        self.assertEqual({kind: count for kind, count in refused.items() if count not in range(1, 6)}, {})
+
     def test_a_guest_cannot_have_a_proxy_send_another_request(self):
         self.await_guest("shop")
         for proxy in self.proxies.values():
