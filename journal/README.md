@@ -273,6 +273,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [In JavaScript, axios sent an empty payment](javascript-axios-sends-an-empty-payment.md): the runtime's objects passed for plain ones.
 - [JavaScript passed a failed stream for a whole one](javascript-passes-a-failed-stream-for-whole.md): it lost its chunks, and kept its clean end.
 - [JavaScript's runtime overwrote the last match](javascript-sdk-overwrites-the-last-match.md): its own patterns were noted too.
+- [JavaScript kept a date that was set to NaN](javascript-keeps-a-date-that-is-set-to-nan.md): the setters did not store it.
 - [Go's `Serve` turned a bad status into 200](go-serve-turns-a-bad-status-into-200.md): it took a status of 0 for an interim one.
 - [Go's `Serve` passed a cut reply for a whole one](go-serve-passes-a-cut-reply.md): it made up the length.
 - [A Go job lost its calls' results](go-job-loses-its-calls-results.md): each garbage collection fetched one more, and the oldest was dropped.

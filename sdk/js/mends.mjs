@@ -23,6 +23,8 @@ const MENDS = [
   { file: "quickjs.c", pattern: /if \(val < 1 \|\| val > 31\) \{/g, replacement: "$& if (has_year) return false;" },
   // After the time of day it skips a minus, and so takes an offset west of Greenwich for another time or a year.
   { file: "quickjs.c", pattern: /has_time = true;/g, replacement: "$& if (sp[p] == '-') continue;" },
+  // A setter that is given no finite number leaves the date as it was. With no argument it makes it invalid, as it should.
+  { file: "quickjs.c", pattern: /(if \(!isfinite\(a\)\)\s+)res = false;/g, replacement: "$1argc = 0;" },
   // Of a BigInt and a double that are both negative, it takes the one with the lower exponent for the lesser.
   { file: "quickjs.c", pattern: /if \(f != e\) \{/g, replacement: "$& if (a_sign) return f < e ? 1 : -1;" },
   // It keeps a long concatenation as a rope, which `==` and JSON.stringify do not know of. So it makes none.

@@ -661,6 +661,15 @@ export const cases = {
     );
   },
 
+  datesSetToNoNumber() {
+    const setters = Object.getOwnPropertyNames(Date.prototype).filter((name) => name.startsWith("set")).sort();
+    const values = [[], [NaN], [undefined], ["30 days"], [-Infinity], [1e20], [1, NaN], [1, undefined], [1, 1, Infinity], [1, 1, 1, NaN]];
+    return setters.map((name) => [name, [1e12, NaN].map((time) => values.map((given) => {
+      const date = new Date(time);
+      return [isNaN(date[name](...given)), isNaN(date)];
+    }))]);
+  },
+
   settingTheLastMatch() {
     /(a)/.test("cab");
     [RegExp.input, RegExp.$1] = [7, "other"];
