@@ -248,6 +248,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 - [A cut HTTPS response looked whole](a-cut-https-response.md): the end of a TCP stream is nobody's word.
 - [A call that was sent again looked refused](a-repeated-call-looked-refused.md): the bank's 409 was about the second sending, and the card was charged.
+- [A call got its first sending's 503, though its second was carried out](moved-call-gets-a-stale-503.md): any two 503s passed for alike.
 - [A call got the refusal of its first sending, though its second was carried out](moved-call-gets-a-stale-refusal.md): a gateway between had died.
 - [A planned move repeated a true refusal until its timeout](planned-move-repeats-a-true-refusal.md): a gateway that had sent nothing looked like one that had crashed.
 - [The checkout declined a card that its first attempt had charged](checkout-declines-a-charged-card.md): the second met a rate limit.

@@ -76,6 +76,13 @@ bool says_key_is_in_use(const Response& refusal) {
           absl::AsciiStrToLower(std::string(refusal.body)).find("idempoten") != std::string::npos);
 }
 
+// A server's 503 may mean "not saved", where a proxy's leaves that open.
+bool say_the_same(const Response& one, const Response& other) {
+  return one.status == other.status && one.body == other.body &&
+         http::find_header(one.headers, "retry-after").has_value() ==
+             http::find_header(other.headers, "retry-after").has_value();
+}
+
 bool comes_next(Epoch earlier, Epoch later) {
   return earlier != Epoch{} && later.value == earlier.value + 1;
 }
@@ -270,9 +277,9 @@ void OutboundCaller::note_news(const CallId& id, const gateway::CallNews& news) 
   // A later sending may have been carried out where the first was not: that of a gateway between,
   // which may be dead by now, or this gateway's own, if a proxy gave it 503.
   if (is_refusal(*news.result)) {
-    const uint16_t own_status = decode<Response>(kept.refusal.value()).value().status;
+    const Response own = decode<Response>(kept.refusal.value()).value();
     if (!comes_next(news.alone_through, call.handler.epoch)) return;
-    if (own_status == 503 && news.result->status != 503) return;
+    if (own.status == 503 && !say_the_same(own, *news.result)) return;
   }
   if (!inquiry.result || is_outcome(*news.result)) inquiry.result = encode(*news.result);
 }

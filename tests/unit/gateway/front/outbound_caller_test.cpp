@@ -173,6 +173,18 @@ TEST_F(OutboundCallerTest, NorIsItIfTheServerMayHaveActedOnThisGatewaysSending) 
   EXPECT_EQ(place({"POST", url + "/busy"}).status, 503);
 }
 
+TEST_F(OutboundCallerTest, NorIsItIfBothGot503ButWereToldDifferentThings) {
+  may_have_been_sent = true;
+  epoch = {2};
+  busy_status = 503;
+  for (const Response& first : {Response{503, "Retry-After: 1\r\n"}, {503, "", "not saved"}}) {
+    formers = {{.result = first, .alone_through = {1}}};
+    EXPECT_THAT(place({"POST", url + "/busy"}).headers, HasSubstr("Tercet-Repeated"));
+  }
+  formers = {{.result = Response{503}, .alone_through = {1}}};
+  EXPECT_THAT(place({"POST", url + "/busy"}).headers, testing::Not(HasSubstr("Tercet-Repeated")));
+}
+
 TEST_F(OutboundCallerTest, NorIsItIfTheGuestHasBeenElsewhereWhileThatSendingWasUnderWay) {
   for (const uint64_t returns_in : {2, 3}) {
     busy_for = heard.size() + 1;
