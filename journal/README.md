@@ -243,6 +243,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A restored request that computed for long lost its keys](restore-charges-a-busy-request-twice.md): a gap in the mend before.
 - [Four bugs in the mends of held and restored guests](held-and-restored-guests.md): a repeat that was none, and dismissals that came late.
 - [A held guest said that a kept request was gone](restored-held-guest-calls-a-kept-request-gone.md): its key's age was judged again.
+- [A restored guest carried out a kept repeat](restore-carries-out-a-kept-repeat.md): a backup did not say that its first try had been taken.
 - [A held guest that kept uploads refused every repeat](held-guest-with-uploads-refuses-every-repeat.md): a backlog that no wait would end.
 - [A backup carried out a request that then got 503](backup-carries-out-a-refused-request.md): the gateway did not know what a backup held.
 - [A newer backup was taken by an older cluster](newer-backup-on-an-older-cluster.md): it did not name its format.

@@ -416,7 +416,7 @@ RandomStreams::Likeness Engine::likeness_of(const Request& call) const {
 
 // A restored guest carries out what waits, however old its key is by then. So a request that this
 // guest is going to refuse for its key's age is left out: it may have been carried out before.
-// So is one whose dismissal waits.
+// So is one whose dismissal waits, and a kept one whose first try has been given to the guest.
 void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
   Inbox::State waiting = untaken();
   const auto dismissed = is_halted() ? dismissed_in(waiting.batches) : std::map<InputId, InputId>();
@@ -429,6 +429,7 @@ void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
   size_t count = 0;
   for (const KeptRequests::Kept& request : kept_.state().requests) {
     if (is_dismissed(request.id) && !kept_.is_promised(request.key)) continue;
+    if (request.key && kept_.was_tried(*request.key)) continue;
     core.streams.waiting.push_back(streams.seed_of(request.stream));
     requests += request.encoded.view();
     if (++count % kMaxBatchInputs == 0) core.batches.emplace_back(std::exchange(requests, {}));
@@ -742,19 +743,23 @@ void Engine::take_kept(VirtualTime now) {
   KeptRequests::Kept request = kept_.take_first();
   if (request.is_answered) request.id = input_id(kImportedBatch, 0);  // Nobody awaits those.
   process().charge(cost::kInput + cost::of_bytes(request.encoded.size()));
-  if (was_tried) {
-    // The guest may have been held again after that try, until the key was forgotten.
-    if (!settle_by_key(request.id, *request.key, request.encoded.view(), /*is_judged=*/true, now))
-      send(request.id, problem::kKeyTooOld, now);
-    return;
-  }
+  if (was_tried) return settle_tried(request.id, *request.key, request.encoded.view(), now);
   streams_.begin(request.stream, now);
   supervisor_.give_request({requests_.open(request.id, request.key), std::move(request.encoded)});
+}
+
+// The guest may have been held again after that try, until the key was forgotten.
+void Engine::settle_tried(InputId id, const Key& key, ByteView encoded, VirtualTime now) {
+  if (!settle_by_key(id, key, encoded, /*is_judged=*/true, now)) send(id, problem::kKeyTooOld, now);
 }
 
 // A client who collects the reply to a request that is kept must not hear that it was dropped.
 void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
   for (const auto& [id, key, stream, encoded, is_answered] : kept_.remove(first, last)) {
+    if (key && kept_.was_tried(*key)) {
+      settle_tried(id, *key, encoded.view(), now);
+      continue;
+    }
     // A revived program may have taken its first try since.
     if (key && !kept_.is_promised(key) && !repeats_an_untried(*key, encoded.view()) &&
         settle_by_key(id, *key, encoded.view(), /*is_judged=*/true, now))

@@ -124,6 +124,36 @@ TEST_F(Held, AKeptRepeatIsNotDeliveredThoughItsFirstTryHasBeenForgotten) {
   EXPECT_EQ(driver.reply_to(repeat).value().status, 410);
 }
 
+// The guest takes a first try, and is held again with its repeat until the key is forgotten.
+class HeldBetweenTwoTries : public Held {
+ protected:
+  void SetUp() override {
+    for (const Sent& each : {twice, {"/trap", "after a call"}, twice, other}) driver.send(each);
+    driver.run_for(1ms);
+    revive();
+    driver.run_for(2h);
+  }
+
+  const Sent twice{"/count", "", "twice"}, other{"/count", "", "other"};
+};
+
+TEST_F(HeldBetweenTwoTries, ARestoredGuestIsNotGivenTheRepeat) {
+  EXPECT_EQ(status_of({"/count"}), 503);  // Its clock moves on.
+  Driver copy("puppet", third(), driver.replica().export_state().value());
+  revive();
+  const uint64_t count = driver.ask({"/count"}).number();
+  driver = std::move(copy);
+  driver.run_for(1s);
+  revive();
+  EXPECT_TRUE(driver.ask(other).replayed);
+  EXPECT_EQ(driver.ask({"/count"}).number(), count);
+}
+
+TEST_F(HeldBetweenTwoTries, AFurtherRepeatIsNotToldThatItWaits) {
+  EXPECT_EQ(status_of(twice), 410);
+  EXPECT_EQ(status_of(other), 409);
+}
+
 TEST_F(Held, KeptRequestsAreABacklogThatDoesNotAge) {
   driver.send({"/count", Bytes(1000, 'x')});
   driver.run_for(1s);
