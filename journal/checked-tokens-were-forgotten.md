@@ -14,6 +14,7 @@ Both came with [that mend](new-token-refuses-old-repeats.md), and gave 422 to id
 Three narrower cases remain, as they were at commit 9f02c04a. A repeat gets 422 if the token is both replaced and turned on or off between the two tries, in either order, and no request with a key showed the token in question while it was checked.
 So it does if `tercet caller-token` turns the check on for a guest that has not been deployed or upgraded in format 3.
 `test_a_reply_can_be_fetched_after_the_callers_token_is_turned_on_and_then_replaced` shows the first, and is expected to fail.
+Later mends took up [the first two](replaced-token-refuses-old-repeats.md) and [the third](old-guest-refuses-repeats-once-its-token-is-on.md).
 
 **The tests.** `CallersToken.ARestoredGuestKnowsWhichWereChecked` and `CheckedKeys.TheOwnerMarksARepeatThatAGatewayWithOlderSettingsHasNot`.
 

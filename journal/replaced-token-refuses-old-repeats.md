@@ -12,8 +12,8 @@ A reply that was recorded in format 2, under a checked token, got 422 once the c
 **The mend.** In format 3 a gateway logs the hash of each token that it checks: at once after a change, and otherwise with its first batch. A caller with a checked token may have the replies of the last eight.
 
 **What is left.** A reply that was recorded before format 3, under a token that nobody checked, gets 422 once the check is turned on. Its record has a keyed hash of the token's text, and a gateway that checks a token gives the replicas only its SHA-256.
-The one cannot be made from the other. To log the text would give every host the token, and to accept any record would give one caller another's reply. It ends when those keys expire.
+[A later mend](a-reply-of-format-2-was-shut-out-by-the-check.md) took that up.
 
-**The tests.** `test_a_reply_can_be_fetched_after_the_callers_token_is_turned_on_and_then_replaced` and `CallersToken.*`. `OpenBugAReplyOfTheSecondFormatCannotBeFetchedOnceTheCheckIsTurnedOn` shows what is left.
+**The tests.** `test_a_reply_can_be_fetched_after_the_callers_token_is_turned_on_and_then_replaced` and `CallersToken.*`.
 
 **The cost.** A fourth kind of input in the log, of 34 bytes. A change of token takes a batch, and the requests of that tick wait for the next.

@@ -5,7 +5,7 @@ import os
 import pathlib
 import signal
 
-from harness import BUILD, ClusterTest, fresh_key, wait_until, wasm
+from harness import BUILD, ClusterTest, fresh_key, request, wait_until, wasm
 
 # A real build of an earlier commit may be given instead.
 LAST_RELEASE = pathlib.Path(os.environ.get("TERCET_LAST_RELEASE", BUILD / "last-release"))
@@ -100,6 +100,53 @@ class NewerBackups(ClusterTest):
         wait_until("it has the new format", lambda: older.status()["format"] == NEWEST_FORMAT)
         older.run("restore", "shop", path)
         self.assertEqual(older.insist("shop", "POST", "/transfer", TRANSFER, key).body, paid.body)
+
+
+class CallersTokensOfOldGuests(ClusterTest):
+    def test_repeats_get_their_replies_after_the_check_is_turned_on_replaced_and_turned_off(self):
+        cluster = self.start(nodes_build=LAST_RELEASE, hosts=3)
+        url = cluster.deploy("shop", "probe")
+        keys, replies = {}, {}
+
+        def ask(name, token):
+            bearer = {"Authorization": f"Bearer {token}"} if token else {}
+            return cluster.insist("shop", "POST", "", headers=keys.setdefault(name, fresh_key()) | bearer)
+
+        def check(token):
+            for name, reply in replies.items():
+                with self.subTest(first_try=name, token=token):
+                    self.assertEqual(ask(name, token).body, reply.body)
+            self.assertProblem(ask("foreign", token), 422)
+
+        replies["in the old format"] = ask("in the old format", "first")
+        ask("foreign", "a stranger's")
+        cluster.down()
+        cluster.up()
+        wait_until("it has the new format", lambda: cluster.guest("shop")["format"] == NEWEST_FORMAT)
+        replies["in the new format"] = ask("in the new format", "first")
+
+        for token, refused in (("first", "second"), ("second", "first")):
+            (cluster.folder / "token").write_text(token)
+            cluster.run("caller-token", "shop", cluster.folder / "token")
+            wait_until("it is checked", lambda bad=refused: request("GET", url, token=bad).status == 401)
+            check(token)
+            replies[f"under {token}"] = ask(f"under {token}", token)
+
+        cluster.run("upgrade", "shop", "--no-caller-token")
+        wait_until("it is not", lambda: request("GET", url).status == 200)
+        self.assertEqual(ask("under second", "second").body, replies["under second"].body)
+        self.assertProblem(ask("under second", None), 422)
+
+    def test_an_old_reply_can_be_fetched_after_an_upgrade_has_turned_the_check_on(self):
+        cluster, ours = self.start(nodes_build=LAST_RELEASE, hosts=3), fresh_key() | {"Authorization": "bearer  ours"}
+        url = cluster.deploy("shop", "probe")
+        first = cluster.insist("shop", "POST", "", headers=ours)
+        cluster.down()
+        cluster.up()
+        wait_until("it has the new format", lambda: cluster.guest("shop")["format"] == NEWEST_FORMAT)
+        cluster.run("upgrade", "shop", "--caller-token=ours")
+        wait_until("it is checked", lambda: request("GET", url).status == 401)
+        self.assertEqual(cluster.insist("shop", "POST", "", headers=ours).body, first.body)
 
 
 class RollingUpgradeFromTheFirstFormat(RollingUpgrade):

@@ -26,7 +26,7 @@ const std::map<std::string, std::string> kKnownFailures = {
 struct Terminal final : guest::Outside {
   bool reply(uint64_t, const Response&) override { return false; }
   std::optional<uint64_t> call(const Call&) override { return std::nullopt; }
-  guest::Draw draw() override { return {guest::derive_secret({}, "random"), draws++}; }
+  guest::Draw draw() override { return {derive_secret({}, "random"), draws++}; }
   void log(ByteView more) override { text += more; }
 
   Bytes text;

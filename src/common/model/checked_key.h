@@ -2,21 +2,40 @@
 // its first try's credentials, and the check of that token may be turned on or off between the two.
 // So from Format::kThird on, the key of such an input is followed by a line break, which no
 // client's key can hold, and the token's SHA-256.
+//
+// Earlier formats recorded an unchecked token by a fingerprint of its header, which a replica
+// cannot make from that hash. So if the guest may have such records, the gateway appends that
+// print.
 #pragma once
 
 #include "common/base/bytes.h"
 #include "common/base/hash.h"
+#include "common/model/spec.h"
 
 namespace tercet {
 
 // For Arrival::token, from the hash that a spec has.
 inline uint64_t mark_of_token(ByteView hex_hash) { return checksum(hex_hash) | 1; }
+// Marks are odd, so these are no token's.
+constexpr uint64_t kNoToken = 2;     // The guest needed none.
+constexpr uint64_t kNewerToken = 4;  // A gateway with newer settings than ours took the request.
 
 struct CheckedKey {
-  ByteView key;         // As the client sent it.
-  ByteView token_hash;  // Empty unless the gateway has checked a token.
+  static constexpr size_t kHashSize = 32, kPrintSize = 8;
 
-  static Bytes join(ByteView key, ByteView token) { return Bytes(key) + '\n' + sha256(token); }
+  ByteView key;    // As the client sent it.
+  ByteView token;  // Its hash, and perhaps its print. Empty unless the gateway has checked one.
+
+  // Of the Authorization in `headers`. Empty if the guest needs none, or a gateway cannot make it.
+  static Bytes print_of(const GuestSpec& spec, ByteView headers);
+  static ByteView hash_in(ByteView token) { return token.substr(0, kHashSize); }
+  static bool is_token(ByteView bytes) {
+    return bytes.size() == kHashSize || bytes.size() == kHashSize + kPrintSize;
+  }
+
+  static Bytes join(ByteView key, ByteView token, ByteView print = {}) {
+    return Bytes(key) + '\n' + sha256(token) + Bytes(print);
+  }
   static CheckedKey split(ByteView joined) {
     const size_t end = joined.find('\n');
     if (end == ByteView::npos) return {joined, {}};

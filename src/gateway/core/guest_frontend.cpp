@@ -1,6 +1,7 @@
 #include "gateway/core/guest_frontend.h"
 
 #include <algorithm>
+#include <cctype>
 #include <cstdlib>
 
 #include "common/base/codec.h"
@@ -39,15 +40,24 @@ Bytes from_hex(const std::string& text) {
   return bytes;
 }
 
-// A gateway that has yet to hear of a guest's upgrade to the third format checks its token, and
-// does not say so in the key. This is the key that it would have sent. Empty if it needs no other.
-Bytes checked_key_for(const GuestSpec& spec, ByteView key, uint64_t token) {
-  if (spec.caller_token_hash.empty() || spec.format < Format::kThird || key.empty() ||
-      !CheckedKey::split(key).token_hash.empty()) {
+bool has_authorization(ByteView headers) {
+  Bytes lines = '\n' + Bytes(headers);
+  for (char& letter : lines) letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
+  return lines.find("\nauthorization:") != Bytes::npos;
+}
+
+// A gateway that has yet to hear that a guest has the third format checks its token, and does not
+// say so in the key. This is the key that it would have sent. Empty if it needs no other.
+Bytes checked_key_for(const GuestSpec& spec, const ClientInput& input, uint64_t token) {
+  if (spec.caller_token_hash.empty() || input.key.empty() ||
+      !CheckedKey::split(input.key).token.empty()) {
     return {};
   }
+  // It may not name the token either. But it has taken out one that it checked.
+  const bool is_unnamed =
+      token == 0 && spec.format < Format::kThird && !has_authorization(input.request.headers);
   for (const std::string& hash : caller_token_hashes(spec)) {
-    if (mark_of_token(hash) == token) return Bytes(key) + '\n' + from_hex(hash);
+    if (is_unnamed || mark_of_token(hash) == token) return Bytes(input.key) + '\n' + from_hex(hash);
   }
   return {};
 }
@@ -133,7 +143,7 @@ protocol::CalendarVote GuestFrontend::calendar_vote(const Assignment& assignment
 // Inbound.
 
 void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
-  const Bytes checked = checked_key_for(spec_, sent.key, arrival.token);
+  const Bytes checked = has_third_format() ? checked_key_for(spec_, sent, arrival.token) : Bytes();
   const ClientInput input{checked.empty() ? sent.key : checked, sent.request};
   const RealTime now = loop_.now();
   const auto refuse = [&](Verdict verdict, ByteView reason) {

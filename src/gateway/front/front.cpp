@@ -42,8 +42,6 @@ Result<Wishes> read_wishes(ByteView headers, Bytes& scratch) {
   return wishes;
 }
 
-constexpr uint64_t kNoToken = 2;
-
 // It only tells apart tokens that some gateway has accepted, so a short one will do.
 
 // For Arrival::token. Empty if the caller may not call the guest.
@@ -144,7 +142,8 @@ void Front::handle(const Request& request, http::Responder responder) {
   auto [location, guest, rest, token] = route_and_join(directory_, request, responder);
   if (guest) {
     if (!rest.starts_with('/')) rest = target_.assign("/").append(rest);
-    return submit(*guest, {request.method, rest, request.headers, request.body}, token,
+    return submit(std::get<Directory::Here>(location),
+                  {request.method, rest, request.headers, request.body}, token,
                   std::move(responder));
   }
   if (request.target == kHealth && std::holds_alternative<Directory::Unknown>(location)) {
@@ -187,8 +186,9 @@ void Front::refuse(http::Responder responder, uint16_t status, ByteView detail, 
          });
 }
 
-void Front::submit(const GuestSpec& spec, const Request& request, uint64_t token,
+void Front::submit(const Directory::Here& guest, const Request& request, uint64_t token,
                    http::Responder responder) {
+  const GuestSpec& spec = *guest.spec;
   const Result<Wishes> wishes = read_wishes(request.headers, key_);
   if (!wishes) return refuse(responder, 400, wishes.error().message);
 
@@ -199,10 +199,11 @@ void Front::submit(const GuestSpec& spec, const Request& request, uint64_t token
   const bool early = wishes->respond_async && !wishes->key.empty();
   Arrival arrival = responder.arrival();
   arrival.token = token;
-  const bool is_checked =
-      !spec.caller_token_hash.empty() && !wishes->key.empty() && spec.format >= Format::kThird;
+  const bool is_checked = !spec.caller_token_hash.empty() && !wishes->key.empty() &&
+                          std::max(spec.format, guest.format) >= Format::kThird;
   const Bytes checked =
-      is_checked ? CheckedKey::join(wishes->key, http::bearer_token(request.headers).value_or(""))
+      is_checked ? CheckedKey::join(wishes->key, http::bearer_token(request.headers).value_or(""),
+                                    CheckedKey::print_of(spec, request.headers))
                  : "";
   submit_(spec.id,
           {is_checked ? checked : wishes->key,

@@ -18,6 +18,7 @@ class Directory {
   // Its requests are taken here, whichever gateway owns it.
   struct Here {
     const GuestSpec* spec;
+    Format format = Format::kFirst;  // Its assignment's, which may be later than its spec's.
   };
   struct Misdirected {};  // This gateway is dedicated to another tenant (421).
   struct Unknown {};      // There is no such guest (404).
@@ -66,7 +67,7 @@ class Front {
   void answer(http::Responder responder, std::function<void(const http::Responder&)> write);
   void refuse(http::Responder responder, uint16_t status, ByteView detail, ByteView headers = {});
   // `request.target` is now below the guest's URL.
-  void submit(const GuestSpec& spec, const Request& request, uint64_t token,
+  void submit(const Directory::Here& guest, const Request& request, uint64_t token,
               http::Responder responder);
 
   const Directory& directory_;

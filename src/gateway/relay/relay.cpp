@@ -4,6 +4,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/hash.h"
+#include "common/model/checked_key.h"
 
 namespace tercet::gateway {
 namespace {
@@ -62,7 +63,7 @@ void Relay::take(const PassedRequest& request, AcceptedToken token, Respond resp
   }
   // Of two gateways that disagree about the token, the one that has heard more is right.
   const std::optional<Owner> known = token.mark == 0 ? std::nullopt : handler_.find(request.guest);
-  if (known && known->version < token.version) token = {};
+  if (known && known->version < token.version) token.mark = kNewerToken;
   Errand errand{.guest = request.guest,
                 .await = request.await,
                 .arrival = {.connection = request.connection,
@@ -84,7 +85,8 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
     errand.respond({.verdict = Verdict::kUnavailable, .reason = "the guest has stopped"});
     return true;
   }
-  if (errand.arrival.token != 0 && !handler_.accepts(errand.guest, errand.arrival.token)) {
+  if (const uint64_t token = errand.arrival.token;
+      token != 0 && token != kNewerToken && !handler_.accepts(errand.guest, token)) {
     errand.respond(
         {.verdict = Verdict::kUnavailable,
          .reason =

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "common/model/exchange.h"
-#include "guest/process/secret.h"
+#include "common/model/secret.h"
 
 namespace tercet::guest {
 

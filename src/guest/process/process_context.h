@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/model/secret.h"
 #include "guest/files/descriptor_table.h"
 #include "guest/memory/paged_memory.h"
 #include "guest/process/clock.h"
@@ -15,7 +16,6 @@
 #include "guest/process/log_limiter.h"
 #include "guest/process/mounted_files.h"
 #include "guest/process/outside.h"
-#include "guest/process/secret.h"
 #include "guest/process/server_state.h"
 #include "guest/wasm/instance.h"
 

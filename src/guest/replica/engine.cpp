@@ -698,7 +698,7 @@ void Engine::take_input(VirtualTime now) {
     keys_.come_to(batch_of(taken->id));
   process().charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
   if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
-    note_checked_token(CheckedKey::split(request->key).token_hash);
+    note_checked_token(CheckedKey::split(request->key).token);
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
   if (token) return note_checked_token(token->hash);
@@ -788,13 +788,16 @@ bool Engine::repeats_an_untried(const Key& key, ByteView encoded) const {
   return !kept_.was_tried(key) && kept_as(key, encoded);
 }
 
-void Engine::note_checked_token(ByteView hash) {
+void Engine::note_checked_token(ByteView token) {
+  if (!CheckedKey::is_token(token) || format_ < Format::kThird) return;
   std::vector<Bytes>& tokens = plain_.checked_tokens.value;
-  if (hash.size() != kTokenHashSize || format_ < Format::kThird ||
-      std::ranges::count(tokens, hash) > 0)
+  const auto known = std::ranges::find(tokens, CheckedKey::hash_in(token), CheckedKey::hash_in);
+  if (known != tokens.end()) {
+    if (known->size() < token.size()) *known = token;  // Only a request brings its print.
     return;
+  }
   if (tokens.size() == kMaxCheckedTokens) tokens.erase(tokens.begin());
-  tokens.emplace_back(hash);
+  tokens.emplace_back(token);
 }
 
 KeyTable::Finding Engine::look_up(const Key& key, VirtualTime now, Bytes& response) const {

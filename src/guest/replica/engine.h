@@ -170,7 +170,7 @@ class Engine final : private Supervisor::Effects {
   RandomStreams::Likeness likeness_of(const Request& call) const;
   std::vector<RandomStreams::Interrupted> export_interrupted(const RandomStreams& streams) const;
   void export_inbox(RandomStreams streams, ExportedCore& core) const;
-  void note_checked_token(ByteView hash);
+  void note_checked_token(ByteView token);
   KeyTable::Finding look_up(const Key& key, VirtualTime now, Bytes& response) const;
   bool settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged, VirtualTime now);
 

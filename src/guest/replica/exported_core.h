@@ -20,7 +20,6 @@ constexpr Index kImportedBatch = 0;
 constexpr size_t kMaxInterrupted = 512;
 // The hashes of callers' tokens that a replica remembers: see CheckedKey.
 constexpr size_t kMaxCheckedTokens = 8;
-constexpr size_t kTokenHashSize = 32;
 
 struct ExportedCore {
   Bytes process;  // From Process::export_state().

@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "common/model/checked_key.h"
 #include "guest/process/message_rules.h"
@@ -18,9 +19,8 @@ bool is_hex_digit(uint8_t c) {
 
 int value_of_digit(char c) { return (c & 0xf) + 9 * (c >> 6 & 1); }
 
-guest::Secret derive(const GuestSpec& spec, ByteView inherited_seed, ByteView purpose) {
-  return guest::derive_secret(inherited_seed.empty() ? first_key_seed(spec) : Bytes(inherited_seed),
-                              purpose);
+Bytes key_seed(const GuestSpec& spec, ByteView inherited_seed) {
+  return inherited_seed.empty() ? first_key_seed(spec) : Bytes(inherited_seed);
 }
 
 }  // namespace
@@ -44,14 +44,9 @@ Stamp stamp_of(ByteView key) {
   return stamp;
 }
 
-Bytes first_key_seed(const GuestSpec& spec) {
-  const guest::Secret secret = guest::derive_secret(spec.seed, "keys");
-  return {secret.begin(), secret.end()};
-}
-
 KeyHasher::KeyHasher(const GuestSpec& spec, ByteView inherited_seed)
-    : name_secret_(derive(spec, inherited_seed, "idempotency keys")),
-      fingerprinter_(derive(spec, inherited_seed, "fingerprints")),
+    : name_secret_(derive_secret(key_seed(spec, inherited_seed), "idempotency keys")),
+      fingerprinter_(fingerprinter_of_keys(key_seed(spec, inherited_seed))),
       credential_headers_(spec) {
   credential_headers_.find_in("authorization: any\n",
                               [&](ByteView, ByteView) { compares_tokens_ = true; });
@@ -79,15 +74,23 @@ Key KeyHasher::operator()(const ClientInput& input, Format format) const {
 std::vector<uint64_t> KeyHasher::former_credentials(const ClientInput& input,
                                                     std::span<const Bytes> checked_tokens) const {
   const Credentials shown = credentials_in(input.request.headers, Format::kThird);
-  if (const ByteView checked = CheckedKey::split(input.key).token_hash; !checked.empty()) {
-    std::vector<uint64_t> former{shown.others, shown.others + of_token(checked)};
+  if (const ByteView checked = CheckedKey::split(input.key).token; !checked.empty()) {
+    std::vector<uint64_t> former{shown.others};
+    const auto add_unchecked = [&](ByteView token) {
+      former.push_back(shown.others + of_token(CheckedKey::hash_in(token)));
+      if (token.size() != CheckedKey::kHashSize + CheckedKey::kPrintSize) return;
+      uint64_t print;
+      std::memcpy(&print, &token[CheckedKey::kHashSize], sizeof print);
+      former.push_back(shown.others + print);
+    };
+    add_unchecked(checked);
     // Its own may have replaced the one with which the check was turned on.
-    for (const Bytes& hash : checked_tokens) former.push_back(shown.others + of_token(hash));
+    for (const Bytes& token : checked_tokens) add_unchecked(token);
     return former;
   }
   if (shown.token_hash.empty()) return {};
   std::vector<uint64_t> former{shown.others + shown.plain_token};
-  if (std::ranges::count(checked_tokens, shown.token_hash) > 0) {
+  if (std::ranges::count(checked_tokens, ByteView(shown.token_hash), CheckedKey::hash_in) > 0) {
     former.insert(former.end(), {shown.others, shown.others + of_checked_token()});
   }
   return former;

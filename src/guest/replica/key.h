@@ -10,9 +10,9 @@
 #include "common/base/hash.h"
 #include "common/model/credential_headers.h"
 #include "common/model/exchange.h"
+#include "common/model/fingerprinter.h"
+#include "common/model/secret.h"
 #include "common/model/spec.h"
-#include "guest/process/secret.h"
-#include "guest/replica/fingerprinter.h"
 
 namespace tercet::replica {
 
@@ -33,9 +33,6 @@ struct Key {
   TERCET_FIELDS(name, fingerprint, credentials, stamp)
 };
 
-// What a new guest's keys are hashed under. A backup holds it, and a restored guest keeps it.
-Bytes first_key_seed(const GuestSpec& spec);
-
 // Clients choose these bytes, so they are hashed under a secret: no client can make two keys or
 // two requests collide.
 class KeyHasher {
@@ -45,8 +42,8 @@ class KeyHasher {
 
   Key operator()(const ClientInput& input, Format format = Format::kFirst) const;
   // What else the same caller's credentials may have been recorded as: in an earlier format, or
-  // before the check of its token was turned on or off. `checked_tokens` are the hashes of those
-  // that gateways have checked.
+  // before the check of its token was turned on or off. `checked_tokens` are those that gateways
+  // have checked, each as in CheckedKey.
   std::vector<uint64_t> former_credentials(const ClientInput& input,
                                            std::span<const Bytes> checked_tokens) const;
   // It stays the same across a restore, as a key's does.
@@ -67,7 +64,7 @@ class KeyHasher {
   // The same for all of a guest's tokens, since one may replace another.
   uint64_t of_checked_token() const { return fingerprinter_({"checked token"}); }
 
-  guest::Secret name_secret_;
+  Secret name_secret_;
   Fingerprinter fingerprinter_;
   CredentialHeaders credential_headers_;
   bool compares_tokens_ = false;  // The tenant may have said to ignore that header.

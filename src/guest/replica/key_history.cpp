@@ -35,7 +35,7 @@ KeyHistory::KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory, State
       fingerprints_(memory, std::move(state.fingerprints)),
       runs_(std::move(state.runs)),
       newest_stamp_(state.newest_stamp) {
-  std::memcpy(&index_secret_, guest::derive_secret(spec.seed, "history index").data(),
+  std::memcpy(&index_secret_, derive_secret(spec.seed, "history index").data(),
               sizeof index_secret_);
   if (!runs_.empty()) rebuild_index();
 }

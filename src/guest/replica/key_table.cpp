@@ -25,8 +25,7 @@ KeyTable::KeyTable(const GuestSpec& spec, const Memories& memories, State state)
       inherited_seed_(std::move(state.inherited_seed)),
       restored_at_(state.restored_at.value),
       arrivals_(state.arrivals.value.begin(), state.arrivals.value.end()) {
-  std::memcpy(&index_secret_, guest::derive_secret(spec.seed, "key index").data(),
-              sizeof index_secret_);
+  std::memcpy(&index_secret_, derive_secret(spec.seed, "key index").data(), sizeof index_secret_);
   static_assert(KeyIndex::kBytesPerKey <= ReplicaMemory::kIndexBytesPerKey);
   TERCET_CHECK(byte_limit_ <= std::numeric_limits<KeyIndex::Place>::max());
   if (count_ > 0) oldest_ = record_at(records_.begin());

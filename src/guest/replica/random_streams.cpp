@@ -20,7 +20,7 @@ std::vector<uint64_t> RandomStreams::Exported::call_numbers() const {
 }
 
 RandomStreams::RandomStreams(ByteView guest_seed, State state, const OpenRequests& requests)
-    : secret_(std::bit_cast<Seed>(guest::derive_secret(guest_seed, "random"))),
+    : secret_(std::bit_cast<Seed>(derive_secret(guest_seed, "random"))),
       state_(std::move(state)),
       requests_(requests) {}
 
@@ -219,7 +219,7 @@ const Seed& RandomStreams::current_seed(VirtualTime now) {
 }
 
 Seed RandomStreams::renewed(const Seed& seed) const {
-  return std::bit_cast<Seed>(guest::derive_secret(encode(secret_, seed), "renewed"));
+  return std::bit_cast<Seed>(derive_secret(encode(secret_, seed), "renewed"));
 }
 
 }  // namespace tercet::replica

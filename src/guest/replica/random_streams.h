@@ -134,7 +134,7 @@ class RandomStreams {
   // Call it before each draw. If so, rehearse with stand_in() if that is allowed, and then call
   // take_lead().
   bool needs_rehearsal(VirtualTime now);
-  guest::Secret stand_in(uint64_t attempt) { return timers().stand_in(secret_, attempt); }
+  Secret stand_in(uint64_t attempt) { return timers().stand_in(secret_, attempt); }
   void take_lead(TimerWork::Lead lead);
 
   guest::Draw draw(VirtualTime now);

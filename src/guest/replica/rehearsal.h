@@ -31,8 +31,8 @@ class Rehearsal final : private guest::Outside, private memory::PagedMemory::Wat
 
   // The draw of that number comes from `other`.
   struct StandIns {
-    guest::Secret usual;
-    guest::Secret other;
+    Secret usual;
+    Secret other;
     std::optional<uint64_t> varied;
   };
 

@@ -6,7 +6,7 @@
 #include <bit>
 
 #include "common/base/hash.h"
-#include "guest/process/secret.h"
+#include "common/model/secret.h"
 
 namespace tercet::replica {
 
@@ -34,12 +34,12 @@ struct Seed {
       uint64_t value;
     } input{place, purpose, value};
     static_assert(sizeof input == crypto_core_hchacha20_INPUTBYTES);
-    guest::Secret child;
+    Secret child;
     crypto_core_hchacha20(child.data(), reinterpret_cast<const unsigned char*>(&input),
                           secret().data(), nullptr);
     return std::bit_cast<Seed>(child);
   }
-  guest::Secret secret() const { return std::bit_cast<guest::Secret>(*this); }
+  Secret secret() const { return std::bit_cast<Secret>(*this); }
 
   TERCET_FIELDS(first, second)
 };

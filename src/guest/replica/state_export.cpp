@@ -5,6 +5,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/compression.h"
+#include "common/model/checked_key.h"
 #include "common/model/replica_memory.h"
 #include "guest/process/message_rules.h"
 
@@ -184,7 +185,7 @@ Result<> check(const ExportedCore& core) {
       (core.has_orphans && (core.requests.requests.empty() || core.crashed != 0))) {
     return fail("its open requests are malformed");
   }
-  if (core.key_seed.size() != sizeof(guest::Secret) || !core.forgotten.is_valid()) {
+  if (core.key_seed.size() != sizeof(Secret) || !core.forgotten.is_valid()) {
     return fail("its keys are malformed");
   }
   const Bytes reason = core.halt_reason.value_or("");
@@ -245,8 +246,7 @@ class ExportReader {
   }
 
   Result<> add(std::vector<Bytes> tokens) {
-    const auto is_hash = [](const Bytes& hash) { return hash.size() == kTokenHashSize; };
-    if (tokens.size() > kMaxCheckedTokens || !std::ranges::all_of(tokens, is_hash)) {
+    if (tokens.size() > kMaxCheckedTokens || !std::ranges::all_of(tokens, CheckedKey::is_token)) {
       return fail("its callers' tokens are malformed");
     }
     checked_tokens_ = std::move(tokens);

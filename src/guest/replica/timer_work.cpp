@@ -62,7 +62,7 @@ void TimerWork::note_waste(uint64_t site, Duration time, VirtualTime now) {
   wasteful_[at].wasted_until += kShareOfWaste * time;
 }
 
-guest::Secret TimerWork::stand_in(const Seed& own, uint64_t attempt) {
+Secret TimerWork::stand_in(const Seed& own, uint64_t attempt) {
   return secret(own).derive(Purpose::kStandIn, attempt).secret();
 }
 

@@ -75,7 +75,7 @@ class TimerWork {
   bool may_rehearse(uint64_t site, VirtualTime now) const;
   void note_waste(uint64_t site, Duration time, VirtualTime now);
   // `own` is the guest's secret, here and below.
-  guest::Secret stand_in(const Seed& own, uint64_t attempt);
+  Secret stand_in(const Seed& own, uint64_t attempt);
   void take_lead(const Seed& own, const Lead& lead);
   // Empty if the event's stream is to be used.
   std::optional<guest::Draw> draw();

@@ -23,5 +23,29 @@ TEST_F(CheckedKeys, TheOwnerMarksARepeatThatAGatewayWithOlderSettingsHasNot) {
   EXPECT_TRUE(is_replayed);
 }
 
+// It was deployed in the second format, and has had no upgrade since.
+class CheckedKeysOfAnOldGuest : public CheckedKeys {
+ protected:
+  CheckedKeysOfAnOldGuest() { spec.format = Format::kSecond; }
+
+  bool is_replayed(ByteView headers, uint64_t token) {
+    bool replayed = false;
+    gateway->submit(spec.id, {"key", {"GET", "/", headers}}, Await::kReply,
+                    [&](const Answer& answer) { replayed = answer.reply.replayed; },
+                    {.token = token});
+    world.scheduler.run_for(1s);
+    return replayed;
+  }
+};
+
+TEST_F(CheckedKeysOfAnOldGuest, TheOwnerMarksARepeatThoughAGatewayHasNotHeardOfTheFormat) {
+  pass_a_checkpoint();
+  call(CheckedKey::join("key", "ours"));
+  EXPECT_TRUE(is_replayed({}, mark_of_token(spec.caller_token_hash)));
+  EXPECT_TRUE(is_replayed({}, /*token=*/0));
+  EXPECT_FALSE(is_replayed("AUTHORIZATION: Bearer theirs\r\n", /*token=*/0));
+  EXPECT_FALSE(is_replayed({}, kNewerToken));
+}
+
 }  // namespace
 }  // namespace tercet::gateway

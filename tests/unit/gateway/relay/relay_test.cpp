@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/model/checked_key.h"
 #include "sim/fakes/world.h"
 
 namespace tercet::gateway {
@@ -315,6 +316,15 @@ TEST_F(RelayTest, AnOwnerThatIsBehindTakesANewTokenOnTheWordOfAGatewayThatIsNot)
   ++a.version;
   send();
   EXPECT_TRUE(gets(b, 1));
+}
+
+TEST_F(RelayTest, ItsWordHoldsAfterASecondHop) {
+  b.refused_token = c.refused_token = kNewerToken;
+  ++a.version;
+  tell(b, "c", 2);
+  tell(c, "c", 2);
+  send();
+  EXPECT_TRUE(gets(c, 1));
 }
 
 TEST_F(RelayTest, TheOwnerHoldsPassedBytesToTheGuestsAllowance) {

@@ -137,12 +137,57 @@ TEST(CallersToken, AReplyOfTheSecondFormatCanBeFetchedOnceTheCheckIsTurnedOff) {
   EXPECT_EQ(driver.ask(bearing("theirs", "checked")).status, 422);
 }
 
-TEST(CallersToken, OpenBugAReplyOfTheSecondFormatCannotBeFetchedOnceTheCheckIsTurnedOn) {
-  Driver driver("puppet", spec_of(Format::kSecond));
-  driver.ask(bearing("ours", "unchecked"));
-  driver.replica().raise_format(Format::kThird);
-  driver.deliver(CheckedToken{sha256("ours")});
-  const Received repeat = driver.ask(checked("ours", "unchecked"));
+// The guest has answered "ours" and "foreign" in the second format, when nobody checked tokens.
+class UncheckedTokens : public testing::Test {
+ protected:
+  void answer_and_turn_on() {
+    driver.ask(bearing("first", "ours"));
+    driver.ask(bearing("theirs", "foreign"));
+    driver.replica().raise_format(Format::kThird);
+    driver.deliver(CheckedToken{sha256("first")});
+  }
+  Received ask(const std::string& token, const std::string& key) {
+    const Bytes print = CheckedKey::print_of(spec, bearing(token, key).headers);
+    return driver.ask({.target = "/count", .key = CheckedKey::join(key, token, print)});
+  }
+
+  GuestSpec spec = spec_of(Format::kSecond);
+  Driver driver{"puppet", spec};
+};
+
+TEST_F(UncheckedTokens, OpenTheirRepliesOnceTheyAreChecked) {
+  answer_and_turn_on();
+  EXPECT_TRUE(ask("first", "ours").replayed);
+  EXPECT_EQ(ask("first", "foreign").status, 422);
+}
+
+TEST_F(UncheckedTokens, AreRememberedForTheirSuccessorsAndInABackup) {
+  answer_and_turn_on();
+  ask("first", "another");
+  driver.deliver(CheckedToken{sha256("first")});
+  driver.restore();
+  EXPECT_TRUE(ask("second", "ours").replayed);
+
+  spec = spec_of(Format::kThird);
+  spec.seed = "other";
+  driver = Driver("puppet", spec, driver.back_up());
+  EXPECT_TRUE(ask("second", "ours").replayed);
+  EXPECT_EQ(ask("second", "foreign").status, 422);
+  EXPECT_TRUE(driver.ask(bearing("first", "another")).replayed) << "the check is off again";
+}
+
+TEST_F(UncheckedTokens, OpenBugOpenNothingOnceReplacedIfNoKeyCameWithThemWhileChecked) {
+  answer_and_turn_on();
+  const Received repeat = ask("second", "ours");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat.status, 200), "422");
+}
+
+TEST_F(UncheckedTokens, OpenBugOpenNothingOnceCheckedIfTheGuestWasRestored) {
+  spec.seed = "other";
+  spec.origin = "a backup";
+  driver = Driver("puppet", spec, driver.back_up());
+  answer_and_turn_on();
+  const Received repeat = ask("first", "ours");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat.status, 200), "422");
 }
 

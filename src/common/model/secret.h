@@ -1,11 +1,12 @@
-// Keys that all of a guest's replicas share, and that its tenant never sees.
+// Keys that a guest's replicas and its gateway share, and that its tenant never sees.
 #pragma once
 
 #include <array>
 
 #include "common/base/bytes.h"
+#include "common/model/spec.h"
 
-namespace tercet::guest {
+namespace tercet {
 
 using Secret = std::array<unsigned char, 32>;
 
@@ -13,4 +14,7 @@ using Secret = std::array<unsigned char, 32>;
 // its own. Also readies libsodium.
 Secret derive_secret(ByteView seed, ByteView purpose);
 
-}  // namespace tercet::guest
+// What a new guest's keys are hashed under. A backup holds it, and a restored guest keeps it.
+Bytes first_key_seed(const GuestSpec& spec);
+
+}  // namespace tercet

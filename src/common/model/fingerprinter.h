@@ -10,13 +10,13 @@
 #include <cstdint>
 #include <initializer_list>
 
-#include "guest/process/secret.h"
+#include "common/model/secret.h"
 
-namespace tercet::replica {
+namespace tercet {
 
 class Fingerprinter {
  public:
-  explicit Fingerprinter(const guest::Secret& secret);
+  explicit Fingerprinter(const Secret& secret);
 
   uint64_t operator()(std::initializer_list<ByteView> texts) const;
 
@@ -31,4 +31,9 @@ class Fingerprinter {
   } keys_;
 };
 
-}  // namespace tercet::replica
+// For the requests and credentials that go with a guest's idempotency keys.
+inline Fingerprinter fingerprinter_of_keys(ByteView key_seed) {
+  return Fingerprinter(derive_secret(key_seed, "fingerprints"));
+}
+
+}  // namespace tercet

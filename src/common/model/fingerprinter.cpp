@@ -1,4 +1,4 @@
-#include "guest/replica/fingerprinter.h"
+#include "common/model/fingerprinter.h"
 
 #include <sodium.h>
 
@@ -6,7 +6,7 @@
 #include <bit>
 #include <cstring>
 
-namespace tercet::replica {
+namespace tercet {
 namespace {
 
 static_assert(std::endian::native == std::endian::little);
@@ -50,7 +50,7 @@ __uint128_t product(const char* pair, const uint64_t* key) {
 
 }  // namespace
 
-Fingerprinter::Fingerprinter(const guest::Secret& secret) {
+Fingerprinter::Fingerprinter(const Secret& secret) {
   static_assert(sizeof secret == randombytes_SEEDBYTES);
   static_assert(sizeof keys_.siphash == crypto_shorthash_siphash24_KEYBYTES);
   randombytes_buf_deterministic(&keys_, sizeof keys_, secret.data());
@@ -81,4 +81,4 @@ uint64_t Fingerprinter::operator()(std::initializer_list<ByteView> texts) const 
   return hash.result();
 }
 
-}  // namespace tercet::replica
+}  // namespace tercet

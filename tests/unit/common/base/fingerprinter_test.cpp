@@ -1,13 +1,13 @@
-#include "guest/replica/fingerprinter.h"
+#include "common/model/fingerprinter.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-namespace tercet::replica {
+namespace tercet {
 namespace {
 
-Fingerprinter keyed_by(ByteView seed) { return Fingerprinter(guest::derive_secret(seed, "test")); }
+Fingerprinter keyed_by(ByteView seed) { return Fingerprinter(derive_secret(seed, "test")); }
 
 // Around the ends of a pair of words, of a block, and of the first buffer of compressed blocks.
 constexpr size_t kSizes[] = {1, 15, 16, 17, 255, 256, 257, 700, 16'127, 16'129, 40'000};
@@ -51,4 +51,4 @@ TEST(Fingerprinter, DependsOnTheSecret) {
 }
 
 }  // namespace
-}  // namespace tercet::replica
+}  // namespace tercet

@@ -1,4 +1,4 @@
-#include "guest/process/secret.h"
+#include "common/model/secret.h"
 
 #include <sodium.h>
 
@@ -8,7 +8,7 @@
 #include "common/base/codec.h"
 #include "common/base/hash.h"
 
-namespace tercet::guest {
+namespace tercet {
 
 Secret derive_secret(ByteView seed, ByteView purpose) {
   TERCET_CHECK(sodium_init() >= 0);
@@ -17,4 +17,9 @@ Secret derive_secret(ByteView seed, ByteView purpose) {
   return secret;
 }
 
-}  // namespace tercet::guest
+Bytes first_key_seed(const GuestSpec& spec) {
+  const Secret secret = derive_secret(spec.seed, "keys");
+  return {secret.begin(), secret.end()};
+}
+
+}  // namespace tercet

@@ -1,0 +1,27 @@
+#include "common/model/checked_key.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/model/credential_headers.h"
+#include "common/model/fingerprinter.h"
+
+namespace tercet {
+
+Bytes CheckedKey::print_of(const GuestSpec& spec, ByteView headers) {
+  const Format first = spec.first_revision ? spec.first_revision->format : spec.format;
+  // A restored guest's secret is in its state, where no gateway sees it.
+  if (first >= Format::kThird || !spec.origin.empty()) return {};
+
+  constexpr ByteView kName = "authorization";
+  const auto is_same = [](char sent, char lower) { return (sent | 0x20) == lower; };
+  const Fingerprinter fingerprint = fingerprinter_of_keys(first_key_seed(spec));
+  uint64_t sum = 0;
+  CredentialHeaders(spec).find_in(headers, [&](ByteView name, ByteView value) {
+    if (std::ranges::equal(name, kName, is_same)) sum += fingerprint({kName, value});
+  });
+  const auto bytes = std::bit_cast<std::array<char, kPrintSize>>(sum);
+  return {bytes.begin(), bytes.end()};
+}
+
+}  // namespace tercet
