@@ -240,6 +240,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A newer backup was taken by an older cluster](newer-backup-on-an-older-cluster.md): it did not name its format.
 - [A calendar that stepped back undid a restore's 410](stepped-calendar-undoes-a-restores-410.md): the restore was dated by the present calendar.
 - [A forged backup took far more memory than it counted for](forged-backup-outgrows-its-room.md): the core is weighed against the guest.
+- [Forged bodies still outgrew their count](forged-waiting-bodies-outgrow-their-count.md): a host holds seven copies, and three were counted.
 - [A restore was unpacked before its quota](a-restore-was-unpacked-before-its-quota.md): 5 MiB took 3 GiB.
 - [A stopped guest's name was free again after ten seconds](stopped-name-is-free-after-ten-seconds.md)
 - [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md): a stop now fences its guest first, and is refused if too few hear.
@@ -315,6 +316,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A token that was turned on and then replaced refused old repeats](replaced-token-refuses-old-repeats.md): gateways now log the tokens that they check.
 - [An old guest refused repeats once its token was checked](old-guest-refuses-repeats-once-its-token-is-on.md): the gateway went by its settings' format, and the replicas by its log's.
 - [A reply of format 2 was shut out by the check](a-reply-of-format-2-was-shut-out-by-the-check.md): the gateway now makes the old fingerprint. Two cases are left.
+- [A token that no replica had taken refused old repeats](unlogged-token-refuses-old-repeats.md): a backup now holds those that wait. One that no gateway logged is still lost.
 - [Repeating a failed overlap ended the token that was in use](repeated-overlap-ends-the-token.md)
 - [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
 - [Two gaps in the mend of the callers' token](checked-tokens-were-forgotten.md): a backup, and a gateway that is behind.

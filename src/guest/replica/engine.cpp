@@ -57,6 +57,18 @@ void fold(const memory::PageHasher& hasher, Digest& digest, ByteView bytes, Numb
   digest = hasher.bytes({reinterpret_cast<const char*>(words), sizeof words});
 }
 
+// To the last few that gateways have checked.
+void add_token(std::vector<Bytes>& tokens, ByteView token) {
+  if (!CheckedKey::is_token(token)) return;
+  const auto known = std::ranges::find(tokens, CheckedKey::hash_in(token), CheckedKey::hash_in);
+  if (known != tokens.end()) {
+    if (known->size() < token.size()) *known = token;  // Only a request brings its print.
+    return;
+  }
+  if (tokens.size() == kMaxCheckedTokens) tokens.erase(tokens.begin());
+  tokens.emplace_back(token);
+}
+
 }  // namespace
 
 struct Engine::Core {
@@ -448,6 +460,8 @@ void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
     const VirtualTime now = std::max(process().now(), batch.time);
     for (Inbox inbox({.batches = {batch}}); inbox.peek() != nullptr;) {
       const Inbox::Taken taken = *inbox.take();
+      const auto* token = std::get_if<CheckedToken>(&taken.input);
+      if (token && format_ >= Format::kThird) add_token(core.checked_tokens, token->hash);
       if (!is_for_the_guest(taken.input)) continue;
       if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
         const Seed seed = streams.seed_of(streams.next_request());
@@ -789,15 +803,7 @@ bool Engine::repeats_an_untried(const Key& key, ByteView encoded) const {
 }
 
 void Engine::note_checked_token(ByteView token) {
-  if (!CheckedKey::is_token(token) || format_ < Format::kThird) return;
-  std::vector<Bytes>& tokens = plain_.checked_tokens.value;
-  const auto known = std::ranges::find(tokens, CheckedKey::hash_in(token), CheckedKey::hash_in);
-  if (known != tokens.end()) {
-    if (known->size() < token.size()) *known = token;  // Only a request brings its print.
-    return;
-  }
-  if (tokens.size() == kMaxCheckedTokens) tokens.erase(tokens.begin());
-  tokens.emplace_back(token);
+  if (format_ >= Format::kThird) add_token(plain_.checked_tokens.value, token);
 }
 
 KeyTable::Finding Engine::look_up(const Key& key, VirtualTime now, Bytes& response) const {

@@ -18,9 +18,10 @@ constexpr size_t kPartSize = 1 << 20;
 constexpr size_t kMaxPartSize = 512 << 20;
 // A list ends with the item that takes it past kPartSize. Decoded, it may take ten times its bytes.
 constexpr size_t kMaxListSize = 3 * kPartSize;
-// A host holds a few copies of the core while it starts a replica. So the core may weigh a third of
-// what the replica counts for, or else twice the backlog at which a gateway refuses requests.
-constexpr size_t kCopiesOfTheCore = 3;
+// A host holds four copies of the core while it starts a replica, and up to seven while it supplies
+// another. So the core may weigh a seventh of what the replica counts for, or else twice the
+// backlog at which a gateway refuses requests.
+constexpr size_t kCopiesOfTheCore = 7;
 constexpr size_t kLeastRoomForTheCore = 32 << 20;
 // What a waiting input or a batch takes in memory, beside its bytes.
 constexpr size_t kWeightOfAnItem = 64;

@@ -2,6 +2,7 @@
 #include "common/base/codec.h"
 #include "common/base/compression.h"
 #include "common/base/files.h"
+#include "common/model/replica_memory.h"
 #include "driver.h"
 #include "guest/process/socket_table.h"
 #include "guest/replica/exported_core.h"
@@ -387,6 +388,18 @@ TEST_F(SmallBackups, CannotForgeMoreWaitingRequestsThanTheGuestCountsFor) {
                 }),
                 HasSubstr("too much for so small a guest"));
   }
+}
+
+TEST_F(Backups, CannotForgeMoreWaitingBodiesThanAHostHasRoomToCopy) {
+  const SharedBytes batch(encode(Sent{"/", Bytes(kMaxBody, 'x')}.input()));
+  const size_t count = ReplicaMemory(later_spec()).total_mib() / 6;
+  EXPECT_THAT(refusal_with([&](std::vector<Bytes>& parts) {
+                auto core = decode<ExportedCore>(parts.back().substr(1)).value();
+                core.batches.assign(count, batch);
+                core.streams.waiting.resize(count);
+                parts.back() = parts.back().front() + encode(core);
+              }),
+              HasSubstr("too much for so small a guest"));
 }
 
 TEST_F(SmallBackups, CannotForgeRepeatsOrTouchedPages) {

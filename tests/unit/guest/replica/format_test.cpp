@@ -94,6 +94,16 @@ TEST(CallersToken, ARepeatGetsItsReplyThoughTheCheckHasBeenTurnedOnAndTheTokenRe
   EXPECT_EQ(driver.ask(bearing("theirs", "ours")).status, 422);
 }
 
+TEST(CallersToken, ABackupHasOneThatTheGuestHasYetToTake) {
+  Driver driver("puppet", spec_of(Format::kThird));
+  driver.ask(bearing("first", "ours"));
+  driver.ask(bearing("theirs", "foreign"));
+  driver.deliver(CheckedToken{sha256("first")});
+  Driver copy("puppet", spec_of(Format::kThird), driver.replica().export_state().value());
+  EXPECT_TRUE(copy.ask(checked("second", "ours")).replayed);
+  EXPECT_EQ(copy.ask(checked("second", "foreign")).status, 422);
+}
+
 TEST(Format, ABackupOfTheThirdStartsNoGuestOfAnEarlierOne) {
   Driver driver("puppet", spec_of(Format::kSecond));
   EXPECT_TRUE(check_fits(*program_named("puppet"), spec_of(Format::kFirst), driver.back_up()));
