@@ -60,6 +60,18 @@ void fold(const memory::PageHasher& hasher, Digest& digest, ByteView bytes, Numb
   digest = hasher.bytes({reinterpret_cast<const char*>(words), sizeof words});
 }
 
+// To the last few that gateways have checked.
+void add_token(std::vector<Bytes>& tokens, ByteView token) {
+  if (!CheckedKey::is_token(token)) return;
+  const auto known = std::ranges::find(tokens, CheckedKey::hash_in(token), CheckedKey::hash_in);
+  if (known != tokens.end()) {
+    if (known->size() < token.size()) *known = token;  // Only a request brings its print.
+    return;
+  }
+  if (tokens.size() == kMaxCheckedTokens) tokens.erase(tokens.begin());
+  tokens.emplace_back(token);
+}
+
 }  // namespace
 
 struct Engine::Core {
@@ -463,7 +475,7 @@ RandomStreams::Likeness Engine::likeness_of(const Request& call) const {
 
 // A restored guest carries out what waits, however old its key is by then. So a request that this
 // guest is going to refuse for its key's age is left out: it may have been carried out before.
-// So is one whose dismissal waits.
+// So is one whose dismissal waits, and a kept one whose first try has been given to the guest.
 void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
   Inbox::State waiting = untaken();
   const auto dismissed = is_halted() ? dismissed_in(waiting.batches) : std::map<InputId, InputId>();
@@ -476,6 +488,7 @@ void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
   size_t count = 0;
   for (const KeptRequests::Kept& request : kept_.state().requests) {
     if (is_dismissed(request.id) && !kept_.is_promised(request.key)) continue;
+    if (request.key && kept_.was_tried(*request.key)) continue;
     core.streams.waiting.push_back(streams.seed_of(request.stream));
     requests += request.encoded.view();
     if (++count % kMaxBatchInputs == 0) core.batches.emplace_back(std::exchange(requests, {}));
@@ -494,6 +507,8 @@ void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
     const VirtualTime now = std::max(process().now(), batch.time);
     for (Inbox inbox({.batches = {batch}}); inbox.peek() != nullptr;) {
       const Inbox::Taken taken = *inbox.take();
+      const auto* token = std::get_if<CheckedToken>(&taken.input);
+      if (token && format_ >= Format::kThird) add_token(core.checked_tokens, token->hash);
       if (!is_for_the_guest(taken.input)) continue;
       if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
         const Seed seed = streams.seed_of(streams.next_request());
@@ -749,7 +764,7 @@ void Engine::take_input(VirtualTime now) {
     keys_.come_to(batch_of(taken->id));
   process().charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
   if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
-    note_checked_token(CheckedKey::split(request->key).token_hash);
+    note_checked_token(CheckedKey::split(request->key).token);
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
   if (token) return note_checked_token(token->hash);
@@ -795,19 +810,23 @@ void Engine::take_kept(VirtualTime now) {
   KeptRequests::Kept request = kept_.take_first();
   if (request.is_answered) request.id = input_id(kImportedBatch, 0);  // Nobody awaits those.
   process().charge(cost::kInput + cost::of_bytes(request.encoded.size()));
-  if (was_tried) {
-    // The guest may have been held again after that try, until the key was forgotten.
-    if (!settle_by_key(request.id, *request.key, request.encoded.view(), /*is_judged=*/true, now))
-      send(request.id, problem::kKeyTooOld, now);
-    return;
-  }
+  if (was_tried) return settle_tried(request.id, *request.key, request.encoded.view(), now);
   streams_.begin(request.stream, now);
   supervisor_.give_request({requests_.open(request.id, request.key), std::move(request.encoded)});
+}
+
+// The guest may have been held again after that try, until the key was forgotten.
+void Engine::settle_tried(InputId id, const Key& key, ByteView encoded, VirtualTime now) {
+  if (!settle_by_key(id, key, encoded, /*is_judged=*/true, now)) send(id, problem::kKeyTooOld, now);
 }
 
 // A client who collects the reply to a request that is kept must not hear that it was dropped.
 void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
   for (const auto& [id, key, stream, encoded, is_answered] : kept_.remove(first, last)) {
+    if (key && kept_.was_tried(*key)) {
+      settle_tried(id, *key, encoded.view(), now);
+      continue;
+    }
     // A revived program may have taken its first try since.
     if (key && !kept_.is_promised(key) && !repeats_an_untried(*key, encoded.view()) &&
         settle_by_key(id, *key, encoded.view(), /*is_judged=*/true, now))
@@ -836,13 +855,8 @@ bool Engine::repeats_an_untried(const Key& key, ByteView encoded) const {
   return !kept_.was_tried(key) && kept_as(key, encoded);
 }
 
-void Engine::note_checked_token(ByteView hash) {
-  std::vector<Bytes>& tokens = plain_.checked_tokens.value;
-  if (hash.size() != kTokenHashSize || format_ < Format::kThird ||
-      std::ranges::count(tokens, hash) > 0)
-    return;
-  if (tokens.size() == kMaxCheckedTokens) tokens.erase(tokens.begin());
-  tokens.emplace_back(hash);
+void Engine::note_checked_token(ByteView token) {
+  if (format_ >= Format::kThird) add_token(plain_.checked_tokens.value, token);
 }
 
 KeyTable::Finding Engine::look_up(const Key& key, VirtualTime now, Bytes& response) const {

@@ -5,6 +5,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/compression.h"
+#include "common/model/checked_key.h"
 #include "common/model/replica_memory.h"
 #include "guest/process/message_rules.h"
 
@@ -17,9 +18,10 @@ constexpr size_t kPartSize = 1 << 20;
 constexpr size_t kMaxPartSize = 512 << 20;
 // A list ends with the item that takes it past kPartSize. Decoded, it may take ten times its bytes.
 constexpr size_t kMaxListSize = 3 * kPartSize;
-// A host holds a few copies of the core while it starts a replica. So the core may weigh a third of
-// what the replica counts for, or else twice the backlog at which a gateway refuses requests.
-constexpr size_t kCopiesOfTheCore = 3;
+// A host holds four copies of the core while it starts a replica, and up to seven while it supplies
+// another. So the core may weigh a seventh of what the replica counts for, or else twice the
+// backlog at which a gateway refuses requests.
+constexpr size_t kCopiesOfTheCore = 7;
 constexpr size_t kLeastRoomForTheCore = 32 << 20;
 // What a waiting input or a batch takes in memory, beside its bytes.
 constexpr size_t kWeightOfAnItem = 64;
@@ -184,7 +186,7 @@ Result<> check(const ExportedCore& core) {
       (core.has_orphans && (core.requests.requests.empty() || core.crashed != 0))) {
     return fail("its open requests are malformed");
   }
-  if (core.key_seed.size() != sizeof(guest::Secret) || !core.forgotten.is_valid()) {
+  if (core.key_seed.size() != sizeof(Secret) || !core.forgotten.is_valid()) {
     return fail("its keys are malformed");
   }
   const Bytes reason = core.halt_reason.value_or("");
@@ -245,8 +247,7 @@ class ExportReader {
   }
 
   Result<> add(std::vector<Bytes> tokens) {
-    const auto is_hash = [](const Bytes& hash) { return hash.size() == kTokenHashSize; };
-    if (tokens.size() > kMaxCheckedTokens || !std::ranges::all_of(tokens, is_hash)) {
+    if (tokens.size() > kMaxCheckedTokens || !std::ranges::all_of(tokens, CheckedKey::is_token)) {
       return fail("its callers' tokens are malformed");
     }
     checked_tokens_ = std::move(tokens);
