@@ -28,8 +28,7 @@ A host gives pages only to a seat of its own replica config.
 
 The copies in memory remain, for a guest with one seat or of an older format. A page stays damaged if no other seat that can be reached has it, as when all gateways fail just as some seats have stored a newer snapshot.
 
-Open, by reading and with no test: a page from another seat is taken on its checksum, which a broken seat can forge. The file then passes its scrubs, and is refused by its hash only when it is next restored or supplied.
-That takes rot on one host and an intruder on another, and gives no wrong state. The mend would be to check a mended file against the agreed hash. It has not been tried.
+At first a page from another seat was taken on its checksum, [which a broken seat could forge](a-forged-page-hid-rot.md).
 
 ## The tests
 

@@ -1,5 +1,7 @@
 #include "guest/replica/memories.h"
 
+#include <algorithm>
+
 #include "common/base/codec.h"
 #include "common/model/replica_memory.h"
 #include "guest/files/volume.h"
@@ -14,6 +16,13 @@ constexpr PageId kFirstKeyPage = kSpan / kPageSize;
 constexpr PageId kFirstHistoryPage = 2 * kFirstKeyPage;
 constexpr PageId kFirstFilePage = 3 * kFirstKeyPage;
 constexpr PageId kFirstUndoPage = 8 * kFirstKeyPage;
+constexpr size_t kUndoSpan = 4 * kSpan;
+
+Digest strong_digest(ByteView parts) {
+  Digest digest;
+  std::memcpy(static_cast<void*>(&digest), sha256(parts).data(), sizeof digest);
+  return digest;
+}
 
 }  // namespace
 
@@ -33,7 +42,7 @@ Result<Memories> Memories::reserve(const GuestSpec& spec) {
                                             kFirstFilePage, hasher, kSpan);
   TERCET_TRY(files);
   auto undo =
-      memory::PagedMemory::reserve(ReplicaMemory(spec).undo(), kFirstUndoPage, hasher, 4 * kSpan);
+      memory::PagedMemory::reserve(ReplicaMemory(spec).undo(), kFirstUndoPage, hasher, kUndoSpan);
   TERCET_TRY(undo);
   return Memories{
       hasher,          std::move(*guest), std::move(*keys), std::move(*history), std::move(*files),
@@ -95,12 +104,32 @@ Digest Memories::hash(ByteView core, Format format) const {
   if (format >= Format::kThird) {
     Bytes parts = sha256(core);
     for (memory::PagedMemory* memory : all()) parts += memory->strong_hash();
-    Digest digest;
-    std::memcpy(static_cast<void*>(&digest), sha256(parts).data(), sizeof digest);
-    return digest;
+    return strong_digest(parts);
   }
   return hasher.bytes(encode(hasher.bytes(core), guest->hash(), keys->hash(), key_history->hash(),
                              files->hash(), undo->hash()));
+}
+
+bool StateHasher::add(const Delta& piece) {
+  static constexpr std::array<PageId, 5> kFirstPages = {0, kFirstKeyPage, kFirstHistoryPage,
+                                                        kFirstFilePage, kFirstUndoPage};
+  if (!piece.core.empty()) core_ = piece.core;
+  for (size_t at = 0; at < piece.pages.size(); ++at) {
+    const auto first = std::ranges::upper_bound(kFirstPages, piece.pages[at]) - 1;
+    const size_t page = piece.pages[at] - *first;
+    if (page >= (*first == kFirstUndoPage ? kUndoSpan : kSpan) / kPageSize) return false;
+    auto& [tree, leaves] = memories_.at(first - kFirstPages.begin());
+    if (page >= leaves.size()) leaves.resize(page + 1);
+    leaves[page] = tree.leaf_of(&piece.data.at(at * kPageSize));
+    tree.note_change(page);
+  }
+  return true;
+}
+
+Digest StateHasher::finish() {
+  Bytes parts = sha256(core_);
+  for (auto& [tree, leaves] : memories_) parts += tree.root(leaves);
+  return strong_digest(parts);
 }
 
 }  // namespace tercet::replica

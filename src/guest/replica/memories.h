@@ -4,6 +4,7 @@
 
 #include <array>
 #include <memory>
+#include <vector>
 
 #include "common/base/result.h"
 #include "common/model/spec.h"
@@ -47,6 +48,23 @@ struct Memories {
   std::unique_ptr<memory::PagedMemory> key_history;
   std::unique_ptr<memory::PagedMemory> files;
   std::unique_ptr<memory::PagedMemory> undo;  // See UndoLog.
+};
+
+// Memories::hash() of the third format, for a state that is read piece by piece and not kept.
+class StateHasher {
+ public:
+  // False if it has a page that no memory could.
+  bool add(const Delta& piece);
+  Digest finish();
+
+ private:
+  struct Memory {
+    memory::PageTree tree;
+    std::vector<memory::PageTree::Leaf> leaves;
+  };
+
+  Bytes core_;
+  std::array<Memory, 5> memories_;  // As in Memories::all().
 };
 
 }  // namespace tercet::replica

@@ -13,6 +13,7 @@ Result<> Inventory::read_disk() {
   TERCET_TRY(found);
   const auto guests = storage::SnapshotFile::list(disk_);
   TERCET_TRY(guests);
+  TERCET_TRY(storage::SnapshotWriter::discard_all(disk_));
   for (const GuestId guest : *guests) {
     auto file = storage::SnapshotFile::open(disk_, guest);
     TERCET_TRY(file);

@@ -41,6 +41,7 @@ PageAsker::PageAsker(Loop& loop, Network& network, GuestId guest, const Member& 
                      Handler handler)
     : loop_(loop),
       handler_(std::move(handler)),
+      giver_(peer.host),
       link_(network.connect(peer.address, the_node(Role::kHost, peer.host.value))),
       patience_(loop.make_timer([this] { end(); })) {
   link_->start({[this](SharedBytes pages) { on_answer(std::move(pages)); }, [this] { end(); }});
@@ -52,7 +53,7 @@ void PageAsker::ask() {
   SnapshotStore* snapshots = handler_.find_snapshots();
   if (!snapshots) return end();
   const auto send = [this](const storage::StoredPages& damaged) {
-    if (damaged.empty()) return end();
+    if (damaged.empty()) return mend();
     next_slot_ = damaged.back().slot + 1;
     asked_ = damaged.size();
     link_->send(encode(damaged));
@@ -67,9 +68,15 @@ void PageAsker::on_answer(SharedBytes pages) {
   if (!snapshots || asked == 0 || pages.size() > asked * kPageSize) return end();
   if (!pages.empty()) TERCET_PROBE("host: was given pages by another seat");
   patience_->cancel();
-  snapshots->mend_from(std::move(pages), lifetime_.guard([this](const Result<>& written) {
+  snapshots->offer(giver_, std::move(pages), lifetime_.guard([this](const Result<>& written) {
     written ? ask() : end(written);
   }));
+}
+
+void PageAsker::mend() {
+  SnapshotStore* snapshots = handler_.find_snapshots();
+  if (!snapshots) return end();
+  snapshots->mend_from(giver_, lifetime_.guard([this](const Result<>& written) { end(written); }));
 }
 
 void PageAsker::end(const Result<>& written) const {

@@ -8,6 +8,9 @@
 // The asker's HostHello is for kSinglePages. It then sends a list of StoredPages, and is answered
 // with the content of those that the other host has under the same id and checksum, back to back.
 // It asks again only when it has the answer. No gateway takes part.
+//
+// A broken seat can forge a checksum. So a page is written only if both other seats give the same,
+// or if the whole snapshot would then have its agreed hash.
 #pragma once
 
 #include <memory>
@@ -49,10 +52,12 @@ class PageAsker {
  private:
   void ask();
   void on_answer(SharedBytes pages);
+  void mend();
   void end(const Result<>& written = {}) const;
 
   Loop& loop_;
   const Handler handler_;
+  const HostId giver_;
   const std::unique_ptr<Link> link_;
   const std::unique_ptr<Timer> patience_;
   uint32_t next_slot_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
+#include "guest/replica/memories.h"
 #include "host/core/snapshot_parts.h"
 
 namespace tercet::host {
@@ -25,6 +26,16 @@ SnapshotStore::Restored restore_from(storage::SnapshotReader& reader, const Shar
     if (!piece) return tl::unexpected(RestoreError{piece.error(), true});
     if (!*piece) return restorer.finish(program, reader.checkpoint().hash).map_error(classify);
     TERCET_TRY(restorer.apply(**piece).map_error(classify));
+  }
+}
+
+bool has_agreed_hash(storage::SnapshotReader& reader) {
+  replica::StateHasher hasher;
+  for (;;) {
+    const auto piece = reader.next();
+    if (!piece) return false;
+    if (!*piece) return hasher.finish() == reader.checkpoint().hash;
+    if (!hasher.add(**piece)) return false;
   }
 }
 
@@ -202,11 +213,20 @@ void SnapshotStore::list_damaged(uint32_t first_slot, size_t most,
           std::move(done));
 }
 
-void SnapshotStore::mend_from(SharedBytes pages, std::function<void(Result<>)> done) {
+void SnapshotStore::offer(HostId giver, SharedBytes pages, std::function<void(Result<>)> done) {
   enqueue(
-      [this, pages = std::move(pages)] {
+      [this, giver = std::move(giver), pages = std::move(pages)] {
         if (!file_) return Result<>();
-        return change_file([&](auto& file) { return file.mend_from(pages.view()); });
+        return change_file([&](auto& file) { return file.offer(giver, pages.view()); });
+      },
+      std::move(done));
+}
+
+void SnapshotStore::mend_from(HostId giver, std::function<void(Result<>)> done) {
+  enqueue(
+      [this, giver = std::move(giver)] {
+        if (!file_) return Result<>();
+        return change_file([&](auto& file) { return file.mend_from(giver, has_agreed_hash); });
       },
       std::move(done));
 }

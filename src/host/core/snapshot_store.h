@@ -61,7 +61,9 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   void mend(Delta present, std::function<void(Result<>)> done);
   void list_damaged(uint32_t first_slot, size_t most,
                     std::function<void(const storage::StoredPages&)> done);
-  void mend_from(SharedBytes pages, std::function<void(Result<>)> done);
+  void offer(HostId giver, SharedBytes pages, std::function<void(Result<>)> done);
+  // Only if that gives the snapshot its agreed hash, and that is of the cryptographic kind.
+  void mend_from(HostId giver, std::function<void(Result<>)> done);
   void erase(std::function<void(Result<>)> done);
 
   // The snapshot is written and restored as it comes, and replaces the old one only if it hashes

@@ -61,7 +61,7 @@ bool is_content_of(const StoredPage& page, ByteView content) {
 Result<std::optional<Delta>> SnapshotReader::next() {
   Delta piece;
   if (!std::exchange(core_read_, true)) {
-    auto core = layout_->read(layout_->core());
+    auto core = read(layout_->core());
     TERCET_TRY(core);
     piece.core = std::move(*core);
     piece.core.resize(core_size());
@@ -70,12 +70,25 @@ Result<std::optional<Delta>> SnapshotReader::next() {
   const std::span rest = layout_->pages().subspan(pages_read_);
   if (rest.empty() && piece.core.empty()) return std::nullopt;
   const std::span pages = rest.first(std::min(rest.size(), kPagesPerRead));
-  auto data = layout_->read(pages);
+  auto data = read(pages);
   TERCET_TRY(data);
   piece.data = std::move(*data);
   for (const StoredPage& page : pages) piece.pages.push_back(page.id);
   pages_read_ += pages.size();
   return piece;
+}
+
+Result<Bytes> SnapshotReader::read(std::span<const StoredPage> pages) const {
+  if (stand_ins_.empty()) return layout_->read(pages);
+  Bytes content;
+  for (const StoredPage& page : pages) {
+    if (const auto found = stand_ins_.find(page.slot); found != stand_ins_.end()) {
+      content += found->second;
+    } else {
+      TERCET_TRY(layout_->read({&page, 1}).map([&](const Bytes& own) { content += own; }));
+    }
+  }
+  return content;
 }
 
 Bytes SnapshotReader::find(std::span<const StoredPage> wanted) const {
@@ -143,9 +156,10 @@ Result<> SnapshotFile::advance(const Checkpoint& next, std::span<const Delta> de
   earlier_.emplace_back(layout_);
   layout_ = std::make_shared<SnapshotLayout>(std::move(*sealed));
   spares_.clear();
-  if (damaged_.empty()) return {};
-  auto before = std::exchange(damaged_, {});
-  for (const StoredPage& page : layout_->levels[0]) damaged_.insert(before.extract(page.slot));
+  if (auto before = std::exchange(damaged_, {}); !before.empty()) {
+    for (const StoredPage& page : layout_->levels[0]) damaged_.insert(before.extract(page.slot));
+  }
+  forget_needless_offers();
   return {};
 }
 
@@ -192,6 +206,7 @@ Result<SnapshotFile::Scrubbed> SnapshotFile::scrub(uint32_t first_slot, Look loo
     if (at < layout_->root.pages) scrubbed.wanted.push_back(page.id);
   }
   if (has_written) TERCET_TRY(layout_->file->sync());
+  if (!scrubbed.next_slot) forget_needless_offers();
   return scrubbed;
 }
 
@@ -224,7 +239,7 @@ StoredPages SnapshotFile::list_damaged(uint32_t first_slot, size_t most) const {
   return pages;
 }
 
-Result<> SnapshotFile::mend_from(ByteView pages) {
+Result<> SnapshotFile::offer(const HostId& giver, ByteView pages) {
   std::map<uint64_t, ByteView> by_checksum;
   for (; pages.size() >= kPageSize; pages.remove_prefix(kPageSize)) {
     by_checksum.emplace(checksum(pages.substr(0, kPageSize)), pages.substr(0, kPageSize));
@@ -234,10 +249,39 @@ Result<> SnapshotFile::mend_from(ByteView pages) {
     const auto at = next++;
     const auto found = by_checksum.find(at->second.checksum);
     if (found == by_checksum.end()) continue;
+    std::vector<Offer>& offers = offers_[at->first];
+    std::erase_if(offers, [&](const Offer& earlier) { return earlier.giver == giver; });
+    if (std::ranges::count(offers, found->second, &Offer::content) == 0) {
+      offers.push_back({giver, Bytes(found->second)});
+      continue;
+    }
     TERCET_TRY(put_back(at->second, found->second));
+    offers_.erase(at->first);
     damaged_.erase(at);
   }
   return damaged_.size() < before ? layout_->file->sync() : Result<>();
+}
+
+Result<> SnapshotFile::mend_from(const HostId& giver,
+                                 const std::function<bool(SnapshotReader&)>& is_agreed) {
+  if (damaged_.empty()) return {};
+  SnapshotReader::StandIns chosen;
+  for (const auto& [slot, page] : damaged_) {
+    const auto found = offers_.find(slot);
+    if (found == offers_.end()) return {};
+    const std::vector<Offer>& offers = found->second;
+    const auto own = std::ranges::find(offers, giver, &Offer::giver);
+    chosen[slot] = (own != offers.end() ? *own : offers.back()).content;
+  }
+  if (SnapshotReader mended(layout_, chosen); !is_agreed(mended)) return {};
+  for (const auto& [slot, page] : damaged_) TERCET_TRY(put_back(page, chosen.at(slot)));
+  damaged_.clear();
+  offers_.clear();
+  return layout_->file->sync();
+}
+
+void SnapshotFile::forget_needless_offers() {
+  std::erase_if(offers_, [this](const auto& item) { return !damaged_.contains(item.first); });
 }
 
 void SnapshotFile::keep_spare(const StoredPage& page) {
@@ -285,6 +329,16 @@ Result<std::unique_ptr<SnapshotWriter>> SnapshotWriter::create(Disk& disk, Guest
   TERCET_TRY((*file)->truncate(0));
   return std::unique_ptr<SnapshotWriter>(
       new SnapshotWriter(disk, name, {.file = std::move(*file), .guest = guest}));
+}
+
+// No sync: a name that comes back is removed again.
+Result<> SnapshotWriter::discard_all(Disk& disk) {
+  for (const std::string_view prefix : kIncoming) {
+    const auto numbers = list_numbers(disk, prefix);
+    TERCET_TRY(numbers);
+    for (const uint64_t number : *numbers) std::ignore = disk.remove(file_name(prefix, number));
+  }
+  return {};
 }
 
 void SnapshotWriter::discard() { std::ignore = disk_.remove(name_); }

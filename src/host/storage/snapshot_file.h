@@ -2,6 +2,7 @@
 // Calls block, and one thread at a time may use each object.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -18,7 +19,11 @@ namespace tercet::storage {
 // Reads one checkpoint, whatever happens to its SnapshotFile meanwhile, on any thread.
 class SnapshotReader {
  public:
-  explicit SnapshotReader(SharedLayout layout) : layout_(std::move(layout)) {}
+  // By slot: what next() gives in place of the file's content.
+  using StandIns = std::map<uint32_t, ByteView>;
+
+  explicit SnapshotReader(SharedLayout layout, StandIns stand_ins = {})
+      : layout_(std::move(layout)), stand_ins_(std::move(stand_ins)) {}
 
   const Checkpoint& checkpoint() const { return layout_->root.checkpoint; }
   size_t core_size() const { return layout_->root.core_size; }
@@ -31,7 +36,10 @@ class SnapshotReader {
   Bytes find(std::span<const StoredPage> wanted) const;
 
  private:
+  Result<Bytes> read(std::span<const StoredPage> pages) const;
+
   SharedLayout layout_;
+  StandIns stand_ins_;
   bool core_read_ = false;
   size_t pages_read_ = 0;
 };
@@ -77,16 +85,26 @@ class SnapshotFile {
   Result<> mend(const Delta& present);
   // The first of those that scrub() could not mend, by slot.
   StoredPages list_damaged(uint32_t first_slot, size_t most) const;
-  // Takes any of these pages that has the checksum of a damaged one.
-  Result<> mend_from(ByteView pages);
+  // Another host's word for the damaged pages that have these pages' checksums. It can forge one,
+  // so a page is written only if a second host has offered the same, and is else kept in memory.
+  Result<> offer(const HostId& giver, ByteView pages);
+  // If each damaged page has an offer, writes them all, provided that `is_agreed` accepts the whole
+  // snapshot that they would make. Where offers differ, it tries those of `giver`.
+  Result<> mend_from(const HostId& giver, const std::function<bool(SnapshotReader&)>& is_agreed);
   // Something that scrub() found has been neither mended, nor replaced by a later checkpoint.
   bool is_damaged() const { return !damaged_.empty(); }
 
  private:
   friend class SnapshotWriter;
 
+  struct Offer {
+    HostId giver;
+    Bytes content;
+  };
+
   SnapshotFile(Disk& disk, SnapshotLayout layout);
 
+  void forget_needless_offers();
   void keep_spare(const StoredPage& page);
   Result<> copy_to(std::shared_ptr<File> named);
   Result<bool> put_back(const StoredPage& page, ByteView content);
@@ -95,8 +113,9 @@ class SnapshotFile {
   SharedLayout layout_;
   std::vector<std::weak_ptr<const SnapshotLayout>> earlier_;  // Readers may still hold these.
   std::optional<SnapshotDraft> draft_;
-  std::map<uint32_t, StoredPage> damaged_;  // By slot,
-  std::map<uint32_t, Bytes> spares_;        // like these.
+  std::map<uint32_t, StoredPage> damaged_;         // By slot,
+  std::map<uint32_t, Bytes> spares_;               // like these.
+  std::map<uint32_t, std::vector<Offer>> offers_;  // Likewise. One for each giver, oldest first.
 };
 
 // Writes a snapshot that comes from another host. The old file stands until finish() succeeds.
@@ -109,11 +128,13 @@ class SnapshotWriter {
 
   static Result<std::unique_ptr<SnapshotWriter>> create(Disk& disk, GuestId guest,
                                                         size_t track = 0);
+  // What a crash has left of any guest's. Only while there is no writer.
+  static Result<> discard_all(Disk& disk);
 
   Result<> add(const Delta& piece);
   PageSum sum() const { return draft_.sum(); }
   Result<std::unique_ptr<SnapshotFile>> finish(const Checkpoint& checkpoint);
-  // In place of finish(). What cannot be removed goes with the guest, or with the next writer.
+  // In place of finish(). What cannot be removed goes with the guest, or at the next start.
   void discard();
 
  private:
