@@ -47,6 +47,13 @@ The story's guest, whose new replica takes 4 s, now declares 128 MiB where it de
 
 **Cost.** A quarter more CPU and memory for such a guest, where hosts have them to spare. While a standby is built, its two machines use their whole budget for transfers. One field more in an assignment and one in a report, in format 3.
 
+## Mended: a seat that diverges while the standby is down
+
+**Cause.** A seat that is rebuilt in place is replaced after 0.1 s if a standby is ready. Only the first standby was looked at, so with that one down the guest waited for the rebuild, beside a ready reserve.
+A tester saw it with a guest of 130 MiB, whose rebuild took only 0.3 s. That time grows with the guest.
+
+**Mend.** A ready reserve counts too. **Test.** A row of `ReplacementPolicy.CallsAReadyStandbyForASeatThatIsBeingRebuiltInPlace`. **Cost.** The reserve is used up, as the standby would be.
+
 ## Open: a third loss, or a full cluster
 
 No number of standbys outlasts hosts that fail faster than a copy takes. A third loss within 0.5 s and a second for each 200 MiB still costs the rest of that copy, and so does a second where there is no room for a reserve.

@@ -67,7 +67,8 @@ Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
   // guest.
   // One that has yet to vote under a new gateway is only replaying, and will do so soon.
   const bool has_ready_standby =
-      guest.assignment().standby && guest.standby.state == ReplicaState::kStandingBy;
+      (guest.assignment().standby && guest.standby.state == ReplicaState::kStandingBy) ||
+      (guest.assignment().reserve && guest.reserve.state == ReplicaState::kStandingBy);
   if (state == ReplicaState::kCatchingUp && guest.is(GuestState::kPaused) && has_ready_standby &&
       has_voted && lasted >= timings::kStandbyHeadStart) {
     return Need::kStuck;
