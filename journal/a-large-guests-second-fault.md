@@ -58,3 +58,5 @@ A tester saw it with a guest of 130 MiB, whose rebuild took only 0.3 s. That tim
 
 No number of standbys outlasts hosts that fail faster than a copy takes. A third loss within 0.5 s and a second for each 200 MiB still costs the rest of that copy, and so does a second where there is no room for a reserve.
 `sim.open-bug.large-guest-loses-three` shows it, and is expected to fail.
+
+A guest of under 128 MiB has no reserve, so its second loss is still open where it is slow to build. The story `large-guest-loses-two` as it was before the reserve is kept as `sim.open-bug.middling-guest-loses-two`.

@@ -44,6 +44,8 @@ add_test(NAME sim.huge COMMAND simulate --huge --seeds 200)
 add_test(NAME sim.huge-many-tenants COMMAND simulate --huge --story many-tenants --seeds 30)
 tercet_open_bug(large-guest-loses-three "inbound delivery pauses only briefly"
                 --story large-guest-loses-three --seeds 1)
+tercet_open_bug(middling-guest-loses-two "inbound delivery pauses only briefly"
+                --story middling-guest-loses-two --seeds 1)
 tercet_open_bug(outputs-behind-a-result "a reply while a replica is down"
                 --story outputs-behind-a-result --seeds 100)
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)

@@ -212,9 +212,13 @@ uint64_t hung_disks(uint64_t seed, bool tracing) {
 }
 
 // Each loss comes long before a new replica could be ready.
-uint64_t lose_in_a_row(int losses, uint64_t seed, bool tracing) {
+uint64_t lose_in_a_row(int losses, uint64_t seed, bool tracing, bool has_reserve = true) {
   Simulation::Setup setup = draw_roomy_setup(seed);
-  setup.spec.program_size = controller::kSmallestGuestWithReserve;
+  if (has_reserve) {
+    setup.spec.program_size = controller::kSmallestGuestWithReserve;
+  } else {
+    setup.large_guests = true;
+  }
   make_guests_slow(setup, /*to_load=*/4s, 1ms);
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
@@ -232,6 +236,10 @@ uint64_t lose_in_a_row(int losses, uint64_t seed, bool tracing) {
 
 uint64_t large_guest_loses_two(uint64_t seed, bool tracing) {
   return lose_in_a_row(2, seed, tracing);
+}
+// An open bug: it is too small for a reserve, and yet slow to build.
+uint64_t middling_guest_loses_two(uint64_t seed, bool tracing) {
+  return lose_in_a_row(2, seed, tracing, /*has_reserve=*/false);
 }
 // An open bug: there is no third standby.
 uint64_t large_guest_loses_three(uint64_t seed, bool tracing) {
@@ -556,6 +564,7 @@ constexpr std::array kStories = {
     Story{"large-guest-fails-over", 0, large_guest_fails_over},
     Story{"large-guest-loses-two", 0, large_guest_loses_two},
     Story{"large-guest-loses-three", 0, large_guest_loses_three},
+    Story{"middling-guest-loses-two", 0, middling_guest_loses_two},
     Story{"lost-files", 0, lost_files},
     Story{"weeks", 0, weeks},
     Story{"hot-host", 0, hot_host_among_standbys},
