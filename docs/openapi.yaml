@@ -273,7 +273,7 @@ paths:
       tags: [controller]
       responses:
         "204": {description: Done.}
-        "409": {$ref: "#/components/responses/Problem", description: "It is not waiting to recover, nor down to one seat."}
+        "409": {$ref: "#/components/responses/Problem", description: "It is not waiting to recover, or its gateway can still fill its seats."}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/hosts/{host}/drain:

@@ -221,12 +221,15 @@ struct GuestReport {
   Since<Format::kThird, ReplicaState> reserve;  // If the assignment has one.
   // A new replica would lately have had much work to repeat, since snapshots take long to write.
   Since<Format::kThird, bool> is_slow_to_repeat;
+  // The gateway can build no replica, and the seat that is left has all that it can be given. So a
+  // recovery that is forced loses nothing that this gateway could have kept.
+  Since<Format::kThird, bool> is_stranded;
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby,
                 snapshot_mib, wants_swap, slips, slip_debt, deadline, rung, slowdown, slowed_for,
                 straggler_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
                 settled_upgrade, crashes, saved, is_handed_over, upgraded_at, has_acknowledged,
-                reserve, is_slow_to_repeat)
+                reserve, is_slow_to_repeat, is_stranded)
 };
 
 }  // namespace tercet

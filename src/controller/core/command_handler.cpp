@@ -58,14 +58,15 @@ void CommandHandler::force_recovery(const std::string& name, Done<> done, const 
     return done(
         refuse(Kind::kNotYet, "no gateway has tried to recover {} yet: see that one is up", name));
   }
-  // The one seat that is left may have only a snapshot that is older than all of its gateway's log.
-  const auto votes = [&](const Member& seat) {
-    const ReplicaState state = guest.replica_on(seat.host).state;
-    return state == ReplicaState::kVoting || state == ReplicaState::kSlow;
-  };
-  const bool lacks_a_quorum =
-      guest.is(GuestState::kPaused) && std::ranges::count_if(guest.assignment().seats, votes) <= 1;
-  if (!guest.is(GuestState::kRecovering) && !lacks_a_quorum) {
+  // A new epoch would throw away the gateway's log, which may be the only copy of some inputs.
+  if (guest.is(GuestState::kPaused) && !guest.report->is_stranded.value) {
+    return done(refuse(Kind::kConflict,
+                       "the gateway of {} still has its log, and can fill seats from it, so there "
+                       "is no need. Start the hosts that are left, add others, and keep that "
+                       "gateway running",
+                       name));
+  }
+  if (!guest.is(GuestState::kRecovering) && !guest.is(GuestState::kPaused)) {
     return done(
         refuse(Kind::kConflict, "{} is not waiting for its hosts, so there is no need", name));
   }

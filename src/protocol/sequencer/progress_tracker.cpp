@@ -139,6 +139,21 @@ Slots ProgressTracker::with_snapshots() const {
       [&](Slot slot) { return replicators_[slot] && (*this)[slot].stored() > Checkpoint{}.index; });
 }
 
+bool ProgressTracker::is_stranded(RealTime now) const {
+  const SequencerLog& log = shared_.log;
+  if (log.first() == Checkpoint{}.index || quorum_.met_by(admitted())) return false;
+  bool has_a_survivor = false;
+  for (const Slot slot : order_) {
+    const Replicator& follower = (*this)[slot];
+    if (!follower.is_following() && now - follower.heard_at() > kMaxGap) continue;
+    if (follower.stored() >= log.first()) return false;
+    if (!is_seat(slot)) continue;
+    if (follower.is_following() && follower.synced() < log.last()) return false;
+    has_a_survivor |= follower.is_following() || !follower.status().blank();
+  }
+  return has_a_survivor;
+}
+
 Index ProgressTracker::reached(const Quorum& quorum, Index (Replicator::*measure)() const) const {
   return quorum.reached(points_of(measure));
 }

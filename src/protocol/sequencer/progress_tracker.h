@@ -49,6 +49,8 @@ class ProgressTracker {
   Slots admitted() const;
   // Those whose disks hold more than genesis.
   Slots with_snapshots() const;
+  // See GuestReport::is_stranded.
+  bool is_stranded(RealTime now) const;
   bool all_seats_vote() const { return (admitted() & quorum_.seats) == quorum_.seats; }
 
   // These seats voted until the last gateway handed the guest over. Until one is admitted it counts

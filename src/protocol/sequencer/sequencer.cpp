@@ -706,6 +706,7 @@ uint64_t Sequencer::report_signature(RealTime now) const {
   signature |= tracker_.wants_swap(now);
   signature = signature << 1 | tracker_.is_held_up(now);
   signature = signature << 1 | is_restoring_;
+  signature = signature << 1 | tracker_.is_stranded(now);
   signature = signature << 1 | is_handed_over();
   signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
   for (const Slot slot : tracker_.slots()) {
@@ -740,6 +741,7 @@ GuestReport Sequencer::report(RealTime now) const {
     report.saved = {{assignment_.epoch, commit_index_}};
   }
   report.is_handed_over = {is_handed_over()};
+  report.is_stranded = {!recovery_ && tracker_.is_stranded(now)};
   report.is_restoring = is_restoring_;
   report.has_snapshots =
       (tracker_.with_snapshots() & tracker_.quorum().seats) == tracker_.quorum().seats;

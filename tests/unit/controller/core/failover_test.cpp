@@ -66,12 +66,16 @@ TEST_F(Failover, AGatewayIsBlamedForHostsThatAreUpButNotForDeadOnes) {
   EXPECT_TRUE(reaches("g2", 2s));
 }
 
-TEST_F(Failover, ARecoveryCanBeForcedUnderALiveGatewayOnlyIfTwoSeatsAreMissing) {
+TEST_F(Failover, ARecoveryCanBeForcedUnderALiveGatewayOnlyIfThatIsStranded) {
   const auto force = [&] { return ask([&](auto done) { leader().force_recovery("shop", done); }); };
   for (const char* host : {"h4", "h5", "h6", "h7", "h8", "h9", "h1"}) kill(host);
   wait(1s);
   EXPECT_FALSE(force());
   kill("h2");
+  wait(1s);
+  EXPECT_FALSE(force());
+  format_of_logs = Format::kThird;
+  stranded.insert(gateways.at("g1").guests.begin()->first);
   wait(1s);
   EXPECT_TRUE(force());
   EXPECT_EQ(epoch(), 2u);
