@@ -174,6 +174,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### Mended in part
 
+- [Five more keys through one host](five-more-keys-through-one-host.md): the one behind a guest's start is mended. Four are open.
 - [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the guest's clock now waits for the result. Not so for a limit that its gateway was not told of.
 - [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.
 - [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. They still wait for a core thread that has almost no CPU.
@@ -197,6 +198,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Parking took a guest off its rung at once](parking-dropped-a-rung.md): a way down that the schedule does not allow.
 - [Hashing what was parked spent a guest's budget of slips](parked-inputs-spent-the-budget.md): much work brought each snapshot forward.
 - [Rot under a paused guest](rot-under-a-paused-guest.md): it waited for a snapshot, which waited for a seat, which waited for it.
+- [A forged page hid rot](a-forged-page-hid-rot.md): a page from another seat was taken on its checksum.
+- [A half-received snapshot stayed on the disk](a-half-received-snapshot-stayed.md): only the next transfer on its track replaced it.
 - [A bit that flipped before a snapshot was written](a-flip-before-a-snapshots-write.md): its checksums held, and no restore would accept it.
 - [The stronger hash slowed a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): its own writes did the hashing.
 - [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk, or hold it up for minutes with false pages.
@@ -236,11 +239,13 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A restored request that computed for long lost its keys](restore-charges-a-busy-request-twice.md): a gap in the mend before.
 - [Four bugs in the mends of held and restored guests](held-and-restored-guests.md): a repeat that was none, and dismissals that came late.
 - [A held guest said that a kept request was gone](restored-held-guest-calls-a-kept-request-gone.md): its key's age was judged again.
+- [A restored guest carried out a kept repeat](restore-carries-out-a-kept-repeat.md): a backup did not say that its first try had been taken.
 - [A held guest that kept uploads refused every repeat](held-guest-with-uploads-refuses-every-repeat.md): a backlog that no wait would end.
 - [A backup carried out a request that then got 503](backup-carries-out-a-refused-request.md): the gateway did not know what a backup held.
 - [A newer backup was taken by an older cluster](newer-backup-on-an-older-cluster.md): it did not name its format.
 - [A calendar that stepped back undid a restore's 410](stepped-calendar-undoes-a-restores-410.md): the restore was dated by the present calendar.
 - [A forged backup took far more memory than it counted for](forged-backup-outgrows-its-room.md): the core is weighed against the guest.
+- [Forged bodies still outgrew their count](forged-waiting-bodies-outgrow-their-count.md): a host holds seven copies, and three were counted.
 - [A restore was unpacked before its quota](a-restore-was-unpacked-before-its-quota.md): 5 MiB took 3 GiB.
 - [A stopped guest's name was free again after ten seconds](stopped-name-is-free-after-ten-seconds.md)
 - [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md): a stop now fences its guest first, and is refused if too few hear.
@@ -250,6 +255,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 - [A cut HTTPS response looked whole](a-cut-https-response.md): the end of a TCP stream is nobody's word.
 - [A call that was sent again looked refused](a-repeated-call-looked-refused.md): the bank's 409 was about the second sending, and the card was charged.
+- [A call got its first sending's 503, though its second was carried out](moved-call-gets-a-stale-503.md): any two 503s passed for alike.
 - [A call got the refusal of its first sending, though its second was carried out](moved-call-gets-a-stale-refusal.md): a gateway between had died.
 - [A planned move repeated a true refusal until its timeout](planned-move-repeats-a-true-refusal.md): a gateway that had sent nothing looked like one that had crashed.
 - [The checkout declined a card that its first attempt had charged](checkout-declines-a-charged-card.md): the second met a rate limit.
@@ -272,6 +278,11 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
 - [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
 - [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.
+- [In JavaScript, axios sent an empty payment](javascript-axios-sends-an-empty-payment.md): the runtime's objects passed for plain ones.
+- [JavaScript passed a failed stream for a whole one](javascript-passes-a-failed-stream-for-whole.md): it lost its chunks, and kept its clean end.
+- [JavaScript's runtime overwrote the last match](javascript-sdk-overwrites-the-last-match.md): its own patterns were noted too.
+- [JavaScript kept a date that was set to NaN](javascript-keeps-a-date-that-is-set-to-nan.md): the setters did not store it.
+- [Go's `Serve` turned a bad status into 200](go-serve-turns-a-bad-status-into-200.md): it took a status of 0 for an interim one.
 - [Go's `Serve` passed a cut reply for a whole one](go-serve-passes-a-cut-reply.md): it made up the length.
 - [A Go job lost its calls' results](go-job-loses-its-calls-results.md): each garbage collection fetched one more, and the oldest was dropped.
 - [Two readers in the Go SDK lost a result](go-two-readers-lose-a-result.md): one asked while the other made its buffer.
@@ -300,6 +311,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [One guest's reply shut nginx for all tenants](one-reply-shuts-nginx-for-all.md): its headers outgrew a buffer, and nginx took each gateway for dead.
 - [A stranger's trailer refused the next client's payment](a-trailer-refuses-the-next-clients-payment.md): the parser heeded `Connection: close` after a body.
 - [The proxies waited two minutes for a frozen gateway](proxies-wait-for-a-frozen-gateway.md): its kernel took requests on the connections that were kept.
+- [The proxies favoured a gateway that refused](proxies-favour-a-gateway-that-refuses.md): it always had the fewest requests under way.
+- [HAProxy refused a reply for its headers](haproxy-refuses-a-replys-headers.md): many now pass, but a name of over 255 bytes still does not.
 - [Behind HAProxy, a gateway's death made clients pay twice](haproxy-refuses-a-paid-stream.md)
 - [nginx sent a second request at a guest's word](nginx-obeyed-a-guests-redirect.md)
 - [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.
@@ -313,7 +326,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 - [A gateway that was cut off took a revoked token](a-stale-gateway-took-a-revoked-token.md): only the first gateway checked it.
 - [Turning a callers' token on or off refused identical repeats](new-token-refuses-old-repeats.md): the credentials followed the settings.
-- [A token that was turned on and then replaced refused old repeats](replaced-token-refuses-old-repeats.md): gateways now log the tokens that they check. One case of format 2 is left.
+- [A token that was turned on and then replaced refused old repeats](replaced-token-refuses-old-repeats.md): gateways now log the tokens that they check.
+- [An old guest refused repeats once its token was checked](old-guest-refuses-repeats-once-its-token-is-on.md): the gateway went by its settings' format, and the replicas by its log's.
+- [A reply of format 2 was shut out by the check](a-reply-of-format-2-was-shut-out-by-the-check.md): the gateway now makes the old fingerprint. Two cases are left.
+- [A token that no replica had taken refused old repeats](unlogged-token-refuses-old-repeats.md): a backup now holds those that wait. One that no gateway logged is still lost.
 - [Repeating a failed overlap ended the token that was in use](repeated-overlap-ends-the-token.md)
 - [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
 - [Two gaps in the mend of the callers' token](checked-tokens-were-forgotten.md): a backup, and a gateway that is behind.

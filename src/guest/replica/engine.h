@@ -171,6 +171,7 @@ class Engine final : private Supervisor::Effects {
   void take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                     VirtualTime now);
   void take_kept(VirtualTime now);
+  void settle_tried(InputId id, const Key& key, ByteView encoded, VirtualTime now);
   std::optional<Key> kept_as(Key key, ByteView encoded) const;
   bool repeats_an_untried(const Key& key, ByteView encoded) const;
   void dismiss(InputId first, InputId last, VirtualTime now);
@@ -178,7 +179,7 @@ class Engine final : private Supervisor::Effects {
   RandomStreams::Likeness likeness_of(const Request& call) const;
   std::vector<RandomStreams::Interrupted> export_interrupted(const RandomStreams& streams) const;
   void export_inbox(RandomStreams streams, ExportedCore& core) const;
-  void note_checked_token(ByteView hash);
+  void note_checked_token(ByteView token);
   KeyTable::Finding look_up(const Key& key, VirtualTime now, Bytes& response) const;
   bool settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged, VirtualTime now);
 
