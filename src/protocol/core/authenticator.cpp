@@ -101,6 +101,10 @@ Digest LogAuthenticator::conceal(const Digest& tag, ByteView header) const {
   return std::bit_cast<Digest>(mac);
 }
 
-bool is_damaged(const Entry& entry) { return entry.checksum != checksum_of(entry); }
+// No checksum covers the fields that an entry's format lacks.
+bool is_damaged(const Entry& entry) {
+  if (entry.format < Format::kThird && (entry.parked.value > 0 || entry.recalls.value)) return true;
+  return entry.checksum != checksum_of(entry);
+}
 
 }  // namespace tercet::protocol

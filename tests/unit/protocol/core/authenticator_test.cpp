@@ -81,5 +81,16 @@ TEST_F(LogAuthenticatorTest, NeedsNoMacForGenesisAlone) {
   EXPECT_FALSE(authenticator.is_agreed({.hash = {7, 7}}));
 }
 
+TEST(AnOldEntry, IsDamagedByAFieldThatItsFormatLacks) {
+  Entry entry{.index = 1};
+  LogAuthenticator("secret", GuestId{1}).sign(entry, {});
+  EXPECT_FALSE(is_damaged(entry));
+  entry.recalls = {true};
+  EXPECT_TRUE(is_damaged(entry));
+  entry.recalls = {false};
+  entry.parked = {1};
+  EXPECT_TRUE(is_damaged(entry));
+}
+
 }  // namespace
 }  // namespace tercet::protocol
