@@ -1,8 +1,8 @@
-# A pause used up the timeout of a call that was answered at once
+# A pause uses up the timeout of a call that is answered at once
 
 Script: `call-made-after-a-pause-times-out`
 
-Found by: a tester
+Found by: a tester. **It is open.** Commit 9f02c04a has it too.
 
 **How it showed.** The example `checkout-go` gives its issuer 2 s. A host was away for 4 s, and an order waited behind [another call's result](a-parked-result-timed-out.md).
 When the host was back, the issuer approved that order at once. Its client got 502 for good, and the card was charged.
@@ -10,9 +10,13 @@ When the host was back, the issuer approved that order at once. Its client got 5
 **The cause.** The guest took the order at its anchor, made the call, and ran through the whole pause before the call could leave. So its own timer ran out.
 Any pause could do that: a lost gateway, a suspension, or a high rung, on which a call waits at the gateway.
 
-**The mend.** The gateway times a call from when it sends it, and always brings a result. So from format 3 a guest's monotonic clock stands a little short of each open call's timeout, until the result has come: by an eighth of the timeout, and 0.5 s at most.
-It catches up when the guest next waits. See `src/guest/replica/call_clock.h`. That needs no new module, and follows from the guest's own calls and inputs, so it tells nothing of hosts.
-The JavaScript SDK told the gateway a minute for every call. It now tells it what is left of an `AbortSignal.timeout()`.
+**Tried, and undone.** The gateway times a call from when it sends it, and always brings a result. So a guest's monotonic clock stood a little short of each open call's timeout until the result had come, and caught up when the guest next waited.
+The script passed. But a tester found two new wrong answers in the catching up, and neither needed a fault:
+
+- `hung-call-times-out-another`: when one call timed out, the clock jumped past the timeouts of others. 10 of 300 approved orders got 502.
+- `sleep-ends-early-and-bills-twice`: a sleep that began while the clock lagged ended early by that much, so a job billed one period twice.
+
+That is worse than the old bug, which needs a pause. A clock that never catches up would have neither fault, but runs slow for as long as a partner is dead. That has not been tried.
 
 | another way | why not |
 | --- | --- |
@@ -20,9 +24,4 @@ The JavaScript SDK told the gateway a minute for every call. It now tells it wha
 | Leave out the time that a guest skips. | The first 2 s of a pause are not skipped, and no rung is. |
 | Log when each call left. | The replicas have run past that by then, and the entry that says so would come at the hosts' pace. |
 
-**Tests.** `AGuestWithACallOpen.*`, `ParkingOfACallingGuest.DoesNotUseUpTheTimeout*`, and `test_a_pause_does_not_count_against_a_call_that_is_made_in_it` in `tests/languages/test_checkouts.py`.
-
-**The cost.** While a call is in the last eighth of its timeout, or overdue, the guest's other timers wait too. If every call takes nearly all its time, or a rung keeps each for longer, the clock runs slow until that ends.
-
-**Still open.** A guest that gives up sooner than it told its gateway still counts the pause, as does a JavaScript guest that has not been built again. No host can tell such a timer from one that must fire.
-`ParkingOfACallingGuest.OpenBug*` shows it.
+**The test.** `ParkingOfACallingGuest.OpenBug*` is expected to fail.

@@ -2,9 +2,8 @@
 
 import concurrent.futures
 import json
-import time
 
-from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
+from harness import BUILD, ClusterTest, Outside, request, wait_until
 
 HELD_CARD = 13
 
@@ -42,22 +41,6 @@ class Rust(ClusterTest):
         for charge in held:
             self.assertEqual(charge.result(), (502, {"outcome": "issuer_failed", "issuer_status": 0}))
         self.assertEqual(self.approved(), 500)
-
-    def test_a_pause_does_not_count_against_a_call_that_is_made_in_it(self):
-        def save(order):
-            headers = order[1] | {"Prefer": "respond-async"}
-            self.assertEqual(request("POST", f"{self.url}/charge", order[0], headers).status, 202)
-        first, *later = [({"card": card, "amount": 1}, fresh_key()) for card in (HELD_CARD, 1, 2, 3)]
-        save(first)
-        wait_until("the issuer is asked", lambda: self.asked)
-        self.cluster.kill("h3")
-        self.issuer.answering.set()
-        for order in later:
-            save(order)
-        time.sleep(3)  # The pause is longer than the guest's timeout.
-        self.cluster.up()
-        for order in later:
-            self.assertEqual(self.cluster.insist("shop", "POST", "/charge", *order).status, 200)
 
     def test_no_charge_is_lost_or_doubled_by_upgrades_in_their_midst(self):
         upgrades = self.pool.submit(

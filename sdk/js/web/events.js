@@ -1,6 +1,5 @@
 // Events, as far as abort signals need them.
 import { reportError } from "./console.js";
-import { native } from "./native.js";
 import { setTimeout } from "./timers.js";
 
 export class DOMException extends Error {
@@ -64,12 +63,6 @@ function abort(signal, reason = new DOMException("This operation was aborted", "
   return signal;
 }
 
-const dueTimes = new WeakMap();
-const dueOf = (signal) => dueTimes.get(signal) ?? Infinity;
-
-// The milliseconds until a signal times out, or Infinity.
-export const timeLeft = (signal) => dueOf(signal) - native.now();
-
 export class AbortSignal extends EventTarget {
   aborted = false;
   reason;
@@ -82,7 +75,6 @@ export class AbortSignal extends EventTarget {
   static timeout(delay) {
     const signal = new AbortSignal();
     setTimeout(() => abort(signal, new DOMException("The time is up", "TimeoutError")), delay);
-    dueTimes.set(signal, native.now() + Math.max(delay | 0, 0));
     return signal;
   }
 
@@ -91,7 +83,6 @@ export class AbortSignal extends EventTarget {
     for (const source of signals) {
       if (source.aborted) return abort(signal, source.reason);
       source.addEventListener("abort", () => abort(signal, source.reason));
-      dueTimes.set(signal, Math.min(dueOf(signal), dueOf(source)));
     }
     return signal;
   }

@@ -1,12 +1,10 @@
 // fetch(), as Tercet's outbound calls.
-import { timeLeft } from "./events.js";
 import { allowsBody, linesIn, REDIRECTS, Request, responseOf, takeContent } from "./messages.js";
 import { internal, native, refusal } from "./native.js";
 import { checkNoTransaction } from "./store.js";
 import { URL } from "./url.js";
 
-// The longest that Tercet allows. The gateway is told of a signal's timeout, so that no pause counts
-// against it. Any other abort ends the wait, though not the call.
+// The longest that Tercet allows. A signal can end the wait sooner, though not the call.
 const TIMEOUT_MS = 60_000;
 const MOST_REDIRECTS = 20;
 
@@ -21,8 +19,7 @@ export function onCallResult(id, status, lines, body) {
 function call({ method, url, lines, content }, signal) {
   return new Promise((resolve, reject) => {
     signal?.throwIfAborted();
-    const timeout = Math.min(Math.max(Math.ceil(timeLeft(signal)), 1), TIMEOUT_MS);
-    const id = native.call(method, url, native.withoutReservedHeaders(lines), content, timeout);
+    const id = native.call(method, url, native.withoutReservedHeaders(lines), content, TIMEOUT_MS);
     if (id < 0) throw refusal("call", id);
     const abort = () => reject(signal.reason);
     signal?.addEventListener("abort", abort);

@@ -140,14 +140,6 @@ void Process::time_out() {
   context_.state.phase = Phase::kRunning;
 }
 
-void Process::hold_back_uptime(Duration span) {
-  ProcessState& state = context_.state;
-  state.earlier_uptime -= span.count();
-  if (state.deadline == kNever) return;
-  state.deadline = span > 0ns ? deadline_after(state.deadline, span.count())
-                              : std::max(VirtualTime{}, state.deadline + span);
-}
-
 Result<> Process::recover_sockets_from(const Process& crashed, uint64_t culprit) {
   if (!context_.server) return {};
   if (!context_.server->sockets.recover_from(crashed.context_.server->sockets, culprit)) {

@@ -83,9 +83,6 @@ class Process {
 
   // Does nothing if it is already that late.
   void jump_to(VirtualTime time) { context_.state.clock.jump(instructions(), time); }
-  // Takes this much, which the guest has not seen pass, off its monotonic clock. Its deadline is
-  // as much later. A negative span gives it back.
-  void hold_back_uptime(Duration span);
   void set_speed(uint32_t mips) { context_.state.clock.set_speed(instructions(), mips); }
   WallTime calendar_origin() const { return context_.state.calendar_origin; }
   void set_calendar_origin(WallTime origin) { context_.state.calendar_origin = origin; }

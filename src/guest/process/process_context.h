@@ -31,9 +31,8 @@ enum class Phase : uint8_t {
 // The part of a process that changes, beside the machine and its memory.
 struct ProcessState {
   Clock clock;
-  WallTime calendar_origin;  // The calendar time of virtual time zero.
-  // In nanoseconds: that of the guest that it was restored from, less what is held back. It wraps.
-  uint64_t earlier_uptime = 0;
+  WallTime calendar_origin;     // The calendar time of virtual time zero.
+  uint64_t earlier_uptime = 0;  // Of the guest that it was restored from, in nanoseconds.
   Phase phase = Phase::kRunning;
   bool in_main = false;     // The module's start section is behind it.
   bool has_waited = false;  // For an event, ever.

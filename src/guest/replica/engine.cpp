@@ -20,9 +20,6 @@ constexpr size_t kFlagSize = 1;
 constexpr Response kUnknown{
     .body = "the guest was restored from a backup, so the outcome of this call is unknown"};
 
-// How the gateway's reason ends, if a call has had all its time.
-constexpr ByteView kTimedOut = " in time";
-
 // Empty if there is none.
 ByteView idempotency_key_in(ByteView headers) {
   constexpr ByteView kName = "idempotency-key:";
@@ -198,10 +195,7 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
 
 void Engine::skip_to(VirtualTime time) {
   streams_.extend_inheritance(std::max(0ns, time - process().now()));
-  const VirtualTime shown = shown_time();
   supervisor_.skip_to(time);
-  if (!supervisor_.is_busy())
-    show_time(std::max(shown, std::min(shown_time(), plain_.call_clock.value.limit())));
   plain_.resumed_at = std::max(plain_.resumed_at, time);
 }
 
@@ -253,17 +247,8 @@ VirtualTime Engine::next_step() const {
     return supervisor_.is_serving() ? next_step_to_finish() : supervisor_.next_step();
   }
   if (process().phase() == Phase::kRunning || takes_up_kept() || takes_up_aside()) return now;
-  const VirtualTime event = takes_input_next() ? inbox_.next_time() : deadline();
+  const VirtualTime event = takes_input_next() ? inbox_.next_time() : process().deadline();
   return std::max(now, std::min(event, streams_.inherits_until()));
-}
-
-// A guest that sleeps can take no result, so its clock must not wait for one.
-VirtualTime Engine::deadline() const {
-  const VirtualTime asked = process().deadline();
-  if (asked == guest::kNever || asked <= process().now() || supervisor_.is_busy()) return asked;
-  const CallClock& clock = plain_.call_clock.value;
-  const VirtualTime shown = asked - clock.lag();
-  return shown > clock.limit() && process().phase() == Phase::kWaiting ? guest::kNever : shown;
 }
 
 bool Engine::has_answers_due() const {
@@ -273,7 +258,7 @@ bool Engine::has_answers_due() const {
 
 bool Engine::has_input_in_time() const {
   return process().phase() != Phase::kSleeping && !inbox_.empty() &&
-         inbox_.next_time() <= std::max(deadline(), plain_.resumed_at);
+         inbox_.next_time() <= std::max(process().deadline(), plain_.resumed_at);
 }
 
 // A halted guest draws no bytes, and must have a request in hand when its dismissal comes.
@@ -325,47 +310,15 @@ bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
 
 void Engine::wake(VirtualTime time) {
   const bool has_waited = time > process().now();
-  const bool takes_input = takes_input_next();
-  wait_until(time);
+  process().jump_to(time);
   if (time >= streams_.inherits_until()) return streams_.expire(time);
-  if (takes_input && run_out_a_timeout()) return;
-  if (takes_input) return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
+  if (takes_input_next())
+    return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
   // A timer that was overdue at a restore is inherited work, and so is a pause in a request.
   if (has_waited && requests_.size() == 0) streams_.begin_new_work();
   if (keys_timers() && !process().looks_in_passing())
     streams_.timers().note_timeout(time, has_waited, requests_.size() > 0);
   supervisor_.time_out();
-}
-
-// A guest that only looks for an event may have yet to read the result that it was last given, so
-// its clock does not catch up.
-void Engine::wait_until(VirtualTime time) {
-  const bool waits = process().deadline() > process().now();
-  const VirtualTime shown = shown_time();
-  const CallClock& clock = plain_.call_clock.value;
-  const VirtualTime limit =
-      process().phase() == Phase::kWaiting ? clock.limit() : process().deadline() - clock.lag();
-  process().jump_to(time);
-  if (waits) show_time(std::max(shown, std::min(process().now(), limit)));
-}
-
-void Engine::show_time(VirtualTime shown) {
-  const Duration back = shown_time() - shown;
-  if (back == 0ns) return;
-  plain_.call_clock.value.set_lag(process().now() - shown);
-  streams_.timers().put_off(back);
-  supervisor_.hold_back_uptime(back);
-}
-
-// The guest's own timer then comes first, as it would with no such clock. And a server that answers
-// nothing does not slow that clock for as long as it is called.
-bool Engine::run_out_a_timeout() {
-  const auto* result = std::get_if<CallResult>(inbox_.peek());
-  if (!result || result->response.status != 0 || !result->response.body.ends_with(kTimedOut))
-    return false;
-  const std::optional<VirtualTime> runs_out = plain_.call_clock.value.close(result->call);
-  if (runs_out) show_time(std::max(shown_time(), std::min(*runs_out, process().now())));
-  return runs_out.has_value();
 }
 
 void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
@@ -552,9 +505,6 @@ TimerWork::Forecast Engine::forecast(Duration late_by) {
   constexpr int kWaitsTried = 200'000;
   const uint64_t limit = instructions() + kInstructionsTried;
   recall(process().now());
-  // Only a timer's calls get results here, so the clock waits for none.
-  CallClock& clock = plain_.call_clock.value;
-  clock.close_all();
   if (late_by > 0ns) skip_to(process().now() + late_by);
   const VirtualTime horizon = process().now() + 24h * 3650;
   std::vector<Output> outputs;
@@ -564,7 +514,6 @@ TimerWork::Forecast Engine::forecast(Duration late_by) {
                       !streams_.is_forecast_full();) {
     if (next_step() > process().now() && ++waits > kWaitsTried) break;
     step(next_step(), horizon, limit);
-    clock.close_all();
     for (const Output& output : std::exchange(outputs, {})) {
       if (output.kind != OutputKind::kCall || !streams_.timers().is_in_hand()) continue;
       deliver(kImportedBatch, process().now(),
@@ -709,7 +658,6 @@ void Engine::on_memory_lost() {
   plain_.has_orphans = requests_.size() > 0;
   streams_.timers().end();
   streams_.stop_inheriting();
-  plain_.call_clock.value.close_all();
   plain_.orphaned_calls = is_trial() ? plain_.calls_before_upgrade : plain_.calls.last_number();
 }
 
@@ -779,7 +727,6 @@ void Engine::take_result(const CallResult& result, InputId id, SharedBytes encod
                          VirtualTime now) {
   const uint64_t call = result.call;
   if (!plain_.calls.close(call)) return;
-  plain_.call_clock.value.close(call);
   if (is_halted() || call <= plain_.orphaned_calls) return streams_.drop_calls(call, call);
   // A server that replays its answer gives it new headers, such as the date.
   const Response& response = result.response;
@@ -926,8 +873,6 @@ std::optional<uint64_t> Engine::call(const Call& call) {
       key_hasher_.fingerprint({request.method, request.target, request.body}),
       streams_.needs_likeness() ? likeness_of(request) : RandomStreams::Likeness{}, now);
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
-  if (!is_trial() && format_ >= Format::kThird)
-    plain_.call_clock.value.open(output.id, now, call.timeout);
   if (!is_trial()) emit(output);
   streams_.timers().note_output();
   process().charge(cost::kCall);

@@ -11,7 +11,6 @@
 
 #include "common/base/byte_allowance.h"
 #include "common/model/lifecycle.h"
-#include "guest/replica/call_clock.h"
 #include "guest/replica/exported_core.h"
 #include "guest/replica/inbox.h"
 #include "guest/replica/kept_requests.h"
@@ -107,11 +106,10 @@ class Engine final : private Supervisor::Effects {
     Digest outputs;
     Since<Format::kSecond, uint64_t> crashes;
     Since<Format::kThird, std::vector<Bytes>> checked_tokens;  // The last few: see CheckedKey.
-    Since<Format::kThird, CallClock> call_clock;
 
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
                   resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes,
-                  checked_tokens, call_clock)
+                  checked_tokens)
   };
   struct Core;
 
@@ -137,9 +135,6 @@ class Engine final : private Supervisor::Effects {
   bool keys_timers() const {
     return format_ >= Format::kThird && !supervisor_.spec().allowed_calls.empty();
   }
-  // When the process, which is not running, times out. Its monotonic clock may stand or catch up.
-  VirtualTime deadline() const;
-  VirtualTime shown_time() const { return process().now() - plain_.call_clock.value.lag(); }
   bool has_answers_due() const;
   bool has_input_in_time() const;
   bool takes_requests() const;
@@ -157,10 +152,6 @@ class Engine final : private Supervisor::Effects {
   bool looks_for_results() const;
   void conclude_finishing(VirtualTime time);
   void wake(VirtualTime time);
-  void wait_until(VirtualTime time);
-  void show_time(VirtualTime shown);
-  // False unless the next input says that a call has timed out, and that is news to the clock.
-  bool run_out_a_timeout();
   void run_guest(VirtualTime horizon, uint64_t limit);
   [[gnu::cold]] void rehearse(uint64_t budget);
   void begin_rehearsal(std::optional<uint64_t> varied);

@@ -140,11 +140,6 @@ void Supervisor::skip_to(VirtualTime time) {
   note_interruption();
 }
 
-void Supervisor::hold_back_uptime(Duration span) {
-  process_->hold_back_uptime(span);
-  note_interruption();
-}
-
 // The same setting comes again with each checkpoint, and when those are taken depends on the hosts.
 // It must not bring a savepoint forward, since the guest may be charged for that.
 void Supervisor::set_clocks(const ClockSetting& clocks) {

@@ -118,8 +118,6 @@ class Supervisor {
   void note_interruption() { savepoint_.end_journal(); }
 
   void skip_to(VirtualTime time);
-  // As the Process's.
-  void hold_back_uptime(Duration span);
   void set_clocks(const ClockSetting& clocks);
 
   // False if it has heard of that upgrade before.

@@ -60,10 +60,6 @@ class TimerWork {
   bool has_timed_out() const { return has_timed_out_; }
   // The guest has begun to wait until then.
   void note_deadline(VirtualTime deadline) { due_ = deadline; }
-  // As the process's deadline is: see CallClock.
-  void put_off(Duration span) {
-    if (due_) *due_ += span;
-  }
   // Without `has_waited` it may only have yielded. With `has_requests` it may have paused in one.
   void note_timeout(VirtualTime now, bool has_waited, bool has_requests);
   void note_output() { has_output_ = true; }

@@ -59,21 +59,6 @@ class ParkingOfACallingGuest : public Parking {
     world.scheduler.run_for(2s);
     return Duration(call("caller").field("call_ns")) - took;
   }
-
-  // Returns how long a call that is answered at once took by the guest's clock.
-  Duration time_a_call_behind_a_result(Duration pause) {
-    send("", Await::kSaved);
-    EXPECT_TRUE(world.scheduler.run_until([&] { return calls_placed == 1; }, 1s));
-    lose_a_seat();
-    last_call.on_end({.status = 200});
-    send("behind", Await::kSaved);
-    world.scheduler.run_for(pause);
-    start_host(2);
-    EXPECT_TRUE(world.scheduler.run_until([&] { return calls_placed == 2; }, 5s));
-    last_call.on_end({.status = 200});
-    world.scheduler.run_for(5s);
-    return Duration(call("behind").field("call_ns"));
-  }
 };
 
 const auto kRules = testing::Values(ReleaseRule::kScheduled, ReleaseRule::kAtOnce);
@@ -112,14 +97,19 @@ TEST_P(ParkingOfACallingGuest, TakesAResultButNoMoreRequestsOnceItIsFull) {
   EXPECT_FALSE(saves_one_more());
 }
 
-// The probe gives each call 5 s.
-TEST_P(ParkingOfACallingGuest, DoesNotUseUpTheTimeoutOfACallThatIsMadeBehindAResult) {
-  EXPECT_LT(time_a_call_behind_a_result(8s), 5s);
-}
-
 // An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST_P(ParkingOfACallingGuest, OpenBugLetsThePauseCountAgainstALimitThatItsGatewayIsNotToldOf) {
-  const Duration took = time_a_call_behind_a_result(4s);
+TEST_P(ParkingOfACallingGuest, OpenBugLetsThePauseCountAgainstACallThatIsMadeBehindAResult) {
+  send("", Await::kSaved);
+  ASSERT_TRUE(world.scheduler.run_until([&] { return calls_placed == 1; }, 1s));
+  lose_a_seat();
+  last_call.on_end({.status = 200});
+  const Heard& behind = send();
+  world.scheduler.run_for(4s);
+  start_host(2);
+  ASSERT_TRUE(world.scheduler.run_until([&] { return calls_placed == 2; }, 5s));
+  last_call.on_end({.status = 200});
+  ASSERT_TRUE(is_answered(behind, 5s));
+  const Duration took(behind.field("call_ns"));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, 2s), "took");
 }
 

@@ -71,7 +71,7 @@ static void take(const tercet_event* event) {
   int delay = 0;
   if (strcmp(event->target.data, "/slow") == 0) {
     tercet_call(TERCET_TEXT("GET"), TERCET_TEXT("http://issuer.test/slow"), TERCET_TEXT(""),
-                TERCET_TEXT(""), 60000000000);
+                TERCET_TEXT(""), 1000000000);
     return;
   }
   if (strcmp(event->target.data, "/plan") == 0) {
