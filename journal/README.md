@@ -316,7 +316,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A token that was turned on and then replaced refused old repeats](replaced-token-refuses-old-repeats.md): gateways now log the tokens that they check.
 - [An old guest refused repeats once its token was checked](old-guest-refuses-repeats-once-its-token-is-on.md): the gateway went by its settings' format, and the replicas by its log's.
 - [A reply of format 2 was shut out by the check](a-reply-of-format-2-was-shut-out-by-the-check.md): the gateway now makes the old fingerprint. Two cases are left.
-- [A token that no replica had taken refused old repeats](unlogged-token-refuses-old-repeats.md): a backup now holds those that wait. One that no gateway logged is still lost.
+- [A token that no replica had taken refused old repeats](unlogged-token-refuses-old-repeats.md): a backup now holds those that wait, and etcd those that no gateway saw.
 - [Repeating a failed overlap ended the token that was in use](repeated-overlap-ends-the-token.md)
 - [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
 - [Two gaps in the mend of the callers' token](checked-tokens-were-forgotten.md): a backup, and a gateway that is behind.

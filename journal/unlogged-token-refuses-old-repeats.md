@@ -9,11 +9,11 @@ A request came with a bearer token that nobody checked. The check was turned on 
 | how it showed | the cause | the mend |
 | --- | --- | --- |
 | A seat was down for both changes, and the guest was restored from a backup of that time. | The logged hashes were parked, and a backup had only those that the guest had taken. | It has those that wait too. |
-| The guest had no working gateway for both changes. | Only a gateway that has seen a token logs it, and the settings keep no former one. | **Not mended.** |
+| The guest had no working gateway for both changes. | Only a gateway that has seen a token logs it, and the settings keep no former one. | The assignment keeps the last six that `tercet caller-token` took away, and a gateway logs them before any request. |
 
-The second needs the former hashes in the guest's settings. Those are sealed, and a rebuild takes a change of token on one host's word, so that host could name any stranger's token as a former one, and open that stranger's replies.
-That was not worked out, and no mend was built. Meanwhile the tenant can bring the former token back for a moment with `tercet caller-token --overlap`, and the gateway logs it.
+They are not in the settings, because a rebuild takes a change of token on one host's word. That host could then name a stranger's token as a former one.
+So a rebuild forgets those that no gateway has logged. The tenant can bring one back with `--overlap`.
 
-**The tests.** `CallersToken.ABackupHasOneThatTheGuestHasYetToTake`. `test_a_token_that_came_and_went_while_the_gateway_was_down_leaves_its_replies_to_the_next` shows the second, and is expected to fail.
+**The tests.** `CallersToken.ABackupHasOneThatTheGuestHasYetToTake`, and `TokensWithoutAGateway` in `test_upgrades.py`.
 
-**The cost.** None.
+**The cost.** An assignment has one more field. Once a guest's token has been replaced, each of its new gateways seals one more batch, and the first requests wait a tick for it.

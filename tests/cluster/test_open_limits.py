@@ -33,18 +33,3 @@ class Limits(ClusterTest):
         status = request("GET", url + "/count").status
         self.assertIn(status, (200, 503))
         demand(status == 200, "the guest is held")
-
-    @open_bug
-    def test_a_token_that_came_and_went_while_the_gateway_was_down_leaves_its_replies_to_the_next(self):
-        self.cluster.deploy("shop", "probe")
-        key, path = fresh_key(), self.cluster.folder / "token"
-        first = self.cluster.insist("shop", "POST", "", headers=key | {"Authorization": "Bearer first"})
-        self.assertEqual(first.status, 200)
-        self.cluster.kill("g1")
-        for token in ("first", "second"):
-            path.write_text(token)
-            self.cluster.run("caller-token", "shop", path)
-        self.cluster.up()
-        status = self.cluster.insist("shop", "POST", "", headers=key | {"Authorization": "Bearer second"}).status
-        self.assertIn(status, (200, 422))
-        demand(status == 200, "the repeat got 422")

@@ -115,3 +115,20 @@ class UpgradesAmongFaults(ClusterTest):
                 load.await_replies()
         cluster.down()
         self.verify()
+
+
+class TokensWithoutAGateway(ClusterTest):
+    def test_a_token_that_came_and_went_while_the_gateway_was_down_leaves_its_replies_to_the_next(self):
+        self.start(hosts=3)
+        self.cluster.deploy("shop", "probe")
+        key, path = fresh_key(), self.cluster.folder / "token"
+        first = self.cluster.insist("shop", "POST", "", headers=key | {"Authorization": "Bearer first"})
+        self.assertEqual(first.status, 200)
+        self.cluster.kill("g1")
+        for token in ("first", "second"):
+            path.write_text(token)
+            self.cluster.run("caller-token", "shop", path)
+        self.cluster.up()
+        repeat = self.cluster.insist("shop", "POST", "", headers=key | {"Authorization": "Bearer second"})
+        self.assertEqual(repeat.body, first.body)
+        self.assertProblem(self.cluster.insist("shop", "POST", "", headers=key | {"Authorization": "Bearer first"}), 401)

@@ -21,6 +21,7 @@ constexpr Duration kSavingPatience = 100ms;
 constexpr Duration kFreeze = 200ms;
 // Well under the time that it takes to give a silent gateway's guests to another.
 constexpr Duration kConfirmedFor = 250ms;
+constexpr size_t kMostUnlogged = 8;  // Of callers' tokens.
 constexpr size_t kBulkBytes = 64 << 10;
 constexpr size_t kMaxLogBytes = 256 << 10;
 
@@ -87,6 +88,7 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
           {std::bind_front(&GuestFrontend::release, this),
            std::bind_front(&GuestFrontend::acknowledge_before, this), request_poll_})),
       unlogged_tokens_(caller_token_hashes(spec)) {
+  note_former_tokens(assignment);
   set_members(assignment.members());
 }
 
@@ -100,7 +102,6 @@ void GuestFrontend::set_members(std::vector<Member> members) {
 void GuestFrontend::adopt(const GuestSpec& spec) {
   if (spec.rate_limit != spec_.rate_limit) rate_limit_ = TokenBucket(spec.rate_limit);
   if (spec.caller_token_hash != spec_.caller_token_hash) {
-    constexpr size_t kMostUnlogged = 8;
     for (std::string& hash : caller_token_hashes(spec)) {
       if (unlogged_tokens_.size() < kMostUnlogged) unlogged_tokens_.push_back(std::move(hash));
     }
@@ -109,9 +110,21 @@ void GuestFrontend::adopt(const GuestSpec& spec) {
   spec_ = spec;
 }
 
+// They go first, so that a replica which has no room for all forgets none that is in force.
+void GuestFrontend::note_former_tokens(const Assignment& assignment) {
+  if (assignment.former_tokens == former_tokens_) return;
+  former_tokens_ = assignment.former_tokens;
+  for (const std::string& hash : former_tokens_) std::erase(unlogged_tokens_, hash);
+  unlogged_tokens_.insert(unlogged_tokens_.begin(), former_tokens_.begin(), former_tokens_.end());
+  if (unlogged_tokens_.size() > kMostUnlogged)
+    unlogged_tokens_.erase(unlogged_tokens_.begin(), unlogged_tokens_.end() - kMostUnlogged);
+  has_token_changed_ = !unlogged_tokens_.empty();
+}
+
 void GuestFrontend::reassign(const GuestSpec& spec, const Assignment& assignment) {
   // An upgrade takes effect here before etcd knows of its outcome.
   if (spec.revision >= spec_.revision) adopt(spec);
+  note_former_tokens(assignment);
   sequencer_.order_upgrade(spec_.upgrade);
   set_members(assignment.members());
   sequencer_.reassign(assignment, loop_.now());

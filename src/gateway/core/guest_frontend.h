@@ -79,6 +79,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool has_third_format() const;
   bool has_token_news() const { return has_token_changed_ && has_third_format(); }
   // Appends a CheckedToken for each that the log may lack, and returns how many.
+  void note_former_tokens(const Assignment& assignment);
   size_t take_tokens(Bytes& inputs);
   bool has_inputs_for(RealTime tick) const;
   void seal(RealTime now);
@@ -109,6 +110,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   OutboundCalls calls_;
   const std::unique_ptr<Egress> egress_;
   std::vector<std::string> unlogged_tokens_;  // Their hashes.
+  std::vector<std::string> former_tokens_;    // The assignment's.
   bool has_token_changed_ = false;
 
   RealTime last_tick_;
