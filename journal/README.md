@@ -169,7 +169,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### Still open
 
-- [A pause uses up a call's timeout](a-pause-used-up-a-calls-timeout.md): a clock that waited for the result brought two new wrong answers, and was undone.
+- [A pause uses up a call's timeout](a-pause-used-up-a-calls-timeout.md): a clock that waited for the result brought new wrong answers, and was undone.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU. But an overload in bursts is shed badly.
 - [Limits that stand](limits-that-stand.md): a concurrent server that is held, and others that were known before.
 

@@ -11,12 +11,14 @@ When the host was back, the issuer approved that order at once. Its client got 5
 Any pause could do that: a lost gateway, a suspension, or a high rung, on which a call waits at the gateway.
 
 **Tried, and undone.** The gateway times a call from when it sends it, and always brings a result. So a guest's monotonic clock stood a little short of each open call's timeout until the result had come, and caught up when the guest next waited.
-The script passed. But a tester found two new wrong answers in the catching up, and neither needed a fault:
+The script passed. But a tester found four new wrong answers, and none needed a fault:
 
 - `hung-call-times-out-another`: when one call timed out, the clock jumped past the timeouts of others. 10 of 300 approved orders got 502.
 - `sleep-ends-early-and-bills-twice`: a sleep that began while the clock lagged ended early by that much, so a job billed one period twice.
+- `go-timeout-is-no-deadline-error` and `javascript-timeout-is-a-typeerror`: the gateway's timeout now came first, and the SDKs gave the wrong kind of error.
 
-That is worse than the old bug, which needs a pause. A clock that never catches up would have neither fault, but runs slow for as long as a partner is dead. That has not been tried.
+The old bug needs a pause, but is not rare then: with a host away for 3 s at a time and no spare, `checkout-go` gave 190 wrong answers of 1,600, and none with that clock.
+A clock that never catches up would not have the first two faults, but runs slow for as long as a partner is dead. That has not been tried.
 
 | another way | why not |
 | --- | --- |

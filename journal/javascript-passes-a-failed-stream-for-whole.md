@@ -16,3 +16,5 @@ Other ways to a false clean end went with it. A `start` that rejects fails the s
 **The test.** `failingStreams` in `test_what_is_standard_gives_the_same_as_in_node`.
 
 **The cost.** A few more closures for each reader. It was not measured.
+
+A tester of this mend found that a body was still drained in one go, just ahead of a source that fails after closing (`javascript-drains-a-failed-stream-as-whole`). Its first 32 chunks are now read one by one, much as Node does. `failingStreams` has the case.

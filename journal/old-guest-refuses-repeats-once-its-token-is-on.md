@@ -11,9 +11,9 @@ And what such a guest had answered under a checked token could be fetched with n
 
 **The mend.** The gateway that reads a request goes by the format of the guest's assignment. A replica that has yet to take format 3 leaves the hash out, as before.
 
-A gateway that is cut off from etcd may not know of the new format, and then neither marks the key nor names the token. The guest's own gateway marks such a request, unless it still has an `Authorization`, which was then not checked.
-A request from a gateway with newer settings now has a mark of its own, so that it is not taken for one of those.
+A gateway that is cut off from etcd may not know of the new format, and then neither marks the key nor names the token. At first the guest's own gateway took such a request for checked, if it had no `Authorization`.
+A tester showed that a caller with no token then got the holder's reply (`stale-gateway-gives-a-stranger-a-checked-reply`). Now such a request gets 503, if the guest has a token.
 
-**The tests.** `CallersTokensOfOldGuests` in `test_rolling_upgrade.py`, `CheckedKeysOfAnOldGuest.*` and `RelayTest.ItsWordHoldsAfterASecondHop`.
+**The tests.** `CallersTokensOfOldGuests` in `test_rolling_upgrade.py`, `CheckedKeysOfAnOldGuest.*`, `RelayTest.TheOwnerOfAGuestWithATokenRefuses*` and `RelayTest.ItsWordHoldsAfterASecondHop`.
 
-**The cost.** Old guests now pay the 33 bytes too, for each request with a key and a checked token.
+**The cost.** Old guests now pay the 33 bytes too, for each request with a key and a checked token. A request for a guest with a token may get 503 if it is passed on in the moment in which the format rises.

@@ -68,8 +68,8 @@ export class ReadableStream {
         this.#reader = null;
         for (const read of [...this.#reads.splice(0), ...this.#watchers.splice(0)]) read.reject(released());
       },
-      // Takes all the chunks that are queued.
-      [internal]: () => this.#chunks.splice(0),
+      // Takes all the chunks that are queued, unless they are more than `most`.
+      [internal]: (most) => (this.#chunks.length <= most ? this.#chunks.splice(0) : []),
     };
     return (this.#reader = reader);
   }
@@ -155,7 +155,8 @@ async function chunksOf(reader) {
   const chunks = [];
   for (let read; !(read = await reader.read()).done; ) {
     chunks.push(read.value);
-    for (const chunk of reader[internal]()) chunks.push(chunk);
+    // A source may fail just after it has closed. Node has read three chunks by then, and no more.
+    for (const chunk of reader[internal](chunks.length < 32 ? 2 : Infinity)) chunks.push(chunk);
   }
   return chunks;
 }

@@ -41,12 +41,6 @@ Bytes from_hex(const std::string& text) {
   return bytes;
 }
 
-bool has_authorization(ByteView headers) {
-  Bytes lines = '\n' + Bytes(headers);
-  for (char& letter : lines) letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
-  return lines.find("\nauthorization:") != Bytes::npos;
-}
-
 // A gateway that has yet to hear that a guest has the third format checks its token, and does not
 // say so in the key. This is the key that it would have sent. Empty if it needs no other.
 Bytes checked_key_for(const GuestSpec& spec, const ClientInput& input, uint64_t token) {
@@ -54,11 +48,8 @@ Bytes checked_key_for(const GuestSpec& spec, const ClientInput& input, uint64_t 
       !CheckedKey::split(input.key).token.empty()) {
     return {};
   }
-  // It may not name the token either. But it has taken out one that it checked.
-  const bool is_unnamed =
-      token == 0 && spec.format < Format::kThird && !has_authorization(input.request.headers);
   for (const std::string& hash : caller_token_hashes(spec)) {
-    if (is_unnamed || mark_of_token(hash) == token) return Bytes(input.key) + '\n' + from_hex(hash);
+    if (mark_of_token(hash) == token) return Bytes(input.key) + '\n' + from_hex(hash);
   }
   return {};
 }

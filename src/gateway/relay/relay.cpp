@@ -85,8 +85,10 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
     errand.respond({.verdict = Verdict::kUnavailable, .reason = "the guest has stopped"});
     return true;
   }
-  if (const uint64_t token = errand.arrival.token;
-      token != 0 && token != kNewerToken && !handler_.accepts(errand.guest, token)) {
+  // A gateway that knows only of an older format names no token, and may have checked none.
+  const uint64_t token = errand.arrival.token;
+  const bool is_judged = token == 0 ? owner->format >= Format::kThird : token != kNewerToken;
+  if (is_judged && !handler_.accepts(errand.guest, token)) {
     errand.respond(
         {.verdict = Verdict::kUnavailable,
          .reason =

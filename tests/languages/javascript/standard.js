@@ -636,6 +636,9 @@ export const cases = {
     const reading = (source, use) => () => { const stream = new ReadableStream(source); return use(stream.getReader(), stream); };
     return outcomes(
       () => text({ async pull(source) { closed(source); fail(); } }),
+      () => text({ async start(source) { await sleep(1); closed(source); fail(); } }),
+      () => text({ async start(source) { await sleep(1); rows(source); closed(source); fail(); } }),
+      () => text({ async pull(source) { await sleep(1); rows(source); closed(source); fail(); } }),
       () => text({ pull(source) { closed(source); source.error(new RangeError()); } }),
       () => text({ start(source) { closed(source); source.error(new RangeError()); } }),
       () => text({ start(source) { source.close(); source.error(new RangeError()); } }),

@@ -42,7 +42,7 @@ TEST_F(CheckedKeysOfAnOldGuest, TheOwnerMarksARepeatThoughAGatewayHasNotHeardOfT
   pass_a_checkpoint();
   call(CheckedKey::join("key", "ours"));
   EXPECT_TRUE(is_replayed({}, mark_of_token(spec.caller_token_hash)));
-  EXPECT_TRUE(is_replayed({}, /*token=*/0));
+  EXPECT_FALSE(is_replayed({}, /*token=*/0));
   EXPECT_FALSE(is_replayed("AUTHORIZATION: Bearer theirs\r\n", /*token=*/0));
   EXPECT_FALSE(is_replayed({}, kNewerToken));
 }

@@ -41,7 +41,7 @@ class RelayTest : public testing::Test {
     Address address;
     bool admits = true;
     uint64_t version = 1;
-    uint64_t refused_token = 0;
+    std::optional<uint64_t> refused_token;
     std::deque<Submitted> submitted;
     std::vector<Withdrawal> withdrawals;
   };
@@ -309,6 +309,12 @@ TEST_F(RelayTest, TheOwnerChecksTheCallersTokenTooEvenAfterASecondHop) {
   format = Format::kSecond;
   send();
   EXPECT_TRUE(gets(c, 1)) << "An older gateway would not understand a request with its token";
+}
+
+TEST_F(RelayTest, TheOwnerOfAGuestWithATokenRefusesWhatAGatewayOfAnOlderFormatPassesOn) {
+  b.refused_token = token = 0;
+  EXPECT_EQ(verdict_of(send()), Verdict::kUnavailable);
+  EXPECT_TRUE(b.submitted.empty());
 }
 
 TEST_F(RelayTest, AnOwnerThatIsBehindTakesANewTokenOnTheWordOfAGatewayThatIsNot) {
