@@ -57,15 +57,27 @@ void fold(const memory::PageHasher& hasher, Digest& digest, ByteView bytes, Numb
   digest = hasher.bytes({reinterpret_cast<const char*>(words), sizeof words});
 }
 
-// To the last few that gateways have checked.
+// The latest second spelling of a token, or else the oldest token.
+void drop_a_token(std::vector<Bytes>& tokens) {
+  for (auto at = tokens.end() - 1; at != tokens.begin(); --at) {
+    if (std::ranges::find(tokens, CheckedKey::hash_in(*at), CheckedKey::hash_in) == at) continue;
+    tokens.erase(at);
+    return;
+  }
+  tokens.erase(tokens.begin());
+}
+
+// To the last few that gateways have checked. Each spelling of its header has another print.
 void add_token(std::vector<Bytes>& tokens, ByteView token) {
   if (!CheckedKey::is_token(token)) return;
+  const bool is_full = tokens.size() == kMaxCheckedTokens;
   const auto known = std::ranges::find(tokens, CheckedKey::hash_in(token), CheckedKey::hash_in);
   if (known != tokens.end()) {
     if (known->size() < token.size()) *known = token;  // Only a request brings its print.
-    return;
+    const bool has_print = token.size() > CheckedKey::kHashSize;
+    if (!has_print || is_full || std::ranges::count(tokens, token) > 0) return;
   }
-  if (tokens.size() == kMaxCheckedTokens) tokens.erase(tokens.begin());
+  if (is_full) drop_a_token(tokens);
   tokens.emplace_back(token);
 }
 

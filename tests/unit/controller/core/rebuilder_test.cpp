@@ -228,6 +228,16 @@ TEST_F(AForcedRecoveryThatNoDiskHeardOf, DoesNotSuspendTheGuestAfterARebuild) {
   EXPECT_FALSE(is_suspended());
 }
 
+TEST_F(AForcedRecoveryThatNoDiskHeardOf, OpenBugSuspendsTheGuestIfOnlyAFollowerRemembersIt) {
+  kill("c1");
+  start_controller("c2");
+  ASSERT_EQ(leader_id(), "c2");
+  start_controller("c1");
+  wait(3s);
+  ASSERT_EQ(rebuild().at(0).kind, Verdict::kRebuilt);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_suspended()), "is_suspended");
+}
+
 TEST_F(AForcedRecoveryThatNoDiskHeardOf, MayHaveGoneOnFromASeatThatIsLost) {
   hosts.at("h3").holdings.clear();
   EXPECT_THAT(rebuild({.lost = {{"h3"}}}).at(0).reason, HasSubstr("was once forced"));

@@ -160,6 +160,18 @@ class UncheckedTokens : public testing::Test {
     const Bytes print = CheckedKey::print_of(spec, bearing(token, key).headers);
     return driver.ask({.target = "/count", .key = CheckedKey::join(key, token, print)});
   }
+  // Other clients write the header otherwise.
+  void misspell(const std::string& token, size_t ways) {
+    for (size_t way = 1; way <= ways; ++way) {
+      std::string scheme = "BEARER";
+      for (size_t at = 0; at < scheme.size(); ++at) {
+        if (((way >> at) & 1) != 0) scheme[at] = "bearer"[at];
+      }
+      const Bytes print =
+          CheckedKey::print_of(spec, "authorization: " + scheme + ' ' + token + '\n');
+      driver.ask({.target = "/count", .key = CheckedKey::join(scheme, token, print)});
+    }
+  }
 
   GuestSpec spec = spec_of(Format::kSecond);
   Driver driver{"puppet", spec};
@@ -184,6 +196,37 @@ TEST_F(UncheckedTokens, AreRememberedForTheirSuccessorsAndInABackup) {
   EXPECT_TRUE(ask("second", "ours").replayed);
   EXPECT_EQ(ask("second", "foreign").status, 422);
   EXPECT_TRUE(driver.ask(bearing("first", "another")).replayed) << "the check is off again";
+}
+
+TEST_F(UncheckedTokens, AreRememberedThoughAnotherSpellingCameFirst) {
+  answer_and_turn_on();
+  misspell("first", 1);
+  ask("first", "another");
+  driver.restore();
+  EXPECT_TRUE(ask("second", "ours").replayed);
+  EXPECT_EQ(ask("second", "foreign").status, 422);
+
+  spec = spec_of(Format::kThird);
+  driver = Driver("puppet", spec, driver.back_up());
+  EXPECT_TRUE(ask("second", "ours").replayed);
+}
+
+TEST_F(UncheckedTokens, AreNotPushedOutByTheSpellingsOfAnother) {
+  answer_and_turn_on();
+  ask("first", "another");
+  misspell("second", 20);
+  for (const char* token : {"3", "4", "5", "6", "7", "8"}) {
+    EXPECT_TRUE(ask(token, "ours").replayed) << token;
+  }
+  EXPECT_TRUE(driver.ask(bearing("second", "another")).replayed) << "the check is off again";
+}
+
+TEST_F(UncheckedTokens, OpenBugOpenNothingOnceReplacedIfSevenOtherSpellingsCameFirst) {
+  answer_and_turn_on();
+  misspell("first", 7);
+  ask("first", "another");
+  const Received repeat = ask("second", "ours");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat.status, 200), "422");
 }
 
 TEST_F(UncheckedTokens, OpenBugOpenNothingOnceReplacedIfNoKeyCameWithThemWhileChecked) {
