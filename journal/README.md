@@ -208,6 +208,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A replica that was given up kept its disk busy](an-erasure-behind-hundreds-of-writes.md): its erasure waited behind 412 writes.
 - [A race on a narrow link](a-race-on-a-narrow-link.md): two honest suppliers held each other up.
 - [Seats that were nearly alike were blamed](seats-that-were-nearly-alike.md): 2 ms of a step of 700.
+- [Two forged roots](two-forged-roots.md) spoiled the snapshot that followed them.
 - [A snapshot that was moved aside](a-snapshot-that-was-moved-aside.md): its host went on writing to it.
 - [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
 - [A flipped index understated a log](a-flipped-index-understated-a-log.md): no checksum covered where a log starts.

@@ -18,16 +18,21 @@ namespace {
 constexpr GuestId kGuest{1};
 
 // Entries of an index, with their slots' right checksums. They come in runs, or an input would
-// hardly ever have the 129 in order that call for a second level.
+// hardly ever have the 129 in order that call for a second level. A run shares one slot, which no
+// sound file does, or has slots of its own among the zeros at the file's end.
 StoredPages make_entries(FuzzedDataProvider& input, const std::vector<Bytes>& slots, size_t most) {
+  constexpr size_t kFirstOfZeros = 6;
+  const uint64_t of_zeros = checksum(Bytes(kPageSize, '\0'));
   StoredPages entries;
   while (entries.size() < most && input.ConsumeBool()) {
     const auto slot = input.ConsumeIntegralInRange<uint32_t>(0, slots.size());
     const uint64_t sum = checksum(slots[slot % slots.size()]);
+    const bool shares = input.ConsumeBool();
     PageId id = input.ConsumeIntegral<uint8_t>();
     for (size_t run = input.ConsumeIntegralInRange<size_t>(1, most - entries.size()); run > 0;
          --run) {
-      entries.push_back({id++, slot, sum});
+      const auto own = static_cast<uint32_t>(kFirstOfZeros + entries.size());
+      entries.push_back({id++, shares ? slot : own, shares ? sum : of_zeros});
     }
   }
   return entries;

@@ -83,13 +83,20 @@ Result<std::vector<StoredPages>> read_index(File& file, const SnapshotRoot& root
   while (sizes.back() > kEntriesInRoot) sizes.push_back(pages_for(sizes.back(), kEntriesInPage));
   if (sizes.front() > slots || sizes.back() != root.top.size()) return none;
 
-  const auto is_outside = [&](const StoredPage& page) {
-    return page.slot < kRootSlots || page.slot >= slots;
+  // Entries that shared a slot could come to outnumber the slots, and a later root would be
+  // refused.
+  std::vector<bool> is_used(slots);
+  const auto claim_slot = [&](const StoredPage& page) {
+    if (page.slot < kRootSlots || page.slot >= slots || is_used[page.slot]) return false;
+    is_used[page.slot] = true;
+    return true;
   };
   std::vector<StoredPages> levels(sizes.size());
   levels.back() = root.top;
   for (size_t depth = levels.size() - 1;; --depth) {
-    if (std::ranges::any_of(levels[depth], is_outside)) return none;
+    for (const StoredPage& page : levels[depth]) {
+      if (!claim_slot(page)) return none;
+    }
     if (depth == 0) break;
     const Result<Bytes> content = read_slots(file, levels[depth]);
     TERCET_TRY(content);
@@ -274,6 +281,9 @@ Result<SnapshotLayout> SnapshotDraft::seal(const Checkpoint& checkpoint) {
   SnapshotLayout next{.file = base_->file, .guest = base_->guest, .spare_core = spare_core_};
   StoredPages& all = next.levels[0] = merge_pages();
   next.root = {base_->root.number + 1, checkpoint, core_size_, static_cast<uint32_t>(all.size())};
+  // Only a forged root has the last number. Counting then begins again, and that root must go.
+  const bool wraps = next.root.number == 0;
+  if (wraps) next.root.number = kRootSlots;
   all.insert(all.end(), core_.begin(), core_.end());
   while (next.levels.back().size() > kEntriesInRoot) {
     auto above = write_level(next.levels.back(), next.levels.size() - 1);
@@ -283,6 +293,10 @@ Result<SnapshotLayout> SnapshotDraft::seal(const Checkpoint& checkpoint) {
   next.root.top = next.levels.back();
   TERCET_TRY(next.file->sync());
   TERCET_TRY(write_root(next));
+  if (wraps) {
+    TERCET_TRY(next.file->write(offset_of(base_->root_slot()), Bytes(kPageSize, '\0')));
+    TERCET_TRY(next.file->sync());
+  }
   return next;
 }
 

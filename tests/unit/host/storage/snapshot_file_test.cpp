@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "host/storage/file_name.h"
+#include "host/storage/snapshot_layout.h"
 #include "sim/fakes/disk.h"
 
 namespace tercet::storage {
@@ -58,6 +60,38 @@ class SnapshotFileTest : public testing::Test {
   std::unique_ptr<SnapshotFile> file = SnapshotFile::open(disk, kGuest).value();
   State state;
 };
+
+class AForgedRoot : public SnapshotFileTest {
+ protected:
+  void forge(const std::function<void(SnapshotRoot&)>& change) {
+    advance(make_delta('a', 0, 4));
+    auto layout = SnapshotLayout::open(disk, file_name("snapshot", kGuest.value), kGuest).value();
+    change(layout.root);
+    ASSERT_TRUE(layout.file->write(layout.root_slot() * kPageSize, layout.root_page()));
+    reopen();
+  }
+  void expect_the_next_snapshot_to_last() {
+    const Delta delta = make_delta('b', 10, 3);
+    ASSERT_TRUE(file->advance({77}, {&delta, 1}));
+    disk.lose_power();
+    reopen();
+    EXPECT_EQ(file->checkpoint().index, 77u);
+  }
+};
+
+TEST_F(AForgedRoot, WhosePagesShareASlotDoesNotSpoilTheNext) {
+  forge([](SnapshotRoot& root) {
+    const StoredPage first = root.top.front();
+    root = {.number = root.number, .checkpoint = root.checkpoint, .pages = 6};
+    for (PageId id = 0; id < root.pages; ++id) root.top.push_back({id, first.slot, first.checksum});
+  });
+  expect_the_next_snapshot_to_last();
+}
+
+TEST_F(AForgedRoot, WithTheLastNumberDoesNotOutrankTheNext) {
+  forge([](SnapshotRoot& root) { root.number = UINT64_MAX; });
+  expect_the_next_snapshot_to_last();
+}
 
 TEST_F(SnapshotFileTest, BeginsAtGenesis) {
   EXPECT_TRUE(file->checkpoint().is_genesis());
