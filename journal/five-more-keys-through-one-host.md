@@ -4,20 +4,20 @@ Scripts: `key-behind-a-start`, `key-by-a-pause`, `key-by-a-reset`, `key-by-overr
 
 Found by: a tester who attacked [the mend of large bodies](a-key-behind-large-bodies.md). That mend held, at 30 bits in an hour. These five did not need it. All stay inside the published bound.
 
-## Mended: behind a start
+## Behind a start: open, and one of its two causes is mended
 
 **How it showed.** The receiver computed for 1.6 s before it took its first request, which left a host that is half as fast far behind. A neighbour on a second host then chose which step slipped, and the receiver was deployed again. That carried 128 bits in 592 s.
 
 **The causes.** The work of a start or an upgrade is no overrun, and so it was not timed at all. Its steps counted as light, and no seat was blamed.
 With that mended, the key still came in 3,095 s. A slip that spends the budget suspends the guest, and its blame waits for the end of that. The tenant stopped the guest first, and the blame was forgotten.
 
-**The mend.** That work now counts towards a guest's strain, though still towards no overrun. A blame that waits is in the debts that the guest leaves to its tenant. The attack gets 20 bits in an hour, with each of four seeds.
+**Mended.** A blame that waits is now in the debts that the guest leaves to its tenant. `ScheduleTest.ABlameThatWaits*` shows it.
 
-**The tests.** `sim.key-behind-a-start`, and `ScheduleTest.ABlameThatWaits*`.
+**Tried, and undone.** With that, and a start's work counted towards the guest's strain, the attack got 20 bits in an hour with each of four seeds.
+But then an honest guest that fills 100 MiB at its start had a sound seat replaced 0.2 s after its deployment, on a busy machine, which made another deployment fail. Hosts differ by chance in how fast they hand out fresh memory.
+Blaming only for a slip that comes after two seats have finished the start might avoid that, and has not been tried. So `sim.open-bug.key-behind-a-start` is expected to fail.
 
-**The cost.** An honest guest with a heavy start can lose a seat that is always behind in it, if a step slips then.
-
-## Open
+## The other four are open
 
 Each has a test among `sim.open-bug.*`.
 

@@ -77,10 +77,8 @@ bool Executor::is_starting_or_upgrading() const {
 
 // A snapshot is the host's work, and a slower guest would not make it cheaper. Nor is an upgrade,
 // or a start, which touches all its memory for the first time, a sign of how the guest usually
-// runs. But those two are the guest's work, and can keep a slower seat late as any other can.
+// runs.
 void Executor::meter(Slice& slice) {
-  if (is_excused_ && !is_at_a_snapshot_) overrun_.note_strain(stopwatch_->elapsed());
-  is_at_a_snapshot_ = false;
   slice.took = is_excused_ ? 0ns : stopwatch_->elapsed();
   const Duration computed = is_excused_ ? 0ns : std::min(slice.took, stopwatch_->computed());
   is_excused_ = is_starting_or_upgrading();
@@ -107,7 +105,7 @@ bool Executor::take(const protocol::SetClocks& order, Slice& slice) {
 
 bool Executor::take(const protocol::Mark& mark, Slice& slice) {
   if (!run_to(mark.time, slice)) return false;
-  is_excused_ = is_at_a_snapshot_ = true;
+  is_excused_ = true;
   if (!repeat([&] { return continue_checkpoint(slice); })) return false;
   checkpoint_ = mark;
   replica_->raise_format(mark.format);

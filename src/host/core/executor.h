@@ -93,7 +93,6 @@ class Executor {
   OverrunMeter overrun_{kSlice};
   // From the meter, for this slice. It is set at the end of the last, while the replica is cached.
   bool is_excused_ = is_starting_or_upgrading();
-  bool is_at_a_snapshot_ = false;
   size_t last_outputs_ = 0;                   // How many the last slice made.
   std::optional<protocol::Mark> checkpoint_;  // Begun, and not yet hashed.
   bool has_run_ = false;                      // Since the last checkpoint began.

@@ -33,8 +33,6 @@ class OverrunMeter {
     behind_ = 0ns;
     return true;
   }
-  // Before note(), for a slice whose work is no overrun, however long it took.
-  void note_strain(Duration took) { behind_if_slower_ += kTimesSlower * std::min(took, longest_); }
   // Whether it would now be behind by kOverrun on a host a third as fast. Only then can the guest's
   // work account for a seat that is late on such a host.
   bool is_strained() const { return behind_if_slower_ >= kOverrun; }
