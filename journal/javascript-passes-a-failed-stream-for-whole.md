@@ -18,3 +18,4 @@ Other ways to a false clean end went with it. A `start` that rejects fails the s
 **The cost.** A few more closures for each reader. It was not measured.
 
 A tester of this mend found that a body was still drained in one go, just ahead of a source that fails after closing (`javascript-drains-a-failed-stream-as-whole`). Its first 32 chunks are now read one by one, much as Node does. `failingStreams` has the case.
+Another found that this covered only a body's first page (`javascript-drains-a-failed-second-page-as-whole`). The 32 are now counted from when the queue was last empty.

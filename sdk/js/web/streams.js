@@ -69,7 +69,7 @@ export class ReadableStream {
         for (const read of [...this.#reads.splice(0), ...this.#watchers.splice(0)]) read.reject(released());
       },
       // Takes all the chunks that are queued, unless they are more than `most`.
-      [internal]: (most) => (this.#chunks.length <= most ? this.#chunks.splice(0) : []),
+      [internal]: (most) => (this.#chunks.length <= most ? this.#chunks.splice(0) : null),
     };
     return (this.#reader = reader);
   }
@@ -153,10 +153,13 @@ export class ReadableStream {
 // The stream stays locked, or whoever reads it next would take it for an empty one.
 async function chunksOf(reader) {
   const chunks = [];
-  for (let read; !(read = await reader.read()).done; ) {
+  for (let read, singly = 0; !(read = await reader.read()).done; ) {
     chunks.push(read.value);
     // A source may fail just after it has closed. Node has read three chunks by then, and no more.
-    for (const chunk of reader[internal](chunks.length < 32 ? 2 : Infinity)) chunks.push(chunk);
+    const rest = reader[internal](++singly < 32 ? 2 : Infinity);
+    if (!rest) continue;
+    singly = 0;
+    for (const chunk of rest) chunks.push(chunk);
   }
   return chunks;
 }

@@ -639,6 +639,7 @@ export const cases = {
       () => text({ async start(source) { await sleep(1); closed(source); fail(); } }),
       () => text({ async start(source) { await sleep(1); rows(source); closed(source); fail(); } }),
       () => text({ async pull(source) { await sleep(1); rows(source); closed(source); fail(); } }),
+      () => text({ async start(source) { for (let page = 0; page < 20; page++) { await sleep(1); rows(source); rows(source); } source.close(); fail(); } }),
       () => text({ pull(source) { closed(source); source.error(new RangeError()); } }),
       () => text({ start(source) { closed(source); source.error(new RangeError()); } }),
       () => text({ start(source) { source.close(); source.error(new RangeError()); } }),
