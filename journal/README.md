@@ -259,6 +259,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### A guest's calls
 
 - [A cut HTTPS response looked whole](a-cut-https-response.md): the end of a TCP stream is nobody's word.
+- [A refusal hid an unknown outcome](a-refusal-hid-an-unknown-outcome.md): only a header told the guest that an earlier sending may have been carried out.
 - [A call that was sent again looked refused](a-repeated-call-looked-refused.md): the bank's 409 was about the second sending, and the card was charged.
 - [A call got its first sending's 503, though its second was carried out](moved-call-gets-a-stale-503.md): any two 503s passed for alike.
 - [A call got the refusal of its first sending, though its second was carried out](moved-call-gets-a-stale-refusal.md): a gateway between had died.

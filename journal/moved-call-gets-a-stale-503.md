@@ -8,8 +8,8 @@ Found by: a tester of [the mend before](moved-call-gets-a-stale-refusal.md). No 
 
 **The cause.** The new gateway took any two 503s for alike.
 
-**The mend.** They are alike only if they have the same body, and both or neither have `Retry-After`. Otherwise the call goes on as after a crash, and a refusal at its end is marked `Tercet-Repeated`.
+**The mend.** They are alike only if they have the same body, and both or neither have `Retry-After`. Otherwise the call goes on as after a crash, and [has no known outcome](a-refusal-hid-an-unknown-outcome.md) if it is refused to the end.
 
 **The test.** `OutboundCallerTest.NorIsItIfBothGot503ButWereToldDifferentThings`.
 
-**The cost.** After a move, a true 503 whose body differs each time is marked, and may come only at the call's timeout.
+**The cost.** After a move, a true 503 whose body differs each time gives status 0, perhaps only at the call's timeout.

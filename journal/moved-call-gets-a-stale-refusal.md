@@ -14,4 +14,4 @@ A call that is still under way when its guest comes back from another gateway no
 
 **The tests.** `OutboundCallerTest.AFirstSendingsRefusalIsNotTheResult*` and `NorIsItIf*`.
 
-**The cost.** An epoch in a message of format 3. After two changes of gateway a true refusal comes at the call's timeout, marked `Tercet-Repeated`.
+**The cost.** An epoch in a message of format 3. After two changes of gateway a true refusal [gives status 0](a-refusal-hid-an-unknown-outcome.md), at the call's timeout.

@@ -14,4 +14,4 @@ Found by: a tester of [the mend before](a-repeated-call-looked-refused.md). No r
 
 **The cost.** Up to 16 MiB more of kept results.
 
-**What is left.** If a guest's very first call at a gateway is made during a move, that gateway cannot tell it from one that it inherited. A true refusal of it still comes late, and marked.
+**What is left.** If a guest's very first call at a gateway is made during a move, that gateway cannot tell it from one that it inherited. A true refusal of it [gives status 0](a-refusal-hid-an-unknown-outcome.md), at its timeout.

@@ -86,13 +86,12 @@ static void hear_issuer(const tercet_event* result) {
   Charge* const charge = *link;
   *link = charge->next;
 
-  // An earlier attempt may have been carried out, and so may an earlier sending of one that is
-  // marked as repeated. A refusal, such as 409 for a key in use, says nothing of those.
+  // An earlier attempt may have been carried out. A refusal, such as 409 for a key in use, says
+  // nothing of that.
   const bool is_refusal = result->status == 408 || result->status == 409 || result->status == 425 ||
                           result->status == 429;
-  const bool unsettled = result->status == 0 || result->status >= 500 ||
-                         (is_refusal && charge->attempts > 1) ||
-                         tercet_header(result, "Tercet-Repeated").data;
+  const bool unsettled =
+      result->status == 0 || result->status >= 500 || (is_refusal && charge->attempts > 1);
   if (unsettled && charge->attempts < max_attempts && ask_issuer(charge)) return;
 
   const int status = result->status == 200                     ? 200

@@ -113,11 +113,11 @@ class CallsThatChangeGateway(ClusterTest):
         self.assertEqual(outcome(), {"outcome": "declined", "issuer_status": 409})
         self.assertEqual(len(self.keys), 2)
 
-    def test_a_call_that_is_open_when_its_gateway_dies_gets_its_true_409(self):
+    def test_a_call_that_is_open_when_its_gateway_dies_has_no_known_outcome_if_each_repeat_is_refused(self):
         outcome = self.start_charge_at_a_bank_that_says(409, 15000)
         self.cluster.kill("g1")
         # The bank may as well be still at work, so the card is not said to be declined.
-        self.assertEqual(outcome(), {"outcome": "issuer_failed", "issuer_status": 409})
+        self.assertEqual(outcome(), {"outcome": "issuer_failed", "issuer_status": 0})
 
     def test_a_call_that_was_open_when_an_upgrade_took_its_origin_away_gets_its_result(self):
         self.check_call_that_is_open_across("http://127.0.0.1:9")

@@ -38,11 +38,9 @@ func charge(writer http.ResponseWriter, request *http.Request) {
 	}
 	question := fmt.Sprintf(`{"card":%d,"amount":%d}`, asked.Card, asked.Amount)
 	response, err := issuer.Post(os.Getenv("ISSUER_URL"), "application/json", strings.NewReader(question))
-	said, isRepeat := 0, false
+	said := 0
 	if err == nil {
 		said = response.StatusCode
-		// Such a refusal says nothing of an earlier sending, whose answer was lost.
-		isRepeat = response.Header.Get("Tercet-Repeated") != ""
 		response.Body.Close()
 	} else {
 		log.Print(err)
@@ -54,7 +52,7 @@ func charge(writer http.ResponseWriter, request *http.Request) {
 		if _, err := addToApproved(asked.Amount); err != nil {
 			panic(err)
 		}
-	} else if said/100 == 4 && !isRepeat {
+	} else if said/100 == 4 {
 		status, outcome = http.StatusPaymentRequired, "declined"
 	}
 	send(writer, status, map[string]any{"outcome": outcome, "issuer_status": said})

@@ -1,7 +1,5 @@
 #include "gateway/front/outbound_caller.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <charconv>
 
@@ -67,13 +65,6 @@ bool is_outcome(const Response& result) { return result.status != 0 && !is_refus
 // repeat. A guest that chooses its own key knows that its server keeps them.
 bool is_safe_to_repeat(const Response& refusal, bool has_own_key) {
   return refusal.status != 503 || has_own_key || http::find_header(refusal.headers, "retry-after");
-}
-
-// As Tercet, Stripe and the Idempotency-Key draft say so. That is no answer to the call itself.
-bool says_key_is_in_use(const Response& refusal) {
-  return refusal.status == 409 &&
-         (http::find_header(refusal.headers, "retry-after") ||
-          absl::AsciiStrToLower(std::string(refusal.body)).find("idempoten") != std::string::npos);
 }
 
 // A server's 503 may mean "not saved", where a proxy's leaves that open.
@@ -213,7 +204,7 @@ void OutboundCaller::send_in_turn(const CallId& id) {
       return after(id, kFirstPause, [this, id] { send_in_turn(id); });
     }
     after(id, 0ns, [this, id, &kept] {
-      kept.refusal ? end_with_refusal(id)
+      kept.refusal ? end_in_doubt(id)
                    : end(id, fail("the guest's gateway lost touch with its hosts for too long"));
     });
   };
@@ -307,18 +298,16 @@ void OutboundCaller::repeat_later(const CallId& id) {
   const Duration left = kept.deadline - kLeastTime - kFirstPause - loop_.now();
   if (left < std::max(kFirstPause, retry_after(refusal)) ||
       !is_safe_to_repeat(refusal, kept.has_own_key)) {
-    return end_with_refusal(id);
+    return end_in_doubt(id);
   }
   after(id, std::min(pause, left), [this, id] { send_in_turn(id); });
 }
 
-void OutboundCaller::end_with_refusal(const CallId& id) {
-  const Bytes encoded = under_way_.at(id).kept.value().refusal.value();
-  const Response refusal = decode<Response>(encoded).value();
-  if (says_key_is_in_use(refusal)) return end(id, fail("no response in time"));
-  Bytes headers(refusal.headers);
-  http::append_header(headers, "Tercet-Repeated", "true");
-  end(id, Response{refusal.status, headers, refusal.body});
+void OutboundCaller::end_in_doubt(const CallId& id) {
+  const uint16_t status =
+      decode<Response>(under_way_.at(id).kept.value().refusal.value()).value().status;
+  end(id, fail("the outcome is unknown: the call may have been sent before, and its repeat got {}",
+               status));
 }
 
 void OutboundCaller::send(const CallId& id, const std::string& tenant, const Request& request,

@@ -8,7 +8,7 @@
 //    that comes. Nothing more is sent meanwhile. If that is a refusal too, it counts only if
 //    no other sending can have been carried out.
 // 2. If none knows, as after a crash, the call is sent again until the server gives another answer.
-// 3. If it never does, the refusal is the result, with a header that tells the guest of the doubt.
+// 3. If it never does, the outcome is unknown, and the call ends as after a timeout.
 #pragma once
 
 #include <functional>
@@ -105,7 +105,7 @@ class OutboundCaller {
   void note_news(const CallId& id, const gateway::CallNews& news);
   void conclude_inquiry(const CallId& id);
   void repeat_later(const CallId& id);
-  void end_with_refusal(const CallId& id);
+  void end_in_doubt(const CallId& id);
   static void ask_for_room(const UnderWay& call);
 
   net::EventLoop& loop_;

@@ -48,17 +48,16 @@ impl Checkout {
     async fn charge(&self, charge: Charge) -> Response {
         let question = Request::new("POST", &self.issuer_url, json!(charge).to_string())
             .with_header("Content-Type", "application/json");
-        // A refusal that is marked so says nothing of an earlier sending, whose answer was lost.
-        let (said, is_repeat) = match tercet::fetch(&question, TIMEOUT).await {
-            Ok(response) => (response.status, response.headers.get("Tercet-Repeated").is_some()),
+        let said = match tercet::fetch(&question, TIMEOUT).await {
+            Ok(response) => response.status,
             Err(error) => {
                 eprintln!("{error}");
-                (0, false)
+                0
             }
         };
         let (status, outcome) = match said {
             200 => (200, "approved"),
-            400..=499 if !is_repeat => (402, "declined"),
+            400..=499 => (402, "declined"),
             _ => (502, "issuer_failed"),
         };
         if status == 200 {

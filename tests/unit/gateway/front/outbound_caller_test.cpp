@@ -16,6 +16,10 @@ namespace {
 
 using testing::HasSubstr;
 
+bool is_in_doubt(const http::OwnedResponse& result, uint16_t refusal) {
+  return result.status == 0 && result.body.ends_with(fmt::format("its repeat got {}", refusal));
+}
+
 class OutboundCallerTest : public test::LoopTest {
  protected:
   void serve(const Request& request, http::Responder responder) {
@@ -104,11 +108,12 @@ TEST_F(OutboundCallerTest, ACallThatMayHaveBeenSentIsRepeatedUntilItsServerSaysH
   }
 }
 
-TEST_F(OutboundCallerTest, IfItNeverDoesItsRefusalIsTheResultAndIsMarkedSo) {
+TEST_F(OutboundCallerTest, IfItNeverDoesTheOutcomeIsUnknown) {
   may_have_been_sent = true;
-  const http::OwnedResponse result = place({"POST", url + "/busy"}, 1, 3s);
-  EXPECT_EQ(result.status, 409);
-  EXPECT_EQ(http::find_header(result.headers, "tercet-repeated"), "true");
+  for (const uint16_t status : {408, 409, 425, 429, 503}) {
+    busy_status = status;
+    EXPECT_TRUE(is_in_doubt(place({"POST", url + "/busy"}, 1, 700ms), status)) << status;
+  }
 }
 
 TEST_F(OutboundCallerTest, AServerThatSaysToTheEndThatTheKeyIsInUseHasNotAnsweredInTime) {
@@ -118,7 +123,7 @@ TEST_F(OutboundCallerTest, AServerThatSaysToTheEndThatTheKeyIsInUseHasNotAnswere
 
 TEST_F(OutboundCallerTest, ACallIsNotSentAgainSoonerThanItsServerAsks) {
   may_have_been_sent = true;
-  EXPECT_EQ(place({"POST", url + "/full"}, 1, 2s).status, 429);
+  EXPECT_TRUE(is_in_doubt(place({"POST", url + "/full"}, 1, 2s), 429));
   EXPECT_EQ(heard.size(), 1u);
 }
 
@@ -126,7 +131,7 @@ TEST_F(OutboundCallerTest, A503AfterWhichTheServerMayHaveActedIsRepeatedOnlyUnde
   may_have_been_sent = true;
   busy_status = 503;
   busy_for = 3;
-  EXPECT_EQ(place({"POST", url + "/busy"}).status, 503);
+  EXPECT_TRUE(is_in_doubt(place({"POST", url + "/busy"}), 503));
   EXPECT_EQ(heard.size(), 1u);
   EXPECT_EQ(place({"POST", url + "/busy", "Idempotency-Key: own\r\n"}).status, 201);
 }
@@ -170,7 +175,7 @@ TEST_F(OutboundCallerTest, NorIsItIfTheServerMayHaveActedOnThisGatewaysSending) 
   epoch = {2};
   busy_status = 503;
   formers = {{.result = Response{429}, .alone_through = {1}}};
-  EXPECT_EQ(place({"POST", url + "/busy"}).status, 503);
+  EXPECT_TRUE(is_in_doubt(place({"POST", url + "/busy"}), 503));
 }
 
 TEST_F(OutboundCallerTest, NorIsItIfBothGot503ButWereToldDifferentThings) {
@@ -179,10 +184,10 @@ TEST_F(OutboundCallerTest, NorIsItIfBothGot503ButWereToldDifferentThings) {
   busy_status = 503;
   for (const Response& first : {Response{503, "Retry-After: 1\r\n"}, {503, "", "not saved"}}) {
     formers = {{.result = first, .alone_through = {1}}};
-    EXPECT_THAT(place({"POST", url + "/busy"}).headers, HasSubstr("Tercet-Repeated"));
+    EXPECT_TRUE(is_in_doubt(place({"POST", url + "/busy"}), 503));
   }
   formers = {{.result = Response{503}, .alone_through = {1}}};
-  EXPECT_THAT(place({"POST", url + "/busy"}).headers, testing::Not(HasSubstr("Tercet-Repeated")));
+  EXPECT_EQ(place({"POST", url + "/busy"}).status, 503);
 }
 
 TEST_F(OutboundCallerTest, NorIsItIfTheGuestHasBeenElsewhereWhileThatSendingWasUnderWay) {
@@ -198,28 +203,26 @@ TEST_F(OutboundCallerTest, NorIsItIfTheGuestHasBeenElsewhereWhileThatSendingWasU
 
 TEST_F(OutboundCallerTest, ARefusalIsFinalIfTheEpochBeforeHasEndedWithoutSendingTheCall) {
   bool has_ended = false;
-  const auto is_marked = [&](uint64_t number, uint64_t in_epoch) {
+  const auto status_of = [&](uint64_t number, uint64_t in_epoch) {
     may_have_been_sent = true;
     epoch = {in_epoch};
-    return http::find_header(place({"POST", url + "/full"}, number).headers, "tercet-repeated")
-        .has_value();
+    return place({"POST", url + "/full"}, number).status;
   };
   caller.place(
       spec, 5, {30s, {"POST", url + "/never"}},
       {.on_end = [](const Response&) {}, .epoch = {1}, .has_ended = [&] { return has_ended; }});
-  EXPECT_TRUE(is_marked(6, 2));
+  EXPECT_EQ(status_of(6, 2), 0);
   has_ended = true;
-  EXPECT_FALSE(is_marked(6, 2));
-  EXPECT_TRUE(is_marked(4, 2));
-  EXPECT_TRUE(is_marked(7, 3));
+  EXPECT_EQ(status_of(6, 2), 429);
+  EXPECT_EQ(status_of(4, 2), 0);
+  EXPECT_EQ(status_of(7, 3), 0);
 }
 
 TEST_F(OutboundCallerTest, ARefusalThatCameJustBeforeItsGuestLeftIsKeptForTheNextGateway) {
   EXPECT_EQ(place({"POST", url + "/busy"}).status, 409);
   may_have_been_sent = true;
   epoch = {2};
-  EXPECT_EQ(http::find_header(place({"POST", url + "/busy"}, 1, 30s).headers, "tercet-repeated"),
-            std::nullopt);
+  EXPECT_EQ(place({"POST", url + "/busy"}, 1, 30s).status, 409);
   EXPECT_EQ(heard.size(), 2u);
 }
 
