@@ -179,6 +179,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 - [Five more keys through one host](five-more-keys-through-one-host.md): a blame no longer dies with a suspended guest, but all five still succeed.
 - [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the guest's clock now waits for the result. Not so for a limit that its gateway was not told of.
+- [Four ways to forget a callers' token](known-tokens.md): by a rebuild, by many changes, and twice for replies of format 2. Narrower cases stand.
 - [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.
 - [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. They still wait for a core thread that has almost no CPU.
 - [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): calls' results now get through, but new requests still do not.
@@ -337,6 +338,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A reply of format 2 was shut out by the check](a-reply-of-format-2-was-shut-out-by-the-check.md): the gateway now makes the old fingerprint. Two cases are left.
 - [The first spelling of a token shut out old repeats](first-spelling-of-a-token-shuts-out-old-repeats.md): `bearer` took the place of `Bearer`.
 - [A token that no replica had taken refused old repeats](unlogged-token-refuses-old-repeats.md): a backup now holds those that wait, and etcd those that no gateway saw.
+- [A new gateway logged its tokens too late](a-new-gateway-logs-its-tokens-too-late.md): behind the repeats that needed them.
 - [Repeating a failed overlap ended the token that was in use](repeated-overlap-ends-the-token.md)
 - [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
 - [Two gaps in the mend of the callers' token](checked-tokens-were-forgotten.md): a backup, and a gateway that is behind.

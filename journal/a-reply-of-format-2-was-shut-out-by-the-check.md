@@ -12,7 +12,7 @@ To log the text would give every host the token, and to accept any record would 
 **The mend.** The gateway has the text, and the guest's seed, from which the fingerprint's key is derived. So it makes the fingerprint itself, and puts it in the key behind the hash. That tells a host no more than the hash does.
 A replica remembers it with the hash, in backups too, so that a token which replaces this one opens the same replies. `Fingerprinter` and `derive_secret` have moved to `common/model` for this.
 
-**What is left.** Both cases end when the keys of format 2 expire, which is after a day unless the tenant has chosen otherwise.
+**What it left.** [A later mend](known-tokens.md) took up most of this. Both cases end when the keys of format 2 expire, which is after a day unless the tenant has chosen otherwise.
 
 | the repeat still gets 422 if | why |
 | --- | --- |

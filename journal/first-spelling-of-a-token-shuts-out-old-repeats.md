@@ -8,8 +8,8 @@ Script: `first-spelling-of-a-token-shuts-out-old-repeats`. Found by: a tester of
 
 **Mend.** It keeps each spelling, in the same eight places. A further spelling takes only a free place, and the latest is the first to give way to a new token. So none pushes out a token.
 
-**What is left.** Beyond eight tokens and spellings in all, one is forgotten, and its repeat gets 422 under a later token. That ends when the keys of format 2 expire.
+**What it left.** Beyond eight tokens and spellings in all, one was forgotten. [A later mend](known-tokens.md) took that up.
 
-**Tests.** `UncheckedTokens.AreRememberedThoughAnotherSpellingCameFirst` and `AreNotPushedOutByTheSpellingsOfAnother`. `OpenBug*SevenOtherSpellings*` shows what is left.
+**Tests.** `UncheckedTokens.AreRememberedThoughAnotherSpellingCameFirst` and `AreNotPushedOutByTheSpellingsOfAnother`.
 
 **Cost.** None.

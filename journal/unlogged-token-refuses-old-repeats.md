@@ -12,7 +12,7 @@ A request came with a bearer token that nobody checked. The check was turned on 
 | The guest had no working gateway for both changes. | Only a gateway that has seen a token logs it, and the settings keep no former one. | The assignment keeps the last six that `tercet caller-token` took away, and a gateway logs them before any request. |
 
 They are not in the settings, because a rebuild takes a change of token on one host's word. That host could then name a stranger's token as a former one.
-So a rebuild forgets those that no gateway has logged. The tenant can bring one back with `--overlap`.
+So a rebuild forgot those that no gateway had logged, until [a later mend](known-tokens.md).
 
 **The tests.** `CallersToken.ABackupHasOneThatTheGuestHasYetToTake`, and `TokensWithoutAGateway` in `test_upgrades.py`.
 

@@ -38,24 +38,6 @@ class Limits(ClusterTest):
         demand(cluster.guest("shop")["state"] == "serving", "10 s after the recovery the guest still waits")
 
     @open_bug
-    def test_a_token_that_was_turned_on_without_a_gateway_leaves_its_replies_to_a_restored_guest(self):
-        cluster, key = self.cluster, fresh_key()
-        token, backup = cluster.folder / "token", cluster.folder / "backup"
-        cluster.deploy("shop", "probe")
-        first = cluster.insist("shop", "POST", "", headers=key | {"Authorization": "Bearer first"})
-        self.assertEqual(first.status, 200)
-        cluster.kill("g1")
-        token.write_text("first")
-        cluster.run("caller-token", "shop", token)
-        cluster.up()
-        cluster.await_whole()
-        cluster.run("backup", "shop", backup)
-        cluster.run("stop", "shop")
-        cluster.run("restore", "shop", backup, "--caller-token=second")
-        repeat = cluster.insist("shop", "POST", "", headers=key | {"Authorization": "Bearer second"})
-        demand(repeat.status == 200, f"the repeat got {repeat.status}")
-
-    @open_bug
     def test_an_output_leaves_when_its_second_copy_arrives(self):
         """By default it waits for its deadline, or its time would show the hosts' pace."""
         self.cluster.deploy("shop", "payments", "--deadline=500ms", "--grace=600ms")

@@ -148,6 +148,38 @@ class CallersTokensOfOldGuests(ClusterTest):
         wait_until("it is checked", lambda: request("GET", url).status == 401)
         self.assertEqual(cluster.insist("shop", "POST", "", headers=ours).body, first.body)
 
+    def test_an_old_reply_is_left_to_the_next_token_though_no_request_has_shown_the_first(self):
+        cluster, names = self.start(nodes_build=LAST_RELEASE, hosts=7), ("command", "upgrade", "restore")
+        ours, theirs, token = fresh_key(), fresh_key(), cluster.folder / "token"
+
+        def ask(name, key, bearer):
+            return cluster.insist(name, "POST", "", headers=key | {"Authorization": f"Bearer {bearer}"})
+
+        replies = {}
+        for name in names:
+            cluster.deploy(name, "probe")
+            replies[name] = ask(name, ours, "first").body
+            ask(name, theirs, "a stranger's")
+        cluster.run("backup", "restore", cluster.folder / "backup")
+        cluster.run("stop", "restore")
+        cluster.down()
+        cluster.up()
+        wait_until("they have the new format",
+                   lambda: all(guest["format"] == NEWEST_FORMAT for guest in cluster.status()["guests"]))
+
+        token.write_text("first")
+        cluster.run("caller-token", "command", token)
+        cluster.run("upgrade", "upgrade", "--caller-token=first")
+        cluster.run("restore", "restore", cluster.folder / "backup", "--caller-token=first")
+        token.write_text("second")
+        for name in names:
+            with self.subTest(turned_on_by=name):
+                cluster.run("caller-token", name, token)
+                wait_until("it is checked", lambda guest=name: ask(guest, {}, "second").status == 200
+                           and ask(guest, {}, "first").status == 401)
+                self.assertEqual(ask(name, ours, "second").body, replies[name])
+                self.assertProblem(ask(name, theirs, "second"), 422)
+
 
 class RollingUpgradeFromTheFirstFormat(RollingUpgrade):
     OLD_BUILD, OLD_FORMAT = BUILD / "first-release", 1

@@ -1,7 +1,9 @@
 """Guests that are given new code or settings, and requests that crash them."""
 
 import concurrent.futures
+import hashlib
 import json
+import shutil
 
 from harness import ClusterTest, fresh_key, request, tercet, wait_until, wasm
 
@@ -132,3 +134,55 @@ class TokensWithoutAGateway(ClusterTest):
         repeat = self.cluster.insist("shop", "POST", "", headers=key | {"Authorization": "Bearer second"})
         self.assertEqual(repeat.body, first.body)
         self.assertProblem(self.cluster.insist("shop", "POST", "", headers=key | {"Authorization": "Bearer first"}), 401)
+
+    def answer_and_turn_the_check_on_without_a_gateway(self, *changes):
+        """Returns a function that sees whether a token gets that reply at once, and no stranger's."""
+        cluster, ours, theirs = self.start(hosts=3), fresh_key(), fresh_key()
+
+        def ask(key, token):
+            return cluster.insist("shop", "POST", "", headers=key | {"Authorization": f"Bearer {token}"})
+
+        def check(token):
+            self.assertEqual(ask(ours, token).body, first.body)
+            self.assertProblem(ask(theirs, token), 422)
+
+        cluster.deploy("shop", "probe")
+        first = ask(ours, "first")
+        self.assertEqual((first.status, ask(theirs, "a stranger's").status), (200, 200))
+        cluster.kill("g1")
+        for token, *flags in (["first"], *changes):
+            (cluster.folder / "token").write_text(token)
+            cluster.run("caller-token", "shop", cluster.folder / "token", *flags)
+        return check
+
+    def test_a_token_that_was_turned_on_without_a_gateway_leaves_its_replies_to_a_restored_guest(self):
+        check = self.answer_and_turn_the_check_on_without_a_gateway()
+        cluster, backup = self.cluster, self.cluster.folder / "backup"
+        cluster.up()
+        cluster.await_whole()
+        cluster.run("backup", "shop", backup)
+        cluster.run("stop", "shop")
+        cluster.run("restore", "shop", backup, "--caller-token=second")
+        check("second")
+
+    def test_it_leaves_them_to_the_first_request_with_a_token_that_overlaps_it(self):
+        check = self.answer_and_turn_the_check_on_without_a_gateway(["second", "--overlap"])
+        self.cluster.up()
+        check("second")
+
+    def test_it_leaves_them_to_the_last_of_many(self):
+        check = self.answer_and_turn_the_check_on_without_a_gateway(*([f"token {n}"] for n in range(20)))
+        self.cluster.up()
+        check("token 19")
+
+    def test_it_leaves_them_to_the_next_though_etcd_is_lost(self):
+        check = self.answer_and_turn_the_check_on_without_a_gateway(["second"])
+        cluster = self.cluster
+        written = hashlib.sha256(b"second").hexdigest().encode()
+        wait_until("a host has the new token", lambda: any(
+            written in log.read_bytes() for log in cluster.data_dir("h1").glob("log-*")))
+        cluster.kill("e1")
+        shutil.rmtree(cluster.folder / "etcd")
+        (cluster.folder / "etcd").mkdir(mode=0o700)
+        cluster.run("rebuild", "--dir", cluster.folder)
+        check("second")

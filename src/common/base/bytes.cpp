@@ -12,4 +12,13 @@ std::string to_hex(ByteView bytes) {
   return text;
 }
 
+Bytes from_hex(ByteView text) {
+  const auto value_of = [](char digit) { return (digit & 0xf) + 9 * (digit >> 6 & 1); };
+  Bytes bytes;
+  for (size_t at = 0; at + 2 <= text.size(); at += 2) {
+    bytes += static_cast<char>(value_of(text[at]) * 16 + value_of(text[at + 1]));
+  }
+  return bytes;
+}
+
 }  // namespace tercet

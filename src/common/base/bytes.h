@@ -38,5 +38,7 @@ class SharedBytes {
 };
 
 std::string to_hex(ByteView bytes);
+// Of what to_hex() gave. Any other text gives meaningless bytes.
+Bytes from_hex(ByteView text);
 
 }  // namespace tercet

@@ -9,6 +9,7 @@
 #include "common/base/format.h"
 #include "common/base/ids.h"
 #include "common/base/time.h"
+#include "common/model/known_token.h"
 #include "common/model/latency.h"
 #include "common/model/lifecycle.h"
 #include "common/model/revision.h"
@@ -106,9 +107,7 @@ struct Assignment {
   uint64_t hurried_learner = 0;
   // A second standby, beside the first or the learner. It is set from format 3.
   std::optional<Learner> reserve;
-  // The hashes of the last few callers' tokens that were taken away, oldest first. A gateway logs
-  // them, since none may have worked while they were in force. It is set from format 3.
-  std::vector<std::string> former_tokens;
+  std::vector<KnownToken> known_tokens;  // It is set from format 3.
 
   std::vector<HostId> seat_hosts() const {
     std::vector<HostId> hosts;
@@ -128,7 +127,7 @@ struct Assignment {
   bool operator==(const Assignment&) const = default;
   TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, gateway_machine, seats, learner,
                 standby, fresh, forced, forgotten, format, takeover, hurried_learner, reserve,
-                former_tokens)
+                known_tokens)
 };
 
 enum class ReplicaState : uint8_t {

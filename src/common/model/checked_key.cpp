@@ -10,12 +10,15 @@ namespace tercet {
 
 Bytes CheckedKey::print_of(const GuestSpec& spec, ByteView headers) {
   const Format first = spec.first_revision ? spec.first_revision->format : spec.format;
-  // A restored guest's secret is in its state, where no gateway sees it.
-  if (first >= Format::kThird || !spec.origin.empty()) return {};
+  // A backup of any format may have such records. But an earlier format left a restored guest's
+  // secret in its state alone, where no gateway sees it.
+  const std::string& inherited = spec.inherited_key_seed.value;
+  if (spec.origin.empty() ? first >= Format::kThird : inherited.empty()) return {};
 
   constexpr ByteView kName = "authorization";
   const auto is_same = [](char sent, char lower) { return (sent | 0x20) == lower; };
-  const Fingerprinter fingerprint = fingerprinter_of_keys(first_key_seed(spec));
+  const Fingerprinter fingerprint =
+      fingerprinter_of_keys(spec.origin.empty() ? first_key_seed(spec) : from_hex(inherited));
   uint64_t sum = 0;
   CredentialHeaders(spec).find_in(headers, [&](ByteView name, ByteView value) {
     if (std::ranges::equal(name, kName, is_same)) sum += fingerprint({kName, value});

@@ -66,7 +66,7 @@ struct Dismissal {
 // From Format::kThird on, a gateway says that it checks this callers' token, or has done so. A
 // replica could not tell from its settings, which change outside the log. See CheckedKey.
 struct CheckedToken {
-  ByteView hash;
+  ByteView hash;  // And perhaps its print.
 
   TERCET_FIELDS(hash)
 };

@@ -38,6 +38,8 @@ struct Lineage {
 
 // All that a host is told of one of its guests, whether it has a seat or not.
 struct ReplicaConfig {
+  static constexpr size_t kDigitsInAHalfSeal = 32;
+
   GuestSpec spec;
   Epoch epoch;
   uint64_t version = 0;      // The assignment's, when this was written.
@@ -48,10 +50,7 @@ struct ReplicaConfig {
   std::string seal;           // See controller/core/seal.h.
 
   // So it was written in format 3 or later: see controller/core/seal.h.
-  bool has_two_half_seals() const {
-    constexpr size_t kDigitsInAHalf = 32;
-    return seal.size() > kDigitsInAHalf;
-  }
+  bool has_two_half_seals() const { return seal.size() > kDigitsInAHalfSeal; }
   // Such settings would have the host delete a module that the replica runs, or that its log may
   // call for. A leader of an earlier format keeps no count of the upgrades that were undone.
   bool forgets_an_upgrade_of(const ReplicaConfig& earlier) const {
@@ -97,8 +96,9 @@ struct KeptReplica {
   std::string seal;
 
   static KeptReplica under(const ReplicaConfig& config) {
-    return {config.spec.id, config.spec.name, config.epoch,
-            config.version, config.lineage,   config.seal};
+    return {config.spec.id, config.spec.name,
+            config.epoch,   config.version,
+            config.lineage, config.seal.substr(0, 2 * ReplicaConfig::kDigitsInAHalfSeal)};
   }
 
   bool operator==(const KeptReplica&) const = default;

@@ -66,7 +66,8 @@ ConfigRecord replica_config_of(const GuestRecord& record, const HostId& host, By
   ReplicaConfig config{record.spec,        assignment.epoch, assignment.version,
                        record.epoch_nonce, record.lineage,   assignment.seat_hosts(),
                        record.suspended};
-  config.seal = seal_of(seal_key, host, config, spec_hash, assignment.format);
+  config.seal =
+      seal_of(seal_key, host, config, spec_hash, assignment.format, assignment.known_tokens);
   return {std::move(config), record.spec_checksum};
 }
 
@@ -200,6 +201,8 @@ void ClusterState::revise(GuestRecord record, Assignment assignment) {
   Guest& guest = guests_.at(record.spec.id);
   // Or its hosts would take this etcd for an old one.
   note_ended_upgrade(record.spec, last_ended_upgrade(guest.record.spec));
+  if (assignment.format >= Format::kThird)
+    note_change_of_tokens(guest.record.spec, record.spec, assignment.known_tokens);
   count_modules(record.spec, 1);
   count_modules(guest.record.spec, -1);
   advance(guest, std::move(record), std::move(assignment));

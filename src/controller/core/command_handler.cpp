@@ -8,22 +8,6 @@
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
-namespace {
-
-// With the two that may be in force, they are as many as a replica remembers.
-void note_former_tokens(const GuestSpec& before, const GuestSpec& after,
-                        std::vector<std::string>& former) {
-  constexpr size_t kMostFormer = 6;
-  const std::vector<std::string> kept = caller_token_hashes(after);
-  for (const std::string& hash : caller_token_hashes(before)) {
-    if (std::ranges::count(kept, hash) > 0) continue;
-    std::erase(former, hash);
-    if (former.size() == kMostFormer) former.erase(former.begin());
-    former.push_back(hash);
-  }
-}
-
-}  // namespace
 
 using namespace cluster;
 using Kind = Refusal::Kind;
@@ -155,7 +139,7 @@ void CommandHandler::set_caller_token(const std::string& name, const TokenChange
   }
   record.spec.caller_token_hash = changed(record.spec);
   if (record.assignment.format >= Format::kThird)
-    note_former_tokens(guest->record.spec, record.spec, record.assignment.former_tokens);
+    note_text_of_token(record.spec, change.text, record.assignment.known_tokens);
   parts_.state.revise(record, record.assignment);
   note({"caller-token", name, guest->tenant(), change.describe()}, std::move(done), by);
 }

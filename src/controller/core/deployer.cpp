@@ -391,6 +391,8 @@ void Deployer::seat(const std::string& name) {
                          "its upgrade first. `tercet status` names the nodes that it waits for",
                          number_of(deployment.least_format), number_of(state_.format())));
   }
+  if (!spec.origin.empty() && state_.format() >= Format::kThird)
+    note_text_of_token(spec, deployment.caller_token, assignment.known_tokens);
   if (const Guest* replaced = state_.find(name)) tenancy_.stopper.remove(*replaced);
   const Guest& guest = state_.add(std::move(spec), std::move(assignment), deployment.gateway,
                                   !deployment.on.empty());

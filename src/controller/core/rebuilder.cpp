@@ -335,7 +335,10 @@ void Rebuilder::drop_unbegun_upgrade(Round& round, GuestSpec& spec) {
 Result<> Rebuilder::revive(const Round& round, const Revival& revival) {
   TERCET_TRY(check_fits(round, revival));
   ClusterState& state = parts_.state;
-  Assignment assignment{.version = revival.version, .epoch = revival.epoch, .fresh = false};
+  Assignment assignment{.version = revival.version,
+                        .epoch = revival.epoch,
+                        .fresh = false,
+                        .known_tokens = round.guests.at(revival.spec.id).tokens};
   for (const HostId& seat : revival.seats) {
     assignment.seats.push_back(state.hosts().contains(seat) ? state.member_on(seat)
                                                             : Member{seat, kNowhere, seat.value});

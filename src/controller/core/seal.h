@@ -5,9 +5,13 @@
 // A seal's first half covers the config's place in its guest's history, which is all that a report
 // of kept replicas holds. Since format 3 a second half covers the rest: the settings and the seats.
 // The first half then differs too, so that the second cannot be left off.
+//
+// Behind the two, and covered by the second, come the guest's KnownTokens. Only a rebuild reads
+// them. They are not in the settings, since those of an older guest can have no new field.
 #pragma once
 
 #include "common/base/bytes.h"
+#include "common/model/known_token.h"
 #include "common/model/replica_config.h"
 
 namespace tercet::controller {
@@ -16,7 +20,9 @@ enum class SealCovers { kNothing, kPlaceOnly, kWhole };
 
 // `spec_hash` is the SHA-256 of the config's encoded spec.
 Bytes seal_of(ByteView key, const HostId& host, const ReplicaConfig& config, ByteView spec_hash,
-              Format format);
+              Format format, const std::vector<KnownToken>& tokens = {});
+// What its seal says, be that true or not.
+std::vector<KnownToken> tokens_in(const ReplicaConfig& config);
 bool is_sealed(ByteView key, const HostId& host, const KeptReplica& replica);
 SealCovers how_sealed(ByteView key, const HostId& host, const ReplicaConfig& config);
 

@@ -49,6 +49,19 @@ std::optional<ReplicaConfig> newest_attested(const Holdings& holdings, const Sea
   return newest ? std::optional(*newest) : std::nullopt;
 }
 
+std::vector<KnownToken> attested_tokens(const Holdings& holdings, const Seals& seals) {
+  const ReplicaConfig* newest = nullptr;
+  for (const auto& [host, holding] : holdings) {
+    const std::vector<KnownToken> tokens = tokens_in(holding.config);
+    const auto agrees = [&](const auto& other) { return tokens_in(other.second.config) == tokens; };
+    const bool is_attested =
+        seals.at(host) == SealCovers::kWhole || std::ranges::count_if(holdings, agrees) > 1;
+    if (!tokens.empty() && is_attested && (!newest || age_of(holding.config) > age_of(*newest)))
+      newest = &holding.config;
+  }
+  return newest ? tokens_in(*newest) : std::vector<KnownToken>{};
+}
+
 struct SoleWitness {
   HostId host;
   ReplicaConfig config;
@@ -187,6 +200,7 @@ Testimony weigh_claims(ByteView seal_key, Holdings claims) {
   discredit_unless([](const HostId&, const Holding& holding) { return is_plausible(holding); });
   if (testimony.holdings.empty()) return {.holdings = std::move(claims)};
   testimony.is_proven = is_proven;
+  testimony.tokens = attested_tokens(testimony.holdings, seals);
   put_former_seats_in_their_place(testimony.holdings);
   return testimony;
 }

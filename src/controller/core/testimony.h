@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "common/model/holding.h"
+#include "common/model/known_token.h"
 
 namespace tercet::controller {
 
@@ -27,6 +28,7 @@ struct Testimony {
   // those, and a second disk agrees on the guest's names.
   std::optional<HostId> sole_witness;
   std::vector<std::string> unattested;  // The settings in which that disk differs.
+  std::vector<KnownToken> tokens;       // Never on one host's word: they open callers' replies.
 };
 
 // `claims` is not empty.

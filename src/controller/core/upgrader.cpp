@@ -119,6 +119,8 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   spec.upgrade->nonce = nonce_of(order);
   if (!spec.first_revision) spec.first_revision = revision_of(spec);
   record.upgrade_id = order.id;
+  if (record.assignment.format >= Format::kThird)
+    note_text_of_token(spec, order.caller_token, record.assignment.known_tokens);
 
   GuestSpec next = revised(spec, spec.upgrade->to);
   next.upgrade.reset();

@@ -253,10 +253,12 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
   if (origin)
     deployment->spec.format = deployment->least_format = replica::format_of_export(*origin);
   TERCET_TRY(check_may_unpack(deployment->spec, applicant));
-  const Outcome<size_t> program_size =
+  const Outcome<CheckedModule> checked =
       check_module(deployment->wasm, deployment->spec, origin ? ByteView(*origin) : "");
-  TERCET_TRY(program_size);
-  deployment->spec.program_size = *program_size;
+  TERCET_TRY(checked);
+  deployment->spec.program_size = checked->program_size;
+  deployment->spec.inherited_key_seed = {to_hex(checked->key_seed)};
+  deployment->caller_token = asked.caller_token;
   return std::move(*deployment);
 }
 
@@ -278,6 +280,7 @@ Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
   }
 
   UpgradeOrder order{asked.id.empty() ? node::draw_token() : asked.id, guest, {*next, asked.force}};
+  order.caller_token = asked.caller_token.value_or("");
   Result<Bytes> wasm = module_in(module);
   if (!wasm) return refuse(Kind::kInvalid, "{}", wasm.error().message);
   order.wasm = std::move(*wasm);
@@ -286,9 +289,9 @@ Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
   GuestSpec alone = revised(guest, *next);
   alone.first_revision.reset();
   alone.origin.clear();
-  const Outcome<size_t> program_size = check_module(order.wasm, alone);
-  TERCET_TRY(program_size);
-  order.upgrade.to.program_size = *program_size;
+  const Outcome<CheckedModule> checked = check_module(order.wasm, alone);
+  TERCET_TRY(checked);
+  order.upgrade.to.program_size = checked->program_size;
   return order;
 }
 

@@ -394,7 +394,7 @@ void ManagementApi::set_caller_token(const node::Exchange& exchange) {
     return exchange.refuse(400, "an overlap needs a new token");
   const TokenChange change{
       asked->overlap ? TokenChange::Kind::kOverlap : TokenChange::Kind::kReplace,
-      asked->token.empty() ? "" : node::hash_token(asked->token)};
+      asked->token.empty() ? "" : node::hash_token(asked->token), asked->token};
   change_caller_token(exchange, change);
 }
 

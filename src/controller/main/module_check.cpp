@@ -13,6 +13,7 @@
 #include "common/base/codec.h"
 #include "common/base/sanitizer.h"
 #include "guest/replica/replica.h"
+#include "guest/replica/state_export.h"
 #include "platform/net/child_process.h"
 #include "platform/net/process_limits.h"
 #include "platform/sandbox/system_calls.h"
@@ -47,9 +48,9 @@ struct CheckRequest {
 
 struct CheckResult {
   std::optional<std::string> refusal;
-  uint64_t program_size = 0;
+  CheckedModule module;
 
-  TERCET_FIELDS(refusal, program_size)
+  TERCET_FIELDS(refusal, module)
 };
 
 void write_or_exit(ByteView bytes) {
@@ -87,12 +88,12 @@ void refuse_when_memory_runs_out() {
   });
 }
 
-Result<size_t> try_module(const CheckRequest& request, ByteView origin) {
+Result<CheckedModule> try_module(const CheckRequest& request, ByteView origin) {
   const auto program = replica::load_program(request.wasm);
   if (!program) return fail("the module is refused: {}", program.error().message);
   net::allow_more_memory(kReplicasInACheck * replica::address_space_for(request.spec));
   TERCET_TRY(replica::check_fits(**program, request.spec, origin));
-  return replica::size_in_memory(**program);
+  return CheckedModule{replica::size_in_memory(**program), replica::key_seed_of_export(origin)};
 }
 
 // As by an operator, or by the kernel when the machine is out of memory.
@@ -100,14 +101,14 @@ bool was_stopped_from_outside(int signal) {
   return signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP;
 }
 
-Outcome<size_t> could_not_check(ByteView reason) {
+Outcome<CheckedModule> could_not_check(ByteView reason) {
   spdlog::warn("a module could not be checked: {}", reason);
   return refuse(Kind::kNotYet, "the module could not be checked, so try again: {}", reason);
 }
 
 }  // namespace
 
-Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec, ByteView origin) {
+Outcome<CheckedModule> check_module(ByteView wasm, const GuestSpec& spec, ByteView origin) {
   const std::chrono::seconds cpu_time = limits_for(spec, origin).cpu_time;
   const Result<net::ChildExit> child =
       net::run_child(net::kThisProgram, {"tercet", kModuleCheckCommand},
@@ -118,7 +119,7 @@ Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec, ByteView orig
   }
   if (const auto verdict = decode<CheckResult>(ByteView(child->output).substr(kConfined.size()))) {
     if (verdict->refusal) return refuse(Kind::kInvalid, "{}", *verdict->refusal);
-    return verdict->program_size;
+    return verdict->module;
   }
 
   if (was_stopped_from_outside(child->signal))
@@ -150,9 +151,8 @@ void run_module_check() {
   // This also ends a child whose parent died too early for the kernel to tell it.
   write_or_exit(kConfined);
 
-  const Result<size_t> tried = try_module(request, origin);
-  write_or_exit(
-      encode(tried ? CheckResult{.program_size = *tried} : CheckResult{tried.error().message}));
+  const Result<CheckedModule> tried = try_module(request, origin);
+  write_or_exit(encode(tried ? CheckResult{.module = *tried} : CheckResult{tried.error().message}));
   _exit(0);
 }
 

@@ -14,10 +14,16 @@ namespace tercet::controller {
 // The program's main() must pass this command on to run_module_check().
 constexpr const char* kModuleCheckCommand = "check-module";
 
+struct CheckedModule {
+  uint64_t program_size = 0;  // The memory that it takes once it is translated.
+  Bytes key_seed;             // Of `origin`.
+
+  TERCET_FIELDS(program_size, key_seed)
+};
+
 // Blocks until the child has ended. Refuses with kNotYet if the module was not to blame.
 // For a restore it starts from `origin`, the state that the backup holds.
-// Returns the memory that the module takes once it is translated.
-Outcome<size_t> check_module(ByteView wasm, const GuestSpec& spec, ByteView origin = {});
+Outcome<CheckedModule> check_module(ByteView wasm, const GuestSpec& spec, ByteView origin = {});
 
 // The child's side.
 [[noreturn]] void run_module_check();

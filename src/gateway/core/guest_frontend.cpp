@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cctype>
-#include <cstdlib>
 
 #include "common/base/codec.h"
 #include "common/base/probe.h"
@@ -21,7 +20,7 @@ constexpr Duration kSavingPatience = 100ms;
 constexpr Duration kFreeze = 200ms;
 // Well under the time that it takes to give a silent gateway's guests to another.
 constexpr Duration kConfirmedFor = 250ms;
-constexpr size_t kMostUnlogged = 8;  // Of callers' tokens.
+constexpr size_t kMostUnlogged = 2 * KnownToken::kMost;
 constexpr size_t kBulkBytes = 64 << 10;
 constexpr size_t kMaxLogBytes = 256 << 10;
 
@@ -31,14 +30,6 @@ constexpr ByteView kNotNow = "the guest cannot take requests just now";
 ByteView tell_client(protocol::Congestion why) {
   using enum protocol::Congestion;
   return why == kBacklog || why == kUnread || why == kSuspended ? explain(why) : kNotNow;
-}
-
-Bytes from_hex(const std::string& text) {
-  Bytes bytes;
-  for (size_t at = 0; at + 2 <= text.size(); at += 2) {
-    bytes += static_cast<char>(std::strtoul(text.substr(at, 2).c_str(), nullptr, 16));
-  }
-  return bytes;
 }
 
 // A gateway that has yet to hear that a guest has the third format checks its token, and does not
@@ -78,8 +69,10 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
           spec, loop, sequencer_, pending_,
           {std::bind_front(&GuestFrontend::release, this),
            std::bind_front(&GuestFrontend::acknowledge_before, this), request_poll_})),
-      unlogged_tokens_(caller_token_hashes(spec)) {
-  note_former_tokens(assignment);
+      unlogged_tokens_(caller_token_hashes(spec)),
+      // The gateway before may never have heard of them. A new guest has no replies yet.
+      has_token_changed_(!unlogged_tokens_.empty() && !(assignment.fresh && spec.origin.empty())) {
+  note_known_tokens(assignment);
   set_members(assignment.members());
 }
 
@@ -93,29 +86,30 @@ void GuestFrontend::set_members(std::vector<Member> members) {
 void GuestFrontend::adopt(const GuestSpec& spec) {
   if (spec.rate_limit != spec_.rate_limit) rate_limit_ = TokenBucket(spec.rate_limit);
   if (spec.caller_token_hash != spec_.caller_token_hash) {
-    for (std::string& hash : caller_token_hashes(spec)) {
-      if (unlogged_tokens_.size() < kMostUnlogged) unlogged_tokens_.push_back(std::move(hash));
-    }
-    has_token_changed_ = !unlogged_tokens_.empty();
+    for (const std::string& hash : caller_token_hashes(spec)) log_later(hash);
   }
   spec_ = spec;
 }
 
-// They go first, so that a replica which has no room for all forgets none that is in force.
-void GuestFrontend::note_former_tokens(const Assignment& assignment) {
-  if (assignment.former_tokens == former_tokens_) return;
-  former_tokens_ = assignment.former_tokens;
-  for (const std::string& hash : former_tokens_) std::erase(unlogged_tokens_, hash);
-  unlogged_tokens_.insert(unlogged_tokens_.begin(), former_tokens_.begin(), former_tokens_.end());
-  if (unlogged_tokens_.size() > kMostUnlogged)
-    unlogged_tokens_.erase(unlogged_tokens_.begin(), unlogged_tokens_.end() - kMostUnlogged);
-  has_token_changed_ = !unlogged_tokens_.empty();
+void GuestFrontend::note_known_tokens(const Assignment& assignment) {
+  if (assignment.known_tokens == known_tokens_) return;
+  known_tokens_ = assignment.known_tokens;
+  for (const KnownToken& token : known_tokens_) {
+    if (token.was_in_force) log_later(token.hash);
+  }
+}
+
+void GuestFrontend::log_later(const std::string& token_hash) {
+  std::erase(unlogged_tokens_, token_hash);
+  if (unlogged_tokens_.size() == kMostUnlogged) unlogged_tokens_.erase(unlogged_tokens_.begin());
+  unlogged_tokens_.push_back(token_hash);
+  has_token_changed_ = true;
 }
 
 void GuestFrontend::reassign(const GuestSpec& spec, const Assignment& assignment) {
   // An upgrade takes effect here before etcd knows of its outcome.
   if (spec.revision >= spec_.revision) adopt(spec);
-  note_former_tokens(assignment);
+  note_known_tokens(assignment);
   sequencer_.order_upgrade(spec_.upgrade);
   set_members(assignment.members());
   sequencer_.reassign(assignment, loop_.now());
@@ -215,12 +209,14 @@ bool GuestFrontend::has_third_format() const {
   return std::max(spec_.format, sequencer_.format()) >= Format::kThird;
 }
 
-// They go with a batch that is sealed anyway. But after a change they have one of their own, ahead
-// of the repeats that need them.
+// They have a batch of their own, ahead of the repeats that need them. Those of a new guest go with
+// its first.
 size_t GuestFrontend::take_tokens(Bytes& inputs) {
   if (unlogged_tokens_.empty() || !has_third_format()) return 0;
   for (const std::string& hash : unlogged_tokens_) {
-    encode_to(inputs, Input(CheckedToken{from_hex(hash)}));
+    const auto known = std::ranges::find(known_tokens_, hash, &KnownToken::hash);
+    const std::string print = known == known_tokens_.end() ? "" : known->print;
+    encode_to(inputs, Input(CheckedToken{from_hex(hash + print)}));
   }
   has_token_changed_ = false;
   return std::exchange(unlogged_tokens_, {}).size();
@@ -244,11 +240,14 @@ void GuestFrontend::seal(RealTime now) {
 
   auto results = takes_results(tick) ? calls_.take_results(tick) : OutboundCalls::Results{};
   // While it quiesces, those who are already in may be waiting for these results.
-  if (quiescing_ || has_token_news()) pending_.hold_back();
+  const bool had_token_news = has_token_news();
+  if (quiescing_ || had_token_news) pending_.hold_back();
   results.count += take_tokens(results.inputs);
   if (dismisses()) results.count += pending_.take_dismissals(results.inputs);
   auto batch = pending_.take_batch(tick, results.inputs, results.count);
-  pending_.sealed_as(sequencer_.seal(std::move(batch), now), now);
+  const protocol::Entry& entry = sequencer_.seal(std::move(batch), now);
+  if (had_token_news) tokens_logged_at_ = entry.index;
+  pending_.sealed_as(entry, now);
 }
 
 void GuestFrontend::quiesce(Task drained) {
@@ -274,10 +273,11 @@ void GuestFrontend::resume() {
   drained_ = nullptr;
 }
 
-// What an earlier gateway has dismissed is not known here.
+// What an earlier gateway has dismissed is not known here. And a restore may replace the callers'
+// token, so the state must know that one.
 bool GuestFrontend::conclude_backup(Index snapshot) {
-  return sequencer_.can_seal() && snapshot > sequencer_.epoch_start() &&
-         pending_.spare_for_backup(snapshot);
+  return sequencer_.can_seal() && snapshot > sequencer_.epoch_start() && !has_token_news() &&
+         snapshot > tokens_logged_at_ && pending_.spare_for_backup(snapshot);
 }
 
 void GuestFrontend::close(ByteView reason) {

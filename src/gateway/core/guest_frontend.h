@@ -78,8 +78,9 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool has_dismissals() const { return pending_.has_dismissals() && dismisses(); }
   bool has_third_format() const;
   bool has_token_news() const { return has_token_changed_ && has_third_format(); }
+  void note_known_tokens(const Assignment& assignment);
+  void log_later(const std::string& token_hash);
   // Appends a CheckedToken for each that the log may lack, and returns how many.
-  void note_former_tokens(const Assignment& assignment);
   size_t take_tokens(Bytes& inputs);
   bool has_inputs_for(RealTime tick) const;
   void seal(RealTime now);
@@ -110,8 +111,9 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   OutboundCalls calls_;
   const std::unique_ptr<Egress> egress_;
   std::vector<std::string> unlogged_tokens_;  // Their hashes.
-  std::vector<std::string> former_tokens_;    // The assignment's.
+  std::vector<KnownToken> known_tokens_;      // The assignment's.
   bool has_token_changed_ = false;
+  Index tokens_logged_at_ = 0;  // After the last change.
 
   RealTime last_tick_;
   std::optional<RealTime> tick_due_;

@@ -81,6 +81,15 @@ void add_token(std::vector<Bytes>& tokens, ByteView token) {
   tokens.emplace_back(token);
 }
 
+// One that a gateway logs becomes the newest, with all its spellings. So a replica forgets none
+// that the controller still knows.
+void renew_token(std::vector<Bytes>& tokens, ByteView token) {
+  add_token(tokens, token);
+  std::ranges::stable_partition(tokens, [&](const Bytes& other) {
+    return CheckedKey::hash_in(other) != CheckedKey::hash_in(token);
+  });
+}
+
 }  // namespace
 
 struct Engine::Core {
@@ -473,7 +482,7 @@ void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
     for (Inbox inbox({.batches = {batch}}); inbox.peek() != nullptr;) {
       const Inbox::Taken taken = *inbox.take();
       const auto* token = std::get_if<CheckedToken>(&taken.input);
-      if (token && format_ >= Format::kThird) add_token(core.checked_tokens, token->hash);
+      if (token && format_ >= Format::kThird) renew_token(core.checked_tokens, token->hash);
       if (!is_for_the_guest(taken.input)) continue;
       if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
         const Seed seed = streams.seed_of(streams.next_request());
@@ -727,7 +736,10 @@ void Engine::take_input(VirtualTime now) {
     note_checked_token(CheckedKey::split(request->key).token);
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
-  if (token) return note_checked_token(token->hash);
+  if (token) {
+    if (format_ >= Format::kThird) renew_token(plain_.checked_tokens.value, token->hash);
+    return;
+  }
   if (const auto* dismissal = std::get_if<Dismissal>(&taken->input)) {
     const auto [first, last] = span_of(*dismissal, taken->id);
     return dismiss(first, last, now);

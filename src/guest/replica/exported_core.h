@@ -19,7 +19,7 @@ constexpr Index kImportedBatch = 0;
 // own.
 constexpr size_t kMaxInterrupted = 512;
 // The hashes of callers' tokens that a replica remembers: see CheckedKey.
-constexpr size_t kMaxCheckedTokens = 8;
+constexpr size_t kMaxCheckedTokens = 64;
 
 struct ExportedCore {
   Bytes process;  // From Process::export_state().

@@ -336,6 +336,15 @@ Format format_of_export(ByteView state) {
   return part && std::holds_alternative<Format>(*part) ? std::get<Format>(*part) : Format::kFirst;
 }
 
+Bytes key_seed_of_export(ByteView state) {
+  ByteView last;
+  for (Decoder frames(state); frames.ok() && !frames.at_end();) last = frames.take<ByteView>();
+  const Result<Bytes> encoded = decompress(last, kMaxPartSize);
+  const std::optional<ExportedPart> part = encoded ? decode<ExportedPart>(*encoded) : std::nullopt;
+  const auto* core = part ? std::get_if<ExportedCore>(&*part) : nullptr;
+  return core ? core->key_seed : Bytes();
+}
+
 Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memories) {
   ExportReader reader(spec, memories);
   for (Decoder frames(state); !frames.at_end();) {

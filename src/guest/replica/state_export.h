@@ -15,6 +15,8 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool
 // The oldest format that a guest may have which starts from `state`. An older one would not know
 // its keys' credentials or its timers' secret, and would drop the requests of a held guest.
 Format format_of_export(ByteView state);
+// Of one that read_export() has accepted. Empty if `state` is.
+Bytes key_seed_of_export(ByteView state);
 
 // Fills `memories`, which must be new, and returns a core for Engine::open(). `state` may be
 // hostile. What only the module can judge is left to Engine::finish_import().

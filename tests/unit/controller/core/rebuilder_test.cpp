@@ -343,6 +343,22 @@ TEST_P(Forgery, IsNotSuspectedOfTheOneSeatThatHeardOfANewCallersToken) {
   EXPECT_EQ(record("evil").spec.caller_token_hash, "new");
 }
 
+TEST_P(Forgery, OfAFormerCallersTokenIsNotBelievedThoughATrueOneIs) {
+  const std::vector<KnownToken> ours{{.hash = "ours", .was_in_force = true}};
+  const std::vector<KnownToken> forged{{.hash = "forged", .was_in_force = true}};
+  ReplicaConfig& honest = hosts.at("h1").holdings.at(0).config;
+  ++honest.version;
+  honest.seal = seal_of("", {"h1"}, honest, sha256(encode(honest.spec)), GetParam(), ours);
+  ReplicaConfig& config = intruders().config;
+  config.version += 2;
+  seal({"h7"}, config);
+  config.seal.resize(2 * ReplicaConfig::kDigitsInAHalfSeal, '0');
+  config.seal += to_hex(encode(forged));
+  expect_both_back();
+  EXPECT_EQ(record("evil").assignment.known_tokens,
+            GetParam() == Format::kThird ? ours : std::vector<KnownToken>{});
+}
+
 TEST_P(Forgery, OfOtherSettingsIsRuledOutByAWholeSealOrByTheOperator) {
   ++intruders().config.version;
   intruders().config.spec.env = {"LATER=1"};

@@ -1,6 +1,8 @@
 #include <gtest/gtest-spi.h>
 
 #include "common/model/checked_key.h"
+#include "common/model/known_token.h"
+#include "guest/replica/state_export.h"
 #include "unit/guest/replica/driver.h"
 #include "wasm_kit/text.h"
 
@@ -173,6 +175,19 @@ class UncheckedTokens : public testing::Test {
     }
   }
 
+  // What the controller notes of `tercet caller-token`, and a gateway then logs.
+  void change_token(const std::string& token) {
+    const GuestSpec before = spec;
+    spec.caller_token_hash = to_hex(sha256(token));
+    note_text_of_token(spec, token, known);
+    note_change_of_tokens(before, spec, known);
+    for (const KnownToken& each : known) {
+      driver.deliver(CheckedToken{from_hex(each.hash + each.print)});
+    }
+    driver.run_for(10ms);
+  }
+
+  std::vector<KnownToken> known;
   GuestSpec spec = spec_of(Format::kSecond);
   Driver driver{"puppet", spec};
 };
@@ -214,28 +229,62 @@ TEST_F(UncheckedTokens, AreRememberedThoughAnotherSpellingCameFirst) {
 TEST_F(UncheckedTokens, AreNotPushedOutByTheSpellingsOfAnother) {
   answer_and_turn_on();
   ask("first", "another");
-  misspell("second", 20);
+  misspell("second", 63);
   for (const char* token : {"3", "4", "5", "6", "7", "8"}) {
     EXPECT_TRUE(ask(token, "ours").replayed) << token;
   }
   EXPECT_TRUE(driver.ask(bearing("second", "another")).replayed) << "the check is off again";
 }
 
-TEST_F(UncheckedTokens, OpenBugOpenNothingOnceReplacedIfSevenOtherSpellingsCameFirst) {
+TEST_F(UncheckedTokens, AreRememberedHoweverManySpellingsAndTokensFollow) {
+  answer_and_turn_on();
+  change_token("first");
+  misspell("first", 63);
+  for (int later = 0; later < 100; ++later) change_token(std::to_string(later));
+  EXPECT_EQ(known.size(), KnownToken::kMost);
+  EXPECT_TRUE(ask("99", "ours").replayed);
+  EXPECT_EQ(ask("99", "foreign").status, 422);
+}
+
+TEST_F(UncheckedTokens, AreRememberedThoughSevenOtherSpellingsCameFirst) {
   answer_and_turn_on();
   misspell("first", 7);
   ask("first", "another");
-  const Received repeat = ask("second", "ours");
+  EXPECT_TRUE(ask("second", "ours").replayed);
+}
+
+TEST_F(UncheckedTokens, OpenTheirRepliesInAGuestThatIsRestoredInTheThirdFormat) {
+  driver.ask(bearing("first", "ours"));
+  driver.ask(bearing("theirs", "foreign"));
+  const Bytes backup = driver.back_up();
+  spec = spec_of(Format::kThird);
+  spec.seed = "other";
+  spec.origin = "a backup";
+  spec.inherited_key_seed = {to_hex(key_seed_of_export(backup))};
+  driver = Driver("puppet", spec, backup);
+  EXPECT_TRUE(ask("first", "ours").replayed);
+  EXPECT_EQ(ask("first", "foreign").status, 422);
+}
+
+TEST_F(UncheckedTokens, OpenBugArePushedOutIfTheCheckIsTurnedOnAgainWithManyOthers) {
+  answer_and_turn_on();
+  change_token("first");
+  for (int later = 0; later < 100; ++later) {
+    spec.caller_token_hash.clear();
+    change_token(std::to_string(later));
+  }
+  const Received repeat = ask("99", "ours");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat.status, 200), "422");
 }
 
+// The check was turned on in the second format, which kept only the hash.
 TEST_F(UncheckedTokens, OpenBugOpenNothingOnceReplacedIfNoKeyCameWithThemWhileChecked) {
   answer_and_turn_on();
   const Received repeat = ask("second", "ours");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat.status, 200), "422");
 }
 
-TEST_F(UncheckedTokens, OpenBugOpenNothingOnceCheckedIfTheGuestWasRestored) {
+TEST_F(UncheckedTokens, OpenBugOpenNothingOnceCheckedIfTheGuestWasRestoredInTheSecondFormat) {
   spec.seed = "other";
   spec.origin = "a backup";
   driver = Driver("puppet", spec, driver.back_up());

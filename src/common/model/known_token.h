@@ -1,0 +1,35 @@
+// A guest's settings have only the callers' tokens that are in force. But a repeat under one of
+// those must get the reply that was recorded for an earlier one, when nobody checked it. So from
+// Format::kThird on the controller keeps the earlier ones, and each gateway logs them for the
+// replicas: no gateway may have worked while they were in force. See CheckedKey.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/model/spec.h"
+
+namespace tercet {
+
+struct KnownToken {
+  static constexpr size_t kMost = 16;
+  static constexpr size_t kMostFirsts = 8;
+
+  std::string hash;   // Both are in hex.
+  std::string print;  // Of its header as most clients spell that. Empty if the guest needs none.
+  bool was_in_force = false;  // Otherwise an upgrade has only been ordered with it.
+  // The check was turned on with it, so it is likely to have such replies. No number of later
+  // tokens takes its place, unless they too turn the check on.
+  bool is_first = false;
+
+  bool operator==(const KnownToken&) const = default;
+  TERCET_FIELDS(hash, print, was_in_force, is_first)
+};
+
+// In each, `known` has the oldest first.
+void note_change_of_tokens(const GuestSpec& before, const GuestSpec& after,
+                           std::vector<KnownToken>& known);
+// The controller sees a token's text only when a tenant gives it, and keeps none.
+void note_text_of_token(const GuestSpec& spec, ByteView text, std::vector<KnownToken>& known);
+
+}  // namespace tercet
