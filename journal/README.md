@@ -170,7 +170,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### Still open
 
 - [A forced recovery needs a restart of the last host](a-forced-recovery-needs-a-restart.md), which has forgotten its snapshot.
-- [A new gateway logs its tokens too late](a-new-gateway-logs-its-tokens-too-late.md), so a repeat can get 422 under the next token.
+- [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
 - [A pause uses up a call's timeout](a-pause-used-up-a-calls-timeout.md): a clock that waited for the result brought new wrong answers, and was undone.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU. But an overload in bursts is shed badly.
 - [Limits that stand](limits-that-stand.md): a concurrent server that is held, and others that were known before.
@@ -260,6 +260,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### A guest's calls
 
 - [A cut HTTPS response looked whole](a-cut-https-response.md): the end of a TCP stream is nobody's word.
+- [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): their limit is gone.
 - [A refusal hid an unknown outcome](a-refusal-hid-an-unknown-outcome.md): only a header told the guest that an earlier sending may have been carried out.
 - [A call that was sent again looked refused](a-repeated-call-looked-refused.md): the bank's 409 was about the second sending, and the card was charged.
 - [A call got its first sending's 503, though its second was carried out](moved-call-gets-a-stale-503.md): any two 503s passed for alike.
@@ -337,8 +338,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [An old guest refused repeats once its token was checked](old-guest-refuses-repeats-once-its-token-is-on.md): the gateway went by its settings' format, and the replicas by its log's.
 - [A reply of format 2 was shut out by the check](a-reply-of-format-2-was-shut-out-by-the-check.md): the gateway now makes the old fingerprint. Two cases are left.
 - [The first spelling of a token shut out old repeats](first-spelling-of-a-token-shuts-out-old-repeats.md): `bearer` took the place of `Bearer`.
-- [A token that no replica had taken refused old repeats](unlogged-token-refuses-old-repeats.md): a backup now holds those that wait, and etcd those that no gateway saw.
 - [A new gateway logged its tokens too late](a-new-gateway-logs-its-tokens-too-late.md): behind the repeats that needed them.
+- [A token that no replica had taken refused old repeats](unlogged-token-refuses-old-repeats.md): a backup now holds those that wait, and etcd those that no gateway saw.
 - [Repeating a failed overlap ended the token that was in use](repeated-overlap-ends-the-token.md)
 - [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
 - [Two gaps in the mend of the callers' token](checked-tokens-were-forgotten.md): a backup, and a gateway that is behind.

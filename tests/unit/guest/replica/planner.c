@@ -11,7 +11,7 @@
 //   SERIAL  It has one order's calls open at a time.
 //   AT_ONCE It draws the keys of all its orders when the first is due.
 //   TICK    It wakes every so many milliseconds. With JITTER it then draws a byte, and counts
-//           that far.
+//           that far. With ALIKE it draws eight, as it draws a key.
 //   LEDGER  Between a draw and its call it grows its memory, and writes to that and to a file.
 //   DICE    It draws each millisecond, for nothing.
 #include <fcntl.h>
@@ -55,13 +55,17 @@ static void send_call(Order* order, const char* step, int64_t time) {
                             tercet_string(body), 1000000000);
 }
 
-static void begin_step(Order* order, const char* step) {
+__attribute__((noinline)) static void draw_key(unsigned long long* key) {
+  getentropy(key, sizeof *key);
+}
+
+__attribute__((always_inline)) static void begin_step(Order* order, const char* step) {
   const int64_t time = *step == "-ac"[setting("DATED", 0, 0, 2)] ? tercet_now() : 0;
   if (getenv("AT_ONCE") && *step == 'a') {
     for (Order* each = orders; order == orders && each < orders + planned; ++each)
       getentropy(&each->key, sizeof each->key);
   } else if (getenv("KEYS")) {
-    getentropy(&order->key, sizeof order->key);
+    draw_key(&order->key);
   }
   send_call(order, step, time);
 }
@@ -99,7 +103,11 @@ int main(void) {
       if (left > 0 && (timeout == TERCET_FOREVER || left < timeout)) timeout = left;
     }
     if (!tercet_next(&event, timeout)) {
-      if (getenv("DICE") || getenv("JITTER")) throws += getentropy(&event, 1) == 0;
+      unsigned long long trace;
+      if (getenv("ALIKE"))
+        draw_key(&trace);
+      else if (getenv("DICE") || getenv("JITTER"))
+        throws += getentropy(&event, 1) == 0;
       for (volatile uint64_t left = setting("JITTER", 0, 0, 1000000); left > 0;) left = left - 1;
     } else if (event.kind == TERCET_REQUEST) {
       take(&event);

@@ -167,6 +167,14 @@ TEST_P(RestoredTimers, KeepTheirKeysThoughATickHasUsedUpItsRehearsals) {
   expect_charged("ABC");
 }
 
+TEST_P(RestoredTimers, KeepTheirKeysThoughABusyTickDrawsInTheSameWay) {
+  env_ = {"TICK=10", "JITTER=100000", "ALIKE=1"};
+  Planner original = start();
+  for (const char* order : {"4000 A", "4100 B", "4200 C"}) original.plan(order);
+  restore_after(original, {});
+  expect_charged("ABC");
+}
+
 TEST_P(RestoredTimers, KeepADrawnKeyForACallWithTheTimeThatIsManyTicksAway) {
   if (GetParam() != 1) return;
   env_ = {"TICK=10", "DATED=1"};
@@ -275,11 +283,11 @@ TEST_P(RestoredTimers, AreRehearsedAlikeHoweverTheRunningIsSliced) {
   EXPECT_EQ(hashes.size(), 1);
 }
 
-TEST_P(RestoredTimers, ThatDrawForNoCallAreHardlySlowed) {
+TEST_P(RestoredTimers, ThatDrawForNoCallPayForOneRehearsalEach) {
   env_ = {"DICE=1"};
   Planner life = start();
   life.driver.run_for(20s);
-  EXPECT_GT(std::stoi(life.driver.ask({"/health"}).body.substr(4)), 18'500);
+  EXPECT_GT(std::stoi(life.driver.ask({"/health"}).body.substr(4)), 17'300);
 }
 
 TEST_P(RestoredTimers, OpenBugADrawnKeyIsLostIfAnotherCallComesFirst) {
