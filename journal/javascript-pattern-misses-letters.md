@@ -13,4 +13,4 @@ The same comparison, and generated programs, found three more in the new engine.
 
 **The tests.** The cases from `patterns` to `loopsThatAreLeft` in `tests/languages/javascript/standard.js`.
 
-**The cost.** None that can be measured. A `for await` inside a string that is given to `eval` does not pass through the build, and is not mended.
+**The cost.** None that can be measured. The engine's own `for await` [was mended later](javascript-loops-and-tees.md), and esbuild no longer writes it out.

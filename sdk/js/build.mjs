@@ -7,7 +7,7 @@ import path from "node:path";
 import { fileURLToPath } from "node:url";
 
 import { buildEngine, linkGuest } from "./engine.mjs";
-import { mendBundle, SYNTAX } from "./mends.mjs";
+import { SYNTAX } from "./mends.mjs";
 
 const ENGINE_PACKAGE = "@scriptc/runtime";
 const sdk = path.dirname(fileURLToPath(import.meta.url));
@@ -31,7 +31,7 @@ async function bundle(entry) {
     conditions: ["workerd", "worker"],
     ...SYNTAX,
   });
-  return Buffer.from(mendBundle(outputFiles[0].text));
+  return Buffer.from(outputFiles[0].text);
 }
 
 function findQuickJs() {

@@ -1,15 +1,8 @@
 // Where QuickJS gives a wrong answer, the build mends a copy of its source, or gives it other code.
 // Each mend has a case in tests/languages/javascript/standard.js. web/language.js has one more.
 
-// For esbuild. When a `for await` is left early, QuickJS does not wait for the iterator to close. And
-// esbuild itself would rename classes, whose names errors often take.
-export const SYNTAX = { target: "es2022", keepNames: true, supported: { "for-await": false } };
-
-// esbuild writes such a loop out with two variables that it never clears, so a second run of the loop
-// would throw the first one's error again.
-const END_OF_LOOP =
-  /((more\d*) && \(temp\d* = iter\d*\.return\) && await temp\d*\.call\(iter\d*\);\s+\} finally \{)(\s+if \((error\d*)\)\s+throw )\4\[0\];/g;
-export const mendBundle = (code) => code.replace(END_OF_LOOP, "$1 $2 = false;$3[$4[0], $4 = void 0][0];");
+// For esbuild, which would otherwise rename classes, whose names errors often take.
+export const SYNTAX = { target: "es2022", keepNames: true };
 
 // A pattern must match just once, which ties it to one release.
 const MENDS = [
@@ -67,7 +60,7 @@ const MENDS = [
   },
   { file: "quickjs.c", pattern: /void JS_RunGC\(JSRuntime \*rt\)\s+\{/g, replacement: "$& count_open_variables(rt);" },
   { file: "quickjs.c", pattern: /^    gc_scan\(rt\);/gm, replacement: "$& uncount_open_variables(rt);" },
-  // See native/awaited_close.h. It is for code that is given to `eval`, which esbuild does not see.
+  // See native/awaited_close.h.
   { file: "quickjs.c", pattern: /uint8_t has_iterator : 1;/g, replacement: "int is_open_variable; $&" },
   { file: "quickjs.c", pattern: /be->has_iterator = false;/g, replacement: "$& be->is_open_variable = -1;" },
   { file: "quickjs.c", pattern: /static __exception int emit_break\([^)]*\)\s+\{/g, replacement: '#include "awaited_close.h"\n$&' },
@@ -77,12 +70,37 @@ const MENDS = [
     pattern: /(?<=\/\* stack: iter_obj next ret_val \*\/\s+)if \(top->has_iterator\)/g,
     replacement: "if (top->is_open_variable >= 0) { emit_op(s, OP_nip); emit_op(s, OP_swap); emit_awaited_close(s, top); } else $&",
   },
+  // What is left are ordinary iterators. An async generator would await their `return`, and call it when they have ended.
+  {
+    file: "quickjs.c",
+    pattern: /if \(s->cur_func->func_kind == JS_FUNC_ASYNC_GENERATOR\)(?= \{\s+int label_next, label_next2;)/g,
+    replacement: "if (0)",
+  },
   { file: "quickjs.c", pattern: /int pos_next, pos_expr;/g, replacement: "$& int label_thrown = -1;" },
   {
     file: "quickjs.c",
     pattern: /emit_op\(s, OP_for_await_of_start\);/g,
-    replacement: "{ $& if ((label_thrown = begin_awaited_loop(s, &break_entry)) < 0) return -1; }",
+    replacement: "{ $& label_thrown = begin_awaited_loop(s); }",
   },
+  // A generator that is ended at a `yield` before the `of` of a loop leaves that loop's iterator open.
+  {
+    file: "quickjs.c",
+    pattern: /\/\* last_tok is only used to recognize regexps \*\//g,
+    replacement: `if (level == 2 && last_tok != '.' && last_tok != '(' && !(bits & SKIP_HAS_IN)) {
+                    if (s->token.val == TOK_IN) bits |= SKIP_HAS_IN;
+                    if (token_is_pseudo_keyword(s, JS_ATOM_of)) bits |= SKIP_HAS_OF;
+                  } $&`,
+  },
+  { file: "quickjs.c", pattern: /#define SKIP_HAS_SEMI /g, replacement: "enum { SKIP_HAS_IN = 1 << 8, SKIP_HAS_OF = 1 << 9 };\n$&" },
+  { file: "quickjs.c", pattern: /int js_parse_for_in_of\(JSParseState \*s,/g, replacement: "$& bool has_of," },
+  { file: "quickjs.c", pattern: /if \(js_parse_for_in_of\(s,/g, replacement: "$& is_async || (bits & SKIP_HAS_OF)," },
+  {
+    file: "quickjs.c",
+    pattern: /break_entry.scope_level = block_scope_level;(?=\s+label_expr =)/g,
+    replacement: `$& break_entry.has_iterator = has_of;
+                  if (is_async && (break_entry.is_open_variable = add_var(ctx, fd, JS_ATOM__ret_)) < 0) return -1;`,
+  },
+  { file: "quickjs.c", pattern: /pos_expr = s->cur_func->byte_code.size;/g, replacement: "$& break_entry.has_iterator = false;" },
   {
     file: "quickjs.c",
     pattern: /\/\* call the next method \*\/[^}]*emit_op\(s, OP_iterator_get_value_done\);/g,

@@ -10,10 +10,8 @@ static void emit_is_open(JSParseState* s, int opcode, const BlockEnv* loop) {
   emit_u16(s, loop->is_open_variable);
 }
 
-// Returns the label for exceptions, or -1 after an error.
-static int begin_awaited_loop(JSParseState* s, BlockEnv* loop) {
-  loop->is_open_variable = add_var(s->ctx, s->cur_func, JS_ATOM__ret_);
-  if (loop->is_open_variable < 0) return -1;
+// Returns the label for exceptions.
+static int begin_awaited_loop(JSParseState* s) {
   emit_op(s, OP_drop);
   return emit_goto(s, OP_catch, -1);
 }

@@ -51,6 +51,7 @@ export class ReadableStream {
     const released = () => new TypeError("The reader has been released");
     const ifHeld = (action) => (value) => (this.#reader === reader ? action(value) : Promise.reject(released()));
     const whenClosed = ifHeld(() => this.#whenClosed());
+    let closed = null;
     const reader = {
       read: ifHeld(() =>
         new Promise((resolve, reject) => {
@@ -60,12 +61,15 @@ export class ReadableStream {
           this.#advance();
         })),
       get closed() {
-        return whenClosed();
+        // Its failure is no unhandled rejection.
+        if (!closed) (closed = whenClosed()).catch(() => {});
+        return closed;
       },
       cancel: ifHeld((reason) => this.#cancel(reason)),
       releaseLock: () => {
         if (this.#reader !== reader) return;
         this.#reader = null;
+        if (!this.#watchers.length) closed = null;
         for (const read of [...this.#reads.splice(0), ...this.#watchers.splice(0)]) read.reject(released());
       },
       // Takes all the chunks that are queued, unless they are more than `most`.
@@ -80,17 +84,29 @@ export class ReadableStream {
   }
 
   tee() {
-    const all = chunksOf(this.getReader());
-    const branchOf = (chunks) => new ReadableStream({
-      async start(controller) {
-        for (const chunk of await chunks) controller.enqueue(chunk);
-        controller.close();
+    const reader = this.getReader();
+    const open = new Map(); // The controller of each branch that has not been cancelled, by its number.
+    const reasons = [];
+    let reading = null;
+    const pass = ({ value, done }) => {
+      reading = null;
+      for (const [number, branch] of open) {
+        // One branch's reader may write to its bytes.
+        if (done) branch.close();
+        else branch.enqueue(number && value instanceof Uint8Array ? new Uint8Array(value) : value);
+      }
+    };
+    const fail = (reason) => open.forEach((branch) => branch.error(reason));
+    reader.closed.catch(fail);
+    return [0, 1].map((number) => new ReadableStream({
+      start: (controller) => void open.set(number, controller),
+      pull: () => (reading ??= reader.read().then(pass, fail)),
+      cancel: async (reason) => {
+        open.delete(number);
+        reasons[number] = reason;
+        if (!open.size) await reader.cancel(reasons);
       },
-    });
-    // One branch's reader may write to its bytes.
-    const copied = (chunk) => (chunk instanceof Uint8Array ? new Uint8Array(chunk) : chunk);
-    const copies = all.then((chunks) => chunks.map(copied));
-    return [branchOf(all), branchOf(copies)];
+    }));
   }
 
   async *[Symbol.asyncIterator]() {

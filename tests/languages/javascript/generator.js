@@ -5,7 +5,7 @@
 // what Node makes of the original.
 import { createRequire } from "node:module";
 
-import { mendBundle, SYNTAX } from "../../../sdk/js/mends.mjs";
+import { SYNTAX } from "../../../sdk/js/mends.mjs";
 
 const esbuild = createRequire(new URL("../../../guests/languages/ledger-hono/", import.meta.url))("esbuild");
 
@@ -117,6 +117,6 @@ const results = [];
 for (let seed = first; seed < first + count; seed++) {
   const source = programOf(seed);
   const { code } = await esbuild.transform(`async function program() { ${source} }`, SYNTAX);
-  results.push({ seed, source: `${mendBundle(code)} return program();`, seen: await new AsyncFunction(source)() });
+  results.push({ seed, source: `${code} return program();`, seen: await new AsyncFunction(source)() });
 }
 console.log(JSON.stringify(results));

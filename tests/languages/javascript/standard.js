@@ -570,6 +570,58 @@ export const cases = {
     return seen;
   },
 
+  async malformedIterators() {
+    const rowsWith = (changes) => ({ [Symbol.asyncIterator]: () => ({ next: async () => ({ value: 1 }), ...changes }) });
+    const flaws = [{ next: async () => 1 }, { next: async () => "row" }, { next: () => null }, { next: 1 }, { return: async () => 1 },
+      { return: async () => {} }, { return: 0 }, { return: null }];
+    return Promise.all(flaws.map((flaw) => outcomeOf(async () => {
+      for await (const row of rowsWith(flaw)) return [row];
+      return "empty";
+    })));
+  },
+
+  async yieldsInHeads() {
+    const [Generator, AsyncGenerator] = [function* () {}, async function* () {}].map((f) => f.constructor);
+    const seen = [];
+    const rows = { a: 1,
+      [Symbol.iterator]: () => ({ next: () => ({ value: [] }), return: () => (seen.push("closed"), {}) }),
+      [Symbol.asyncIterator]: () => ({ next: async () => ({ value: [] }), return: async () => (await sleep(0), seen.push("awaited"), {}) }) };
+    const targets = ["const { b = yield 1 }", "let [, b = yield 2]", "({})[yield 3]", "of[yield 4]", "of.in[yield 5].of", "[, of.b = yield 6]", "of.b"];
+    for (const [Kind, word, keyword] of [[Generator, "", "of"], [Generator, "", "in"], [AsyncGenerator, "", "of"], [AsyncGenerator, "await", "of"]]) {
+      for (const target of targets) {
+        for (const [source, way] of [["rows", "return"], ["rows", "throw"], ["rows", "next"], ["(yield 7, rows)", "return"]]) {
+          const code = `try { for ${word} (${target} ${keyword} ${source}) break } finally { seen.push("left") }`;
+          const work = new Kind("rows", "seen", "of", code)(rows, seen, { in: [{}] });
+          seen.push(code, way, await work.next(), await outcomeOf(() => work[way](way === "throw" ? new URIError() : 0)));
+        }
+      }
+    }
+    return seen;
+  },
+
+  async teedStreams() {
+    const seen = [];
+    const counting = () => {
+      let count = 0;
+      return new ReadableStream({ pull: (controller) => controller.enqueue(count++), cancel: (reasons) => void seen.push(reasons) });
+    };
+    const [left, right] = counting().tee().map((branch) => branch.getReader());
+    seen.push(await left.read(), await left.read(), await right.read(), left.closed === left.closed);
+    const cancelled = left.cancel("left");
+    seen.push(await right.read(), await right.read(), await left.read());
+    await Promise.all([cancelled, right.cancel("right"), left.closed]);
+    left.releaseLock();
+    seen.push(await outcomeOf(() => left.closed));
+
+    let source;
+    const [first, second] = new ReadableStream({ start: (controller) => void (source = controller) }).tee().map((branch) => branch.getReader());
+    source.enqueue("row");
+    seen.push(await first.read());
+    source.error(new URIError());
+    await sleep(0);
+    return [seen, await outcomes(() => first.read(), () => second.read(), () => second.closed)];
+  },
+
   // Only outside strict mode are they tied to the parameters.
   argumentsOfGenerators: () => new Function(`
     function* tied(a, b) { yield arguments.length; a = 5; yield [...arguments]; arguments[0] = 6; arguments[1] = 7; yield [a, b]; }
