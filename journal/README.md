@@ -284,6 +284,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
 - [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.
 - [JavaScript differed from Node in loops and in teed streams](javascript-loops-and-tees.md): malformed iterators, `yield` in a loop's head, and `tee()`.
+- [JavaScript ignored `NODE_ENV`](javascript-ignores-node-env.md): the build had put "development" there.
+- [JavaScript saved the name of a type in place of an upload](javascript-saves-the-name-of-a-type.md): whatever was not bytes was made a string.
+- [JavaScript sent the name of a type as a body](javascript-sends-the-name-of-a-type.md): a generator did not count as a stream.
+- [A C guest's stack overwrote its ledger](a-c-stack-overwrote-a-ledger.md): the linker's stack grows into the static variables.
 - [In JavaScript, axios sent an empty payment](javascript-axios-sends-an-empty-payment.md): the runtime's objects passed for plain ones.
 - [JavaScript passed a failed stream for a whole one](javascript-passes-a-failed-stream-for-whole.md): it lost its chunks, and kept its clean end.
 - [JavaScript's runtime overwrote the last match](javascript-sdk-overwrites-the-last-match.md): its own patterns were noted too.
@@ -304,6 +308,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [An old etcd shut out its witnesses](an-old-etcd-shut-out-its-witnesses.md): hosts that are newer than the copy, and the names of guests that are.
 - [Former seats served an old ledger](former-seats-served-an-old-ledger.md), while all the hosts that knew better were off: the controllers now remember too.
 - [A stop believed a revision of a former etcd](a-stop-believed-an-old-revision.md), from a gateway that had not noticed the restore.
+- [A round of backups mixed up two guests of one name](a-round-of-backups-mixed-two-guests.md): the new one's backup pushed out the old one's.
+- [A drain ended before etcd had its swap](a-drain-ended-before-its-commit.md): the status is ahead of etcd.
+- [A stop returned before the seats refused its guest](a-stop-was-ahead-of-its-seats.md): a host serves the former epoch for another second.
+- [A former etcd's revisions passed for the present one's](revisions-of-a-former-etcd.md): a gateway that had not noticed the change looked well.
 - [A name taken in a rebuild](a-name-taken-in-a-rebuild.md): what a seal covers, and what is believed without one.
 - [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2.
 - [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)

@@ -19,3 +19,6 @@ Other ways to a false clean end went with it. A `start` that rejects fails the s
 
 A tester of this mend found that a body was still drained in one go, just ahead of a source that fails after closing (`javascript-drains-a-failed-stream-as-whole`). Its first 32 chunks are now read one by one, much as Node does. `failingStreams` has the case.
 Another found that this covered only a body's first page (`javascript-drains-a-failed-second-page-as-whole`). The 32 are now counted from when the queue was last empty.
+
+A third found that no count is right (`javascript-drains-cached-pages-as-whole`). A body now takes all that is queued, and at its end looks whether a `start` or `pull` that gave over three chunks fails without waiting for anything.
+That is when Node would still be reading. `test_a_stream_whose_source_failed_is_never_a_whole_body` shows it.

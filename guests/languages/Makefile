@@ -52,7 +52,7 @@ $(OUT)/sqlite3.o: $(OUT)/sqlite3.c
 	  -c $< -o $@
 $(OUT)/ledger-sqlite.wasm: $(wildcard ledger-sqlite/*) ../common/json_reader.c $(OUT)/sqlite3.o
 	$(CLANG) -Wall -Wextra -Werror -funsigned-char -isystem $(OUT) -I.. -I$(ROOT)/sdk \
-	  $(filter-out %.h,$^) -Wl,--strip-debug -o $@
+	  $(filter-out %.h,$^) -Wl,--stack-first,-z,stack-size=1048576,--strip-debug -o $@
 
 # Both are built with the ledger's packages. The first also compiles QuickJS, so the second waits.
 ledger-hono/node_modules: ledger-hono/package-lock.json

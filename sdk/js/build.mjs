@@ -25,6 +25,7 @@ async function bundle(entry) {
     },
     alias: { fs, "node:fs": fs, "fs/promises": promises, "node:fs/promises": promises, tercet },
     nodePaths: [path.resolve("node_modules")], // For an entry that is outside the project.
+    define: { "process.env.NODE_ENV": "process.env.NODE_ENV" }, // Or esbuild puts "development" there.
     bundle: true,
     write: false,
     format: "iife",

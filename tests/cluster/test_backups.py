@@ -1,8 +1,10 @@
 """`tercet backup` and `restore`, and `deploy --protect`."""
 
 import concurrent.futures
+import fcntl
 import hashlib
 import json
+import os
 import pty
 import subprocess
 import time
@@ -147,6 +149,24 @@ class Backups(ClusterTest):
         self.cluster.run("backup", "--all", folder, "--keep=2")
         self.assertEqual(sorted(len(list(guest.glob("*.backup"))) for guest in folder.iterdir()), [1, 2, 2])
         self.assertTrue(of_stopped.exists())
+
+    def test_a_guest_that_takes_a_name_during_a_round_pushes_out_no_backup(self):
+        folder = self.cluster.folder / "round"
+        for name in ("first", "shop"):
+            self.deploy(name, "probe")
+        self.cluster.run("backup", "--all", folder)
+        [of_first], [of_stopped] = folder.glob("first-*/*"), folder.glob("shop-*/*")
+        # A full pipe holds the command at its first line.
+        reading, writing = os.pipe()
+        os.write(writing, bytes(fcntl.fcntl(writing, fcntl.F_GETPIPE_SZ)))
+        command = [TERCET, "backup", "--all", folder, "--keep=1", "--cluster", self.cluster.file]
+        with subprocess.Popen(command, stdout=writing) as one_round, open(reading, "rb") as lines:
+            os.close(writing)
+            wait_until("the round has begun", lambda: len(list(of_first.parent.glob("*.backup"))) == 2)
+            self.cluster.run("stop", "shop")
+            self.deploy("shop", "probe")
+            lines.read()
+        self.assertEqual((one_round.returncode, list(of_stopped.parent.iterdir())), (1, [of_stopped]))
 
     def test_stop_refuses_a_protected_guest_and_its_copy(self):
         self.deploy("shop", "probe", "--protect")

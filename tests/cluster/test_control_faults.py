@@ -4,8 +4,10 @@ import concurrent.futures
 import contextlib
 import pathlib
 import re
+import signal
 import subprocess
 import threading
+import time
 
 import faults
 from etcd_peers import EtcdPeers
@@ -100,6 +102,22 @@ class ControlFails(ClusterTest):
             wait_until("the leader gives up on etcd", lambda: "etcd does not answer" in cluster.run(
                 "drain", "h1", "--undo", check=False).stderr)
         cluster.deploy("shop")
+
+    def test_a_drain_is_not_over_until_etcd_has_committed_its_swap(self):
+        cluster = self.start(hosts=4)
+        cluster.deploy("shop", "payments", "--on=h1,h2,h3")
+        cluster.await_whole()
+        cluster.run("inject", "h4", "--disk-delay=60ms")
+        log = cluster.folder / "logs/c1.log"
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            drain = pool.submit(cluster.run, "drain", "h1", "--wait=5s", check=False)
+            while "building a replica" not in log.read_text() and not drain.done():
+                time.sleep(0.002)
+            time.sleep(0.05)  # The order for the learner is committed, and the learner is not yet ready.
+            with faults.paused(cluster, "e1"):
+                if drain.result().returncode == 0:
+                    cluster.kill("h1", how=signal.SIGTERM)
+                self.assertEqual(cluster.insist("shop", "GET", "/balance/1").status, 200)
 
     def test_a_command_says_that_etcd_is_full(self):
         cluster = self.start(hosts=3, no_tls=True)

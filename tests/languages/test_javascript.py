@@ -146,6 +146,18 @@ class JavaScript(ClusterTest):
         self.assertEqual(self.get("/files").json,
                          [["é!", 3, ["b", "note"]], ["ENOENT", "ENOTEMPTY", "EISDIR", "ENOSPC"], False])
 
+    def test_a_file_gets_the_bytes_of_a_stream_and_never_the_name_of_a_type(self):
+        self.assertEqual(request("PUT", self.url + "/upload", "é".encode()).json,
+                         ["é", "ab", *["TypeError"] * 3, "URIError", *["RangeError"] * 2, "ab"])
+
+    def test_a_stream_whose_source_failed_is_never_a_whole_body(self):
+        self.assertEqual(self.await_reply("GET", "/cutStreams").json, [])
+
+    def test_node_env_is_the_guests_own(self):
+        self.assertEqual(self.get("/stage").json, "none")
+        self.cluster.run("upgrade", "app", "--force", "--env=NODE_ENV=production")
+        self.assertEqual(self.get("/stage").json, "production")
+
     def test_a_handler_that_fails_costs_its_request_and_says_why(self):
         for path, said in (("/throw", "SyntaxError"), ("/reject", "rejected later"), ("/huge", "over 1 MiB"),
                            ("/nothing", "must return a Response"), ("/recurse", "Maximum call stack")):

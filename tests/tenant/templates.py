@@ -166,6 +166,12 @@ class C(ClusterTest):
                          (200, ["1", large, "none", longest]))
         self.assertEqual(self.script(f"put other {large}", f"delete {longest}"), (200, []))
 
+    def test_a_large_local_buffer_overwrites_nothing(self):
+        if self.LANGUAGE != "c":
+            self.skipTest("the other languages see to their own stacks")
+        self.deploy_project()
+        self.assertEqual([self.post("/stack", bytes(size)).status for size in (100_000, 1 << 20)], [200, 200])
+
     def test_no_call_leaves_from_inside_a_transaction(self):
         called = []
         outside = self.enterContext(Outside(is_held=lambda *call: called.append(call)))

@@ -2,7 +2,10 @@
 // Uint8Array. Text is always UTF-8.
 import { copyOf, isBytes, native, unnoted } from "../web/native.js";
 
-const contentOf = (data) => (isBytes(data) ? copyOf(data) : `${data}`);
+export function contentOf(data) {
+  if (typeof data !== "string" && !isBytes(data)) throw new TypeError("A file's content must be a string or bytes");
+  return isBytes(data) ? copyOf(data) : data;
+}
 
 export function readFileSync(path, options) {
   const encoding = typeof options === "string" ? options : options?.encoding;
@@ -20,7 +23,7 @@ export function writeFileSync(path, data, options) {
 }
 
 export function appendFileSync(path, data, options) {
-  writeFileSync(path, data, { ...(typeof options === "string" ? { encoding: options } : options), flag: "a" });
+  writeFileSync(path, data, { ...(typeof options === "string" ? { encoding: options } : options), flag: options?.flag ?? "a" });
 }
 
 export function statSync(path) {
@@ -36,7 +39,8 @@ export function existsSync(path) {
   }
 }
 
-export function readdirSync(path) {
+export function readdirSync(path, options) {
+  if (options?.recursive || options?.withFileTypes) throw new RangeError("Only the names in one folder are listed");
   return native.listFolder(path).filter((name) => name !== "." && name !== "..").sort();
 }
 

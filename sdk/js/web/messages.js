@@ -5,7 +5,7 @@
 import { AbortController } from "./events.js";
 import { headersOf, linesOf } from "./headers.js";
 import { copyOf, internal, isBytes, native, unnoted } from "./native.js";
-import { drain, isDisturbed, ReadableStream, streamOf } from "./streams.js";
+import { drain, isDisturbed, ReadableStream, streamFrom, streamOf } from "./streams.js";
 import { URLSearchParams } from "./search_params.js";
 import { URL } from "./url.js";
 
@@ -14,6 +14,7 @@ const { decode, encode, withType } = native;
 export const REDIRECTS = [301, 302, 303, 307, 308];
 const TEXT = "text/plain;charset=UTF-8";
 const FORM = "application/x-www-form-urlencoded;charset=UTF-8";
+const NO_BODIES = ["Blob", "File", "FormData"]; // A package's would leave as the name of its type.
 const NO_OPTIONS = {};
 const USED = Symbol("used");
 
@@ -31,6 +32,10 @@ function recordOf(lines, body) {
   if (body === null || body === undefined) return { headers: lines, content: null };
   if (isBytes(body)) return { headers: lines, content: copyOf(body) };
   if (body instanceof ReadableStream) return { headers: lines, content: unused(body) };
+  if (body[Symbol.asyncIterator]) return { headers: lines, content: streamFrom(unused(body)) };
+  if (body.getReader || NO_BODIES.includes(body[Symbol.toStringTag])) {
+    throw new TypeError("A body is a string, bytes, URLSearchParams, or a stream that can be iterated");
+  }
   const type = body instanceof URLSearchParams ? FORM : TEXT;
   return { headers: withType(lines, type), content: String(body) };
 }

@@ -1,6 +1,7 @@
 // As much of ReadableStream as a body needs. Tercet moves whole messages, so nothing is in flight,
 // and a source is pulled only for a reader that waits.
-import { copyOf, internal, isBytes } from "./native.js";
+import { copyOf, internal, isBytes, native } from "./native.js";
+import { clearTimeout, setTimeout } from "./timers.js";
 
 // The streams that have been read from, or cancelled.
 const disturbed = new WeakSet();
@@ -17,6 +18,9 @@ export class ReadableStream {
   #isPulling = false;
   #hasPulledInVain = false;
   #reader = null;
+  #supply = null; // The source's `start` or `pull`, while that runs.
+  #supplied = 0; // How many chunks that one has given.
+  #flaw = null; // How such a one failed, though the stream may have been closed by then.
 
   constructor(source = {}) {
     this.#source = source;
@@ -25,11 +29,13 @@ export class ReadableStream {
       enqueue: (chunk) => {
         if (this.#ending) throw new TypeError("The stream has ended");
         this.#chunks.push(chunk);
+        this.#supplied++;
         this.#hasPulledInVain = false;
         this.#advance();
       },
       close: () => this.#end((read) => read.resolve({ value: undefined, done: true })),
       error: (reason) => {
+        if (this.#isAhead()) this.#flaw ??= { reason };
         // Until its last chunk has been read, a stream that was closed can still fail.
         if (this.#chunks.length) [this.#chunks, this.#ending] = [[], null];
         this.#end((read) => read.reject(reason));
@@ -38,7 +44,7 @@ export class ReadableStream {
         return 1 - stream.#chunks.length;
       },
     };
-    this.#started = source.start?.(this.#controller)?.then?.(undefined, this.#controller.error);
+    this.#started = this.#supplyBy(source.start);
   }
 
   get locked() {
@@ -72,8 +78,7 @@ export class ReadableStream {
         if (!this.#watchers.length) closed = null;
         for (const read of [...this.#reads.splice(0), ...this.#watchers.splice(0)]) read.reject(released());
       },
-      // Takes all the chunks that are queued, unless they are more than `most`.
-      [internal]: (most) => (this.#chunks.length <= most ? this.#chunks.splice(0) : null),
+      [internal]: { takeQueued: () => this.#chunks.splice(0), checkEnd: () => this.#checkEnd() },
     };
     return (this.#reader = reader);
   }
@@ -88,7 +93,8 @@ export class ReadableStream {
     const open = new Map(); // The controller of each branch that has not been cancelled, by its number.
     const reasons = [];
     let reading = null;
-    const pass = ({ value, done }) => {
+    const pass = async ({ value, done }) => {
+      if (done) await reader[internal].checkEnd();
       reading = null;
       for (const [number, branch] of open) {
         // One branch's reader may write to its bytes.
@@ -100,7 +106,7 @@ export class ReadableStream {
     reader.closed.catch(fail);
     return [0, 1].map((number) => new ReadableStream({
       start: (controller) => void open.set(number, controller),
-      pull: () => (reading ??= reader.read().then(pass, fail)),
+      pull: () => (reading ??= reader.read().then(pass).catch(fail)),
       cancel: async (reason) => {
         open.delete(number);
         reasons[number] = reason;
@@ -121,6 +127,28 @@ export class ReadableStream {
       reader.releaseLock();
       if (isLeftEarly) await this.cancel();
     }
+  }
+
+  #supplyBy(method) {
+    [this.#supply, this.#supplied] = [true, 0];
+    const done = () => void (this.#supply = null);
+    const result = method?.call(this.#source, this.#controller);
+    return result?.then ? (this.#supply = result.then(done, (reason) => (this.#controller.error(reason), done()))) : done();
+  }
+
+  // A source that closes in a `finally` does so before its failure is known. Node has read three of
+  // its chunks by then, and fails if there are more. This runtime may have read them all.
+  #isAhead() {
+    return this.#supply && this.#supplied > 3;
+  }
+
+  async #checkEnd() {
+    if (this.#isAhead()) {
+      let timer;
+      await Promise.race([this.#supply, new Promise((resolve) => (timer = setTimeout(resolve, 0)))]);
+      clearTimeout(timer);
+    }
+    if (this.#flaw) throw this.#flaw.reason;
   }
 
   #whenClosed() {
@@ -157,9 +185,10 @@ export class ReadableStream {
     this.#isPulling = this.#hasPulledInVain = true;
     try {
       await this.#started;
-      if (!this.#ending) await this.#source.pull?.(this.#controller);
+      if (!this.#ending) await this.#supplyBy(this.#source.pull);
     } catch (reason) {
       this.#controller.error(reason);
+      this.#supply = null;
     }
     this.#isPulling = false;
     this.#advance();
@@ -169,14 +198,11 @@ export class ReadableStream {
 // The stream stays locked, or whoever reads it next would take it for an empty one.
 async function chunksOf(reader) {
   const chunks = [];
-  for (let read, singly = 0; !(read = await reader.read()).done; ) {
+  for (let read; !(read = await reader.read()).done; ) {
     chunks.push(read.value);
-    // A source may fail just after it has closed. Node has read three chunks by then, and no more.
-    const rest = reader[internal](++singly < 32 ? 2 : Infinity);
-    if (!rest) continue;
-    singly = 0;
-    for (const chunk of rest) chunks.push(chunk);
+    for (const chunk of reader[internal].takeQueued()) chunks.push(chunk);
   }
+  await reader[internal].checkEnd();
   return chunks;
 }
 
@@ -186,6 +212,19 @@ export function streamOf(buffer) {
       if (buffer.byteLength) controller.enqueue(new Uint8Array(buffer));
       controller.close();
     },
+  });
+}
+
+// For a generator, or a package's own kind of stream.
+export function streamFrom(iterable) {
+  let iterator;
+  return new ReadableStream({
+    async pull(controller) {
+      const { value, done } = await (iterator ??= iterable[Symbol.asyncIterator]()).next();
+      if (done) controller.close();
+      else controller.enqueue(typeof value === "string" ? new Uint8Array(native.encode(value)) : value);
+    },
+    cancel: (reason) => iterator?.return?.(reason),
   });
 }
 

@@ -97,6 +97,8 @@ void CommandHandler::drain(const HostId& host, bool draining, Done<> done, const
   if (!parts_.state.hosts().contains(host)) {
     return done(refuse(Kind::kNotFound, "there is no host {}: see `tercet status`", host));
   }
+  if (draining && parts_.state.is_draining(host))
+    return parts_.chain.when_committed(std::move(done));
   parts_.state.set_draining(host, draining, parts_.health.is_up(host));
   parts_.actions.note(by,
                       {.verb = "drain", .subject = host.value, .detail = draining ? "" : "undone"});

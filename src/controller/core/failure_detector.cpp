@@ -219,9 +219,13 @@ void FailureDetector::hear(Member& member, const Heartbeat& heartbeat) {
   if (member.leaving != heartbeat.leaving) member.leaving_changed_at = now;
   member.leaving = heartbeat.leaving;
   member.hung_up = false;
-  member.followed = heartbeat.revision;
-  if (heartbeat.revision >= member.owed) {
-    member.owed = heartbeat.revision >= member.newest ? 0 : member.newest;
+  if (heartbeat.revision != member.of_former_etcd) {
+    member.of_former_etcd = 0;
+    if (member.followed != heartbeat.revision) member.followed_since = now;
+    member.followed = heartbeat.revision;
+  }
+  if (member.followed >= member.owed) {
+    member.owed = member.followed >= member.newest ? 0 : member.newest;
     member.owed_since = now;
   }
   // If it is etcd that is slow, more lists would only make it slower.
@@ -278,6 +282,17 @@ void FailureDetector::tell(Role role, const std::vector<std::string>& ids, const
     if (member.owed != 0) continue;
     member.owed = news.revision;
     member.owed_since = context_.loop.now();
+  }
+}
+
+void FailureDetector::note_commit(Store::Revision revision, RealTime sent_at) {
+  for (auto& [name, member] : members_) {
+    if (member.followed == 0 || member.followed_since >= sent_at) continue;
+    member.is_of_this_etcd = member.followed < revision;
+    if (member.is_of_this_etcd) continue;
+    member.of_former_etcd = std::exchange(member.followed, 0);
+    if (member.owed == 0) member.owed_since = context_.loop.now();
+    member.owed = member.newest;
   }
 }
 

@@ -49,6 +49,8 @@ class FailureDetector {
   void send(Role role, const std::string& id, const cluster::FromController& message);
   // And expects that each of the nodes will soon have followed etcd that far by itself.
   void tell(Role role, const std::vector<std::string>& ids, const cluster::News& news);
+  // A node that had got this far before the commit was sent follows an etcd that has been replaced.
+  void note_commit(Store::Revision revision, RealTime sent_at);
 
   // A node that has no record is down. Decisions about hosts and gateways ask Health instead.
   NodeStatus status_of(Role role, const std::string& id) const;
@@ -84,6 +86,8 @@ class FailureDetector {
     Store::Revision owed = 0;
     Store::Revision newest = 0;
     RealTime owed_since;
+    RealTime followed_since;
+    Store::Revision of_former_etcd = 0;  // It counts for nothing while the node repeats it.
     RealTime next_nudge;
     bool reported = false;
     bool behind = false;

@@ -203,6 +203,7 @@ void Leader::take_chunk(const HostId& from, const Chunk& chunk) {
 
 // Hosts first: a gateway that is told of a learner calls it at once.
 void Leader::tell_followers(const std::vector<Store::Write>& writes, Store::Revision revision) {
+  detector_.note_commit(revision, chain_.led_at());
   std::map<HostId, News> for_hosts;
   std::optional<News> for_gateways;
   for (const auto& [key, value] : writes) {

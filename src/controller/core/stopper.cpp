@@ -40,10 +40,12 @@ void Stopper::tick() {
     const auto at = next++;
     const Guest& guest = *parts_.state.find(at->first);
     if (!at->second.fence) continue;
+    note_seats(guest, at->second);
     if (is_fenced(guest, at->second)) {
       Stop stop = std::move(stops_.extract(at).mapped());
       finish(guest, std::move(stop.done), stop.by);
-    } else if (context_.loop.now() - at->second.fenced_at > timings::kFenceLimit) {
+    } else if (!at->second.seats_refuse_at &&
+               context_.loop.now() - at->second.fenced_at > timings::kFenceLimit) {
       TERCET_PROBE("controller: refused a stop that too few had heard of");
       withdraw(guest.id(), explain(guest, at->second));
     }
@@ -56,7 +58,9 @@ std::vector<std::string> Stopper::unheard(Role role, std::vector<std::string> id
   std::erase_if(ids, [&](const std::string& id) {
     const NodeStatus node = parts_.detector.status_of(role, id);
     const auto before = stop.followed_before.find({role, id});
-    const bool is_stale = before != stop.followed_before.end() && before->second == node.followed;
+    const bool is_stale =
+        before != stop.followed_before.end() &&
+        (before->second == node.followed || (before->second == 0 && !node.is_of_this_etcd));
     return node.incarnation == 0 || (node.followed >= *stop.fence && !is_stale);
   });
   return ids;
@@ -80,11 +84,18 @@ std::vector<std::string> Stopper::unheard_seats(const Guest& guest, const Stop& 
 
 // The hosts count only once the gateways have had their time. Otherwise a tenant could time its
 // stops to learn when its hosts' heartbeats are due, and so tell one host from another.
-bool Stopper::is_fenced(const Guest& guest, const Stop& stop) const {
-  if (unheard_gateways(guest, stop).empty()) return true;
+void Stopper::note_seats(const Guest& guest, Stop& stop) const {
+  const RealTime now = context_.loop.now();
+  if (stop.seats_refuse_at || now - stop.fenced_at < timings::kFenceBySeats) return;
   const size_t enough_to_serve = std::min(guest.assignment().seats.size(), size_t{kQuorum});
-  return context_.loop.now() - stop.fenced_at >= timings::kFenceBySeats &&
-         unheard_seats(guest, stop).size() < enough_to_serve;
+  if (unheard_seats(guest, stop).size() < enough_to_serve) {
+    stop.seats_refuse_at = now + timings::kSeatsGrace;
+  }
+}
+
+bool Stopper::is_fenced(const Guest& guest, const Stop& stop) const {
+  return unheard_gateways(guest, stop).empty() ||
+         (stop.seats_refuse_at && context_.loop.now() >= *stop.seats_refuse_at);
 }
 
 Refusal Stopper::explain(const Guest& guest, const Stop& stop) const {

@@ -52,8 +52,9 @@ class Stopper {
     Actor by;
     // Its gateway had recovered it, and so had shut every earlier one out.
     bool had_one_gateway = false;
-    std::optional<Store::Revision> fence;  // Once that is committed,
-    RealTime fenced_at;                    // and when.
+    std::optional<Store::Revision> fence;     // Once that is committed,
+    RealTime fenced_at;                       // and when.
+    std::optional<RealTime> seats_refuse_at;  // Once enough of them have heard.
     // A node may still give a revision of an etcd that has been replaced by an older copy.
     std::map<std::pair<Role, std::string>, Store::Revision> followed_before;
   };
@@ -62,6 +63,7 @@ class Stopper {
   std::vector<std::string> unheard(Role role, std::vector<std::string> ids, const Stop& stop) const;
   std::vector<std::string> unheard_gateways(const Guest& guest, const Stop& stop) const;
   std::vector<std::string> unheard_seats(const Guest& guest, const Stop& stop) const;
+  void note_seats(const Guest& guest, Stop& stop) const;
   bool is_fenced(const Guest& guest, const Stop& stop) const;
   Refusal explain(const Guest& guest, const Stop& stop) const;
   void finish(const Guest& guest, Done<> done, const Actor& by);

@@ -169,6 +169,8 @@ constexpr Duration kSharesSavePeriod = 60s;
 constexpr Duration kFenceLimit = 5s;
 // For the first part of that, only gateways' word counts. Each host has had a heartbeat by its end.
 constexpr Duration kFenceBySeats = 700ms;
+// A host that has heard of an epoch serves the one before it for another second.
+constexpr Duration kSeatsGrace = 1200ms;
 
 // A stopped guest's name is kept from other tenants for as long as its clients may retry a key.
 constexpr Duration kNameHold = 24h;

@@ -24,13 +24,10 @@ struct BackupArguments {
   bool json = false;
 };
 
-Result<> back_up(const client::Cluster& cluster, const std::string& name, const fs::path& path,
-                 bool json) {
-  const Result<Bytes> file = cluster.back_up(name);
-  TERCET_TRY(file);
-  TERCET_TRY(write_private_file(path, *file));
+Result<> write_backup(const Bytes& file, const std::string& name, const fs::path& path, bool json) {
+  TERCET_TRY(write_private_file(path, file));
   report_done(json, fmt::format("Backed up {} to {}: {} KiB.", name, path.string(),
-                                (file->size() + 1023) >> 10));
+                                (file.size() + 1023) >> 10));
   std::fflush(stdout);
   return {};
 }
@@ -59,11 +56,17 @@ Result<> keep_only(uint32_t count, const fs::path& newest) {
 // one's backups out. A tenant is not told ids, and its guests go by their names alone.
 Result<> back_up_into_folder(const client::Cluster& cluster, const api::GuestView& guest,
                              const BackupArguments& options) {
+  const Result<Bytes> file = cluster.back_up(guest.name);
+  TERCET_TRY(file);
+  const Result<api::GuestView> now = cluster.guest(guest.name);
+  TERCET_TRY(now);
+  if (now->id != guest.id)
+    return fail("it was stopped during this round, and another has its name");
   const fs::path folder = fs::path(options.folder) /
                           (guest.id == 0 ? guest.name : fmt::format("{}-{}", guest.name, guest.id));
   TERCET_TRY(make_private_folder(folder));
   const fs::path path = folder / name_for_now();
-  TERCET_TRY(back_up(cluster, guest.name, path, options.json));
+  TERCET_TRY(write_backup(*file, guest.name, path, options.json));
   return keep_only(options.keep, path);
 }
 
@@ -89,7 +92,11 @@ Result<> run(const std::function<Result<client::Cluster>()>& open, const BackupA
                              : !options.name.empty()) {
     return fail("give either NAME and FILE, or --all FOLDER, which --every and --keep go with");
   }
-  if (options.folder.empty()) return back_up(*cluster, options.name, options.file, options.json);
+  if (options.folder.empty()) {
+    const Result<Bytes> file = cluster->back_up(options.name);
+    TERCET_TRY(file);
+    return write_backup(*file, options.name, options.file, options.json);
+  }
   if (options.every <= 0ns) return back_up_all(*cluster, options);
   while (true) {
     const RealTime began = real_now();

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "tools/cli/commands.h"
 #include "tools/cli/common.h"
@@ -21,13 +22,21 @@ Result<std::string> drain(const client::Cluster& cluster, const DrainArguments& 
   if (options.wait == 0s) return fmt::format("{} is draining.", options.host);
 
   const RealTime deadline = real_now() + options.wait;
-  for (;; std::this_thread::sleep_for(100ms)) {
+  for (bool is_committed = false;; std::this_thread::sleep_for(100ms)) {
     const Result<api::ClusterView> status = cluster.status();
     TERCET_TRY(status);
     const auto host = std::ranges::find(status->hosts, options.host, &api::HostView::id);
     if (host == status->hosts.end() || host->replicas == 0) {
+      // The status is ahead of etcd, and so of the gateways. An order is answered only when all
+      // that was decided before it is committed. After that the status must still say the same.
+      if (host != status->hosts.end() && host->state == "drained" &&
+          !std::exchange(is_committed, true)) {
+        TERCET_TRY(cluster.set_draining(options.host, true));
+        continue;
+      }
       return fmt::format("{} has no replicas, and can be stopped.", options.host);
     }
+    is_committed = false;
     if (real_now() >= deadline) {
       return fail(
           "{} still has {} replicas, and goes on draining. If no other host can take "

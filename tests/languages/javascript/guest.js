@@ -1,6 +1,6 @@
 // Does what each path names, for test_javascript.py.
 import fs from "node:fs";
-import { readFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 
 import { jwtVerify, SignJWT } from "jose";
 import { transact } from "tercet";
@@ -28,6 +28,7 @@ const paths = {
   evaluate: async (request) => Response.json(await new AsyncFunction(await request.text())()),
   count: () => Response.json(++count),
   env: (_, __, env) => Response.json([env.SETTING, process.env.SETTING]),
+  stage: () => Response.json(process.env.NODE_ENV ?? "none"),
   uuid: () => Response.json(crypto.randomUUID()),
 
   async sign(request) {
@@ -85,6 +86,36 @@ const paths = {
       () => fs.writeFileSync("/data/a/large", new Uint8Array(3 << 20))].map(codeOf);
     fs.rmSync("/data/a", { recursive: true });
     return Response.json([seen, errors, fs.existsSync("/data/a")]);
+  },
+
+  async upload(request) {
+    const seen = [];
+    async function* failing() { yield "half"; throw new URIError(); }
+    for (const content of [request.body, ["a", new Uint8Array([98])], {}, undefined, Promise.resolve("c"), failing()]) {
+      seen.push(await writeFile("/data/upload", content).catch((error) => error.name) ?? await readFile("/data/upload", "utf8"));
+    }
+    const refusals = [() => fs.appendFileSync("/data/upload", "d", { flag: "ax" }), () => fs.readdirSync("/data", { recursive: true })];
+    for (const action of refusals) seen.push(await (async () => action())().catch((error) => error.name));
+    return Response.json([...seen, await readFile("/data/upload", "utf8")]);
+  },
+
+  // Pages that are at hand, from a source that closes before its failure is known.
+  async cutStreams() {
+    const cut = [];
+    for (const [rows, failing, cloned] of [[1, 4], [2, 5], [3, 7], [10, 20], [10, 31], [10, 32], [3, 7, true], [10, 32, true]]) {
+      const page = async (number) => (number === failing ? JSON.parse("down") : Array(rows).fill(new Uint8Array(1)));
+      const reply = new Response(new ReadableStream({
+        async start(source) {
+          try {
+            for (let number = 0; ; number++) for (const row of await page(number)) source.enqueue(row);
+          } finally {
+            source.close();
+          }
+        },
+      }));
+      await (cloned ? reply.clone() : reply).text().then(() => cut.push([rows, failing]), () => {});
+    }
+    return Response.json(cut);
   },
 
   throw: () => JSON.parse("thrown at once"),

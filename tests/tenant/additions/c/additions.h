@@ -45,6 +45,17 @@ static void run_script(const tercet_event* request) {
   free(said);
 }
 
+// Puts that much on the stack, and says whether a static variable is as it was.
+static bool leaves_statics_alone(size_t size) {
+  static volatile char balances[1 << 16];
+  volatile char* note = __builtin_alloca(size);
+  for (size_t at = size; at-- > 0;) note[at] = 1;
+  for (size_t at = 0; at < sizeof balances; ++at) {
+    if (balances[at]) return false;
+  }
+  return true;
+}
+
 // Takes the place of tercet_next, and returns only the requests that are the template's.
 static bool next_ordinary(tercet_event* event) {
   static int64_t crash_at = INT64_MAX;
@@ -64,6 +75,9 @@ static bool next_ordinary(tercet_event* event) {
                    tercet_string(crash_at == INT64_MAX ? "false" : "true"));
     } else if (tercet_equals(event->target, "/crash/between")) {
       tickets_until_crash = 1;
+    } else if (tercet_equals(event->target, "/stack")) {
+      const bool is_sound = leaves_statics_alone(event->body.size);
+      tercet_reply(event->id, is_sound ? 200 : 409, NO_HEADERS, TERCET_TEXT(""));
     } else if (tercet_equals(event->target, "/script")) {
       run_script(event);
     } else {

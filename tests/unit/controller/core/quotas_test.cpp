@@ -239,6 +239,13 @@ class AStop : public Tenancy {
     const Outcome<> stopped = stop(name);
     return stopped ? "" : stopped.error().message;
   }
+  // As real nodes do once they notice that etcd is older. The guest's own have not noticed.
+  void restart_the_others() {
+    for (const char* id : {own == "g1" ? "g2" : "g1", "h4", "h5", "h6"}) {
+      kill(id);
+      id[0] == 'g' ? start_gateway(id) : start_host(id);
+    }
+  }
   void expect_it_to_serve_again() {
     EXPECT_THAT(refusal_of({.name = "shop"}, false), HasSubstr("already exists"));
     wait(1min);
@@ -291,10 +298,53 @@ TEST_F(AStop, IsNotSatisfiedByRevisionsOfAnEtcdThatHasBeenReplacedByAnOlderCopy)
   world.etcd.restore(copy);
   recoveries_held = true;
   start_controller("c1");
+  restart_the_others();
   leader();
   wait(2s);  // A real gateway starts again once it notices. This one has not noticed.
   freeze({own, "h1", "h2"});
   EXPECT_THAT(refusal_of_stop(), HasSubstr("may still serve"));
+}
+
+class AnOlderEtcd : public AStop {
+ protected:
+  AnOlderEtcd() {
+    const sim::Etcd::Copy copy = world.etcd.copy();
+    wait(2min);
+    EXPECT_TRUE(deploy("other", {{"h4"}, {"h5"}, {"h6"}}));
+    EXPECT_TRUE(stop("other"));
+    wait(2s);
+    for (const char* id : {"c1", "c2"}) kill(id);
+    world.etcd.restore(copy);
+    restart_the_others();
+  }
+};
+
+TEST_F(AnOlderEtcd, LetsNoStopBelieveTheFormerOnesRevisionInAFirstHeartbeat) {
+  recoveries_held = true;
+  freeze({"h1", "h2"});
+  cut_from_etcd(own);
+  start_controller("c1");
+  const auto until = world.scheduler.now() + 6s;
+  gateways.at(own).process.loop.pause_for(6s);
+  leader();
+  wait(until - world.scheduler.now() - 500ms);
+  EXPECT_THAT(refusal_of_stop(), HasSubstr("may still serve"));
+}
+
+TEST_F(AnOlderEtcd, TakesItsGuestsFromAGatewayThatFollowsTheFormerOne) {
+  cut_from_etcd(own);
+  start_controller("c1");
+  leader();
+  ASSERT_TRUE(deploy("new", {{"h4"}, {"h5"}, {"h6"}}));
+  EXPECT_TRUE(eventually([&] { return record("shop").assignment.gateway.value != own; }));
+}
+
+TEST_F(AStop, WaitsUntilSeatsThatHaveHeardRefuseTheGateway) {
+  recoveries_held = true;
+  freeze({own});
+  const auto began = world.scheduler.now();
+  EXPECT_EQ(refusal_of_stop(), "");
+  EXPECT_GT(world.scheduler.now() - began, 1500ms);
 }
 
 TEST_F(AStop, NeedsNoSeatIfEveryGatewayHasHeard) {
