@@ -7,7 +7,7 @@ import path from "node:path";
 import { fileURLToPath } from "node:url";
 
 import { buildEngine, linkGuest } from "./engine.mjs";
-import { mendBundle, SYNTAX } from "./mends.mjs";
+import { SYNTAX } from "./mends.mjs";
 
 const ENGINE_PACKAGE = "@scriptc/runtime";
 const sdk = path.dirname(fileURLToPath(import.meta.url));
@@ -25,13 +25,14 @@ async function bundle(entry) {
     },
     alias: { fs, "node:fs": fs, "fs/promises": promises, "node:fs/promises": promises, tercet },
     nodePaths: [path.resolve("node_modules")], // For an entry that is outside the project.
+    define: { "process.env.NODE_ENV": "process.env.NODE_ENV" }, // Or esbuild puts "development" there.
     bundle: true,
     write: false,
     format: "iife",
     conditions: ["workerd", "worker"],
     ...SYNTAX,
   });
-  return Buffer.from(mendBundle(outputFiles[0].text));
+  return Buffer.from(outputFiles[0].text);
 }
 
 function findQuickJs() {
