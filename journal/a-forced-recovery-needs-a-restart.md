@@ -1,14 +1,17 @@
-# A forced recovery needs a restart of the last host
+# A forced recovery needed a restart of the last host
 
 Script: `forced-recovery-leaves-the-last-seat-without-its-snapshot`
 
-Found by: a tester of [the mend of forced recoveries](a-forced-recovery-threw-away-a-live-log.md). **It is open.** It takes two lost disks.
+Found by: a tester of [the mend of forced recoveries](a-forced-recovery-threw-away-a-live-log.md). It takes two lost disks.
 
-**How it shows.** One host is off while the log passes a checkpoint, and the other two lose their disks. `tercet recover --force` is accepted, but the guest waits until the host that is left is restarted.
-The inputs that were saved while that host was off are lost. Commit 9f02c04a kept them in this scene, since its gateway had not cut its log.
+**How it showed.** One host was off while the log passed a checkpoint, and the other two lost their disks. `tercet recover --force` was accepted, but the guest waited until the host that was left was restarted.
+Until that host answered, the refusal also said that the gateway "can fill seats", which is false if all three disks are lost. That scene [lost inputs too](parking-let-a-gateway-cut-its-log.md).
 
-**The cause.** The gateway ordered that seat to rebuild, with no supplier. Its host ignores such an order, but its follower has by then forgotten its snapshot, and reports none to every later epoch.
+**The cause.** The gateway ordered that seat to fetch a snapshot, from nobody or from the two dead hosts. Its follower forgot its own at once, and reported none to every later epoch.
 
-**Not tried.** A follower could give up nothing for an order that names no supplier. And a gateway could keep its log for a seat that is down while inputs are parked.
+**The mend.** The snapshot is now only set aside. At the next fence, if no other is on its way, the follower takes it back, as a restart would. It restores its replica only when a session follows, so an order that is repeated costs no restore.
+A gateway does not call itself stranded while a seat that reports no snapshot has a log which meets its own. The refusal now says only what the controller knows.
 
-**The test.** `test_a_recovery_that_is_forced_under_a_stranded_gateway_needs_no_restart` is expected to fail.
+**Tests.** `TwoSeatsLost.LeaveTheThirdItsSnapshotForARecoveryThatIsForced`, and `test_a_recovery_that_is_forced_under_a_stranded_gateway_needs_no_restart` in `test_seat_down.py`. Both restart the gateway first, for it would otherwise no longer be stranded.
+
+**The cost.** None.

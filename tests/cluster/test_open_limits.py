@@ -13,31 +13,6 @@ class Limits(ClusterTest):
         self.start(hosts=3)
 
     @open_bug
-    def test_a_recovery_that_is_forced_under_a_stranded_gateway_needs_no_restart(self):
-        cluster, body = self.cluster, b"x" * 900_000
-        cluster.deploy("shop", "probe")
-        for _ in range(30):
-            self.assertEqual(cluster.insist("shop", "POST", "", body).status, 200)
-        cluster.kill("h3")
-        bodies = iter([body] * 80)  # Fewer than can be parked.
-
-        def save_more_until_both_hosts_have_stored_much():
-            self.assertEqual(cluster.insist("shop", "POST", "", next(bodies, b"x"), fresh_key() | SAVE).status, 202)
-            return all(sum(file.stat().st_size for file in cluster.data_dir(host).glob("snapshot-*")) > 30 << 20
-                       for host in ("h1", "h2"))
-
-        wait_until("the log has passed a checkpoint", save_more_until_both_hosts_have_stored_much)
-        cluster.kill("h1", "h2")
-        for host in ("h1", "h2"):
-            for file in [*cluster.data_dir(host).glob("log-*"), *cluster.data_dir(host).glob("snapshot-*")]:
-                file.unlink()
-        cluster.up()
-        wait_until("it is forced", lambda: cluster.run("recover", "shop", "--force", check=False).returncode == 0)
-        deadline = time.monotonic() + 10
-        wait_until("it serves", lambda: cluster.guest("shop")["state"] == "serving" or time.monotonic() > deadline)
-        demand(cluster.guest("shop")["state"] == "serving", "10 s after the recovery the guest still waits")
-
-    @open_bug
     def test_a_token_that_was_turned_on_without_a_gateway_leaves_its_replies_to_a_restored_guest(self):
         cluster, key = self.cluster, fresh_key()
         token, backup = cluster.folder / "token", cluster.folder / "backup"

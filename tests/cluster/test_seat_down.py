@@ -48,3 +48,48 @@ class SeatDown(ClusterTest):
         cluster.run("restore", "shop", backup)
         reply = request("POST", url + "/transfer", TRANSFER, key)
         self.assertEqual((reply.status, reply.headers["Idempotent-Replayed"]), (200, "true"))
+
+
+class TwoDisksAreLostMeanwhile(ClusterTest):
+    def setUp(self):
+        cluster, body = self.start(hosts=3), b"x" * 900_000
+        cluster.deploy("shop", "probe")
+        for _ in range(30):
+            self.assertEqual(cluster.insist("shop", "POST", "", body).status, 200)
+        cluster.kill("h3")
+        bodies = iter([body] * 80)  # Fewer than can be parked.
+        self.saved = []
+
+        def save_more_until_both_hosts_have_stored_much():
+            key, sent = fresh_key(), next(bodies, b"x")
+            self.assertEqual(cluster.insist("shop", "POST", "", sent, key | SAVE).status, 202)
+            self.saved.append((sent, key))
+            return all(sum(file.stat().st_size for file in cluster.data_dir(host).glob("snapshot-*")) > 30 << 20
+                       for host in ("h1", "h2"))
+
+        wait_until("the log has passed a checkpoint", save_more_until_both_hosts_have_stored_much)
+
+    def lose_two_disks(self):
+        self.cluster.kill("h1", "h2")
+        for folder in (self.cluster.data_dir("h1"), self.cluster.data_dir("h2")):
+            for file in [*folder.glob("log-*"), *folder.glob("snapshot-*")]:
+                file.unlink()
+        self.cluster.up()
+
+    def test_a_gateway_that_lives_on_has_all_that_was_saved(self):
+        self.lose_two_disks()
+        self.cluster.await_whole()
+        self.assertEqual(self.cluster.insist("shop", "POST", "").status, 200)
+        for sent, key in self.saved:
+            reply = self.cluster.insist("shop", "POST", "", sent, key)
+            self.assertEqual((reply.status, reply.headers["Idempotent-Replayed"]), (200, "true"))
+
+    def test_a_recovery_that_is_forced_under_a_stranded_gateway_needs_no_restart(self):
+        """A new gateway has only the log that follows the two seats' snapshots."""
+        cluster = self.cluster
+        cluster.kill("g1")
+        cluster.up()
+        self.assertEqual(cluster.insist("shop", "POST", "", b"x", fresh_key() | SAVE).status, 202)
+        self.lose_two_disks()
+        wait_until("it is forced", lambda: cluster.run("recover", "shop", "--force", check=False).returncode == 0)
+        wait_until("it serves", lambda: cluster.guest("shop")["state"] == "serving", 10)

@@ -79,9 +79,10 @@ void CommandHandler::force_recovery(const std::string& name, Done<> done, const 
   // A new epoch would throw away the gateway's log, which may be the only copy of some inputs.
   if (guest.is(GuestState::kPaused) && !guest.report->is_stranded.value) {
     return done(refuse(Kind::kConflict,
-                       "the gateway of {} still has its log, and can fill seats from it, so there "
-                       "is no need. Start the hosts that are left, add others, and keep that "
-                       "gateway running",
+                       "the gateway of {} still has its log, which this would throw away. Start "
+                       "the hosts that are left, add others, and keep that gateway running: it "
+                       "fills the seats if it can, and if it cannot this is then accepted. If no "
+                       "host has any of its files, only a backup can bring it back",
                        name));
   }
   if (!guest.is(GuestState::kRecovering) && !guest.is(GuestState::kPaused)) {

@@ -71,6 +71,9 @@ void HostedReplica::receive(GatewayLink& from, protocol::Session session,
     context_.write_peers(spec_.id, peers->seats);
   } else if (const auto* size = std::get_if<protocol::SnapshotSize>(&message)) {
     hints_.size = uint64_t{size->mib} << 20;
+  } else if (std::holds_alternative<protocol::Fence>(message) && !installing_ &&
+             !snapshots_->is_busy()) {
+    follower_.take_snapshot_back(snapshots_->checkpoint());
   }
   follower_.receive(session, std::move(message), arrival);
 }

@@ -41,6 +41,14 @@ class EntryLog {
     total_weight_ += weight;
   }
 
+  // Of an entry that drop_before() has taken.
+  void prepend(Entry entry, Note note) {
+    TERCET_CHECK(entry.index + 1 == first_);
+    const size_t weight_before = total_weight_ - weight() - entry.weight();
+    lines_.push_front({std::move(entry), std::move(note), weight_before});
+    --first_;
+  }
+
   void drop_after(Index index) {
     for (; !empty() && last() > index; lines_.pop_back())
       total_weight_ = lines_.back().weight_before;

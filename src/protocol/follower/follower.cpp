@@ -108,6 +108,7 @@ void Follower::handle(const Fetch& fetch, const Arrival&) {
 }
 
 void Follower::handle(const Rebuild& order, const Arrival&) {
+  is_set_aside_ |= log_.snapshot().has_value();
   log_.give_up();
   forget_replica();
   effects_.install_snapshot(order);
@@ -128,6 +129,7 @@ void Follower::handle(const Follow& follow, const Arrival&) {
       restart_replica();
     }
   }
+  if (is_set_aside_) restart_replica();
   log_.follow(follow.keep, follow.end);
   stage_ = Stage::kFollowing;
   reported_ = 0;
@@ -386,6 +388,7 @@ void Follower::forget_replica() {
 }
 
 void Follower::restart_replica() {
+  is_set_aside_ = false;
   forget_replica();
   effects_.restore_replica();
 }
@@ -436,9 +439,17 @@ void Follower::on_stored(const Checkpoint& checkpoint) {
 
 void Follower::on_installed(const Checkpoint& checkpoint) {
   TERCET_PROBE("follower: installed a snapshot");
+  is_set_aside_ = false;
   start_from(checkpoint);
   relearn_agreements();
   give_up_session(Lost::Cause::kRebuilt);
+}
+
+void Follower::take_snapshot_back(const Checkpoint& stored) {
+  if (!is_set_aside_ || log_.snapshot()) return;
+  if (stored.index != log().first() && !log().contains(stored)) return;
+  TERCET_PROBE("follower: took back its snapshot");
+  start_from(stored);
 }
 
 void Follower::set_snapshot_damaged(bool is_damaged) {
@@ -448,6 +459,7 @@ void Follower::set_snapshot_damaged(bool is_damaged) {
 
 void Follower::on_snapshot_lost() {
   TERCET_PROBE("follower: lost its snapshot");
+  is_set_aside_ = false;
   log_.lose_snapshot();
   forget_replica();
   give_up_session(Lost::Cause::kSnapshotLost);

@@ -104,6 +104,9 @@ class Follower {
   void on_stored(const Checkpoint& checkpoint);
   void on_installed(const Checkpoint& checkpoint);
   void on_snapshot_lost();
+  // No other is on its way, and the disk holds `stored`. If the snapshot was set aside for an order
+  // to rebuild, it counts again, as it would after a restart: a log may yet come that reaches it.
+  void take_snapshot_back(const Checkpoint& stored);
   // How many of its snapshots the log has shown to be made up.
   size_t forgeries() const { return forgeries_; }
   // While it is, the follower asks for a new one.
@@ -183,6 +186,9 @@ class Follower {
   size_t forgeries_ = 0;
   size_t wrong_results_ = 0;
   bool is_snapshot_damaged_ = false;
+  // By an order to rebuild, until there is a replica again or the snapshot is lost. The replica is
+  // not restored before a session follows, since the next order would most often undo that.
+  bool is_set_aside_ = false;
   Outbox outbox_;
   CheckpointVerifier verifier_;
 };

@@ -17,6 +17,10 @@ constexpr Duration kSlowToRejoin = 400ms;
 // How often a replica is looked at while it alone is awaited.
 constexpr Duration kHoldUpPeriod = 50ms;
 
+bool answers(const Replicator& follower, RealTime now) {
+  return follower.is_following() || now - follower.heard_at() <= kMaxGap;
+}
+
 }  // namespace
 
 ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
@@ -139,15 +143,22 @@ Slots ProgressTracker::with_snapshots() const {
       [&](Slot slot) { return replicators_[slot] && (*this)[slot].stored() > Checkpoint{}.index; });
 }
 
+bool ProgressTracker::has_a_snapshot_in_reach(RealTime now) const {
+  return std::ranges::any_of(order_, [&](Slot slot) {
+    return answers((*this)[slot], now) && (*this)[slot].stored() >= shared_.log.first();
+  });
+}
+
 bool ProgressTracker::is_stranded(RealTime now) const {
   const SequencerLog& log = shared_.log;
   if (log.first() == Checkpoint{}.index || quorum_.met_by(admitted())) return false;
+  if (has_a_snapshot_in_reach(now)) return false;
   bool has_a_survivor = false;
   for (const Slot slot : order_) {
     const Replicator& follower = (*this)[slot];
-    if (!follower.is_following() && now - follower.heard_at() > kMaxGap) continue;
-    if (follower.stored() >= log.first()) return false;
-    if (!is_seat(slot)) continue;
+    if (!is_seat(slot) || !answers(follower, now)) continue;
+    // It may have set its snapshot aside, and can follow when it takes that back.
+    if (!follower.status().stored && follower.status().last >= log.first()) return false;
     if (follower.is_following() && follower.synced() < log.last()) return false;
     has_a_survivor |= follower.is_following() || !follower.status().blank();
   }

@@ -49,6 +49,8 @@ class ProgressTracker {
   Slots admitted() const;
   // Those whose disks hold more than genesis.
   Slots with_snapshots() const;
+  // Whether somebody who answers has a snapshot from which the log goes on.
+  bool has_a_snapshot_in_reach(RealTime now) const;
   // See GuestReport::is_stranded.
   bool is_stranded(RealTime now) const;
   bool all_seats_vote() const { return (admitted() & quorum_.seats) == quorum_.seats; }

@@ -412,7 +412,7 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   advance_commit_index();
   tracker_.measure_pace(now);
   hear_demand(progress, now);
-  log_.drop_before(tracker_.first_needed(now));
+  spare_log_.cut(log_, tracker_.first_needed(now), tracker_.synced_by_all());
 
   if (!hear_proposals(slot, progress, now)) return convict(slot, now);
   for (Output& copy : progress.outputs) {
@@ -575,6 +575,7 @@ void Sequencer::supervise(Slot slot, RealTime now) {
       return;
     case Replicator::Due::kCompareLogs:
       if (recovery_) return;
+      if (!tracker_.has_a_snapshot_in_reach(now)) spare_log_.put_back(log_);
       if (!tracker_.is_outdated(slot) && follower.start_following(clock_.offset(), now)) return;
       stop_presuming(slot);
       if (tracker_.is_seat(slot)) follower.mark_rebuilding();
@@ -706,7 +707,7 @@ uint64_t Sequencer::report_signature(RealTime now) const {
   signature |= tracker_.wants_swap(now);
   signature = signature << 1 | tracker_.is_held_up(now);
   signature = signature << 1 | is_restoring_;
-  signature = signature << 1 | tracker_.is_stranded(now);
+  signature = signature << 1 | is_stranded(now);
   signature = signature << 1 | is_handed_over();
   signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
   for (const Slot slot : tracker_.slots()) {
@@ -741,7 +742,7 @@ GuestReport Sequencer::report(RealTime now) const {
     report.saved = {{assignment_.epoch, commit_index_}};
   }
   report.is_handed_over = {is_handed_over()};
-  report.is_stranded = {!recovery_ && tracker_.is_stranded(now)};
+  report.is_stranded = {!recovery_ && is_stranded(now)};
   report.is_restoring = is_restoring_;
   report.has_snapshots =
       (tracker_.with_snapshots() & tracker_.quorum().seats) == tracker_.quorum().seats;

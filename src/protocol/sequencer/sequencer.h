@@ -14,6 +14,7 @@
 #include "protocol/sequencer/progress_tracker.h"
 #include "protocol/sequencer/recovery.h"
 #include "protocol/sequencer/release_policy.h"
+#include "protocol/sequencer/spare_log.h"
 #include "protocol/sequencer/timekeeper.h"
 #include "protocol/sequencer/upgrade_tracker.h"
 #include "protocol/sequencer/vote.h"
@@ -135,6 +136,7 @@ class Sequencer {
   std::optional<RealTime> mark_due() const;
   bool is_handed_over() const;
   bool has_quorum() const;
+  bool is_stranded(RealTime now) const { return spare_log_.empty() && tracker_.is_stranded(now); }
   ByteView why_not_serving() const;
 
   // Under the other rules nothing is due on a tick, so nothing can be late.
@@ -190,6 +192,7 @@ class Sequencer {
 
   const LogAuthenticator authenticator_;
   SequencerLog log_;
+  SpareLog spare_log_;
   ProgressTracker tracker_;
   std::optional<Recovery> recovery_;  // Until the epoch has begun,
   Index epoch_start_ = 0;             // with this entry.

@@ -18,6 +18,22 @@ class TwoSeatsLost : public Stage {
   bool is_ever_stranded() {
     return comes_to([](const GuestReport& now) { return now.is_stranded.value; });
   }
+  // A new gateway has only the log that follows the two seats' snapshots.
+  void leave_the_third_behind() {
+    kill_host(2);
+    ASSERT_TRUE(is_answered(send("saved", Await::kSaved)));
+    pass_a_checkpoint();
+    pass_a_checkpoint();
+    start_gateway();
+    ASSERT_TRUE(reaches(GuestState::kPaused));
+    world.scheduler.run_for(1s);
+  }
+  void force_a_recovery() {
+    change([](Assignment& next) {
+      ++next.epoch.value;
+      next.forced = true;
+    });
+  }
 };
 
 TEST_F(TwoSeatsLost, DoNotStrandAGatewayWhoseLogTheThirdCanFollow) {
@@ -35,14 +51,43 @@ TEST_F(TwoSeatsLost, DoNotStrandAGatewayWhoseLogTheThirdCanFollow) {
 
 TEST_F(TwoSeatsLost, StrandAGatewayWhoseLogBeginsTooLateForTheThird) {
   call();
-  kill_host(2);
-  ASSERT_TRUE(is_answered(send("saved", Await::kSaved)));
-  pass_a_checkpoint();
-  pass_a_checkpoint();
+  leave_the_third_behind();
   lose_two_disks();
   EXPECT_FALSE(is_ever_stranded()) << "no seat answers";
   start_host(2);
   EXPECT_TRUE(is_ever_stranded());
+}
+
+TEST_F(TwoSeatsLost, LeaveTheThirdItsSnapshotForARecoveryThatIsForced) {
+  call("early");
+  pass_a_checkpoint();
+  leave_the_third_behind();
+  lose_two_disks();
+  start_host(2);
+  ASSERT_TRUE(is_ever_stranded());
+  world.scheduler.run_for(3s);
+  force_a_recovery();
+  start_host(0);
+  start_host(1);
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  EXPECT_TRUE(call("early").replayed);
+}
+
+TEST_F(TwoSeatsLost, LoseNothingThatWasParkedWhileTheThirdWasDown) {
+  call();
+  pass_a_checkpoint();
+  kill_host(2);
+  for (const char* key : {"first", "second", "third"}) {
+    ASSERT_TRUE(is_answered(send(key, Await::kSaved)));
+    pass_a_checkpoint();
+  }
+  lose_two_disks();
+  start_host(2);
+  EXPECT_FALSE(is_ever_stranded());
+  start_host(0);
+  start_host(1);
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  for (const char* key : {"first", "second", "third"}) EXPECT_TRUE(call(key).replayed);
 }
 
 }  // namespace
