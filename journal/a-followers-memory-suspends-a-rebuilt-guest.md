@@ -1,17 +1,17 @@
-# A follower's memory suspends a rebuilt guest
+# A follower's memory suspended a rebuilt guest
 
-Script: `a-followers-memory-suspends-a-rebuilt-guest`. Found by: a tester of [that mend](rebuilt-guest-is-suspended-by-a-controllers-memory.md). **Still open.**
+Script: `a-followers-memory-suspends-a-rebuilt-guest`. Found by: a tester of [that mend](rebuilt-guest-is-suspended-by-a-controllers-memory.md).
 
-**How it shows.** A recovery is forced while all three hosts and one of two controllers are off, and etcd is then lost. The controller that was off leads the rebuild.
-The guest is rebuilt with every acknowledged input, and then suspended: "etcd is older than the memory of c2". A second rebuild does not help. No data is lost.
+**How it showed.** A recovery was forced while all three hosts and one of two controllers were off, and etcd was then lost. The controller that had been off led the rebuild.
+The guest was rebuilt with every acknowledged input, and then suspended: "etcd is older than the memory of c2". No data was lost.
 
-**Cause.** `Rebuilder::heed_memory` reads the leader's memory alone. A follower publishes its own only for guests that etcd lists, and so only after the rebuild has written.
+**Cause.** The rebuild had seen that the recovery was on no seat's disk, but only the leader's memory was held against that. The guest's record did not say it.
 
-**Why it is open.** Two mends were weighed, and for lack of time neither was written.
+**Mend.** If all seats have answered, the record keeps the lineage that their disks had, as `rebuilt_from`. A remembered recovery that was forced on those very seats then suspends nothing, and the controller forgets it, however late it comes back.
+The record's count of forced recoveries is not raised, for that would also outrank a memory of later seats. A memory of any swap still suspends the guest, and so does a host that has heard of the recovery.
 
-- Followers could publish what they remember of unlisted guests while a rebuild is open. The rebuild would have to wait for them, and one that is away would still suspend the guest on its return.
-- The leader could excuse a remembered recovery that was ordered for the same seats. That is safe only if all three had answered without a trace of it, which the guest's record does not say. Otherwise an old etcd could serve a stale ledger.
+If a seat was declared lost, the guest may have served on from that one, so it is still suspended. The reason now names a forced recovery too.
 
-**The way out.** `tercet recover NAME --force`, which the suspension names, brings it back. In the script it then had its acknowledged payment.
+**Tests.** `AForcedRecoveryThatNoDiskHeardOf.*` and `ARebuiltGuest.*` in `unit.controller`.
 
-**Test.** `AForcedRecoveryThatNoDiskHeardOf.OpenBug*` in `unit.controller`, which is expected to fail.
+**Cost.** One more field in a guest's record. A leader of an earlier release drops it, and may then suspend the guest as before.

@@ -111,10 +111,13 @@ struct GuestRecord {
   std::string upgrade_id;   // What its caller named the last that was ordered.
   // Of the last few that took over. A caller may repeat its order after another's has come.
   std::vector<uint64_t> upgrade_nonces;
+  // What its disks had at a rebuild, if all of its seats answered then.
+  std::optional<Lineage> rebuilt_from;
   uint64_t spec_checksum = 0;
 
   TERCET_FIELDS(spec_checksum, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway,
-                chosen_hosts, epoch_nonce, lineage, suspended, upgraded, upgrade_id, upgrade_nonces)
+                chosen_hosts, epoch_nonce, lineage, suspended, upgraded, upgrade_id, upgrade_nonces,
+                rebuilt_from)
 };
 
 struct ConfigRecord : ReplicaConfig {

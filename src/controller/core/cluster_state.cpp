@@ -162,11 +162,13 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
   return guest;
 }
 
-void ClusterState::revive(GuestSpec spec, Assignment assignment, Lineage lineage) {
+void ClusterState::revive(GuestSpec spec, Assignment assignment, Lineage lineage,
+                          std::optional<Lineage> rebuilt_from) {
   Guest& guest = admit({.spec = std::move(spec),
                         .assignment = std::move(assignment),
                         .epoch_nonce = draw_nonce(),
-                        .lineage = std::move(lineage)});
+                        .lineage = std::move(lineage),
+                        .rebuilt_from = std::move(rebuilt_from)});
   displace_reserves(guest);
   write(nullptr, &guest.record);
 }

@@ -34,7 +34,8 @@ class ClusterState {
   const Guest& add(GuestSpec spec, Assignment assignment, std::optional<GatewayId> chosen_gateway,
                    bool chosen_hosts);
   // A guest that an earlier etcd knew.
-  void revive(GuestSpec spec, Assignment assignment, Lineage lineage);
+  void revive(GuestSpec spec, Assignment assignment, Lineage lineage,
+              std::optional<Lineage> rebuilt_from);
   void choose_gateway(GuestId id, const GatewayId& gateway);
   // Gives `assignment` the next version. A learner takes the place of any standby, and if it is on
   // the same host as that or the reserve it keeps that replica. With neither a learner nor a

@@ -7,6 +7,7 @@
 #include "cluster/membership/keys.h"
 #include "common/base/probe.h"
 #include "controller/core/seal.h"
+#include "controller/policy/evidence.h"
 
 namespace tercet::controller {
 namespace {
@@ -35,7 +36,7 @@ KeptReplicas::KeptReplicas(const Context& context, const Mirror& mirror, Cluster
   // Not by way of etcd, which would leave a moment in which the former seats serve.
   for (const auto& [id, lineage] : memory.lineages()) {
     const Guest* guest = state.find(id);
-    if (!guest || guest->record.lineage.continues(lineage)) continue;
+    if (!guest || accounts_for(guest->record, lineage)) continue;
     remembered_[id][{memory.controller()}] = {.guest = id, .lineage = lineage};
   }
 }
@@ -79,6 +80,9 @@ void KeptReplicas::read_memories() {
     const HostId controller{item.key.substr(keys::kRemembered.size())};
     const KeptRecord record = context_.read<KeptRecord>(item).value_or(KeptRecord{});
     for (const KeptReplica& entry : record.replicas) {
+      // A controller of an earlier release does not know what a rebuild has shown.
+      const Guest* guest = state_.find(entry.guest);
+      if (guest && accounts_for(guest->record, entry.lineage)) continue;
       remembered_[entry.guest][controller] = entry;
     }
   }
@@ -142,7 +146,8 @@ std::string KeptReplicas::explain_suspension(const Guest& guest) const {
   std::vector<std::string> seats;
   for (const Member& seat : guest.assignment().seats) seats.push_back(seat.host.value);
   return fmt::format(
-      "etcd is older than {}: its seats moved under another copy of etcd. Put "
+      "etcd is older than {}: its seats moved, or its recovery was forced, under another copy of "
+      "etcd. Put "
       "back etcd's data as it was when this guest last served. If that is lost, or other guests "
       "need the present copy, start whichever of {} are down and run `tercet recover {} --force`. "
       "That goes on from those former seats, which may lack acknowledged inputs",

@@ -6,6 +6,7 @@
 #include "common/base/codec.h"
 #include "common/base/hash.h"
 #include "common/runtime/offload.h"
+#include "controller/policy/evidence.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -118,7 +119,7 @@ void LineageMemory::read(const std::string& key) {
   const Bearer bearer{guest, named->born};
   is_saved_ &= std::exchange(bearers_[name], bearer) == bearer;
   Lineage& lineage = lineages_[guest];
-  if (!record->lineage.continues(lineage)) {
+  if (!accounts_for(*record, lineage)) {
     ahead_.insert(guest);
     is_published_ = false;
   } else if (lineage != record->lineage) {

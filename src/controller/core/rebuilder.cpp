@@ -221,12 +221,11 @@ Result<Revival> Rebuilder::heed_memory(Revival revival, const Evidence& evidence
   }
   if (remembered.forced_recoveries <= forced) return revival;
 
-  const auto has_answered = [&](const HostId& seat) { return evidence.holdings.contains(seat); };
   // An earlier rebuild that no disk heard of has leapt from the same seats.
   const bool has_same_seats = remembered.first_seats == newest.lineage.first_seats &&
                               remembered.swaps >= newest.lineage.swaps &&
                               (remembered.swaps - newest.lineage.swaps) % kLeap == 0;
-  if (!has_same_seats || !std::ranges::all_of(newest.seats, has_answered)) {
+  if (!has_same_seats || !revival.rebuilt_from) {
     return fail(
         "its recovery was once forced, and these disks have not heard of that. If it then served "
         "on other hosts, start those");
@@ -350,7 +349,7 @@ Result<> Rebuilder::revive(const Round& round, const Revival& revival) {
   TERCET_PROBE("rebuild: a guest is back in etcd");
   context_.log(fmt::format("{}: rebuilt from the disks of {}{}", revival.spec.name,
                            fmt::join(revival.seats, ", "), revival.forced ? ", by force" : ""));
-  state.revive(revival.spec, std::move(assignment), revival.lineage);
+  state.revive(revival.spec, std::move(assignment), revival.lineage, revival.rebuilt_from);
   parts_.actions.note(round.order.by, {.verb = "rebuild",
                                        .subject = revival.spec.name,
                                        .detail = revival.forced ? "by force" : ""});

@@ -67,6 +67,8 @@ Revival revival_of(const Evidence& evidence, WallTime now) {
   revival.epoch = {std::max(revival.epoch.value + kLeap, calendar)};
   revival.version += kLeap;
   revival.lineage.swaps += kLeap;
+  const auto has_answered = [&](const HostId& seat) { return evidence.holdings.contains(seat); };
+  if (std::ranges::all_of(newest.seats, has_answered)) revival.rebuilt_from = newest.lineage;
   return revival;
 }
 
@@ -133,6 +135,15 @@ Result<> check_members(const Evidence& evidence) {
 const ReplicaConfig& newest_config(const std::map<HostId, Holding>& holdings) {
   const auto age = [](const auto& item) { return age_of(item.second.config); };
   return std::ranges::max_element(holdings, {}, age)->second.config;
+}
+
+bool accounts_for(const cluster::GuestRecord& record, const Lineage& remembered) {
+  if (record.lineage.continues(remembered)) return true;
+  const std::optional<Lineage>& disks = record.rebuilt_from;
+  // An earlier rebuild that no disk heard of has leapt from the same seats.
+  return disks && remembered.forced_recoveries > disks->forced_recoveries &&
+         remembered.first_seats == disks->first_seats &&
+         (remembered.swaps == disks->swaps || remembered.swaps == disks->swaps + kLeap);
 }
 
 Result<Revival> prove(const Evidence& evidence, WallTime now) {

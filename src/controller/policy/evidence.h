@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/membership/records.h"
 #include "common/base/result.h"
 #include "common/model/holding.h"
 
@@ -28,9 +29,15 @@ struct Revival {
   uint64_t version = 0;
   Lineage lineage;
   bool forced = false;
+  std::optional<Lineage> rebuilt_from;  // See GuestRecord.
 };
 
 const ReplicaConfig& newest_config(const std::map<HostId, Holding>& holdings);
+
+// Whether a controller that remembers this lineage of a guest knows of nothing that its record
+// lacks. A recovery that was forced on the seats from which the guest was then rebuilt, and was on
+// none of their disks, has not taken place.
+bool accounts_for(const cluster::GuestRecord& record, const Lineage& remembered);
 
 // Seats from which a recovery gets every acknowledged input. Otherwise the error says what is in
 // doubt, and what would settle it.

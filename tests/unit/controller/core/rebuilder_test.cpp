@@ -228,14 +228,51 @@ TEST_F(AForcedRecoveryThatNoDiskHeardOf, DoesNotSuspendTheGuestAfterARebuild) {
   EXPECT_FALSE(is_suspended());
 }
 
-TEST_F(AForcedRecoveryThatNoDiskHeardOf, OpenBugSuspendsTheGuestIfOnlyAFollowerRemembersIt) {
+TEST_F(AForcedRecoveryThatNoDiskHeardOf, DoesNotSuspendTheGuestIfOnlyAFollowerRemembersIt) {
   kill("c1");
   start_controller("c2");
   ASSERT_EQ(leader_id(), "c2");
   start_controller("c1");
   wait(3s);
   ASSERT_EQ(rebuild().at(0).kind, Verdict::kRebuilt);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_suspended()), "is_suspended");
+  EXPECT_FALSE(is_suspended());
+}
+
+TEST_F(AForcedRecoveryThatNoDiskHeardOf, DoesNotSuspendTheGuestWhenAControllerComesBackToLead) {
+  kill("c1");
+  start_controller("c2");
+  ASSERT_EQ(leader_id(), "c2");
+  wait(3s);
+  ASSERT_EQ(rebuild().at(0).kind, Verdict::kRebuilt);
+  wait(1s);
+  kill("c2");
+  start_controller("c1");
+  ASSERT_TRUE(eventually([&] { return leader_id() == "c1"; }));
+  EXPECT_FALSE(is_suspended());
+}
+
+TEST_F(AForcedRecoveryThatNoDiskHeardOf, SuspendsTheGuestIfAFollowerRemembersItAndASeatIsLost) {
+  kill("c1");
+  start_controller("c2");
+  ASSERT_EQ(leader_id(), "c2");
+  start_controller("c1");
+  wait(3s);
+  hosts.at("h3").holdings.clear();
+  ASSERT_EQ(rebuild({.lost = {{"h3"}}}).at(0).kind, Verdict::kRebuilt);
+  EXPECT_TRUE(is_suspended());
+}
+
+TEST(ARebuiltGuest, AccountsForNoSwapThatItsDisksLacked) {
+  const std::vector<HostId> seats{{"h1"}, {"h2"}, {"h3"}};
+  const cluster::GuestRecord record{.lineage = {0, seats, 5 + kLeap},
+                                    .rebuilt_from = Lineage{0, seats, 5}};
+  EXPECT_TRUE(accounts_for(record, {2, seats, 5}));
+  EXPECT_TRUE(accounts_for(record, {1, seats, 5 + kLeap}));
+  EXPECT_FALSE(accounts_for(record, {1, seats, 6}));
+  EXPECT_FALSE(accounts_for(record, {1, seats, 4}));
+  EXPECT_FALSE(accounts_for(record, {1, {{"h4"}, {"h5"}, {"h6"}}, 5}));
+  EXPECT_FALSE(accounts_for(record, {0, seats, 6 + kLeap}));
+  EXPECT_FALSE(accounts_for(record, {1, seats, 5 + 2 * kLeap}));
 }
 
 TEST_F(AForcedRecoveryThatNoDiskHeardOf, MayHaveGoneOnFromASeatThatIsLost) {
