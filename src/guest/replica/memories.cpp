@@ -126,6 +126,10 @@ bool StateHasher::add(const Delta& piece) {
   return true;
 }
 
+bool StateHasher::is_of_an_earlier_format() const {
+  return Decoder(ByteView(core_)).take<Format>() < Format::kThird;
+}
+
 Digest StateHasher::finish() {
   Bytes parts = sha256(core_);
   for (auto& [tree, leaves] : memories_) parts += tree.root(leaves);

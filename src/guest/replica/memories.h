@@ -56,6 +56,8 @@ class StateHasher {
   // False if it has a page that no memory could.
   bool add(const Delta& piece);
   Digest finish();
+  // Its core says so. Its agreed hash is then of another kind than this.
+  bool is_of_an_earlier_format() const;
 
  private:
   struct Memory {

@@ -29,14 +29,29 @@ SnapshotStore::Restored restore_from(storage::SnapshotReader& reader, const Shar
   }
 }
 
-bool has_agreed_hash(storage::SnapshotReader& reader) {
+using Verdict = storage::SnapshotFile::Verdict;
+
+Verdict judge_by_hash(storage::SnapshotReader& reader) {
   replica::StateHasher hasher;
   for (;;) {
     const auto piece = reader.next();
-    if (!piece) return false;
-    if (!*piece) return hasher.finish() == reader.checkpoint().hash;
-    if (!hasher.add(**piece)) return false;
+    if (!piece) return Verdict::kUnreadable;
+    if (!*piece) break;
+    if (!hasher.add(**piece)) return Verdict::kNotAgreed;
   }
+  if (hasher.finish() == reader.checkpoint().hash) return Verdict::kAgreed;
+  return hasher.is_of_an_earlier_format() ? Verdict::kUnknown : Verdict::kNotAgreed;
+}
+
+// A restore checks the hash anyway, so it proves the file as well.
+SnapshotStore::Restored restore_and_prove(storage::SnapshotFile& file, const SharedProgram& program,
+                                          const GuestSpec& spec) {
+  SnapshotStore::Restored restored;
+  file.prove([&](storage::SnapshotReader& reader) {
+    restored = restore_from(reader, program, spec);
+    return restored ? Verdict::kAgreed : Verdict::kUnreadable;
+  });
+  return restored;
 }
 
 }  // namespace
@@ -175,9 +190,8 @@ void SnapshotStore::restore(SharedProgram program, const GuestSpec& spec, Shared
       [this, program, spec, origin = std::move(origin)]() mutable -> Restored {
         if (file_) file_->forget_staged();
         has_refused_a_sum_ = false;
-        auto reader = reader_of(file_.get());
+        if (reader_of(file_.get())) return restore_and_prove(*file_, program, spec);
         // The origin is freed here, and not with this job on the loop.
-        if (reader) return restore_from(*reader, program, spec);
         return replica::Replica::start(program, spec, std::exchange(origin, {}).view())
             .map_error([](const Error& error) { return RestoreError{error}; });
       },
@@ -190,6 +204,7 @@ void SnapshotStore::scrub(uint32_t first_slot, storage::SnapshotFile::Look look,
       [this, first_slot, look]() -> Result<Scrubbed> {
         Scrubbed scrubbed;
         if (!file_) return scrubbed;
+        if (first_slot == 0 && !file_->is_proven()) file_->prove(judge_by_hash);
         TERCET_TRY(change_file([&](auto& file) {
           return file.scrub(first_slot, look).map([&](auto step) { scrubbed = std::move(step); });
         }));
@@ -226,7 +241,7 @@ void SnapshotStore::mend_from(HostId giver, std::function<void(Result<>)> done) 
   enqueue(
       [this, giver = std::move(giver)] {
         if (!file_) return Result<>();
-        return change_file([&](auto& file) { return file.mend_from(giver, has_agreed_hash); });
+        return change_file([&](auto& file) { return file.mend_from(giver, judge_by_hash); });
       },
       std::move(done));
 }

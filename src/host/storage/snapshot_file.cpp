@@ -52,10 +52,6 @@ Bytes look_at(File& file, SnapshotFile::Look look, uint64_t first_slot, size_t s
   return (at_disk ? file.reread(offset, content) : file.read(offset, content)) ? content : Bytes();
 }
 
-bool is_content_of(const StoredPage& page, ByteView content) {
-  return content.size() == kPageSize && checksum(content) == page.checksum;
-}
-
 }  // namespace
 
 Result<std::optional<Delta>> SnapshotReader::next() {
@@ -79,7 +75,14 @@ Result<std::optional<Delta>> SnapshotReader::next() {
 }
 
 Result<Bytes> SnapshotReader::read(std::span<const StoredPage> pages) const {
-  if (stand_ins_.empty()) return layout_->read(pages);
+  Result<Bytes> content = stand_ins_.empty() ? layout_->read(pages) : read_with_stand_ins(pages);
+  for (size_t at = 0; seen_ && content && at < pages.size(); ++at) {
+    seen_->note(pages[at].slot, ByteView(*content).substr(at * kPageSize, kPageSize));
+  }
+  return content;
+}
+
+Result<Bytes> SnapshotReader::read_with_stand_ins(std::span<const StoredPage> pages) const {
   Bytes content;
   for (const StoredPage& page : pages) {
     if (const auto found = stand_ins_.find(page.slot); found != stand_ins_.end()) {
@@ -105,7 +108,11 @@ Bytes SnapshotReader::find(std::span<const StoredPage> wanted) const {
 }
 
 SnapshotFile::SnapshotFile(Disk& disk, SnapshotLayout layout)
-    : disk_(disk), layout_(std::make_shared<SnapshotLayout>(std::move(layout))) {}
+    : disk_(disk),
+      layout_(std::make_shared<SnapshotLayout>(std::move(layout))),
+      is_proven_(std::ranges::all_of(layout_->levels[0], [this](const StoredPage& page) {
+        return layout_->secret_checksums->knows(page.slot);
+      })) {}
 
 Result<std::vector<GuestId>> SnapshotFile::list(Disk& disk) {
   std::vector<GuestId> guests;
@@ -163,6 +170,22 @@ Result<> SnapshotFile::advance(const Checkpoint& next, std::span<const Delta> de
   return {};
 }
 
+void SnapshotFile::prove(const Judge& judge) {
+  SecretChecksums seen;
+  SnapshotReader reader(layout_, {}, is_proven_ ? nullptr : &seen);
+  const Verdict verdict = judge(reader);
+  if (is_proven_ || verdict == Verdict::kUnreadable) return;
+  is_doubted_ = verdict == Verdict::kNotAgreed;
+  if (is_doubted_) return;
+  layout_->secret_checksums->note(seen);
+  is_proven_ = true;
+}
+
+bool SnapshotFile::is_content_of(const StoredPage& page, ByteView content) const {
+  return content.size() == kPageSize && checksum(content) == page.checksum &&
+         !layout_->secret_checksums->rules_out(page.slot, content);
+}
+
 Result<SnapshotFile::Scrubbed> SnapshotFile::scrub(uint32_t first_slot, Look look) {
   Scrubbed scrubbed;
   if (checkpoint().is_genesis()) return scrubbed;
@@ -190,8 +213,13 @@ Result<SnapshotFile::Scrubbed> SnapshotFile::scrub(uint32_t first_slot, Look loo
     const Bytes found = all.empty() ? look_at(**own, look, page.slot)
                                     : all.substr((page.slot - first_slot) * kPageSize, kPageSize);
     const bool was_known = damaged_.erase(page.slot) > 0;
-    if (is_content_of(page, found)) continue;
+    const bool is_in_doubt = is_doubted_ && depth == 0;
+    if (is_content_of(page, found) && !is_in_doubt) continue;
     scrubbed.found_damage |= !was_known;
+    if (is_in_doubt) {
+      damaged_[page.slot] = page;
+      continue;
+    }
     // The disk and the page cache may differ, and either may be right.
     const auto spare = spares_.find(page.slot);
     Bytes content = spare != spares_.end() ? spare->second : layout_->remembered(depth, at);
@@ -248,10 +276,10 @@ Result<> SnapshotFile::offer(const HostId& giver, ByteView pages) {
   for (auto next = damaged_.begin(); next != damaged_.end();) {
     const auto at = next++;
     const auto found = by_checksum.find(at->second.checksum);
-    if (found == by_checksum.end()) continue;
+    if (found == by_checksum.end() || !is_content_of(at->second, found->second)) continue;
     std::vector<Offer>& offers = offers_[at->first];
     std::erase_if(offers, [&](const Offer& earlier) { return earlier.giver == giver; });
-    if (std::ranges::count(offers, found->second, &Offer::content) == 0) {
+    if (!is_proven_ || std::ranges::count(offers, found->second, &Offer::content) == 0) {
       offers.push_back({giver, Bytes(found->second)});
       continue;
     }
@@ -262,19 +290,27 @@ Result<> SnapshotFile::offer(const HostId& giver, ByteView pages) {
   return damaged_.size() < before ? layout_->file->sync() : Result<>();
 }
 
-Result<> SnapshotFile::mend_from(const HostId& giver,
-                                 const std::function<bool(SnapshotReader&)>& is_agreed) {
+Result<> SnapshotFile::mend_from(const HostId& giver, const Judge& judge) {
   if (damaged_.empty()) return {};
   SnapshotReader::StandIns chosen;
+  bool all_are_seconded = true;
   for (const auto& [slot, page] : damaged_) {
     const auto found = offers_.find(slot);
+    if (found == offers_.end() && is_doubted_) continue;  // It may well be sound.
     if (found == offers_.end()) return {};
     const std::vector<Offer>& offers = found->second;
     const auto own = std::ranges::find(offers, giver, &Offer::giver);
     chosen[slot] = (own != offers.end() ? *own : offers.back()).content;
+    all_are_seconded &= std::ranges::count(offers, chosen[slot], &Offer::content) > 1;
   }
-  if (SnapshotReader mended(layout_, chosen); !is_agreed(mended)) return {};
-  for (const auto& [slot, page] : damaged_) TERCET_TRY(put_back(page, chosen.at(slot)));
+  SecretChecksums seen;
+  SnapshotReader mended(layout_, chosen, &seen);
+  const Verdict verdict = judge(mended);
+  if (verdict != Verdict::kAgreed && (verdict != Verdict::kUnknown || !all_are_seconded)) return {};
+  layout_->secret_checksums->note(seen);
+  is_proven_ = true;
+  is_doubted_ = false;
+  for (const auto& [slot, content] : chosen) TERCET_TRY(put_back(damaged_.at(slot), content));
   damaged_.clear();
   offers_.clear();
   return layout_->file->sync();

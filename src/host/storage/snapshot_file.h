@@ -22,8 +22,10 @@ class SnapshotReader {
   // By slot: what next() gives in place of the file's content.
   using StandIns = std::map<uint32_t, ByteView>;
 
-  explicit SnapshotReader(SharedLayout layout, StandIns stand_ins = {})
-      : layout_(std::move(layout)), stand_ins_(std::move(stand_ins)) {}
+  // What next() gives is noted in `seen`, unless that is null.
+  explicit SnapshotReader(SharedLayout layout, StandIns stand_ins = {},
+                          SecretChecksums* seen = nullptr)
+      : layout_(std::move(layout)), stand_ins_(std::move(stand_ins)), seen_(seen) {}
 
   const Checkpoint& checkpoint() const { return layout_->root.checkpoint; }
   size_t core_size() const { return layout_->root.core_size; }
@@ -37,9 +39,11 @@ class SnapshotReader {
 
  private:
   Result<Bytes> read(std::span<const StoredPage> pages) const;
+  Result<Bytes> read_with_stand_ins(std::span<const StoredPage> pages) const;
 
   SharedLayout layout_;
   StandIns stand_ins_;
+  SecretChecksums* seen_;
   bool core_read_ = false;
   size_t pages_read_ = 0;
 };
@@ -68,6 +72,20 @@ class SnapshotFile {
   // Does no I/O.
   std::unique_ptr<SnapshotReader> read() const;
 
+  // What reading a whole snapshot has shown.
+  enum class Verdict {
+    kUnreadable,
+    kAgreed,
+    kNotAgreed,  // Though each page has its checksum.
+    kUnknown,    // Its hash is of the old kind, which proves nothing.
+  };
+  using Judge = std::function<Verdict(SnapshotReader&)>;
+  // Whether its pages have SecretChecksums. Those of a file that was opened get them from prove().
+  bool is_proven() const { return is_proven_; }
+  // If the snapshot is not the agreed one, nothing says which page is wrong. So scrub() then takes
+  // all for damaged, until mend_from() has succeeded.
+  void prove(const Judge& judge);
+
   // A reader reads through the page cache, and a restart may have to read the disk itself.
   enum class Look { kAtDisk, kAtCache };
   struct Scrubbed {
@@ -87,10 +105,11 @@ class SnapshotFile {
   StoredPages list_damaged(uint32_t first_slot, size_t most) const;
   // Another host's word for the damaged pages that have these pages' checksums. It can forge one,
   // so a page is written only if a second host has offered the same, and is else kept in memory.
+  // So it is if the file is not proven, for both hosts may have a later version of that page.
   Result<> offer(const HostId& giver, ByteView pages);
-  // If each damaged page has an offer, writes them all, provided that `is_agreed` accepts the whole
+  // If each damaged page has an offer, writes them all, provided that `judge` accepts the whole
   // snapshot that they would make. Where offers differ, it tries those of `giver`.
-  Result<> mend_from(const HostId& giver, const std::function<bool(SnapshotReader&)>& is_agreed);
+  Result<> mend_from(const HostId& giver, const Judge& judge);
   // Something that scrub() found has been neither mended, nor replaced by a later checkpoint.
   bool is_damaged() const { return !damaged_.empty(); }
 
@@ -104,6 +123,7 @@ class SnapshotFile {
 
   SnapshotFile(Disk& disk, SnapshotLayout layout);
 
+  bool is_content_of(const StoredPage& page, ByteView content) const;
   void forget_needless_offers();
   void keep_spare(const StoredPage& page);
   Result<> copy_to(std::shared_ptr<File> named);
@@ -113,6 +133,8 @@ class SnapshotFile {
   SharedLayout layout_;
   std::vector<std::weak_ptr<const SnapshotLayout>> earlier_;  // Readers may still hold these.
   std::optional<SnapshotDraft> draft_;
+  bool is_proven_;
+  bool is_doubted_ = false;                        // See prove().
   std::map<uint32_t, StoredPage> damaged_;         // By slot,
   std::map<uint32_t, Bytes> spares_;               // like these.
   std::map<uint32_t, std::vector<Offer>> offers_;  // Likewise. One for each giver, oldest first.

@@ -201,7 +201,9 @@ uint32_t SnapshotDraft::take_slot() {
 Result<> SnapshotDraft::write(std::span<StoredPage> pages, ByteView content) {
   for (size_t at = 0; at < pages.size(); ++at) {
     pages[at].slot = take_slot();
-    pages[at].checksum = checksum(content.substr(at * kPageSize, kPageSize));
+    const ByteView page = content.substr(at * kPageSize, kPageSize);
+    pages[at].checksum = checksum(page);
+    base_->secret_checksums->note(pages[at].slot, page);
   }
   for (size_t at = 0, length = 0; at < pages.size(); at += length) {
     length = length_of_run(pages.subspan(at));
@@ -278,7 +280,10 @@ Result<StoredPages> SnapshotDraft::write_level(const StoredPages& level, size_t 
 }
 
 Result<SnapshotLayout> SnapshotDraft::seal(const Checkpoint& checkpoint) {
-  SnapshotLayout next{.file = base_->file, .guest = base_->guest, .spare_core = spare_core_};
+  SnapshotLayout next{.file = base_->file,
+                      .guest = base_->guest,
+                      .spare_core = spare_core_,
+                      .secret_checksums = base_->secret_checksums};
   StoredPages& all = next.levels[0] = merge_pages();
   next.root = {base_->root.number + 1, checkpoint, core_size_, static_cast<uint32_t>(all.size())};
   // Only a forged root has the last number. Counting then begins again, and that root must go.

@@ -32,6 +32,7 @@
 #include "common/model/snapshot.h"
 #include "common/runtime/disk.h"
 #include "host/storage/block.h"
+#include "host/storage/secret_checksums.h"
 
 namespace tercet::storage {
 
@@ -81,6 +82,8 @@ struct SnapshotLayout {
   std::vector<StoredPages> levels{1};
   // Unless it is large. A replica could not give it again, for its clock has moved on.
   SharedBytes spare_core;
+  // Shared by all snapshots of the file, and only for the thread that writes it.
+  std::shared_ptr<SecretChecksums> secret_checksums = std::make_shared<SecretChecksums>();
 };
 using SharedLayout = std::shared_ptr<const SnapshotLayout>;
 

@@ -63,7 +63,7 @@ class PageExchange : public testing::Test {
     program = replica::load_program(module).value();
   }
 
-  void store_and_rot(Format format = Format::kThird) {
+  std::unique_ptr<storage::SnapshotFile> store(Format format = Format::kThird) {
     const auto original = replica::Replica::start(program, spec).value();
     std::vector<Output> outputs;
     original->run(VirtualTime(10ms), UINT64_MAX, outputs);
@@ -71,7 +71,12 @@ class PageExchange : public testing::Test {
     const auto [hash, whole] = original->snapshot();
     state = whole;
     auto file = storage::SnapshotFile::open(disk, kGuest).value();
-    ASSERT_TRUE(file->advance({.index = 2, .hash = hash}, {&state, 1}));
+    EXPECT_TRUE(file->advance({.index = 2, .hash = hash}, {&state, 1}));
+    return file;
+  }
+
+  void store_and_rot(Format format = Format::kThird) {
+    auto file = store(format);
     const auto reader = file->read();
     ASSERT_GE(reader->pages().size(), 128);
     for (const storage::StoredPage& page : reader->pages()) {
@@ -82,6 +87,29 @@ class PageExchange : public testing::Test {
     }
     ASSERT_TRUE(file->is_damaged());
     snapshots = std::make_shared<SnapshotStore>(process.loop, disk, kGuest, std::move(file));
+  }
+
+  void write_over_the_first_page(ByteView content) {
+    const uint32_t slot =
+        storage::SnapshotFile::open(disk, kGuest).value()->read()->pages()[0].slot;
+    const auto raw = disk.open(storage::file_name("snapshot", kGuest.value)).value();
+    ASSERT_TRUE(raw->write(slot * kPageSize, content) && raw->sync());
+  }
+
+  void restart() {
+    snapshots = std::make_shared<SnapshotStore>(process.loop, disk, kGuest,
+                                                storage::SnapshotFile::open(disk, kGuest).value());
+  }
+
+  void scrub() {
+    for (std::optional<uint32_t> slot = 0; slot;) {
+      bool is_done = false;
+      snapshots->scrub(*slot, storage::SnapshotFile::Look::kAtDisk, [&](auto scrubbed) {
+        slot = scrubbed.value().next_slot;
+        is_done = true;
+      });
+      ASSERT_TRUE(world.scheduler.run_until([&] { return is_done; }));
+    }
   }
 
   void ask(const std::string& host, const Delta& its_state) {
@@ -153,6 +181,64 @@ TEST_F(PageExchange, AHashOfTheOldKindNeedsTwoSeats) {
   EXPECT_FALSE(is_mended());
   ask("h3", state);
   EXPECT_TRUE(is_mended());
+}
+
+TEST_F(PageExchange, AHashOfTheOldKindNeedsTwoSeatsAfterARestartToo) {
+  store_and_rot(Format::kSecond);
+  restart();
+  scrub();
+  ask("h2", state);
+  EXPECT_FALSE(is_mended());
+  ask("h3", state);
+  EXPECT_TRUE(is_mended());
+}
+
+TEST_F(PageExchange, ASoundFileOfAnyFormatIsNotDoubtedAfterARestart) {
+  for (const Format format : {Format::kFirst, Format::kSecond, Format::kThird}) {
+    disk.restore({});
+    store(format);
+    restart();
+    scrub();
+    EXPECT_FALSE(snapshots->is_damaged());
+  }
+}
+
+// Both seats have a later checkpoint, at which the guest has made that page collide.
+TEST_F(PageExchange, ALaterVersionWithTheSameChecksumHidesNoRot) {
+  for (const bool has_restarted : {false, true}) {
+    disk.restore({});
+    store_and_rot();
+    if (has_restarted) restart();
+    scrub();
+    ask("h2", forged());
+    ask("h3", forged());
+    EXPECT_FALSE(is_mended());
+    ask("h3", state);
+    EXPECT_TRUE(is_mended());
+  }
+}
+
+TEST_F(PageExchange, RotThatKeepsTheChecksumIsMendedAfterARestore) {
+  store();
+  restart();
+  ASSERT_TRUE(is_mended());
+  write_over_the_first_page(forged().data.substr(0, kPageSize));
+  scrub();
+  EXPECT_FALSE(is_mended());
+  ask("h2", state);
+  EXPECT_TRUE(is_mended());
+}
+
+TEST_F(PageExchange, RotThatKeepsTheChecksumIsMendedThoughTheHostWasOff) {
+  store();
+  write_over_the_first_page(forged().data.substr(0, kPageSize));
+  restart();
+  scrub();
+  EXPECT_FALSE(is_mended());
+  ask("h2", part(0, 80));
+  EXPECT_TRUE(is_mended());
+  scrub();
+  EXPECT_FALSE(snapshots->is_damaged());
 }
 
 TEST(StateHasher, AgreesWithTheMemoriesOnEachOfThem) {

@@ -7,6 +7,7 @@
 #include "host/storage/file_name.h"
 #include "host/storage/snapshot_layout.h"
 #include "sim/fakes/disk.h"
+#include "support/collision.h"
 
 namespace tercet::storage {
 namespace {
@@ -249,6 +250,45 @@ TEST_F(SnapshotFileTest, ScrubbingTakesAPageThatHasChangedOnlyWithTheNextSnapsho
   advance(make_delta('b', 0, 1));
   EXPECT_FALSE(file->is_damaged());
   EXPECT_TRUE(holds_state());
+}
+
+// The stored page, and another version with the same checksum.
+class TwoVersionsCollide : public SnapshotFileTest {
+ protected:
+  TwoVersionsCollide() {
+    advance(stored);
+    plant_under_checksum(other.data.data(), 0xBAD);
+    EXPECT_NE(other.data, stored.data);
+    EXPECT_EQ(checksum(other.data), checksum(stored.data));
+  }
+  void write_over_it(ByteView content) {
+    const auto raw = disk.open(file_name("snapshot", kGuest.value)).value();
+    ASSERT_TRUE(raw->write(file->read()->pages()[0].slot * kPageSize, content) && raw->sync());
+  }
+
+  const Delta stored = make_delta('a', 0, 1);
+  Delta other = stored;
+};
+
+TEST_F(TwoVersionsCollide, AndTheReplicasDoesNotPassForTheOneThatRotted) {
+  write_over_it("rot");
+  EXPECT_THAT(scrub_all(*file), testing::ElementsAre(0));
+  ASSERT_TRUE(file->mend(other));
+  EXPECT_TRUE(file->is_damaged());
+  ASSERT_TRUE(file->mend(stored));
+  EXPECT_TRUE(holds_state());
+}
+
+TEST_F(TwoVersionsCollide, AndAPausedGuestStillGetsASpareCopy) {
+  ASSERT_TRUE(file->mend(other));
+  write_over_it("rot");
+  EXPECT_THAT(scrub_all(*file), testing::IsEmpty());
+  EXPECT_TRUE(holds_state());
+}
+
+TEST_F(TwoVersionsCollide, AndRotThatMakesOneOfTheOtherIsFound) {
+  write_over_it(other.data);
+  EXPECT_THAT(scrub_all(*file), testing::ElementsAre(0));
 }
 
 TEST_F(SnapshotFileTest, ScrubbingBringsBackADeletedFileWithWhatWasStaged) {
