@@ -169,7 +169,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### Still open
 
-- [A forced recovery needs a restart of the last host](a-forced-recovery-needs-a-restart.md), which has forgotten its snapshot.
 - [A new gateway logs its tokens too late](a-new-gateway-logs-its-tokens-too-late.md), so a repeat can get 422 under the next token.
 - [A pause uses up a call's timeout](a-pause-used-up-a-calls-timeout.md): a clock that waited for the result brought new wrong answers, and was undone.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU. But an overload in bursts is shed badly.
@@ -195,6 +194,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
 - [A guest that had lost two disks could not be forced on](a-guest-that-could-not-be-recovered.md): its gateway lived, so it did not count as waiting.
 - [A forced recovery threw away a live gateway's log](a-forced-recovery-threw-away-a-live-log.md): it is now refused while that gateway can fill the seats.
+- [A forced recovery needed a restart of the last host](a-forced-recovery-needs-a-restart.md), which had forgotten its snapshot.
+- [Parking let a gateway cut the only other copy of some inputs](parking-let-a-gateway-cut-its-log.md): two lost disks then cost them.
 - [A flipped bit in an old entry stopped a replica](a-field-that-no-checksum-covered.md): no checksum covered the fields that its format lacks.
 - [A repeat that was parked outlived its key](a-parked-repeat-outlived-its-key.md): keys aged while their requests waited for a third seat.
 - [A guest that had parked all it may could not be backed up](full-parking-could-not-be-backed-up.md): two bounds of 96 MiB met.
@@ -203,6 +204,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Hashing what was parked spent a guest's budget of slips](parked-inputs-spent-the-budget.md): much work brought each snapshot forward.
 - [Rot under a paused guest](rot-under-a-paused-guest.md): it waited for a snapshot, which waited for a seat, which waited for it.
 - [A forged page hid rot](a-forged-page-hid-rot.md): a page from another seat was taken on its checksum.
+- [Two versions of a page with one checksum hid rot](two-versions-of-a-page-hid-rot.md): a guest could make them.
 - [A half-received snapshot stayed on the disk](a-half-received-snapshot-stayed.md): only the next transfer on its track replaced it.
 - [A bit that flipped before a snapshot was written](a-flip-before-a-snapshots-write.md): its checksums held, and no restore would accept it.
 - [The stronger hash slowed a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): its own writes did the hashing.
@@ -361,7 +363,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A tenant's start took another's standby](a-start-took-anothers-standby.md): now only from a tenant with more guests. Still open in a full cluster.
 - [A rebuild made upgrades refuse](rebuild-makes-upgrades-refuse.md): it lost the count of those that were undone.
 - [A controller's memory suspended a rebuilt guest](rebuilt-guest-is-suspended-by-a-controllers-memory.md): it knew of a forced recovery that no disk had heard of.
-- [A follower's memory suspends a rebuilt guest](a-followers-memory-suspends-a-rebuilt-guest.md): the rebuild heeds only the leader's. Still open.
+- [A follower's memory suspended a rebuilt guest](a-followers-memory-suspends-a-rebuilt-guest.md): the rebuild heeded only the leader's.
 - [Two gaps around upgrades](two-gaps-around-an-open-upgrade.md): a token that could not be revoked, and an old etcd that went unnoticed.
 - [The name of a stopped guest with one replica was never held](stopped-single-guest-confirms-payments.md)
 
@@ -382,5 +384,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### Tests that were wrong
 
 - [Four of the simulator's own checks failed a few seeds](simulator-checks-that-were-wrong.md)
+- [The simulator spoiled two disks of one guest](rot-older-than-its-guest.md): it did not count rot from before a deployment. And a story overlooked the reserve.
 - [A sweep of every story with large guests](a-sweep-with-large-guests.md): one more wrong check, two new stories, and where each suspicion of the audit ended.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)

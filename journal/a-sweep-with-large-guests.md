@@ -18,7 +18,7 @@ The stories of the key attack and `blamed-but-not-slowed` take up to minutes a s
 | `--huge --story etcd-restored` 1178 | A reserve was begun, and given up for another guest's standby, within one tick. | Standbys are placed first. |
 | `--huge --story hostile-host` | It took the bystander's new reserve for the intruder's doing. | With `--huge` it waits for the reserve before the attack. |
 
-`--huge --story rot-meets-a-transfer` still fails about one seed in seven, at its check of the swap. In the one that was traced, the story had rotted all three snapshots, and a reserve took the seat with no transfer. The story removes only the standby. It has not been changed, and no test runs that combination.
+`--huge --story rot-meets-a-transfer` failed about one seed in seven, at its check of the swap. In the one that was traced, the story had rotted all three snapshots, and a reserve took the seat with no transfer. The story removed only the standby, and [has been mended](rot-older-than-its-guest.md#a-reserve-took-the-seat-in-rot-meets-a-transfer).
 
 `rot-meets-a-standby` used to put off its check of the swap for a minute, since the story itself has ruined three disks by then. It now also checks at the swap, against what those disks held before they rotted.
 

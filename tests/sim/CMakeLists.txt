@@ -51,10 +51,11 @@ tercet_open_bug(outputs-behind-a-result "a reply while a replica is down"
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
 foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forged-state
               flip-before-a-write rot-as-a-pause-begins rot-meets-a-standby rot-while-kept
-              false-pages false-core quick-forger)
+              false-pages false-core quick-forger rot-before-a-deployment)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfer --seeds 30)
+add_test(NAME sim.huge-rot COMMAND simulate --huge --story rot-meets-a-transfer --seeds 30)
 add_test(NAME sim.key-behind-bodies
          COMMAND simulate --story key-behind-bodies --first 7000001 --seeds 2)
 foreach(story key-behind-a-start key-by-a-pause key-by-a-reset key-by-overruns key-under-the-strain)
@@ -64,6 +65,8 @@ add_test(NAME sim.flood-of-false-pages COMMAND simulate --story flood-of-false-p
 foreach(story outputs-go-on restores-with-a-seat-down same-slips-with-a-seat-down)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
+add_test(NAME sim.two-disks-lost-in-a-pause
+         COMMAND simulate --story two-disks-lost-in-a-pause --seeds 100)
 add_test(NAME sim.long-pause COMMAND simulate --story long-pause --seeds 20)
 # In this seed the hosts recover just as a slip ends on the top rung.
 add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)
@@ -90,6 +93,10 @@ endforeach()
 add_test(NAME sim.saved-in-a-pause COMMAND simulate --first 22142 --seeds 1)
 # In this one a disk rots, its host meets another fault, and only then does it restart.
 add_test(NAME sim.rot-found-late COMMAND simulate --first 5323 --seeds 1)
+# In these two a log rots, a guest is deployed there, and a second of its disks is to be spoiled.
+foreach(seed 40037432 40071564)
+  add_test(NAME sim.rot-older-than-its-guest-${seed} COMMAND simulate --first ${seed} --seeds 1)
+endforeach()
 add_test(NAME sim.key-through-one-host
          COMMAND simulate --story key-through-one-host-briefly --first 2 --seeds 1)
 add_test(NAME sim.key-through-two-hosts

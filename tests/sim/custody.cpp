@@ -8,6 +8,10 @@ namespace {
 
 // The newest are the ones at risk, and searching a disk is slow.
 constexpr size_t kCheckedAtSwap = 8;
+// A host's replicas share one log, and rot in it costs all that is written after it. So a disk's
+// last rot is also noted under this id, for the guests that are deployed before it must be mended.
+constexpr GuestId kYetToBeDeployed{};
+constexpr Duration kTimeToMend = 60s;
 
 }  // namespace
 
@@ -40,6 +44,9 @@ bool Custody::may_damage(const Machine& host) const {
 
 void Custody::note_damage(const Machine& host, Toll toll) {
   ever_damaged_.insert(host.name);
+  if (toll == Toll::kAtNextStart) {
+    damages_[{kYetToBeDeployed, host.name}] = {scheduler_.now(), host.lives, true};
+  }
   for (const auto& [guest, record] : census_.guests()) {
     Damage& damage = damages_[{guest, host.name}];
     // A host that runs on may lose what it has yet to write, when its next start meets the rot. One
@@ -59,6 +66,13 @@ void Custody::expect_rot(const Machine& host) {
 
 // A replica has caught up when it has answered a batch that was sealed after the damage.
 void Custody::observe(const Machine& machine, GuestId guest, const trace::Event& event) {
+  for (const auto& [seat, rot] : damages_) {
+    if (seat.first != kYetToBeDeployed) break;
+    const Machine& host = fleet_.named(seat.second);
+    if (host.node && host.lives == rot.life && scheduler_.now() - rot.when < kTimeToMend) {
+      damages_.try_emplace({guest, host.name}, rot);
+    }
+  }
   if (const auto* sealed = std::get_if<trace::Sealed>(&event)) {
     sealed_[{guest, sealed->batch}] = scheduler_.now();
   }

@@ -70,6 +70,39 @@ uint64_t tell(uint64_t seed, bool tracing, bool has_a_call_open) {
 
 }  // namespace
 
+uint64_t two_disks_lost_in_a_pause(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = 3;
+  setup.fleet.gateways = 1;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  const std::vector<Machine*> seats = seats_of(run, guest);
+  warm_up(run);
+  run.await("the first clients", 10s, [&] { return run.clients.idle(); });
+  run.pass(run.random.spread(100ms, 5s));
+  run.random.percent(50) ? nemesis.kill(*seats[0], kForGood)
+                         : nemesis.cut_power(*seats[0], kForGood);
+  for (uint64_t rounds = run.random.between(1, 8); rounds > 0; --rounds) {
+    run.clients.send(guest, kTallyCount, 0, {.asks_saved = true});
+    run.pass(run.random.spread(100ms, 5s));
+  }
+  // The third may be back in time to be sent for a snapshot that then never comes.
+  if (run.random.percent(50)) {
+    run.fleet.start(*seats[0]);
+    run.pass(run.random.between(0ms, 300ms));
+  }
+  for (Machine* host : {seats[1], seats[2]}) {
+    nemesis.cut_power(*host, run.random.spread(1ms, 5s));
+    run.custody.note_damage(*host);
+    host->disk.restore({});
+  }
+  run.pass(run.random.spread(1ms, 3s));
+  run.fleet.start(*seats[0]);
+  run.pass(run.random.spread(1ms, 3s));
+  return conclude(run, nemesis);
+}
+
 uint64_t outputs_go_on(uint64_t seed, bool tracing) { return tell(seed, tracing, false); }
 uint64_t outputs_behind_a_result(uint64_t seed, bool tracing) { return tell(seed, tracing, true); }
 

@@ -9,5 +9,7 @@ namespace tercet::sim {
 uint64_t outputs_go_on(uint64_t seed, bool tracing);
 // The same, but the result of a call may come before those outputs are due. This is an open bug.
 uint64_t outputs_behind_a_result(uint64_t seed, bool tracing);
+// The other two seats then lose their disks, and the gateway lives.
+uint64_t two_disks_lost_in_a_pause(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

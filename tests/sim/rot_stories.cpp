@@ -169,6 +169,7 @@ uint64_t rot_in_turn(uint64_t seed, bool tracing) {
 uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   if (Simulation::guests_are_large) setup.fleet.hosts = setup.fleet.labels = 5;
+  if (Simulation::guests_are_huge) setup.fleet.hosts = setup.fleet.labels = 7;
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
   const GuestId guest = run.census.guests().begin()->first;
@@ -176,13 +177,15 @@ uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing) {
   come_to_rest(run);
   for (Machine* host : seats_of(run, guest)) rot_snapshot(run, *host);
   if (Simulation::guests_are_large) {
-    // A standby that is ready would take the seat with no transfer.
-    Machine& standby = await_standby(run, guest);
-    nemesis.kill(standby, kForGood);
+    // A standby or a reserve that is ready would take the seat with no transfer.
+    nemesis.kill(await_standby(run, guest), kForGood);
+    if (const auto reserve = run.census.find(guest)->assignment.reserve) {
+      nemesis.kill(run.fleet.named(reserve->member.host.value), kForGood);
+    }
     run.pass(100ms);
     run.await("another standby", 10s, [&] {
       const auto& next = run.census.find(guest)->assignment.standby;
-      return next && next->member.host.value != standby.name;
+      return next && run.fleet.named(next->member.host.value).host();
     });
     await_standby(run, guest);
   }
@@ -309,6 +312,45 @@ uint64_t rot_while_kept(uint64_t seed, bool tracing) {
     }
   }
   return run.narration.fingerprint();
+}
+
+uint64_t rot_before_a_deployment(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = 3;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const std::vector<Machine*> hosts = seats_of(run, run.census.guests().begin()->first);
+  Machine& leader = *run.fleet.leader();
+  leader.node->process.loop.defer([&leader] {
+    leader.controller()->controller().stop("tally1", std::nullopt, [](const auto&) {});
+  });
+  run.await("the guest to stop", 5s, [&] { return run.census.guests().empty(); });
+  run.pass(1s);
+
+  run.narration.say("FAULT: the log of {} rots", hosts[0]->name);
+  for (const auto& [name, content] : hosts[0]->disk.image()) {
+    if (name.starts_with("log-")) hosts[0]->disk.rot(name, 20, 1);
+  }
+  run.custody.note_damage(*hosts[0], Custody::Toll::kAtNextStart);
+  const bool has_time_to_mend = run.random.percent(30);
+  for (int part = 0; part < 6 && has_time_to_mend; ++part) run.pass(kTimeToMend / 6);
+  run.deploy("tally2");
+  run.await("the guest to serve", 5s, [&] {
+    return !run.census.guests().empty() && run.healthy(run.census.guests().begin()->first);
+  });
+  warm_up(run);
+
+  // The second disk is then wiped, or comes back old.
+  const bool may_damage = run.custody.may_damage(*hosts[1]);
+  if (has_time_to_mend && !may_damage) run.narration.violation("old rot still excuses a disk");
+  const FakeDisk::Image image = run.random.percent(50) ? FakeDisk::Image() : hosts[1]->disk.image();
+  warm_up(run);
+  nemesis.black_out(*hosts[1], 1s);
+  if (may_damage) {
+    run.custody.note_damage(*hosts[1]);
+    hosts[1]->disk.restore(image);
+  }
+  return conclude(run, nemesis);
 }
 
 uint64_t flip_before_a_write(uint64_t seed, bool tracing) {

@@ -25,6 +25,9 @@ uint64_t rot_while_kept(uint64_t seed, bool tracing);
 uint64_t flip_before_a_write(uint64_t seed, bool tracing);
 // Every machine restarts, and for a while no host can restore its snapshot, which is sound.
 uint64_t restores_fail(uint64_t seed, bool tracing);
+// A host's log rots unseen, and a guest is then deployed there. Its other disks are spared, unless
+// that host has had its time to mend. Then all lose power.
+uint64_t rot_before_a_deployment(uint64_t seed, bool tracing);
 // A seat is lost, and a broken host supplies a state that collides under the hash of old formats.
 uint64_t forged_state(uint64_t seed, bool tracing);
 // A seat is lost, and the first supplier sends false pages for as long as it is listened to.
