@@ -8,7 +8,7 @@ Found by: a tester. It takes two lost disks, which is more than is promised, but
 
 **The cause.** At 9f02c04a no checkpoint could pass an input that waited, so the gateway still had the log from which the third seat could go on. Since such inputs are [parked](../docs/protocol.md#while-a-seat-is-down), the two seats store them in snapshots, and the log was cut there.
 
-**The mend.** What is cut while a seat lacks it is kept apart, in a `SpareLog`. It is put back only when nobody who answers has a snapshot that the log reaches. The seat that is left then replays it, and supplies the others, with no operator.
+**The mend.** What is cut while a seat is down or silent is kept apart, in a `SpareLog`. It is put back only when nobody who answers has a snapshot that the log reaches. The seat that is left then replays it, and supplies the others, with no operator.
 To leave the log uncut would have been simpler, but every host that came back would then have replayed the whole pause.
 
 **Tests.** `TwoSeatsLost.LoseNothingThatWasParkedWhileTheThirdWasDown`, the story `two-disks-lost-in-a-pause`, and `test_a_gateway_that_lives_on_has_all_that_was_saved` in `test_seat_down.py`.

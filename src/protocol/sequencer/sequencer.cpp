@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "common/base/codec.h"
 #include "common/base/overloaded.h"
@@ -32,6 +33,18 @@ void keep_times_in_range(Progress& progress) {
   if (progress.overran) keep_in_range(*progress.overran);
   keep_in_range(progress.demand.backlog.at);
   keep_in_range(progress.reached);
+}
+
+// One that votes and is heard does not count, or a liar could have much kept by saying that it
+// lags.
+Index synced_by_absent_seats(const ProgressTracker& tracker, RealTime now) {
+  Index least = std::numeric_limits<Index>::max();
+  for (const Slot slot : tracker.slots()) {
+    const Replicator& seat = tracker[slot];
+    const bool is_present = seat.is_admitted() && now - seat.heard_at() < kMaxGap;
+    if (tracker.is_seat(slot) && !is_present) least = std::min(least, seat.synced());
+  }
+  return least;
 }
 
 }  // namespace
@@ -412,7 +425,7 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   advance_commit_index();
   tracker_.measure_pace(now);
   hear_demand(progress, now);
-  spare_log_.cut(log_, tracker_.first_needed(now), tracker_.synced_by_all());
+  spare_log_.cut(log_, tracker_.first_needed(now), synced_by_absent_seats(tracker_, now));
 
   if (!hear_proposals(slot, progress, now)) return convict(slot, now);
   for (Output& copy : progress.outputs) {

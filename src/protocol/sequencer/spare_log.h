@@ -22,8 +22,8 @@ class SpareLog {
   bool empty() const { return lines_.empty(); }
 
   // Takes the entries before `first` out of the log.
-  void cut(SequencerLog& log, Index first, Index synced_by_all) {
-    const bool is_lacked = synced_by_all < std::max(first, log.first());
+  void cut(SequencerLog& log, Index first, Index synced_by_absent_seats) {
+    const bool is_lacked = synced_by_absent_seats < std::max(first, log.first());
     if (!is_lacked) forget(/*has_a_gap=*/false);
     for (Index index = log.first(); is_lacked && !has_a_gap_ && index < first; ++index) {
       const Entry& entry = lines_.emplace_back(log[index], log.note(index)).first;
