@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "common/base/codec.h"
 #include "common/base/overloaded.h"
@@ -32,6 +33,18 @@ void keep_times_in_range(Progress& progress) {
   if (progress.overran) keep_in_range(*progress.overran);
   keep_in_range(progress.demand.backlog.at);
   keep_in_range(progress.reached);
+}
+
+// One that votes and is heard does not count, or a liar could have much kept by saying that it
+// lags.
+Index synced_by_absent_seats(const ProgressTracker& tracker, RealTime now) {
+  Index least = std::numeric_limits<Index>::max();
+  for (const Slot slot : tracker.slots()) {
+    const Replicator& seat = tracker[slot];
+    const bool is_present = seat.is_admitted() && now - seat.heard_at() < kMaxGap;
+    if (tracker.is_seat(slot) && !is_present) least = std::min(least, seat.synced());
+  }
+  return least;
 }
 
 }  // namespace
@@ -412,7 +425,7 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   advance_commit_index();
   tracker_.measure_pace(now);
   hear_demand(progress, now);
-  log_.drop_before(tracker_.first_needed(now));
+  spare_log_.cut(log_, tracker_.first_needed(now), synced_by_absent_seats(tracker_, now));
 
   if (!hear_proposals(slot, progress, now)) return convict(slot, now);
   for (Output& copy : progress.outputs) {
@@ -575,6 +588,7 @@ void Sequencer::supervise(Slot slot, RealTime now) {
       return;
     case Replicator::Due::kCompareLogs:
       if (recovery_) return;
+      if (!tracker_.has_a_snapshot_in_reach(now)) spare_log_.put_back(log_);
       if (!tracker_.is_outdated(slot) && follower.start_following(clock_.offset(), now)) return;
       stop_presuming(slot);
       if (tracker_.is_seat(slot)) follower.mark_rebuilding();
@@ -706,7 +720,7 @@ uint64_t Sequencer::report_signature(RealTime now) const {
   signature |= tracker_.wants_swap(now);
   signature = signature << 1 | tracker_.is_held_up(now);
   signature = signature << 1 | is_restoring_;
-  signature = signature << 1 | tracker_.is_stranded(now);
+  signature = signature << 1 | is_stranded(now);
   signature = signature << 1 | is_handed_over();
   signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
   for (const Slot slot : tracker_.slots()) {
@@ -741,7 +755,7 @@ GuestReport Sequencer::report(RealTime now) const {
     report.saved = {{assignment_.epoch, commit_index_}};
   }
   report.is_handed_over = {is_handed_over()};
-  report.is_stranded = {!recovery_ && tracker_.is_stranded(now)};
+  report.is_stranded = {!recovery_ && is_stranded(now)};
   report.is_restoring = is_restoring_;
   report.has_snapshots =
       (tracker_.with_snapshots() & tracker_.quorum().seats) == tracker_.quorum().seats;
