@@ -171,14 +171,13 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 - [A forced recovery needs a restart of the last host](a-forced-recovery-needs-a-restart.md), which has forgotten its snapshot.
 - [A new gateway logs its tokens too late](a-new-gateway-logs-its-tokens-too-late.md), so a repeat can get 422 under the next token.
-- [A pause uses up a call's timeout](a-pause-used-up-a-calls-timeout.md): a clock that waited for the result brought new wrong answers, and was undone.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU. But an overload in bursts is shed badly.
 - [Limits that stand](limits-that-stand.md): a concurrent server that is held, and others that were known before.
 
 ### Mended in part
 
 - [Five more keys through one host](five-more-keys-through-one-host.md): a blame no longer dies with a suspended guest, but all five still succeed.
-- [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the guest's clock now waits for the result. Not so for a limit that its gateway was not told of.
+- [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the SDKs now leave the timing to the gateway. A guest's own timer still counts the pause.
 - [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.
 - [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. They still wait for a core thread that has almost no CPU.
 - [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): calls' results now get through, but new requests still do not.

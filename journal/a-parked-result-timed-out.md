@@ -22,5 +22,4 @@ A guest that has parked all it may still takes a result, and what is recalled co
 No design avoids both. A host sees only that a timer is due while a result waits that two seats may not time. If the timer is that call's timeout it must not fire, and if it is for some other output it must. The wrong answer is the worse of the two.
 That is `sim.open-bug.outputs-behind-a-result`.
 
-**A relative is open too** (script `call-made-after-a-pause-times-out`). A request that waits behind the result keeps its anchor, as every request did at 9f02c04a. When the pause ends the guest makes that request's call, and its clock runs through the pause before the call can leave.
-So its own timeout runs out, although the server answers at once. A mend must leave later requests parked while the result keeps its anchor, and an entry cannot say that yet. [Another way](a-pause-used-up-a-calls-timeout.md) was tried, and undone. `ParkingOfACallingGuest.OpenBug*` shows it.
+A call that is made in such a pause had [a like fault](a-pause-used-up-a-calls-timeout.md).

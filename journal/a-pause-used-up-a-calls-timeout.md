@@ -1,29 +1,43 @@
-# A pause uses up the timeout of a call that is answered at once
+# A pause used up the timeout of a call that was answered at once
 
 Script: `call-made-after-a-pause-times-out`
 
-Found by: a tester. **It is open.** Commit 9f02c04a has it too.
+Found by: a tester. Commit 9f02c04a has it too.
 
 **How it showed.** The example `checkout-go` gives its issuer 2 s. A host was away for 4 s, and an order waited behind [another call's result](a-parked-result-timed-out.md).
-When the host was back, the issuer approved that order at once. Its client got 502 for good, and the card was charged.
+When the host was back, the issuer approved that order at once. Its client got 502 for good, and the card was charged. With a host away for 3 s at a time and no spare, 190 of 1,600 answers were wrong.
 
-**The cause.** The guest took the order at its anchor, made the call, and ran through the whole pause before the call could leave. So its own timer ran out.
-Any pause could do that: a lost gateway, a suspension, or a high rung, on which a call waits at the gateway.
+**The cause.** The guest took the order at its anchor, made the call, and ran through the whole pause before the call could leave. So the timer behind its deadline ran out.
+Any pause could do that: a lost gateway, a suspension, or a high rung, on which a call waits at the gateway. The SDKs for C and Rust keep no such timer.
 
-**Tried, and undone.** The gateway times a call from when it sends it, and always brings a result. So a guest's monotonic clock stood a little short of each open call's timeout until the result had come, and caught up when the guest next waited.
-The script passed. But a tester found four new wrong answers, and none needed a fault:
+**The mend.** The gateway times a call from when it sends it, and always brings a result. The SDKs for Go and JavaScript tell it the time that is left, and then wait for that result, whatever their clock says.
+A failure past the deadline is the language's usual timeout. To cancel or abort still ends the wait at once. No node has changed. Four relatives:
 
-- `hung-call-times-out-another`: when one call timed out, the clock jumped past the timeouts of others. 10 of 300 approved orders got 502.
-- `sleep-ends-early-and-bills-twice`: a sleep that began while the clock lagged ended early by that much, so a job billed one period twice.
-- `go-timeout-is-no-deadline-error` and `javascript-timeout-is-a-typeerror`: the gateway's timeout now came first, and the SDKs gave the wrong kind of error.
+- A call whose deadline had passed, but whose timer had not had its turn, was sent. Now it is not.
+- A redirect that comes past the deadline has the time anew. Otherwise a charge that is answered with 303 would time out.
+- The `WriteTimeout` of a Go server threw the reply away. Connections from `Listen` now ignore it, as no write waits.
+- While a Go guest saves, no call leaves, so there the deadline still ends the wait.
 
-The old bug needs a pause, but is not rare then: with a host away for 3 s at a time and no spare, `checkout-go` gave 190 wrong answers of 1,600, and none with that clock.
-A clock that never catches up would not have the first two faults, but runs slow for as long as a partner is dead. That has not been tried.
+**Tests.** `tests/languages/test_timeouts.py`.
+
+**The cost.** Guests must be built again. A call that hangs ends about 20 ms after its deadline, or later on a high rung. After a pause a call can return a response though its context or signal has expired.
+
+**Tried first, and undone.** A guest's monotonic clock stood a little short of each open call's timeout until the result had come, and then caught up. A tester found four new wrong answers, and none needed a fault.
+The jump passed other calls' timeouts (`hung-call-times-out-another`), and ended sleeps early (`sleep-ends-early-and-bills-twice`). And the SDKs gave the wrong kind of error (`go-timeout-is-no-deadline-error`, `javascript-timeout-is-a-typeerror`). All four scripts pass now.
+
+## Still open
+
+The pause counts against any limit that the gateway is not told of:
+
+- A timer that cancels or races the call: `setTimeout` with `abort()`, `Promise.race`, `select` on `time.After`, `http.TimeoutHandler`, or a library that is made of these. So does the write deadline of a server that uses no SDK.
+- A deadline that several calls share, a redirect that comes before it included. A later call gets only what the pause has left. If that is nothing, it is not sent.
+
+`test_a_pause_does_not_count_against_a_timer_that_cancels_a_call` and `ParkingOfACallingGuest.OpenBug*` are expected to fail.
 
 | another way | why not |
 | --- | --- |
-| Leave requests parked behind a result. | The next call of the request that has that result would fail in the same way, and so would any on a rung. |
+| Hold back timers while a call is open. | Nothing tells the timer that limits a call from one that must fire. A clock that waits only at the call's own timeout misses all these, whose limit is shorter. |
+| Leave requests parked behind a result, so that they get a fresh time. | It would spare only their first calls, and only after 0.9 s. The next call of the request that has that result would fail as before, and so would any on a rung. An entry would have to park some batches and leave others undecided, which the schedule's count of slips does not allow for. |
+| Give a fresh time to requests that wait through a failover. | One host could then move a delivery, by going away for a moment. |
 | Leave out the time that a guest skips. | The first 2 s of a pause are not skipped, and no rung is. |
 | Log when each call left. | The replicas have run past that by then, and the entry that says so would come at the hosts' pace. |
-
-**The test.** `ParkingOfACallingGuest.OpenBug*` is expected to fail.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,8 @@ var waiting struct {
 	// Whether lookForResults is running.
 	isLooking bool
 }
+
+var isSaving atomic.Bool
 
 const lookPeriod = 100 * time.Millisecond
 
@@ -76,6 +79,7 @@ func dispatch(next event) {
 	waiting.Unlock()
 
 	if next.kind == kindSave {
+		isSaving.Store(true)
 		exitWith(save())
 	}
 	// The last program may have left a call open.

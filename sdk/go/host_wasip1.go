@@ -115,7 +115,7 @@ func preopened(variable string) (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), variable), nil
 }
 
-func listen() (net.Listener, error) {
+func openListener() (net.Listener, error) {
 	file, err := preopened("LISTEN_FD")
 	if err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ import (
 const requestsPerTurn = 8
 
 func serve(handler http.Handler) error {
-	listener, err := listen()
+	listener, err := openListener()
 	if err != nil {
 		return err
 	}

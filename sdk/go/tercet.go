@@ -25,7 +25,8 @@ func Serve(handler http.Handler) error {
 }
 
 // Listen returns the listener on which the guest's requests arrive, for an http.Server of
-// your own. Outside Tercet it listens on the port in the variable PORT, or else on 8080.
+// your own. Its connections ignore deadlines for writing, since no write waits.
+// Outside Tercet it listens on the port in the variable PORT, or else on 8080.
 func Listen() (net.Listener, error) { return listen() }
 
 // Transport sends requests to the origins that were allowed at deploy:
@@ -34,6 +35,10 @@ func Listen() (net.Listener, error) { return listen() }
 //
 // Other requests are served while one waits for its response. A request has 30 seconds unless its
 // context has a deadline, and a minute at most. Bodies are limited to 1 MiB.
+//
+// The time that is left until a deadline counts from when the request really leaves. So after a
+// pause of the cluster a response can come past the deadline, and is returned all the same. To cancel
+// ends the wait at once. Do not limit a request by a timer of your own, which would count the pause.
 //
 // The server may get a request more than once, always with the same Idempotency-Key. After an error
 // it may or may not have acted. To retry safely, give every attempt the same random key of your own.

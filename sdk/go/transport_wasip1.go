@@ -2,6 +2,7 @@ package tercet
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -30,13 +31,13 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	context := request.Context()
-	if err := context.Err(); err != nil {
-		return nil, err
-	}
+	limit := limitOf(request)
 	timeout := usualTimeout
-	if deadline, ok := context.Deadline(); ok {
-		timeout = min(max(time.Until(deadline), 1), longestTimeout)
+	if !limit.end.IsZero() {
+		timeout = min(time.Until(limit.end), longestTimeout)
+	}
+	if timeout <= 0 || limit.isGivenUp() {
+		return nil, limit.failure()
 	}
 	method := request.Method
 	if method == "" {
@@ -50,12 +51,22 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	var ended event
 	select {
-	case ended := <-result:
-		return responseOf(ended, request)
-	case <-context.Done():
-		return nil, context.Err()
+	case ended = <-result:
+	case <-limit.Done():
+		if limit.isGivenUp() {
+			return nil, limit.failure()
+		}
+		ended = <-result
 	}
+	if ended.status == 0 && limit.hasPassed() {
+		return nil, limit.failure()
+	}
+	if ended.status/100 == 3 && !limit.end.IsZero() {
+		request = limit.passOn(request)
+	}
+	return responseOf(ended, request)
 }
 
 // One byte too many is enough for the host to refuse it.
@@ -72,9 +83,19 @@ func readBody(request *http.Request) ([]byte, error) {
 	return body, err
 }
 
+// The gateway's reason, for a call that has had all its time though no deadline has passed.
+type timeoutError string
+
+func (reason timeoutError) Error() string { return string(reason) }
+func (timeoutError) Timeout() bool        { return true }
+func (timeoutError) Temporary() bool      { return true }
+func (timeoutError) Is(other error) bool  { return other == context.DeadlineExceeded }
+
 func responseOf(result event, request *http.Request) (*http.Response, error) {
 	status := int(result.status)
-	if status == 0 {
+	if status == 0 && bytes.HasSuffix(result.body, []byte(" in time")) {
+		return nil, timeoutError(result.body)
+	} else if status == 0 {
 		return nil, errors.New(string(result.body))
 	}
 	length := int64(len(result.body))

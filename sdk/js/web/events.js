@@ -1,5 +1,6 @@
 // Events, as far as abort signals need them.
 import { reportError } from "./console.js";
+import { native } from "./native.js";
 import { setTimeout } from "./timers.js";
 
 export class DOMException extends Error {
@@ -63,6 +64,24 @@ function abort(signal, reason = new DOMException("This operation was aborted", "
   return signal;
 }
 
+// A signal that will time out holds `{ due, source }`. The source is the one that timeout() made.
+const limit = Symbol("limit");
+
+const expire = (source) => abort(source, new DOMException("The time is up", "TimeoutError"));
+
+export const dueTimeOf = (signal) => signal?.[limit]?.due ?? Infinity;
+
+// Whether its own timeout has aborted it, and not a controller.
+export function hasTimedOut(signal) {
+  const source = signal[limit]?.source;
+  return source !== undefined && source.aborted && signal.reason === source.reason;
+}
+
+// Its timer may have yet to get its turn.
+export function timeOutIfDue(signal) {
+  if (dueTimeOf(signal) <= native.now()) expire(signal[limit].source);
+}
+
 export class AbortSignal extends EventTarget {
   aborted = false;
   reason;
@@ -74,7 +93,8 @@ export class AbortSignal extends EventTarget {
 
   static timeout(delay) {
     const signal = new AbortSignal();
-    setTimeout(() => abort(signal, new DOMException("The time is up", "TimeoutError")), delay);
+    signal[limit] = { due: native.now() + Math.max(delay | 0, 0), source: signal };
+    setTimeout(expire, delay, signal);
     return signal;
   }
 
@@ -83,6 +103,7 @@ export class AbortSignal extends EventTarget {
     for (const source of signals) {
       if (source.aborted) return abort(signal, source.reason);
       source.addEventListener("abort", () => abort(signal, source.reason));
+      if (dueTimeOf(source) < dueTimeOf(signal)) signal[limit] = source[limit];
     }
     return signal;
   }

@@ -1,10 +1,11 @@
 // fetch(), as Tercet's outbound calls.
+import { dueTimeOf, hasTimedOut, timeOutIfDue } from "./events.js";
 import { allowsBody, linesIn, REDIRECTS, Request, responseOf, takeContent } from "./messages.js";
 import { internal, native, refusal } from "./native.js";
 import { checkNoTransaction } from "./store.js";
 import { URL } from "./url.js";
 
-// The longest that Tercet allows. A signal can end the wait sooner, though not the call.
+// The longest that Tercet allows.
 const TIMEOUT_MS = 60_000;
 const MOST_REDIRECTS = 20;
 
@@ -16,17 +17,23 @@ export function onCallResult(id, status, lines, body) {
   openCalls.delete(id);
 }
 
-function call({ method, url, lines, content }, signal) {
+// The guest's clock runs through a pause of the cluster, in which a call cannot leave. The gateway
+// times a call from when it sends it, and always brings a result. So it is told the time until `due`,
+// and its result decides whether the call has timed out. Any other abort ends the wait at once.
+function call({ method, url, lines, content }, signal, due) {
   return new Promise((resolve, reject) => {
-    signal?.throwIfAborted();
-    const id = native.call(method, url, native.withoutReservedHeaders(lines), content, TIMEOUT_MS);
+    const timeout = Math.min(Math.ceil(due - native.now()), TIMEOUT_MS);
+    if (timeout <= 0) timeOutIfDue(signal);
+    if (signal?.aborted && (timeout <= 0 || !hasTimedOut(signal))) throw signal.reason;
+    const id = native.call(method, url, native.withoutReservedHeaders(lines), content, timeout);
     if (id < 0) throw refusal("call", id);
-    const abort = () => reject(signal.reason);
+    const abort = () => hasTimedOut(signal) || reject(signal.reason);
     signal?.addEventListener("abort", abort);
     openCalls.set(id, (result) => {
       signal?.removeEventListener("abort", abort);
       if (result.status !== 0) return resolve(result);
-      reject(new TypeError(`fetch failed: ${native.decode(result.body)}`));
+      timeOutIfDue(signal);
+      reject(signal?.aborted ? signal.reason : new TypeError(`fetch failed: ${native.decode(result.body)}`));
     });
   });
 }
@@ -59,8 +66,11 @@ async function send(input, init) {
     lines: linesIn(request),
     content: await takeContent(request),
   };
+  const { signal } = request[internal];
+  let due = dueTimeOf(signal);
+  const span = due - native.now();
   for (let redirects = 0; redirects <= MOST_REDIRECTS; redirects++) {
-    const { status, lines, body } = await call(next, request[internal].signal);
+    const { status, lines, body } = await call(next, signal, due);
     const location = REDIRECTS.includes(status) ? native.headerValue(lines, "location") : null;
     if (location === null || request.redirect === "manual") {
       const content = allowsBody(status) && next.method !== "HEAD" ? body : null;
@@ -68,6 +78,8 @@ async function send(input, init) {
     }
     if (request.redirect === "error") break;
     next = follow(next, status, location);
+    // It was in time for the gateway, so the cluster has delayed it.
+    if (due <= native.now()) due = native.now() + span;
   }
   throw new TypeError("fetch failed: more redirects than allowed");
 }

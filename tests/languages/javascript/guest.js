@@ -75,6 +75,20 @@ const paths = {
     }
   },
 
+  // Calls `url` within `ms`, limited as `how` says, and tells how that ended.
+  async limited(_, query) {
+    const [how, span, controller] = [query.get("how"), Number(query.get("ms")), new AbortController()];
+    let signal = AbortSignal.timeout(span);
+    if (how === "any" || how === "cancel") signal = AbortSignal.any([controller.signal, AbortSignal.timeout(1e6), signal]);
+    if (how === "cancel") setTimeout(() => controller.abort(), 1);
+    for (const began = performance.now(); how === "late" && performance.now() - began < span; );
+    try {
+      return new Response((await fetch(query.get("url"), { method: "POST", signal })).status);
+    } catch (error) {
+      return new Response(error === signal.reason ? { TimeoutError: "timed out", AbortError: "cancelled" }[error.name] : "failed");
+    }
+  },
+
   async files() {
     fs.mkdirSync("/data/a/b", { recursive: true });
     fs.writeFileSync("/data/a/b/draft", "é");

@@ -3,6 +3,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log"
 	"net/http"
@@ -17,6 +19,44 @@ import (
 
 // With a large result, the heap then reaches its first collection.
 var ballast []byte
+
+// Calls `url` within `ms`, limited as `how` says, and tells how that ended.
+func limited(w http.ResponseWriter, r *http.Request) {
+	span, _ := time.ParseDuration(r.FormValue("ms") + "ms")
+	client := http.Client{Transport: tercet.Transport}
+	limit, cancel := context.WithTimeout(context.Background(), span)
+	defer cancel()
+	switch r.FormValue("how") {
+	case "client":
+		client.Timeout, limit = span, context.Background()
+	case "cancel":
+		time.AfterFunc(time.Millisecond, cancel)
+	case "late":
+		for began := time.Now(); time.Since(began) < span; {
+		}
+	case "timer":
+		limit, cancel = context.WithCancel(context.Background())
+		defer time.AfterFunc(span, cancel).Stop()
+	}
+	call, _ := http.NewRequestWithContext(limit, http.MethodPost, r.FormValue("url"), nil)
+	response, err := client.Do(call)
+	if err == nil {
+		fmt.Fprint(w, response.StatusCode)
+	} else if errors.Is(err, context.DeadlineExceeded) && os.IsTimeout(err) && (client.Timeout > 0 || limit.Err() != nil) {
+		fmt.Fprint(w, "timed out")
+	} else if errors.Is(err, context.Canceled) {
+		fmt.Fprint(w, "cancelled")
+	} else {
+		fmt.Fprint(w, "failed")
+	}
+}
+
+func save() error {
+	if url := os.Getenv("FAREWELL"); url != "" {
+		(&http.Client{Transport: tercet.Transport, Timeout: 300 * time.Millisecond}).Get(url)
+	}
+	return os.WriteFile("/data/saved", []byte("yes"), 0o600)
+}
 
 func main() {
 	addRoutes()
@@ -65,6 +105,11 @@ func main() {
 		_, err := tercet.Transport.RoundTrip(payment)
 		fmt.Fprint(w, err)
 	})
-	tercet.OnUpgrade(func() error { return os.WriteFile("/data/saved", []byte("yes"), 0o600) })
+	http.HandleFunc("/limited", limited)
+	tercet.OnUpgrade(save)
+	if os.Getenv("OWN_SERVER") != "" {
+		listener, _ := tercet.Listen()
+		log.Fatal((&http.Server{WriteTimeout: 2 * time.Second}).Serve(listener))
+	}
 	log.Fatal(tercet.Serve(nil))
 }

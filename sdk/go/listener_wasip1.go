@@ -1,0 +1,33 @@
+package tercet
+
+import (
+	"net"
+	"time"
+)
+
+// What Listen gives to a server of the guest's own.
+type listener struct{ net.Listener }
+
+func listen() (net.Listener, error) {
+	opened, err := openListener()
+	if err != nil {
+		return nil, err
+	}
+	return listener{opened}, nil
+}
+
+func (own listener) Accept() (net.Conn, error) {
+	accepted, err := own.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return connection{accepted.(*net.TCPConn)}, nil
+}
+
+// A write never waits. So a deadline for it could only throw away the reply to work that has been
+// done, as it would after any long pause of the cluster.
+type connection struct{ *net.TCPConn }
+
+func (connection) SetWriteDeadline(time.Time) error { return nil }
+
+func (own connection) SetDeadline(deadline time.Time) error { return own.SetReadDeadline(deadline) }
