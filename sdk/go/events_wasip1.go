@@ -27,9 +27,7 @@ const lookPeriod = 100 * time.Millisecond
 func lookForResults() {
 	for {
 		time.Sleep(lookPeriod)
-		for next, ok := nextEvent(); ok; next, ok = nextEvent() {
-			dispatch(next)
-		}
+		takeEvents()
 		waiting.Lock()
 		waiting.isLooking = len(waiting.calls) > 0
 		goesOn := waiting.isLooking
@@ -37,6 +35,12 @@ func lookForResults() {
 		if !goesOn {
 			return
 		}
+	}
+}
+
+func takeEvents() {
+	for next, ok := nextEvent(); ok; next, ok = nextEvent() {
+		dispatch(next)
 	}
 }
 
@@ -54,6 +58,7 @@ var watchEvents = sync.OnceValue(func() error {
 	isReadable := false
 	go events.Read(func(uintptr) (done bool) {
 		if isReadable {
+			noteWaking()
 			if next, ok := nextEvent(); ok {
 				dispatch(next)
 			}

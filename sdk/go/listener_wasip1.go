@@ -2,21 +2,33 @@ package tercet
 
 import (
 	"net"
+	"os"
+	"sync"
 	"time"
 )
 
-// What Listen gives to a server of the guest's own.
-type listener struct{ net.Listener }
+type listener struct {
+	net.Listener
+	file *os.File // The same descriptor, for the watchdog.
+	// Not before the first Accept: a program that asks for input has taken over from the last.
+	watch sync.Once
+}
 
 func listen() (net.Listener, error) {
-	opened, err := openListener()
+	file, err := preopened("LISTEN_FD")
 	if err != nil {
 		return nil, err
 	}
-	return listener{opened}, nil
+	opened, err := net.FileListener(file)
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return &listener{Listener: opened, file: file}, nil
 }
 
-func (own listener) Accept() (net.Conn, error) {
+func (own *listener) Accept() (net.Conn, error) {
+	own.watch.Do(func() { watchTimers(own.file) })
 	accepted, err := own.Listener.Accept()
 	if err != nil {
 		return nil, err
@@ -24,10 +36,24 @@ func (own listener) Accept() (net.Conn, error) {
 	return connection{accepted.(*net.TCPConn)}, nil
 }
 
-// A write never waits. So a deadline for it could only throw away the reply to work that has been
-// done, as it would after any long pause of the cluster.
+func (own *listener) Close() error {
+	watchdog.isPossible.Store(false)
+	own.file.Close()
+	return own.Listener.Close()
+}
+
 type connection struct{ *net.TCPConn }
 
+func (own connection) Read(buffer []byte) (int, error) {
+	size, err := own.TCPConn.Read(buffer)
+	if size > 0 {
+		noteWaking()
+	}
+	return size, err
+}
+
+// A write never waits. So a deadline for it could only throw away the reply to work that has been
+// done, as it would after any long pause of the cluster.
 func (connection) SetWriteDeadline(time.Time) error { return nil }
 
 func (own connection) SetDeadline(deadline time.Time) error { return own.SetReadDeadline(deadline) }

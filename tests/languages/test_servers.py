@@ -179,9 +179,23 @@ class Corners(ClusterTest):
         with self.subTest("a body that has been read from"):
             self.assertIn(b"ContentLength", get(f"/spent?{partner.origin}/").body)
 
-    @open_bug
     def test_go_takes_requests_while_a_sleep_is_always_due(self):
         get = self.serve("sdk-go", "--listen")
+        self.assertEqual([get(path).status for path in ("/churn", "/peek", "/peek", "/peek")], [200] * 4)
+
+    def test_gos_own_server_takes_requests_side_by_side_once_a_timer_has_started_such_sleepers(self):
+        get = self.serve("sdk-go", "--listen", "--env=OWN_SERVER=1", "--env=NO_TICKS=1")
+        get("/churn-later")
+        wait_until("they have begun", lambda: "churning" in self.cluster.run("logs", "server").stdout)
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            waiting = pool.submit(get, "/wait")
+            wait_until("it waits", lambda: get("/peek").body == b"1")
+            get("/open")
+            self.assertEqual(waiting.result().body, b"passed")
+
+    @open_bug
+    def test_go_without_the_sdk_takes_requests_while_a_sleep_is_always_due(self):
+        get = self.serve("stock-go", "--listen")
         self.assertEqual(get("/churn").status, 200)
         demand(all(get("/peek").status == 200 for _ in range(3)),
                "two goroutines that work and sleep by turns keep every request out")

@@ -42,6 +42,8 @@ struct PollEvent {
 struct Forecast {
   VirtualTime due;
   PollEvent readiness;
+  bool is_timer = false;        // A clock, with a timeout other than zero.
+  bool follows_timers = false;  // It is due with the first of those: see docs/listening.md.
 };
 
 VirtualTime due_time(const ProcessContext& context, const Subscription& wanted) {
@@ -78,6 +80,7 @@ Forecast forecast(ProcessContext& context, const Subscription& wanted, Interest&
   Forecast forecast{context.now(), {.tag = wanted.tag, .type = wanted.type}};
   if (wanted.type == Subscription::kClock) {
     forecast.due = due_time(context, wanted);
+    forecast.is_timer = wanted.timeout > 0;
   } else if (context.server) {
     context.instance.charge(cost::kPolledDescriptor);
     const auto open = context.state.descriptors.get(wanted.subject);
@@ -87,6 +90,9 @@ Forecast forecast(ProcessContext& context, const Subscription& wanted, Interest&
                !check_socket(context.server->sockets, (*open)->socket(), forecast.readiness,
                              interest)) {
       forecast.due = kNever;
+      forecast.follows_timers = context.format >= Format::kThird &&
+                                wanted.type == Subscription::kWrite &&
+                                (*open)->socket() == SocketTable::kListener;
     }
   }
   return forecast;
@@ -115,9 +121,12 @@ Outcome<> poll_oneoff(ProcessContext& context, Arguments arguments) {
     // Nothing can cut the sleep short, so its answer is written beforehand.
     context.block(Phase::kSleeping, first);
   }
+  const bool has_timed_out = std::ranges::any_of(
+      forecasts, [&](const Forecast& each) { return each.is_timer && each.due <= returns_at; });
   uint32_t count = 0;
-  for (const auto& [due, readiness] : forecasts) {
-    if (due <= returns_at) context.store(arguments[1] + count++ * sizeof readiness, readiness);
+  for (const Forecast& each : forecasts) {
+    if (each.due <= returns_at || (each.follows_timers && has_timed_out))
+      context.store(arguments[1] + count++ * sizeof each.readiness, each.readiness);
   }
   context.store(arguments[3], count);
   return {};

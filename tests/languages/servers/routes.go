@@ -36,6 +36,9 @@ func (broken) RoundTrip(*http.Request) (*http.Response, error) {
 func addRoutes() {
 	var count, ticks atomic.Int64
 	go func() {
+		if os.Getenv("NO_TICKS") != "" {
+			return
+		}
 		for range time.Tick(10 * time.Millisecond) {
 			ticks.Add(1)
 		}
@@ -92,6 +95,13 @@ func addRoutes() {
 	http.HandleFunc("/churn", func(http.ResponseWriter, *http.Request) {
 		go churn(new(atomic.Bool))
 		go churn(new(atomic.Bool))
+	})
+	http.HandleFunc("/churn-later", func(http.ResponseWriter, *http.Request) {
+		time.AfterFunc(500*time.Millisecond, func() {
+			fmt.Println("churning")
+			go churn(new(atomic.Bool))
+			go churn(new(atomic.Bool))
+		})
 	})
 	http.HandleFunc("/wait", func(w http.ResponseWriter, _ *http.Request) {
 		count.Add(1)

@@ -181,6 +181,15 @@ TEST(Listening, TimersFireBetweenRequests) {
   EXPECT_EQ(server.ask({"/ticks"}).number(), 100);
 }
 
+TEST(Listening, TheListenerIsWritableWhenAPollHasWaitedOutItsTimeout) {
+  GuestSpec spec = listening("close");
+  spec.format = Format::kSecond;
+  EXPECT_EQ(Server(spec).ask({"/writable/1"}).number(), 0);
+  spec.format = Format::kThird;
+  EXPECT_EQ(Server(spec).ask({"/writable/1"}).number(), 1);
+  EXPECT_EQ(Server(spec).ask({"/writable/0"}).number(), 0);
+}
+
 TEST(Listening, ABlockingReadBeyondTheRequestFindsTheEnd) {
   Server server("keep-alive");
   EXPECT_EQ(server.ask({"/drain"}).number(), 0);

@@ -73,6 +73,8 @@ static bool act(int connection, const char* path, int number, const char* body, 
     for (int i = 0; i < 20000; ++i) poll(polled, 2, 0);
     for (tercet_event event; tercet_next(&event, 1000000);) ++ticks;
   }
+  if (IS("/writable"))
+    reply_number(connection, poll(&(struct pollfd){listener, POLLOUT, 0}, 1, number));
   if (IS("/drain")) reply_number(connection, read(connection, request, 1));
   return !IS("/last");
 }
