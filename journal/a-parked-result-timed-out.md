@@ -22,4 +22,13 @@ A guest that has parked all it may still takes a result, and what is recalled co
 No design avoids both. A host sees only that a timer is due while a result waits that two seats may not time. If the timer is that call's timeout it must not fire, and if it is for some other output it must. The wrong answer is the worse of the two.
 That is `sim.open-bug.outputs-behind-a-result`.
 
+It stands though the SDKs now [wait for a result that is overdue](a-pause-used-up-a-calls-timeout.md). Take two guests that each make a call, set a timer for 2 s, and wait. At the timer one sends a report, and the other tells its client that the call has failed.
+Until then they ask the same of their host, and at the timer each makes an output. The first must run on, and the second must not. Nor can either be given the result, since only two seats have proposed its time.
+
+| another way | why not |
+| --- | --- |
+| Park the results of calls that an SDK makes. | A guest on an SDK may race its own timer too. And a deadline that two calls share would pass, so that an order is authorised and never captured. Today both get the right answer. |
+| Let a guest declare that it does neither. | That is a new promise by the tenant, and leaves every other guest as it is. |
+| Run the timer both with and without the result, and release what is the same. | Each further result doubles the runs, and a guest whose report counts its results would still be silent. |
+
 A call that is made in such a pause had [a like fault](a-pause-used-up-a-calls-timeout.md).

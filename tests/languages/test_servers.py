@@ -118,6 +118,20 @@ class ThrottledGo(ClusterTest):
                          list(range(1, 541)))
 
 
+class YieldingGo(ClusterTest):
+    SHARED = {"hosts": 3}
+
+    def test_a_crash_after_a_garbage_collection_costs_only_its_request(self):
+        url = self.cluster.report("deploy", "server", BUILD / "languages" / "stock-go.wasm", "--listen")["url"]
+        paths = ["/crash" if number % 10 == 5 else "/slow" for number in range(300)]
+        with concurrent.futures.ThreadPoolExecutor(10) as pool:
+            replies = list(pool.map(lambda path: request("GET", url + path), paths))
+        self.assertEqual([reply.status for reply in replies],
+                         [500 if path == "/crash" else 200 for path in paths])
+        self.assertEqual(sorted(int(reply.body) for reply in replies if reply.status == 200),
+                         list(range(1, 271)))
+
+
 class GoSdk(StockGo):
     GUEST = "sdk-go"
 

@@ -265,7 +265,19 @@ VirtualTime Engine::next_step() const {
 
 bool Engine::has_answers_due() const {
   return !plain_.owed.repeats.empty() || requests_.size() > OpenRequests::kMaxRequests ||
-         plain_.crashed != 0 || plain_.has_orphans;
+         plain_.crashed != 0 || plain_.has_orphans || has_withheld_due();
+}
+
+bool Engine::withholds_replies() const {
+  return plain_.withheld.value.is_in_turn() && supervisor_.plain().suspect != 0 &&
+         !supervisor_.is_busy() && !process().request_about_to_be_read();
+}
+
+// After a crash they wait to see whether it is undone.
+bool Engine::has_withheld_due() const {
+  const WithheldReplies& withheld = plain_.withheld.value;
+  return !withheld.empty() && supervisor_.plain().stage != Supervisor::Stage::kReplaying &&
+         (!withholds_replies() || process().now() >= withheld.until());
 }
 
 bool Engine::has_input_in_time() const {
@@ -330,14 +342,18 @@ void Engine::wake(VirtualTime time) {
   if (has_waited && requests_.size() == 0) streams_.begin_new_work();
   if (keys_timers() && !process().looks_in_passing())
     streams_.timers().note_timeout(time, has_waited, requests_.size() > 0);
+  if (format_ >= Format::kThird && process().request_about_to_be_read())
+    plain_.withheld.value.begin_turn();
   supervisor_.time_out();
 }
 
 void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
-  supervisor_.run(horizon, limit);
-  if (process().phase() == Phase::kRunning || !keys_timers()) return;
+  WithheldReplies& withheld = plain_.withheld.value;
+  supervisor_.run(withheld.empty() ? horizon : std::min(horizon, withheld.until()), limit);
+  if (process().phase() == Phase::kRunning) return;
   const VirtualTime deadline = process().deadline();
-  if (deadline != guest::kNever && deadline > process().now())
+  if (deadline > process().now() || supervisor_.plain().suspect == 0) withheld.end_turn();
+  if (keys_timers() && deadline != guest::kNever && deadline > process().now())
     streams_.timers().note_deadline(deadline);
 }
 
@@ -393,6 +409,10 @@ void Engine::take_result_or_set_aside(VirtualTime now) {
 // Backups.
 
 ExportedCore Engine::export_core(std::optional<TimerWork::Forecast> forecast) {
+  std::vector<Output> ignored;
+  outputs_ = &ignored;
+  while (!plain_.withheld.value.empty()) release_withheld(process().now());
+  outputs_ = nullptr;
   KeyTable::State keys = keys_.state();
   ExportedCore core{.process = process().export_state(),
                     .was_ready = supervisor_.was_ready(),
@@ -497,7 +517,12 @@ void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
 bool Engine::is_about_to_crash() {
   constexpr uint64_t kInstructionsTried = 20'000'000;
   const uint64_t suspect = supervisor_.plain().suspect;
-  const uint64_t limit = instructions() + kInstructionsTried;
+  // A backup has the replies that are withheld, so the original must not take them back.
+  const uint64_t withholding =
+      plain_.withheld.value.empty()
+          ? 0
+          : guest::Clock(supervisor_.spec().mips).worth(WithheldReplies::kLongest);
+  const uint64_t limit = instructions() + kInstructionsTried + withholding;
   const VirtualTime horizon = process().now() + 10s;
   std::vector<Output> ignored;
   outputs_ = &ignored;
@@ -662,6 +687,7 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
 
 void Engine::on_contained(uint64_t request) {
   plain_.crashed = request;
+  plain_.withheld.value = {};
   // What a snapshot would leave out must not be in the state, or a restored replica would differ.
   if (format_ >= plain_.crashes.kFormat) ++plain_.crashes.value;
 }
@@ -686,6 +712,7 @@ void Engine::tell_tenant(ByteView text, VirtualTime at) { emit(plain_.log.add(te
 void Engine::give_due_answer(VirtualTime now) {
   supervisor_.note_interruption();
   Owed& owed = plain_.owed;
+  if (owed.repeats.empty() && has_withheld_due()) return release_withheld(now);
   if (owed.repeats.empty() && plain_.crashed != 0) {
     answer(std::exchange(plain_.crashed, 0), problem::kCrashed, now);
     plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
@@ -700,6 +727,24 @@ void Engine::give_due_answer(VirtualTime now) {
   replay(owed.repeats.back(), owed.response, now);
   owed.repeats.pop_back();
   if (owed.repeats.empty()) owed = {};
+}
+
+// A request that came after the suspect may be unknown to a server that has been taken back.
+bool Engine::withhold(uint64_t request, const Response& response) {
+  if (!withholds_replies() || request >= supervisor_.plain().suspect) return false;
+  Bytes encoded = encode(response);
+  if (!plain_.withheld.value.has_room_for(encoded.size())) return false;
+  plain_.withheld.value.add(request, std::move(encoded), process().stopped_at());
+  streams_.timers().note_output();
+  supervisor_.note_interruption();
+  return true;
+}
+
+void Engine::release_withheld(VirtualTime now) {
+  const WithheldReplies::Withheld reply = plain_.withheld.value.take_first();
+  supervisor_.clear_suspect();
+  answer(reply.request, decode<Response>(reply.response).value(), now);
+  plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
 }
 
 // The lines that a key needs are far apart, so they are asked for while the guest is still busy
@@ -866,6 +911,7 @@ bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is
 }
 
 bool Engine::reply(uint64_t request, const Response& response) {
+  if (withhold(request, response)) return true;
   // What a forced upgrade leaves open is the old program's, should that go on.
   const bool is_sent = !is_trial() && answer(request, response, process().stopped_at());
   if (is_sent) streams_.timers().note_output();

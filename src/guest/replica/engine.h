@@ -22,6 +22,7 @@
 #include "guest/replica/output_arena.h"
 #include "guest/replica/random_streams.h"
 #include "guest/replica/supervisor.h"
+#include "guest/replica/withheld_replies.h"
 
 namespace tercet::replica {
 
@@ -66,7 +67,7 @@ class Engine final : private Supervisor::Effects {
 
   // For backups: see state_export.h.
   const KeyTable& keys() const { return keys_; }
-  // Only while the supervisor is not busy.
+  // Only while the supervisor is not busy. Replies that are withheld are remembered, and not sent.
   ExportedCore export_core(std::optional<TimerWork::Forecast> forecast);
   // As Replica's.
   bool is_about_to_crash();
@@ -106,10 +107,11 @@ class Engine final : private Supervisor::Effects {
     Digest outputs;
     Since<Format::kSecond, uint64_t> crashes;
     Since<Format::kThird, std::vector<Bytes>> checked_tokens;  // The last few: see CheckedKey.
+    Since<Format::kThird, WithheldReplies> withheld;
 
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
                   resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes,
-                  checked_tokens)
+                  checked_tokens, withheld)
   };
   struct Core;
 
@@ -136,6 +138,8 @@ class Engine final : private Supervisor::Effects {
     return format_ >= Format::kThird && !supervisor_.spec().allowed_calls.empty();
   }
   bool has_answers_due() const;
+  bool withholds_replies() const;
+  bool has_withheld_due() const;
   bool has_input_in_time() const;
   bool takes_requests() const;
   bool takes_input_next() const;
@@ -145,6 +149,8 @@ class Engine final : private Supervisor::Effects {
   // False if others should have the thread now, whatever is left of the budget.
   bool step(VirtualTime time, VirtualTime horizon, uint64_t limit);
   void give_due_answer(VirtualTime now);
+  bool withhold(uint64_t request, const Response& response);
+  void release_withheld(VirtualTime now);
   // While an upgrade waits for the old program to finish.
   [[gnu::cold]] VirtualTime next_step_to_finish() const;
   [[gnu::cold]] void step_to_finish(VirtualTime time, VirtualTime horizon, uint64_t limit);

@@ -114,6 +114,8 @@ class Supervisor {
   void note_result(uint64_t result);
   void note_draw(const guest::Draw& draw) { savepoint_.note_draw(*process_, draw); }
   std::unique_ptr<Rehearsal> rehearse(const Rehearsal::StandIns& stand_ins);
+  // The engine has sent a reply that the process wrote earlier.
+  void clear_suspect() { plain_.suspect = 0; }
   // The engine has moved the clock of a process that may be running.
   void note_interruption() { savepoint_.end_journal(); }
 

@@ -148,6 +148,66 @@ TEST_P(ConcurrentServer, TakesARequestWhenItFirstReadsIt) {
   EXPECT_EQ(restored.outputs_of(OutputKind::kReply), plain.outputs_of(OutputKind::kReply));
 }
 
+Driver withholding_server(const std::string& script, ByteView origin = {}) {
+  GuestSpec spec = listening("close");
+  spec.env.push_back("SCRIPT=" + script);
+  spec.format = Format::kThird;
+  return Driver("server", spec, origin);
+}
+
+class WithholdingServer : public testing::TestWithParam<Interleaving> {};
+INSTANTIATE_TEST_SUITE_P(
+    Crashes, WithholdingServer,
+    testing::ValuesIn(std::vector<Interleaving>{
+        {"AnswersAfterItReads", "ar1ar2s1s2", {kGood, kBad, kGood}, {1, 500, 2}},
+        {"AnswersTwo", "ar1ar2ar3s2s1s3", {kGood, kGood, kBad, kGood}, {2, 1, 500, 3}},
+        {"DoesNotCrash", "ar1ar2s1s2", {kGood, kGood, kGood}, {1, 2, 3}},
+        {"ReadsAnotherBadOne", "ar1aar2s1r3s3s2", {kGood, kGood, kBad, kGood}, {1, 2, 500, 3}},
+        {"Exits", "ar1ar2s1x0", {kGood, kGood}, {1, 502}},
+        {"TurnsALaterOneAway", "aar1q2s1", {kBad, kGood}, {502, 502}},
+        {"CrashesAgain", "ar1ar2s1x1", {kGood, kGood}, {1, 500}},
+        {"IsHeldIfItWaitsFirst", "ar1ar2s1w1s2", {kGood, kBad}, {1, 502}},
+        {"IsHeldIfItComputesForLong", "ar1ar2s1c3s2", {kGood, kBad}, {1, 502}}}),
+    [](const auto& interleaving) { return interleaving.param.name; });
+
+TEST_P(WithholdingServer, TakesBackTheRepliesOfABadRequestsTurn) {
+  Driver plain = withholding_server(GetParam().script);
+  Driver restored = withholding_server(GetParam().script);
+  EXPECT_EQ(outcomes_of(plain, GetParam().requests, false), GetParam().outcomes);
+  EXPECT_EQ(outcomes_of(restored, GetParam().requests, true), GetParam().outcomes);
+  EXPECT_EQ(restored.outputs_of(OutputKind::kReply), plain.outputs_of(OutputKind::kReply));
+}
+
+TEST(Listening, AReplyIsWithheldUntilTheServerWaitsOrForATenthOfASecond) {
+  for (const auto& [script, delay] : {std::pair("ar1ar2s1w9", 0ms), {"ar1ar2s1c9", 100ms}}) {
+    Driver server = withholding_server(script);
+    const InputId first = server.send(kGood);
+    server.send(kGood);
+    server.run_for(200ms);
+    EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(
+                  server.reply_to(first).value().at.time_since_epoch() / 10),
+              delay / 10);
+  }
+}
+
+TEST(Listening, ABackupHasTheRepliesThatAreWithheldUnlessTheyAreToBeTakenBack) {
+  const Sent first{.target = "/count", .key = "k"};
+  Driver sound = withholding_server("ar1ar2s1c1s2");
+  Driver doomed = withholding_server("ar1ar2s1c1s2");
+  for (Driver* server : {&sound, &doomed}) {
+    server->send(first);
+    server->send(server == &sound ? kGood : kBad);
+    server->run_for(10ms);
+    ASSERT_TRUE(server->outputs_of(OutputKind::kReply).empty());
+  }
+  EXPECT_TRUE(doomed.replica().is_about_to_crash());
+  Driver copy = withholding_server("", sound.replica().export_state().value());
+  copy.run_for(1s);
+  const Received repeat = copy.ask(first);
+  EXPECT_TRUE(repeat.replayed);
+  EXPECT_EQ(repeat.number(), 1);
+}
+
 TEST(Listening, CrashesDoNotLetAServerHoardRequests) {
   const Sent large{"/count", std::string(kMaxBody, 'x')};
   for (const bool restarts : {false, true}) {

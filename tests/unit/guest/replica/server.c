@@ -132,7 +132,8 @@ static void serve_by_polling(bool closes_idle) {
 
 // A concurrent server, step by step. Its script is a letter for each step, and the digits name
 // connections in the order in which they were accepted: "a" accepts, "r1" reads the head of a
-// request, "p1" peeks at it, "d1" reads to its end, and "s1" acts on it.
+// request, "p1" peeks at it, "d1" reads to its end, and "s1" acts on it. "w1" waits and "c1"
+// computes for 50 ms, "q1" closes, and "x0" exits.
 static void follow_script(const char* script) {
   enum { kMaxOpen = 10, kMaxHead = 200 };
   static int open[kMaxOpen];
@@ -145,6 +146,11 @@ static void follow_script(const char* script) {
       continue;
     }
     const int which = *++script - '0';
+    if (step == 'w') usleep(which * 50000);
+    for (const int64_t end = tercet_now() + which * 50000000; step == 'c' && tercet_now() < end;)
+      continue;
+    if (step == 'q') close(open[which]);
+    if (step == 'x') exit(which);
     if (step == 'r') read(open[which], heads[which], kMaxHead - 1);
     if (step == 'p') recv(open[which], heads[which], kMaxHead - 1, MSG_PEEK);
     while (step == 'd' && read(open[which], request, kMaxRequest) > 0) continue;
