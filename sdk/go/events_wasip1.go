@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -17,8 +16,6 @@ var waiting struct {
 	// Whether lookForResults is running.
 	isLooking bool
 }
-
-var isSaving atomic.Bool
 
 const lookPeriod = 100 * time.Millisecond
 
@@ -84,7 +81,6 @@ func dispatch(next event) {
 	waiting.Unlock()
 
 	if next.kind == kindSave {
-		isSaving.Store(true)
 		exitWith(save())
 	}
 	// The last program may have left a call open.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -61,10 +62,16 @@ type event struct {
 // Making a buffer may let another goroutine run, whose hostWait would drop the unread event.
 var reading sync.Mutex
 
+// From the word to save on. The host would take another look for events to mean that it has saved.
+var isSaving atomic.Bool
+
 // nextEvent does not wait, as that would stop every goroutine.
 func nextEvent() (event, bool) {
 	reading.Lock()
 	defer reading.Unlock()
+	if isSaving.Load() {
+		return event{}, false
+	}
 	size := hostWait(0)
 	if size == 0 {
 		return event{}, false
@@ -76,6 +83,7 @@ func nextEvent() (event, bool) {
 	}
 	buffer := make([]byte, size)
 	hostRead(unsafe.Pointer(&raw), unsafe.Pointer(&buffer[0]), size)
+	isSaving.Store(raw.kind == kindSave)
 	text := func(index int) []byte {
 		return buffer[raw.texts[index].address-raw.texts[0].address:][:raw.texts[index].size]
 	}

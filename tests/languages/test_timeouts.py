@@ -93,6 +93,11 @@ class Go(JavaScript):
         self.cluster.run("upgrade", "shop", "--env=RELEASE=2")
         self.assertEqual(self.cluster.insist("shop", "GET", "/saved").body, b"yes")
 
+    def test_an_open_call_does_not_cut_a_save_short(self):
+        self.serve(f"--env=FAREWELL={self.partner.origin}/", "--env=OWN_SERVER=1")
+        self.cluster.run("upgrade", "shop", "--env=RELEASE=2")
+        self.assertEqual(self.cluster.insist("shop", "GET", "/saved").body, b"yes")
+
     @open_bug
     def test_a_pause_does_not_count_against_a_timer_that_cancels_a_call(self):
         self.serve()

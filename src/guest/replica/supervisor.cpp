@@ -10,6 +10,8 @@ using guest::Phase;
 namespace cost = guest::cost;
 
 constexpr size_t kBytesClearedAtOnce = 16 * kPageSize;
+// A server that looks for events this often spins. One that is still saving may look now and then.
+constexpr uint32_t kLooksOfOneThatHasSaved = 256;
 
 }  // namespace
 
@@ -252,6 +254,7 @@ void Supervisor::begin_upgrade() {
   const uint64_t suspect = std::exchange(plain_.suspect, 0);
   plain_.is_trial = true;
   plain_.pages_charged = 0;
+  plain_.looks = {};
   plain_.order->from = process_->now();
   plain_.order->until = process_->now() + kTrialLimit;
   // If a forced upgrade is undone, the request in hand may still crash the old program.
@@ -270,8 +273,10 @@ void Supervisor::begin_upgrade() {
 // A server that waits on its sockets may have yet to read the word to save.
 Phase Supervisor::phase_in_trial() const {
   if (process_->phase() != Phase::kWaiting) return process_->phase();
-  const bool is_done =
-      process_->is_idle() && !(plain_.stage == Stage::kSaving && process_->waits_on_sockets());
+  const bool only_looks = effects_.format() >= Format::kThird && process_->looks_in_passing() &&
+                          plain_.looks.value < kLooksOfOneThatHasSaved;
+  const bool is_done = process_->is_idle() && !(plain_.stage == Stage::kSaving &&
+                                                (process_->waits_on_sockets() || only_looks));
   return is_done ? Phase::kWaiting : Phase::kSleeping;
 }
 
@@ -308,6 +313,8 @@ void Supervisor::step_trial(VirtualTime time, VirtualTime horizon, uint64_t limi
                       saves ? "old program did not save" : "new program did not wait for an event",
                       kTrialLimit / 1s));
   } else if (phase == Phase::kSleeping) {
+    if (saves && effects_.format() >= Format::kThird && process_->looks_in_passing())
+      ++plain_.looks.value;
     process_->time_out();
   } else if (process_->run(std::min(horizon, plain_.order->until), limit)) {
     // Only where the guest has stopped by itself, or the slicing would show on its clock.

@@ -66,9 +66,11 @@ class Supervisor {
     uint64_t pages_charged = 0;        // Of those that the trial has kept.
     std::optional<Revision> revision;  // Empty until the first upgrade.
     UpgradeOutcome outcome;            // Of the last upgrade.
+    // How often the old program has looked for an event without waiting, as it saves.
+    Since<Format::kThird, uint32_t> looks;
 
     TERCET_FIELDS(stage, suspect, order, is_trial, runs_successor, was_ready, slowdown, cleared,
-                  pages_charged, revision, outcome)
+                  pages_charged, revision, outcome, looks)
   };
   struct State {
     Plain plain;    // First, so that it can be read alone.

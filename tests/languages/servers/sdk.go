@@ -51,9 +51,15 @@ func limited(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+var server *http.Server
+
 func save() error {
 	if url := os.Getenv("FAREWELL"); url != "" {
 		(&http.Client{Transport: tercet.Transport, Timeout: 300 * time.Millisecond}).Get(url)
+	}
+	if server != nil {
+		server.Shutdown(context.Background())
+		time.Sleep(300 * time.Millisecond)
 	}
 	return os.WriteFile("/data/saved", []byte("yes"), 0o600)
 }
@@ -109,7 +115,9 @@ func main() {
 	tercet.OnUpgrade(save)
 	if os.Getenv("OWN_SERVER") != "" {
 		listener, _ := tercet.Listen()
-		log.Fatal((&http.Server{WriteTimeout: 2 * time.Second}).Serve(listener))
+		server = &http.Server{WriteTimeout: 2 * time.Second}
+		go server.Serve(listener)
+		select {}
 	}
 	log.Fatal(tercet.Serve(nil))
 }

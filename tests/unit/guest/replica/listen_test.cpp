@@ -256,6 +256,20 @@ TEST(Listening, ABlockingReadBeyondTheRequestFindsTheEnd) {
   EXPECT_EQ(server.ask({"/accepted"}).number(), 2);
 }
 
+TEST(Listening, ALookForEventsInPassingDoesNotEndASave) {
+  // It then exits, blocks or spins.
+  for (const char* after : {"UNUSED=", "AFTER_SAVING=-1", "AFTER_SAVING=0"}) {
+    GuestSpec spec = listening("poll");
+    spec.format = Format::kThird;
+    spec.env.insert(spec.env.end(), {"LOOKS_AS_IT_SAVES=1", after});
+    Server server(spec);
+    for (int count = 1; count <= 4; ++count) {
+      EXPECT_EQ(server.ask({"/count"}).number(), count) << after;
+      EXPECT_EQ(server.upgrade(spec), "") << after;
+    }
+  }
+}
+
 TEST(Listening, AnUpgradeCanBeginOrEndIt) {
   Driver driver("payments");
   GuestSpec next = listening("close");

@@ -107,8 +107,15 @@ static void save(void) {
   FILE* file = fopen("/data/count", "w");
   // A runtime may wait on its sockets before it is done.
   poll(&(struct pollfd){listener, POLLIN, 0}, 1, 20);
+  tercet_event event;
+  for (int look = 0; getenv("LOOKS_AS_IT_SAVES") && look < 100; ++look) {
+    usleep(100);
+    tercet_next(&event, 0);
+  }
   fprintf(file, "%d", count);
-  exit(fclose(file));
+  const int status = fclose(file);
+  while (getenv("AFTER_SAVING")) tercet_next(&event, atoi(getenv("AFTER_SAVING")));
+  exit(status);
 }
 
 static void serve_by_polling(bool closes_idle) {
