@@ -160,6 +160,11 @@ class Corners(ClusterTest):
         get("/churn")
         self.assertEqual(get("/count").body, b"1")
 
+    def test_rust_takes_requests_during_a_sleep_of_zero(self):
+        get = self.serve("sdk-rust")
+        get("/spin")
+        self.assertEqual(get("/count").body, b"1")
+
     def test_rust_passes_on_a_response_that_echoes_a_key(self):
         self.assertEqual(self.serve("sdk-rust")("/relay").body, b"passed on")
 

@@ -90,30 +90,34 @@ impl Drop for Call {
     }
 }
 
-pub struct Sleep(Alarm);
+pub struct Sleep {
+    alarm: Alarm,
+    has_yielded: bool,
+}
 
 impl Sleep {
     pub fn new(span: Duration) -> Self {
         const CENTURY: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
         let number = SLEEPS.with(|count| count.replace(count.get() + 1));
-        Sleep((Instant::now() + span.min(CENTURY), number))
+        Sleep { alarm: (Instant::now() + span.min(CENTURY), number), has_yielded: false }
     }
 }
 
 impl Future for Sleep {
     type Output = ();
 
-    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
-        if Instant::now() >= self.0 .0 {
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
+        // Even one that is due gives the others a turn, or a loop of them would keep all events out.
+        if std::mem::replace(&mut self.has_yielded, true) && Instant::now() >= self.alarm.0 {
             return Poll::Ready(());
         }
-        ALARMS.with(|alarms| alarms.borrow_mut().insert(self.0, context.waker().clone()));
+        ALARMS.with(|alarms| alarms.borrow_mut().insert(self.alarm, context.waker().clone()));
         Poll::Pending
     }
 }
 
 impl Drop for Sleep {
     fn drop(&mut self) {
-        ALARMS.with(|alarms| alarms.borrow_mut().remove(&self.0));
+        ALARMS.with(|alarms| alarms.borrow_mut().remove(&self.alarm));
     }
 }

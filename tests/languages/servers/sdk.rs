@@ -46,6 +46,14 @@ async fn handle(state: &State, request: Request) -> Response {
             }
             String::new()
         }
+        "/spin" => {
+            tercet::spawn(async {
+                loop {
+                    tercet::sleep(Duration::ZERO).await;
+                }
+            });
+            String::new()
+        }
         "/relay" => return Response::new(200, "passed on").with_header("Idempotency-Key", "echoed"),
         "/echo" => {
             let sent = request.headers.get("x-sent").unwrap_or("");
