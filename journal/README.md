@@ -172,18 +172,19 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A forced recovery needs a restart of the last host](a-forced-recovery-needs-a-restart.md), which has forgotten its snapshot.
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
 - [A new gateway logs its tokens too late](a-new-gateway-logs-its-tokens-too-late.md), so a repeat can get 422 under the next token.
-- [A pause uses up a call's timeout](a-pause-used-up-a-calls-timeout.md): a clock that waited for the result brought new wrong answers, and was undone.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU. But an overload in bursts is shed badly.
-- [Limits that stand](limits-that-stand.md): a concurrent server that is held, and others that were known before.
+- [Limits that stand](limits-that-stand.md): those that were known before.
 
 ### Mended in part
 
 - [Five more keys through one host](five-more-keys-through-one-host.md): a blame no longer dies with a suspended guest, but all five still succeed.
 - [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the guest's clock now waits for the result. Not so for a limit that its gateway was not told of.
 - [Four ways to forget a callers' token](known-tokens.md): by a rebuild, by many changes, and twice for replies of format 2. Narrower cases stand.
+- [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the SDKs now leave the timing to the gateway. A guest's own timer still counts the pause.
 - [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.
 - [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. They still wait for a core thread that has almost no CPU.
-- [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): calls' results now get through, but new requests still do not.
+- [A bad request held a concurrent server](a-bad-request-held-a-go-server.md): other replies now wait for its handler. It still does if that handler waits before it crashes.
+- [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): the SDK now lets results and requests in. A server without it still hangs.
 - [A restore charged a timer's work twice](restore-charges-a-timer-twice.md): a rehearsal now finds what a timer's bytes are for. It still can if the timer's next call does not carry them.
 - [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it. It still can if an honest seat fails too, and no controller heard the gateway.
 - [A call timed out because its result was parked](a-parked-result-timed-out.md): a result now stops its guest's clock, and so its later outputs and its backups.
@@ -279,6 +280,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### The SDKs
 
+- [A sleep of zero hung a Rust guest](rust-sleep-of-zero-never-yields.md): it was over before it had yielded.
+- [An upgrade cut a Go guest's save short](go-upgrade-cuts-its-save-short.md): a look for results passed for the end of it.
 - [SQLite failed once its tables were not tiny](sqlite-has-no-temporary-folder.md): the recipe gave it no temporary folder.
 - [JavaScript sent a used body again, empty](javascript-resends-an-empty-body.md): a stream did not know that it had been read.
 - [JavaScript lost the store's keys that were not text](javascript-loses-keys-that-are-bytes.md): `keys()` decoded them.

@@ -24,9 +24,7 @@ const lookPeriod = 100 * time.Millisecond
 func lookForResults() {
 	for {
 		time.Sleep(lookPeriod)
-		for next, ok := nextEvent(); ok; next, ok = nextEvent() {
-			dispatch(next)
-		}
+		takeEvents()
 		waiting.Lock()
 		waiting.isLooking = len(waiting.calls) > 0
 		goesOn := waiting.isLooking
@@ -34,6 +32,12 @@ func lookForResults() {
 		if !goesOn {
 			return
 		}
+	}
+}
+
+func takeEvents() {
+	for next, ok := nextEvent(); ok; next, ok = nextEvent() {
+		dispatch(next)
 	}
 }
 
@@ -51,6 +55,7 @@ var watchEvents = sync.OnceValue(func() error {
 	isReadable := false
 	go events.Read(func(uintptr) (done bool) {
 		if isReadable {
+			noteWaking()
 			if next, ok := nextEvent(); ok {
 				dispatch(next)
 			}

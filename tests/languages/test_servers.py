@@ -118,6 +118,20 @@ class ThrottledGo(ClusterTest):
                          list(range(1, 541)))
 
 
+class YieldingGo(ClusterTest):
+    SHARED = {"hosts": 3}
+
+    def test_a_crash_after_a_garbage_collection_costs_only_its_request(self):
+        url = self.cluster.report("deploy", "server", BUILD / "languages" / "stock-go.wasm", "--listen")["url"]
+        paths = ["/crash" if number % 10 == 5 else "/slow" for number in range(300)]
+        with concurrent.futures.ThreadPoolExecutor(10) as pool:
+            replies = list(pool.map(lambda path: request("GET", url + path), paths))
+        self.assertEqual([reply.status for reply in replies],
+                         [500 if path == "/crash" else 200 for path in paths])
+        self.assertEqual(sorted(int(reply.body) for reply in replies if reply.status == 200),
+                         list(range(1, 271)))
+
+
 class GoSdk(StockGo):
     GUEST = "sdk-go"
 
@@ -144,6 +158,11 @@ class Corners(ClusterTest):
     def test_rust_takes_requests_while_a_sleep_is_always_due(self):
         get = self.serve("sdk-rust")
         get("/churn")
+        self.assertEqual(get("/count").body, b"1")
+
+    def test_rust_takes_requests_during_a_sleep_of_zero(self):
+        get = self.serve("sdk-rust")
+        get("/spin")
         self.assertEqual(get("/count").body, b"1")
 
     def test_rust_passes_on_a_response_that_echoes_a_key(self):
@@ -179,9 +198,23 @@ class Corners(ClusterTest):
         with self.subTest("a body that has been read from"):
             self.assertIn(b"ContentLength", get(f"/spent?{partner.origin}/").body)
 
-    @open_bug
     def test_go_takes_requests_while_a_sleep_is_always_due(self):
         get = self.serve("sdk-go", "--listen")
+        self.assertEqual([get(path).status for path in ("/churn", "/peek", "/peek", "/peek")], [200] * 4)
+
+    def test_gos_own_server_takes_requests_side_by_side_once_a_timer_has_started_such_sleepers(self):
+        get = self.serve("sdk-go", "--listen", "--env=OWN_SERVER=1", "--env=NO_TICKS=1")
+        get("/churn-later")
+        wait_until("they have begun", lambda: "churning" in self.cluster.run("logs", "server").stdout)
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            waiting = pool.submit(get, "/wait")
+            wait_until("it waits", lambda: get("/peek").body == b"1")
+            get("/open")
+            self.assertEqual(waiting.result().body, b"passed")
+
+    @open_bug
+    def test_go_without_the_sdk_takes_requests_while_a_sleep_is_always_due(self):
+        get = self.serve("stock-go", "--listen")
         self.assertEqual(get("/churn").status, 200)
         demand(all(get("/peek").status == 200 for _ in range(3)),
                "two goroutines that work and sleep by turns keep every request out")
