@@ -17,22 +17,36 @@ The same scene, on a busy machine:
 | `tercet bench`, two runs | 166 and 279 ms | 96% |
 | `tercet bench`, at commit 9f02c04a | 158 ms | 94% |
 
-**Nothing was changed**, and the script still fails where its generator cannot keep up. `benchmarks/cluster/run shedding` holds the promise with a generator that can.
+So the script still fails where its generator cannot keep up. `benchmarks/cluster/run shedding` holds the promise with a generator that can.
 
 Against a server that answers at once and does nothing else, that generator reported a p99 of 679 and 1,754 ms on a busy machine. The script allows 300.
 Nor could any server pass it under bursts that are half a second apart: to answer in 0.3 s, hosts may be busy for 60% of the time at most, and the script asks for 70%.
 
-**What is left** is real all the same: an overload in bursts is shed badly. The limit grows until one burst is more than the hosts run in 128 ms. Their average load is still under their capacity, so no cut comes, and steps are late. When one does come, it leaves next to nothing of a burst.
+**A bug was real all the same**: an overload in bursts was shed badly. The limit grew until one burst was more than the hosts ran in 128 ms. Their average load was still under their capacity, so no cut came, and steps were late. When one did come, it left next to nothing of a burst.
 
 We tried two changes on simulated hosts that can run 190 requests a second, and are offered 570. These are the third to eighth spans of 10 s:
 
 | | steady: served/s | bursts of 500 ms: served/s | their p99 by span, ms |
 | --- | --- | --- | --- |
-| as it is | 170 | 58 | 285 to 1,404 |
+| as it was | 170 | 58 | 285 to 1,404 |
 | the limit may be saved up for 128 ms, not 43 | 139 | 83 | 305 to 945 |
 | a cut is measured against the limit, not what it admitted | 168 | 125 | 1,141 to 6,840 |
 | both | 137 | 133 | 1,136 to 1,693 |
 
-None keeps the promise, so none was kept. A limit on the size of a burst would, but a client whose bursts the hosts can well run would then be refused for ever.
+None keeps the promise, so none was kept.
 
-**Tests.** `OverloadedHosts.AnswerWhatIsAdmittedPromptly*` holds a steady overload to a p99 of 250 ms and 80% of the capacity, in exact time. `OverloadedHosts.OpenBugAnswerLateWhatComesInBursts` is expected to fail.
+**The mend.** The throttle tells from a guest's own arrivals whether they come in bursts. If so, its limit is saved up for 96 ms, and so is a limit on the size of a burst. The meter times each burst, from its saving until the hosts have nothing left.
+One that took over 96 ms, with no stall, brings a cut, but only if the guest is offered more on average than that pace would serve. So a client whose bursts the hosts can run is not refused for ever. A cut is the same slip as before, and the bound is unchanged.
+
+| 570 a second, in bursts every | served/s | p99 from the second span of 10 s on, ms |
+| --- | --- | --- |
+| 125 ms | 136 | 157 |
+| 250 ms | 68 | 157 |
+| 500 ms | 35 | 158 |
+| 1 s | 18 | 154 |
+
+**The cost.** The table's first figures: hosts that answer within the allowance must rest between two bursts, so 35 a second are served where 58 were. Once the load is down to bursts that they can run, the limit takes up to half a minute to let those through whole.
+
+**What is left.** The first bursts are admitted whole, and take as long as they take: up to 4 s in this scene. Bursts more than a second apart, or that are under three quarters of a guest's requests, are treated as before.
+
+**Tests.** `OverloadedHosts.AnswerWhatIsAdmittedPromptly*` holds a steady overload to a p99 of 250 ms and 80% of the capacity, in exact time. `OverloadedHosts.AnswerWhatIsAdmittedOfBurstsPromptly` was expected to fail. `TakeBurstsWholeAgain*` and `RefuseNothingOfBursts*` hold the other side.

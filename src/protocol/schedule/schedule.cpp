@@ -185,6 +185,9 @@ void Schedule::on_recalled(VirtualTime anchor, VirtualTime time) {
 
 // A replica that is behind runs many entries at a time, so `unfinished` alone would overstate.
 void Schedule::on_run_queue(VirtualTime saved, Duration unfinished, VirtualTime now) {
+  // A batch may be sealed on the tick after its requests came.
+  capacity_.time_bursts(round_down(frontier_.settled(), timing_.tick) - timing_.tick,
+                        saved - timing_.tick, now);
   const VirtualTime settled = std::min(frontier_.settled(), saved);
   capacity_.on_progress(settled, std::min(unfinished, saved - settled), now);
 }
@@ -403,7 +406,10 @@ std::optional<VirtualTime> Schedule::next_release(VirtualTime now, VirtualTime o
 // What the guest is given.
 
 std::optional<Congestion> Schedule::refusal(VirtualTime now) {
-  if (const auto why = congestion(now)) return why;
+  if (const auto why = congestion(now)) {
+    throttle_.note_refusal(now);
+    return why;
+  }
   return throttle_.admits(now) ? std::nullopt : std::optional(Congestion::kHostsBehind);
 }
 

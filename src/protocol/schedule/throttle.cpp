@@ -16,6 +16,9 @@ constexpr double kUtilisation = 0.9;
 constexpr Duration kPeriodPerCut = 2s;
 // Requests come in bunches, so the limit may be saved up for this long.
 constexpr Duration kBurst = kAllowance / 3;
+// If they come in bursts, it is saved up for this long, and a burst may take as long to run.
+constexpr Duration kLongBurst = kAllowance * 3 / 4;
+constexpr Duration kBurstsRemembered = 2s;
 constexpr Duration kRecent = 512ms;
 constexpr Duration kCalm = 3s;
 // By then a limit has grown to hundreds of times the last capacity,
@@ -38,7 +41,17 @@ constexpr uint64_t kFewestRequests = 8;
 Throttle::Throttle(const Timing& timing)
     : timing_(timing), allowance_(rung_within(timing, kAllowance)) {}
 
+// The hosts may take seconds over the bursts from before a cut. A limit that grew meanwhile, or was
+// lifted, would let the next ones through whole.
+void Throttle::note_refusal(VirtualTime now) {
+  arrivals_.note(now);
+  if (limit_ && now > limit_->refused_at && arrivals_.sees_bursts(now)) {
+    limit_->since = limit_->refused_at = now;
+  }
+}
+
 bool Throttle::admits(VirtualTime now) {
+  arrivals_.note(now);
   if (limit_) refill(now);
   if (limit_ && limit_->tokens < 1) {
     limit_->refused_at = now;
@@ -54,13 +67,17 @@ bool Throttle::admits(VirtualTime now) {
 }
 
 // After p periods the limit is the last capacity times kUtilisation^(1 - p^3).
-void Throttle::refill(VirtualTime now) {
-  if (now <= limit_->filled_at) return;
+double Throttle::limit_at(VirtualTime now) const {
   const double periods = std::min<double>(
       to_seconds(now - limit_->since) / to_seconds(limit_->period), kPeriodsToNoLimit);
-  const double rate = limit_->first_rate * std::pow(kUtilisation, -periods * periods * periods);
+  return limit_->first_rate * std::pow(kUtilisation, -periods * periods * periods);
+}
+
+void Throttle::refill(VirtualTime now) {
+  if (now <= limit_->filled_at) return;
+  const double rate = limit_at(now);
   const Duration elapsed = now - std::exchange(limit_->filled_at, now);
-  const double most = 1 + rate * to_seconds(std::max(kBurst, timing_.tick));
+  const double most = 1 + rate * to_seconds(std::max(limit_->saved_for, timing_.tick));
   limit_->tokens = std::min(limit_->tokens + rate * to_seconds(elapsed), most);
 }
 
@@ -68,7 +85,7 @@ VirtualTime Throttle::cut(double share, Rung rung, bool is_out_of_slips, Virtual
   // A deep cut means that the capacity has moved, and it may soon move back.
   const unsigned cuts = 1 + (limit_ ? limit_->cuts / (share < 0.75 ? 2 : 1) : 0);
   const Duration longest = std::max(kPeriodPerCut, timing_.slip_refill * 3 / 2);
-  const double rate = share * std::max(recent_rate(now), kFewestRequests / to_seconds(kRecent));
+  const double rate = share * std::max(rate_to_cut(now), kFewestRequests / to_seconds(kRecent));
   const Duration queued_for = std::clamp(wait_on(timing_, rung), kAllowance, kRecent);
   const double queued = admitted_between(now - queued_for, now);
   limit_ = {
@@ -76,6 +93,7 @@ VirtualTime Throttle::cut(double share, Rung rung, bool is_out_of_slips, Virtual
       .period = is_out_of_slips && cuts > 1 ? longest : std::min(cuts * kPeriodPerCut, longest),
       .cuts = cuts,
       .first_rate = rate,
+      .saved_for = arrivals_.sees_bursts(now) ? kLongBurst : kBurst,
       .tokens = -queued,
       .filled_at = now,
       .refused_at = now};
@@ -91,6 +109,16 @@ VirtualTime Throttle::lifts_at(VirtualTime busy_at) const {
 
 double Throttle::recent_rate(VirtualTime now) const {
   return admitted_between(now - kRecent, now) / to_seconds(kRecent);
+}
+
+double Throttle::rate_to_cut(VirtualTime now) const {
+  if (!arrivals_.sees_bursts(now)) return recent_rate(now);
+  if (limit_ && now - limit_->refused_at < kBurstsRemembered) return limit_at(now);
+  uint64_t largest = 0;
+  for (const Count& count : counts_) {
+    largest = std::max(largest, admitted_before(count.tick + kLongBurst) - count.admitted_before);
+  }
+  return largest / to_seconds(kLongBurst);
 }
 
 uint64_t Throttle::admitted_between(VirtualTime from, VirtualTime to) const {
@@ -123,11 +151,37 @@ void CapacityMeter::on_progress(VirtualTime settled, Duration queue, VirtualTime
   const Duration lasted = now - busy_->since;
   if (lasted >= 2 * kShortestQueue) busy_at_ = now;
   if (!is_overload(queue, lasted, now)) return;
+  // Hosts that spend most of the time on one burst say nothing of a rate until they have run it.
+  if (throttle_.has_limit() && 2 * (settled - busy_->settled_then) < lasted &&
+      throttle_.arrivals().sees_bursts(now)) {
+    return;
+  }
   const uint64_t done = throttle_.admitted_between(busy_->settled_then, settled);
   const double capacity = done / to_seconds(lasted);
   // Hosts that do well more than they are given are only catching up.
   if (done >= kFewestRequests && kUtilisation * capacity < throttle_.recent_rate(now)) {
     capacity_ = capacity;
+  }
+}
+
+// Bursts that the hosts can run in the long run are no overload, however long each of them takes.
+void CapacityMeter::time_bursts(VirtualTime settled, VirtualTime saved, VirtualTime now) {
+  if (settled <= saved) {
+    if (!run_) run_ = {now, settled};
+    return;
+  }
+  const std::optional<Run> run = std::exchange(run_, std::nullopt);
+  if (!run || run->settled_then < cut_at_ || run->settled_then > now) return;
+  const Duration lasted = now - run->since;
+  if (lasted <= (throttle_.has_limit() ? kLongBurst : 2 * kAllowance)) return;
+  const bool has_stalled =
+      !busy_ || busy_->since - run->since > kStall || now - busy_->progressed_at > kStall;
+  const uint64_t done = throttle_.admitted_between(run->settled_then, now);
+  const double capacity = done / to_seconds(lasted);
+  const BurstWatch& arrivals = throttle_.arrivals();
+  if (!has_stalled && done >= kFewestRequests && arrivals.sees_bursts(now) &&
+      capacity < arrivals.rate(now)) {
+    burst_capacity_ = capacity;
   }
 }
 
@@ -145,11 +199,13 @@ void CapacityMeter::on_stall(Duration length, VirtualTime end) {
 }
 
 uint32_t CapacityMeter::take_cut(VirtualTime now) {
-  const double wanted = kUtilisation * std::exchange(capacity_, std::nullopt).value();
-  const double rate = throttle_.recent_rate(now);
+  const double wanted = kUtilisation * (capacity_ ? *capacity_ : burst_capacity_.value());
+  const double rate = throttle_.rate_to_cut(now);
+  capacity_ = burst_capacity_ = std::nullopt;
   const auto error = [&](double share) { return std::abs(share * rate - wanted); };
   busy_.reset();
-  cut_at_ = now;
+  // A burst that was admitted just before a congestion is sealed only after it.
+  cut_at_ = throttle_.arrivals().sees_bursts(now) ? now + kRecent : now;
   return std::ranges::min_element(kCutShares, {}, error) - kCutShares.begin();
 }
 

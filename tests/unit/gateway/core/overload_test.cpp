@@ -1,6 +1,4 @@
 // Hosts that are offered three times what they can run, by clients that never retry.
-#include <gtest/gtest-spi.h>
-
 #include "stage.h"
 
 namespace tercet::gateway {
@@ -66,13 +64,22 @@ TEST_F(OverloadedHosts, AnswerWhatIsAdmittedPromptlyAndAreAsBeforeOnceTheLoadFal
   EXPECT_LE(after.p50, before.p50 + 5ms);
 }
 
-// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST_F(OverloadedHosts, OpenBugAnswerLateWhatComesInBursts) {
+TEST_F(OverloadedHosts, AnswerWhatIsAdmittedOfBurstsPromptly) {
   offer(10, 3s);
   offer(3 * kCapacity, 10s, 500ms);
   const Outcome during = offer(3 * kCapacity, 10s, 500ms);
   ASSERT_GT(during.refused, 0u);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(during.p99, kLongestP99), "kLongestP99");
+  EXPECT_LE(during.p99, kLongestP99);
+}
+
+TEST_F(OverloadedHosts, TakeBurstsWholeAgainOnceTheyCanRunThem) {
+  ASSERT_GT(offer(3 * kCapacity, 10s, 250ms).refused, 0u);
+  offer(kCapacity / 2, 20s, 500ms);
+  EXPECT_EQ(offer(kCapacity / 2, 5s, 500ms).refused, 0u);
+}
+
+TEST_F(OverloadedHosts, RefuseNothingOfBurstsThatTheyCanRunHoweverLongEachTakes) {
+  EXPECT_EQ(offer(kCapacity * 3 / 4, 10s, 1s).refused, 0u);
 }
 
 }  // namespace
