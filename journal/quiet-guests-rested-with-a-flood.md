@@ -12,10 +12,21 @@ Found by: the long check of the promises, rule `quiet-hardly-waits`
 
 The p90 of the quiet guest's wait to be read fell from between 58 and 120 ms to between 25 and 59, in three and four episodes.
 
-**What is left.** The core thread itself. On a machine whose load average was twice its cores, a tick's frames took about all of the millisecond that the gateway had in every 20. What had been read at the start of a flood then kept it busy for 0.2 s, the quiet guest's steps were late, and it climbed the ladder. Its p90 was still 0.35 to 0.45 s in two episodes of eight. In a long check it failed both episodes, at load averages of 53 and 127 on 32 cores, with waits of up to 1.5 s. No quiet guest was refused.
+**What was left.** The core thread itself. On a machine whose load average was twice its cores, a tick's frames took about all of the millisecond that the gateway had in every 20. What had been read at the start of a flood then kept it busy for 0.2 s, the quiet guest's steps were late, and it climbed the ladder. Its p90 was still 0.35 to 0.45 s in two episodes of eight. In a long check it failed both episodes, at load averages of 53 and 127 on 32 cores, with waits of up to 1.5 s. No quiet guest was refused.
 
 We tried to hold the threads to a lower limit, with what they read beyond it made up for later. At 8 requests a tick the p90 was 0.13 to 0.23 s, but the gateway served a quarter as much, and busy guests waited 10 s. At 32 nothing was gained. Nor was anything gained by lowering the limit as soon as a thread misses ticks. None of these was kept. The core thread would have to serve its guests in fair shares too, and hosts' frames with them.
 
-**The tests.** `ClientThreadsTest.AQuietGuestIsReadWhileTheCoreIsBehind`, and for its bounds `RequestBatcherTest.AFewRequestsOfQuietGuests*` and `NewConnectionsAreRead*`. `ClientThreadsTest.OpenBugAQuietGuestWaitsForASlowCoreBehindAFlood` is expected to fail.
+**The tests.** `ClientThreadsTest.AQuietGuestIsReadWhileTheCoreIsBehind`, and for its bounds `RequestBatcherTest.AFewRequestsOfQuietGuests*` and `NewConnectionsAreRead*`.
 
 **The cost.** One lookup in a small table for each request.
+
+## The core thread's own queue
+
+**The cause.** The core thread took each parcel of requests to its end. Until then it looked at no other parcel, no tick and no host.
+
+**The mend.** It breaks off after 4 ms. What is left over waits by guest, with whatever comes next. Between turns of its loop the thread then takes one request of each guest in turn.
+With 16 MiB left over it takes no more from the client threads.
+
+**The tests.** `ClientThreadsTest.AQuietGuestDoesNotWaitForASlowCoreBehindAFlood`, which was expected to fail, and `ASlowCoreTakesAllOfAFloodInOrder`.
+
+**The cost.** A look at the clock for every eighth request, and one more copy of each that is left over. On a gateway that is stalled or full, such a request may go into a later batch than it did.

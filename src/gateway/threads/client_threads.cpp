@@ -11,6 +11,10 @@ namespace {
 // To pass the duty of accepting on costs a wake-up, so it is kept until another thread has fewer
 // connections by this part.
 constexpr size_t kUnevenPart = 32;
+// The core thread gives so long at a time to requests. It is half of the default tick, so only one
+// that is falling behind has leftovers.
+constexpr Duration kSpell = 4ms;
+constexpr size_t kRequestsPerLook = 8;  // At the clock.
 
 // From four cores on, the core thread has enough work for one to itself.
 unsigned threads_for_cores() {
@@ -25,7 +29,8 @@ ClientThreads::ClientThreads(net::EventLoop& loop, const Options& options, Core 
       core_(std::move(core)),
       connections_to_fill_(options.connections_to_fill_a_thread),
       follows_cores_(options.threads == 0),
-      workers_(follows_cores_ ? threads_for_cores() : options.threads) {}
+      workers_(follows_cores_ ? threads_for_cores() : options.threads),
+      leftovers_timer_(loop.make_timer([this] { work_off_leftovers(); })) {}
 
 Result<std::unique_ptr<ClientThreads>> ClientThreads::start(net::EventLoop& loop,
                                                             const RouteTable& routes,
@@ -36,14 +41,20 @@ Result<std::unique_ptr<ClientThreads>> ClientThreads::start(net::EventLoop& loop
   ClientThreads& self = *made;
   self.port_ = std::move(*port);
   for (Worker& worker : self.workers_) {
-    worker.thread = std::make_unique<ClientThread>(ClientThread::Surroundings{
-        .port = *self.port_,
-        .tls = options.tls,
-        .routes = routes,
-        .uploads = self.uploads_,
-        .core_poller = loop.poller(),
-        .wake_core = [&] { loop.post([&] { self.take_requests(worker); }); },
-        .on_accepted = [&] { self.share_out(*worker.thread); }});
+    worker.thread = std::make_unique<ClientThread>(
+        ClientThread::Surroundings{.port = *self.port_,
+                                   .tls = options.tls,
+                                   .routes = routes,
+                                   .uploads = self.uploads_,
+                                   .core_poller = loop.poller(),
+                                   .wake_core =
+                                       [&] {
+                                         loop.post([&] {
+                                           if (!self.leftovers_.is_full())
+                                             self.take_requests(worker);
+                                         });
+                                       },
+                                   .on_accepted = [&] { self.share_out(*worker.thread); }});
   }
   self.port_->socket = net::Descriptor();
   for (Worker& worker : self.workers_) worker.thread->start();
@@ -57,26 +68,59 @@ ClientThreads::~ClientThreads() {
 }
 
 bool ClientThreads::have_been_read(RealTime tick) {
-  return std::ranges::all_of(workers_, [tick](const Worker& worker) {
-    return worker.thread->channel().has_taken_until(tick);
-  });
+  return leftovers_.empty() && std::ranges::all_of(workers_, [tick](const Worker& worker) {
+           return worker.thread->channel().has_taken_until(tick);
+         });
 }
 
 void ClientThreads::take_requests(Worker& worker) {
   worker.thread->channel().take(parcel_);
+  const auto index = static_cast<uint32_t>(&worker - workers_.data());
+  const RealTime until = loop_.now() + kSpell;
+  bool has_time = leftovers_.empty();
+  size_t submitted = 0;
   Decoder inputs(parcel_.inputs);
   for (const RequestParcel::Item& item : parcel_.items) {
-    // Two words, which a Respond holds without allocating.
-    const auto respond = [this, index = static_cast<uint32_t>(&worker - workers_.data()),
-                          ticket = item.ticket](const Answer& given) {
-      answer(workers_[index], ticket, given);
-    };
-    core_.submit(item.guest, inputs.take<ClientInput>(), item.await, respond, item.arrival);
+    const auto input = inputs.take<ClientInput>();
+    if (has_time) {
+      submit(index, item, input);
+      has_time = ++submitted % kRequestsPerLook != 0 || loop_.now() < until;
+    } else {
+      leftovers_.add(item.guest, Leftovers::Request{index, item, encode(input)});
+    }
   }
   for (const GuestId guest : parcel_.shed) core_.count_shed(guest);
-  for (const Withdrawal& withdrawal : parcel_.withdrawals) core_.withdraw(withdrawal);
+  for (const Withdrawal& withdrawal : parcel_.withdrawals) {
+    leftovers_.has_any_of(withdrawal.guest) ? leftovers_.add(withdrawal.guest, withdrawal)
+                                            : core_.withdraw(withdrawal);
+  }
   parcel_.clear();
-  core_.on_clients_read();
+  leftovers_.empty() ? core_.on_clients_read() : leftovers_timer_->set(loop_.now());
+}
+
+void ClientThreads::work_off_leftovers() {
+  const bool was_full = leftovers_.is_full();
+  for (const RealTime until = loop_.now() + kSpell; !leftovers_.empty() && loop_.now() < until;) {
+    const Leftovers::Piece piece = leftovers_.take();
+    if (const auto* request = std::get_if<Leftovers::Request>(&piece)) {
+      submit(request->worker, request->item, Decoder(request->input).take<ClientInput>());
+    } else {
+      core_.withdraw(std::get<Withdrawal>(piece));
+    }
+  }
+  if (was_full && !leftovers_.is_full()) {
+    for (Worker& worker : workers_) take_requests(worker);
+  }
+  leftovers_.empty() ? core_.on_clients_read() : leftovers_timer_->set(loop_.now());
+}
+
+void ClientThreads::submit(uint32_t worker, const RequestParcel::Item& item,
+                           const ClientInput& input) {
+  // Two words, which a Respond holds without allocating.
+  const auto respond = [this, worker, ticket = item.ticket](const Answer& given) {
+    answer(workers_[worker], ticket, given);
+  };
+  core_.submit(item.guest, input, item.await, respond, item.arrival);
 }
 
 void ClientThreads::answer(Worker& worker, Ticket ticket, const Answer& answer) {

@@ -10,6 +10,7 @@
 
 #include "gateway/core/answer.h"
 #include "gateway/threads/client_thread.h"
+#include "gateway/threads/leftovers.h"
 
 namespace tercet::gateway {
 
@@ -58,6 +59,8 @@ class ClientThreads {
   ClientThreads(net::EventLoop& loop, const Options& options, Core core);
 
   void take_requests(Worker& worker);
+  void work_off_leftovers();
+  void submit(uint32_t worker, const RequestParcel::Item& item, const ClientInput& input);
   void answer(Worker& worker, Ticket ticket, const Answer& answer);
   // On the thread that accepts.
   void share_out(ClientThread& accepting);
@@ -70,6 +73,8 @@ class ClientThreads {
   front::UploadPacer uploads_;
   std::vector<Worker> workers_;
   RequestParcel parcel_;
+  Leftovers leftovers_;
+  const std::unique_ptr<Timer> leftovers_timer_;
   size_t draining_ = 0;
 };
 

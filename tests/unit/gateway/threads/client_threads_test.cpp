@@ -1,8 +1,6 @@
 // Real client threads and sockets. The test's loop stands in for the core thread.
 #include "gateway/threads/client_threads.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 #include <thread>
 
@@ -166,8 +164,7 @@ TEST_F(ClientThreadsTest, AQuietGuestIsReadWhileTheCoreIsBehind) {
   EXPECT_EQ(threads->counters().requests, 103u);
 }
 
-// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST_F(ClientThreadsTest, OpenBugAQuietGuestWaitsForASlowCoreBehindAFlood) {
+TEST_F(ClientThreadsTest, AQuietGuestDoesNotWaitForASlowCoreBehindAFlood) {
   constexpr Duration kLongestWait = 300ms;
   route("quiet", 2);
   const RawPeer& loud = ask("/");
@@ -188,7 +185,19 @@ TEST_F(ClientThreadsTest, OpenBugAQuietGuestWaitsForASlowCoreBehindAFlood) {
   loud.stream->write(flood);
   ASSERT_TRUE(eventually([&] { return waited.has_value(); }));
   on_submitted = nullptr;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(waited.value(), kLongestWait), "kLongestWait");
+  EXPECT_LT(waited.value(), kLongestWait);
+}
+
+TEST_F(ClientThreadsTest, ASlowCoreTakesAllOfAFloodInOrder) {
+  const RawPeer& loud = ask("/0");
+  on_submitted = [] { std::this_thread::sleep_for(1ms); };
+  Bytes flood;
+  for (int each = 1; each < 100; ++each) flood += get(fmt::format("/g/shop/{}", each));
+  loud.stream->write(flood);
+  ASSERT_TRUE(eventually([&] { return submitted.size() == 100; }));
+  for (int each = 0; each < 100; ++each)
+    EXPECT_EQ(submitted[each].target, fmt::format("/{}", each));
+  EXPECT_TRUE(eventually([&] { return threads->have_been_read(loop.now() - 1s); }));
 }
 
 TEST_F(ClientThreadsTest, AChangeOfRoutesHoldsForTheVeryNextRequest) {
