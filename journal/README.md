@@ -172,7 +172,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A forced recovery needs a restart of the last host](a-forced-recovery-needs-a-restart.md), which has forgotten its snapshot.
 - [A new gateway logs its tokens too late](a-new-gateway-logs-its-tokens-too-late.md), so a repeat can get 422 under the next token.
 - [A pause uses up a call's timeout](a-pause-used-up-a-calls-timeout.md): a clock that waited for the result brought new wrong answers, and was undone.
-- [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU. But an overload in bursts is shed badly.
 - [Limits that stand](limits-that-stand.md): a concurrent server that is held, and others that were known before.
 
 ### Mended in part
@@ -185,9 +184,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A restore charged a timer's work twice](restore-charges-a-timer-twice.md): a rehearsal now finds what a timer's bytes are for. It still can if the timer's next call does not carry them.
 - [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it. It still can if an honest seat fails too, and no controller heard the gateway.
 - [A call timed out because its result was parked](a-parked-result-timed-out.md): a result now stops its guest's clock, and so its later outputs and its backups.
-- [A liar stretched a gateway's failover](a-liar-stretched-a-failover.md): three waits added up. It still can if the gateway goes deaf.
-- [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word. As a large guest's learner it still costs one long pause.
-- [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by, and a very large guest has a reserve. A third loss within the time of a copy is still open.
+- [A liar stretched a gateway's failover](a-liar-stretched-a-failover.md): three waits added up, and a deaf gateway was missed late. It still can by doling out a long log.
+- [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word. As a learner it is now raced, but still costs one long pause where there is no room for that.
+- [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by, and a guest that is slow to build has a reserve. A third loss within the time of a copy is still open.
+- [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU, and an overload in bursts was shed badly. The first bursts are still admitted whole.
 - [A stall halved a guest's speed](a-stall-halved-a-guests-speed.md). Noise that is taken for a straggler still can.
 
 ### Disks and memory

@@ -54,9 +54,17 @@ A tester saw it with a guest of 130 MiB, whose rebuild took only 0.3 s. That tim
 
 **Mend.** A ready reserve counts too. **Test.** A row of `ReplacementPolicy.CallsAReadyStandbyForASeatThatIsBeingRebuiltInPlace`. **Cost.** The reserve is used up, as the standby would be.
 
+## Mended: the second loss of a smaller guest that is slow to build
+
+**Cause.** Only a guest's size gave it a reserve. A busy one of 118 MiB, whose new replica also has work to repeat, paused for up to 2.7 s at its second loss.
+
+**Mend.** A guest that has a standby for its work has a reserve too. So has one that has a standby for its size, once the leader has seen a standby take over a second to build, for whatever reason.
+
+**Tests.** `sim.middling-guest-loses-two`, which is the story `large-guest-loses-two` as it was before there were reserves, and `Reserves.ComeForASmallerGuest*`.
+
+**Cost.** A quarter more CPU and memory for such a guest, where hosts have them to spare. One slow build is enough for that. The reserve is begun before that standby is ready, and may share its supplier's budget.
+
 ## Open: a third loss, or a full cluster
 
 No number of standbys outlasts hosts that fail faster than a copy takes. A third loss within 0.5 s and a second for each 200 MiB still costs the rest of that copy, and so does a second where there is no room for a reserve.
 `sim.open-bug.large-guest-loses-three` shows it, and is expected to fail.
-
-A guest of under 128 MiB has no reserve, so its second loss is still open where it is slow to build. The story `large-guest-loses-two` as it was before the reserve is kept as `sim.open-bug.middling-guest-loses-two`.

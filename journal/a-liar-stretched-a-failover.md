@@ -14,6 +14,17 @@ Found by: a review of [the limits on a host that pauses its guests](one-host-pau
 
 **The cost.** An honest seat that is slow under a new gateway has a learner built beside it sooner.
 
-**What is left.** A gateway that can send and not receive is missed only after 1.3 s, since its heartbeats go on for a while. A liar can then make the failover last about 2.3 s.
-The two waits that remain, of 0.4 and 0.5 s, are what keeps [a saved input](a-short-log-lost-a-payment.md) whose honest holder is slow, so they were not shortened. That is `sim.open-bug.dawdling-host-and-a-deaf-gateway`.
-A liar that doles out a long log can also still [hold up a new gateway](../SECURITY.md#what-a-broken-host-can-still-do).
+## A gateway that goes deaf
+
+**How it showed.** A gateway that could send and not receive was missed only after 1.3 s. A liar could then make the failover last about 2.3 s.
+
+**The cause.** Such a gateway falls silent after six unanswered heartbeats, and the controller's 0.7 s began only then.
+
+**The mend.** With the sixth it says that it is deaf. The controller then counts its silence from the first answer that it missed, by the controller's own clock. So heartbeats that were held up on their way, or by a pause of the controller, cost it nothing.
+The recovery's two waits, of 0.4 and 0.5 s, keep [a saved input](a-short-log-lost-a-payment.md) whose honest holder is slow, so they were not shortened.
+
+**Test.** `sim.dawdling-host-and-a-deaf-gateway`.
+
+**The cost.** One more message, in format 3. A gateway that hears nothing from the leader for 0.7 s loses its guests, where it had 1.2 s.
+
+**What is left.** A liar that doles out a long log can still [hold up a new gateway](../SECURITY.md#what-a-broken-host-can-still-do).

@@ -25,6 +25,17 @@ class Standbys(ClusterTest):
             self.assertIn(standby, self.cluster.seats("load-1"))
         self.verify(max_pause="2s")
 
+    def test_a_seat_that_diverges_gives_way_to_the_standby(self):
+        # At this rate it would take 4 s to rebuild in place.
+        self.start(hosts=4, machines=4, transfer_mib=16)
+        self.start_load(["h1,h2,h3"], "--env=STATE_MIB=64")
+        standby = self.await_standby("load-1")
+        self.cluster.run("inject", "h1", "--corrupt", "load-1")
+        wait_until("the standby has a seat", lambda: standby in self.cluster.seats("load-1"))
+        self.load.await_replies()
+        self.assertTrue(self.cluster.guest("load-1")["divergences"])
+        self.verify(max_pause="2s")
+
     def test_a_very_large_guest_loses_two_hosts_in_a_row(self):
         # At this rate its 128 MiB take 4 s.
         self.start(hosts=6, machines=6, transfer_mib=32)

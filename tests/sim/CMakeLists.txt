@@ -37,15 +37,13 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
 endforeach()
 add_test(NAME sim.etcd-older-than-upgrade
          COMMAND simulate --story etcd-older-than-upgrade --seeds 100)
-foreach(story large-guest-loses-two lost-files weeks)
+foreach(story large-guest-loses-two middling-guest-loses-two lost-files weeks)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 add_test(NAME sim.huge COMMAND simulate --huge --seeds 200)
 add_test(NAME sim.huge-many-tenants COMMAND simulate --huge --story many-tenants --seeds 30)
 tercet_open_bug(large-guest-loses-three "inbound delivery pauses only briefly"
                 --story large-guest-loses-three --seeds 1)
-tercet_open_bug(middling-guest-loses-two "inbound delivery pauses only briefly"
-                --story middling-guest-loses-two --seeds 1)
 tercet_open_bug(outputs-behind-a-result "a reply while a replica is down"
                 --story outputs-behind-a-result --seeds 100)
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
@@ -115,8 +113,9 @@ add_test(NAME sim.withheld-from-a-new-leader
 tercet_open_bug(withheld-from-everybody "two pasts"
                 --story scheming-host-and-an-unheard-gateway --seeds 200)
 add_test(NAME sim.dawdling-host COMMAND simulate --story dawdling-host --seeds 200)
-tercet_open_bug(dawdling-host-and-a-deaf-gateway "in spite of a dawdler"
-                --story dawdling-host-and-a-deaf-gateway --seeds 20)
+foreach(story dawdling-host-and-a-deaf-gateway dawdling-learner dawdling-standby dawdling-racer)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
+endforeach()
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)

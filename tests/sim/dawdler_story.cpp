@@ -1,20 +1,22 @@
 #include "sim/dawdler_story.h"
 
+#include "controller/policy/standby_policy.h"
 #include "protocol/core/frame.h"
 #include "sim/scenes.h"
+#include "sim/slow_guests.h"
 
 namespace tercet::sim {
 namespace {
 
 using namespace protocol;
 
-// It answers a later epoch's fence late, may claim the longest log and give none of it, and then
-// says for ever that it is hard at work.
+// While `lies` holds for a session, it answers the fence late, may claim the longest log and give
+// none of it, and then says for ever that it is hard at work.
 class Dawdler {
  public:
-  Dawdler(Simulation& run, Machine& host, Epoch epoch)
+  Dawdler(Simulation& run, Machine& host, std::function<bool(Session)> lies)
       : run_(run),
-        epoch_(epoch),
+        lies_(std::move(lies)),
         delay_(run.random.percent(25) ? 0ns : run.random.between(0ms, 1s)),
         boasts_(run.random.percent(70)),
         tamper_before_(run.world.fabric.tamper) {
@@ -35,8 +37,7 @@ class Dawdler {
     const auto opened = open_frame(SharedBytes(Bytes(frame)));
     FrameWriter writer;
     const auto take = [&](Said said) {
-      if (said.session.epoch <= epoch_ || passes(said))
-        writer.add(said.guest, said.session, said.message);
+      if (!lies_(said.session) || passes(said)) writer.add(said.guest, said.session, said.message);
     };
     if (!opened || !read_messages<ToSequencer>(opened->second, take)) return frame;
     if (status_ && run_.world.scheduler.now() >= answers_at_) {
@@ -58,7 +59,7 @@ class Dawdler {
   }
 
   Simulation& run_;
-  const Epoch epoch_;
+  const std::function<bool(Session)> lies_;
   const Duration delay_;
   const bool boasts_;
   const decltype(Fabric::tamper) tamper_before_;
@@ -74,7 +75,7 @@ void lose(Simulation& run, Nemesis& nemesis, Machine& gateway) {
   if (how == 2) nemesis.pause(gateway, 3s);
 }
 
-// Its heartbeats go on for a while, so it is missed half a second later than a silent one.
+// Its heartbeats go on for half a second.
 void deafen(Simulation& run, Nemesis& nemesis, Machine& gateway) {
   for (const Machine& other : run.fleet.machines()) nemesis.cut(other.name, gateway.name, kForGood);
 }
@@ -86,7 +87,8 @@ uint64_t dawdle(uint64_t seed, bool tracing, void (*fault)(Simulation&, Nemesis&
   const GuestId guest = run.census.guests().begin()->first;
   const Assignment before = run.census.find(guest)->assignment;
   {
-    const Dawdler dawdler(run, *seats_of(run, guest).front(), before.epoch);
+    const Dawdler dawdler(run, *seats_of(run, guest).front(),
+                          [&](Session session) { return session.epoch > before.epoch; });
     fault(run, nemesis, run.fleet.named(before.gateway.value));
     run.send_traffic(2s);
     run.await("the next gateway to serve in spite of a dawdler", 2s, [&] {
@@ -98,7 +100,86 @@ uint64_t dawdle(uint64_t seed, bool tracing, void (*fault)(Simulation&, Nemesis&
   return run.narration.fingerprint();
 }
 
+// Its program is so large that the gateway bears with a learner for over 3 s.
+Simulation::Setup draw_setup_with_spare_hosts(uint64_t seed) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = setup.fleet.labels = 7;
+  setup.spec.program_size = controller::kSmallestProgramWithStandby - 1;
+  return setup;
+}
+
+class LostSeat {
+ public:
+  LostSeat(uint64_t seed, bool tracing, const Simulation::Setup& setup)
+      : run(seed, tracing, setup), guest(run.census.guests().begin()->first) {}
+
+  const Assignment& assignment() const { return run.census.find(guest)->assignment; }
+  void strike() {
+    warm_up(run);
+    nemesis_.kill(*seats_of(run, guest).front(), kForGood);
+    struck_at_ = run.world.scheduler.now();
+    run.send_traffic(2s);
+  }
+  // Before it has said anything to the gateway as that.
+  Machine& await_host_of(std::optional<Learner> Assignment::*role) {
+    const auto is_named = [&] { return (assignment().*role).has_value(); };
+    if (!run.world.scheduler.run_until(is_named, 2s)) run.narration.violation("no new replica");
+    return run.fleet.named((assignment().*role)->member.host.value);
+  }
+  // The host lies whenever it is the learner.
+  uint64_t outlast(Machine& host, Duration longest) {
+    {
+      const Dawdler dawdler(run, host, [&](Session) {
+        return assignment().learner && assignment().learner->member.host.value == host.name;
+      });
+      run.await("a new seat in spite of a dawdler",
+                struck_at_ + longest - run.world.scheduler.now(),
+                [&] { return !assignment().learner && run.healthy(guest); });
+    }
+    nemesis_.heal();
+    run.demand_progress();
+    return run.narration.fingerprint();
+  }
+
+  Simulation run;
+  const GuestId guest;
+
+ private:
+  Nemesis nemesis_{run};
+  Instant struck_at_;
+};
+
 }  // namespace
+
+uint64_t dawdling_learner(uint64_t seed, bool tracing) {
+  LostSeat scene(seed, tracing, draw_setup_with_spare_hosts(seed));
+  scene.strike();
+  return scene.outlast(scene.await_host_of(&Assignment::learner), 2s);
+}
+
+uint64_t dawdling_standby(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_with_spare_hosts(seed);
+  // With a standby alone, or with a reserve too.
+  if (seed % 2 == 0) setup.spec.memory_mib = 2 * GuestSpec().memory_mib;
+  if (seed % 2 == 1) setup.spec.program_size = controller::kSmallestGuestWithReserve;
+  LostSeat scene(seed, tracing, setup);
+  await_standby(scene.run, scene.guest);
+  scene.strike();
+  return scene.outlast(scene.await_host_of(&Assignment::learner), 2s);
+}
+
+// The learner takes 2 s, and other hosts next to nothing.
+uint64_t dawdling_racer(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_with_spare_hosts(seed);
+  make_guests_slow(setup, /*to_load=*/2s, 1ms);
+  LostSeat scene(seed, tracing, setup);
+  for (Machine& machine : scene.run.fleet.machines()) {
+    machine.node->process.loop.pace.cpu_costs.clear();
+  }
+  scene.strike();
+  scene.await_host_of(&Assignment::learner).node->process.loop.pace = setup.fleet.pace;
+  return scene.outlast(scene.await_host_of(&Assignment::reserve), 2800ms);
+}
 
 uint64_t dawdling_host(uint64_t seed, bool tracing) { return dawdle(seed, tracing, lose); }
 

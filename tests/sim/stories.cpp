@@ -212,9 +212,9 @@ uint64_t hung_disks(uint64_t seed, bool tracing) {
 }
 
 // Each loss comes long before a new replica could be ready.
-uint64_t lose_in_a_row(int losses, uint64_t seed, bool tracing, bool has_reserve = true) {
+uint64_t lose_in_a_row(int losses, uint64_t seed, bool tracing, bool is_huge = true) {
   Simulation::Setup setup = draw_roomy_setup(seed);
-  if (has_reserve) {
+  if (is_huge) {
     setup.spec.program_size = controller::kSmallestGuestWithReserve;
   } else {
     setup.large_guests = true;
@@ -237,9 +237,9 @@ uint64_t lose_in_a_row(int losses, uint64_t seed, bool tracing, bool has_reserve
 uint64_t large_guest_loses_two(uint64_t seed, bool tracing) {
   return lose_in_a_row(2, seed, tracing);
 }
-// An open bug: it is too small for a reserve, and yet slow to build.
+// Its size calls for no reserve, and yet it is slow to build.
 uint64_t middling_guest_loses_two(uint64_t seed, bool tracing) {
-  return lose_in_a_row(2, seed, tracing, /*has_reserve=*/false);
+  return lose_in_a_row(2, seed, tracing, /*is_huge=*/false);
 }
 // An open bug: there is no third standby.
 uint64_t large_guest_loses_three(uint64_t seed, bool tracing) {
@@ -603,6 +603,9 @@ constexpr std::array kStories = {
     Story{"hostile-host-in-recovery", 0, hostile_host_in_recovery},
     Story{"dawdling-host", 0, dawdling_host},
     Story{"dawdling-host-and-a-deaf-gateway", 0, dawdling_host_and_a_deaf_gateway},
+    Story{"dawdling-learner", 0, dawdling_learner},
+    Story{"dawdling-standby", 0, dawdling_standby},
+    Story{"dawdling-racer", 0, dawdling_racer},
     Story{"scheming-host", 0, scheming_host},
     Story{"scheming-host-and-a-silent-one", 0, scheming_host_and_a_silent_one},
     Story{"scheming-host-and-a-lost-leader", 0, scheming_host_and_a_lost_leader},

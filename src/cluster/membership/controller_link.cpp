@@ -6,7 +6,6 @@ namespace tercet::cluster {
 namespace {
 
 constexpr int kSilentAfterBeats = 3;
-constexpr int kDeafAfterBeats = 5;
 constexpr size_t kMaxBacklog = 4 << 20;
 
 }  // namespace
@@ -22,13 +21,14 @@ void ControllerLink::beat(const Heartbeat& heartbeat) {
   if (unanswered_ >= kPatience / heartbeat_period(hello_.role)) disconnect();
   if (!link_) connect();
   send(heartbeat);
+  if (unanswered_ + 1 == kDeafAfterBeats && tells_of_deafness_) send(Deaf{});
   ++unanswered_;
 }
 
 // A node that hears nothing falls silent. Else a gateway that can send but not receive would look
 // well to the leader, and keep guests that it cannot serve.
 void ControllerLink::send(const ToController& message) {
-  const bool deaf = unanswered_ > kDeafAfterBeats;
+  const bool deaf = unanswered_ >= kDeafAfterBeats;
   if (link_ && !deaf && link_->backlog() < kMaxBacklog) link_->send(encode(message));
 }
 
@@ -60,6 +60,7 @@ void ControllerLink::receive(const SharedBytes& message) {
     answered_ = true;
     term_ = echo->term;
     unanswered_ = 0;
+    tells_of_deafness_ = hello_.role == Role::kGateway && echo->format >= number_of(Format::kThird);
   }
   handler_.on_message(*decoded);
 }

@@ -45,6 +45,7 @@ class ControllerLink {
   const Handler handler_;
   std::unique_ptr<Link> link_;
   bool answered_ = false;
+  bool tells_of_deafness_ = false;
   Store::Revision term_ = 0;
   int unanswered_ = 0;  // Heartbeats. Counting them, not time, discounts this node's own pauses.
 };

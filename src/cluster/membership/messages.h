@@ -20,6 +20,9 @@ constexpr uint32_t kLinkFormat = 7;
 constexpr Duration heartbeat_period(Role role) { return role == Role::kHost ? 500ms : 100ms; }
 constexpr Duration silence_limit(Role role) { return role == Role::kGateway ? 700ms : 1500ms; }
 
+// A node sends no more until one of them is answered.
+constexpr int kDeafAfterBeats = 6;
+
 // The first message on a link.
 struct Hello {
   uint32_t format = kLinkFormat;
@@ -79,6 +82,12 @@ struct SavedMarks {
   std::vector<Of> guests;
 
   TERCET_FIELDS(guests)
+};
+
+// From a gateway, from format 3 on: its last kDeafAfterBeats heartbeats have had no answer, so it
+// falls silent. It has been of no use to its guests since the first of them.
+struct Deaf {
+  TERCET_FIELDS()
 };
 
 // To a gateway: refuse this guest's new inputs, and finish the others.
@@ -158,7 +167,7 @@ struct Chunk {
 };
 
 using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello,
-                                  TransferWeight, LetGo, SavedMarks>;
+                                  TransferWeight, LetGo, SavedMarks, Deaf>;
 using FromController =
     std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight, LetGo>;
 

@@ -103,6 +103,7 @@ void ClusterState::load(const std::string& name, GuestRecord record) {
   }
   const std::vector<HostId> dropped = drop_unsound_extras(record.assignment);
   const Guest& guest = admit(std::move(record));
+  guests_.at(guest.id()).was_slow_to_build = guest.assignment().reserve.has_value();
   if (dropped.empty()) return;
   context_.log(fmt::format("{}: giving up a learner or standby that makes no sense", name));
   // In a new epoch, so that the seats take back any notice of a swap.
@@ -255,7 +256,9 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
     guest.former_seat = standby->member.host;
   }
   name_extras(record.assignment, assignment);
-  if (!record.assignment.reserve || assignment.epoch != record.assignment.epoch) {
+  const auto &last_reserve = record.assignment.reserve, &reserve = assignment.reserve;
+  if (!last_reserve || (reserve && reserve->member.host != last_reserve->member.host) ||
+      assignment.epoch != record.assignment.epoch) {
     guest.reserve = {.since = context_.loop.now()};
   }
   if (!record.assignment.standby || assignment.epoch != record.assignment.epoch) {
@@ -319,6 +322,9 @@ bool ClusterState::take(const GuestReport& report, RealTime made_at) {
         same ? before->second : Guest::ReplicaStatus{replica.state, context_.loop.now(), has_voted};
   }
   guest.replicas = std::move(replicas);
+  guest.was_slow_to_build |= guest.assignment().standby && guest.is(GuestState::kServing) &&
+                             guest.standby.state == ReplicaState::kCatchingUp &&
+                             context_.loop.now() - guest.standby.since > timings::kSlowBuild;
   if (guest.assignment().standby && report.version == guest.assignment().version &&
       report.standby != guest.standby.state) {
     guest.standby = {report.standby, context_.loop.now()};

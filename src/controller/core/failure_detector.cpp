@@ -178,7 +178,15 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
                          connection.heard_at);
       judge({from.role, from.id}, *member, changed);
     }
+    connection.answered_at.push_back(connection.heard_at);
+    if (connection.answered_at.size() > kDeafAfterBeats) connection.answered_at.pop_front();
     return echo(connection);
+  }
+  // It counts as silent since the first answer that it missed. If it was its heartbeats that were
+  // held up, or this process, then that answer has only just been given.
+  if (std::holds_alternative<Deaf>(*decoded) && !connection.answered_at.empty()) {
+    connection.heard_at = connection.answered_at.front();
+    return;
   }
   if (const auto* marks = std::get_if<SavedMarks>(&*decoded)) return hear(from, *marks);
   if (!member || term_ == 0) return;

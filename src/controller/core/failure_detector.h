@@ -2,6 +2,7 @@
 // whether or not the controller leads.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -73,6 +74,7 @@ class FailureDetector {
     std::optional<Duration>
         least_transit;  // Between two clocks, so only differences mean anything.
     RealTime dated_at;
+    std::deque<RealTime> answered_at;  // Its last few heartbeats.
   };
   struct Member : NodeStatus {
     void send(const Bytes& encoded) const;

@@ -221,6 +221,7 @@ void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
   if (add.paid_from && add.serves.need == Need::kSlow) history.left_slow_seat_at = now;
   history.stand_in = add.serves.need >= Need::kSlow ? std::optional(add.host) : std::nullopt;
   history.doubted_in = guest.assignment().epoch;
+  history.learner_alone_until = now + timings::kLearnerHeadStart;
   Assignment assignment = guest.assignment();
   assignment.learner = {state_.member_on(add.host), add.serves.seat};
   if (add.vacates) {
@@ -238,6 +239,25 @@ void SeatReconciler::apply(const Guest& guest, const RetargetLearner& retarget) 
   reassign(guest, std::move(assignment));
 }
 
+// If the learner would be lost by it, a broken reserve could end an honest build with a word.
+void SeatReconciler::apply(const Guest& guest, const OvertakeLearner&) {
+  constexpr unsigned kMostDoublings = 10;
+  if (!can_put_learner_in_reserve(state_.observe(health_), state_.reserves(), guest)) return;
+  TERCET_PROBE("controller: a reserve overtook a learner");
+  Assignment assignment = guest.assignment();
+  Learner &learner = *assignment.learner, &reserve = *assignment.reserve;
+  context_.log(fmt::format("{}: {} is ready before {}", guest.name(), reserve.member.host,
+                           learner.member.host));
+  std::swap(learner.member, reserve.member);
+  std::swap(learner.named_in, reserve.named_in);
+  ReplacementHistory& history = troubled_.at(guest.id());
+  history.learner_alone_until =
+      context_.loop.now() +
+      timings::kLearnerHeadStart * (1 << std::min(history.overtakings++, kMostDoublings));
+  if (history.stand_in) history.stand_in = learner.member.host;
+  reassign(guest, std::move(assignment));
+}
+
 void SeatReconciler::apply(const Guest& guest, const PromoteLearner&) {
   Assignment assignment = guest.assignment();
   const auto promoted = *std::exchange(assignment.learner, std::nullopt);
@@ -250,6 +270,7 @@ void SeatReconciler::apply(const Guest& guest, const PromoteLearner&) {
   seat_on(assignment, promoted.replaces) = promoted.member;
   ReplacementHistory& history = troubled_.at(guest.id());
   history.build_failed = false;
+  history.overtakings = 0;
   history.stand_in.reset();
   freed_room_ = true;
   reassign(guest, std::move(assignment));

@@ -45,6 +45,8 @@ class SeatReconciler {
   void apply(const Guest& guest, const seat_action::Reinstate& reinstate);
   void apply(const Guest& guest, const seat_action::AddLearner& add);
   void apply(const Guest& guest, const seat_action::RetargetLearner& retarget);
+  void apply(const Guest& guest, const seat_action::RaceLearner&) { standbys_.race(guest); }
+  void apply(const Guest& guest, const seat_action::OvertakeLearner&);
   void apply(const Guest& guest, const seat_action::PromoteLearner&);
   void apply(const Guest& guest, const seat_action::DropLearner&);
   void apply(const Guest& guest, const seat_action::KeepAsStandby&);

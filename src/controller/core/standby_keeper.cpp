@@ -25,6 +25,7 @@ size_t most_builds(const placement::Fleet& fleet) {
 
 void StandbyKeeper::tick() {
   const Observation seen = state_.observe(health_);
+  races_sought_ = 0;
   std::erase_if(retry_at_, [&](const auto& entry) { return entry.second <= seen.now; });
   std::erase_if(retry_reserve_at_, [&](const auto& entry) { return entry.second <= seen.now; });
   std::erase_if(building_, [&](GuestId id) {
@@ -99,10 +100,26 @@ bool StandbyKeeper::review_reserve(const Observation& seen, const Guest& guest) 
       building_.size() + building_reserves_.size() >= most_builds(seen.fleet)) {
     return false;
   }
+  add_reserve(seen, guest);
+  return true;
+}
+
+void StandbyKeeper::race(const Guest& guest) {
+  const Observation seen = state_.observe(health_);
+  if (retry_reserve_at_.contains(guest.id()) || races_sought_ == kSearchesPerTick ||
+      building_reserves_.size() >= most_builds(seen.fleet)) {
+    return;
+  }
+  TERCET_PROBE("controller: sought a host to race a learner");
+  ++races_sought_;
+  add_reserve(seen, guest);
+}
+
+void StandbyKeeper::add_reserve(const Observation& seen, const Guest& guest) {
   const std::optional<Place> place = find_reserve_host(seen, state_.reserves(), guest, building_);
   if (!place) {
     retry_reserve_at_[guest.id()] = seen.now + timings::kReserveRetry;
-    return true;
+    return;
   }
   const HostId& host = seen.fleet.host(*place).id;
   context_.log(fmt::format("{}: building a reserve on {}", guest.name(), host));
@@ -110,7 +127,6 @@ bool StandbyKeeper::review_reserve(const Observation& seen, const Guest& guest) 
   assignment.reserve = {state_.member_on(host)};
   building_reserves_.insert(guest.id());
   state_.reassign(guest.id(), std::move(assignment));
-  return true;
 }
 
 void StandbyKeeper::drop_reserve(const Guest& guest, std::string_view why) {

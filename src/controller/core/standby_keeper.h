@@ -21,6 +21,8 @@ class StandbyKeeper {
       : context_(context), state_(state), health_(health) {}
 
   void tick();
+  // Builds a reserve beside the guest's learner, if there is room and few others are being built.
+  void race(const Guest& guest);
 
   // For a guest that finds no room. If `search` succeeds in a fleet without standbys, drops those
   // that are in the way of what it found, and returns true. `has` are the guest's present hosts.
@@ -32,6 +34,7 @@ class StandbyKeeper {
   // False if that took no search.
   bool review(const Observation& seen, const Guest& guest);
   bool review_reserve(const Observation& seen, const Guest& guest);
+  void add_reserve(const Observation& seen, const Guest& guest);
   std::map<GuestId, placement::Footprint> with_standbys(const Yield& yields) const;
   void drop(const Guest& guest, std::string_view why);
   void drop_reserve(const Guest& guest, std::string_view why);
@@ -43,7 +46,8 @@ class StandbyKeeper {
   std::set<GuestId> building_reserves_;
   std::map<GuestId, RealTime> retry_at_;
   std::map<GuestId, RealTime> retry_reserve_at_;
-  GuestId last_;  // The guests are gone through in turn, a few at each tick.
+  size_t races_sought_ = 0;  // Since the last tick.
+  GuestId last_;             // The guests are gone through in turn, a few at each tick.
 };
 
 }  // namespace tercet::controller

@@ -102,13 +102,19 @@ bool is_open(const Observation& seen, const HostId& host) {
   return place && seen.fleet.host(*place).open;
 }
 
+bool votes(const Guest& guest, const HostId& host) {
+  const ReplicaState state = guest.replica_on(host).state;
+  return state == ReplicaState::kVoting || state == ReplicaState::kSlow;
+}
+
+bool has_a_voting_seat(const Guest& guest) {
+  return std::ranges::any_of(guest.assignment().seats,
+                             [&](const Member& seat) { return votes(guest, seat.host); });
+}
+
 // With no seat voting, one whose host is running may have the only snapshot that is left.
 bool may_be_the_last_copy(const Observation& seen, const Guest& guest, const HostId& seat) {
-  const auto votes = [&](const Member& each) {
-    const ReplicaState state = guest.replica_on(each.host).state;
-    return state == ReplicaState::kVoting || state == ReplicaState::kSlow;
-  };
-  return is_open(seen, seat) && std::ranges::none_of(guest.assignment().seats, votes);
+  return is_open(seen, seat) && !has_a_voting_seat(guest);
 }
 
 // A recovery that does not finish may be waiting for all three seats.
@@ -218,8 +224,21 @@ Failings judge_learner(const Observation& seen, const Guest& guest, const SeatNe
                        !spreads_after_swap(seen.fleet, seen.replacing(guest, served.seat), place)};
 }
 
+// In a storm all builds are slow, and more would make them slower.
+SeatAction decide_race(const Observation& seen, const Guest& guest,
+                       const ReplacementHistory& history) {
+  const Assignment& assignment = guest.assignment();
+  if (!guest.is(GuestState::kPaused) || guest.report->format < Format::kThird ||
+      votes(guest, assignment.learner->member.host) || !has_a_voting_seat(guest) ||
+      seen.now < history.learner_alone_until) {
+    return Wait{};
+  }
+  if (!assignment.reserve) return seen.health.is_stormy() ? SeatAction(Wait{}) : RaceLearner{};
+  return has_a_ready_reserve(seen, guest) ? SeatAction(OvertakeLearner{}) : Wait{};
+}
+
 SeatAction decide_with_learner(const Observation& seen, const Guest& guest,
-                               const ReplacementBudget& budget) {
+                               const ReplacementHistory& history, const ReplacementBudget& budget) {
   const SeatNeed served = seat_to_serve(seen, guest);
   const auto [lost, stalled, misplaced] = judge_learner(seen, guest, served);
   if (lost || stalled || misplaced) {
@@ -232,7 +251,7 @@ SeatAction decide_with_learner(const Observation& seen, const Guest& guest,
     if (lost || misplaced || has_vacated_a_host_that_is_back(seen, guest)) return DropLearner{};
   }
   if (served.seat != guest.assignment().learner->replaces) return RetargetLearner{served.seat};
-  return Wait{};
+  return decide_race(seen, guest, history);
 }
 
 }  // namespace
@@ -279,7 +298,7 @@ SeatAction decide_seats(const Observation& seen, const Guest& guest,
   }
   if (needs_its_vacated_seat(seen, guest)) return DropLearner{};
   if (!has_its_log(guest)) return Wait{};
-  return assignment.learner ? decide_with_learner(seen, guest, budget)
+  return assignment.learner ? decide_with_learner(seen, guest, history, budget)
                             : decide_without_learner(seen, guest, history, budget);
 }
 

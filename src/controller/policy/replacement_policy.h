@@ -19,6 +19,8 @@ struct ReplacementHistory {
   std::optional<HostId> stand_in;
   std::optional<Epoch> doubted_in;  // In which that seat was reported, if this leader heard it.
   bool build_failed = false;        // Since its last swap.
+  unsigned overtakings = 0;         // Likewise.
+  RealTime learner_alone_until;     // See timings::kLearnerHeadStart.
 };
 
 namespace seat_action {
@@ -54,6 +56,16 @@ struct RetargetLearner {
   HostId seat;
   bool operator==(const RetargetLearner&) const = default;
 };
+// Only its own host says that the learner advances, so a reserve is built beside it if there is
+// room.
+struct RaceLearner {
+  bool operator==(const RaceLearner&) const = default;
+};
+// The reserve is ready first, and the two change places. Only its own host says that too, so the
+// learner keeps what it has built.
+struct OvertakeLearner {
+  bool operator==(const OvertakeLearner&) const = default;
+};
 struct PromoteLearner {
   bool operator==(const PromoteLearner&) const = default;
 };
@@ -76,7 +88,7 @@ using SeatAction =
     std::variant<seat_action::Wait, seat_action::FinishStart, seat_action::MoveFreshSeat,
                  seat_action::Reinstate, seat_action::AddLearner, seat_action::RetargetLearner,
                  seat_action::PromoteLearner, seat_action::DropLearner, seat_action::KeepAsStandby,
-                 seat_action::SeekRoom>;
+                 seat_action::SeekRoom, seat_action::RaceLearner, seat_action::OvertakeLearner>;
 
 // There is nothing to decide or remember until its gateway reports a change, or a host is drained.
 bool is_at_rest(const Observation& seen, const Guest& guest, const ReplacementHistory& history);

@@ -70,11 +70,19 @@ bool is_of_no_use(const Observation& seen, const Guest& guest, const Standing& o
           has_lasted(seen, one, ReplicaState::kStalled, timings::kStandbyPatience));
 }
 
+bool is_large(const Guest& guest) {
+  // So that a guest near the limit does not have a standby built again and again.
+  const int least = kSmallestSnapshotMibWithStandby / (guest.assignment().standby ? 2 : 1);
+  return guest.record.spec.program_size >= kSmallestProgramWithStandby ||
+         (guest.report && guest.report->snapshot_mib >= least);
+}
+
 bool needs_reserve(const Guest& guest) {
   if (!needs_standby(guest) || !guest.report || guest.report->format < Format::kThird) return false;
   const uint64_t size =
       (uint64_t{guest.report->snapshot_mib} << 20) + guest.record.spec.program_size;
-  return size >= kSmallestGuestWithReserve / (guest.assignment().reserve ? 2 : 1);
+  return size >= kSmallestGuestWithReserve / (guest.assignment().reserve ? 2 : 1) ||
+         guest.report->is_slow_to_repeat.value || (guest.was_slow_to_build && is_large(guest));
 }
 
 // The emptiest hosts are often those of a machine that has just vanished, and is not yet down.
@@ -106,11 +114,8 @@ bool has_raised_limits(const GuestSpec& spec) {
 bool needs_standby(const Guest& guest) {
   const GuestSpec& spec = guest.record.spec;
   if (spec.timing.seats() != kSeats || guest.is(GuestState::kHalted)) return false;
-  // So that a guest near the limit does not have one built again and again.
-  const int least = kSmallestSnapshotMibWithStandby / (guest.assignment().standby ? 2 : 1);
-  return has_raised_limits(spec) || spec.program_size >= kSmallestProgramWithStandby ||
-         (guest.report &&
-          (guest.report->snapshot_mib >= least || guest.report->is_slow_to_repeat.value));
+  return has_raised_limits(spec) || is_large(guest) ||
+         (guest.report && guest.report->is_slow_to_repeat.value);
 }
 
 std::optional<HostId> find_sound_standby(const Observation& seen, const Guest& guest) {
@@ -124,6 +129,21 @@ std::optional<HostId> find_sound_standby(const Observation& seen, const Guest& g
                      one.status.state != ReplicaState::kStandingBy);
   };
   return std::ranges::min(sound, {}, doubts).host;
+}
+
+bool has_a_ready_reserve(const Observation& seen, const Guest& guest) {
+  const std::optional<Standing> reserve = reserve_of(guest);
+  return is_sound(seen, guest, reserve) && !seen.health.is_overdue(reserve->host) &&
+         has_lasted(seen, *reserve, ReplicaState::kStandingBy, timings::kStandbyHeadStart);
+}
+
+// It has its room and its pairs of hosts already, but for the pair with a seat that it vacated.
+bool can_put_learner_in_reserve(const Observation& seen, const placement::Reserves& reserves,
+                                const Guest& guest) {
+  const placement::Place place = *seen.fleet.find(guest.assignment().learner->member.host);
+  return std::ranges::none_of(guest.assignment().seats, &Member::is_vacated) &&
+         spreads_after_swap(seen.fleet, {guest.id()}, place) &&
+         reserves.keeps_tenants_apart(guest.id(), place);
 }
 
 bool stands_by_on(const Guest& guest, const HostId& host) {

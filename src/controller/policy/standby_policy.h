@@ -6,9 +6,9 @@
 // The standby follows the log and runs the guest, and counts for nothing until it is made the
 // learner: see replacement_policy.h. Placement counts it like a seat.
 //
-// After a failover the next standby takes as long as a copy does. So a very large guest has a
-// second one, its reserve, wherever there is room that nothing else wants: see
-// placement/reserves.h.
+// After a failover the next standby takes as long as a copy does. So a guest that is very large,
+// or slow to build, has a second one, its reserve, wherever there is room that nothing else wants:
+// see placement/reserves.h. Any guest may have one for a moment, to race its learner.
 #pragma once
 
 #include <optional>
@@ -33,6 +33,11 @@ bool needs_standby(const Guest& guest);
 
 // The host of a standby or a reserve that is worth calling on, for any seat.
 std::optional<HostId> find_sound_standby(const Observation& seen, const Guest& guest);
+// It is sound, and has been ready for longer than a learner that is just as far takes to say so.
+bool has_a_ready_reserve(const Observation& seen, const Guest& guest);
+// Whether its learner could stay on its host as its reserve.
+bool can_put_learner_in_reserve(const Observation& seen, const placement::Reserves& reserves,
+                                const Guest& guest);
 bool stands_by_on(const Guest& guest, const HostId& host);
 // Whether the seat that its learner is about to take should stay on as its standby.
 bool should_keep_leaver(const Observation& seen, const Guest& guest);

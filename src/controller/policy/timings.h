@@ -121,6 +121,11 @@ constexpr Duration kReserveRetry = 5s;
 // A seat that has fallen back to catching up has this long before a ready standby is called in its
 // place. It may only have begun a new session.
 constexpr Duration kStandbyHeadStart = 100ms;
+// A paused guest waits so long for its learner alone. Then a reserve races it, which has the rest
+// of the longest pause. It doubles each time that the two change places.
+constexpr Duration kLearnerHeadStart = 500ms;
+// A standby that takes longer shows that a second loss could not be mended within a pause.
+constexpr Duration kSlowBuild = 1s;
 // A former seat that stands by is kept this long although its host is still silent.
 constexpr Duration kLeaverPatience = 1s;
 // A standby that has stalled is kept this long. It may recover, and another costs a whole snapshot.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "protocol/core/limits.h"
 #include "protocol/core/quorum.h"
 #include "protocol/sequencer/hold_up_meter.h"
 
@@ -19,6 +20,7 @@ class HoldUpWatch {
     // The same, but it is the first learner, and has no upgrade or long work to repeat. If it is
     // honest after all, the next has the full time.
     kALightBuild,
+    kAReadyReplica,  // It is the first learner too, and was a standby that had caught up.
     kItsStandingBy,  // It is a standby, for which nobody waits yet.
   };
   struct Replica {
@@ -110,6 +112,11 @@ class HoldUpWatch {
     if (watched.stake == Stake::kALightBuild) {
       const auto bytes = static_cast<int64_t>(bytes_ + program_size_);
       return kForALightBuild + bytes * kPerByteOfALightBuild + kPerWork * longest_work_;
+    }
+    // It may have been behind by the whole gap, and in the middle of loading an upgrade.
+    if (watched.stake == Stake::kAReadyReplica) {
+      const auto bytes = static_cast<int64_t>(program_size_);
+      return kForALightBuild + kMaxGap + bytes * kPerByteOfALightBuild + kPerWork * longest_work_;
     }
     if (watched.stake != Stake::kNothing) {
       return (watched.stake == Stake::kItsStandingBy ? kBuildsPerStandby : replica.leniency) *

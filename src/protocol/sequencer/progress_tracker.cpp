@@ -93,6 +93,7 @@ void ProgressTracker::name(const Learner& extra, Slots last_standbys, Change& ch
   follower.catch_up() = monitor;
   hold_ups_.forget(slot);
   if (slot != learner_) return;
+  was_learner_ready_ = stood_by && follower.has_caught_up();
   is_learner_light_.reset();
   if (learners_given_up_ > 0 || stood_by) is_learner_light_ = false;
 }
@@ -266,9 +267,11 @@ Rebuild ProgressTracker::rebuild_order(Slot slot, RealTime now) const {
   }
   for (const Slot other : able) order.suppliers.push_back((*this)[other].member());
   // A snapshot that comes too slowly is also in vain, since the log after it is gone by then.
+  // A reserve gives way to a learner, unless that has said that it needs no snapshot.
+  const bool gives_way = is_reserve(slot) && !(learner_ && was_learner_ready_);
   order.is_urgent =
       shared_.log.weight() > most_log_kept() / 2 || std::ranges::any_of(order_, [&](Slot each) {
-        return !is_reserve(slot) && is_seat(each) && state(each, now) != ReplicaState::kVoting;
+        return !gives_way && is_seat(each) && state(each, now) != ReplicaState::kVoting;
       });
   return order;
 }
@@ -378,6 +381,7 @@ void ProgressTracker::watch_hold_ups(std::optional<Index> batch, Slots proposers
     if (slot == learner_ && builds && !is_learner_light_)
       is_learner_light_ = has_little_to_repeat();
     if (slot == learner_ && is_learner_light_.value_or(false)) stake = kALightBuild;
+    if (slot == learner_ && was_learner_ready_ && learners_given_up_ == 0) stake = kAReadyReplica;
     const bool withholds = batch && voters == quorum_.seats && is_the_last_of(proposers) &&
                            follower.executed() >= *batch;
     hold_ups_.observe(slot,

@@ -192,6 +192,7 @@ class ProgressTracker {
   size_t recalled_ = 0;
   bool has_origin_ = false;
   std::optional<bool> is_learner_light_;  // It is judged when the guest first waits for it.
+  bool was_learner_ready_ = false;        // As a standby, when it was called.
   bool is_fresh_ = false;
   bool is_hurried_ = false;  // See Assignment::hurried_learner.
 };

@@ -34,6 +34,27 @@ TEST_F(Failover, APausedGatewayLosesItsGuestsAndLetsGoWhenItWakes) {
   EXPECT_TRUE(eventually([&] { return gateways.at("g1").guests.empty(); }));
 }
 
+TEST_F(Failover, ADeafGatewayLosesItsGuestsAboutAsSoonAsASilentOne) {
+  wait(3s);
+  world.fabric.cut(leader_id(), "g1");
+  EXPECT_TRUE(reaches("g2", 900ms));
+}
+
+// It may say that it is deaf, but that is heard only with the heartbeats that it sent.
+TEST_F(Failover, AGatewayIsNotTakenForDeafIfItsHeartbeatsOrTheLeaderWereHeldUp) {
+  for (int round = 0; round < 10; ++round) {
+    wait(3010ms);
+    const std::string id = leader_id();
+    world.fabric.cut("g1", id);
+    wait(590ms);
+    world.fabric.mend("g1", id);
+    wait(3s);
+    controllers.at(id).process.loop.pause_for(590ms);
+  }
+  wait(3s);
+  EXPECT_EQ(epoch(), 1u);
+}
+
 TEST_F(Failover, WhenMostGatewaysFallSilentTogetherTheyAreGivenLongerButNotForEver) {
   start_gateway("g3");
   wait(1s);

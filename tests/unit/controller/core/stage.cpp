@@ -167,6 +167,7 @@ void Stage::play_gateway(Gateway& gateway) {
     if (assignment.reserve) report.reserve = {standing_of(*assignment.reserve)};
     report.snapshot_mib = snapshot_mib[guest];
     if (failed_to_start.contains(guest)) report.lifecycle = Lifecycle::kFailedToStart;
+    report.is_slow_to_repeat = {slow_to_repeat.contains(guest)};
     report.is_stranded = {stranded.contains(guest)};
     report.has_acknowledged = {acknowledged.contains(guest)};
     if (report.state != GuestState::kRecovering) report.slip_debt = slip_debts[guest];

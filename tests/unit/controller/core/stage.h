@@ -126,6 +126,7 @@ class Stage : public testing::Test {
   std::map<GuestId, uint16_t> snapshot_mib;
   std::set<GuestId> failed_to_start;
   std::set<GuestId> stranded;
+  std::set<GuestId> slow_to_repeat;
   std::set<GuestId> acknowledged;  // An input of theirs has had a 202.
   uint64_t settled_upgrade = 0;
   FormatRange formats_of_hosts = known_formats();

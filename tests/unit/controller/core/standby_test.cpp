@@ -94,6 +94,17 @@ TEST_F(Reserves, ComeWhenAGuestIsVeryLargeAndGoWhenItHasShrunkToHalf) {
   EXPECT_FALSE(has_one_at(63));
 }
 
+TEST_F(Reserves, ComeForASmallerGuestThatIsSlowToRepeatAndGoWithItsStandby) {
+  start_cluster(6);
+  deploy_sized("shop", 0, {});
+  slow_to_repeat.insert(record("shop").spec.id);
+  wait(2s);
+  EXPECT_NE(reserve_of("shop"), "");
+  slow_to_repeat.clear();
+  wait(2s);
+  EXPECT_EQ(record("shop").assignment.members().size(), kSeats);
+}
+
 TEST_F(Reserves, WaitUntilEveryNodeKnowsThem) {
   format_of_logs = Format::kSecond;
   start_cluster(6);

@@ -299,6 +299,33 @@ TEST_F(OneLiar, OpenBugPausesALargerGuestForLongerThanPromisedAsItsLearner) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(pause, kLongestPause), "kLongestPause");
 }
 
+// Where there is room, the controller has a reserve race it long before.
+TEST_F(OneLiar, CannotTakeTheTimeOfAWholeBuildAsAStandbyThatWasReady) {
+  recover_with({"a", "b", "c"});
+  const Index last = gateway.last_sent;
+  for (const char* host : {"b", "c"}) {
+    say(host, Progress{.synced = last, .executed = last, .stored_mib = 500});
+  }
+  assignment.standby = {member("d"), {}, ++assignment.version};
+  sequencer.reassign(assignment, now);
+  poll();
+  say("d", intact_log(kSaved));
+  poll();
+  run_all("d");
+  ASSERT_EQ(sequencer.report(now).standby, ReplicaState::kStandingBy);
+
+  sequencer.on_link_lost(member("a"), now);
+  assignment.learner = {member("d"), {"a"}, assignment.version++};
+  assignment.standby.reset();
+  sequencer.reassign(assignment, now);
+  now += kStep;
+  poll();
+  say("d", intact_log(0));
+  const Duration pause = claim_work("d", 10min);
+  EXPECT_GT(pause, 3s);
+  EXPECT_LT(pause, 4s);
+}
+
 TEST_F(OneLiar, CannotAloneHaveAStandbyBuiltForItsGuestsWork) {
   recover_with({"a", "b", "c"});
   const auto say_busy = [&](const std::string& host, uint32_t mib) {
