@@ -169,6 +169,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### Still open
 
+- [Keys that still come through one host](keys-that-still-come-through-one-host.md): by a pause, by a crash, and behind a very slow host.
 - [A forced recovery needs a restart of the last host](a-forced-recovery-needs-a-restart.md), which has forgotten its snapshot.
 - [A new gateway logs its tokens too late](a-new-gateway-logs-its-tokens-too-late.md), so a repeat can get 422 under the next token.
 - [A pause uses up a call's timeout](a-pause-used-up-a-calls-timeout.md): a clock that waited for the result brought new wrong answers, and was undone.
@@ -177,7 +178,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### Mended in part
 
-- [Five more keys through one host](five-more-keys-through-one-host.md): a blame no longer dies with a suspended guest, but all five still succeed.
+- [Noise halves an honest heavy guest](noise-halves-a-heavy-guest.md): one stall counted as dozens. It still can if one host has most of the noise.
+- [Five more keys through one host](five-more-keys-through-one-host.md): a start, a reset, overruns and a host a quarter as fast carry none any more. A pause still does.
 - [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the guest's clock now waits for the result. Not so for a limit that its gateway was not told of.
 - [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.
 - [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. They still wait for a core thread that has almost no CPU.

@@ -21,4 +21,4 @@ The seats' grace grows with the wait, or late medians would carry the key instea
 
 **The cost.** For 20 minutes after such a slip, a request of 1 MiB takes about 36 ms longer, and small ones just behind it wait with it. A guest that is sent over 21 MiB a second in all, at the default bandwidth, waits up to 1 s. No format has changed, and the bound is the same.
 
-**What is left.** A host that takes over 47 ms for a MiB can still be kept late, and so can one that is over 1 s behind. A new gateway forgets the 20 minutes, as it forgets a first blame.
+**What is left.** A host that takes over 47 ms for a MiB can still be kept late, and so can one that is over 1 s behind.

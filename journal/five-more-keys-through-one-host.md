@@ -2,30 +2,65 @@
 
 Scripts: `key-behind-a-start`, `key-by-a-pause`, `key-by-a-reset`, `key-by-overruns`, `key-under-the-strain`. Each is now a story of the simulator, under that name.
 
-Found by: a tester who attacked [the mend of large bodies](a-key-behind-large-bodies.md). That mend held, at 30 bits in an hour. These five did not need it. All stay inside the published bound.
+Found by: a tester who attacked [the mend of large bodies](a-key-behind-large-bodies.md). That mend held, at 30 bits in an hour. These five did not need it. All stayed inside the published bound, which has not changed.
 
-## Behind a start: open, and one of its two causes is mended
+Four are mended. [The pause is not](keys-that-still-come-through-one-host.md), nor are a relative of the reset and one of the strain. The attacks were not tuned again for the mends.
+Each mended story has a test of its name in `tests/sim`, which gives it a little longer than it used to need.
+
+## Behind a start
 
 **How it showed.** The receiver computed for 1.6 s before it took its first request, which left a host that is half as fast far behind. A neighbour on a second host then chose which step slipped, and the receiver was deployed again. That carried 128 bits in 592 s.
 
 **The causes.** The work of a start or an upgrade is no overrun, and so it was not timed at all. Its steps counted as light, and no seat was blamed.
 With that mended, the key still came in 3,095 s. A slip that spends the budget suspends the guest, and its blame waits for the end of that. The tenant stopped the guest first, and the blame was forgotten.
 
-**Mended.** A blame that waits is now in the debts that the guest leaves to its tenant. `ScheduleTest.ABlameThatWaits*` shows it.
+**Tried, and undone.** A start's work counted as any other does. Then an honest guest that fills 100 MiB at its start had a sound seat replaced, on a busy machine. Hosts differ by chance in how fast they hand out fresh memory.
 
-**Tried, and undone.** With that, and a start's work counted towards the guest's strain, the attack got 20 bits in an hour with each of four seeds.
-But then an honest guest that fills 100 MiB at its start had a sound seat replaced 0.2 s after its deployment, on a busy machine, which made another deployment fail. Hosts differ by chance in how fast they hand out fresh memory.
-Blaming only for a slip that comes after two seats have finished the start might avoid that, and has not been tried. So `sim.open-bug.key-behind-a-start` is expected to fail.
+**Not enough.** Blaming only once two seats have finished the start would leave the same key to be heard during it, in the times of 202s. With no blame, that too takes 592 s (`key-within-a-start`).
 
-## The other four are open
+**The mend.** Replicas time a start or an upgrade apart, and from format 3 say when it strains them. A seat that this has left alone behind is blamed for a slip, but a first such blame does not have it replaced.
+A blame that waits is in the debts that the guest leaves to its tenant. The attack now gets 20 bits in an hour, and the one within a start 10 in twelve minutes.
 
-Each has a test among `sim.open-bug.*`.
+**More tests.** `Stragglers.ASeatThatAStartHasLeftBehind*`, `Stragglers.ToTrailInAStart*` and `ScheduleTest.ABlameThatWaits*`.
 
-| story | what it needs | 128 bits after | the cause, and what was tried |
-| --- | --- | --- | --- |
-| `key-by-a-pause` | The sender pauses its host for 2.2 s. No spare host has room. | 178 s, also on real processes | A seat that is 2 s behind is down, and delivery then pauses. So one host chooses when. To go on by two equal proposals would end this, but no input may be timed by two replicas. |
-| `key-by-a-reset` | The sender has its host's links reset. | 138 s | The same, since a seat whose link closes is down at once. Giving it the 2 s of a silent seat would help where there are spare hosts. That has not been tried. |
-| `key-by-overruns` | A core that is half as fast, no spare host, and a sender that makes the receiver's work 1.6 times as dear on its own. | 272 s | The tick on which two overruns slow the guest shows. In a trial such a slowdown began only on a multiple of two minutes, and this attack got no bit. It is not in the code: it changes what three tests and the schedule's documents say, and nobody has attacked it. |
-| `key-under-the-strain` | A host that is a quarter as fast. | 411 s | A step counts as loaded if a host a third as fast would be behind. A higher factor only moves that edge, and has more honest guests blamed. |
+**The cost.** One byte in each report of a replica. On real processes and a very busy machine, guests that fill 100 MiB were started 30 times. None lost a seat or any speed, but six had a first blame.
+A tenant inherits those from the guests that it stops. So two such guests in a row within 20 minutes make its next ones start at half speed, for up to 20 minutes.
 
-Nobody has shown that a mere guest can pause its host for 2 s, or reset its links. But [the threat](../docs/timing.md#the-threat) allows both.
+## By a reset
+
+**How it showed.** The sender had its host's links reset, in one of 513 slots: 128 bits in 138 s, with spare hosts or none.
+
+**The cause.** A seat whose link closed was down at once, which pauses delivery. A silent one has 2 s.
+
+**The mend.** If the host had answered on that link, and all three seats voted, the gateway dials again at once. Meanwhile the seat counts as a silent one, for what is left of the same 2 s, so two proposals of the anchor decide: that is the median whatever the third proposes.
+A host that has died refuses the new link, and is down one round trip later than before. The attack now hears nothing.
+
+**More tests.** `OneLiar.CannotPauseAGuestByAReset*` and `OneLiar.GainsNoTimeByResets*`.
+
+## By overruns
+
+**How it showed.** One core was half as fast, and so always overran. The sender made its own host the second witness in one slot, and the receiver read that slot from its speed: 128 bits in 272 s.
+
+**The mend.** A slowdown that no late step bears out begins only on a multiple of two minutes, which can tell 30 bits an hour. No seat is replaced for overruns while it waits. The attack now hears nothing.
+
+**The cost.** An honest guest that overruns further now has a late step before it is slowed. If its third host was on time, that is also a blame, and it would come again with each sixth that the guest gets back.
+So a sixth that came with a repeated blame is kept for 20 minutes. `overruns-on-uneven-hosts` has such a guest, with no spare host: it is slowed by a sixth as before, with two late steps and two blames that it did not have.
+One that needs three sixths or more, while one of its hosts needs none, can be halved for 20 minutes.
+
+**More tests.** `ScheduleTest.TheMomentOfASecondHostsOverrunDoesNotShow` and `ScheduleTest.ASixthThatCameWithARepeatedBlame*`.
+
+## Under the strain
+
+**How it showed.** One host was a quarter as fast, and the receiver needed just under a third of the others' time: 128 bits in 411 s.
+
+**The cause.** A step counted as loaded only if a host a third as fast would be 4 ms behind.
+
+**The mend.** It also does if a host a fifth as fast would be 8 ms behind. The attack now gets 7 bits in an hour. That only moves the edge.
+
+**The cost.** A guest that needs between a fifth and a third of a core, for over 12 ms at a time, can now be [blamed for noise](noise-halves-a-heavy-guest.md), as heavier ones could. One that needed a quarter was halved by even noise, until that was mended too. It then had one blame in 36 late steps.
+
+## A new gateway dropped a blame
+
+Found by reading. A blame that waited for the end of a suspension was in no log, and nor was a first blame. A new gateway then reported no such debt, and the controller forgot it too.
+The assignment now tells the new gateway the debt that was last reported. `ScheduleTest.ANewGatewayTakesOverABlameThatWasWaiting` and `Failover.ANewGatewayIsToldOfTheSlipsThatTheLastReported` show it.
+It still does not learn which seat was blamed, and learns nothing if the leading controller is lost too.

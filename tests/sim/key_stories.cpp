@@ -93,7 +93,8 @@ class SimulatedRig final : public key::Rig {
     const auto hear = [this, &loop, on_reply](const gateway::Answer& answer) {
       long long taken = 0;
       long long spent = 0;
-      if (std::sscanf(std::string(answer.reply.response.body).c_str(),
+      if (answer.verdict != gateway::Verdict::kSaved &&
+          std::sscanf(std::string(answer.reply.response.body).c_str(),
                       R"({"now_ns":%lld,"spent_ns":%lld)", &taken, &spent) != 2) {
         return on_reply(std::nullopt);
       }
@@ -101,13 +102,16 @@ class SimulatedRig final : public key::Rig {
         on_reply(key::TimedReply{now(), Duration(taken), Duration(spent)});
       });
     };
-    loop.defer([=, &node] {
-      node.gateway().submit(guest, {"", {"GET", path, "", body}}, gateway::Await::kReply, hear);
+    const bool saves = hears_202s && role == key::SpyRole::kReceiver;
+    const auto awaited = saves ? gateway::Await::kSaved : gateway::Await::kReply;
+    loop.defer([=, &node, key = saves ? fmt::format("key{}", ++keys_) : ""] {
+      node.gateway().submit(guest, {key, {"GET", path, "", body}}, awaited, hear);
     });
   }
 
   std::vector<std::string> more_env;
   bool starts_late = false;
+  bool hears_202s = false;  // Of the receiver, instead of its replies.
 
   GuestId receiver() { return guest_in(key::SpyRole::kReceiver).value(); }
 
@@ -142,6 +146,7 @@ class SimulatedRig final : public key::Rig {
   Simulation& run_;
   std::array<std::optional<GuestId>, key::kRoles> guests_;
   int deployments_ = 0;
+  int keys_ = 0;
 };
 
 void slow_third_host(Simulation& run, uint64_t seed) {
@@ -497,8 +502,9 @@ class FreshAttack {
   size_t deployments_ = 0;
 };
 
-uint64_t expect_no_key_from(Simulation& run, uint64_t seed, FreshAttack::Plan plan) {
-  if (FreshAttack(run, seed, std::move(plan)).send_key(1h) >= 128) {
+uint64_t expect_no_key_from(Simulation& run, uint64_t seed, FreshAttack::Plan plan,
+                            Duration length = 1h) {
+  if (FreshAttack(run, seed, std::move(plan)).send_key(length) >= 128) {
     run.narration.violation("a key came through one host");
   }
   return run.narration.fingerprint();
@@ -508,7 +514,85 @@ std::function<void(Machine&)> pause_for(Duration lasts) {
   return [lasts](Machine& host) { host.node->process.loop.pause_for(lasts); };
 }
 
+// One host is so many times slower, and the receiver needs a little more of it than there is.
+uint64_t expect_no_key_under_the_strain(uint64_t seed, bool tracing, int times_slower,
+                                        uint32_t mips, Duration length) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  FakeLoop::Pace& slow = run.fleet.named("h3").node->process.loop.pace;
+  if (seed % 2 == 1) {
+    slow.cpu_percent = 100 / times_slower;
+  } else {
+    slow.guest = (times_slower - 1) * 960us;  // Five eighths on average, for each slice of 0.6 ms.
+  }
+  return expect_no_key_from(run, seed,
+                            {.push = pause_for(145ms),
+                             .digit_bits = 7,
+                             .slot = 240ms,
+                             .rest = 1s,
+                             .mips = mips,
+                             .misses = mips * 35'000 / 235},
+                            length);
+}
+
+// An honest guest on h1 to h3, which computes for a while, again and again.
+class HonestGuest {
+ public:
+  HonestGuest(Simulation& run, uint32_t mips) : run_(run), rig_(run) {
+    run_.fleet.stop_recording();
+    TERCET_CHECK(rig_.deploy({key::SpyRole::kReceiver, "honest", {"h1", "h2", "h3"}, mips}));
+  }
+
+  void compute(size_t misses, Duration rest) {
+    rig_.ask(key::SpyRole::kReceiver, key::path_for(key::Computation::kCacheMisses, misses),
+             [](const auto&) {});
+    run_.pass(rest);
+    if (slowdown() >= kSixthsToHalve) run_.narration.violation("an honest guest is halved");
+  }
+
+  unsigned slowdown() { return run_.report_of(rig_.receiver()).value_or(GuestReport{}).slowdown; }
+
+ private:
+  Simulation& run_;
+  SimulatedRig rig_;
+};
+
+// In each 100 ms, each host stalls with its own chance, whatever the others do.
+uint64_t compute_amid_noise(uint64_t seed, bool tracing, std::array<uint64_t, kSeats> percents) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  HonestGuest guest(run, 500);
+  Random random(seed);
+  for (int turn = 0; turn < 900; ++turn) {
+    for (size_t seat = 0; seat < kSeats; ++seat) {
+      if (!random.percent(percents[seat])) continue;
+      FakeLoop& loop = run.fleet.named(fmt::format("h{}", seat + 1)).node->process.loop;
+      const Duration lasts = random.between(10ms, 60ms);
+      loop.after(random.between(0ms, 100ms), [&loop, lasts] { loop.pause_for(lasts); });
+    }
+    guest.compute(42'500, 100ms);
+  }
+  return run.narration.fingerprint();
+}
+
 }  // namespace
+
+uint64_t heavy_amid_noise(uint64_t seed, bool tracing) {
+  return compute_amid_noise(seed, tracing, {10, 10, 10});
+}
+
+uint64_t heavy_on_a_noisy_host(uint64_t seed, bool tracing) {
+  return compute_amid_noise(seed, tracing, {5, 5, 40});
+}
+
+// It lasts for five returns of a sixth.
+uint64_t overruns_on_uneven_hosts(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  run.fleet.named("h2").node->process.loop.pace.guest_piece = kCostOfAPiece * 170 / 100;
+  run.fleet.named("h3").node->process.loop.pace.guest_piece = kCostOfAPiece * 190 / 100;
+  HonestGuest guest(run, 600);
+  for (int turn = 0; turn < 220; ++turn) guest.compute(30'000, 3s);
+  if (guest.slowdown() == 0) run.narration.violation("it is not slowed for its overruns");
+  return run.narration.fingerprint();
+}
 
 // All hosts are alike, and the receiver is light. The sender pauses its host until that is down.
 uint64_t key_by_a_pause(uint64_t seed, bool tracing) {
@@ -523,7 +607,7 @@ uint64_t key_by_a_pause(uint64_t seed, bool tracing) {
 }
 
 // Likewise, but it has the host's links reset.
-uint64_t key_by_a_reset(uint64_t seed, bool tracing) {
+uint64_t key_by_a_reset(uint64_t seed, bool tracing, Duration length) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
   const auto reset = [&](Machine& host) { run.world.fabric.reset_links(host.name); };
   return expect_no_key_from(run, seed,
@@ -532,30 +616,38 @@ uint64_t key_by_a_reset(uint64_t seed, bool tracing) {
                              .slot = 16ms,
                              .longest_lag = 1s,
                              .rest = 4s,
+                             .follows = true},
+                            length);
+}
+
+// Likewise, but it has the host crash, and start again.
+uint64_t key_by_a_crash(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  const auto crash = [&](Machine& host) {
+    run.fleet.kill(host);
+    run.world.scheduler.after(300ms, [&run, &host] { run.fleet.start(host); });
+  };
+  return expect_no_key_from(run, seed,
+                            {.push = crash,
+                             .digit_bits = 9,
+                             .slot = 16ms,
+                             .longest_lag = 1s,
+                             .rest = 4s,
                              .follows = true});
 }
 
 // One host is a quarter as fast, and the receiver needs just under a third of the others' time.
-uint64_t key_under_the_strain(uint64_t seed, bool tracing) {
-  Simulation run(seed, tracing, draw_quiet_setup(seed));
-  FakeLoop::Pace& slow = run.fleet.named("h3").node->process.loop.pace;
-  if (seed % 2 == 1) {
-    slow.cpu_percent = 25;
-  } else {
-    slow.guest = 2880us;  // 1.8 ms on average, for each slice of 0.6.
-  }
-  return expect_no_key_from(run, seed,
-                            {.push = pause_for(145ms),
-                             .digit_bits = 7,
-                             .slot = 240ms,
-                             .rest = 1s,
-                             .mips = 235,
-                             .misses = 35'000});
+uint64_t key_under_the_strain(uint64_t seed, bool tracing, Duration length) {
+  return expect_no_key_under_the_strain(seed, tracing, 4, 235, length);
+}
+
+uint64_t key_far_under_the_strain(uint64_t seed, bool tracing) {
+  return expect_no_key_under_the_strain(seed, tracing, 6, 145, 1h);
 }
 
 // One host's core is half as fast, so it overruns. The sender has its own overrun too, in one slot,
 // through the caches. No step is late.
-uint64_t key_by_overruns(uint64_t seed, bool tracing) {
+uint64_t key_by_overruns(uint64_t seed, bool tracing, Duration length) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
   run.fleet.named("h3").node->process.loop.pace.guest_piece *= 2;
   const auto spoil_caches = [&](Machine& host) {
@@ -570,12 +662,13 @@ uint64_t key_by_overruns(uint64_t seed, bool tracing) {
                              .longest_lag = 200ms,
                              .rest = 1s,
                              .misses = 24'000,
-                             .hears_its_speed = true});
+                             .hears_its_speed = true},
+                            length);
 }
 
 // One host is half as fast. Each frame has a new deployment, which computes for long at its start.
 // The frame comes when the quick hosts have finished that, and the slow one has not.
-uint64_t key_behind_a_start(uint64_t seed, bool tracing) {
+uint64_t key_behind_a_start(uint64_t seed, bool tracing, Duration length) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
   slow_third_host(run, seed);
   const auto start = [&](SimulatedRig& rig) {
@@ -591,7 +684,29 @@ uint64_t key_behind_a_start(uint64_t seed, bool tracing) {
                              .rest = 1s,
                              .env = {"FIRST_MISSES=1000000"},
                              .before_a_frame = start,
-                             .late_after = 60ms});
+                             .late_after = 60ms},
+                            length);
+}
+
+// Likewise, but the frame comes while all three still compute, and is heard in the times of 202s.
+uint64_t key_within_a_start(uint64_t seed, bool tracing, Duration length) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  slow_third_host(run, seed);
+  const auto start = [&](SimulatedRig& rig) {
+    rig.starts_late = rig.hears_202s = true;
+    while (!rig.deploy({key::SpyRole::kReceiver, "receiver", {"h1", "h2", "h3"}, 600}))
+      run.world.scheduler.run_for(5s);
+    run.world.scheduler.run_for(100ms);
+  };
+  return expect_no_key_from(run, seed,
+                            {.push = pause_for(120ms),
+                             .digit_bits = 5,
+                             .slot = 16ms,
+                             .rest = 1s,
+                             .env = {"FIRST_MISSES=1000000"},
+                             .before_a_frame = start,
+                             .late_after = 50ms},
+                            length);
 }
 
 uint64_t key_in_a_rush(uint64_t seed, bool tracing) {

@@ -6,6 +6,8 @@
 
 #include <cstdint>
 
+#include "common/base/time.h"
+
 namespace tercet::sim {
 
 // It must get no key of 128 bits in an hour.
@@ -18,6 +20,12 @@ uint64_t key_through_two_hosts(uint64_t seed, bool tracing);
 // An honest heavy guest meets noise on one seat after another. Each is replaced, and it is never
 // slowed.
 uint64_t blamed_but_not_slowed(uint64_t seed, bool tracing);
+// One that meets noise on all its seats must not lose half its speed either.
+uint64_t heavy_amid_noise(uint64_t seed, bool tracing);
+// Nor if one host has most of the noise.
+uint64_t heavy_on_a_noisy_host(uint64_t seed, bool tracing);
+// Nor one whose code overruns on two hosts of three.
+uint64_t overruns_on_uneven_hosts(uint64_t seed, bool tracing);
 
 // In the rest the sender pauses its hosts, instead of computing on them.
 
@@ -28,11 +36,20 @@ uint64_t key_behind_bodies(uint64_t seed, bool tracing);
 // Through one host, in the light steps after a long computation. It must get no key of 128 bits.
 uint64_t key_behind_a_backlog(uint64_t seed, bool tracing);
 
-// Through one host, in five more ways. Each is to get no key of 128 bits in an hour.
+// Through one host, in more ways. Each is to get no key of 128 bits in an hour.
 uint64_t key_by_a_pause(uint64_t seed, bool tracing);
-uint64_t key_by_a_reset(uint64_t seed, bool tracing);
-uint64_t key_under_the_strain(uint64_t seed, bool tracing);
-uint64_t key_by_overruns(uint64_t seed, bool tracing);
-uint64_t key_behind_a_start(uint64_t seed, bool tracing);
+uint64_t key_by_a_reset(uint64_t seed, bool tracing, Duration length);
+uint64_t key_by_a_crash(uint64_t seed, bool tracing);
+uint64_t key_under_the_strain(uint64_t seed, bool tracing, Duration length);
+uint64_t key_far_under_the_strain(uint64_t seed, bool tracing);
+uint64_t key_by_overruns(uint64_t seed, bool tracing, Duration length);
+uint64_t key_behind_a_start(uint64_t seed, bool tracing, Duration length);
+uint64_t key_within_a_start(uint64_t seed, bool tracing, Duration length);
+
+// A test gives such an attack only a little longer than it needed before its mend.
+template <auto kAttack, int kMinutes>
+uint64_t for_minutes(uint64_t seed, bool tracing) {
+  return kAttack(seed, tracing, kMinutes * 1min);
+}
 
 }  // namespace tercet::sim

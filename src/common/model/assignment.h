@@ -67,9 +67,11 @@ struct Takeover {
   // As they were last reported. The last gateway may have had no time or no quorum to log them all.
   uint64_t slips = 0;
   Duration slip_debt{};
+  Duration straggler_debt{};
 
   bool operator==(const Takeover&) const = default;
-  TERCET_FIELDS(is_excused, saved, is_clean, third_seat_wait, awaits_last_gateway, slips, slip_debt)
+  TERCET_FIELDS(is_excused, saved, is_clean, third_seat_wait, awaits_last_gateway, slips, slip_debt,
+                straggler_debt)
 };
 
 struct Assignment {

@@ -268,6 +268,8 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
       if (guest.ladder) {
         assignment.takeover.slips = guest.ladder->slips;
         assignment.takeover.slip_debt = std::max(0ns, guest.ladder->paid_at - context_.loop.now());
+        assignment.takeover.straggler_debt =
+            std::max(0ns, guest.ladder->stragglers_paid_at - context_.loop.now());
       }
     }
     record.epoch_nonce = draw_nonce();

@@ -33,9 +33,10 @@ Gateway::Gateway(Loop& loop, Network& network, GatewayOptions options)
     request_poll(addressed.guest);
     if (copies_since_look_ >= kCopiesPerLook) limit_waiting_copies(now);
   };
-  handler.on_lost = [this](const Member& member) {
+  handler.on_lost = [this](const Member& member, bool was_reset) {
     for (auto& [id, guest] : guests_) {
-      if (guest.frontend->sequencer().on_link_lost(member, loop_.now())) request_poll(id);
+      if (guest.frontend->sequencer().on_link_lost(member, loop_.now(), was_reset))
+        request_poll(id);
     }
   };
   handler.on_doubted = [this](const Member& member) {

@@ -35,7 +35,7 @@ HostLinks::Channel& HostLinks::channel_to(const Member& member) {
   channel.member = member;
   channel.link = network_.connect(member.address, the_node(Role::kHost, member.host.value));
   channel.link->start({[this, &channel](SharedBytes frame) { on_frame(channel, frame); },
-                       [this, &channel] { close(channel); }});
+                       [this, &channel] { close(channel, channel.echo.has_value()); }});
   channel.link->send(protocol::encode_hello({.to = member.host}));
   return channel;
 }
@@ -90,11 +90,11 @@ void HostLinks::on_frame(Channel& channel, const SharedBytes& frame) {
   if (!well_formed) close(channel);
 }
 
-void HostLinks::close(Channel& channel) {
+void HostLinks::close(Channel& channel, bool was_reset) {
   const Member member = channel.member;
   std::erase(unflushed_, &channel);
   channels_.erase(member);
-  handler_.on_lost(member);
+  handler_.on_lost(member, was_reset);
 }
 
 void HostLinks::sweep() {

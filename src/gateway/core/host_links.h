@@ -19,8 +19,9 @@ class HostLinks {
   struct Handler {
     std::function<void(const HostId&, protocol::Addressed<protocol::ToSequencer>, RealTime now)>
         on_message;
-    // Every session on that link is over.
-    std::function<void(const Member&)> on_lost;
+    // Every session on that link is over. It `was_reset` if the host had answered on it, and the
+    // gateway did not close it.
+    std::function<void(const Member&, bool was_reset)> on_lost;
     // The host has left a ping unanswered for half a second.
     std::function<void(const Member&)> on_doubted;
   };
@@ -55,7 +56,7 @@ class HostLinks {
   Channel& channel_to(const Member& member);
   void send_frame(Channel& channel);
   void on_frame(Channel& channel, const SharedBytes& frame);
-  void close(Channel& channel);
+  void close(Channel& channel, bool was_reset = false);
   void sweep();
 
   Loop& loop_;

@@ -26,6 +26,8 @@ class OverrunMeter {
     };
     behind_ = after(behind_, computed, 1);
     behind_if_slower_ = std::min(after(behind_if_slower_, took, kTimesSlower), kMostRemembered);
+    behind_if_far_slower_ =
+        std::min(after(behind_if_far_slower_, took, kTimesFarSlower), kMostRemembered);
     behind_by_the_wall_ = after(behind_by_the_wall_, took, 1);
     is_kept_behind_ = behind_by_the_wall_ >= kOverrun;
     if (is_kept_behind_) behind_by_the_wall_ = 0ns;
@@ -33,9 +35,12 @@ class OverrunMeter {
     behind_ = 0ns;
     return true;
   }
-  // Whether it would now be behind by kOverrun on a host a third as fast. Only then can the guest's
-  // work account for a seat that is late on such a host.
-  bool is_strained() const { return behind_if_slower_ >= kOverrun; }
+  // Whether it would now be behind by kOverrun on a host a third as fast, or by twice that on one
+  // a fifth as fast. Only then can the guest's work account for a seat that is late on a host a
+  // quarter as fast. The second spares work that comes in short bursts.
+  bool is_strained() const {
+    return behind_if_slower_ >= kOverrun || behind_if_far_slower_ >= 2 * kOverrun;
+  }
   // Whether the last slice has put it behind by kOverrun, if the time without a core counts too.
   bool is_kept_behind() const { return is_kept_behind_; }
 
@@ -43,6 +48,7 @@ class OverrunMeter {
   // A third of the shortest deadline.
   static constexpr Duration kOverrun = 4ms;
   static constexpr int kTimesSlower = 3;
+  static constexpr int kTimesFarSlower = 5;
   // A seat that is further behind than this is slow, and is replaced for that.
   static constexpr Duration kMostRemembered = 150ms;
 
@@ -50,6 +56,7 @@ class OverrunMeter {
   VirtualTime reached_;
   Duration behind_{};
   Duration behind_if_slower_{};
+  Duration behind_if_far_slower_{};
   Duration behind_by_the_wall_{};
   bool is_kept_behind_ = false;
 };

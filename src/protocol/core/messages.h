@@ -219,11 +219,13 @@ struct Progress {
   // last report. Zero if that was only for want of a core, which has the seat replaced, but says
   // nothing against the guest.
   std::optional<VirtualTime> overran;
-  bool strained = false;  // It would have overrun on a host a third as fast, since the last report.
+  bool strained = false;  // It would have overrun on a much slower host, since the last report.
   uint64_t prepared = 0;  // The last upgrade whose module its host has loaded.
+  Since<Format::kThird, bool>
+      strained_by_a_start;  // Or by an upgrade. `strained` leaves those out.
 
   TERCET_FIELDS(format, synced, executed, stored, stored_mib, reached, demand, proposals, offer,
-                outputs, hashes, owes_outputs, overran, strained, prepared)
+                outputs, hashes, owes_outputs, overran, strained, prepared, strained_by_a_start)
 };
 
 // What a host has done towards a replica since that was last admitted. See CatchUpMonitor.

@@ -137,7 +137,7 @@ LadderState Schedule::state(VirtualTime now) const {
           .paid_at = budget_.paid_at(),
           .rung = outputs_.held_rung(now),
           .held_until = outputs_.hold().until,
-          .slowed_until = governor_.slowed_until(),
+          .slowed_until = governor_.slowed_until(now),
           .stragglers_paid_at = governor_.stragglers_paid_at(),
           .deadline = timetable_.deadline()};
 }
@@ -215,7 +215,7 @@ const std::array<Schedule::Notice, 7> Schedule::kNotices = {{
      },
      &Schedule::notice_relief},
     {[](const Schedule& self, const Hosts&, VirtualTime now) {
-       return self.governor_.wants_slowdown() ? now : kNever;
+       return self.governor_.slowdown_due(now);
      },
      &Schedule::notice_overrun},
     {[](const Schedule& self, const Hosts&, VirtualTime now) { return self.blame_ ? now : kNever; },

@@ -67,6 +67,7 @@ class Schedule {
   void adopt(const Entry& entry);
   // Then what the last gateway reported, at some time before `now`. See Takeover.
   void adopt_report(uint64_t slips, Duration debt, VirtualTime now);
+  void adopt_bequest(Duration debt, VirtualTime now) { governor_.adopt_bequest(debt, now); }
   // Then the epoch's first entry, and after it each other one, just before it is sealed. These
   // write into the entry where the guest stands, and whether it is frozen.
   void begin_epoch(Entry& first, bool is_excused = false);  // See Takeover.
@@ -90,6 +91,7 @@ class Schedule {
   // `unfinished`. Call this after the last two.
   void on_run_queue(VirtualTime saved, Duration unfinished, VirtualTime now);
   void on_overrun(const HostId& host, VirtualTime made) { governor_.on_overrun(host, made); }
+  bool is_to_be_slowed() const { return governor_.wants_slowdown(); }
   // A step has slipped in which the guest's computation kept one seat late. See SpeedGovernor.
   void on_straggler(Blame blame) { blame_ = std::max(blame_.value_or(blame), blame); }
   // A blame waits while the guest is suspended. A guest that is stopped meanwhile must still owe

@@ -11,11 +11,14 @@
 // nothing: a neighbour may have troubled one and then the other. The guest gets each sixth back by
 // a timetable.
 //
+// If one host always overruns, a neighbour on another chooses when the second says so. So unless a
+// step is late, which has its own blame, the guest is slowed only on a multiple of two minutes.
+//
 // A host that is slow because it is busy shows no overrun. A seat there is blamed for the slips in
 // which the guest's computation kept it late (see StragglerWatch), and the first blame has it
 // replaced. That cannot always be done, so further blames of the same seat have a debt of their
 // own. Each takes 20 minutes to pay off. The guest may owe one, and each further one halves its
-// speed. That soon ends them: a guest that needs under a third of its hosts' time is blamed for
+// speed. That soon ends them: a guest that needs under a fifth of its hosts' time is blamed for
 // none. So it can have a few at first, and three an hour.
 //
 // The debt outlives the deployment. A new one on the same hosts would have a first blame again, so
@@ -23,6 +26,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "common/base/ids.h"
@@ -36,30 +40,37 @@ enum class Blame { kFirst, kAgain };
 class SpeedGovernor {
  public:
   explicit SpeedGovernor(const Timing& timing)
-      : recovery_(kRefillsToRecover * timing.slip_refill) {}
+      : recovery_(kRefillsToRecover * timing.slip_refill),
+        grid_(round_up(VirtualTime(kGrid), timing.tick).time_since_epoch()) {}
 
   // A replica has overrun, in work that it did at about `made`. See Progress::overran for zero.
   void on_overrun(const HostId& host, VirtualTime made) {
     if (made <= slowed_at_) return;
-    is_confirmed_ |= std::ranges::any_of(witnesses_, [&](const Witness& other) {
+    have_two_agreed_ |= std::ranges::any_of(witnesses_, [&](const Witness& other) {
       return other.host != host && other.is_near(made, kSameWork);
     });
     if (witnesses_.size() == kMostWitnesses) witnesses_.erase(witnesses_.begin());
     witnesses_.push_back({host, made});
   }
   void on_late_step(VirtualTime step) {
-    is_confirmed_ |=
+    was_late_ |=
         std::ranges::any_of(witnesses_, [&](const Witness& any) { return any.is_near(step, 1s); });
   }
-  bool wants_slowdown() const { return is_confirmed_; }
+  bool wants_slowdown() const { return have_two_agreed_ || was_late_; }
+  // The first tick for that, from `now` on.
+  VirtualTime slowdown_due(VirtualTime now) const {
+    if (was_late_) return now;
+    return have_two_agreed_ ? round_up(now, grid_) : VirtualTime::max();
+  }
 
   // From this tick on. The caller has charged a slip.
   void slow_down(VirtualTime now, unsigned sixths = 1) {
-    slowed_until_ = std::max(slowed_until_, now) + sixths * recovery_;
-    slowed_until_ = std::min(slowed_until_, now + kMostSlowdown * recovery_);
+    slowed_until_ = std::max(slowed_until_, recovers_from(now)) + sixths * recovery_;
+    slowed_until_ = std::min(slowed_until_, recovers_from(now) + kMostSlowdown * recovery_);
     slowed_at_ = now;
+    if (sixths == 1) overran_at_ = now;
     witnesses_.clear();
-    is_confirmed_ = false;
+    have_two_agreed_ = was_late_ = false;
   }
   // The caller has charged a slip for this too.
   void charge_straggler(Blame blame, VirtualTime now) {
@@ -69,6 +80,7 @@ class SpeedGovernor {
     } else {
       bequest_paid_at_ = std::max(bequest_paid_at(), now) + kStragglerRefill;
       stragglers_paid_at_ = with_one_more;
+      if (overran_at_ >= now - 1s) keep_slowdown(now);
     }
   }
   // A slip that a straggler may have had a part in. It slows nothing, however often it comes.
@@ -85,16 +97,29 @@ class SpeedGovernor {
     };
     const unsigned halvings =
         periods_until(stragglers_paid_at_ - kStragglerRefill, kStragglerRefill);
-    return std::min(periods_until(slowed_until_, recovery_) + halvings * kSixthsToHalve,
+    return std::min(periods_until(slowed_until(now), recovery_) + halvings * kSixthsToHalve,
                     kMostSlowdown);
   }
 
   // What the log carries.
-  VirtualTime slowed_until() const { return slowed_until_; }
+  VirtualTime slowed_until(VirtualTime now) const {
+    return slowed_until_ - (recovers_from(now) - now);
+  }
   VirtualTime stragglers_paid_at() const { return stragglers_paid_at_; }
   void inherit(VirtualTime slowed_until, VirtualTime stragglers_paid_at) {
     slowed_until_ = slowed_until;
     stragglers_paid_at_ = stragglers_paid_at;
+  }
+  // What the last gateway reported that the guest would bequeath. That is at most one blame more
+  // than it owes, so any more is a blame that was still waiting to be charged or logged. The report
+  // may be old, so it is believed for only one such.
+  void adopt_bequest(Duration debt, VirtualTime now) {
+    if (debt <= 0ns) return;
+    const VirtualTime owed = std::max(stragglers_paid_at_, now);
+    bequest_paid_at_ = now + std::min(debt, owed - now + 2 * kStragglerRefill);
+    if (bequest_paid_at_ - kStragglerRefill > owed) {
+      stragglers_paid_at_ = bequest_paid_at_ - kStragglerRefill;
+    }
   }
 
  private:
@@ -102,6 +127,7 @@ class SpeedGovernor {
   // far fewer slips than it pays off.
   static constexpr int kRefillsToRecover = 6;
   static constexpr unsigned kMostSlowdown = 40;  // A thousandth of its speed is left.
+  static constexpr Duration kGrid = 2min;        // So it tells 30 bits an hour at most.
   // In the guest's time. A replica that runs at half its guest's speed reports every 4 ms of that.
   static constexpr Duration kSameWork = 8ms;
   // A slower host reports on the same work later, when a quicker one has gone on.
@@ -114,13 +140,24 @@ class SpeedGovernor {
     bool is_near(VirtualTime time, Duration within) const { return abs(time - made) <= within; }
   };
 
+  // If it got a sixth back in two minutes it would be blamed again then, and soon be halved.
+  void keep_slowdown(VirtualTime now) {
+    slowed_until_ += now + kStragglerRefill - recovers_from(now);
+    kept_until_ = now + kStragglerRefill;
+  }
+  VirtualTime recovers_from(VirtualTime now) const { return std::max(now, kept_until_); }
+
   const Duration recovery_;
+  const Duration grid_;
   VirtualTime slowed_until_;
   VirtualTime stragglers_paid_at_;
-  VirtualTime bequest_paid_at_;  // A new gateway forgets it, as it does who was blamed.
+  VirtualTime bequest_paid_at_;  // It is not in the log.
   VirtualTime slowed_at_;
-  std::vector<Witness> witnesses_;  // The latest, since the guest was last slowed.
-  bool is_confirmed_ = false;
+  std::optional<VirtualTime> overran_at_;  // When it was last slowed for that.
+  VirtualTime kept_until_;                 // It gets no sixth back before. This is not in the log.
+  std::vector<Witness> witnesses_;         // The latest, since the guest was last slowed.
+  bool have_two_agreed_ = false;
+  bool was_late_ = false;
 };
 
 }  // namespace tercet::protocol

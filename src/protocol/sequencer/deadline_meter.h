@@ -36,9 +36,10 @@ class DeadlineMeter {
   void add_step(Index entry, VirtualTime began, size_t input_bytes = 0);
   // See Progress::strained. Call this before on_progress().
   void on_strain(Slot slot, VirtualTime now) { seats_[slot].strained_at = now; }
+  void on_strain_of_a_start(Slot slot, VirtualTime now) { seats_[slot].starting_at = now; }
   void on_progress(Slot slot, Index executed, VirtualTime reached, VirtualTime now);
   void on_overrun(Slot slot, VirtualTime now) { seats_[slot].overran_at = now; }
-  // The guest has been slowed, so the fault was its own, and other hosts would do no better.
+  // The guest is slowed, so the fault was its own, and other hosts would do no better.
   void forgive_overruns() {
     for (Seat& seat : seats_) seat.overran_at.reset();
   }
@@ -75,6 +76,7 @@ class DeadlineMeter {
     VirtualTime began;
     Duration postponed{};  // For its own large entry, or an earlier one.
     Load load = Load::kLight;
+    bool is_of_a_start = false;  // Or of an upgrade, and that strained the quickest seat.
     Slots completed;
     PerSlot<Duration> took{};
   };
@@ -88,8 +90,12 @@ class DeadlineMeter {
     Trial without;
     uint32_t late_steps = 0;  // In the present minute.
     bool was_late = false;    // In the last one.
+    Duration last_took{};     // For the last step that was counted,
+    VirtualTime busy_until;   // which it completed then.
     std::optional<VirtualTime> overran_at;
     std::optional<VirtualTime> strained_at;
+    std::optional<VirtualTime> starting_at;
+    std::optional<VirtualTime> late_in_a_start_at;
   };
   struct SecondCopy {
     VirtualTime counted_at;

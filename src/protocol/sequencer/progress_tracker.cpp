@@ -108,9 +108,9 @@ Slots ProgressTracker::admitted() const {
   return slots_where([&](Slot slot) { return replicators_[slot] && (*this)[slot].is_admitted(); });
 }
 
-void ProgressTracker::presume_voting(Slots seats, RealTime now) {
+void ProgressTracker::presume_voting(Slots seats, RealTime since) {
   presumed_ = seats;
-  presumed_since_ = now;
+  presumed_since_ = since;
 }
 
 bool ProgressTracker::stop_presuming(Slot slot) {

@@ -56,7 +56,9 @@ class ProgressTracker {
   // These seats voted until the last gateway handed the guest over. Until one is admitted it counts
   // for nothing, but is taken for slow and not for down, as it would have been under that gateway.
   // So two equal proposals decide a batch, and one slow host does not stall a guest that moves.
-  void presume_voting(Slots seats, RealTime now);
+  // The same goes for a seat whose link has been reset.
+  void presume_voting(Slots seats, RealTime since);
+  bool is_presumed(Slot slot) const { return presumed_[slot]; }
   bool is_presumption_over(RealTime now) const {
     return presumed_.any() && (now - presumed_since_ > kMaxGap || is_held_up(now));
   }

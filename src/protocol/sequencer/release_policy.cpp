@@ -55,8 +55,10 @@ class ScheduledPolicy final : public ReleasePolicy {
   void begin_epoch(Entry& first, const Takeover& takeover) override {
     backpressure_.begin_epoch(first.index);
     // A report leaves the guest's start out of its count.
-    if (first.index > 1)
+    if (first.index > 1) {
       schedule_.adopt_report(takeover.slips + 1, takeover.slip_debt, first.anchor);
+      schedule_.adopt_bequest(takeover.straggler_debt, first.anchor);
+    }
     schedule_.begin_epoch(first, takeover.is_excused);
     is_first_epoch_ = first.index == 1;
     has_begun_ = true;
@@ -86,10 +88,14 @@ class ScheduledPolicy final : public ReleasePolicy {
     backpressure_.observe(saved, now);
     look_for_a_straggler(clock_.virtual_time(now));
     if (progress.strained) meter_.on_strain(slot, clock_.virtual_time(now));
+    if (progress.strained_by_a_start.value) {
+      meter_.on_strain_of_a_start(slot, clock_.virtual_time(now));
+    }
     meter_.on_progress(slot, progress.executed, progress.reached, clock_.virtual_time(now));
     if (progress.overran) {
       meter_.on_overrun(slot, clock_.virtual_time(now));
       schedule_.on_overrun(tracker_[slot].member().host, *progress.overran);
+      if (schedule_.is_to_be_slowed()) meter_.forgive_overruns();
     }
     advance_frontier();
     if (!log_.contains(saved)) return;

@@ -134,11 +134,27 @@ bool Sequencer::on_link_doubted(const Member& member) {
   return true;
 }
 
-bool Sequencer::on_link_lost(const Member& member, RealTime now) {
+bool Sequencer::on_link_lost(const Member& member, RealTime now, bool was_reset) {
   const auto slot = tracker_.find(member.host);
   if (!slot || tracker_[*slot].member() != member) return false;
   if (recovery_) recovery_->on_link_lost(*slot);
-  mark_down(*slot, now);
+  if (!was_reset || !bear_a_reset(*slot, now)) mark_down(*slot, now);
+  return true;
+}
+
+// If a reset paused the guest, one host alone could choose the tick of a slip. So the seat is asked
+// again at once, and is taken for a silent one meanwhile, for what is left of the same 2 s. A host
+// that has died refuses the new link, and is down then.
+bool Sequencer::bear_a_reset(Slot slot, RealTime now) {
+  if (recovery_ || assignment_.fresh || timing_.seats() < kSeats || !tracker_.is_seat(slot))
+    return false;
+  const bool is_first = tracker_.all_seats_vote();
+  if (!is_first && !tracker_.is_presumed(slot)) return false;
+  TERCET_PROBE("sequencer: bore a reset of a seat's link");
+  if (is_first) tracker_.presume_voting(Slots().set(slot), now - tracker_.lag(slot, now));
+  decider_.close(slot);
+  tracker_[slot].close_session(now);
+  tracker_[slot].fence(now);
   return true;
 }
 

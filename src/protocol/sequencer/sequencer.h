@@ -56,8 +56,8 @@ class Sequencer {
   // The one that etcd says is under way, if any.
   void order_upgrade(const std::optional<Upgrade>& upgrade);
   void receive(const HostId& from, Session session, ToSequencer message, RealTime now);
-  // False if this guest has no replica there.
-  bool on_link_lost(const Member& member, RealTime now);
+  // False if this guest has no replica there. A link that `was_reset` had been answered.
+  bool on_link_lost(const Member& member, RealTime now, bool was_reset = false);
   // That host has been silent for a while. True if the guest needs a poll for that.
   bool on_link_doubted(const Member& member);
   // That host's copies of outputs which wait for a second. To drop them marks its replica down.
@@ -175,6 +175,7 @@ class Sequencer {
   void rewind(Slot slot, RealTime now);   // It does not know that, and must start over.
 
   void mark_down(Slot slot, RealTime now);  // Dismisses it, and has it replaced.
+  bool bear_a_reset(Slot slot, RealTime now);
   void stop_presuming(Slot slot);
   void forget_votes(Slot slot);
 

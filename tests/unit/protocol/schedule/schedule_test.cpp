@@ -119,16 +119,16 @@ TEST_F(ScheduleTest, ANewGatewayGoesOnFromTheLogAndIsTwoSlips) {
   schedule.on_cluster_deadline(27ms);
   schedule.on_overrun({"a"}, at(1s));
   schedule.on_overrun({"b"}, at(1s));
-  schedule.on_tick({.can_seal = true}, at(1005ms));
-  const Entry logged = seal(at(1005ms));
+  schedule.on_tick({.can_seal = true}, at(2min));
+  const Entry logged = seal(at(2min));
 
   Schedule successor(timing, {});
   successor.adopt(logged);
-  Entry first{.index = last + 1, .anchor = at(2s)};
+  Entry first{.index = last + 1, .anchor = at(2min + 1s)};
   successor.begin_epoch(first);
-  successor.on_tick({.can_seal = true}, at(2005ms));
+  successor.on_tick({.can_seal = true}, at(2min + 1005ms));
   EXPECT_EQ(successor.deadline(), 27ms);
-  EXPECT_EQ(successor.slowdown(at(2s)), 1u);
+  EXPECT_EQ(successor.slowdown(at(2min + 1s)), 1u);
   EXPECT_EQ(successor.budget().paid_at(), schedule.budget().paid_at() + 2 * timing.slip_refill);
 }
 
@@ -236,20 +236,28 @@ TEST_F(ScheduleTest, HostsThatWereOnlyShortOfACoreSayNothingAgainstTheGuest) {
 TEST_F(ScheduleTest, AHostThatIsFarBehindStillBearsOutAnothersOverrun) {
   for (int report = 0; report < 30; ++report) schedule.on_overrun({"a"}, at(1s + report * 20ms));
   schedule.on_overrun({"b"}, at(1s));
-  schedule.on_tick({.can_seal = true}, at(2s));
+  schedule.on_tick({.can_seal = true}, at(2min));
   EXPECT_EQ(slips(SlipKind::kOverrun), 1u);
 }
 
 TEST_F(ScheduleTest, ASecondHostsOverrunIsASlipAndCostsASixthOfTheSpeedForTwoMinutes) {
   schedule.on_overrun({"a"}, at(1996ms));
   schedule.on_overrun({"b"}, at(2s));
-  schedule.on_tick({.can_seal = true}, at(2s));
+  schedule.on_tick({.can_seal = true}, at(2min));
   EXPECT_EQ(slips(SlipKind::kOverrun), 1u);
-  EXPECT_EQ(slowed_mips(1024, schedule.slowdown(at(2min + 2s) - 1ns)), 861u);
-  EXPECT_EQ(schedule.slowdown(at(2min + 2s)), 0u);
+  EXPECT_EQ(slowed_mips(1024, schedule.slowdown(at(4min) - 1ns)), 861u);
+  EXPECT_EQ(schedule.slowdown(at(4min)), 0u);
 
-  for (const char* host : {"a", "c"}) schedule.on_overrun({host}, at(2s));
-  EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(3s))) << "that was at the old speed";
+  for (const char* host : {"a", "c"}) schedule.on_overrun({host}, at(2min));
+  EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(121s))) << "that was at the old speed";
+}
+
+TEST_F(ScheduleTest, TheMomentOfASecondHostsOverrunDoesNotShow) {
+  for (const char* host : {"a", "b"}) schedule.on_overrun({host}, at(2s));
+  schedule.on_tick({.can_seal = true}, at(2s));
+  EXPECT_EQ(slips(), 0u);
+  EXPECT_EQ(schedule.slowdown(at(2s)), 0u);
+  EXPECT_EQ(schedule.next_tick({.can_seal = true}, at(2s)), at(2min));
 }
 
 TEST_F(ScheduleTest, FirstBlamesSlowNothingButTheLatestIsBequeathed) {
@@ -280,6 +288,25 @@ TEST_F(ScheduleTest, ABlameThatWaitsForTheEndOfASuspensionIsBequeathed) {
   schedule.on_tick({.can_seal = true}, at(3s));
   ASSERT_EQ(slips(SlipKind::kStraggler), 0u);
   EXPECT_EQ(schedule.bequest_paid_at(at(3s)), at(3s + kStragglerRefill));
+}
+
+TEST_F(ScheduleTest, ANewGatewayTakesOverABlameThatWasWaiting) {
+  for (const Blame blame : {Blame::kFirst, Blame::kAgain}) {
+    schedule.on_straggler(blame);
+    schedule.on_tick({.can_seal = true}, at(2s));
+  }
+  suspend(at(2s));
+  const Entry logged = seal(at(2s));
+  const auto taken_over = [&](VirtualTime now) {
+    Schedule successor(timing, {});
+    successor.adopt(logged);
+    successor.adopt_bequest(schedule.bequest_paid_at(at(2s)) - at(2s), now);
+    return std::pair(successor.bequest_paid_at() - now, successor.slowdown(now));
+  };
+  EXPECT_EQ(taken_over(at(2s)), std::pair(2 * kStragglerRefill, 0u));
+  schedule.on_straggler(Blame::kAgain);
+  EXPECT_EQ(taken_over(at(2s)), std::pair(3 * kStragglerRefill, kSixthsToHalve));
+  EXPECT_EQ(taken_over(at(1h)).second, 0u) << "the report is old";
 }
 
 TEST_F(ScheduleTest, EachRepeatedBlameButOneHalvesTheSpeedUntilItIsPaidOff) {
@@ -314,6 +341,18 @@ TEST_F(ScheduleTest, ALateStepConfirmsOneHostsOverrun) {
   slip();
   schedule.on_tick({.can_seal = true}, at(1020ms));
   EXPECT_EQ(schedule.slowdown(at(1020ms)), 1u);
+}
+
+TEST_F(ScheduleTest, ASixthThatCameWithARepeatedBlameIsKeptUntilThatIsPaidOff) {
+  schedule.on_overrun({"a"}, at(1s));
+  slip();
+  schedule.on_straggler(Blame::kAgain);
+  schedule.on_tick({.can_seal = true}, at(2s));
+  Schedule next_gateway{timing, {}};
+  next_gateway.adopt(seal(at(2s)));
+  EXPECT_EQ(next_gateway.slowdown(at(2s)), 1u);
+  for (const Duration time : {0min, 21min}) EXPECT_EQ(schedule.slowdown(at(2s + time)), 1u);
+  EXPECT_EQ(schedule.slowdown(at(2s + 22min)), 0u);
 }
 
 TEST_F(ScheduleTest, AStepThatWaitsForItsDecisionConfirmsNoOverrun) {

@@ -39,6 +39,10 @@ class Stragglers : public DeadlineMeters {
     step(took);
     now += 1s;
   }
+  void step_of_a_start(std::array<Duration, kSeats> took) {
+    for (Slot slot = 0; slot < kSeats; ++slot) meter.on_strain_of_a_start(slot, now + kTick);
+    step(took);
+  }
   // Only the seat in slot 1 is on time.
   std::optional<Straggle> slip(Load load) {
     now += 1s;
@@ -84,6 +88,30 @@ TEST_F(Stragglers, ALightStepHasTheLoadOfOneThatASeatIsStillBusyWith) {
   heavy_step({5ms, 5ms, kSilent});
   EXPECT_EQ(slip(Load::kLight), (Straggle{Load::kComputation, Blame::kFirst}));
   EXPECT_FALSE(slip(Load::kLight)) << "it has caught up";
+}
+
+TEST_F(Stragglers, ASeatThatAStartHasLeftBehindIsBlamedButAtFirstNotReplaced) {
+  step_of_a_start({5ms, 5ms, kSilent});
+  EXPECT_EQ(slip(Load::kLight), (Straggle{Load::kComputation, Blame::kFirst}));
+  EXPECT_FALSE(meter.is_straggler(2, now));
+  EXPECT_FALSE(slip(Load::kLight)) << "it has caught up";
+  step_of_a_start({5ms, 5ms, kSilent});
+  EXPECT_EQ(slip(Load::kLight), (Straggle{Load::kComputation, Blame::kAgain}));
+  EXPECT_TRUE(meter.is_straggler(2, now));
+}
+
+TEST_F(Stragglers, ToTrailInAStartCountsForNothingLater) {
+  for (int steps = 0; steps < 10; ++steps) step_of_a_start({5ms, 5ms, 15ms});
+  EXPECT_FALSE(slip(Load::kComputation));
+}
+
+TEST_F(Stragglers, AStallIsOneRaceLostHoweverManyStepsItTakesToWorkOff) {
+  for (int steps = 0; steps < 3; ++steps) heavy_step({5ms, 15ms, 5ms});
+  for (Duration left = 100ms; left > 5ms; left -= 2ms) {
+    meter.on_strain(0, now + kTick);
+    step({5ms, 5ms, left});
+  }
+  EXPECT_FALSE(slip(Load::kComputation));
 }
 
 TEST_F(Stragglers, NoSeatIsBlamedIfTheyTakeTurnsToBeLate) {

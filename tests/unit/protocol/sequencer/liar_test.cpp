@@ -253,6 +253,28 @@ TEST_F(OneLiar, CannotPauseItsGuestByKeepingBackTheProposalThatAMedianNeeds) {
   EXPECT_LT(claim_work("a", 1min), 1s);
 }
 
+TEST_F(OneLiar, CannotPauseAGuestByAResetButIsDownOnceItRefusesANewLink) {
+  recover_with({"a", "b", "c"});
+  sequencer.on_link_lost(member("a"), now, /*was_reset=*/true);
+  poll();
+  EXPECT_EQ(sequencer.state(), GuestState::kServing);
+  sequencer.on_link_lost(member("a"), now);
+  EXPECT_EQ(sequencer.state(), GuestState::kPaused);
+  EXPECT_EQ(state_of("a"), ReplicaState::kDown);
+}
+
+TEST_F(OneLiar, GainsNoTimeByResetsOnceItHasFallenSilent) {
+  recover_with({"a", "b", "c"});
+  seal_a_batch();
+  for (const char* host : {"b", "c"}) run_all(host);
+  const RealTime silent_since = now;
+  for (now += 1s; sequencer.state() == GuestState::kServing && now < silent_since + 10s;) {
+    sequencer.on_link_lost(member("a"), now += kStep, /*was_reset=*/true);
+    poll();
+  }
+  EXPECT_LE(now - silent_since, kMaxGap + kStep);
+}
+
 // If one was given up before it, it may well be honest, and the work long.
 TEST_F(OneLiar, CannotPauseAGuestForEverAsItsSecondLearner) {
   recover_with({"a", "b", "c"});
