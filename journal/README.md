@@ -299,6 +299,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
 - [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.
 - [JavaScript differed from Node in loops and in teed streams](javascript-loops-and-tees.md): malformed iterators, `yield` in a loop's head, and `tee()`.
+- [Dot segments passed a JavaScript guard](javascript-dot-segments-pass-a-guard.md): `request.url` was not normalised.
+- [JavaScript kept what an array had dropped](javascript-keeps-what-an-array-has-dropped.md): `length = 0` skipped elements of a sparse one.
+- [JavaScript ignored a listener's veto](javascript-ignores-a-veto.md): and two more gaps in the web's interfaces.
 - [JavaScript ignored `NODE_ENV`](javascript-ignores-node-env.md): the build had put "development" there.
 - [JavaScript saved the name of a type in place of an upload](javascript-saves-the-name-of-a-type.md): whatever was not bytes was made a string.
 - [JavaScript sent the name of a type as a body](javascript-sends-the-name-of-a-type.md): a generator did not count as a stream.

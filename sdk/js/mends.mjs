@@ -35,6 +35,12 @@ const MENDS = [
   },
   // push() takes an array's length for the count of its elements, and so hands out memory that was never set.
   { file: "quickjs.c", pattern: /new_len >= array_len && new_len <= \(uint32_t\)INT32_MAX/g, replacement: "array_len == p->u.array.count && $&" },
+  // A deletion may move the other properties down, so `length = 0` would skip elements of a sparse array.
+  {
+    file: "quickjs.c",
+    pattern: /(delete_property\(ctx, p, pr->atom\);\s+\/\* WARNING: the shape may have been modified \*\/\s+sh = p->shape;)/g,
+    replacement: "const int count = sh->prop_count; $1 if (sh->prop_count != count) i = 0;",
+  },
   // An exception leaves a block without closing its variables, so closures would share them with its next run.
   {
     file: "quickjs.c",

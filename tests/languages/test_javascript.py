@@ -153,6 +153,13 @@ class JavaScript(ClusterTest):
     def test_a_stream_whose_source_failed_is_never_a_whole_body(self):
         self.assertEqual(self.await_reply("GET", "/cutStreams").json, [])
 
+    def test_a_requests_url_has_no_dot_segments(self):
+        for path in ("/x/../echo", "/./echo", "/x/%2e%2E/echo", "/x\\..\\echo"):
+            self.assertEqual(request("PUT", self.url + path).headers["X-Seen"], "PUT http://app/echo", path)
+
+    def test_a_call_whose_body_stalls_can_be_aborted(self):
+        self.assertEqual(self.get(f"/stalledBody?url={self.outside.origin}").json, "TimeoutError")
+
     def test_node_env_is_the_guests_own(self):
         self.assertEqual(self.get("/stage").json, "none")
         self.cluster.run("upgrade", "app", "--force", "--env=NODE_ENV=production")

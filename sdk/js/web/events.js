@@ -1,4 +1,4 @@
-// Events, as far as abort signals need them.
+// Events and abort signals. A target has no parent, so nothing bubbles.
 import { reportError } from "./console.js";
 import { native } from "./native.js";
 import { setTimeout } from "./timers.js";
@@ -10,10 +10,24 @@ export class DOMException extends Error {
   }
 }
 
+const isStopped = Symbol("is stopped");
+
 export class Event {
-  constructor(type) {
-    this.type = type;
-    this.target = null;
+  constructor(type, options) {
+    this.type = String(type);
+    this.target = this.currentTarget = null;
+    this.cancelable = Boolean(options?.cancelable);
+    this.defaultPrevented = false;
+  }
+
+  preventDefault() {
+    this.defaultPrevented = this.cancelable;
+  }
+
+  stopPropagation() {}
+
+  stopImmediatePropagation() {
+    this[isStopped] = true;
   }
 }
 
@@ -32,8 +46,9 @@ export class EventTarget {
   }
 
   dispatchEvent(event) {
-    event.target = this;
+    event.target = event.currentTarget = this;
     for (const { type, callback, once } of [...this.#listeners]) {
+      if (event[isStopped]) break;
       if (type !== event.type || !this.#find(type, callback)) continue;
       if (once) this.removeEventListener(type, callback);
       try {
@@ -43,7 +58,8 @@ export class EventTarget {
         reportError(error);
       }
     }
-    return true;
+    event.currentTarget = null;
+    return !event.defaultPrevented;
   }
 
   #remove(unwanted) {

@@ -58,13 +58,24 @@ export function fetch(input, init) {
   return send(input, init);
 }
 
+// A body's stream may never end.
+function unlessAborted(content, signal) {
+  if (!signal || !content?.then) return content;
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal.reason);
+    if (signal.aborted) abort();
+    signal.addEventListener("abort", abort);
+    content.then(resolve, reject).then(() => signal.removeEventListener("abort", abort));
+  });
+}
+
 async function send(input, init) {
   const request = new Request(input, init);
   let next = {
     method: request.method,
     url: withoutFragment(request.url),
     lines: linesIn(request),
-    content: await takeContent(request),
+    content: await unlessAborted(takeContent(request), request[internal].signal),
   };
   const { signal } = request[internal];
   let due = dueTimeOf(signal);

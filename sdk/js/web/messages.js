@@ -178,9 +178,16 @@ export class Request {
 
 export const allowsBody = (status) => status !== 204 && status !== 205 && status !== 304;
 
+// `new Response("declined", 402)` must not be a 200.
+function optionsOf(init) {
+  if (init && typeof init === "object") return init;
+  if (init === undefined || init === null) return NO_OPTIONS;
+  throw new TypeError("A response's options must be an object");
+}
+
 export class Response {
   constructor(body, init) {
-    const { status: wanted = 200, statusText = "", headers } = init ?? NO_OPTIONS;
+    const { status: wanted = 200, statusText = "", headers } = init === undefined ? NO_OPTIONS : optionsOf(init);
     const status = wanted | 0;
     const record = (this[internal] = recordOf(linesOf(headers), body));
     record.status = status;
@@ -194,8 +201,8 @@ export class Response {
   static json(data, init) {
     const text = JSON.stringify(data);
     if (text === undefined) throw new TypeError("This value cannot be JSON");
-    const headers = headersOf(withType(linesOf(init?.headers), "application/json"));
-    return new Response(text, { status: init?.status, statusText: init?.statusText, headers });
+    const { status, statusText, headers } = optionsOf(init);
+    return new Response(text, { status, statusText, headers: headersOf(withType(linesOf(headers), "application/json")) });
   }
 
   static redirect(url, status = 302) {

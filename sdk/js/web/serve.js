@@ -4,8 +4,9 @@ import { env } from "./globals.js";
 import { reportError } from "./console.js";
 import { onCallResult } from "./fetch.js";
 import { linesIn, requestOf, Response, takeContent } from "./messages.js";
-import { BAD_HEADERS, internal, native, refusal } from "./native.js";
+import { BAD_HEADERS, internal, native, refusal, unnoted } from "./native.js";
 import { onTimer, setTimeout } from "./timers.js";
+import { URL } from "./url.js";
 
 const origin = `http://${native.guestName}`;
 // A guest lives on after it has replied, so a promise needs nothing to keep it going.
@@ -38,10 +39,14 @@ function respond(id, response) {
   }
 }
 
+// A router goes by the text, and a handler may parse it. So both must see the same path.
+const UNUSUAL = unnoted(/[^\w/?=&,:;+*~!$@.%-]|\/\.|%2e/i);
+const urlOf = (target) => (UNUSUAL.test(target) ? new URL(origin + target).href : origin + target);
+
 function onRequest(id, method, target, headers, body) {
   const content = body.byteLength === 0 || method === "GET" || method === "HEAD" ? null : body;
   try {
-    const result = handler.fetch(requestOf({ headers, content, method, url: origin + target }), env, context);
+    const result = handler.fetch(requestOf({ headers, content, method, url: urlOf(target) }), env, context);
     if (typeof result?.then !== "function") return respond(id, result);
     result.then((response) => respond(id, response), (error) => fail(id, error));
   } catch (error) {

@@ -113,6 +113,9 @@ const paths = {
     return Response.json([...seen, await readFile("/data/upload", "utf8")]);
   },
 
+  stalledBody: (_, query) => fetch(query.get("url"), { method: "POST", body: new ReadableStream(), signal: AbortSignal.timeout(20) })
+    .catch((error) => Response.json(error.name)),
+
   // Pages that are at hand, from a source that closes before its failure is known.
   async cutStreams() {
     const cut = [];

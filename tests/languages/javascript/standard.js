@@ -599,6 +599,24 @@ export const cases = {
     return seen;
   },
 
+  sparseArraysThatShrink: () => times(12, (round) => {
+    const deposits = [];
+    for (let account = 0; account < 5 * round; account++) deposits[1000 + below(100)] = account;
+    deposits.note = "kept";
+    deposits.length = anyOf([0, 0, 1, 1020]);
+    return Object.entries(deposits);
+  }),
+
+  vetoes: () => [true, false].map((cancelable) => {
+    const [target, event, seen] = [new EventTarget(), new Event("pay", { cancelable }), []];
+    target.addEventListener("pay", (each) => (each.preventDefault(), each.stopPropagation(), seen.push(each.currentTarget === target)));
+    target.addEventListener("pay", (each) => (each.stopImmediatePropagation(), seen.push(each.defaultPrevented)));
+    target.addEventListener("pay", () => seen.push("too late"));
+    return [target.dispatchEvent(event), event.cancelable, seen];
+  }),
+
+  optionsThatAreNoObject: () => each([402, "402", true, null, { status: 402 }], (init) => [new Response("", init).status, Response.json(1, init ?? {}).status]),
+
   bodiesInParts() {
     async function* rows(last) { yield new TextEncoder().encode("pay 1;"); await sleep(1); yield last(); }
     const text = (body) => new Response(body).text();

@@ -305,25 +305,29 @@ TEST_F(AStop, IsNotSatisfiedByRevisionsOfAnEtcdThatHasBeenReplacedByAnOlderCopy)
   EXPECT_THAT(refusal_of_stop(), HasSubstr("may still serve"));
 }
 
+// The guest's gateway cannot reach it, but finds the controller at its old address.
 class AnOlderEtcd : public AStop {
  protected:
   AnOlderEtcd() {
+    for (const char* id : {"c1", "c2"}) kill(id);
+    start_controller("c1", "3");
+    wait(10s);
     const sim::Etcd::Copy copy = world.etcd.copy();
     wait(2min);
     EXPECT_TRUE(deploy("other", {{"h4"}, {"h5"}, {"h6"}}));
     EXPECT_TRUE(stop("other"));
     wait(2s);
-    for (const char* id : {"c1", "c2"}) kill(id);
+    cut_from_etcd(own);
+    kill("c1");
     world.etcd.restore(copy);
     restart_the_others();
+    start_controller("c1", "3");
   }
 };
 
 TEST_F(AnOlderEtcd, LetsNoStopBelieveTheFormerOnesRevisionInAFirstHeartbeat) {
   recoveries_held = true;
   freeze({"h1", "h2"});
-  cut_from_etcd(own);
-  start_controller("c1");
   const auto until = world.scheduler.now() + 6s;
   gateways.at(own).process.loop.pause_for(6s);
   leader();
@@ -332,8 +336,6 @@ TEST_F(AnOlderEtcd, LetsNoStopBelieveTheFormerOnesRevisionInAFirstHeartbeat) {
 }
 
 TEST_F(AnOlderEtcd, TakesItsGuestsFromAGatewayThatFollowsTheFormerOne) {
-  cut_from_etcd(own);
-  start_controller("c1");
   leader();
   ASSERT_TRUE(deploy("new", {{"h4"}, {"h5"}, {"h6"}}));
   EXPECT_TRUE(eventually([&] { return record("shop").assignment.gateway.value != own; }));

@@ -78,10 +78,10 @@ void Stage::start_gateway(const std::string& id) {
   play_gateway(gateway);
 }
 
-void Stage::start_controller(const std::string& id) {
+void Stage::start_controller(const std::string& id, const std::string& port) {
   Chief& chief = controllers.try_emplace(id, world, id).first->second;
   const auto disk = disks.try_emplace(id, std::make_shared<sim::FakeDisk>()).first->second;
-  chief.controller = Controller::open(chief.context(), {{.id = id}, id + ":0"}, disk).value();
+  chief.controller = Controller::open(chief.context(), {{.id = id}, id + ":" + port}, disk).value();
 }
 
 void Stage::kill(const std::string& id) {

@@ -83,7 +83,7 @@ class Stage : public testing::Test {
   void start_cluster(int hosts, int gateways = 2, int controllers = 2, uint32_t slots = 12);
   void start_host(const std::string& id, uint32_t slots = 12, const std::string& port = "1");
   void start_gateway(const std::string& id);
-  void start_controller(const std::string& id);
+  void start_controller(const std::string& id, const std::string& port = "0");
   void kill(const std::string& id);
   void cut_from_etcd(const std::string& id);
 
