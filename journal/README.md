@@ -330,6 +330,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A drain ended before etcd had its swap](a-drain-ended-before-its-commit.md): the status is ahead of etcd.
 - [A stop returned before the seats refused its guest](a-stop-was-ahead-of-its-seats.md): a host serves the former epoch for another second.
 - [A former etcd's revisions passed for the present one's](revisions-of-a-former-etcd.md): a gateway that had not noticed the change looked well.
+- [A leader that nobody heard kept the lead](a-mute-leader-kept-the-lead.md): gateways that dialled again kept it in touch.
+- [A guest was said to be gone, and came back](a-stopped-guest-came-back.md): etcd had not confirmed its stop.
+- [An upgrade lowered the format of a guest's settings](an-upgrade-lowered-a-format.md): it came in the tick after a rebuild.
 - [A name taken in a rebuild](a-name-taken-in-a-rebuild.md): what a seal covers, and what is believed without one.
 - [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2.
 - [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)

@@ -34,6 +34,21 @@ class ControlFails(ClusterTest):
                 self.replace_a_host()
         self.verify()
 
+    def test_another_controller_takes_over_from_one_that_hears_and_is_not_heard(self):
+        self.start_loaded(controllers=2)
+        leader = self.cluster.leader()
+        with faults.injected(self.cluster, [leader], cut_out=True):
+            wait_until("another leads", lambda: self.cluster.leader() != leader)
+            self.replace_a_host()
+        self.verify()
+
+    def test_a_stop_denies_no_guest_while_etcd_may_still_list_it(self):
+        cluster = self.start(hosts=3)
+        with faults.killed(cluster, "e1"):
+            wait_until("the leader gives up on etcd", lambda: "etcd does not answer" in cluster.run(
+                "drain", "h1", "--undo", check=False).stderr)
+            self.assertRefused(cluster.run("stop", "shop", check=False), "etcd does not answer")
+
     def test_guests_serve_on_without_a_controller_and_without_etcd(self):
         self.start_loaded()
         for fault in (faults.killed(self.cluster, "c1"), faults.killed(self.cluster, "e1"),

@@ -136,9 +136,13 @@ Outcome<> Controller::check_leads() const {
                 self_.id);
 }
 
+Outcome<> Controller::check_writable() const {
+  return check_leads().and_then([this] { return leader_->check_writable(); });
+}
+
 template <class T>
 bool Controller::takes_command(const Done<T>& done) const {
-  const Outcome<> able = check_leads().and_then([this] { return leader_->check_writable(); });
+  const Outcome<> able = check_writable();
   if (!able) done(tl::unexpected(able.error()));
   return able.has_value();
 }

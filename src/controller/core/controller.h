@@ -44,6 +44,8 @@ class Controller {
 
   Outcome<Status> status() const;
   Outcome<GuestStatus> guest_status(const std::string& name) const;
+  // If not, what it shows may be ahead of etcd for good.
+  Outcome<> check_writable() const;
   // How many entries each book of the history has been given.
   Outcome<std::map<std::string, uint64_t>> books() const;
   std::vector<std::string> revoked() const;

@@ -178,6 +178,7 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
                          connection.heard_at);
       judge({from.role, from.id}, *member, changed);
     }
+    ++connection.heartbeats;
     connection.answered_at.push_back(connection.heard_at);
     if (connection.answered_at.size() > kDeafAfterBeats) connection.answered_at.pop_front();
     return echo(connection);
@@ -339,7 +340,11 @@ bool FailureDetector::is_cut_off_from(Role role) const {
   bool silence = false;
   for (auto at = members_.lower_bound({role, ""}); at != members_.end(); ++at) {
     if (at->first.first != role) break;
-    if (at->second.liveness == Liveness::kUp) return false;
+    // A gateway that hears no answer dials again every 2 s, and is up for a moment each time.
+    const Connection* connection = at->second.connection;
+    const bool may_be_deaf =
+        role == Role::kGateway && connection && connection->heartbeats <= kDeafAfterBeats;
+    if (at->second.liveness == Liveness::kUp && !may_be_deaf) return false;
     silence |= !at->second.hung_up;
   }
   return silence;

@@ -77,6 +77,7 @@ class FailureDetector {
         least_transit;  // Between two clocks, so only differences mean anything.
     RealTime dated_at;
     std::deque<RealTime> answered_at;  // Its last few heartbeats.
+    int64_t heartbeats = 0;
   };
   struct Member : NodeStatus {
     void send(const Bytes& encoded) const;

@@ -109,10 +109,17 @@ Refusal Stopper::explain(const Guest& guest, const Stop& stop) const {
 }
 
 void Stopper::finish(const Guest& guest, Done<> done, const Actor& by) {
-  Action action{"stop", guest.name(), guest.tenant()};
+  const std::string name = guest.name();
+  Action action{"stop", name, guest.tenant()};
   remove(guest);
   parts_.actions.note(by, std::move(action));
-  parts_.chain.when_committed(std::move(done));
+  parts_.chain.when_committed([done = std::move(done), name](const Outcome<>& committed) {
+    if (committed) return done({});
+    done(refuse(Refusal::Kind::kUnavailable,
+                "etcd did not confirm the stop, so {} may come back though the status lacks it: "
+                "repeat the stop until it succeeds, or says that there is no such guest",
+                name));
+  });
 }
 
 void Stopper::withdraw(GuestId id, const Refusal& why) {

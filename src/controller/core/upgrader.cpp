@@ -114,8 +114,8 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   const uint64_t reported = guest->report ? guest->report->upgrade.number : 0;
   spec.upgrade->to.number =
       std::max({record.upgraded.number, last_ended_upgrade(spec), reported}) + 1;
-  spec.upgrade->to.format =
-      std::max(state_.format(), guest->report ? guest->report->format : Format::kFirst);
+  spec.upgrade->to.format = std::max(
+      {state_.format(), spec.format, guest->report ? guest->report->format : Format::kFirst});
   spec.upgrade->nonce = nonce_of(order);
   if (!spec.first_revision) spec.first_revision = revision_of(spec);
   record.upgrade_id = order.id;

@@ -236,6 +236,9 @@ void ManagementApi::print_status() {
 }
 
 void ManagementApi::stop(const node::Exchange& exchange, bool even_if_protected) {
+  // An earlier stop may not have reached etcd, and the next leader would then have the guest.
+  if (const Outcome<> able = controller_.check_writable(); !able)
+    return refuse(exchange, able.error());
   const Outcome<GuestStatus> guest = find_guest(exchange);
   if (!guest) return refuse(exchange, guest.error());
   if (guest->spec.protect && !even_if_protected) {

@@ -53,6 +53,22 @@ TEST_F(Upgrading, KeepsTheOldModuleUntilNoReplicaCanNeedIt) {
   EXPECT_TRUE(stores("new module"));
 }
 
+// As for a moment after a rebuild, when the cluster has yet to take its format again.
+TEST_F(Upgrading, NeverLowersTheFormatOfAGuestsSettings) {
+  ASSERT_EQ(shop.format, Format::kThird);
+  formats_of_hosts.newest = number_of(Format::kFirst);
+  for (const char* id : {"c1", "c2", "h5"}) kill(id);
+  sim::Process operators(world, "operator");
+  operators.store.commit({{}, {{cluster::keys::kFormat, std::nullopt}}}, [](const auto&) {});
+  wait(1s);
+  start_host("h5");
+  start_controller("c1");
+  wait(5s);
+  ASSERT_EQ(leader().status().value().format, Format::kFirst);
+  order("one", "new module");
+  EXPECT_EQ(record("shop").spec.upgrade.value().to.format, Format::kThird);
+}
+
 TEST_F(Upgrading, IsFinishedByTheNextLeaderAndCarriedOutOnce) {
   order("one", "new module");
   kill(leader_id());
