@@ -299,6 +299,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
 - [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.
 - [JavaScript differed from Node in loops and in teed streams](javascript-loops-and-tees.md): malformed iterators, `yield` in a loop's head, and `tee()`.
+- [Dot segments passed a JavaScript guard](javascript-dot-segments-pass-a-guard.md): `request.url` was not normalised.
+- [JavaScript kept what an array had dropped](javascript-keeps-what-an-array-has-dropped.md): `length = 0` skipped elements of a sparse one.
+- [JavaScript ignored a listener's veto](javascript-ignores-a-veto.md): and two more gaps in the web's interfaces.
 - [JavaScript ignored `NODE_ENV`](javascript-ignores-node-env.md): the build had put "development" there.
 - [JavaScript saved the name of a type in place of an upload](javascript-saves-the-name-of-a-type.md): whatever was not bytes was made a string.
 - [JavaScript sent the name of a type as a body](javascript-sends-the-name-of-a-type.md): a generator did not count as a stream.
@@ -327,6 +330,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A drain ended before etcd had its swap](a-drain-ended-before-its-commit.md): the status is ahead of etcd.
 - [A stop returned before the seats refused its guest](a-stop-was-ahead-of-its-seats.md): a host serves the former epoch for another second.
 - [A former etcd's revisions passed for the present one's](revisions-of-a-former-etcd.md): a gateway that had not noticed the change looked well.
+- [A leader that nobody heard kept the lead](a-mute-leader-kept-the-lead.md): gateways that dialled again kept it in touch.
+- [A guest was said to be gone, and came back](a-stopped-guest-came-back.md): etcd had not confirmed its stop.
+- [An upgrade lowered the format of a guest's settings](an-upgrade-lowered-a-format.md): it came in the tick after a rebuild.
 - [A name taken in a rebuild](a-name-taken-in-a-rebuild.md): what a seal covers, and what is believed without one.
 - [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2.
 - [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)
