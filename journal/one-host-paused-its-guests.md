@@ -37,6 +37,7 @@ The learner is not given up for it, or a liar in reserve could end an honest bui
 For a cluster with no room, a standby that was ready has a shorter limit too.
 
 **Tests.** `sim.dawdling-learner`, `sim.dawdling-standby`, `sim.dawdling-racer` and `OneLiar.CannotTakeTheTimeOfAWholeBuild*`.
+The story `slow-request` demands that no honest learner is given up. It no longer counts a reserve that overtakes one, since that learner stays.
 
 **The cost.** An honest learner that keeps its guest paused for over half a second has a second replica built beside it, which takes up to a ninth of a supplier's budget. An honest standby that is called, and then takes over 3.25 s, is given up for a copy.
 

@@ -27,6 +27,21 @@ We tried to hold the threads to a lower limit, with what they read beyond it mad
 **The mend.** It breaks off after 4 ms. What is left over waits by guest, with whatever comes next. Between turns of its loop the thread then takes one request of each guest in turn.
 With 16 MiB left over it takes no more from the client threads.
 
-**The tests.** `ClientThreadsTest.AQuietGuestDoesNotWaitForASlowCoreBehindAFlood`, which was expected to fail, and `ASlowCoreTakesAllOfAFloodInOrder`.
+That alone gained nothing on real processes. A quiet guest waits at each stage of its way for whatever lump of the flood is in that stage, so its wait follows how much of the flood is served.
+So we tried rations: a thread that was kept off its core took only a few dozen requests of each guest at a time, and the client threads rested while it had many left.
+
+| a gateway with 5% of a core, on a busy machine | the quiet guest's p90, ms | the flood's replies a second |
+| --- | --- | --- |
+| with no flood | 47 to 72 | |
+| as it was | 203 | 6,600 |
+| with turns alone | 259 | 8,100 |
+| with rations of 48 | 107 and 105 | 2,100 and 1,700 |
+
+Rations were not kept. With 24, the gateway no longer got to the 5,000 refusals that `test_gateway_overload.py` waits for. With 48 the long check still failed, on crowded cores: its flood is heavier, and is served at only about 800 a second anyway.
+
+**What is left.** The wait on real processes. The long check has not run on a quiet machine since.
+In its last run on one, before this mend, the quiet guest had ten late steps and reached rung 5, so the gateway's stalls still cost slips. By reading, a copy that lay unread can count as late for a step that the stalled gateway never judged.
+
+**The tests.** `ClientThreadsTest.AQuietGuestDoesNotWaitForASlowCoreBehindAFlood`, which was expected to fail, and `ASlowCoreTakesAllOfAFloodInOrder`. Only the long check shows what is left.
 
 **The cost.** A look at the clock for every eighth request, and one more copy of each that is left over. On a gateway that is stalled or full, such a request may go into a later batch than it did.

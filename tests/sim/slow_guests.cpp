@@ -56,7 +56,7 @@ uint64_t slow_request(uint64_t seed, bool tracing) {
   }
 
   const Errand& next = run.clients.send(guest, kTallyCount, 0, {});
-  std::set<uint64_t> learners;
+  std::set<uint64_t> learners, racers;
   bool one_is_due = loss == kHost || loss == kPower;
   // The work is done twice at most: by the seats, and by one learner from the start.
   run.await("the guest to get over a slow request", 15s + to_load + 2 * to_run, [&] {
@@ -65,7 +65,11 @@ uint64_t slow_request(uint64_t seed, bool tracing) {
       // A gateway that is cut off hears no more from a seat that was just behind, and finds it
       // slow.
       if (loss == kGateway && assignment.epoch.value == 1) one_is_due = true;
-      learners.insert(assignment.learner->named_in);
+      // A reserve may overtake a learner, by a later snapshot. That learner has not been given up.
+      const uint64_t learner = assignment.learner->named_in;
+      if (assignment.reserve && learners.contains(assignment.reserve->named_in))
+        racers.insert(learner);
+      if (!racers.contains(learner)) learners.insert(learner);
     }
     return slow.answered && next.answered && run.healthy(guest);
   });

@@ -234,7 +234,12 @@ SeatAction decide_race(const Observation& seen, const Guest& guest,
     return Wait{};
   }
   if (!assignment.reserve) return seen.health.is_stormy() ? SeatAction(Wait{}) : RaceLearner{};
-  return has_a_ready_reserve(seen, guest) ? SeatAction(OvertakeLearner{}) : Wait{};
+  // Once the longest pause is past, a learner that is only a little slower is worth the wait.
+  constexpr Duration kQuickRace = 1s;
+  const RealTime began =
+      std::max(history.learner_alone_until, guest.replica_on(assignment.learner->replaces).since);
+  const bool leads = seen.now - guest.reserve.since >= guest.reserve.since - began - kQuickRace;
+  return leads && has_a_ready_reserve(seen, guest) ? SeatAction(OvertakeLearner{}) : Wait{};
 }
 
 SeatAction decide_with_learner(const Observation& seen, const Guest& guest,
