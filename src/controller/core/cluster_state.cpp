@@ -66,7 +66,8 @@ ConfigRecord replica_config_of(const GuestRecord& record, const HostId& host, By
   ReplicaConfig config{record.spec,        assignment.epoch, assignment.version,
                        record.epoch_nonce, record.lineage,   assignment.seat_hosts(),
                        record.suspended};
-  config.seal = seal_of(seal_key, host, config, spec_hash, assignment.format);
+  config.seal =
+      seal_of(seal_key, host, config, spec_hash, assignment.format, assignment.known_tokens);
   return {std::move(config), record.spec_checksum};
 }
 
@@ -163,11 +164,13 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
   return guest;
 }
 
-void ClusterState::revive(GuestSpec spec, Assignment assignment, Lineage lineage) {
+void ClusterState::revive(GuestSpec spec, Assignment assignment, Lineage lineage,
+                          std::optional<Lineage> rebuilt_from) {
   Guest& guest = admit({.spec = std::move(spec),
                         .assignment = std::move(assignment),
                         .epoch_nonce = draw_nonce(),
-                        .lineage = std::move(lineage)});
+                        .lineage = std::move(lineage),
+                        .rebuilt_from = std::move(rebuilt_from)});
   displace_reserves(guest);
   write(nullptr, &guest.record);
 }
@@ -201,6 +204,8 @@ void ClusterState::revise(GuestRecord record, Assignment assignment) {
   Guest& guest = guests_.at(record.spec.id);
   // Or its hosts would take this etcd for an old one.
   note_ended_upgrade(record.spec, last_ended_upgrade(guest.record.spec));
+  if (assignment.format >= Format::kThird)
+    note_change_of_tokens(guest.record.spec, record.spec, assignment.known_tokens);
   count_modules(record.spec, 1);
   count_modules(guest.record.spec, -1);
   advance(guest, std::move(record), std::move(assignment));
@@ -271,6 +276,8 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
       if (guest.ladder) {
         assignment.takeover.slips = guest.ladder->slips;
         assignment.takeover.slip_debt = std::max(0ns, guest.ladder->paid_at - context_.loop.now());
+        assignment.takeover.straggler_debt =
+            std::max(0ns, guest.ladder->stragglers_paid_at - context_.loop.now());
       }
     }
     record.epoch_nonce = draw_nonce();

@@ -8,22 +8,6 @@
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
-namespace {
-
-// With the two that may be in force, they are as many as a replica remembers.
-void note_former_tokens(const GuestSpec& before, const GuestSpec& after,
-                        std::vector<std::string>& former) {
-  constexpr size_t kMostFormer = 6;
-  const std::vector<std::string> kept = caller_token_hashes(after);
-  for (const std::string& hash : caller_token_hashes(before)) {
-    if (std::ranges::count(kept, hash) > 0) continue;
-    std::erase(former, hash);
-    if (former.size() == kMostFormer) former.erase(former.begin());
-    former.push_back(hash);
-  }
-}
-
-}  // namespace
 
 using namespace cluster;
 using Kind = Refusal::Kind;
@@ -79,9 +63,10 @@ void CommandHandler::force_recovery(const std::string& name, Done<> done, const 
   // A new epoch would throw away the gateway's log, which may be the only copy of some inputs.
   if (guest.is(GuestState::kPaused) && !guest.report->is_stranded.value) {
     return done(refuse(Kind::kConflict,
-                       "the gateway of {} still has its log, and can fill seats from it, so there "
-                       "is no need. Start the hosts that are left, add others, and keep that "
-                       "gateway running",
+                       "the gateway of {} still has its log, which this would throw away. Start "
+                       "the hosts that are left, add others, and keep that gateway running: it "
+                       "fills the seats if it can, and if it cannot this is then accepted. If no "
+                       "host has any of its files, only a backup can bring it back",
                        name));
   }
   if (!guest.is(GuestState::kRecovering) && !guest.is(GuestState::kPaused)) {
@@ -97,6 +82,8 @@ void CommandHandler::drain(const HostId& host, bool draining, Done<> done, const
   if (!parts_.state.hosts().contains(host)) {
     return done(refuse(Kind::kNotFound, "there is no host {}: see `tercet status`", host));
   }
+  if (draining && parts_.state.is_draining(host))
+    return parts_.chain.when_committed(std::move(done));
   parts_.state.set_draining(host, draining, parts_.health.is_up(host));
   parts_.actions.note(by,
                       {.verb = "drain", .subject = host.value, .detail = draining ? "" : "undone"});
@@ -155,7 +142,7 @@ void CommandHandler::set_caller_token(const std::string& name, const TokenChange
   }
   record.spec.caller_token_hash = changed(record.spec);
   if (record.assignment.format >= Format::kThird)
-    note_former_tokens(guest->record.spec, record.spec, record.assignment.former_tokens);
+    note_text_of_token(record.spec, change.text, record.assignment.known_tokens);
   parts_.state.revise(record, record.assignment);
   note({"caller-token", name, guest->tenant(), change.describe()}, std::move(done), by);
 }

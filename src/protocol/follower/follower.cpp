@@ -108,6 +108,7 @@ void Follower::handle(const Fetch& fetch, const Arrival&) {
 }
 
 void Follower::handle(const Rebuild& order, const Arrival&) {
+  is_set_aside_ |= log_.snapshot().has_value();
   log_.give_up();
   forget_replica();
   effects_.install_snapshot(order);
@@ -128,6 +129,7 @@ void Follower::handle(const Follow& follow, const Arrival&) {
       restart_replica();
     }
   }
+  if (is_set_aside_) restart_replica();
   log_.follow(follow.keep, follow.end);
   stage_ = Stage::kFollowing;
   reported_ = 0;
@@ -226,6 +228,7 @@ void Follower::report(RealTime now) {
   progress.owes_outputs = !admitted() || outbox_.next_due();
   progress.overran = std::exchange(overran_, std::nullopt);
   progress.strained = std::exchange(strained_, false);
+  progress.strained_by_a_start = {std::exchange(strained_by_a_start_, false)};
   progress.prepared = prepared_;
   // A snapshot follows any activity, within kSnapshotAge.
   progress.demand.has_run |= is_snapshot_damaged_;
@@ -303,6 +306,7 @@ void Follower::accept(Outcome outcome) {
   outbox_.trim(admitted());
   if (outcome.overran && admitted()) overran_ = std::max(overran_, outcome.overran);
   if (outcome.strained && admitted()) strained_ = true;
+  if (outcome.strained_by_a_start && admitted()) strained_by_a_start_ = true;
   if (outcome.reached > reached_) {
     // What is due at one deadline is complete, though the guest computes on.
     if (timing_.is_scheduled() && admitted() &&
@@ -386,6 +390,7 @@ void Follower::forget_replica() {
 }
 
 void Follower::restart_replica() {
+  is_set_aside_ = false;
   forget_replica();
   effects_.restore_replica();
 }
@@ -436,9 +441,17 @@ void Follower::on_stored(const Checkpoint& checkpoint) {
 
 void Follower::on_installed(const Checkpoint& checkpoint) {
   TERCET_PROBE("follower: installed a snapshot");
+  is_set_aside_ = false;
   start_from(checkpoint);
   relearn_agreements();
   give_up_session(Lost::Cause::kRebuilt);
+}
+
+void Follower::take_snapshot_back(const Checkpoint& stored) {
+  if (!is_set_aside_ || log_.snapshot()) return;
+  if (stored.index != log().first() && !log().contains(stored)) return;
+  TERCET_PROBE("follower: took back its snapshot");
+  start_from(stored);
 }
 
 void Follower::set_snapshot_damaged(bool is_damaged) {
@@ -448,6 +461,7 @@ void Follower::set_snapshot_damaged(bool is_damaged) {
 
 void Follower::on_snapshot_lost() {
   TERCET_PROBE("follower: lost its snapshot");
+  is_set_aside_ = false;
   log_.lose_snapshot();
   forget_replica();
   give_up_session(Lost::Cause::kSnapshotLost);

@@ -54,11 +54,12 @@ class Follower {
     std::vector<Output> outputs;
     std::vector<Checkpoint> hashes;
     std::optional<Index> executed;  // Set once it has reached the plan's horizon.
-    // These four are as in Progress.
+    // These five are as in Progress.
     GuestDemand demand;
     VirtualTime reached;
     std::optional<VirtualTime> overran;
     bool strained = false;
+    bool strained_by_a_start = false;
   };
 
   // `found` and `stored` are what the disk holds, which may be old. `promised` is from etcd.
@@ -104,6 +105,9 @@ class Follower {
   void on_stored(const Checkpoint& checkpoint);
   void on_installed(const Checkpoint& checkpoint);
   void on_snapshot_lost();
+  // No other is on its way, and the disk holds `stored`. If the snapshot was set aside for an order
+  // to rebuild, it counts again, as it would after a restart: a log may yet come that reaches it.
+  void take_snapshot_back(const Checkpoint& stored);
   // How many of its snapshots the log has shown to be made up.
   size_t forgeries() const { return forgeries_; }
   // While it is, the follower asks for a new one.
@@ -177,12 +181,16 @@ class Follower {
   VirtualTime reached_;
   std::optional<VirtualTime> overran_;
   bool strained_ = false;
+  bool strained_by_a_start_ = false;
   uint64_t prepared_ = 0;
   uint16_t stored_mib_ = 0;
   bool rests_on_a_weak_hash_ = false;  // Until its first entry has shown whether that may be.
   size_t forgeries_ = 0;
   size_t wrong_results_ = 0;
   bool is_snapshot_damaged_ = false;
+  // By an order to rebuild, until there is a replica again or the snapshot is lost. The replica is
+  // not restored before a session follows, since the next order would most often undo that.
+  bool is_set_aside_ = false;
   Outbox outbox_;
   CheckpointVerifier verifier_;
 };

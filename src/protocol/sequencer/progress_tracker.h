@@ -49,6 +49,8 @@ class ProgressTracker {
   Slots admitted() const;
   // Those whose disks hold more than genesis.
   Slots with_snapshots() const;
+  // Whether somebody who answers has a snapshot from which the log goes on.
+  bool has_a_snapshot_in_reach(RealTime now) const;
   // See GuestReport::is_stranded.
   bool is_stranded(RealTime now) const;
   bool all_seats_vote() const { return (admitted() & quorum_.seats) == quorum_.seats; }
@@ -56,7 +58,9 @@ class ProgressTracker {
   // These seats voted until the last gateway handed the guest over. Until one is admitted it counts
   // for nothing, but is taken for slow and not for down, as it would have been under that gateway.
   // So two equal proposals decide a batch, and one slow host does not stall a guest that moves.
-  void presume_voting(Slots seats, RealTime now);
+  // The same goes for a seat whose link has been reset.
+  void presume_voting(Slots seats, RealTime since);
+  bool is_presumed(Slot slot) const { return presumed_[slot]; }
   bool is_presumption_over(RealTime now) const {
     return presumed_.any() && (now - presumed_since_ > kMaxGap || is_held_up(now));
   }

@@ -14,6 +14,7 @@
 #include "protocol/sequencer/progress_tracker.h"
 #include "protocol/sequencer/recovery.h"
 #include "protocol/sequencer/release_policy.h"
+#include "protocol/sequencer/spare_log.h"
 #include "protocol/sequencer/timekeeper.h"
 #include "protocol/sequencer/upgrade_tracker.h"
 #include "protocol/sequencer/vote.h"
@@ -56,8 +57,8 @@ class Sequencer {
   // The one that etcd says is under way, if any.
   void order_upgrade(const std::optional<Upgrade>& upgrade);
   void receive(const HostId& from, Session session, ToSequencer message, RealTime now);
-  // False if this guest has no replica there.
-  bool on_link_lost(const Member& member, RealTime now);
+  // False if this guest has no replica there. A link that `was_reset` had been answered.
+  bool on_link_lost(const Member& member, RealTime now, bool was_reset = false);
   // That host has been silent for a while. True if the guest needs a poll for that.
   bool on_link_doubted(const Member& member);
   // That host's copies of outputs which wait for a second. To drop them marks its replica down.
@@ -135,6 +136,7 @@ class Sequencer {
   std::optional<RealTime> mark_due() const;
   bool is_handed_over() const;
   bool has_quorum() const;
+  bool is_stranded(RealTime now) const { return spare_log_.empty() && tracker_.is_stranded(now); }
   ByteView why_not_serving() const;
 
   // Under the other rules nothing is due on a tick, so nothing can be late.
@@ -175,6 +177,7 @@ class Sequencer {
   void rewind(Slot slot, RealTime now);   // It does not know that, and must start over.
 
   void mark_down(Slot slot, RealTime now);  // Dismisses it, and has it replaced.
+  bool bear_a_reset(Slot slot, RealTime now);
   void stop_presuming(Slot slot);
   void forget_votes(Slot slot);
 
@@ -190,6 +193,7 @@ class Sequencer {
 
   const LogAuthenticator authenticator_;
   SequencerLog log_;
+  SpareLog spare_log_;
   ProgressTracker tracker_;
   std::optional<Recovery> recovery_;  // Until the epoch has begun,
   Index epoch_start_ = 0;             // with this entry.
