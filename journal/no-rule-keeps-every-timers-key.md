@@ -4,7 +4,7 @@ Scripts: `restore-charges-a-timer-twice` and `restored-timer-takes-another-order
 
 Found by: the authors of those mends, as known issues.
 
-A restored guest can still charge a timer's order twice, or leave it uncharged under another order's key. We looked for a rule that is safe for every guest, at whatever cost in availability. There is none.
+A restored guest can still charge a timer's order twice, or leave it uncharged under another order's key. We looked for a rule that is safe for every guest, at whatever cost in availability. There is none. That does not show that no guest can be helped: see [what is left to try](#what-is-left-to-try).
 
 ## The copy has no choice
 
@@ -37,6 +37,14 @@ Each was dropped on paper, since it harms more ordinary guests than it helps.
 | Let the copy change the key of a later call, or refuse that call. | It cannot tell a first call that is alike for all orders from one that names its order. So the same guests would capture twice, or never. |
 | Let no call name a draw once it has led to two different later calls. | The first orders would still share keys. And a renewal whose call is the same each month would lose its key again. |
 
-A guest that draws each key when it plans the work is safe from all four. A partner that compares a repeat's body with the first, as Tercet does, turns a shared key into an error that the guest sees.
+## What is left to try
+
+| case | what the argument leaves open | size |
+| --- | --- | --- |
+| A key that the next call does not carry | It covers only a guest that shows its key to somebody first. The usual guest, and the test's, draws a key, asks for a token and then charges. A host could go back to the draw once it knows the call, if the key has not left. | Large. It must keep the pages across a real call, and replay the events between without changing their outputs. |
+| A call that holds the time | It needs both guests to be served. No rule can, since the copy's clock must show the true time. But for a later call, commit 9f02c04a served the first guest if the original had taken no input, and now it is charged twice. The forecast could name a later call by the place of its draw. | Medium. A forecast has no results, so it needs made-up ones, with the harm that is listed above. |
+| The 16,384th call | It shows that some number of calls after a backup must fail. Now a single one can, if it happens to fill the table. The chance grows with the calls since the backup, and a table in pages, as large as that of the keys, would make it about twenty times smaller. | Medium, and it mends nothing for certain. |
+
+A guest that draws each key when it plans the work is safe from all four cases. A partner that compares a repeat's body with the first, as Tercet does, turns a shared key into an error that the guest sees.
 
 **The tests.** `Keys/RestoredTimers.OpenBug*` and `TimerCounts.OpenBug*` are expected to fail.

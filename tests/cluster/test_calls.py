@@ -118,6 +118,8 @@ class CallsThatChangeGateway(ClusterTest):
         self.cluster.kill("g1")
         # The bank may as well be still at work, so the card is not said to be declined.
         self.assertEqual(outcome(), {"outcome": "issuer_failed", "issuer_status": 0})
+        self.assertGreater(len(self.keys), 2, "the new gateway did not send it, or not again")
+        self.assertEqual(len(set(self.keys)), 1)
 
     def test_a_call_that_was_open_when_an_upgrade_took_its_origin_away_gets_its_result(self):
         self.check_call_that_is_open_across("http://127.0.0.1:9")

@@ -203,19 +203,19 @@ TEST_F(OutboundCallerTest, NorIsItIfTheGuestHasBeenElsewhereWhileThatSendingWasU
 
 TEST_F(OutboundCallerTest, ARefusalIsFinalIfTheEpochBeforeHasEndedWithoutSendingTheCall) {
   bool has_ended = false;
-  const auto status_of = [&](uint64_t number, uint64_t in_epoch) {
+  const auto result_of = [&](uint64_t number, uint64_t in_epoch) {
     may_have_been_sent = true;
     epoch = {in_epoch};
-    return place({"POST", url + "/full"}, number).status;
+    return place({"POST", url + "/full"}, number);
   };
   caller.place(
       spec, 5, {30s, {"POST", url + "/never"}},
       {.on_end = [](const Response&) {}, .epoch = {1}, .has_ended = [&] { return has_ended; }});
-  EXPECT_EQ(status_of(6, 2), 0);
+  EXPECT_TRUE(is_in_doubt(result_of(6, 2), 429));
   has_ended = true;
-  EXPECT_EQ(status_of(6, 2), 429);
-  EXPECT_EQ(status_of(4, 2), 0);
-  EXPECT_EQ(status_of(7, 3), 0);
+  EXPECT_EQ(result_of(6, 2).status, 429);
+  EXPECT_TRUE(is_in_doubt(result_of(4, 2), 429));
+  EXPECT_TRUE(is_in_doubt(result_of(7, 3), 429));
 }
 
 TEST_F(OutboundCallerTest, ARefusalThatCameJustBeforeItsGuestLeftIsKeptForTheNextGateway) {
