@@ -148,6 +148,33 @@ class CallersTokensOfOldGuests(ClusterTest):
         wait_until("it is checked", lambda: request("GET", url).status == 401)
         self.assertEqual(cluster.insist("shop", "POST", "", headers=ours).body, first.body)
 
+    def test_an_old_reply_can_be_fetched_from_a_guest_that_was_restored_in_the_old_format(self):
+        cluster, ours, theirs = self.start(nodes_build=LAST_RELEASE, hosts=3, gateways=2), fresh_key(), fresh_key()
+        cluster.deploy("shop", "probe")
+        first = cluster.insist("shop", "POST", "", headers=ours | {"Authorization": "Bearer first"})
+        cluster.insist("shop", "POST", "", headers=theirs | {"Authorization": "Bearer a stranger's"})
+        cluster.run("backup", "shop", cluster.folder / "backup")
+        cluster.run("stop", "shop")
+        cluster.run("restore", "shop", cluster.folder / "backup")
+        cluster.down()
+        cluster.up()
+        wait_until("it has the new format", lambda: cluster.guest("shop")["format"] == NEWEST_FORMAT)
+
+        def ask(url, key, token):
+            replies = []
+            wait_until("it is taken", lambda: replies.append(request("POST", url, headers=key, token=token))
+                       or replies[-1].status not in (401, 503, 504))
+            return replies[-1]
+
+        for token in ("first", "second"):
+            (cluster.folder / "token").write_text(token)
+            cluster.run("caller-token", "shop", cluster.folder / "token")
+            for gateway in ("g1", "g2"):
+                url = cluster.nodes[gateway]["url"] + "/g/shop"
+                wait_until("it is checked", lambda at=url: request("GET", at).status == 401)
+                self.assertEqual(ask(url, ours, token).body, first.body)
+                self.assertProblem(ask(url, theirs, token), 422)
+
     def test_an_old_reply_is_left_to_the_next_token_though_no_request_has_shown_the_first(self):
         cluster, names = self.start(nodes_build=LAST_RELEASE, hosts=7), ("command", "upgrade", "restore")
         ours, theirs, token = fresh_key(), fresh_key(), cluster.folder / "token"

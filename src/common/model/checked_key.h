@@ -6,10 +6,17 @@
 // Earlier formats recorded an unchecked token by a fingerprint of its header, which a replica
 // cannot make from that hash. So if the guest may have such records, the gateway appends that
 // print.
+//
+// A guest that was restored in an earlier format has that print's secret in its state alone. So a
+// replica that refuses a key with no print tells the secret in its 422. The gateway keeps it, and
+// has the client try again.
 #pragma once
+
+#include <optional>
 
 #include "common/base/bytes.h"
 #include "common/base/hash.h"
+#include "common/model/exchange.h"
 #include "common/model/spec.h"
 
 namespace tercet {
@@ -19,6 +26,17 @@ inline uint64_t mark_of_token(ByteView hex_hash) { return checksum(hex_hash) | 1
 // Marks are odd, so these are no token's.
 constexpr uint64_t kNoToken = 2;     // The guest needed none.
 constexpr uint64_t kNewerToken = 4;  // A gateway with newer settings than ours took the request.
+inline bool is_mark_of_a_token(uint64_t mark) { return mark % 2 == 1; }
+
+// What such a 422 tells.
+struct ToldSeed {
+  Bytes own_seed;  // See first_key_seed(). No other guest's hosts could name it.
+  Bytes inherited_seed;
+
+  // No guest may send that header, and no gateway passes it on.
+  Bytes as_header() const;
+  static std::optional<ToldSeed> in(const Reply& reply);
+};
 
 struct CheckedKey {
   static constexpr size_t kHashSize = 32, kPrintSize = 8;
@@ -27,7 +45,8 @@ struct CheckedKey {
   ByteView token;  // Its hash, and perhaps its print. Empty unless the gateway has checked one.
 
   // Of the Authorization in `headers`. Empty if the guest needs none, or a gateway cannot make it.
-  static Bytes print_of(const GuestSpec& spec, ByteView headers);
+  static Bytes print_of(const GuestSpec& spec, ByteView headers, ByteView told_seed = {});
+  static bool lacks_token(ByteView key) { return !key.empty() && split(key).token.empty(); }
   static ByteView hash_in(ByteView token) { return token.substr(0, kHashSize); }
   static bool is_token(ByteView bytes) {
     return bytes.size() == kHashSize || bytes.size() == kHashSize + kPrintSize;

@@ -33,12 +33,14 @@ ByteView tell_client(protocol::Congestion why) {
 }
 
 // A gateway that has yet to hear that a guest has the third format checks its token, and does not
-// say so in the key. This is the key that it would have sent. Empty if it needs no other.
+// say so in the key. If it passes the request on, it does not name the token either.
+bool may_lack_its_token(const GuestSpec& spec, const ClientInput& input, uint64_t token) {
+  return (token == 0 ? !spec.caller_token_hash.empty() : is_mark_of_a_token(token)) &&
+         CheckedKey::lacks_token(input.key);
+}
+
+// The key that it would have sent. Empty if that cannot be told.
 Bytes checked_key_for(const GuestSpec& spec, const ClientInput& input, uint64_t token) {
-  if (spec.caller_token_hash.empty() || input.key.empty() ||
-      !CheckedKey::split(input.key).token.empty()) {
-    return {};
-  }
   for (const std::string& hash : caller_token_hashes(spec)) {
     if (mark_of_token(hash) == token) return Bytes(input.key) + '\n' + from_hex(hash);
   }
@@ -141,7 +143,8 @@ protocol::CalendarVote GuestFrontend::calendar_vote(const Assignment& assignment
 // Inbound.
 
 void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
-  const Bytes checked = has_third_format() ? checked_key_for(spec_, sent, arrival.token) : Bytes();
+  const bool lacks_token = has_third_format() && may_lack_its_token(spec_, sent, arrival.token);
+  const Bytes checked = lacks_token ? checked_key_for(spec_, sent, arrival.token) : Bytes();
   const ClientInput input{checked.empty() ? sent.key : checked, sent.request};
   const RealTime now = loop_.now();
   const auto refuse = [&](Verdict verdict, ByteView reason) {
@@ -154,6 +157,7 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   }
   ++requests_;
   if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, "the guest has moved");
+  if (lacks_token && checked.empty()) return refuse(Verdict::kUnavailable, kNotNow);
   pending_.note_overdue(round_down(now, spec_.timing.tick) - OverdueRequests::kAge);
   if (pending_.join_original(input, await, respond)) {
     TERCET_PROBE("gateway: a retry joined its original");
@@ -173,7 +177,23 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   arrival.time = note_arrival(arrival.time == RealTime::max() ? now : arrival.time);
   if (!pending_.has_unsealed() || arrival.time < round_down(now, spec_.timing.tick))
     request_poll_();
+  has_inputs_of_older_format_ |= !has_third_format();
   pending_.add(input, await, std::move(respond), arrival);
+}
+
+// The format has risen while they waited. Or only the log has told it, since etcd had forgotten.
+void GuestFrontend::put_tokens_in_waiting_keys() {
+  if (!has_third_format() || !std::exchange(has_inputs_of_older_format_, false)) return;
+  pending_.give_up_unsealed(
+      [this](const ClientInput& input, Await await, Respond respond, Arrival arrival) {
+        if (!may_lack_its_token(spec_, input, arrival.token))
+          return pending_.add(input, await, std::move(respond), arrival);
+        if (const Bytes key = checked_key_for(spec_, input, arrival.token); !key.empty())
+          return pending_.add({key, input.request}, await, std::move(respond), arrival);
+        ++refused_;
+        usage_.count({Verdict::kUnavailable});
+        respond({.verdict = Verdict::kUnavailable, .reason = kNotNow});
+      });
 }
 
 void GuestFrontend::count_refusal() {
@@ -233,6 +253,7 @@ bool GuestFrontend::is_eager() const {
 }
 
 void GuestFrontend::seal(RealTime now) {
+  put_tokens_in_waiting_keys();
   // What else wakes this frontend may depend on a host. So it must not bring an input's tick
   // forward.
   const RealTime tick = round_down(now, spec_.timing.tick);

@@ -78,6 +78,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool has_dismissals() const { return pending_.has_dismissals() && dismisses(); }
   bool has_third_format() const;
   bool has_token_news() const { return has_token_changed_ && has_third_format(); }
+  void put_tokens_in_waiting_keys();
   void note_known_tokens(const Assignment& assignment);
   void log_later(const std::string& token_hash);
   // Appends a CheckedToken for each that the log may lack, and returns how many.
@@ -113,7 +114,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   std::vector<std::string> unlogged_tokens_;  // Their hashes.
   std::vector<KnownToken> known_tokens_;      // The assignment's.
   bool has_token_changed_ = false;
-  Index tokens_logged_at_ = 0;  // After the last change.
+  bool has_inputs_of_older_format_ = false;  // Perhaps, among those that are not sealed.
+  Index tokens_logged_at_ = 0;               // After the last change.
 
   RealTime last_tick_;
   std::optional<RealTime> tick_due_;

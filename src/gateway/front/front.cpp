@@ -3,10 +3,13 @@
 #include <openssl/crypto.h>
 
 #include <algorithm>
+#include <map>
+#include <mutex>
 
 #include "common/base/hash.h"
 #include "common/base/overloaded.h"
 #include "common/model/checked_key.h"
+#include "common/model/secret.h"
 #include "gateway/front/idempotency_key.h"
 #include "platform/http/headers.h"
 
@@ -66,8 +69,42 @@ bool is_gateways_to_say(const http::Header& header) {
   return header.is("idempotent-replayed") || header.is("date") || header.is("tercet-gateway");
 }
 
+// All threads share them, so that a gateway refuses a client for their sake only once.
+class ToldSeeds {
+ public:
+  static ToldSeeds& shared() {
+    static ToldSeeds seeds;
+    return seeds;
+  }
+
+  void keep(const ToldSeed& told) {
+    const std::scoped_lock lock(mutex_);
+    if (seeds_.size() == kMost) seeds_.clear();
+    seeds_[told.own_seed] = told.inherited_seed;
+  }
+  // Empty if the guest needs none, or its replicas have not told it.
+  Bytes of(const GuestSpec& spec) {
+    if (spec.origin.empty() || !spec.inherited_key_seed.value.empty()) return {};
+    const Bytes own_seed = first_key_seed(spec);
+    const std::scoped_lock lock(mutex_);
+    const auto found = seeds_.find(own_seed);
+    return found == seeds_.end() ? Bytes() : found->second;
+  }
+
+ private:
+  static constexpr size_t kMost = 1 << 16;
+
+  std::mutex mutex_;
+  std::map<Bytes, Bytes> seeds_;
+};
+
 void send_reply(const http::Responder& responder, const gateway::Answer& answer) {
   const Reply& reply = answer.reply;
+  if (const std::optional<ToldSeed> told = ToldSeed::in(reply)) {
+    ToldSeeds::shared().keep(*told);
+    return responder.send_problem(503, "The gateway could not yet compare this key's credentials",
+                                  kRetrySoon);
+  }
   const Response& response = reply.response;
   if (response.status < 200 || response.status > 599) {
     return responder.send_problem(502, "The guest replied with a status that HTTP does not allow");
@@ -202,8 +239,9 @@ void Front::submit(const Directory::Here& guest, const Request& request, uint64_
   const bool is_checked = !spec.caller_token_hash.empty() && !wishes->key.empty() &&
                           std::max(spec.format, guest.format) >= Format::kThird;
   const Bytes checked =
-      is_checked ? CheckedKey::join(wishes->key, http::bearer_token(request.headers).value_or(""),
-                                    CheckedKey::print_of(spec, request.headers))
+      is_checked ? CheckedKey::join(
+                       wishes->key, http::bearer_token(request.headers).value_or(""),
+                       CheckedKey::print_of(spec, request.headers, ToldSeeds::shared().of(spec)))
                  : "";
   submit_(spec.id,
           {is_checked ? checked : wishes->key,

@@ -63,7 +63,10 @@ void Relay::take(const PassedRequest& request, AcceptedToken token, Respond resp
   }
   // Of two gateways that disagree about the token, the one that has heard more is right.
   const std::optional<Owner> known = token.mark == 0 ? std::nullopt : handler_.find(request.guest);
-  if (known && known->version < token.version) token.mark = kNewerToken;
+  // But a key that was made before it heard of the third format needs the mark of its token.
+  const bool needs_mark =
+      is_mark_of_a_token(token.mark) && CheckedKey::lacks_token(request.input.key);
+  if (known && known->version < token.version && !needs_mark) token.mark = kNewerToken;
   Errand errand{.guest = request.guest,
                 .await = request.await,
                 .arrival = {.connection = request.connection,

@@ -905,7 +905,7 @@ bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is
       }
       break;
     case KeyTable::Finding::kOtherCaller:
-      send(id, problem::kOtherCaller, now);
+      refuse_other_caller(id, encoded, now);
       break;
     case KeyTable::Finding::kOtherRequest:
       send(id, problem::kOtherRequest, now);
@@ -918,6 +918,21 @@ bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is
       break;
   }
   return true;
+}
+
+void Engine::refuse_other_caller(InputId id, ByteView encoded, VirtualTime now) {
+  const auto input = std::get<ClientInput>(Decoder(encoded).take<Input>());
+  const GuestSpec& spec = supervisor_.spec();
+  // With a print it might have been known: see CheckedKey.
+  if (format_ < Format::kThird || spec.origin.empty() ||
+      CheckedKey::split(input.key).token.size() != CheckedKey::kHashSize) {
+    return send(id, problem::kOtherCaller, now);
+  }
+  Response refusal = problem::kOtherCaller;
+  const Bytes headers =
+      ToldSeed{first_key_seed(spec), keys_.inherited_seed()}.as_header() + Bytes(refusal.headers);
+  refusal.headers = headers;
+  send(id, refusal, now);
 }
 
 bool Engine::reply(uint64_t request, const Response& response) {

@@ -168,6 +168,7 @@ class Engine final : private Supervisor::Effects {
   void take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                     VirtualTime now);
   void take_kept(VirtualTime now);
+  void refuse_other_caller(InputId id, ByteView encoded, VirtualTime now);
   void settle_tried(InputId id, const Key& key, ByteView encoded, VirtualTime now);
   std::optional<Key> kept_as(Key key, ByteView encoded) const;
   bool repeats_an_untried(const Key& key, ByteView encoded) const;

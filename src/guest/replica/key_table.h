@@ -106,6 +106,7 @@ class KeyTable {
   void inherit_run(const KeyHistory::Run& run, ByteView fingerprints) {
     history_.import_run(run, fingerprints, forgotten_.stamps());
   }
+  const Bytes& inherited_seed() const { return inherited_seed_; }
   void inherit(Bytes seed, const ForgottenKeys::State& forgotten);
 
  private:

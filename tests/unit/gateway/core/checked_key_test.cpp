@@ -47,5 +47,43 @@ TEST_F(CheckedKeysOfAnOldGuest, TheOwnerMarksARepeatThoughAGatewayHasNotHeardOfT
   EXPECT_FALSE(is_replayed({}, kNewerToken));
 }
 
+// A rebuild, or an old copy of etcd, has left only the log to say that it has the third format.
+class CheckedKeysOfARebuiltGuest : public CheckedKeysOfAnOldGuest {
+ protected:
+  // The new gateway has yet to recover the log.
+  void answer_and_rebuild() {
+    pass_a_checkpoint();
+    call(CheckedKey::join("key", "ours"));
+    assignment.format = Format::kFirst;
+    start_gateway();
+  }
+  const Heard& repeat(uint64_t token) {
+    Heard& heard = answers.emplace_back();
+    gateway->submit(spec.id, {"key", {"GET", "/"}}, Await::kReply,
+                    [&heard](const Answer& answer) {
+                      heard = {.verdict = answer.verdict, .replayed = answer.reply.replayed};
+                    },
+                    {.token = token});
+    return heard;
+  }
+};
+
+TEST_F(CheckedKeysOfARebuiltGuest, ARepeatThatWaitsForTheRecoveryGetsItsReply) {
+  answer_and_rebuild();
+  const Heard& heard = repeat(mark_of_token(spec.caller_token_hash));
+  ASSERT_TRUE(is_answered(heard));
+  EXPECT_TRUE(heard.replayed);
+}
+
+TEST_F(CheckedKeysOfARebuiltGuest, OneWhoseTokenIsNotNamedOrNoLongerKnownIsToBeSentAgain) {
+  answer_and_rebuild();
+  for (const char* when : {"during the recovery", "after it"}) {
+    for (const Heard* heard : {&repeat(0), &repeat(mark_of_token("a former one"))}) {
+      ASSERT_TRUE(is_answered(*heard));
+      EXPECT_EQ(heard->verdict, Verdict::kUnavailable) << when;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tercet::gateway

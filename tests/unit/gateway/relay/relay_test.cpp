@@ -96,7 +96,7 @@ class RelayTest : public testing::Test {
       heard = {answer.verdict, Bytes(answer.reply.response.body), Bytes(answer.gateway_url)};
       if (answer.leave_at) heard.leaves_at = a.instant_of(*answer.leave_at, world);
     };
-    a.relay->pass_on(guest, {}, {"key", {"POST", "/", "Authorization: x\r\n", body}}, Await::kSaved,
+    a.relay->pass_on(guest, {}, {key, {"POST", "/", "Authorization: x\r\n", body}}, Await::kSaved,
                      respond, {.connection = 7, .time = a.process.loop.now(), .token = token});
     return heard;
   }
@@ -132,6 +132,7 @@ class RelayTest : public testing::Test {
   sim::World world;
   Format format = Format::kThird;
   uint64_t token = 11;
+  Bytes key = "key";
   uint32_t bandwidth_mib = GuestSpec::kUsualBandwidthMib;
   Node a{world, "a"}, b{world, "b"}, c{world, "c"};
   std::deque<Heard> answers;
@@ -318,6 +319,7 @@ TEST_F(RelayTest, TheOwnerOfAGuestWithATokenRefusesWhatAGatewayOfAnOlderFormatPa
 }
 
 TEST_F(RelayTest, AnOwnerThatIsBehindTakesANewTokenOnTheWordOfAGatewayThatIsNot) {
+  key = CheckedKey::join(key, "new");
   b.refused_token = token;
   ++a.version;
   send();
@@ -325,12 +327,20 @@ TEST_F(RelayTest, AnOwnerThatIsBehindTakesANewTokenOnTheWordOfAGatewayThatIsNot)
 }
 
 TEST_F(RelayTest, ItsWordHoldsAfterASecondHop) {
+  key = CheckedKey::join(key, "new");
   b.refused_token = c.refused_token = kNewerToken;
   ++a.version;
   tell(b, "c", 2);
   tell(c, "c", 2);
   send();
   EXPECT_TRUE(gets(c, 1));
+}
+
+TEST_F(RelayTest, ButNotIfTheKeyLacksThatTokenWhichTheOwnerCouldNotPutIn) {
+  b.refused_token = token;
+  ++a.version;
+  EXPECT_EQ(verdict_of(send()), Verdict::kUnavailable);
+  EXPECT_TRUE(b.submitted.empty());
 }
 
 TEST_F(RelayTest, TheOwnerHoldsPassedBytesToTheGuestsAllowance) {

@@ -229,9 +229,9 @@ TEST_F(UncheckedTokens, AreRememberedThoughAnotherSpellingCameFirst) {
 TEST_F(UncheckedTokens, AreNotPushedOutByTheSpellingsOfAnother) {
   answer_and_turn_on();
   ask("first", "another");
-  misspell("second", 63);
-  for (const char* token : {"3", "4", "5", "6", "7", "8"}) {
-    EXPECT_TRUE(ask(token, "ours").replayed) << token;
+  misspell("second", 64);  // One more than there is room for.
+  for (int token = 3; token <= 64; ++token) {
+    EXPECT_TRUE(ask(std::to_string(token), "ours").replayed) << token;
   }
   EXPECT_TRUE(driver.ask(bearing("second", "another")).replayed) << "the check is off again";
 }
@@ -284,12 +284,43 @@ TEST_F(UncheckedTokens, OpenBugOpenNothingOnceReplacedIfNoKeyCameWithThemWhileCh
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat.status, 200), "422");
 }
 
-TEST_F(UncheckedTokens, OpenBugOpenNothingOnceCheckedIfTheGuestWasRestoredInTheSecondFormat) {
-  spec.seed = "other";
-  spec.origin = "a backup";
-  driver = Driver("puppet", spec, driver.back_up());
-  answer_and_turn_on();
-  const Received repeat = ask("first", "ours");
+class UncheckedTokensOfAGuestRestoredInTheSecondFormat : public UncheckedTokens {
+ protected:
+  UncheckedTokensOfAGuestRestoredInTheSecondFormat() {
+    spec.seed = "other";
+    spec.origin = "a backup";
+    driver = Driver("puppet", spec, driver.back_up());
+    answer_and_turn_on();
+  }
+  // As a gateway and its client do.
+  Received insist(const std::string& token, const std::string& key) {
+    const Received first = ask(token, key);
+    const std::optional<ToldSeed> told = told_in(first);
+    if (!told) return first;
+    EXPECT_EQ(told->own_seed, first_key_seed(spec));
+    const Bytes print =
+        CheckedKey::print_of(spec, bearing(token, key).headers, told->inherited_seed);
+    const Received second =
+        driver.ask({.target = "/count", .key = CheckedKey::join(key, token, print)});
+    EXPECT_FALSE(told_in(second));
+    return second;
+  }
+  static std::optional<ToldSeed> told_in(const Received& received) {
+    return ToldSeed::in({received.replayed, {received.status, received.headers}});
+  }
+};
+
+TEST_F(UncheckedTokensOfAGuestRestoredInTheSecondFormat, OpenTheirRepliesAndAreRemembered) {
+  EXPECT_TRUE(insist("first", "ours").replayed);
+  EXPECT_EQ(insist("first", "foreign").status, 422);
+  EXPECT_TRUE(ask("second", "ours").replayed);
+  EXPECT_FALSE(told_in(driver.ask(bearing("theirs", "ours")))) << "its token was not checked";
+}
+
+TEST_F(UncheckedTokensOfAGuestRestoredInTheSecondFormat,
+       OpenBugOpenNothingIfReplacedBeforeARepeat) {
+  ask("first", "another");
+  const Received repeat = insist("second", "ours");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat.status, 200), "422");
 }
 
