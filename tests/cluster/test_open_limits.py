@@ -2,7 +2,7 @@
 
 import time
 
-from harness import BUILD, ClusterTest, fresh_key, request, wait_until
+from harness import BUILD, ClusterTest, fresh_key, request
 from open_bugs import demand, open_bug
 
 SAVE = {"Prefer": "respond-async"}
