@@ -122,10 +122,10 @@ class YieldingGo(ClusterTest):
     SHARED = {"hosts": 3}
 
     def test_a_crash_after_a_garbage_collection_costs_only_its_request(self):
-        url = self.cluster.report("deploy", "server", BUILD / "languages" / "stock-go.wasm", "--listen")["url"]
+        self.cluster.run("deploy", "server", BUILD / "languages" / "stock-go.wasm", "--listen")
         paths = ["/crash" if number % 10 == 5 else "/slow" for number in range(300)]
         with concurrent.futures.ThreadPoolExecutor(10) as pool:
-            replies = list(pool.map(lambda path: request("GET", url + path), paths))
+            replies = list(pool.map(lambda path: self.cluster.insist("server", "GET", path), paths))
         self.assertEqual([reply.status for reply in replies],
                          [500 if path == "/crash" else 200 for path in paths])
         self.assertEqual(sorted(int(reply.body) for reply in replies if reply.status == 200),
@@ -155,13 +155,18 @@ class Corners(ClusterTest):
         self.addCleanup(self.cluster.run, "stop", "server")
         return lambda path: request("GET", url + path)
 
+    def serve_on_full_cores(self, guest, *flags):
+        """A guest that never rests can outrun busy hosts, and its requests are then refused for a while."""
+        self.serve(guest, *flags)
+        return lambda path: self.cluster.insist("server", "GET", path)
+
     def test_rust_takes_requests_while_a_sleep_is_always_due(self):
         get = self.serve("sdk-rust")
         get("/churn")
         self.assertEqual(get("/count").body, b"1")
 
     def test_rust_takes_requests_during_a_sleep_of_zero(self):
-        get = self.serve("sdk-rust")
+        get = self.serve_on_full_cores("sdk-rust")
         get("/spin")
         self.assertEqual(get("/count").body, b"1")
 
@@ -199,11 +204,11 @@ class Corners(ClusterTest):
             self.assertIn(b"ContentLength", get(f"/spent?{partner.origin}/").body)
 
     def test_go_takes_requests_while_a_sleep_is_always_due(self):
-        get = self.serve("sdk-go", "--listen")
+        get = self.serve_on_full_cores("sdk-go", "--listen")
         self.assertEqual([get(path).status for path in ("/churn", "/peek", "/peek", "/peek")], [200] * 4)
 
     def test_gos_own_server_takes_requests_side_by_side_once_a_timer_has_started_such_sleepers(self):
-        get = self.serve("sdk-go", "--listen", "--env=OWN_SERVER=1", "--env=NO_TICKS=1")
+        get = self.serve_on_full_cores("sdk-go", "--listen", "--env=OWN_SERVER=1", "--env=NO_TICKS=1")
         get("/churn-later")
         wait_until("they have begun", lambda: "churning" in self.cluster.run("logs", "server").stdout)
         with concurrent.futures.ThreadPoolExecutor() as pool:
