@@ -61,6 +61,10 @@ class Process {
   bool looks_in_passing() const {
     return blocked() && (blocked()->first_read || (blocked()->is_in_wait && !blocked()->waits));
   }
+  // While waiting: whether it neither blocks nor asks for a request.
+  bool looks_for_events_alone() const {
+    return blocked() && !blocked()->waits && !blocked()->taker;
+  }
   // While waiting. If so, an event would not end the call that it is in.
   bool waits_on_sockets() const { return blocked() && !blocked()->is_in_wait; }
 

@@ -12,6 +12,8 @@ namespace cost = guest::cost;
 constexpr size_t kBytesClearedAtOnce = 16 * kPageSize;
 // A server that looks for events this often spins. One that is still saving may look now and then.
 constexpr uint32_t kLooksOfOneThatHasSaved = 256;
+// There the polls of a garbage collector count too.
+constexpr uint32_t kLooksOfOneThatHasStarted = 100'000;
 
 }  // namespace
 
@@ -270,13 +272,21 @@ void Supervisor::begin_upgrade() {
   reopened ? process_->wake({}) : abort("the old program cannot save: " + reopened.error().message);
 }
 
+// Whether a server only glances at its events, as a runtime may in the midst of its work.
+bool Supervisor::is_looking() const {
+  if (effects_.format() < Format::kThird) return false;
+  return plain_.stage == Stage::kSaving ? process_->looks_in_passing()
+                                        : process_->looks_for_events_alone();
+}
+
 // A server that waits on its sockets may have yet to read the word to save.
 Phase Supervisor::phase_in_trial() const {
   if (process_->phase() != Phase::kWaiting) return process_->phase();
-  const bool only_looks = effects_.format() >= Format::kThird && process_->looks_in_passing() &&
-                          plain_.looks.value < kLooksOfOneThatHasSaved;
-  const bool is_done = process_->is_idle() && !(plain_.stage == Stage::kSaving &&
-                                                (process_->waits_on_sockets() || only_looks));
+  const bool saves = plain_.stage == Stage::kSaving;
+  const bool only_looks = is_looking() && plain_.looks.value < (saves ? kLooksOfOneThatHasSaved
+                                                                      : kLooksOfOneThatHasStarted);
+  const bool is_done =
+      process_->is_idle() && !only_looks && !(saves && process_->waits_on_sockets());
   return is_done ? Phase::kWaiting : Phase::kSleeping;
 }
 
@@ -313,8 +323,7 @@ void Supervisor::step_trial(VirtualTime time, VirtualTime horizon, uint64_t limi
                       saves ? "old program did not save" : "new program did not wait for an event",
                       kTrialLimit / 1s));
   } else if (phase == Phase::kSleeping) {
-    if (saves && effects_.format() >= Format::kThird && process_->looks_in_passing())
-      ++plain_.looks.value;
+    if (is_looking()) ++plain_.looks.value;
     process_->time_out();
   } else if (process_->run(std::min(horizon, plain_.order->until), limit)) {
     // Only where the guest has stopped by itself, or the slicing would show on its clock.

@@ -66,7 +66,7 @@ class Supervisor {
     uint64_t pages_charged = 0;        // Of those that the trial has kept.
     std::optional<Revision> revision;  // Empty until the first upgrade.
     UpgradeOutcome outcome;            // Of the last upgrade.
-    // How often the old program has looked for an event without waiting, as it saves.
+    // How often a server has looked for an event without waiting, in this trial.
     Since<Format::kThird, uint32_t> looks;
 
     TERCET_FIELDS(stage, suspect, order, is_trial, runs_successor, was_ready, slowdown, cleared,
@@ -152,6 +152,7 @@ class Supervisor {
   void go_back(VirtualTime at);
   void give_up_going_back(ByteView reason, VirtualTime at);
 
+  bool is_looking() const;
   guest::Phase phase_in_trial() const;
   void step_trial(VirtualTime time, VirtualTime horizon, uint64_t limit);
   void charge_for_kept_pages();

@@ -270,6 +270,20 @@ TEST(Listening, ALookForEventsInPassingDoesNotEndASave) {
   }
 }
 
+TEST(Listening, ALookForEventsInPassingDoesNotEndAStart) {
+  GuestSpec spec = listening("spin");
+  spec.format = Format::kThird;
+  Server server(spec);
+  EXPECT_EQ(server.upgrade(spec), "");
+  server.ask({"/count"});
+  spec.env.emplace_back("LOOKS_AS_IT_STARTS=1000");
+  EXPECT_THAT(server.upgrade(spec), HasSubstr("as it started"));
+  EXPECT_EQ(server.ask({"/count"}).number(), 2);
+  // It may be spinning for a call's result, which cannot come before it has taken over.
+  spec.env.back() = "LOOKS_AS_IT_STARTS=1000000000";
+  EXPECT_EQ(server.upgrade(spec), "");
+}
+
 TEST(Listening, AnUpgradeCanBeginOrEndIt) {
   Driver driver("payments");
   GuestSpec next = listening("close");
