@@ -33,7 +33,7 @@ A tenant inherits those from the guests that it stops. So two such guests in a r
 **The cause.** A seat whose link closed was down at once, which pauses delivery. A silent one has 2 s.
 
 **The mend.** If the host had answered on that link, and all three seats voted, the gateway dials again at once. Meanwhile the seat counts as a silent one, for what is left of the same 2 s, so two proposals of the anchor decide: that is the median whatever the third proposes.
-A host that has died refuses the new link, and is down one round trip later than before. The attack now hears nothing.
+A host that has died refuses the new link, and is down one round trip later than before. The attack now hears nothing in an hour.
 
 **More tests.** `OneLiar.CannotPauseAGuestByAReset*` and `OneLiar.GainsNoTimeByResets*`.
 
@@ -41,10 +41,10 @@ A host that has died refuses the new link, and is down one round trip later than
 
 **How it showed.** One core was half as fast, and so always overran. The sender made its own host the second witness in one slot, and the receiver read that slot from its speed: 128 bits in 272 s.
 
-**The mend.** A slowdown that no late step bears out begins only on a multiple of two minutes, which can tell 30 bits an hour. No seat is replaced for overruns while it waits. The attack now hears nothing.
+**The mend.** A slowdown that no late step bears out begins only on a multiple of two minutes, which can tell 30 bits an hour. No seat is replaced for overruns while it waits. The attack now gets no bit in six minutes. It was not run for an hour.
 
 **The cost.** An honest guest that overruns further now has a late step before it is slowed. If its third host was on time, that is also a blame, and it would come again with each sixth that the guest gets back.
-So a sixth that came with a repeated blame is kept for 20 minutes. `overruns-on-uneven-hosts` has such a guest, with no spare host: it is slowed by a sixth as before, with two late steps and two blames that it did not have.
+So a sixth that came with a repeated blame is kept for 20 minutes. `overruns-on-uneven-hosts` has such a guest, with no spare host: it is slowed by a sixth as before, with two late steps and two blames that it did not have. Without those 20 minutes it was halved within five.
 One that needs three sixths or more, while one of its hosts needs none, can be halved for 20 minutes.
 
 **More tests.** `ScheduleTest.TheMomentOfASecondHostsOverrunDoesNotShow` and `ScheduleTest.ASixthThatCameWithARepeatedBlame*`.

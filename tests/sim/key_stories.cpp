@@ -583,13 +583,13 @@ uint64_t heavy_on_a_noisy_host(uint64_t seed, bool tracing) {
   return compute_amid_noise(seed, tracing, {5, 5, 40});
 }
 
-// It lasts for five returns of a sixth.
+// It lasts long enough for a sixth to come back twice.
 uint64_t overruns_on_uneven_hosts(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
   run.fleet.named("h2").node->process.loop.pace.guest_piece = kCostOfAPiece * 170 / 100;
   run.fleet.named("h3").node->process.loop.pace.guest_piece = kCostOfAPiece * 190 / 100;
   HonestGuest guest(run, 600);
-  for (int turn = 0; turn < 220; ++turn) guest.compute(30'000, 3s);
+  for (int turn = 0; turn < 600; ++turn) guest.compute(30'000, 500ms);
   if (guest.slowdown() == 0) run.narration.violation("it is not slowed for its overruns");
   return run.narration.fingerprint();
 }
