@@ -37,24 +37,23 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
 endforeach()
 add_test(NAME sim.etcd-older-than-upgrade
          COMMAND simulate --story etcd-older-than-upgrade --seeds 100)
-foreach(story large-guest-loses-two lost-files weeks)
+foreach(story large-guest-loses-two middling-guest-loses-two lost-files weeks)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 add_test(NAME sim.huge COMMAND simulate --huge --seeds 200)
 add_test(NAME sim.huge-many-tenants COMMAND simulate --huge --story many-tenants --seeds 30)
 tercet_open_bug(large-guest-loses-three "inbound delivery pauses only briefly"
                 --story large-guest-loses-three --seeds 1)
-tercet_open_bug(middling-guest-loses-two "inbound delivery pauses only briefly"
-                --story middling-guest-loses-two --seeds 1)
 tercet_open_bug(outputs-behind-a-result "a reply while a replica is down"
                 --story outputs-behind-a-result --seeds 100)
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
 foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forged-state
               flip-before-a-write rot-as-a-pause-begins rot-meets-a-standby rot-while-kept
-              false-pages false-core quick-forger)
+              false-pages false-core quick-forger rot-before-a-deployment)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfer --seeds 30)
+add_test(NAME sim.huge-rot COMMAND simulate --huge --story rot-meets-a-transfer --seeds 30)
 add_test(NAME sim.key-behind-bodies
          COMMAND simulate --story key-behind-bodies --first 7000001 --seeds 2)
 foreach(story key-behind-a-start key-within-a-start key-by-a-reset key-by-overruns
@@ -73,6 +72,8 @@ add_test(NAME sim.flood-of-false-pages COMMAND simulate --story flood-of-false-p
 foreach(story outputs-go-on restores-with-a-seat-down same-slips-with-a-seat-down)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
+add_test(NAME sim.two-disks-lost-in-a-pause
+         COMMAND simulate --story two-disks-lost-in-a-pause --seeds 100)
 add_test(NAME sim.long-pause COMMAND simulate --story long-pause --seeds 20)
 # In this seed the hosts recover just as a slip ends on the top rung.
 add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)
@@ -99,6 +100,10 @@ endforeach()
 add_test(NAME sim.saved-in-a-pause COMMAND simulate --first 22142 --seeds 1)
 # In this one a disk rots, its host meets another fault, and only then does it restart.
 add_test(NAME sim.rot-found-late COMMAND simulate --first 5323 --seeds 1)
+# In these two a log rots, a guest is deployed there, and a second of its disks is to be spoiled.
+foreach(seed 40037432 40071564)
+  add_test(NAME sim.rot-older-than-its-guest-${seed} COMMAND simulate --first ${seed} --seeds 1)
+endforeach()
 add_test(NAME sim.key-through-one-host
          COMMAND simulate --story key-through-one-host-briefly --first 2 --seeds 1)
 add_test(NAME sim.key-through-two-hosts
@@ -124,8 +129,9 @@ add_test(NAME sim.withheld-from-a-new-leader
 tercet_open_bug(withheld-from-everybody "two pasts"
                 --story scheming-host-and-an-unheard-gateway --seeds 200)
 add_test(NAME sim.dawdling-host COMMAND simulate --story dawdling-host --seeds 200)
-tercet_open_bug(dawdling-host-and-a-deaf-gateway "in spite of a dawdler"
-                --story dawdling-host-and-a-deaf-gateway --seeds 20)
+foreach(story dawdling-host-and-a-deaf-gateway dawdling-learner dawdling-standby dawdling-racer)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
+endforeach()
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)

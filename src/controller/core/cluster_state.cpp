@@ -66,7 +66,8 @@ ConfigRecord replica_config_of(const GuestRecord& record, const HostId& host, By
   ReplicaConfig config{record.spec,        assignment.epoch, assignment.version,
                        record.epoch_nonce, record.lineage,   assignment.seat_hosts(),
                        record.suspended};
-  config.seal = seal_of(seal_key, host, config, spec_hash, assignment.format);
+  config.seal =
+      seal_of(seal_key, host, config, spec_hash, assignment.format, assignment.known_tokens);
   return {std::move(config), record.spec_checksum};
 }
 
@@ -103,6 +104,7 @@ void ClusterState::load(const std::string& name, GuestRecord record) {
   }
   const std::vector<HostId> dropped = drop_unsound_extras(record.assignment);
   const Guest& guest = admit(std::move(record));
+  guests_.at(guest.id()).was_slow_to_build = guest.assignment().reserve.has_value();
   if (dropped.empty()) return;
   context_.log(fmt::format("{}: giving up a learner or standby that makes no sense", name));
   // In a new epoch, so that the seats take back any notice of a swap.
@@ -162,11 +164,13 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
   return guest;
 }
 
-void ClusterState::revive(GuestSpec spec, Assignment assignment, Lineage lineage) {
+void ClusterState::revive(GuestSpec spec, Assignment assignment, Lineage lineage,
+                          std::optional<Lineage> rebuilt_from) {
   Guest& guest = admit({.spec = std::move(spec),
                         .assignment = std::move(assignment),
                         .epoch_nonce = draw_nonce(),
-                        .lineage = std::move(lineage)});
+                        .lineage = std::move(lineage),
+                        .rebuilt_from = std::move(rebuilt_from)});
   displace_reserves(guest);
   write(nullptr, &guest.record);
 }
@@ -200,6 +204,8 @@ void ClusterState::revise(GuestRecord record, Assignment assignment) {
   Guest& guest = guests_.at(record.spec.id);
   // Or its hosts would take this etcd for an old one.
   note_ended_upgrade(record.spec, last_ended_upgrade(guest.record.spec));
+  if (assignment.format >= Format::kThird)
+    note_change_of_tokens(guest.record.spec, record.spec, assignment.known_tokens);
   count_modules(record.spec, 1);
   count_modules(guest.record.spec, -1);
   advance(guest, std::move(record), std::move(assignment));
@@ -255,7 +261,9 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
     guest.former_seat = standby->member.host;
   }
   name_extras(record.assignment, assignment);
-  if (!record.assignment.reserve || assignment.epoch != record.assignment.epoch) {
+  const auto &last_reserve = record.assignment.reserve, &reserve = assignment.reserve;
+  if (!last_reserve || (reserve && reserve->member.host != last_reserve->member.host) ||
+      assignment.epoch != record.assignment.epoch) {
     guest.reserve = {.since = context_.loop.now()};
   }
   if (!record.assignment.standby || assignment.epoch != record.assignment.epoch) {
@@ -321,6 +329,9 @@ bool ClusterState::take(const GuestReport& report, RealTime made_at) {
         same ? before->second : Guest::ReplicaStatus{replica.state, context_.loop.now(), has_voted};
   }
   guest.replicas = std::move(replicas);
+  guest.was_slow_to_build |= guest.assignment().standby && guest.is(GuestState::kServing) &&
+                             guest.standby.state == ReplicaState::kCatchingUp &&
+                             context_.loop.now() - guest.standby.since > timings::kSlowBuild;
   if (guest.assignment().standby && report.version == guest.assignment().version &&
       report.standby != guest.standby.state) {
     guest.standby = {report.standby, context_.loop.now()};

@@ -2,6 +2,7 @@
 // whether or not the controller leads.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -49,6 +50,8 @@ class FailureDetector {
   void send(Role role, const std::string& id, const cluster::FromController& message);
   // And expects that each of the nodes will soon have followed etcd that far by itself.
   void tell(Role role, const std::vector<std::string>& ids, const cluster::News& news);
+  // A node that had got this far before the commit was sent follows an etcd that has been replaced.
+  void note_commit(Store::Revision revision, RealTime sent_at);
 
   // A node that has no record is down. Decisions about hosts and gateways ask Health instead.
   NodeStatus status_of(Role role, const std::string& id) const;
@@ -73,6 +76,7 @@ class FailureDetector {
     std::optional<Duration>
         least_transit;  // Between two clocks, so only differences mean anything.
     RealTime dated_at;
+    std::deque<RealTime> answered_at;  // Its last few heartbeats.
   };
   struct Member : NodeStatus {
     void send(const Bytes& encoded) const;
@@ -84,6 +88,8 @@ class FailureDetector {
     Store::Revision owed = 0;
     Store::Revision newest = 0;
     RealTime owed_since;
+    RealTime followed_since;
+    Store::Revision of_former_etcd = 0;  // It counts for nothing while the node repeats it.
     RealTime next_nudge;
     bool reported = false;
     bool behind = false;

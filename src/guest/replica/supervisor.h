@@ -66,9 +66,11 @@ class Supervisor {
     uint64_t pages_charged = 0;        // Of those that the trial has kept.
     std::optional<Revision> revision;  // Empty until the first upgrade.
     UpgradeOutcome outcome;            // Of the last upgrade.
+    // How often the old program has looked for an event without waiting, as it saves.
+    Since<Format::kThird, uint32_t> looks;
 
     TERCET_FIELDS(stage, suspect, order, is_trial, runs_successor, was_ready, slowdown, cleared,
-                  pages_charged, revision, outcome)
+                  pages_charged, revision, outcome, looks)
   };
   struct State {
     Plain plain;    // First, so that it can be read alone.
@@ -114,6 +116,8 @@ class Supervisor {
   void note_result(uint64_t result);
   void note_draw(const guest::Draw& draw) { savepoint_.note_draw(*process_, draw); }
   std::unique_ptr<Rehearsal> rehearse(const Rehearsal::StandIns& stand_ins);
+  // The engine has sent a reply that the process wrote earlier.
+  void clear_suspect() { plain_.suspect = 0; }
   // The engine has moved the clock of a process that may be running.
   void note_interruption() { savepoint_.end_journal(); }
 

@@ -17,6 +17,10 @@ constexpr Duration kSlowToRejoin = 400ms;
 // How often a replica is looked at while it alone is awaited.
 constexpr Duration kHoldUpPeriod = 50ms;
 
+bool answers(const Replicator& follower, RealTime now) {
+  return follower.is_following() || now - follower.heard_at() <= kMaxGap;
+}
+
 }  // namespace
 
 ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
@@ -93,6 +97,7 @@ void ProgressTracker::name(const Learner& extra, Slots last_standbys, Change& ch
   follower.catch_up() = monitor;
   hold_ups_.forget(slot);
   if (slot != learner_) return;
+  was_learner_ready_ = stood_by && follower.has_caught_up();
   is_learner_light_.reset();
   if (learners_given_up_ > 0 || stood_by) is_learner_light_ = false;
 }
@@ -139,15 +144,22 @@ Slots ProgressTracker::with_snapshots() const {
       [&](Slot slot) { return replicators_[slot] && (*this)[slot].stored() > Checkpoint{}.index; });
 }
 
+bool ProgressTracker::has_a_snapshot_in_reach(RealTime now) const {
+  return std::ranges::any_of(order_, [&](Slot slot) {
+    return answers((*this)[slot], now) && (*this)[slot].stored() >= shared_.log.first();
+  });
+}
+
 bool ProgressTracker::is_stranded(RealTime now) const {
   const SequencerLog& log = shared_.log;
   if (log.first() == Checkpoint{}.index || quorum_.met_by(admitted())) return false;
+  if (has_a_snapshot_in_reach(now)) return false;
   bool has_a_survivor = false;
   for (const Slot slot : order_) {
     const Replicator& follower = (*this)[slot];
-    if (!follower.is_following() && now - follower.heard_at() > kMaxGap) continue;
-    if (follower.stored() >= log.first()) return false;
-    if (!is_seat(slot)) continue;
+    if (!is_seat(slot) || !answers(follower, now)) continue;
+    // It may have set its snapshot aside, and can follow when it takes that back.
+    if (!follower.status().stored && follower.status().last >= log.first()) return false;
     if (follower.is_following() && follower.synced() < log.last()) return false;
     has_a_survivor |= follower.is_following() || !follower.status().blank();
   }
@@ -266,9 +278,11 @@ Rebuild ProgressTracker::rebuild_order(Slot slot, RealTime now) const {
   }
   for (const Slot other : able) order.suppliers.push_back((*this)[other].member());
   // A snapshot that comes too slowly is also in vain, since the log after it is gone by then.
+  // A reserve gives way to a learner, unless that has said that it needs no snapshot.
+  const bool gives_way = is_reserve(slot) && !(learner_ && was_learner_ready_);
   order.is_urgent =
       shared_.log.weight() > most_log_kept() / 2 || std::ranges::any_of(order_, [&](Slot each) {
-        return !is_reserve(slot) && is_seat(each) && state(each, now) != ReplicaState::kVoting;
+        return !gives_way && is_seat(each) && state(each, now) != ReplicaState::kVoting;
       });
   return order;
 }
@@ -378,6 +392,7 @@ void ProgressTracker::watch_hold_ups(std::optional<Index> batch, Slots proposers
     if (slot == learner_ && builds && !is_learner_light_)
       is_learner_light_ = has_little_to_repeat();
     if (slot == learner_ && is_learner_light_.value_or(false)) stake = kALightBuild;
+    if (slot == learner_ && was_learner_ready_ && learners_given_up_ == 0) stake = kAReadyReplica;
     const bool withholds = batch && voters == quorum_.seats && is_the_last_of(proposers) &&
                            follower.executed() >= *batch;
     hold_ups_.observe(slot,

@@ -49,6 +49,8 @@ class ProgressTracker {
   Slots admitted() const;
   // Those whose disks hold more than genesis.
   Slots with_snapshots() const;
+  // Whether somebody who answers has a snapshot from which the log goes on.
+  bool has_a_snapshot_in_reach(RealTime now) const;
   // See GuestReport::is_stranded.
   bool is_stranded(RealTime now) const;
   bool all_seats_vote() const { return (admitted() & quorum_.seats) == quorum_.seats; }
@@ -194,6 +196,7 @@ class ProgressTracker {
   size_t recalled_ = 0;
   bool has_origin_ = false;
   std::optional<bool> is_learner_light_;  // It is judged when the guest first waits for it.
+  bool was_learner_ready_ = false;        // As a standby, when it was called.
   bool is_fresh_ = false;
   bool is_hurried_ = false;  // See Assignment::hurried_learner.
 };

@@ -73,6 +73,8 @@ static bool act(int connection, const char* path, int number, const char* body, 
     for (int i = 0; i < 20000; ++i) poll(polled, 2, 0);
     for (tercet_event event; tercet_next(&event, 1000000);) ++ticks;
   }
+  if (IS("/writable"))
+    reply_number(connection, poll(&(struct pollfd){listener, POLLOUT, 0}, 1, number));
   if (IS("/drain")) reply_number(connection, read(connection, request, 1));
   return !IS("/last");
 }
@@ -105,8 +107,15 @@ static void save(void) {
   FILE* file = fopen("/data/count", "w");
   // A runtime may wait on its sockets before it is done.
   poll(&(struct pollfd){listener, POLLIN, 0}, 1, 20);
+  tercet_event event;
+  for (int look = 0; getenv("LOOKS_AS_IT_SAVES") && look < 100; ++look) {
+    usleep(100);
+    tercet_next(&event, 0);
+  }
   fprintf(file, "%d", count);
-  exit(fclose(file));
+  const int status = fclose(file);
+  while (getenv("AFTER_SAVING")) tercet_next(&event, atoi(getenv("AFTER_SAVING")));
+  exit(status);
 }
 
 static void serve_by_polling(bool closes_idle) {
@@ -130,7 +139,8 @@ static void serve_by_polling(bool closes_idle) {
 
 // A concurrent server, step by step. Its script is a letter for each step, and the digits name
 // connections in the order in which they were accepted: "a" accepts, "r1" reads the head of a
-// request, "p1" peeks at it, "d1" reads to its end, and "s1" acts on it.
+// request, "p1" peeks at it, "d1" reads to its end, and "s1" acts on it. "w1" waits and "c1"
+// computes for 50 ms, "q1" closes, and "x0" exits.
 static void follow_script(const char* script) {
   enum { kMaxOpen = 10, kMaxHead = 200 };
   static int open[kMaxOpen];
@@ -143,6 +153,11 @@ static void follow_script(const char* script) {
       continue;
     }
     const int which = *++script - '0';
+    if (step == 'w') usleep(which * 50000);
+    for (const int64_t end = tercet_now() + which * 50000000; step == 'c' && tercet_now() < end;)
+      continue;
+    if (step == 'q') close(open[which]);
+    if (step == 'x') exit(which);
     if (step == 'r') read(open[which], heads[which], kMaxHead - 1);
     if (step == 'p') recv(open[which], heads[which], kMaxHead - 1, MSG_PEEK);
     while (step == 'd' && read(open[which], request, kMaxRequest) > 0) continue;
