@@ -180,6 +180,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### Mended in part
 
+- [A gateway that was cut from the hosts](a-gateway-cut-from-the-hosts.md) was the first choice for the next guest, and kept those that it could not start or repair. It still pauses its guests for 4 s.
 - [Noise halves an honest heavy guest](noise-halves-a-heavy-guest.md): one stall counted as dozens. It still can if one host has most of the noise.
 - [Five more keys through one host](five-more-keys-through-one-host.md): a start, a reset, overruns and a host a quarter as fast carry none any more. A pause still does.
 - [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the guest's clock now waits for the result. Not so for a limit that its gateway was not told of.

@@ -8,6 +8,7 @@
 #include "common/base/probe.h"
 #include "controller/policy/standby_policy.h"
 #include "sim/calls_story.h"
+#include "sim/cut_gateway_stories.h"
 #include "sim/dawdler_story.h"
 #include "sim/etcd_lost.h"
 #include "sim/etcd_restored.h"
@@ -616,6 +617,10 @@ constexpr std::array kStories = {
     Story{"hostile-host-in-recovery", 0, hostile_host_in_recovery},
     Story{"dawdling-host", 0, dawdling_host},
     Story{"dawdling-host-and-a-deaf-gateway", 0, dawdling_host_and_a_deaf_gateway},
+    Story{"two-gateways-cut-from-the-hosts", 0, two_gateways_cut_from_the_hosts},
+    Story{"start-on-a-cut-gateway", 0, start_on_a_cut_gateway},
+    Story{"gateway-cut-from-the-spares", 0, gateway_cut_from_the_spares},
+    Story{"gateway-cut-from-its-hosts", 0, gateway_cut_from_its_hosts},
     Story{"dawdling-learner", 0, dawdling_learner},
     Story{"dawdling-standby", 0, dawdling_standby},
     Story{"dawdling-racer", 0, dawdling_racer},

@@ -30,7 +30,7 @@ std::string_view describe(Cause cause) {
 }  // namespace
 
 GatewayReconciler::GatewayReconciler(const cluster::Context& context, ClusterState& state,
-                                     const Health& health, FailureDetector& detector)
+                                     Health& health, FailureDetector& detector)
     : context_(context),
       state_(state),
       health_(health),
@@ -105,7 +105,10 @@ void GatewayReconciler::apply(const Handover& handover) {
   if (guest.is_being_stopped) return;
   context_.log(fmt::format("{}: from {} to {}, {}", guest.name(), guest.assignment().gateway,
                            handover.to, describe(handover.cause)));
-  if (handover.cause == Cause::kCutOff) rebalancer_.on_gateway_cut_off(guest.assignment().gateway);
+  if (handover.cause == Cause::kCutOff) {
+    rebalancer_.on_gateway_cut_off(guest.assignment().gateway);
+    health_.hear_of_cut_off(guest.assignment().gateway, context_.loop.now());
+  }
   state_.hand_over(guest.id(), handover.to, describe_takeover(state_.observe(health_), handover));
 }
 

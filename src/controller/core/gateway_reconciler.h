@@ -13,7 +13,7 @@ namespace tercet::controller {
 
 class GatewayReconciler {
  public:
-  GatewayReconciler(const cluster::Context& context, ClusterState& state, const Health& health,
+  GatewayReconciler(const cluster::Context& context, ClusterState& state, Health& health,
                     FailureDetector& detector);
 
   // Its record or its liveness has changed.
@@ -40,7 +40,7 @@ class GatewayReconciler {
 
   const cluster::Context& context_;
   ClusterState& state_;
-  const Health& health_;
+  Health& health_;
   FailureDetector& detector_;
   GatewayRebalancer rebalancer_;
   RealTime place_orphans_at_;

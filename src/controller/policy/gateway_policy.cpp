@@ -50,6 +50,10 @@ std::optional<GatewayId> choose_among(const Observation& seen, const GatewayFore
                                       std::vector<GatewayId> candidates, const Tenant& tenant,
                                       const std::vector<Member>& seats) {
   if (candidates.empty()) return std::nullopt;
+  // Those that were never cut off, or else the one that has had longest to be mended.
+  const auto cut_off_at = [&](const GatewayId& id) { return seen.health.cut_off_at(id); };
+  const auto oldest = cut_off_at(std::ranges::min(candidates, {}, cut_off_at));
+  std::erase_if(candidates, [&](const GatewayId& id) { return cut_off_at(id) != oldest; });
   const auto is_starved = [&](const GatewayId& id) { return seen.health.is_starved(id); };
   if (!std::ranges::all_of(candidates, is_starved)) std::erase_if(candidates, is_starved);
   const std::vector<GatewayId> gateways = keep_off_seats(seen, candidates, seats);
@@ -120,6 +124,13 @@ std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& t
                                         const std::optional<GatewayId>& except) {
   std::vector<GatewayId> gateways = seen.gateways_of(tenant);
   std::erase(gateways, except);
+  // Or a guest would be passed between two of its tenant's own that are both cut off.
+  const auto was_cut_off = [&](const GatewayId& id) {
+    return seen.health.cut_off_at(id).has_value();
+  };
+  if (except && !std::ranges::all_of(seen.shared_gateways(), was_cut_off)) {
+    std::erase_if(gateways, was_cut_off);
+  }
   if (gateways.empty()) gateways = seen.shared_gateways();
   std::erase(gateways, except);
   return choose_among(seen, GatewayForecast(seen), gateways, tenant, seats);
@@ -145,10 +156,14 @@ Takeover describe_takeover(const Observation& seen, const Handover& handover) {
 }
 
 std::optional<Handover> review_gateway(const Observation& seen, const Guest& guest) {
-  if (!guest.current_report() || seen.now - guest.epoch_since < timings::kRecoveryGrace) {
-    return std::nullopt;
-  }
+  if (!guest.current_report()) return std::nullopt;
   const Assignment& assignment = guest.assignment();
+  // It may be that no gateway reaches those hosts, so each is tried only once.
+  if (seen.health.is_kept_from_new_hosts(guest, seen.now) && !is_the_storms_doing(seen, guest)) {
+    const auto to = choose_gateway(seen, guest.tenant(), assignment.seats, assignment.gateway);
+    if (to && !seen.health.cut_off_at(*to)) return Handover{guest.id(), *to, Cause::kCutOff};
+  }
+  if (seen.now - guest.epoch_since < timings::kRecoveryGrace) return std::nullopt;
   const bool deposed = guest.is(GuestState::kDeposed);
   if (!deposed && (!seen.health.is_cut_off(guest) || is_the_storms_doing(seen, guest)))
     return std::nullopt;

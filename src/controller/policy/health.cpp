@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "common/base/replication.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -81,7 +82,25 @@ NodeStatus Health::status_of(const GatewayId& id) const {
   return heartbeats_(Role::kGateway, id.value);
 }
 
+void Health::note_misses(const Guest& guest, RealTime now) {
+  const GuestReport* report = guest.current_report();
+  if (!report) return;
+  if (!guest.is(GuestState::kPaused) && !guest.is(GuestState::kRecovering)) {
+    misses_.erase(guest.id());
+    return;
+  }
+  Misses& misses = misses_[guest.id()];
+  const uint64_t incarnation = guest.assignment().gateway_incarnation;
+  if (misses.incarnation != incarnation) misses = {.incarnation = incarnation};
+  misses.heard_at = now;
+  for (const ReplicaReport& replica : report->replicas) {
+    if (replica.state == ReplicaState::kVoting) misses.since.erase(replica.host);
+    if (replica.state == ReplicaState::kDown) misses.since.try_emplace(replica.host, now);
+  }
+}
+
 void Health::hear(const Guest& guest, RealTime now) {
+  note_misses(guest, now);
   if (!speaks_of_its_seats(guest)) return;
   for (const Member& seat : guest.assignment().seats) {
     const ReplicaState state = guest.replica_on(seat.host).state;
@@ -128,6 +147,10 @@ void Health::forget_the_old(RealTime now) {
   const RealTime forgotten = now - timings::kSuspicionMemory;
   expire(hosts_, forgotten);
   expire(machines_, forgotten);
+  std::erase_if(misses_, [&](const auto& entry) { return entry.second.heard_at < forgotten; });
+  std::erase_if(cut_off_, [&](const auto& entry) {
+    return now - entry.second.found_at > timings::kMoveRest;
+  });
   for (auto& [guest, hosts] : accused_by_) {
     std::erase_if(hosts, [&](const auto& entry) { return entry.second < forgotten; });
   }
@@ -316,6 +339,47 @@ bool Health::is_orphan(const Guest& guest) const {
   const NodeStatus status = status_of(guest.assignment().gateway);
   return (status.liveness == Liveness::kDown && !spared_.contains(guest.assignment().gateway)) ||
          status.incarnation != guest.assignment().gateway_incarnation;
+}
+
+std::optional<RealTime> Health::cut_off_at(const GatewayId& gateway) const {
+  const auto found = cut_off_.find(gateway);
+  const bool holds =
+      found != cut_off_.end() && found->second.incarnation == status_of(gateway).incarnation;
+  return holds ? std::optional(found->second.found_at) : std::nullopt;
+}
+
+bool Health::was_alive_at(const HostId& host, RealTime time) const {
+  const NodeStatus status = status_of(host);
+  return status.liveness == Liveness::kUp && status.up_since < time &&
+         status.heard_at > time + timings::kMessageDelay;
+}
+
+// One broken host is not enough. And two seats must vote, or a new gateway might not get the log.
+bool Health::is_kept_from_new_hosts(const Guest& guest, RealTime now) const {
+  const Assignment& assignment = guest.assignment();
+  const auto found = misses_.find(guest.id());
+  if (found == misses_.end() || found->second.incarnation != assignment.gateway_incarnation) {
+    return false;
+  }
+  const size_t voting = std::ranges::count_if(assignment.seats, [&](const Member& seat) {
+    return guest.replica_on(seat.host).state == ReplicaState::kVoting;
+  });
+  const bool is_stuck = assignment.fresh ? guest.is(GuestState::kRecovering)
+                                         : guest.is(GuestState::kPaused) && voting == kQuorum;
+  // A replica that is being built has been reached, and must not be thrown back.
+  const auto is_down = [](const ReplicaReport& each) { return each.state == ReplicaState::kDown; };
+  if (!is_stuck || std::ranges::none_of(guest.report->replicas, is_down) ||
+      (assignment.learner && !is_down(guest.report->replicas.back()))) {
+    return false;
+  }
+  size_t missed = 0;
+  RealTime first = now;
+  for (const auto& [host, since] : found->second.since) {
+    if (!was_alive_at(host, since)) continue;
+    ++missed;
+    first = std::min(first, since);
+  }
+  return missed > 1 && now - first >= timings::kRecoveryGrace;
 }
 
 // A gateway that stays knows what was saved, and can recover with less than a new one needs. So it

@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -39,6 +40,10 @@ class Health {
   // Once, when the seat is given up. Its host is then not the first choice for the next replica.
   void hear_of_late_seat(const Guest& guest, const HostId& host, RealTime now) {
     accuse(guest, host, now);
+  }
+  // When a guest is taken from it, since it cannot reach hosts that are up.
+  void hear_of_cut_off(const GatewayId& gateway, RealTime now) {
+    cut_off_[gateway] = {status_of(gateway).incarnation, now};
   }
   // For a host that has restarted, or is gone.
   void clear(const HostId& host) { hosts_.erase(host); }
@@ -108,17 +113,31 @@ class Health {
   bool is_orphan(const Guest& guest) const;
   // Its gateway cannot reach a quorum of its hosts, and another gateway could.
   bool is_cut_off(const Guest& guest) const;
+  // It has long been unable to start, or to get a third seat, and its gateway has missed several
+  // hosts that are up. Another gateway could recover it.
+  bool is_kept_from_new_hosts(const Guest& guest, RealTime now) const;
+  // When that process last lost a guest for either. It is remembered for long, like starvation: an
+  // empty gateway misses no host, and would be the first choice for the next guest.
+  std::optional<RealTime> cut_off_at(const GatewayId& gateway) const;
 
  private:
   using Machine = std::string;
-  struct Starvation {
+  struct Finding {
     uint64_t incarnation = 0;
     RealTime found_at;
+  };
+  // The hosts that one gateway has called down, since the guest last served.
+  struct Misses {
+    uint64_t incarnation = 0;
+    RealTime heard_at;
+    std::map<HostId, RealTime> since;
   };
 
   NodeStatus status_of(const HostId& id) const;
   NodeStatus status_of(const GatewayId& id) const;
   void accuse(const Guest& guest, const HostId& host, RealTime now);
+  void note_misses(const Guest& guest, RealTime now);
+  bool was_alive_at(const HostId& host, RealTime time) const;
   void forget_the_old(RealTime now);
   bool do_many_hosts_look_slow(bool has_several_tenants, RealTime now) const;
   bool do_many_gateways_look_slow(const Gateways& gateways, RealTime now) const;
@@ -138,7 +157,9 @@ class Health {
   std::set<Tenant> alarmists_;
   std::set<Machine> live_machines_;
   std::set<GatewayId> spared_;
-  std::map<GatewayId, Starvation> starved_;
+  std::map<GatewayId, Finding> starved_;
+  std::map<GatewayId, Finding> cut_off_;
+  std::map<GuestId, Misses> misses_;
 };
 
 }  // namespace tercet::controller

@@ -1,0 +1,17 @@
+// A gateway loses its path to some hosts, but not to the controllers.
+#pragma once
+
+#include <cstdint>
+
+namespace tercet::sim {
+
+// Two of three gateways reach no host.
+uint64_t two_gateways_cut_from_the_hosts(uint64_t seed, bool tracing);
+// One reaches none, and has no guest when the next is deployed.
+uint64_t start_on_a_cut_gateway(uint64_t seed, bool tracing);
+// A guest's gateway reaches two of its seats, and no other host.
+uint64_t gateway_cut_from_the_spares(uint64_t seed, bool tracing);
+// It reaches none, and its guest must serve again within 2 s. This is an open bug.
+uint64_t gateway_cut_from_its_hosts(uint64_t seed, bool tracing);
+
+}  // namespace tercet::sim
