@@ -335,6 +335,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A drain ended before etcd had its swap](a-drain-ended-before-its-commit.md): the status is ahead of etcd.
 - [A stop returned before the seats refused its guest](a-stop-was-ahead-of-its-seats.md): a host serves the former epoch for another second.
 - [A former etcd's revisions passed for the present one's](revisions-of-a-former-etcd.md): a gateway that had not noticed the change looked well.
+- [A node forgot that it was told to stop](a-node-forgot-that-it-was-to-stop.md): it started again for an older etcd.
 - [A leader that nobody heard kept the lead](a-mute-leader-kept-the-lead.md): gateways that dialled again kept it in touch.
 - [A guest was said to be gone, and came back](a-stopped-guest-came-back.md): etcd had not confirmed its stop.
 - [An upgrade lowered the format of a guest's settings](an-upgrade-lowered-a-format.md): it came in the tick after a rebuild.

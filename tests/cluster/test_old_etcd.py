@@ -101,6 +101,21 @@ class OldEtcd(ClusterTest):
     def test_the_same_holds_when_etcd_is_restored_under_running_nodes(self):
         self.outlive_an_old_copy(alone=True)
 
+    def test_a_gateway_that_was_told_to_stop_does_not_start_again(self):
+        cluster = self.cluster
+        url = cluster.guest("older")["url"]
+        self.deploy_newer()
+        with faults.injected(cluster, ["g1"], cut_etcd=True):
+            self.restore_etcd("old", alone=True)
+            self.await_guests("older")
+            # A request that cannot be answered keeps it from leaving at once.
+            cluster.send(signal.SIGSTOP, "h2", "h3")
+            self.addCleanup(cluster.send, signal.SIGCONT, "h2", "h3")
+            with contextlib.suppress(TimeoutError):
+                request("POST", url + "/transfer", TRANSFER, fresh_key(), timeout=0.2)
+            cluster.send(signal.SIGTERM, "g1")
+        cluster.await_exit("g1")
+
     def test_only_an_operator_deletes_what_etcd_does_not_list(self):
         newer = self.deploy_newer()
         self.restore_etcd("old")

@@ -215,6 +215,7 @@ void Node::describe(cluster::NodeRecord& record) const {
 
 cluster::Context Node::context() {
   const auto on_rollback = [this] {
+    if (is_leaving_) return loop_.stop();  // Its next life would not know that it was told to stop.
     log_.warning("etcd has gone back in time, as after a restore: starting again");
     give_up(restart_process());
   };
@@ -231,9 +232,8 @@ cluster::Context Node::context() {
 Result<> Node::serve(NodeRole& role) {
   add_routes(role);
   follow_revocations();
-  bool leaving = false;
   loop_.on_signals({SIGTERM, SIGINT}, [&] {
-    if (std::exchange(leaving, true)) return loop_.stop();
+    if (std::exchange(is_leaving_, true)) return loop_.stop();
     log_.info("stopping");
     role.leave([this] { loop_.stop(); });
   });

@@ -127,6 +127,7 @@ class Node {
   std::unique_ptr<http::Server> admin_;
   std::string admin_url_;
   Result<> outcome_;
+  bool is_leaving_ = false;
 };
 
 }  // namespace tercet::node
