@@ -294,14 +294,13 @@ class UncheckedTokensOfAGuestRestoredInTheSecondFormat : public UncheckedTokens 
   }
   // As a gateway and its client do.
   Received insist(const std::string& token, const std::string& key) {
-    const Received first = ask(token, key);
+    Received first = ask(token, key);
     const std::optional<ToldSeed> told = told_in(first);
     if (!told) return first;
     EXPECT_EQ(told->own_seed, first_key_seed(spec));
     const Bytes print =
         CheckedKey::print_of(spec, bearing(token, key).headers, told->inherited_seed);
-    const Received second =
-        driver.ask({.target = "/count", .key = CheckedKey::join(key, token, print)});
+    Received second = driver.ask({.target = "/count", .key = CheckedKey::join(key, token, print)});
     EXPECT_FALSE(told_in(second));
     return second;
   }
