@@ -77,6 +77,8 @@ std::string describe(const SeatAction& action) {
   return std::visit<std::string>(
       Overloaded{[](const Wait&) { return "wait"; },
                  [](const FinishStart&) { return "finish start"; },
+                 [](const RaceLearner&) { return "race"; },
+                 [](const OvertakeLearner&) { return "overtake"; },
                  [](const MoveFreshSeat& move) { return move.from.value + " to " + move.to.value; },
                  [](const Reinstate& back) { return "reinstate " + back.seat.value; },
                  [&](const AddLearner& add) {
