@@ -170,27 +170,19 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### Still open
 
 - [Keys that still come through one host](keys-that-still-come-through-one-host.md): by a pause, by a crash, and behind a very slow host.
-- [A forced recovery needs a restart of the last host](a-forced-recovery-needs-a-restart.md), which has forgotten its snapshot.
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
-- [A new gateway logs its tokens too late](a-new-gateway-logs-its-tokens-too-late.md), so a repeat can get 422 under the next token.
-- [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU. But an overload in bursts is shed badly.
 - [Limits that stand](limits-that-stand.md): those that were known before.
-- [A pause uses up a call's timeout](a-pause-used-up-a-calls-timeout.md): a clock that waited for the result brought new wrong answers, and was undone.
-- [Limits that stand](limits-that-stand.md): a concurrent server that is held, and others that were known before.
 
 ### Mended in part
 
 - [A gateway that was cut from the hosts](a-gateway-cut-from-the-hosts.md) was the first choice for the next guest, and kept those that it could not start or repair. It still pauses its guests for 4 s.
 - [Noise halves an honest heavy guest](noise-halves-a-heavy-guest.md): one stall counted as dozens. It still can if one host has most of the noise.
 - [Five more keys through one host](five-more-keys-through-one-host.md): a start, a reset, overruns and a host a quarter as fast carry none any more. A pause still does.
-- [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the guest's clock now waits for the result. Not so for a limit that its gateway was not told of.
 - [A restored guest's secret reached no gateway](a-restored-guests-secret-reached-no-gateway.md), so its replies of format 2 got 422. They still do if the token is replaced first.
 - [Four ways to forget a callers' token](known-tokens.md): by a rebuild, by many changes, and twice for replies of format 2. Narrower cases stand.
 - [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the SDKs now leave the timing to the gateway. A guest's own timer still counts the pause.
 - [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.
 - [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. The core thread now takes guests in turn, but with almost no CPU they still wait.
-- [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): calls' results now get through, but new requests still do not.
-- [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. They still wait for a core thread that has almost no CPU.
 - [A bad request held a concurrent server](a-bad-request-held-a-go-server.md): other replies now wait for its handler. It still does if that handler waits before it crashes.
 - [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): the SDK now lets results and requests in. A server without it still hangs.
 - [A restore charged a timer's work twice](restore-charges-a-timer-twice.md): a rehearsal now finds what a timer's bytes are for. It still can if the timer's next call does not carry them.
