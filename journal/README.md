@@ -170,6 +170,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### Still open
 
 - [Keys that still come through one host](keys-that-still-come-through-one-host.md): by a pause, by a crash, and behind a very slow host.
+- [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): without their limit, a tick shut out all requests.
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
 - [Limits that stand](limits-that-stand.md): those that were known before.
 
@@ -266,7 +267,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### A guest's calls
 
 - [A cut HTTPS response looked whole](a-cut-https-response.md): the end of a TCP stream is nobody's word.
-- [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): their limit is gone.
 - [A refusal hid an unknown outcome](a-refusal-hid-an-unknown-outcome.md): only a header told the guest that an earlier sending may have been carried out.
 - [A call that was sent again looked refused](a-repeated-call-looked-refused.md): the bank's 409 was about the second sending, and the card was charged.
 - [A call got its first sending's 503, though its second was carried out](moved-call-gets-a-stale-503.md): any two 503s passed for alike.

@@ -16,6 +16,6 @@ Reading found a sixth. A copy that takes its overdue timers in the order of a ta
 `KeepTheirKeysIfTheCopyBeginsWithOneThatNoForecastReaches` shows it.
 
 A second tester found a seventh (`busy-tick-makes-a-restored-timer-charge-twice`). A busy tick that draws had used up the time for rehearsals, so the original drew its key without one, and the copy with one.
-That time was then counted for each place that draws, and [now has no limit](a-tick-used-up-a-keys-rehearsals.md). `KeepTheirKeysThoughATickHasUsedUpItsRehearsals` shows it.
+That time is now counted for each place that draws, which [leaves one case](a-tick-used-up-a-keys-rehearsals.md). `KeepTheirKeysThoughATickHasUsedUpItsRehearsals` shows it.
 
 **The cost** is in the entry of the first mend.

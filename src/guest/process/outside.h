@@ -26,7 +26,7 @@ class Outside {
   virtual std::optional<uint64_t> call(const Call& call) = 0;
   virtual void log(ByteView text) = 0;
   // If not, the process stops in its call of `random_get`, and asks again when it is next run.
-  virtual bool is_ready_to_draw() { return true; }
+  virtual bool is_ready_to_draw(size_t /*bytes*/) { return true; }
   virtual Draw draw() = 0;
 };
 

@@ -29,6 +29,7 @@ class Process {
 
   // Of a process that has halted: one line for each of its innermost calls.
   std::string stack_trace() const;
+  std::vector<uint32_t> functions_under_way() const { return context_.instance.stack_trace(); }
   // As the Instance's.
   std::vector<uint32_t> take_sample(size_t most) { return context_.instance.take_sample(most); }
   std::string name_of(uint32_t function) const { return executable_.module.name_of(function); }

@@ -398,10 +398,12 @@ void Engine::conclude_rehearsal(Rehearsal::Outcome outcome) {
     }
   }
 
+  const VirtualTime began = process().now();
   for (const Rehearsal::Outcome& each : std::exchange(rehearsed_, {})) {
     process().charge(each.instructions);
     process().charge(each.time);
   }
+  if (!lead.content) streams_.timers().note_waste(rehearsed_site_, process().now() - began, began);
   streams_.take_lead(lead);
 }
 
@@ -968,8 +970,13 @@ void Engine::log(ByteView text) {
   supervisor_.note_result(0);
 }
 
-bool Engine::is_ready_to_draw() {
+bool Engine::is_ready_to_draw(size_t bytes) {
   if (supervisor_.is_busy() || !streams_.needs_rehearsal(process().stopped_at())) return true;
+  rehearsed_site_ = key_hasher_.fingerprint({encode(bytes, process().functions_under_way())});
+  if (!streams_.timers().may_rehearse(rehearsed_site_, process().stopped_at())) {
+    streams_.take_lead({});
+    return true;
+  }
   begin_rehearsal(/*varied=*/std::nullopt);
   return false;
 }

@@ -120,7 +120,7 @@ class Engine final : private Supervisor::Effects {
   bool reply(uint64_t request, const Response& response) override;
   std::optional<uint64_t> call(const Call& call) override;
   void log(ByteView text) override;
-  bool is_ready_to_draw() override;
+  bool is_ready_to_draw(size_t bytes) override;
   guest::Draw draw() override;
   void tell_tenant(ByteView text, VirtualTime at) override;
   void on_contained(uint64_t request) override;
@@ -206,6 +206,7 @@ class Engine final : private Supervisor::Effects {
   std::optional<Key> next_key_;  // Of the input that is next in the inbox, if it has one.
   // These take no virtual time, and so are empty at every snapshot.
   std::unique_ptr<Rehearsal> rehearsal_;
+  uint64_t rehearsed_site_ = 0;
   std::vector<Rehearsal::Outcome> rehearsed_;  // For the same draw, before that one.
   OutputArena arena_;
   std::vector<Output>* outputs_ = nullptr;  // During run().

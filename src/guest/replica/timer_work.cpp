@@ -14,6 +14,10 @@ using Purpose = Seed::Purpose;
 constexpr size_t kMaxCounts = 16384;
 // A guest that counts its timeouts in milliseconds may give the last one as zero.
 constexpr Duration kRounding = 1ms;
+// A twentieth of its time, and 100 ms at once, for each site.
+constexpr int kShareOfWaste = 20;
+constexpr size_t kMaxSites = 8;
+constexpr Duration kMostWaste = kShareOfWaste * 100ms;
 // Since the restore, or its timers' last call. A guest may never do more than look for events.
 constexpr uint32_t kHeadStart = 64;
 
@@ -37,6 +41,25 @@ void TimerWork::end() {
 void TimerWork::begin_result(uint64_t call) {
   end();
   is_in_hand_ = has_timed_out_ = std::erase(calls_, call) > 0;
+}
+
+// Once the list is full, all other sites share its last entry.
+size_t TimerWork::index_of_site(uint64_t site) const {
+  const auto at =
+      static_cast<size_t>(std::ranges::find(wasteful_, site, &Site::hash) - wasteful_.begin());
+  return std::min(at, kMaxSites - 1);
+}
+
+bool TimerWork::may_rehearse(uint64_t site, VirtualTime now) const {
+  const size_t at = index_of_site(site);
+  return at == wasteful_.size() || wasteful_[at].wasted_until <= now + kMostWaste;
+}
+
+void TimerWork::note_waste(uint64_t site, Duration time, VirtualTime now) {
+  std::erase_if(wasteful_, [&](const Site& each) { return each.wasted_until <= now; });
+  const size_t at = index_of_site(site);
+  if (at == wasteful_.size()) wasteful_.push_back({site, now});
+  wasteful_[at].wasted_until += kShareOfWaste * time;
 }
 
 Secret TimerWork::stand_in(const Seed& own, uint64_t attempt) {
@@ -110,6 +133,7 @@ std::optional<TimerWork> TimerWork::exported(const Seed& own,
   TimerWork work = *this;
   work.secret(own);
   if (due_) work.due_ = VirtualTime{};
+  work.wasteful_.clear();
   if (forecast) work.forecast_ = std::move(*forecast);
   return work;
 }
@@ -119,7 +143,7 @@ bool TimerWork::is_within_limits() const {
     return a.content >= b.content;
   };
   return secret_ && counts_.size() <= kMaxCounts && calls_.size() <= OpenCalls::kMaxCalls &&
-         forecast_.size() <= kMaxSteps &&
+         forecast_.size() <= kMaxSteps && wasteful_.empty() &&
          std::ranges::adjacent_find(counts_, is_out_of_order) == counts_.end();
 }
 

@@ -69,6 +69,11 @@ class TimerWork {
 
   // Whether it is settled where the next draw comes from.
   bool has_lead() const { return draws_.has_value(); }
+  // Rehearsals that find nothing may take only so much of a guest's time. That is counted for each
+  // `site`, a hash of where the guest draws and how much, or a tick's jitter would use up the
+  // rehearsals of a charge's key.
+  bool may_rehearse(uint64_t site, VirtualTime now) const;
+  void note_waste(uint64_t site, Duration time, VirtualTime now);
   // `own` is the guest's secret, here and below.
   Secret stand_in(const Seed& own, uint64_t attempt);
   void take_lead(const Seed& own, const Lead& lead);
@@ -99,7 +104,7 @@ class TimerWork {
   static TimerWork imported(std::optional<TimerWork> exported);
 
   TERCET_FIELDS(source_, secret_, counts_, due_, is_in_hand_, has_timed_out_, has_output_, draws_,
-                calls_, forecast_, head_start_)
+                calls_, wasteful_, forecast_, head_start_)
 
  private:
   // Of the secret. An earlier release's backup has none, and its timers used the events' streams.
@@ -110,6 +115,12 @@ class TimerWork {
 
     TERCET_FIELDS(content, calls)
   };
+  struct Site {
+    uint64_t hash = 0;
+    VirtualTime wasted_until;
+
+    TERCET_FIELDS(hash, wasted_until)
+  };
   struct Draws {
     std::optional<Seed> deed;
     uint64_t left = 0;
@@ -117,6 +128,7 @@ class TimerWork {
     TERCET_FIELDS(deed, left)
   };
 
+  size_t index_of_site(uint64_t site) const;
   const Step* find_step(uint64_t place, bool is_call) const;
   const Seed& secret(const Seed& own);
   Seed next_deed(const Seed& own, uint64_t content);
@@ -131,6 +143,7 @@ class TimerWork {
   bool has_output_ = false;
   std::optional<Draws> draws_;
   std::vector<uint64_t> calls_;  // The open ones that timers' work has made.
+  std::vector<Site> wasteful_;
   Forecast forecast_;
   uint32_t head_start_ = 0;  // In timeouts.
 };
