@@ -47,6 +47,6 @@ One that took over 96 ms, with no stall, brings a cut, but only if the guest is 
 
 **The cost.** The table's first figures: hosts that answer within the allowance must rest between two bursts, so 35 a second are served where 58 were. Once the load is down to bursts that they can run, the limit takes up to half a minute to let those through whole.
 
-**What is left.** The first bursts are admitted whole, and take as long as they take: up to 4 s in this scene. Bursts more than a second apart, or that are under three quarters of a guest's requests, are treated as before.
+**What is left.** The script still fails. On four cores it had a p99 of 3.1 and 8.1 s, and in the second run its generator got only a third of its requests answered or refused. The first bursts are admitted whole, and take as long as they take: up to 4 s in this scene. Bursts more than a second apart, or that are under three quarters of a guest's requests, are treated as before.
 
 **Tests.** `OverloadedHosts.AnswerWhatIsAdmittedPromptly*` holds a steady overload to a p99 of 250 ms and 80% of the capacity, in exact time. `OverloadedHosts.AnswerWhatIsAdmittedOfBurstsPromptly` was expected to fail. `TakeBurstsWholeAgain*` and `RefuseNothingOfBursts*` hold the other side.
