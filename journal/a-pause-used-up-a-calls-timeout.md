@@ -32,7 +32,7 @@ The pause counts against any limit that the gateway is not told of:
 - A timer that cancels or races the call: `setTimeout` with `abort()`, `Promise.race`, `select` on `time.After`, `http.TimeoutHandler`, or a library that is made of these. So does the write deadline of a server that uses no SDK.
 - A deadline that several calls share, a redirect that comes before it included. A later call gets only what the pause has left. If that is nothing, it is not sent.
 
-`test_a_pause_does_not_count_against_a_timer_that_cancels_a_call` and `ParkingOfACallingGuest.OpenBug*` are expected to fail.
+`test_a_pause_does_not_count_against_a_timer_that_cancels_a_call`, `test_a_pause_does_not_count_against_a_deadline_that_two_calls_share` and `ParkingOfACallingGuest.OpenBug*` are expected to fail.
 
 | another way | why not |
 | --- | --- |

@@ -49,4 +49,4 @@ One that took over 96 ms, with no stall, brings a cut, but only if the guest is 
 
 **What is left.** The first bursts are admitted whole, and take as long as they take: up to 4 s in this scene. Bursts more than a second apart, or that are under three quarters of a guest's requests, are treated as before.
 
-**Tests.** `OverloadedHosts.AnswerWhatIsAdmittedPromptly*` holds a steady overload to a p99 of 250 ms and 80% of the capacity, in exact time. `OverloadedHosts.AnswerWhatIsAdmittedOfBurstsPromptly` was expected to fail. `TakeBurstsWholeAgain*` and `RefuseNothingOfBursts*` hold the other side.
+**Tests.** `OverloadedHosts.AnswerWhatIsAdmittedPromptly*` holds a steady overload to a p99 of 250 ms and 80% of the capacity, in exact time. `OverloadedHosts.AnswerWhatIsAdmittedOfBurstsPromptly` was expected to fail. `TakeBurstsWholeAgain*` and `RefuseNothingOfBursts*` hold the other side. `OverloadedHosts.OpenBug*` has the first bursts, and is expected to fail.

@@ -24,7 +24,7 @@ A blame that waits is in the debts that the guest leaves to its tenant. The atta
 **More tests.** `Stragglers.ASeatThatAStartHasLeftBehind*`, `Stragglers.ToTrailInAStart*` and `ScheduleTest.ABlameThatWaits*`.
 
 **The cost.** One byte in each report of a replica. On real processes and a very busy machine, guests that fill 100 MiB were started 30 times. None lost a seat or any speed, but six had a first blame.
-A tenant inherits those from the guests that it stops. So two such guests in a row within 20 minutes make its next ones start at half speed, for up to 20 minutes.
+A tenant inherits those from the guests that it stops. So two such guests in a row within 20 minutes make its next ones start at half speed, for up to 20 minutes. `sim.open-bug.heavy-starts-in-a-row` shows that, and is expected to fail.
 
 ## By a reset
 

@@ -15,3 +15,4 @@ To leave the log uncut would have been simpler, but every host that came back wo
 
 **The cost.** While a seat is down the gateway holds the parked inputs in memory again, as at 9f02c04a, and up to 12 MiB of entries that have none. Beyond that, or beyond 192 MiB of inputs, it lets go of all.
 So the two lost disks still cost those inputs after a pause in which the guest's timers made tens of thousands of entries, or in which the gateway changed. 9f02c04a kept them then too, but only because it stopped the guest.
+`TwoSeatsLost.OpenBug*` has the change of gateway, and is expected to fail.

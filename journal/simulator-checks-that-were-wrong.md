@@ -11,7 +11,7 @@ Any change to the system gives each seed another run, so a check that is wrong i
 | `learner-starves` and `learners-unreachable` with `--large`, seed 7000000: "no learner" | The host that was killed could be the standby's, and then no learner is needed. | They kill a seat's host. |
 | `passing-queue`, seed 7700841, and `one-slow-host --listen --large`, seed 7000044 | The scene asked for snapshots faster than its disks wrote them, so all its hosts really were slow. | Only if such a scene refuses requests or slips with no fault at all is it told again with its checkpoints four of the disk's bulk jobs apart, and must then pass. A first version did that without the trial, and a reviewer found it weaker, since it eased 7% of the scenes. |
 
-The stories are their own tests: `sim.passing-queue-on-a-slow-disk` and `sim.one-slow-host-on-a-slow-disk` keep the two seeds whose scenes were wrong.
+The stories are their own tests: `sim.passing-queue-on-a-slow-disk` and `sim.one-slow-host-on-a-slow-disk` keep the two seeds whose scenes were wrong. `passing-queue` has since been [put back as it was](five-checks-made-strict-again.md).
 
 Seed 20035008 showed a mistake in the audit. A gateway's decision died with it, the next parked that batch, and the audit compared indexes of two epochs to conclude that the decision had stood. `Audit.LetsOnlyALaterGatewayPark*` has that.
 

@@ -110,12 +110,24 @@ class ThrottledGo(ClusterTest):
         url = self.cluster.report("deploy", "server", BUILD / "languages" / "stock-go.wasm",
                                   "--listen", "--env=THROTTLE=1", "--env=GOGC=off")["url"]
         paths = ["/exit" if number % 10 == 5 else "/slow" for number in range(600)]
+        refused = []
+
+        def ask(path):
+            """Busy hosts may shed it. It has no key, so the count would show if it ran all the same."""
+            reply = request("GET", url + path)
+            if reply.status == 503 and "Retry-After" in reply.headers:
+                refused.append(path)
+                return None
+            return reply
         with concurrent.futures.ThreadPoolExecutor(20) as pool:
-            replies = list(pool.map(lambda path: request("GET", url + path), paths))
+            replies = list(pool.map(lambda path: wait_until("it is admitted", lambda: ask(path)), paths))
         self.assertEqual([reply.status for reply in replies],
                          [500 if path == "/exit" else 200 for path in paths])
         self.assertEqual(sorted(int(reply.body) for reply in replies if reply.status == 200),
                          list(range(1, 541)))
+        if refused:
+            wait_until("a slip accounts for the refusals", lambda: any(
+                each["kind"] in ("overload", "congestion") for each in self.cluster.guest("server")["slips_by_kind"]))
 
 
 class YieldingGo(ClusterTest):

@@ -104,3 +104,14 @@ class Go(JavaScript):
         [outcome] = self.outcomes_of_a_pause([self.order("timer", "/charge", 500)])
         self.assertIn(outcome, ("200", "cancelled"))
         demand(outcome == "200", "the guest gave up a call that was answered at once")
+
+    @open_bug
+    def test_a_pause_does_not_count_against_a_deadline_that_two_calls_share(self):
+        self.serve()
+        self.assertEqual(self.outcome(self.order("twice", "/charge", 60_000)), "200")
+        self.assertEqual(self.asked, ["/charge"] * 2)
+        self.asked.clear()
+        [outcome] = self.outcomes_of_a_pause([self.order("twice", "/charge")])
+        self.assertIn("/charge", self.asked)
+        self.assertIn(outcome, ("200", "timed out"))
+        demand(outcome == "200", "the guest had no time for a second call, though the first was answered at once")

@@ -740,6 +740,14 @@ def a_guest_that_was_cut_long_ago_lets_go_in_two_seconds(record):
 
 
 @forges("no-hurried-descent")
+def a_guest_that_has_been_served_since_its_cut_lets_go_in_two_seconds(record):
+    cut = {"slips_by_kind": [{"kind": "overload", "slips": 1}]}
+    reply = _stand(record, (-1, {"debt_s": 265} | cut), (4, {"debt_s": 260} | cut),
+                   (5, {"debt_s": 279, "slips": 4, "rung": 3} | cut), (6, {"debt_s": 278, "slips": 4} | cut))
+    reply.ended = reply.sent + 0.02
+
+
+@forges("no-hurried-descent")
 def a_guest_lets_go_while_it_is_beyond_its_budget(record):
     _descend(record, 23.1, slip_budget=1)
 

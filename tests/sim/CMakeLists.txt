@@ -40,6 +40,8 @@ add_test(NAME sim.etcd-older-than-upgrade
 foreach(story large-guest-loses-two middling-guest-loses-two lost-files weeks)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
+tercet_open_bug(key-after-a-drifting-sleep "the fresh key of [0-9a-f]* got 400"
+                --story key-after-a-drifting-sleep --seeds 10)
 add_test(NAME sim.huge COMMAND simulate --huge --seeds 200)
 add_test(NAME sim.huge-many-tenants COMMAND simulate --huge --story many-tenants --seeds 30)
 tercet_open_bug(large-guest-loses-three "inbound delivery pauses only briefly"
@@ -66,6 +68,8 @@ endforeach()
 add_test(NAME sim.heavy-amid-noise COMMAND simulate --story heavy-amid-noise --first 2 --seeds 1)
 tercet_open_bug(heavy-on-a-noisy-host "an honest guest is halved"
                 --story heavy-on-a-noisy-host --first 2 --seeds 1)
+tercet_open_bug(heavy-starts-in-a-row "starts at half speed"
+                --story heavy-starts-in-a-row --first 2 --seeds 1)
 add_test(NAME sim.overruns-on-uneven-hosts
          COMMAND simulate --story overruns-on-uneven-hosts --first 3 --seeds 1)
 add_test(NAME sim.flood-of-false-pages COMMAND simulate --story flood-of-false-pages --seeds 4)

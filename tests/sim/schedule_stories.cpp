@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "common/base/probe.h"
 #include "protocol/schedule/speed_governor.h"
@@ -47,6 +48,57 @@ bool let_disks_keep_up(Simulation::Setup& setup) {
   const Duration enough = 4 * setup.fleet.pace.bulk;
   return std::exchange(age, std::max(age, enough)) < enough;
 }
+
+// Tells from the hosts' own traces whether the gateway's first cut had the cause that the documents
+// ask for: enough requests, and a queue at two hosts.
+class CutWitness {
+ public:
+  explicit CutWitness(Simulation& run) {
+    run.on_event = [this, &run, before = run.on_event](Machine& machine, GuestId guest,
+                                                       const trace::Event& event) {
+      note(machine, event, run.world.scheduler.now());
+      before(machine, guest, event);
+    };
+  }
+
+  bool saw_a_cause() const { return had_cause_.value_or(false); }
+
+ private:
+  static constexpr Duration kShortestQueue = 43ms;
+  static constexpr Duration kRecent = 768ms;
+  static constexpr uint64_t kFewestRequests = 8;
+
+  struct Batch {
+    Instant sealed;
+    uint64_t inputs = 0;
+    std::map<std::string, Instant> delivered;  // By host.
+  };
+
+  void note(const Machine& machine, const trace::Event& event, Instant now) {
+    if (const auto* sealed = std::get_if<trace::Sealed>(&event)) {
+      batches_[sealed->batch.index] = {now, sealed->inputs, {}};
+    } else if (const auto* delivered = std::get_if<trace::Delivered>(&event)) {
+      batches_[delivered->batch.index].delivered.try_emplace(machine.name, now);
+    } else if (const auto* slipped = std::get_if<trace::Slipped>(&event)) {
+      if (slipped->kind == SlipKind::kOverload && !had_cause_) had_cause_ = queue_stands(now);
+    }
+  }
+
+  bool queue_stands(Instant now) const {
+    uint64_t queued = 0;
+    for (const auto& [index, batch] : batches_) {
+      const Instant due = batch.sealed + kShortestQueue;
+      if (due > now || due < now - kRecent) continue;
+      const size_t in_time =
+          std::ranges::count_if(batch.delivered, [&](const auto& at) { return at.second < due; });
+      if (in_time < kQuorum) queued += batch.inputs;
+    }
+    return queued >= kFewestRequests;
+  }
+
+  std::map<Index, Batch> batches_;
+  std::optional<bool> had_cause_;
+};
 
 // Compares the tellings of one seed.
 class Comparison {
@@ -248,12 +300,14 @@ uint64_t one_slow_host(uint64_t seed, bool tracing) {
 
 uint64_t slow_replicas(uint64_t seed, bool tracing) {
   Comparison comparison(seed, tracing);
+  bool cut_had_cause = false;
   const auto observe = [&](bool is_slow) {
     comparison.narration.say("WITH {} REPLICAS", is_slow ? "SLOW" : "QUICK");
     Simulation::Setup setup = draw_scheduled_setup(seed);
     setup.fleet.hosts = 3;
     setup.fleet.gateway.reply_timeout = 10s;
     Telling telling(seed, tracing, setup);
+    CutWitness witness(telling.run);
     // Their arrivals must not follow from the answers.
     telling.run.clients.makes_calls = telling.run.clients.repeats = false;
     for (int round = 0; round < 3; ++round) {
@@ -268,6 +322,7 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
     }
     for (Machine* host : telling.seats) host->node->process.loop.pace = setup.fleet.pace;
     telling.run.pass(3s);
+    cut_had_cause = witness.saw_a_cause();
     return comparison.conclude(telling, 1s);
   };
   const Observation quick = observe(false);
@@ -280,7 +335,7 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
   for (const trace::Slipped& slip : slow.charges) {
     // Replicas that have been late may be so slow that a queue stands, and requests are refused.
     has_been_late = has_been_late || slip.kind == SlipKind::kLateStep;
-    if (slip.kind == SlipKind::kOverload && has_been_late) {
+    if (slip.kind == SlipKind::kOverload && has_been_late && cut_had_cause) {
       first_cut = std::min(first_cut, slip.at);
       continue;
     }
@@ -347,34 +402,19 @@ uint64_t passing_queue(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.gateway.reply_timeout = 10s;
   setup.spec.mips = 4;  // So a thousand rounds take about 2 ms.
-  uint64_t fingerprint = 0;
-  // The requests come at the same times, whether or not there is a fault.
-  const auto count_refusals = [&](bool has_fault) {
-    Telling telling(seed, tracing, setup);
-    Simulation& run = telling.run;
-    for (int request = 0; request < 250; ++request) {
-      uint32_t rounds = 5000;
-      if (request == 50 && seed % 2 == 1) {
-        const uint32_t many = run.random.between(50'000, 500'000);
-        if (has_fault) rounds = many;
-      } else if (request == 50 && has_fault) {
-        telling.nemesis.kill(*telling.seats.front(), kForGood);
-      }
-      run.clients.send(telling.guest, kTallyCompute, rounds, {});
-      run.pass(run.random.between(10ms, 35ms));
-    }
-    const uint64_t refused = run.report_of(telling.guest).value().counters.refused;
-    fingerprint += conclude(run, telling.nemesis);
-    return refused;
-  };
-  uint64_t refused = count_refusals(true);
-  // Only a scene that refuses requests with no fault at all says nothing of a passing queue.
-  if (refused > 0 && count_refusals(false) > 0 && let_disks_keep_up(setup)) {
-    refused = count_refusals(true);
+  Telling telling(seed, tracing, setup);
+  Simulation& run = telling.run;
+  for (int request = 0; request < 250; ++request) {
+    if (request == 50 && seed % 2 == 0) telling.nemesis.kill(*telling.seats.front(), kForGood);
+    const bool is_slow = request == 50 && seed % 2 == 1;
+    run.clients.send(telling.guest, kTallyCompute,
+                     is_slow ? run.random.between(50'000, 500'000) : 5000, {});
+    run.pass(run.random.between(10ms, 35ms));
   }
-  if (refused > 0)
-    Comparison(seed, tracing).narration.violation("{} requests were refused", refused);
-  return fingerprint;
+  if (const uint64_t refused = run.report_of(telling.guest).value().counters.refused) {
+    run.narration.violation("{} requests were refused", refused);
+  }
+  return conclude(run, telling.nemesis);
 }
 
 uint64_t same_slips_with_a_seat_down(uint64_t seed, bool tracing) {

@@ -278,14 +278,43 @@ uint64_t weeks(uint64_t seed, bool tracing) {
     const Duration days = run.random.between(25h, 20 * 24h);
     run.narration.say("{} hours pass", days / 1h);
     const bool is_off = run.random.percent(30);
+    std::vector<std::pair<const FakeLoop*, RealTime>> sleeping_gateways;
     for (Machine& machine : run.fleet.machines()) {
-      // Nothing corrects a calendar here, and days of drift would leave one minutes wrong.
-      machine.node->process.loop.set_drift(0);
+      const FakeLoop& loop = machine.node->process.loop;
+      if (machine.gateway() && !is_off) sleeping_gateways.emplace_back(&loop, loop.now());
       is_off ? nemesis.cut_power(machine, days) : nemesis.pause(machine, days);
     }
-    run.pass(days);
+    run.pass(days - 1ms);
+    // A gateway that has lost minutes wakes with wrong calendars: see key_after_a_drifting_sleep.
+    if (std::ranges::any_of(sleeping_gateways, [&](const auto& gateway) {
+          return gateway.first->now() - gateway.second < days - 5min;
+        })) {
+      auto& may_be_wrong = run.clients.calendar_may_be_wrong;
+      may_be_wrong = [&run, otherwise = may_be_wrong,
+                      until = run.world.scheduler.now() + 250ms](const GuestSpec& spec) {
+        return run.world.scheduler.now() < until || otherwise(spec);
+      };
+    }
+    run.pass(1ms);
     expect_replies(run, "replies after days", 20s);
   }
+  return conclude(run, nemesis);
+}
+
+// Every calendar is right. But the gateway's monotonic clock loses a quarter of an hour while all
+// machines sleep, and a request comes as they wake.
+uint64_t key_after_a_drifting_sleep(uint64_t seed, bool tracing) {
+  constexpr Duration kDays = 11 * 24h;
+  Simulation run(seed, tracing, draw_setup_of_one_guest(seed));
+  Nemesis nemesis(run);
+  warm_up(run);
+  run.await("the clients", 20s, [&] { return run.clients.idle(); });
+  for (Machine& machine : run.fleet.machines()) {
+    if (machine.gateway()) machine.node->process.loop.set_drift(-999);
+    nemesis.pause(machine, kDays);
+  }
+  run.pass(kDays);
+  run.clients.send(run.census.guests().begin()->first, kTallyCount, 0, {.stamps_key = true});
   return conclude(run, nemesis);
 }
 
@@ -569,6 +598,7 @@ constexpr std::array kStories = {
     Story{"middling-guest-loses-two", 0, middling_guest_loses_two},
     Story{"lost-files", 0, lost_files},
     Story{"weeks", 0, weeks},
+    Story{"key-after-a-drifting-sleep", 0, key_after_a_drifting_sleep},
     Story{"hot-host", 0, hot_host_among_standbys},
     Story{"one-slow-host", 0, one_slow_host},
     Story{"slow-replicas", 0, slow_replicas},
@@ -599,6 +629,7 @@ constexpr std::array kStories = {
     Story{"key-far-under-the-strain", 0, key_far_under_the_strain},
     Story{"heavy-amid-noise", 0, heavy_amid_noise},
     Story{"heavy-on-a-noisy-host", 0, heavy_on_a_noisy_host},
+    Story{"heavy-starts-in-a-row", 0, heavy_starts_in_a_row},
     Story{"overruns-on-uneven-hosts", 0, overruns_on_uneven_hosts},
     Story{"calls", 100, calls_across_restarts},
     Story{"wrong-calendar", 0, one_wrong_calendar},

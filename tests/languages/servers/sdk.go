@@ -40,6 +40,9 @@ func limited(w http.ResponseWriter, r *http.Request) {
 	}
 	call, _ := http.NewRequestWithContext(limit, http.MethodPost, r.FormValue("url"), nil)
 	response, err := client.Do(call)
+	if err == nil && r.FormValue("how") == "twice" {
+		response, err = client.Do(call)
+	}
 	if err == nil {
 		fmt.Fprint(w, response.StatusCode)
 	} else if errors.Is(err, context.DeadlineExceeded) && os.IsTimeout(err) && (client.Timeout > 0 || limit.Err() != nil) {

@@ -21,6 +21,7 @@ LIFT_SECONDS = 3  # After the last refusal.
 ACKNOWLEDGEMENTS_WAIT_MS = 64  # For their step, before they leave without it.
 STATUS_AGE = 1.5  # A status may be so many seconds old.
 LONGEST_DRAIN = 0.512 / 0.09  # After the deepest cut, until the queue should have gone.
+EARLY_ADMISSION = 1.5  # The limit grows meanwhile, so it may admit a request this long before that.
 
 
 def _scheduled(record):
@@ -202,12 +203,16 @@ def _sealing(view):
     return view["epoch"], _slips_of("resumption", view)
 
 
-def _may_be_draining(views, then, view):
-    """Whether its last cut may have been so recent that the queue had yet to go."""
+def _may_be_draining(guest, views, then, view):
+    """Whether the queue of its last cut may have had yet to go. Until then nothing is admitted."""
     cuts = _slips_of("overload", view)
-    return cuts and not any(
-        time < then - LONGEST_DRAIN and (each["epoch"], _slips_of("overload", each)) == (view["epoch"], cuts)
-        for time, each in views)
+    if not cuts:
+        return False
+    cut_by = next(time for time, each in views
+                  if (each["epoch"], _slips_of("overload", each)) == (view["epoch"], cuts))
+    return cut_by >= then - LONGEST_DRAIN and not any(
+        request.reply and not request.reply.replayed and request.confirmed_at < then - STATUS_AGE - EARLY_ADMISSION
+        for request in _made_within(guest, cut_by, then))
 
 
 def the_ladder_holds_on(record):
@@ -224,7 +229,7 @@ def the_ladder_holds_on(record):
             hold = min(HOLD_PER_SLIP * owed, LONGEST_HOLD)
             hold -= WAITS_MS[before["rung"]] / 1000  # It counts from the missed step's deadline.
             if _slips_of("overload", before) != _slips_of("overload", after) or \
-                    _may_be_draining(views[guest.name], then, before):
+                    _may_be_draining(guest, views[guest.name], then, before):
                 hold = 0  # A cut ends a hold once the queue has gone, and a lift ends the allowance.
             least = max(hold, before["debt_s"] - before["slip_budget"] * guest.slip_refill)
             if took < least:

@@ -72,11 +72,20 @@ class DeliveryChecker {
     tally_.unchecked(kPromise, "only one replica was recording");
   }
 
+  // The next entry carries a decision, and saving a batch saves all that is before it.
+  bool was_saved(const Batch::Decision& decision) const {
+    return std::ranges::any_of(history_.batches, [&](const auto& each) {
+      const auto& [id, batch] = each;
+      return id.epoch == decision.epoch && batch.saved && batch.sealed &&
+             batch.sealed_when.time > decision.when.time;
+    });
+  }
+
   // A gateway's last decisions may die with it, and the next may then decide otherwise, or
   // park the batch.
   bool surely_stood(const Batch::Decision& decision, const Delivered& delivery) const {
     if (delivery.time == Delivered::kParked && delivery.decided_in.epoch > decision.epoch)
-      return false;
+      return was_saved(decision);
     const auto last = last_decided_.find(decision.gateway_run);
     return delivery.batch.epoch == history_.last_epoch || delivery.decided_in == delivery.batch ||
            (last != last_decided_.end() && last->second.index >= delivery.decided_in.index);

@@ -82,7 +82,7 @@ class Clerk {
         [&](const Decided& decided) {
           Batch& batch = history_.batches[decided.batch];
           batch.decisions.push_back(
-              {decided.time, history_.gateway_runs.size() - 1, epoch_, seating_});
+              {decided.time, history_.gateway_runs.size() - 1, epoch_, seating_, when});
           batch.saved = batch.saved || shows_saved(decided);
         },
         [&](const Acknowledged& ack) { history_.batches[ack.batch].saved = true; },

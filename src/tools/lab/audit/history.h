@@ -67,6 +67,7 @@ struct Batch {
     size_t gateway_run = 0;
     Epoch epoch;
     size_t seating = 0;  // Which of that epoch's was in force.
+    Moment when;
   };
 
   std::optional<trace::Sealed> sealed;

@@ -1,4 +1,6 @@
 // Hosts that are offered three times what they can run, by clients that never retry.
+#include <gtest/gtest-spi.h>
+
 #include "stage.h"
 
 namespace tercet::gateway {
@@ -70,6 +72,14 @@ TEST_F(OverloadedHosts, AnswerWhatIsAdmittedOfBurstsPromptly) {
   const Outcome during = offer(3 * kCapacity, 10s, 500ms);
   ASSERT_GT(during.refused, 0u);
   EXPECT_LE(during.p99, kLongestP99);
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_F(OverloadedHosts, OpenBugAnswerWhatIsAdmittedOfTheFirstBurstsPromptly) {
+  offer(10, 3s);
+  const Outcome first = offer(3 * kCapacity, 3s, 500ms);
+  ASSERT_LT(first.p99, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(first.p99, kLongestP99), "kLongestP99");
 }
 
 TEST_F(OverloadedHosts, TakeBurstsWholeAgainOnceTheyCanRunThem) {

@@ -1,4 +1,6 @@
 // When an operator may force a recovery under a live gateway. See GuestReport::is_stranded.
+#include <gtest/gtest-spi.h>
+
 #include "stage.h"
 
 namespace tercet::gateway {
@@ -88,6 +90,22 @@ TEST_F(TwoSeatsLost, LoseNothingThatWasParkedWhileTheThirdWasDown) {
   start_host(1);
   ASSERT_TRUE(reaches(GuestState::kServing));
   for (const char* key : {"first", "second", "third"}) EXPECT_TRUE(call(key).replayed);
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_F(TwoSeatsLost, OpenBugLoseNothingThatWasParkedThoughTheGatewayChangedMeanwhile) {
+  call("early");
+  pass_a_checkpoint();
+  leave_the_third_behind();
+  lose_two_disks();
+  start_host(2);
+  if (is_ever_stranded()) force_a_recovery();
+  start_host(0);
+  start_host(1);
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  EXPECT_TRUE(call("early").replayed);
+  const bool was_kept = call("saved").replayed;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(was_kept), "was_kept");
 }
 
 }  // namespace

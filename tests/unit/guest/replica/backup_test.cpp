@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/api/backup_file.h"
 #include "common/base/codec.h"
 #include "common/base/compression.h"
@@ -374,6 +376,16 @@ TEST_F(SmallBackups, HoldAllThatAGatewayLetsWait) {
   for (int count = 0; count < 24; ++count) original_.send({"/count", Bytes(kMaxBody, 'x')});
   for (int count = 0; count < 30'000; ++count) original_.send({"/count"});
   EXPECT_EQ(refusal_with([](ExportedCore&) {}), "");
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_F(SmallBackups, OpenBugHoldAllThatAPauseCanPark) {
+  for (int count = 0; count < 40; ++count) original_.park({"/count", Bytes(kMaxBody, 'x')});
+  GuestSpec spec = smallest(later_spec());
+  spec.format = Format::kThird;
+  const Result<> fits = check_fits(*program_named("puppet"), spec, original_.back_up());
+  const std::string refusal = fits ? "" : fits.error().message;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, ""), "too much for so small a guest");
 }
 
 TEST_F(SmallBackups, CannotForgeMoreWaitingRequestsThanTheGuestCountsFor) {

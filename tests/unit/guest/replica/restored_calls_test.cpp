@@ -1,4 +1,6 @@
 // What a partner that honours keys sees of a guest, and of the guests that are restored from it.
+#include <gtest/gtest-spi.h>
+
 #include <map>
 #include <set>
 
@@ -158,6 +160,18 @@ TEST_P(RestoredCalls, HoldANewRequestBackOnlySoLong) {
     copy.driver.run_for(10ms);
     EXPECT_EQ(copy.driver.outputs_of(OutputKind::kCall).size(), 2);
   }
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_P(RestoredCalls, OpenBugThatAreSlowKeepNoNewRequestWaiting) {
+  format_ = Format::kThird;
+  Life original = start();
+  original.order("A");
+  Life copy = start(original.back_up());
+  copy.order("X");
+  copy.driver.run_for(10s);
+  const bool has_begun = copy.driver.outputs_of(OutputKind::kCall).size() == 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_begun), "has_begun");
 }
 
 TEST_P(RestoredCalls, OfNewTimersHoldNoRequestBackForLong) {

@@ -281,19 +281,22 @@ Story lost_beside_a_learner(std::string_view hosts, Duration joint_from) {
 
 constexpr Duration kBeforeDeciding = 49s, kAfterDeciding = 52s;
 
-TEST(Audit, LetsOnlyALaterGatewayParkABatchThatWasDecided) {
-  const auto parked_in = [](Epoch epoch) {
+TEST(Audit, LetsOnlyALaterGatewayParkABatchAndOnlyIfItsDecisionWasNotSaved) {
+  constexpr Epoch kNext{Story::kEpoch.value + 1};
+  const auto parked = [](Index batch, Epoch epoch) {
     Story story;
-    story.doctor<Delivered>("abc", 10, [&](auto& event, auto&) {
+    story.doctor<Delivered>("abc", batch, [&](auto& event, auto&) {
       event.time = Delivered::kParked;
       event.decided_in = {event.batch.index + 1, epoch};
     });
     return story;
   };
-  Story by_the_next = parked_in(Epoch{Story::kEpoch.value + 1});
+  Story by_the_next = parked(Story::kBatches, kNext);
   expect_clean(by_the_next);
-  Story by_the_same = parked_in(Story::kEpoch);
+  Story by_the_same = parked(Story::kBatches, Story::kEpoch);
   expect_broken(by_the_same, Promise::kMedian);
+  Story though_it_was_saved = parked(10, kNext);
+  expect_broken(though_it_was_saved, Promise::kMedian);
 }
 
 TEST(Audit, ExcusesALostBatchOnlyIfThoseWhoHadItWereNeverAQuorum) {
