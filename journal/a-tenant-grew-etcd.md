@@ -11,5 +11,6 @@ Script: `tenant-grows-etcd-without-bound`. Found by: the audit of commit 9f02c04
 Also, under etcd's alarm NOSPACE every command said only that etcd did not answer. The leader now passes on etcd's own error, and a controller that cannot stand for election logs why.
 
 **Tests.** `test_operators_are_told_to_run_etcd_as_these_tests_do` compares the manual with the etcd that the tests run. `test_a_command_says_that_etcd_is_full` raises the alarm.
+The script gives up if it cannot deploy 576 MiB in 135 s, as on busy cores. Given longer, it sent 768 MiB, and etcd kept 305 MiB of log. Its memory was then 1,760 MiB, which the script does not judge.
 
 **Cost.** Operators must restart their members of etcd with the flag, one at a time.
