@@ -1,6 +1,6 @@
 # A gateway that was cut from the hosts
 
-Script: none. The simulator's stories below show each case.
+Scripts: `guests-bounce-between-cut-off-gateways`, `deploy-hangs-on-a-gateway-cut-from-the-hosts`, `gateway-cut-from-the-spares-keeps-a-paused-guest` and `gateway-cut-from-its-hosts-pauses-too-long`
 
 Found by: a tester
 
@@ -12,7 +12,7 @@ In each case a gateway lost its path to hosts, but not to the controller. No dat
 
 **The cause.** A gateway that has just lost its guests is the lightest, and only the rebalancer knew why it had lost them.
 
-**The mend.** `Health` remembers that for ten minutes, or until the gateway restarts. Every choice of a gateway prefers one that was not cut off, or else the one that was cut off longest ago. A guest that is taken from one of its tenant's own gateways goes to a shared one before it goes to another that was cut off.
+**The mend.** `Health` remembers that for 20 s, or until the gateway restarts. Every choice of a gateway prefers one that was not cut off. A guest that is taken from one of its tenant's own gateways goes to a shared one before it goes to another that was cut off.
 
 **Test.** `sim.two-gateways-cut-from-the-hosts`.
 
@@ -27,7 +27,14 @@ It must be starting, or have two seats that vote, so that the next gateway can g
 
 **Tests.** `sim.start-on-a-cut-gateway` and `sim.gateway-cut-from-the-spares`.
 
-**The cost** of both. A gateway whose path has been mended is still the last choice for ten minutes. Two hosts that no gateway reaches can cost a paused guest one change of gateway for each that there is.
+**The cost** of both. A gateway whose path has been mended is still the last choice for 20 s, and one that is still cut off then gets guests again, which each wait 3 to 4 s. Two hosts that no gateway reaches can cost a paused guest one change of gateway for each that there is.
+
+## Mended: the first mend remembered too long
+
+Scripts: `one-partition-piles-guests-on-one-gateway` and `mended-gateway-is-refused-a-paused-guest`. Another tester found both.
+
+The memory was of ten minutes, and of gateways that had all been cut off only the earliest could be chosen. So after one short partition every new guest went to one gateway, and a paused guest was refused a gateway that was well again.
+It is now 20 s, and load decides among those. `sim.mended-gateway` shows the second case.
 
 ## Open: the pause is over 2 s
 

@@ -13,3 +13,5 @@ Found by: a tester.
 **The test.** `test_a_file_gets_the_bytes_of_a_stream_and_never_the_name_of_a_type`.
 
 **The cost.** A program that wrote a number to a file now gets a `TypeError`, as in Node.
+
+A tester of this mend found that it refused the flag `a+` as well (`javascript-append-refuses-its-flag`). That is accepted again, and the same test shows it.

@@ -13,3 +13,5 @@ Found by: a tester.
 **The test.** `bodiesInParts` in `test_what_is_standard_gives_the_same_as_in_node`.
 
 **The cost.** Two more checks for a body that is no string, bytes or stream.
+
+A tester of this mend found that a generator which yields one buffer again and again sent its last chunk in place of each (`javascript-generator-body-repeats-its-last-chunk`). Each is now copied, and the same case shows it.

@@ -148,7 +148,7 @@ class JavaScript(ClusterTest):
 
     def test_a_file_gets_the_bytes_of_a_stream_and_never_the_name_of_a_type(self):
         self.assertEqual(request("PUT", self.url + "/upload", "é".encode()).json,
-                         ["é", "ab", *["TypeError"] * 3, "URIError", *["RangeError"] * 2, "ab"])
+                         ["é", "ab", *["TypeError"] * 3, "URIError", *["RangeError"] * 2, "abe"])
 
     def test_a_stream_whose_source_failed_is_never_a_whole_body(self):
         self.assertEqual(self.await_reply("GET", "/cutStreams").json, [])

@@ -136,7 +136,8 @@ add_test(NAME sim.dawdling-host COMMAND simulate --story dawdling-host --seeds 2
 foreach(story dawdling-host-and-a-deaf-gateway dawdling-learner dawdling-standby dawdling-racer)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
-foreach(story two-gateways-cut-from-the-hosts start-on-a-cut-gateway gateway-cut-from-the-spares)
+foreach(story two-gateways-cut-from-the-hosts start-on-a-cut-gateway gateway-cut-from-the-spares
+              mended-gateway)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
 endforeach()
 tercet_open_bug(gateway-cut-from-its-hosts "a gateway that reaches the hosts"

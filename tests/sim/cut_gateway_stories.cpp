@@ -38,6 +38,10 @@ class CutGateways {
     }
     cut_.push_back(gateway);
   }
+  void mend() {
+    nemesis_.heal();
+    cut_.clear();
+  }
   // Until so many guests serve, and none of them on a gateway that is cut.
   uint64_t await(size_t guests, Duration patience) {
     run.send_traffic(2s);
@@ -85,6 +89,20 @@ uint64_t start_on_a_cut_gateway(uint64_t seed, bool tracing) {
 
 uint64_t gateway_cut_from_the_spares(uint64_t seed, bool tracing) {
   CutGateways scene(2, seed, tracing);
+  std::vector<Machine*> near = seats_of(scene.run, scene.guest);
+  near.pop_back();
+  scene.cut(scene.own(), near);
+  return scene.await(1, 12s);
+}
+
+uint64_t mended_gateway(uint64_t seed, bool tracing) {
+  CutGateways scene(2, seed, tracing);
+  const std::string first = scene.own();
+  scene.cut(first);
+  scene.run.send_traffic(2s);
+  scene.run.await("another gateway", 10s, [&] { return scene.own() != first; });
+  scene.mend();
+  scene.run.pass(30s);
   std::vector<Machine*> near = seats_of(scene.run, scene.guest);
   near.pop_back();
   scene.cut(scene.own(), near);

@@ -11,6 +11,8 @@ uint64_t two_gateways_cut_from_the_hosts(uint64_t seed, bool tracing);
 uint64_t start_on_a_cut_gateway(uint64_t seed, bool tracing);
 // A guest's gateway reaches two of its seats, and no other host.
 uint64_t gateway_cut_from_the_spares(uint64_t seed, bool tracing);
+// The same, where the other gateway was itself cut off a while ago.
+uint64_t mended_gateway(uint64_t seed, bool tracing);
 // It reaches none, and its guest must serve again within 2 s. This is an open bug.
 uint64_t gateway_cut_from_its_hosts(uint64_t seed, bool tracing);
 

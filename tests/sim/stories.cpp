@@ -651,6 +651,7 @@ constexpr std::array kStories = {
     Story{"two-gateways-cut-from-the-hosts", 0, two_gateways_cut_from_the_hosts},
     Story{"start-on-a-cut-gateway", 0, start_on_a_cut_gateway},
     Story{"gateway-cut-from-the-spares", 0, gateway_cut_from_the_spares},
+    Story{"mended-gateway", 0, mended_gateway},
     Story{"gateway-cut-from-its-hosts", 0, gateway_cut_from_its_hosts},
     Story{"dawdling-learner", 0, dawdling_learner},
     Story{"dawdling-standby", 0, dawdling_standby},

@@ -16,10 +16,10 @@ export function readFileSync(path, options) {
 
 export function writeFileSync(path, data, options) {
   const { flag = "w", encoding = "utf8" } = typeof options === "string" ? { encoding: options } : { ...options };
-  if (!unnoted(/^[wa]$/).test(flag) || !unnoted(/^utf-?8$/i).test(encoding)) {
+  if (!unnoted(/^[wa]s?\+?$/).test(flag) || !unnoted(/^utf-?8$/i).test(encoding)) {
     throw new RangeError("Only UTF-8 is written, and only with the flags w and a");
   }
-  (flag === "a" ? native.appendFile : native.writeFile)(path, contentOf(data));
+  (flag[0] === "a" ? native.appendFile : native.writeFile)(path, contentOf(data));
 }
 
 export function appendFileSync(path, data, options) {

@@ -222,7 +222,8 @@ export function streamFrom(iterable) {
     async pull(controller) {
       const { value, done } = await (iterator ??= iterable[Symbol.asyncIterator]()).next();
       if (done) controller.close();
-      else controller.enqueue(typeof value === "string" ? new Uint8Array(native.encode(value)) : value);
+      else if (typeof value === "string") controller.enqueue(new Uint8Array(native.encode(value)));
+      else controller.enqueue(isBytes(value) ? new Uint8Array(copyOf(value)) : value); // Its buffer may be used again.
     },
     cancel: (reason) => iterator?.return?.(reason),
   });

@@ -109,11 +109,12 @@ Refusal Stopper::explain(const Guest& guest, const Stop& stop) const {
 }
 
 void Stopper::finish(const Guest& guest, Done<> done, const Actor& by) {
-  const std::string name = guest.name();
-  Action action{"stop", name, guest.tenant()};
+  Action action{"stop", guest.name(), guest.tenant()};
+  std::string name = action.subject;
   remove(guest);
   parts_.actions.note(by, std::move(action));
-  parts_.chain.when_committed([done = std::move(done), name](const Outcome<>& committed) {
+  parts_.chain.when_committed([done = std::move(done),
+                               name = std::move(name)](const Outcome<>& committed) {
     if (committed) return done({});
     done(refuse(Refusal::Kind::kUnavailable,
                 "etcd did not confirm the stop, so {} may come back though the status lacks it: "

@@ -50,10 +50,10 @@ std::optional<GatewayId> choose_among(const Observation& seen, const GatewayFore
                                       std::vector<GatewayId> candidates, const Tenant& tenant,
                                       const std::vector<Member>& seats) {
   if (candidates.empty()) return std::nullopt;
-  // Those that were never cut off, or else the one that has had longest to be mended.
-  const auto cut_off_at = [&](const GatewayId& id) { return seen.health.cut_off_at(id); };
-  const auto oldest = cut_off_at(std::ranges::min(candidates, {}, cut_off_at));
-  std::erase_if(candidates, [&](const GatewayId& id) { return cut_off_at(id) != oldest; });
+  const auto was_cut_off = [&](const GatewayId& id) {
+    return seen.health.cut_off_at(id).has_value();
+  };
+  if (!std::ranges::all_of(candidates, was_cut_off)) std::erase_if(candidates, was_cut_off);
   const auto is_starved = [&](const GatewayId& id) { return seen.health.is_starved(id); };
   if (!std::ranges::all_of(candidates, is_starved)) std::erase_if(candidates, is_starved);
   const std::vector<GatewayId> gateways = keep_off_seats(seen, candidates, seats);

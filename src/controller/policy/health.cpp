@@ -149,7 +149,7 @@ void Health::forget_the_old(RealTime now) {
   expire(machines_, forgotten);
   std::erase_if(misses_, [&](const auto& entry) { return entry.second.heard_at < forgotten; });
   std::erase_if(cut_off_, [&](const auto& entry) {
-    return now - entry.second.found_at > timings::kMoveRest;
+    return now - entry.second.found_at > timings::kCutOffMemory;
   });
   for (auto& [guest, hosts] : accused_by_) {
     std::erase_if(hosts, [&](const auto& entry) { return entry.second < forgotten; });

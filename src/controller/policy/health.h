@@ -116,8 +116,8 @@ class Health {
   // It has long been unable to start, or to get a third seat, and its gateway has missed several
   // hosts that are up. Another gateway could recover it.
   bool is_kept_from_new_hosts(const Guest& guest, RealTime now) const;
-  // When that process last lost a guest for either. It is remembered for long, like starvation: an
-  // empty gateway misses no host, and would be the first choice for the next guest.
+  // When that process last lost a guest for either, if that was of late. An empty gateway misses no
+  // host, and would be the first choice for the next guest.
   std::optional<RealTime> cut_off_at(const GatewayId& gateway) const;
 
  private:

@@ -164,6 +164,9 @@ constexpr Duration kThirdSeatWait = 1s;
 // A gateway has this long to recover a guest, or to reach a host that has come back, before it is
 // blamed for not doing so.
 constexpr Duration kRecoveryGrace = 3s;
+// For so long a gateway that has lost a guest for that is the last choice: time for the guest to
+// try several others. Nothing shows when its path is mended, so it must then get guests again.
+constexpr Duration kCutOffMemory = 20s;
 
 // ---- Deployments
 

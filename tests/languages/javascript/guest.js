@@ -110,6 +110,7 @@ const paths = {
     }
     const refusals = [() => fs.appendFileSync("/data/upload", "d", { flag: "ax" }), () => fs.readdirSync("/data", { recursive: true })];
     for (const action of refusals) seen.push(await (async () => action())().catch((error) => error.name));
+    fs.appendFileSync("/data/upload", "e", { flag: "a+" });
     return Response.json([...seen, await readFile("/data/upload", "utf8")]);
   },
 

@@ -620,11 +620,12 @@ export const cases = {
   bodiesInParts() {
     async function* rows(last) { yield new TextEncoder().encode("pay 1;"); await sleep(1); yield last(); }
     const text = (body) => new Response(body).text();
+    async function* inOneBuffer(buffer) { for (const row of ["ann 100;", "bob 250;"]) yield buffer.subarray(0, new TextEncoder().encodeInto(row, buffer).written); }
     let left = 2;
     // It goes on after it has closed, as one that lacks an `else` does.
     const careless = { async pull(source) { await sleep(1); if (!left--) source.close(); source.enqueue(new Uint8Array([33])); } };
     return outcomes(() => text(rows(() => "pay é;")), () => text(rows(() => JSON.parse("down"))), () => text(new ReadableStream(careless)),
-      () => new Response(rows(() => "again")).clone().text(), () => text({ toString: () => "plain" }));
+      () => new Response(rows(() => "again")).clone().text(), () => text({ toString: () => "plain" }), () => text(inOneBuffer(new Uint8Array(16))));
   },
 
   async teedStreams() {
