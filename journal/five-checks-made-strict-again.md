@@ -12,3 +12,5 @@ Script: none. Found by: reviewers, who compared the tests with those of commit 9
 
 **`ThrottledGo.test_a_crash_costs_only_the_request_that_was_read_last`** failed now and then with 503s, and in four runs of four on a starved core. Its twenty clients never rest, so such hosts are overloaded, and the gateway rightly [sheds load](../docs/schedule.md#overload). The test was wrong.
 A client now asks again after a 503 with `Retry-After`, and after nothing else. It still sends no key, so the count shows a refused request that ran. The final answers must be just as before, and any refusal needs a slip that accounts for it.
+
+**A forgery of the promise check was missed** when a run began with a blackout. It forges a slip that is lost with its gateway alone, but the record's true faults of those seconds took the leader too, which is excused. The forgery now replaces those faults, as it does the statuses.

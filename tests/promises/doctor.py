@@ -681,8 +681,8 @@ def _lose_a_slip(record, second, with_leader):
     _stand(record, (0, {}), (second, {"slips": 4, "debt_s": 90}), (4, {"epoch": inf, "debt_s": 70}))
     last = record.events["status"][-3]
     controller = next(each["id"] for each in last["controllers"] if each["leader"] == with_leader)
-    record.events["fault"].append({"time": last["time"] + 0.1, "episode": "forged",
-                                   "what": f"kill {last['guests'][0]['gateway']} {controller}"})
+    record.events["fault"] = [{"time": last["time"] + 0.1, "episode": "forged",
+                               "what": f"kill {last['guests'][0]['gateway']} {controller}"}]
 
 
 @forges("nothing-forgiven")
