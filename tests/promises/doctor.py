@@ -745,6 +745,8 @@ def a_guest_that_has_been_served_since_its_cut_lets_go_in_two_seconds(record):
     reply = _stand(record, (-1, {"debt_s": 265} | cut), (4, {"debt_s": 260} | cut),
                    (5, {"debt_s": 279, "slips": 4, "rung": 3} | cut), (6, {"debt_s": 278, "slips": 4} | cut))
     reply.ended = reply.sent + 0.02
+    clock = record.guests["clock"]
+    clock.requests = [replace(_plain(clock)[0], made=reply.sent)]
 
 
 @forges("no-hurried-descent")
