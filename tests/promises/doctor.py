@@ -681,8 +681,8 @@ def _lose_a_slip(record, second, with_leader):
     _stand(record, (0, {}), (second, {"slips": 4, "debt_s": 90}), (4, {"epoch": inf, "debt_s": 70}))
     last = record.events["status"][-3]
     controller = next(each["id"] for each in last["controllers"] if each["leader"] == with_leader)
-    record.events["fault"].append({"time": last["time"] + 0.1, "episode": "forged",
-                                   "what": f"kill {last['guests'][0]['gateway']} {controller}"})
+    record.events["fault"] = [{"time": last["time"] + 0.1, "episode": "forged",
+                               "what": f"kill {last['guests'][0]['gateway']} {controller}"}]
 
 
 @forges("nothing-forgiven")
@@ -745,6 +745,8 @@ def a_guest_that_has_been_served_since_its_cut_lets_go_in_two_seconds(record):
     reply = _stand(record, (-1, {"debt_s": 265} | cut), (4, {"debt_s": 260} | cut),
                    (5, {"debt_s": 279, "slips": 4, "rung": 3} | cut), (6, {"debt_s": 278, "slips": 4} | cut))
     reply.ended = reply.sent + 0.02
+    clock = record.guests["clock"]
+    clock.requests = [replace(_plain(clock)[0], made=reply.sent)]
 
 
 @forges("no-hurried-descent")
