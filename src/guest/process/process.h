@@ -57,6 +57,10 @@ class Process {
   bool is_idle() const {
     return phase() == Phase::kWaiting && (!context_.server || context_.server->is_idle());
   }
+  // The same, but a watchdog's looks do not count.
+  bool has_no_work() const {
+    return is_idle() && !(blocked() && context_.server->has_watchdog && !blocked()->waits);
+  }
   // While waiting or sleeping: whether it has stopped only to be given what has already come.
   bool looks_in_passing() const {
     return blocked() && (blocked()->first_read || (blocked()->is_in_wait && !blocked()->waits));

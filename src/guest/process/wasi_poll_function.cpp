@@ -115,6 +115,9 @@ Outcome<> poll_oneoff(ProcessContext& context, Arguments arguments) {
   VirtualTime returns_at = first;
   if (context.server) {
     context.instance.charge(cost::of_socket_call(context.server->sockets.size()));
+    context.server->has_watchdog |= !interest.listener &&
+                                    std::ranges::any_of(forecasts, &Forecast::follows_timers) &&
+                                    std::ranges::any_of(forecasts, &Forecast::is_timer);
     if (block_for(context, interest, first)) return {};
     returns_at = context.now();
   } else {

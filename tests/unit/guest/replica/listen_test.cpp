@@ -270,6 +270,24 @@ TEST(Listening, ALookForEventsInPassingDoesNotEndASave) {
   }
 }
 
+TEST(Listening, AServerThatWatchesItsTimersHasNotFinishedUntilItBlocks) {
+  for (const std::string style : {"close", "spin"}) {
+    GuestSpec spec = listening(style);
+    spec.format = Format::kThird;
+    Server server(spec);
+    server.ask({"/writable/1"});
+    server.ask({"/count"});
+    server.ask({"/crash"});  // It is remembered through a saved state.
+    server.ask({"/book/100"});
+    if (style == "spin") {
+      EXPECT_THAT(server.upgrade(spec), HasSubstr("did not finish"));
+    } else {
+      EXPECT_EQ(server.upgrade(spec), "");
+      EXPECT_EQ(server.ask({"/count"}).number(), 101);
+    }
+  }
+}
+
 TEST(Listening, ALookForEventsInPassingDoesNotEndAStart) {
   GuestSpec spec = listening("spin");
   spec.format = Format::kThird;

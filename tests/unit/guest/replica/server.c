@@ -73,6 +73,14 @@ static bool act(int connection, const char* path, int number, const char* body, 
     for (int i = 0; i < 20000; ++i) poll(polled, 2, 0);
     for (tercet_event event; tercet_next(&event, 1000000);) ++ticks;
   }
+  if (IS("/book")) {
+    reply_number(connection, 0);
+    tercet_event event;
+    for (const int64_t end = tercet_now() + 100000000; tercet_now() < end;) tercet_next(&event, 0);
+    FILE* file = fopen("/data/count", "w");
+    fprintf(file, "%d", number);
+    fclose(file);
+  }
   if (IS("/writable"))
     reply_number(connection, poll(&(struct pollfd){listener, POLLOUT, 0}, 1, number));
   if (IS("/drain")) reply_number(connection, read(connection, request, 1));
