@@ -75,6 +75,7 @@ var watchEvents = sync.OnceValue(func() error {
 })
 
 func dispatch(next event) {
+	watchdog.isOnRequest.Store(false)
 	waiting.Lock()
 	result, save := waiting.calls[next.id], waiting.save
 	delete(waiting.calls, next.id)

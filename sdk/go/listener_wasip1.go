@@ -47,9 +47,14 @@ type connection struct{ *net.TCPConn }
 func (own connection) Read(buffer []byte) (int, error) {
 	size, err := own.TCPConn.Read(buffer)
 	if size > 0 {
-		noteWaking()
+		noteRequest()
 	}
 	return size, err
+}
+
+func (own connection) Write(buffer []byte) (int, error) {
+	watchdog.isOnRequest.Store(false)
+	return own.TCPConn.Write(buffer)
 }
 
 // A write never waits. So a deadline for it could only throw away the reply to work that has been

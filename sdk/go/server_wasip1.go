@@ -50,8 +50,10 @@ func serveConnection(accepted *net.TCPConn, handler http.Handler) {
 			if err != nil {
 				return err != syscall.EAGAIN
 			}
-			noteWaking()
-			if exchange(peer, first[:size], handler) != nil {
+			noteRequest()
+			err = exchange(peer, first[:size], handler)
+			watchdog.isOnRequest.Store(false)
+			if err != nil {
 				return true
 			}
 		}

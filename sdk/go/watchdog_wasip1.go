@@ -15,8 +15,12 @@ import (
 // ends when it finds that nothing but its own sleep has woken the runtime.
 var watchdog struct {
 	isPossible, isRunning atomic.Bool
-	wakings               atomic.Uint64
-	lastTimeout           atomic.Int64 // Since began.
+	// The last input was a request, and no reply has followed. So a crash could still be undone.
+	isOnRequest atomic.Bool
+	// Since the runtime last waited, it has been kept busy by something other than such a request.
+	isBusyAnyway atomic.Bool
+	wakings      atomic.Uint64
+	lastTimeout  atomic.Int64 // Since began.
 }
 
 var began = time.Now()
@@ -24,8 +28,9 @@ var began = time.Now()
 const (
 	// No round number, so that it seldom falls together with a timer of the guest's.
 	watchPeriod = 97 * time.Millisecond
-	// After so many periods in a row, requests are let in even while others are unanswered. Until
-	// then this may be one long handler, which a new request would keep from being undone.
+	// For so many periods it leaves a long handler alone, which a new request would keep from being undone.
+	periodsOfHandler = 100
+	// After so many periods in a row, requests are let in even while others are unanswered.
 	patientPeriods = 5
 	// A guest that asks so often in a row counts as waiting.
 	looksOfIdleness = 64
@@ -61,7 +66,13 @@ func tellsOfTimers(listener uint32) bool {
 	return count == 2
 }
 
+func noteRequest() {
+	watchdog.isOnRequest.Store(true)
+	noteWaking()
+}
+
 func noteTimeout() {
+	watchdog.isBusyAnyway.Store(false)
 	watchdog.lastTimeout.Store(int64(time.Since(began)))
 	noteWaking()
 }
@@ -85,7 +96,10 @@ func watch() {
 			starved = 0
 		} else if !isSaving.Load() {
 			starved++
-			letInputsIn(starved >= patientPeriods)
+			if watchdog.isBusyAnyway.Load() || !watchdog.isOnRequest.Load() || starved > periodsOfHandler {
+				watchdog.isBusyAnyway.Store(true)
+				letInputsIn(starved >= patientPeriods)
+			}
 		}
 	}
 }

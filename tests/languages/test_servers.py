@@ -207,6 +207,15 @@ class Corners(ClusterTest):
         get = self.serve_on_full_cores("sdk-go", "--listen")
         self.assertEqual([get(path).status for path in ("/churn", "/peek", "/peek", "/peek")], [200] * 4)
 
+    def test_go_lets_no_request_in_beside_a_long_handler_that_crashes(self):
+        self.serve("sdk-go", "--listen", "--mips=200")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            crashing = pool.submit(self.cluster.insist, "server", "GET", "/churn-and-exit")
+            wait_until("it has begun", lambda: "churning" in self.cluster.run("logs", "server").stdout)
+            self.assertEqual(self.cluster.insist("server", "GET", "/peek").status, 200)
+            self.assertEqual(crashing.result().status, 500)
+        self.assertEqual(self.cluster.insist("server", "GET", "/peek").body, b"0")
+
     def test_gos_own_server_takes_requests_side_by_side_once_a_timer_has_started_such_sleepers(self):
         get = self.serve_on_full_cores("sdk-go", "--listen", "--env=OWN_SERVER=1", "--env=NO_TICKS=1")
         get("/churn-later")

@@ -14,6 +14,8 @@ constexpr size_t kBytesClearedAtOnce = 16 * kPageSize;
 constexpr uint32_t kLooksOfOneThatHasSaved = 256;
 // There the polls of a garbage collector count too.
 constexpr uint32_t kLooksOfOneThatHasStarted = 100'000;
+// A watchdog's looks are too many to count. They end a start only this long before its limit.
+constexpr Duration kLastChance = 1s;
 
 }  // namespace
 
@@ -285,8 +287,9 @@ Phase Supervisor::phase_in_trial() const {
   const bool saves = plain_.stage == Stage::kSaving;
   const bool only_looks = is_looking() && plain_.looks.value < (saves ? kLooksOfOneThatHasSaved
                                                                       : kLooksOfOneThatHasStarted);
-  const bool is_done =
-      process_->is_idle() && !only_looks && !(saves && process_->waits_on_sockets());
+  const bool must_block = !saves && process_->deadline() < plain_.order->until - kLastChance;
+  const bool is_idle = must_block ? process_->has_no_work() : process_->is_idle();
+  const bool is_done = is_idle && !only_looks && !(saves && process_->waits_on_sockets());
   return is_done ? Phase::kWaiting : Phase::kSleeping;
 }
 

@@ -96,6 +96,14 @@ func addRoutes() {
 		go churn(new(atomic.Bool))
 		go churn(new(atomic.Bool))
 	})
+	http.HandleFunc("/churn-and-exit", func(http.ResponseWriter, *http.Request) {
+		count.Add(1000)
+		fmt.Println("churning")
+		go churn(new(atomic.Bool))
+		go churn(new(atomic.Bool))
+		time.Sleep(2 * time.Second)
+		os.Exit(1)
+	})
 	http.HandleFunc("/churn-later", func(http.ResponseWriter, *http.Request) {
 		time.AfterFunc(500*time.Millisecond, func() {
 			fmt.Println("churning")

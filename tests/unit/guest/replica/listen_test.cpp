@@ -288,6 +288,16 @@ TEST(Listening, AServerThatWatchesItsTimersHasNotFinishedUntilItBlocks) {
   }
 }
 
+TEST(Listening, AServerThatWatchesItsTimersTakesOverByLooksOnlyAtTheLast) {
+  GuestSpec spec = listening("close");
+  spec.format = Format::kThird;
+  Server server(spec);
+  spec.env.emplace_back("WATCHED_MS=5000");
+  EXPECT_THAT(server.upgrade(spec), HasSubstr("as it started"));
+  spec.env.back() = "WATCHED_MS=1000000";
+  EXPECT_EQ(server.upgrade(spec), "");
+}
+
 TEST(Listening, ALookForEventsInPassingDoesNotEndAStart) {
   GuestSpec spec = listening("spin");
   spec.format = Format::kThird;

@@ -186,6 +186,16 @@ int main(void) {
     if (look == 0) exit(1);
   }
 
+  // As the Go SDK's watchdog does.
+  if (getenv("WATCHED_MS")) {
+    poll(&(struct pollfd){listener, POLLOUT, 0}, 1, 1);
+    for (int left = atoi(getenv("WATCHED_MS")); left > 0; --left) {
+      usleep(1000);
+      poll(&(struct pollfd){listener, POLLIN, 0}, 1, 0);
+    }
+    exit(1);
+  }
+
   const tercet_text style = tercet_string(getenv("STYLE"));
   const bool closes_idle = tercet_equals(style, "close-idle");
   if (closes_idle || tercet_equals(style, "poll")) serve_by_polling(closes_idle);
