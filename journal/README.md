@@ -284,6 +284,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A sleep of zero hung a Rust guest](rust-sleep-of-zero-never-yields.md): it was over before it had yielded.
 - [The Go watchdog let an upgrade cut a job short](go-watchdog-lets-an-upgrade-cut-a-job-short.md): its looks passed for waiting.
 - [The Go watchdog kept a failing upgrade or request from being undone](go-watchdog-lets-a-failing-upgrade-take-over.md): it now leaves both alone for about 10 s.
+- [The Go watchdog made a restore charge twice](go-watchdog-makes-a-restore-charge-twice.md): it let a request in beside a handler. It still can after 10 s, or beside other work.
+- [A Go guest's save hung on a call that was overdue](go-save-hangs-on-a-call-that-is-overdue.md): it waited for a result that could not come.
 - [A Go program took over before it had started](go-upgrade-takes-over-before-it-has-started.md): its garbage collector's polls passed for waiting.
 - [An upgrade cut a Go guest's save short](go-upgrade-cuts-its-save-short.md): a look for results passed for the end of it.
 - [SQLite failed once its tables were not tiny](sqlite-has-no-temporary-folder.md): the recipe gave it no temporary folder.

@@ -16,3 +16,4 @@ And the watchdog does not look for 10 s while the last input is an unanswered re
 **The cost.** An upgrade to a program whose goroutines never all wait pauses the guest for 9 s. If they begin so while the last request is unanswered, the next waits for up to 10 s, once.
 
 **What is left.** A migration beside `Serve` that fails after 9 s, or a handler that yields and crashes after 10 s, can still leave the guest held. So can a handler of over a second in a guest that is busy anyway. Until it ends, such work cannot be told from work that never will.
+`test_go_lets_no_request_in_beside_a_handler_of_over_ten_seconds` is expected to fail.

@@ -17,6 +17,9 @@ var waiting struct {
 	isLooking bool
 }
 
+// No result comes once this is closed.
+var saveBegan = make(chan struct{})
+
 const lookPeriod = 100 * time.Millisecond
 
 // Go's runtime asks its poller only when no goroutine can run. Enough goroutines that sleep in a
@@ -82,6 +85,7 @@ func dispatch(next event) {
 	waiting.Unlock()
 
 	if next.kind == kindSave {
+		close(saveBegan)
 		exitWith(save())
 	}
 	// The last program may have left a call open.

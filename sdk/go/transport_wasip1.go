@@ -58,7 +58,14 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		if limit.isGivenUp() {
 			return nil, limit.failure()
 		}
-		ended = <-result
+		select {
+		case ended = <-result:
+		case <-saveBegan:
+			if len(result) == 0 {
+				return nil, limit.failure()
+			}
+			ended = <-result
+		}
 	}
 	if ended.status == 0 && limit.hasPassed() {
 		return nil, limit.failure()

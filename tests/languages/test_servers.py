@@ -207,14 +207,22 @@ class Corners(ClusterTest):
         get = self.serve_on_full_cores("sdk-go", "--listen")
         self.assertEqual([get(path).status for path in ("/churn", "/peek", "/peek", "/peek")], [200] * 4)
 
-    def test_go_lets_no_request_in_beside_a_long_handler_that_crashes(self):
+    def status_of_a_crash_after(self, span):
+        """Another request comes meanwhile."""
         self.serve("sdk-go", "--listen", "--mips=200")
         with concurrent.futures.ThreadPoolExecutor() as pool:
-            crashing = pool.submit(self.cluster.insist, "server", "GET", "/churn-and-exit")
+            crashing = pool.submit(self.cluster.insist, "server", "GET", f"/churn-and-exit?{span}")
             wait_until("it has begun", lambda: "churning" in self.cluster.run("logs", "server").stdout)
-            self.assertEqual(self.cluster.insist("server", "GET", "/peek").status, 200)
-            self.assertEqual(crashing.result().status, 500)
+            self.cluster.insist("server", "GET", "/peek")
+            return crashing.result().status
+
+    def test_go_lets_no_request_in_beside_a_long_handler_that_crashes(self):
+        self.assertEqual(self.status_of_a_crash_after("2s"), 500)
         self.assertEqual(self.cluster.insist("server", "GET", "/peek").body, b"0")
+
+    @open_bug
+    def test_go_lets_no_request_in_beside_a_handler_of_over_ten_seconds(self):
+        demand(self.status_of_a_crash_after("13s") == 500, "the watchdog lets one in, so a crash is not undone")
 
     def test_gos_own_server_takes_requests_side_by_side_once_a_timer_has_started_such_sleepers(self):
         get = self.serve_on_full_cores("sdk-go", "--listen", "--env=OWN_SERVER=1", "--env=NO_TICKS=1")

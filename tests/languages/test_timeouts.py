@@ -93,6 +93,11 @@ class Go(JavaScript):
         self.cluster.run("upgrade", "shop", "--env=RELEASE=2")
         self.assertEqual(self.cluster.insist("shop", "GET", "/saved").body, b"yes")
 
+    def test_a_save_can_wait_for_a_call_that_is_overdue(self):
+        self.serve(f"--env=POLLED={self.partner.origin}/held")
+        self.cluster.run("upgrade", "shop", "--env=POLLED=")
+        self.assertEqual(self.cluster.insist("shop", "GET", "/saved").body, b"yes")
+
     def test_an_open_call_does_not_cut_a_save_short(self):
         self.serve(f"--env=FAREWELL={self.partner.origin}/", "--env=OWN_SERVER=1")
         self.cluster.run("upgrade", "shop", "--env=RELEASE=2")

@@ -96,12 +96,13 @@ func addRoutes() {
 		go churn(new(atomic.Bool))
 		go churn(new(atomic.Bool))
 	})
-	http.HandleFunc("/churn-and-exit", func(http.ResponseWriter, *http.Request) {
+	http.HandleFunc("/churn-and-exit", func(_ http.ResponseWriter, r *http.Request) {
+		span, _ := time.ParseDuration(r.URL.RawQuery)
 		count.Add(1000)
 		fmt.Println("churning")
 		go churn(new(atomic.Bool))
 		go churn(new(atomic.Bool))
-		time.Sleep(2 * time.Second)
+		time.Sleep(span)
 		os.Exit(1)
 	})
 	http.HandleFunc("/churn-later", func(http.ResponseWriter, *http.Request) {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,7 +54,27 @@ func limited(w http.ResponseWriter, r *http.Request) {
 
 var server *http.Server
 
+var worker sync.Mutex
+
+// Whenever the guest waits, its call is past its deadline.
+func pollFor(url string) {
+	for url != "" {
+		worker.Lock()
+		go func() {
+			for began := time.Now(); time.Since(began) < 10*time.Millisecond; {
+			}
+		}()
+		limit, cancel := context.WithTimeout(context.Background(), 5*time.Millisecond)
+		poll, _ := http.NewRequestWithContext(limit, http.MethodPost, url, nil)
+		tercet.Transport.RoundTrip(poll)
+		cancel()
+		worker.Unlock()
+		runtime.Gosched()
+	}
+}
+
 func save() error {
+	worker.Lock()
 	if url := os.Getenv("FAREWELL"); url != "" {
 		(&http.Client{Transport: tercet.Transport, Timeout: 300 * time.Millisecond}).Get(url)
 	}
@@ -113,6 +134,7 @@ func main() {
 	})
 	http.HandleFunc("/limited", limited)
 	tercet.OnUpgrade(save)
+	go pollFor(os.Getenv("POLLED"))
 	if os.Getenv("OWN_SERVER") != "" {
 		listener, _ := tercet.Listen()
 		server = &http.Server{WriteTimeout: 2 * time.Second}
