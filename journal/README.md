@@ -185,7 +185,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.
 - [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. The core thread now takes guests in turn, but with almost no CPU they still wait.
 - [A bad request held a concurrent server](a-bad-request-held-a-go-server.md): other replies now wait for its handler. It still does if that handler waits before it crashes.
-- [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): the SDK now lets results and requests in. A server without it still hangs.
+- [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): calls' results now get through, but new requests still do not. A watchdog for those was undone.
 - [A restore charged a timer's work twice](restore-charges-a-timer-twice.md): a rehearsal now finds what a timer's bytes are for. It still can if the timer's next call does not carry them.
 - [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it. It still can if an honest seat fails too, and no controller heard the gateway.
 - [A call timed out because its result was parked](a-parked-result-timed-out.md): a result now stops its guest's clock, and so its later outputs and its backups.
@@ -282,10 +282,11 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### The SDKs
 
 - [A sleep of zero hung a Rust guest](rust-sleep-of-zero-never-yields.md): it was over before it had yielded.
-- [The Go watchdog let an upgrade cut a job short](go-watchdog-lets-an-upgrade-cut-a-job-short.md): its looks passed for waiting.
-- [The Go watchdog kept a failing upgrade or request from being undone](go-watchdog-lets-a-failing-upgrade-take-over.md): it now leaves both alone for about 10 s.
-- [The Go watchdog made a restore charge twice](go-watchdog-makes-a-restore-charge-twice.md): it let a request in beside a handler. It still can after 10 s, or beside other work.
+- [A Go watchdog let an upgrade cut a job short](go-watchdog-lets-an-upgrade-cut-a-job-short.md): its looks passed for waiting, and it was undone.
+- [It also kept a failing upgrade or request from being undone](go-watchdog-lets-a-failing-upgrade-take-over.md).
+- [It also made a restore charge twice](go-watchdog-makes-a-restore-charge-twice.md).
 - [A Go guest's save hung on a call that was overdue](go-save-hangs-on-a-call-that-is-overdue.md): it waited for a result that could not come.
+- [A server that sleeps between its looks could not be upgraded](sleeping-server-can-never-be-upgraded.md): it made too few of them to count as having saved.
 - [A Go program took over before it had started](go-upgrade-takes-over-before-it-has-started.md): its garbage collector's polls passed for waiting.
 - [An upgrade cut a Go guest's save short](go-upgrade-cuts-its-save-short.md): a look for results passed for the end of it.
 - [SQLite failed once its tables were not tiny](sqlite-has-no-temporary-folder.md): the recipe gave it no temporary folder.

@@ -12,4 +12,4 @@ Found by: a tester
 
 **The test.** `Listening.ALookForEventsInPassingDoesNotEndAStart`.
 
-**The cost.** A program that spins so takes over a little later. One that already accepts requests while it migrates still takes over after 64 looks, as any busy server must, [unless it has the Go watchdog](go-watchdog-lets-a-failing-upgrade-take-over.md).
+**The cost.** A program that spins so takes over a little later. One that already accepts requests while it migrates still takes over after 64 looks, as any busy server must.

@@ -27,7 +27,9 @@ const lookPeriod = 100 * time.Millisecond
 func lookForResults() {
 	for {
 		time.Sleep(lookPeriod)
-		takeEvents()
+		for next, ok := nextEvent(); ok; next, ok = nextEvent() {
+			dispatch(next)
+		}
 		waiting.Lock()
 		waiting.isLooking = len(waiting.calls) > 0
 		goesOn := waiting.isLooking
@@ -35,12 +37,6 @@ func lookForResults() {
 		if !goesOn {
 			return
 		}
-	}
-}
-
-func takeEvents() {
-	for next, ok := nextEvent(); ok; next, ok = nextEvent() {
-		dispatch(next)
 	}
 }
 
@@ -58,7 +54,6 @@ var watchEvents = sync.OnceValue(func() error {
 	isReadable := false
 	go events.Read(func(uintptr) (done bool) {
 		if isReadable {
-			noteWaking()
 			if next, ok := nextEvent(); ok {
 				dispatch(next)
 			}
@@ -78,7 +73,6 @@ var watchEvents = sync.OnceValue(func() error {
 })
 
 func dispatch(next event) {
-	watchdog.isOnRequest.Store(false)
 	waiting.Lock()
 	result, save := waiting.calls[next.id], waiting.save
 	delete(waiting.calls, next.id)

@@ -2,6 +2,7 @@ package tercet
 
 import (
 	"errors"
+	"net"
 	"os"
 	"strconv"
 	"sync"
@@ -120,4 +121,13 @@ func preopened(variable string) (*os.File, error) {
 		return nil, errors.New("tercet: there is no " + variable + ": deploy or run with --listen")
 	}
 	return os.NewFile(uintptr(descriptor), variable), nil
+}
+
+func openListener() (net.Listener, error) {
+	file, err := preopened("LISTEN_FD")
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return net.FileListener(file)
 }

@@ -13,7 +13,7 @@ import (
 const requestsPerTurn = 8
 
 func serve(handler http.Handler) error {
-	listener, err := listen()
+	listener, err := openListener()
 	if err != nil {
 		return err
 	}
@@ -22,7 +22,7 @@ func serve(handler http.Handler) error {
 		if err != nil {
 			return err
 		}
-		go serveConnection(accepted.(connection).TCPConn, handler)
+		go serveConnection(accepted.(*net.TCPConn), handler)
 	}
 }
 
@@ -50,10 +50,7 @@ func serveConnection(accepted *net.TCPConn, handler http.Handler) {
 			if err != nil {
 				return err != syscall.EAGAIN
 			}
-			noteRequest()
-			err = exchange(peer, first[:size], handler)
-			watchdog.isOnRequest.Store(false)
-			if err != nil {
+			if exchange(peer, first[:size], handler) != nil {
 				return true
 			}
 		}

@@ -215,40 +215,30 @@ class Corners(ClusterTest):
         with self.subTest("a body that has been read from"):
             self.assertIn(b"ContentLength", get(f"/spent?{partner.origin}/").body)
 
-    def test_go_takes_requests_while_a_sleep_is_always_due(self):
-        get = self.serve_on_full_cores("sdk-go", "--listen")
-        self.assertEqual([get(path).status for path in ("/churn", "/peek", "/peek", "/peek")], [200] * 4)
-
-    def status_of_a_crash_after(self, span):
-        """Another request comes meanwhile."""
-        self.serve("sdk-go", "--listen", "--mips=200")
-        with concurrent.futures.ThreadPoolExecutor() as pool:
-            crashing = pool.submit(self.cluster.insist, "server", "GET", f"/churn-and-exit?{span}")
-            wait_until("it has begun", lambda: "churning" in self.cluster.run("logs", "server").stdout)
-            self.cluster.insist("server", "GET", "/peek")
-            return crashing.result().status
-
     def test_go_lets_no_request_in_beside_a_long_handler_that_crashes(self):
-        self.assertEqual(self.status_of_a_crash_after("2s"), 500)
-        self.assertEqual(self.cluster.insist("server", "GET", "/peek").body, b"0")
-
-    @open_bug
-    def test_go_lets_no_request_in_beside_a_handler_of_over_ten_seconds(self):
-        demand(self.status_of_a_crash_after("13s") == 500, "the watchdog lets one in, so a crash is not undone")
-
-    def test_gos_own_server_takes_requests_side_by_side_once_a_timer_has_started_such_sleepers(self):
-        get = self.serve_on_full_cores("sdk-go", "--listen", "--env=OWN_SERVER=1", "--env=NO_TICKS=1")
-        get("/churn-later")
-        wait_until("they have begun", lambda: "churning" in self.cluster.run("logs", "server").stdout)
+        get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=200")
         with concurrent.futures.ThreadPoolExecutor() as pool:
-            waiting = pool.submit(get, "/wait")
-            wait_until("it waits", lambda: get("/peek").body == b"1")
-            get("/open")
-            self.assertEqual(waiting.result().body, b"passed")
+            crashing = pool.submit(get, "/yield-and-exit")
+            wait_until("it has begun", lambda: "yielding" in self.cluster.run("logs", "server").stdout)
+            self.assertEqual(get("/peek").status, 200)
+            self.assertEqual(crashing.result().status, 500)
+        self.assertEqual(get("/peek").body, b"0")
+
+    def test_an_upgrade_lets_busy_goroutines_finish(self):
+        get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=200")
+        get("/yield-and-book")
+        self.cluster.run("upgrade", "server", "--env=RELEASE=2")
+        self.assertEqual(get("/booked").body, b"yes")
+
+    def test_an_upgrade_is_undone_if_busy_goroutines_fail_beside_serve(self):
+        get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=200")
+        get("/count")
+        self.assertIn("as it started", self.cluster.run("upgrade", "server", "--env=FAILS=1", check=False).stderr)
+        self.assertEqual(get("/count").body, b"2")
 
     @open_bug
-    def test_go_without_the_sdk_takes_requests_while_a_sleep_is_always_due(self):
-        get = self.serve("stock-go", "--listen")
+    def test_go_takes_requests_while_a_sleep_is_always_due(self):
+        get = self.serve("sdk-go", "--listen")
         self.assertEqual(get("/churn").status, 200)
         demand(all(get("/peek").status == 200 for _ in range(3)),
                "two goroutines that work and sleep by turns keep every request out")

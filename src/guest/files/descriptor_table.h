@@ -46,6 +46,7 @@ class DescriptorTable {
   }
 
   size_t size() const { return entries_.size(); }
+  bool has_blocking_stdin() const { return size() > 0 && entries_[0] && entries_[0]->blocks(); }
 
   // The pointer is good until the next put().
   Outcome<OpenFile*> get(uint64_t number) {

@@ -14,12 +14,10 @@ struct SavedProcess {
     Decoder decoder(bytes);
     SavedProcess saved{decoder.take<ByteView>(), decoder.take<ProcessState>()};
     if (spec.listen) saved.server = decoder.take<ServerState>();
-    if (spec.listen && !decoder.at_end()) saved.server->has_watchdog = decoder.take<bool>();
     return decoder.ok() && decoder.at_end() ? std::optional(std::move(saved)) : std::nullopt;
   }
   static Bytes print(ByteView machine, const ProcessState& state,
                      const std::optional<ServerState>& server) {
-    if (server && server->has_watchdog) return encode(machine, state, *server, true);
     return server ? encode(machine, state, *server) : encode(machine, state);
   }
 };

@@ -58,10 +58,6 @@ class Process {
   bool is_idle() const {
     return phase() == Phase::kWaiting && (!context_.server || context_.server->is_idle());
   }
-  // The same, but a watchdog's looks do not count.
-  bool has_no_work() const {
-    return is_idle() && !(blocked() && context_.server->has_watchdog && !blocked()->waits);
-  }
   // While waiting or sleeping: whether it has stopped only to be given what has already come.
   bool looks_in_passing() const {
     return blocked() && (blocked()->first_read || (blocked()->is_in_wait && !blocked()->waits));
@@ -70,6 +66,8 @@ class Process {
   bool looks_for_events_alone() const {
     return blocked() && !blocked()->waits && !blocked()->taker;
   }
+  // Go's runtime, which does, begins by making stdin non-blocking.
+  bool may_run_threads() const { return !context_.state.descriptors.has_blocking_stdin(); }
   // While waiting. If so, an event would not end the call that it is in.
   bool waits_on_sockets() const { return blocked() && !blocked()->is_in_wait; }
 

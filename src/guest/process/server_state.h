@@ -33,9 +33,6 @@ struct ServerState {
   std::optional<Blocked> blocked;
   // How often it has looked for input without waiting, since it last had something to do.
   uint32_t glances = 0;
-  // It has asked to be told of its timers, as the Go SDK's watchdog does. That looks for input in
-  // the midst of work. Only from format 3, so it is saved after the other fields, and only if set.
-  bool has_watchdog = false;
 
   // Whether it has nothing to do but wait. A runtime may also glance at its sockets in passing.
   bool is_idle() const { return glances >= kGlancesOfIdleness; }

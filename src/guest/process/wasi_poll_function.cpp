@@ -42,8 +42,6 @@ struct PollEvent {
 struct Forecast {
   VirtualTime due;
   PollEvent readiness;
-  bool is_timer = false;        // A clock, with a timeout other than zero.
-  bool follows_timers = false;  // It is due with the first of those: see docs/listening.md.
 };
 
 VirtualTime due_time(const ProcessContext& context, const Subscription& wanted) {
@@ -80,7 +78,6 @@ Forecast forecast(ProcessContext& context, const Subscription& wanted, Interest&
   Forecast forecast{context.now(), {.tag = wanted.tag, .type = wanted.type}};
   if (wanted.type == Subscription::kClock) {
     forecast.due = due_time(context, wanted);
-    forecast.is_timer = wanted.timeout > 0;
   } else if (context.server) {
     context.instance.charge(cost::kPolledDescriptor);
     const auto open = context.state.descriptors.get(wanted.subject);
@@ -90,9 +87,6 @@ Forecast forecast(ProcessContext& context, const Subscription& wanted, Interest&
                !check_socket(context.server->sockets, (*open)->socket(), forecast.readiness,
                              interest)) {
       forecast.due = kNever;
-      forecast.follows_timers = context.format >= Format::kThird &&
-                                wanted.type == Subscription::kWrite &&
-                                (*open)->socket() == SocketTable::kListener;
     }
   }
   return forecast;
@@ -115,21 +109,15 @@ Outcome<> poll_oneoff(ProcessContext& context, Arguments arguments) {
   VirtualTime returns_at = first;
   if (context.server) {
     context.instance.charge(cost::of_socket_call(context.server->sockets.size()));
-    context.server->has_watchdog |= !interest.listener &&
-                                    std::ranges::any_of(forecasts, &Forecast::follows_timers) &&
-                                    std::ranges::any_of(forecasts, &Forecast::is_timer);
     if (block_for(context, interest, first)) return {};
     returns_at = context.now();
   } else {
     // Nothing can cut the sleep short, so its answer is written beforehand.
     context.block(Phase::kSleeping, first);
   }
-  const bool has_timed_out = std::ranges::any_of(
-      forecasts, [&](const Forecast& each) { return each.is_timer && each.due <= returns_at; });
   uint32_t count = 0;
-  for (const Forecast& each : forecasts) {
-    if (each.due <= returns_at || (each.follows_timers && has_timed_out))
-      context.store(arguments[1] + count++ * sizeof each.readiness, each.readiness);
+  for (const auto& [due, readiness] : forecasts) {
+    if (due <= returns_at) context.store(arguments[1] + count++ * sizeof readiness, readiness);
   }
   context.store(arguments[3], count);
   return {};

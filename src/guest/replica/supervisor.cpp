@@ -14,8 +14,6 @@ constexpr size_t kBytesClearedAtOnce = 16 * kPageSize;
 constexpr uint32_t kLooksOfOneThatHasSaved = 256;
 // There the polls of a garbage collector count too.
 constexpr uint32_t kLooksOfOneThatHasStarted = 100'000;
-// A watchdog's looks are too many to count. They end a start only this long before its limit.
-constexpr Duration kLastChance = 1s;
 
 }  // namespace
 
@@ -277,8 +275,10 @@ void Supervisor::begin_upgrade() {
 // Whether a server only glances at its events, as a runtime may in the midst of its work.
 bool Supervisor::is_looking() const {
   if (effects_.format() < Format::kThird) return false;
-  return plain_.stage == Stage::kSaving ? process_->looks_in_passing()
-                                        : process_->looks_for_events_alone();
+  if (plain_.stage != Stage::kSaving) return process_->looks_for_events_alone();
+  // One that sleeps between its looks would never have made enough of them.
+  const bool has_had_time = process_->deadline() >= plain_.order->until - kTrialLimit / 2;
+  return process_->looks_in_passing() && (!has_had_time || process_->may_run_threads());
 }
 
 // A server that waits on its sockets may have yet to read the word to save.
@@ -287,9 +287,8 @@ Phase Supervisor::phase_in_trial() const {
   const bool saves = plain_.stage == Stage::kSaving;
   const bool only_looks = is_looking() && plain_.looks.value < (saves ? kLooksOfOneThatHasSaved
                                                                       : kLooksOfOneThatHasStarted);
-  const bool must_block = !saves && process_->deadline() < plain_.order->until - kLastChance;
-  const bool is_idle = must_block ? process_->has_no_work() : process_->is_idle();
-  const bool is_done = is_idle && !only_looks && !(saves && process_->waits_on_sockets());
+  const bool is_done =
+      process_->is_idle() && !only_looks && !(saves && process_->waits_on_sockets());
   return is_done ? Phase::kWaiting : Phase::kSleeping;
 }
 

@@ -25,6 +25,19 @@ func churn(isDone *atomic.Bool) {
 	}
 }
 
+// The runtime never waits meanwhile.
+func yieldFor(span time.Duration) {
+	for began := time.Now(); time.Since(began) < span; {
+		runtime.Gosched()
+	}
+}
+
+func yieldAndExit() {
+	fmt.Println("yielding")
+	yieldFor(2 * time.Second)
+	os.Exit(1)
+}
+
 // An upstream whose body breaks off.
 type broken struct{}
 
@@ -36,13 +49,13 @@ func (broken) RoundTrip(*http.Request) (*http.Response, error) {
 func addRoutes() {
 	var count, ticks atomic.Int64
 	go func() {
-		if os.Getenv("NO_TICKS") != "" {
-			return
-		}
 		for range time.Tick(10 * time.Millisecond) {
 			ticks.Add(1)
 		}
 	}()
+	if os.Getenv("FAILS") != "" {
+		go yieldAndExit()
+	}
 	gate := make(chan struct{})
 
 	http.HandleFunc("/count", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, count.Add(1)) })
@@ -96,21 +109,19 @@ func addRoutes() {
 		go churn(new(atomic.Bool))
 		go churn(new(atomic.Bool))
 	})
-	http.HandleFunc("/churn-and-exit", func(_ http.ResponseWriter, r *http.Request) {
-		span, _ := time.ParseDuration(r.URL.RawQuery)
+	http.HandleFunc("/yield-and-exit", func(http.ResponseWriter, *http.Request) {
 		count.Add(1000)
-		fmt.Println("churning")
-		go churn(new(atomic.Bool))
-		go churn(new(atomic.Bool))
-		time.Sleep(span)
-		os.Exit(1)
+		yieldAndExit()
 	})
-	http.HandleFunc("/churn-later", func(http.ResponseWriter, *http.Request) {
-		time.AfterFunc(500*time.Millisecond, func() {
-			fmt.Println("churning")
-			go churn(new(atomic.Bool))
-			go churn(new(atomic.Bool))
-		})
+	http.HandleFunc("/yield-and-book", func(http.ResponseWriter, *http.Request) {
+		go func() {
+			yieldFor(2 * time.Second)
+			os.WriteFile("/data/booked", []byte("yes"), 0o600)
+		}()
+	})
+	http.HandleFunc("/booked", func(w http.ResponseWriter, _ *http.Request) {
+		booked, _ := os.ReadFile("/data/booked")
+		w.Write(booked)
 	})
 	http.HandleFunc("/wait", func(w http.ResponseWriter, _ *http.Request) {
 		count.Add(1)

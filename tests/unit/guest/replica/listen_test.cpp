@@ -241,15 +241,6 @@ TEST(Listening, TimersFireBetweenRequests) {
   EXPECT_EQ(server.ask({"/ticks"}).number(), 100);
 }
 
-TEST(Listening, TheListenerIsWritableWhenAPollHasWaitedOutItsTimeout) {
-  GuestSpec spec = listening("close");
-  spec.format = Format::kSecond;
-  EXPECT_EQ(Server(spec).ask({"/writable/1"}).number(), 0);
-  spec.format = Format::kThird;
-  EXPECT_EQ(Server(spec).ask({"/writable/1"}).number(), 1);
-  EXPECT_EQ(Server(spec).ask({"/writable/0"}).number(), 0);
-}
-
 TEST(Listening, ABlockingReadBeyondTheRequestFindsTheEnd) {
   Server server("keep-alive");
   EXPECT_EQ(server.ask({"/drain"}).number(), 0);
@@ -270,32 +261,17 @@ TEST(Listening, ALookForEventsInPassingDoesNotEndASave) {
   }
 }
 
-TEST(Listening, AServerThatWatchesItsTimersHasNotFinishedUntilItBlocks) {
-  for (const std::string style : {"close", "spin"}) {
-    GuestSpec spec = listening(style);
-    spec.format = Format::kThird;
-    Server server(spec);
-    server.ask({"/writable/1"});
-    server.ask({"/count"});
-    server.ask({"/crash"});  // It is remembered through a saved state.
-    server.ask({"/book/100"});
-    if (style == "spin") {
-      EXPECT_THAT(server.upgrade(spec), HasSubstr("did not finish"));
-    } else {
-      EXPECT_EQ(server.upgrade(spec), "");
-      EXPECT_EQ(server.ask({"/count"}).number(), 101);
-    }
-  }
-}
-
-TEST(Listening, AServerThatWatchesItsTimersTakesOverByLooksOnlyAtTheLast) {
-  GuestSpec spec = listening("close");
+TEST(Listening, AServerThatSleepsBetweenItsLooksCanBeUpgraded) {
+  GuestSpec spec = listening("poll");
   spec.format = Format::kThird;
+  spec.env.emplace_back("SLEEPS_AFTER_SAVING=1");
   Server server(spec);
-  spec.env.emplace_back("WATCHED_MS=5000");
-  EXPECT_THAT(server.upgrade(spec), HasSubstr("as it started"));
-  spec.env.back() = "WATCHED_MS=1000000";
+  server.ask({"/count"});
+  spec.env.emplace_back("HAS_THREADS=1");
   EXPECT_EQ(server.upgrade(spec), "");
+  EXPECT_EQ(server.ask({"/count"}).number(), 2);
+  // One of its other threads may still be saving.
+  EXPECT_THAT(server.upgrade(spec), HasSubstr("did not save"));
 }
 
 TEST(Listening, ALookForEventsInPassingDoesNotEndAStart) {

@@ -73,16 +73,6 @@ static bool act(int connection, const char* path, int number, const char* body, 
     for (int i = 0; i < 20000; ++i) poll(polled, 2, 0);
     for (tercet_event event; tercet_next(&event, 1000000);) ++ticks;
   }
-  if (IS("/book")) {
-    reply_number(connection, 0);
-    tercet_event event;
-    for (const int64_t end = tercet_now() + 100000000; tercet_now() < end;) tercet_next(&event, 0);
-    FILE* file = fopen("/data/count", "w");
-    fprintf(file, "%d", number);
-    fclose(file);
-  }
-  if (IS("/writable"))
-    reply_number(connection, poll(&(struct pollfd){listener, POLLOUT, 0}, 1, number));
   if (IS("/drain")) reply_number(connection, read(connection, request, 1));
   return !IS("/last");
 }
@@ -123,6 +113,8 @@ static void save(void) {
   fprintf(file, "%d", count);
   const int status = fclose(file);
   while (getenv("AFTER_SAVING")) tercet_next(&event, atoi(getenv("AFTER_SAVING")));
+  if (getenv("HAS_THREADS")) fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
+  for (; getenv("SLEEPS_AFTER_SAVING"); usleep(100000)) tercet_next(&event, 0);
   exit(status);
 }
 
@@ -184,16 +176,6 @@ int main(void) {
        --look) {
     poll(&(struct pollfd){events, POLLIN, 0}, 1, 0);
     if (look == 0) exit(1);
-  }
-
-  // As the Go SDK's watchdog does.
-  if (getenv("WATCHED_MS")) {
-    poll(&(struct pollfd){listener, POLLOUT, 0}, 1, 1);
-    for (int left = atoi(getenv("WATCHED_MS")); left > 0; --left) {
-      usleep(1000);
-      poll(&(struct pollfd){listener, POLLIN, 0}, 1, 0);
-    }
-    exit(1);
   }
 
   const tercet_text style = tercet_string(getenv("STYLE"));
