@@ -17,6 +17,9 @@ var waiting struct {
 	isLooking bool
 }
 
+// No result comes once this is closed.
+var saveBegan = make(chan struct{})
+
 const lookPeriod = 100 * time.Millisecond
 
 // Go's runtime asks its poller only when no goroutine can run. Enough goroutines that sleep in a
@@ -24,7 +27,9 @@ const lookPeriod = 100 * time.Millisecond
 func lookForResults() {
 	for {
 		time.Sleep(lookPeriod)
-		takeEvents()
+		for next, ok := nextEvent(); ok; next, ok = nextEvent() {
+			dispatch(next)
+		}
 		waiting.Lock()
 		waiting.isLooking = len(waiting.calls) > 0
 		goesOn := waiting.isLooking
@@ -32,12 +37,6 @@ func lookForResults() {
 		if !goesOn {
 			return
 		}
-	}
-}
-
-func takeEvents() {
-	for next, ok := nextEvent(); ok; next, ok = nextEvent() {
-		dispatch(next)
 	}
 }
 
@@ -55,7 +54,6 @@ var watchEvents = sync.OnceValue(func() error {
 	isReadable := false
 	go events.Read(func(uintptr) (done bool) {
 		if isReadable {
-			noteWaking()
 			if next, ok := nextEvent(); ok {
 				dispatch(next)
 			}
@@ -81,6 +79,7 @@ func dispatch(next event) {
 	waiting.Unlock()
 
 	if next.kind == kindSave {
+		close(saveBegan)
 		exitWith(save())
 	}
 	// The last program may have left a call open.

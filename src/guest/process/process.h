@@ -66,6 +66,8 @@ class Process {
   bool looks_for_events_alone() const {
     return blocked() && !blocked()->waits && !blocked()->taker;
   }
+  // Go's runtime, which does, begins by making stdin non-blocking.
+  bool may_run_threads() const { return !context_.state.descriptors.has_blocking_stdin(); }
   // While waiting. If so, an event would not end the call that it is in.
   bool waits_on_sockets() const { return blocked() && !blocked()->is_in_wait; }
 
