@@ -172,6 +172,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Keys that still come through one host](keys-that-still-come-through-one-host.md): by a pause, by a crash, and behind a very slow host.
 - [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): without their limit, a tick shut out all requests.
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
+- [A job that polls or sleeps between two calls loses its keys in a restore](a-job-that-pauses-loses-its-keys.md): two mends were tried, and each broke the keys of timers.
 - [Limits that stand](limits-that-stand.md): those that were known before.
 
 ### Mended in part

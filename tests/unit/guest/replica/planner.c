@@ -14,6 +14,9 @@
 //           that far. With ALIKE it draws eight, as it draws a key.
 //   LEDGER  Between a draw and its call it grows its memory, and writes to that and to a file.
 //   DICE    It draws each millisecond, for nothing.
+//   RETRY   It repeats an /authorize whose outcome is unknown.
+//   WORK    Before /capture it computes for so many milliseconds, and then polls without waiting.
+//   PAUSE   Before /capture it waits for so many milliseconds. Both drop an event that comes.
 #include <fcntl.h>
 #include <stdio.h>
 #include <unistd.h>
@@ -70,6 +73,15 @@ __attribute__((always_inline)) static void begin_step(Order* order, const char* 
   send_call(order, step, time);
 }
 
+static void pass_time(void) {
+  tercet_event dropped;
+  if (getenv("PAUSE")) tercet_next(&dropped, setting("PAUSE", 0, 0, 1000) * 1000000);
+  if (!getenv("WORK")) return;
+  const int64_t end = tercet_now() + setting("WORK", 0, 0, 1000) * 1000000;
+  while (tercet_now() < end) continue;
+  tercet_next(&dropped, 0);
+}
+
 static void take(const tercet_event* event) {
   char text[64];
   int delay = 0;
@@ -115,6 +127,11 @@ int main(void) {
       for (Order* order = orders; order < orders + planned; ++order) {
         if (order->call != (int64_t)event.id) continue;
         --under_way;
+        if (*order->step == 'a' && event.status == 0 && getenv("RETRY")) {
+          send_call(order, "authorize", 0);
+          continue;
+        }
+        if (*order->step == 'a') pass_time();
         if (*order->step == 'a') begin_step(order, "capture");
         if (*order->step == 't' && setting("TOKEN", 0, 0, 4) == 3) begin_step(order, "authorize");
         if (*order->step == 't') send_call(order, "authorize", 0);

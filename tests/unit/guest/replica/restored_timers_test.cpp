@@ -209,6 +209,53 @@ TEST_P(RestoredTimers, ThatAreNotYetDueAtTheRestoreHaveNewKeys) {
   expect_charged("AA");
 }
 
+// Only a call with a key in its header can be repeated, here and in the other tests with RETRY.
+TEST_P(RestoredTimers, ThatAreNotYetDueHaveNewKeysThoughAJobRepeatsItsCallMeanwhile) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1"};
+  Planner original = start();
+  for (const char* order : {"3602000 A", "0 J"}) original.plan(order);
+  const Bytes backup = original.driver.back_up();
+  original.plan("500 A");
+  run(original);
+
+  Planner copy = start(backup);
+  copy.driver.run_for(3s);
+  run(copy);
+  expect_charged("AAJ");
+}
+
+TEST_P(RestoredTimers, ThatFallDueWhileAJobComputesHaveNewKeys) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1", "TICK=10", "WORK=50"};
+  Planner original = start();
+  for (const char* order : {"3600130 A", "0 J"}) original.plan(order);
+  const Bytes backup = original.driver.back_up();
+  original.plan("500 A");
+  run(original);
+
+  Planner copy = start(backup);
+  run(copy);
+  EXPECT_EQ(deeds_.count("authorize A"), 2);
+}
+
+TEST_P(RestoredTimers, KeepTheirKeysIfTheOriginalFindsThemDueInAJobsPoll) {
+  env_ = {"WORK=50"};
+  Planner original = start();
+  original.plan("130 A");
+  restore_after(original, {{"/plan", "0 J"}});
+  expect_charged("AJ");
+}
+
+TEST_P(RestoredTimers, LeaveAJobItsKeysIfItGoesStraightOnFromARepeatedCall) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1", "TICK=10"};
+  Planner original = start();
+  original.plan("0 J");
+  restore_after(original, {});
+  expect_charged("J");
+}
+
 TEST_P(RestoredTimers, KeepADrawnKeyThoughTheirCallHoldsTheTime) {
   if (GetParam() != 1) return;
   env_ = {"DATED=1"};
@@ -316,6 +363,26 @@ TEST_P(RestoredTimers, OpenBugTwoOrdersShareAKeyThatALikeFirstCallCarriesToo) {
   Planner original = start();
   original.plan("2000 A");
   EXPECT_NONFATAL_FAILURE(restore_after(original, {{"/swap", "L"}}), "have one key");
+}
+
+TEST_P(RestoredTimers, OpenBugAJobLosesAKeyIfItPollsBetweenItsCalls) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1", "TICK=10", "WORK=50"};
+  Planner original = start();
+  original.plan("0 J");
+  restore_after(original, {});
+  EXPECT_EQ(deeds_.count("authorize J"), 1);
+  EXPECT_NONFATAL_FAILURE(expect_charged("J"), "deeds_");
+}
+
+TEST_P(RestoredTimers, OpenBugAJobLosesAKeyIfItWaitsBetweenItsCalls) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1", "PAUSE=30"};
+  Planner original = start();
+  original.plan("0 J");
+  restore_after(original, {});
+  EXPECT_EQ(deeds_.count("authorize J"), 1);
+  EXPECT_NONFATAL_FAILURE(expect_charged("J"), "deeds_");
 }
 
 TEST(TimerCounts, OpenBugAKeyIsLostIfTheOriginalFillsThemAfterTheBackup) {
