@@ -275,8 +275,10 @@ void Supervisor::begin_upgrade() {
 // Whether a server only glances at its events, as a runtime may in the midst of its work.
 bool Supervisor::is_looking() const {
   if (effects_.format() < Format::kThird) return false;
-  return plain_.stage == Stage::kSaving ? process_->looks_in_passing()
-                                        : process_->looks_for_events_alone();
+  if (plain_.stage != Stage::kSaving) return process_->looks_for_events_alone();
+  // One that sleeps between its looks would never have made enough of them.
+  const bool has_had_time = process_->deadline() >= plain_.order->until - kTrialLimit / 2;
+  return process_->looks_in_passing() && (!has_had_time || process_->may_run_threads());
 }
 
 // A server that waits on its sockets may have yet to read the word to save.

@@ -73,8 +73,6 @@ static bool act(int connection, const char* path, int number, const char* body, 
     for (int i = 0; i < 20000; ++i) poll(polled, 2, 0);
     for (tercet_event event; tercet_next(&event, 1000000);) ++ticks;
   }
-  if (IS("/writable"))
-    reply_number(connection, poll(&(struct pollfd){listener, POLLOUT, 0}, 1, number));
   if (IS("/drain")) reply_number(connection, read(connection, request, 1));
   return !IS("/last");
 }
@@ -115,6 +113,8 @@ static void save(void) {
   fprintf(file, "%d", count);
   const int status = fclose(file);
   while (getenv("AFTER_SAVING")) tercet_next(&event, atoi(getenv("AFTER_SAVING")));
+  if (getenv("HAS_THREADS")) fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
+  for (; getenv("SLEEPS_AFTER_SAVING"); usleep(100000)) tercet_next(&event, 0);
   exit(status);
 }
 
