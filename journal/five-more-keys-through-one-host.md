@@ -4,27 +4,18 @@ Scripts: `key-behind-a-start`, `key-by-a-pause`, `key-by-a-reset`, `key-by-overr
 
 Found by: a tester who attacked [the mend of large bodies](a-key-behind-large-bodies.md). That mend held, at 30 bits in an hour. These five did not need it. All stayed inside the published bound, which has not changed.
 
-Four are mended. [The pause is not](keys-that-still-come-through-one-host.md), nor are a relative of the reset and one of the strain. The attacks were not tuned again for the mends.
+Three are mended. [The pause and the start are not](keys-that-still-come-through-one-host.md), nor are a relative of the reset and one of the strain. The attacks were not tuned again for the mends.
 Each mended story has a test of its name in `tests/sim`, which gives it a little longer than it used to need.
 
 ## Behind a start
 
 **How it showed.** The receiver computed for 1.6 s before it took its first request, which left a host that is half as fast far behind. A neighbour on a second host then chose which step slipped, and the receiver was deployed again. That carried 128 bits in 592 s.
 
-**The causes.** The work of a start or an upgrade is no overrun, and so it was not timed at all. Its steps counted as light, and no seat was blamed.
-With that mended, the key still came in 3,095 s. A slip that spends the budget suspends the guest, and its blame waits for the end of that. The tenant stopped the guest first, and the blame was forgotten.
+**The causes.** The work of a start or an upgrade is no overrun, and so it is not timed at all. Its steps count as light, and no seat is blamed.
+With a blame for them, the key still came in 3,095 s. A slip that spends the budget suspends the guest, and its blame waits for the end of that. The tenant stopped the guest first, and the blame was forgotten.
 
-**Tried, and undone.** A start's work counted as any other does. Then an honest guest that fills 100 MiB at its start had a sound seat replaced, on a busy machine. Hosts differ by chance in how fast they hand out fresh memory.
-
-**Not enough.** Blaming only once two seats have finished the start would leave the same key to be heard during it, in the times of 202s. With no blame, that too takes 592 s (`key-within-a-start`).
-
-**The mend.** Replicas time a start or an upgrade apart, and from format 3 say when it strains them. A seat that this has left alone behind is blamed for a slip, but a first such blame does not have it replaced.
-A blame that waits is in the debts that the guest leaves to its tenant. The attack now gets 20 bits in an hour, and the one within a start 10 in twelve minutes.
-
-**More tests.** `Stragglers.ASeatThatAStartHasLeftBehind*`, `Stragglers.ToTrailInAStart*` and `ScheduleTest.ABlameThatWaits*`.
-
-**The cost.** One byte in each report of a replica. On real processes and a very busy machine, guests that fill 100 MiB were started 30 times. None lost a seat or any speed, but six had a first blame.
-A tenant inherits those from the guests that it stops. So two such guests in a row within 20 minutes make its next ones start at half speed, for up to 20 minutes. `sim.open-bug.heavy-starts-in-a-row` shows that, and is expected to fail.
+**Half a mend.** A blame that waits is now in the debts that the guest leaves to its tenant. `ScheduleTest.ABlameThatWaits*` shows that.
+The blame for a start [was undone](upgrades-slow-an-honest-guest.md), so [the key still comes](keys-that-still-come-through-one-host.md#a-heavy-start).
 
 ## By a reset
 

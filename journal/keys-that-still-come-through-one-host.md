@@ -1,14 +1,16 @@
 # Keys that still come through one host
 
-Scripts: `key-by-a-pause`, `key-by-a-crash` and `key-far-under-the-strain`, which are stories of the simulator. Each has a test among `sim.open-bug.*`.
+Scripts: `key-by-a-pause`, `key-by-a-crash`, `key-far-under-the-strain`, `key-behind-a-start` and `key-within-a-start`, which are stories of the simulator. Each has a test among `sim.open-bug.*`.
 
-Found by: a tester, for the first. The others are what [two mends](five-more-keys-through-one-host.md) leave. All stay inside the published bound.
+Found by: a tester, for the first and the fourth. The fifth is a relative of the fourth, and the others are what [two mends](five-more-keys-through-one-host.md) leave. All stay inside the published bound.
 
 | story | what it needs | 128 bits after |
 | --- | --- | --- |
 | `key-by-a-pause` | The sender pauses its host for 2.2 s. No spare host has room. | 178 s, also on real processes |
 | `key-by-a-crash` | The sender kills its host, or has it refuse links. Spare hosts do not help. | 135 s |
 | `key-far-under-the-strain` | Another host is a sixth as fast. | 403 s |
+| `key-behind-a-start` | Another host is half as fast. The receiver is deployed again and again, and computes for 1.6 s at each start. | 592 s |
+| `key-within-a-start` | The same, but it is heard during the start, in the times of 202s. | 592 s |
 
 Nobody has shown that a mere guest can pause its host for 2 s, or crash it. But [the threat](../docs/timing.md#the-threat) allows it to pause that host, and to cut it off.
 
@@ -30,3 +32,14 @@ Only the first was built.
 
 **The cause.** A slip is blamed only if the guest's work would have strained a host a fifth as fast. The receiver stays under that, and is still late on a slower one.
 Without such a limit, light guests would be halved for their hosts' noise again and again, since halving would never end their blames. Each move of the limit [costs more honest guests](five-more-keys-through-one-host.md#under-the-strain).
+
+## A heavy start
+
+**The cause.** The work of a start or an upgrade is not timed, so it can leave a slower seat far behind, and no slip is blamed on that. But an honest guest that fills its memory looks the same, since hosts differ by chance in how fast they hand out fresh memory.
+
+| option | why not |
+| --- | --- |
+| Count a start's work as any other | Tried. On a busy machine, an honest guest that fills 100 MiB had a sound seat replaced. |
+| Time it apart, blame a seat that it leaves alone behind, and let a first such blame cost no seat | Tried. The attacks got 20 bits in an hour, and 10 in twelve minutes. But [upgrades cut an honest guest's speed](upgrades-slow-an-honest-guest.md) to as little as 0.8%, so it was undone. |
+| Blame only once two seats have finished the start | The same key is heard during the start. |
+| At most one blame for each start or upgrade | Not built. First blames are left to the tenant, so a few honest heavy starts in a row would still halve its next guests. |

@@ -58,18 +58,17 @@ add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfe
 add_test(NAME sim.huge-rot COMMAND simulate --huge --story rot-meets-a-transfer --seeds 30)
 add_test(NAME sim.key-behind-bodies
          COMMAND simulate --story key-behind-bodies --first 7000001 --seeds 2)
-foreach(story key-behind-a-start key-within-a-start key-by-a-reset key-by-overruns
-              key-under-the-strain)
+foreach(story key-by-a-reset key-by-overruns key-under-the-strain)
   add_test(NAME sim.${story} COMMAND simulate --story ${story}-briefly --first 2 --seeds 1)
 endforeach()
-foreach(story key-by-a-pause key-by-a-crash key-far-under-the-strain)
+foreach(story key-behind-a-start key-within-a-start key-by-a-pause key-by-a-crash
+              key-far-under-the-strain)
   tercet_open_bug(${story} "a key came through one host" --story ${story} --first 2 --seeds 1)
 endforeach()
 add_test(NAME sim.heavy-amid-noise COMMAND simulate --story heavy-amid-noise --first 2 --seeds 1)
 tercet_open_bug(heavy-on-a-noisy-host "an honest guest is halved"
                 --story heavy-on-a-noisy-host --first 2 --seeds 1)
-tercet_open_bug(heavy-starts-in-a-row "starts at half speed"
-                --story heavy-starts-in-a-row --first 2 --seeds 1)
+add_test(NAME sim.slips-in-a-heavy-start COMMAND simulate --story slips-in-a-heavy-start --seeds 6)
 add_test(NAME sim.overruns-on-uneven-hosts
          COMMAND simulate --story overruns-on-uneven-hosts --first 3 --seeds 1)
 add_test(NAME sim.flood-of-false-pages COMMAND simulate --story flood-of-false-pages --seeds 4)

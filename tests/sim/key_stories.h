@@ -24,8 +24,8 @@ uint64_t blamed_but_not_slowed(uint64_t seed, bool tracing);
 uint64_t heavy_amid_noise(uint64_t seed, bool tracing);
 // Nor if one host has most of the noise.
 uint64_t heavy_on_a_noisy_host(uint64_t seed, bool tracing);
-// Nor the new guests of a tenant that keeps replacing guests with heavy starts.
-uint64_t heavy_starts_in_a_row(uint64_t seed, bool tracing);
+// Nor one that slips again and again during a heavy start.
+uint64_t slips_in_a_heavy_start(uint64_t seed, bool tracing);
 // Nor one whose code overruns on two hosts of three.
 uint64_t overruns_on_uneven_hosts(uint64_t seed, bool tracing);
 
@@ -48,7 +48,7 @@ uint64_t key_by_overruns(uint64_t seed, bool tracing, Duration length);
 uint64_t key_behind_a_start(uint64_t seed, bool tracing, Duration length);
 uint64_t key_within_a_start(uint64_t seed, bool tracing, Duration length);
 
-// A test gives such an attack only a little longer than it needed before its mend.
+// A test gives such an attack only a little longer than it needs, or did before its mend.
 template <auto kAttack, int kMinutes>
 uint64_t for_minutes(uint64_t seed, bool tracing) {
   return kAttack(seed, tracing, kMinutes * 1min);

@@ -77,12 +77,11 @@ bool Executor::is_starting_or_upgrading() const {
 
 // A snapshot is the host's work, and a slower guest would not make it cheaper. Nor is an upgrade,
 // or a start, which touches all its memory for the first time, a sign of how the guest usually
-// runs. But those two can leave a slower seat far behind, so they are metered apart.
+// runs.
 void Executor::meter(Slice& slice) {
   slice.took = is_excused_ ? 0ns : stopwatch_->elapsed();
   const Duration computed = is_excused_ ? 0ns : std::min(slice.took, stopwatch_->computed());
-  const Duration took_to_start = is_in_a_start_ ? stopwatch_->elapsed() : 0ns;
-  is_excused_ = is_in_a_start_ = is_starting_or_upgrading();
+  is_excused_ = is_starting_or_upgrading();
   protocol::Follower::Outcome& outcome = slice.outcome;
   outcome.reached = std::min(running_to_, replica_->next_activity().value_or(running_to_));
   outcome.demand.backlog = backlog_;
@@ -90,8 +89,6 @@ void Executor::meter(Slice& slice) {
   // See Progress::overran.
   if (!outcome.overran && overrun_.is_kept_behind()) outcome.overran = VirtualTime{};
   outcome.strained = overrun_.is_strained();
-  start_meter_.note(took_to_start, 0ns, outcome.reached);
-  outcome.strained_by_a_start = took_to_start > 0ns && start_meter_.is_strained();
 }
 
 bool Executor::take(const protocol::Skip& skip, Slice& slice) {
@@ -109,7 +106,6 @@ bool Executor::take(const protocol::SetClocks& order, Slice& slice) {
 bool Executor::take(const protocol::Mark& mark, Slice& slice) {
   if (!run_to(mark.time, slice)) return false;
   is_excused_ = true;
-  is_in_a_start_ = false;
   if (!repeat([&] { return continue_checkpoint(slice); })) return false;
   checkpoint_ = mark;
   replica_->raise_format(mark.format);

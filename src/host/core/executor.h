@@ -91,10 +91,8 @@ class Executor {
   size_t taken_at_sample_ = 0;
   size_t queue_to_stand_ = 0;  // At the next sample, give or take a little.
   OverrunMeter overrun_{kSlice};
-  OverrunMeter start_meter_{kSlice};  // For the work of starts and upgrades alone.
   // From the meter, for this slice. It is set at the end of the last, while the replica is cached.
   bool is_excused_ = is_starting_or_upgrading();
-  bool is_in_a_start_ = is_excused_;
   size_t last_outputs_ = 0;                   // How many the last slice made.
   std::optional<protocol::Mark> checkpoint_;  // Begun, and not yet hashed.
   bool has_run_ = false;                      // Since the last checkpoint began.

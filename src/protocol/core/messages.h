@@ -221,11 +221,9 @@ struct Progress {
   std::optional<VirtualTime> overran;
   bool strained = false;  // It would have overrun on a much slower host, since the last report.
   uint64_t prepared = 0;  // The last upgrade whose module its host has loaded.
-  Since<Format::kThird, bool>
-      strained_by_a_start;  // Or by an upgrade. `strained` leaves those out.
 
   TERCET_FIELDS(format, synced, executed, stored, stored_mib, reached, demand, proposals, offer,
-                outputs, hashes, owes_outputs, overran, strained, prepared, strained_by_a_start)
+                outputs, hashes, owes_outputs, overran, strained, prepared)
 };
 
 // What a host has done towards a replica since that was last admitted. See CatchUpMonitor.

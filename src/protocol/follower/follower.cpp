@@ -228,7 +228,6 @@ void Follower::report(RealTime now) {
   progress.owes_outputs = !admitted() || outbox_.next_due();
   progress.overran = std::exchange(overran_, std::nullopt);
   progress.strained = std::exchange(strained_, false);
-  progress.strained_by_a_start = {std::exchange(strained_by_a_start_, false)};
   progress.prepared = prepared_;
   // A snapshot follows any activity, within kSnapshotAge.
   progress.demand.has_run |= is_snapshot_damaged_;
@@ -306,7 +305,6 @@ void Follower::accept(Outcome outcome) {
   outbox_.trim(admitted());
   if (outcome.overran && admitted()) overran_ = std::max(overran_, outcome.overran);
   if (outcome.strained && admitted()) strained_ = true;
-  if (outcome.strained_by_a_start && admitted()) strained_by_a_start_ = true;
   if (outcome.reached > reached_) {
     // What is due at one deadline is complete, though the guest computes on.
     if (timing_.is_scheduled() && admitted() &&

@@ -54,12 +54,11 @@ class Follower {
     std::vector<Output> outputs;
     std::vector<Checkpoint> hashes;
     std::optional<Index> executed;  // Set once it has reached the plan's horizon.
-    // These five are as in Progress.
+    // These four are as in Progress.
     GuestDemand demand;
     VirtualTime reached;
     std::optional<VirtualTime> overran;
     bool strained = false;
-    bool strained_by_a_start = false;
   };
 
   // `found` and `stored` are what the disk holds, which may be old. `promised` is from etcd.
@@ -181,7 +180,6 @@ class Follower {
   VirtualTime reached_;
   std::optional<VirtualTime> overran_;
   bool strained_ = false;
-  bool strained_by_a_start_ = false;
   uint64_t prepared_ = 0;
   uint16_t stored_mib_ = 0;
   bool rests_on_a_weak_hash_ = false;  // Until its first entry has shown whether that may be.

@@ -53,9 +53,9 @@ void DeadlineMeter::on_progress(Slot slot, Index executed, VirtualTime reached, 
     if (step->completed[slot]) return;
     // The quickest seat's word counts, since no stall or neighbour has held that one up. A slower
     // seat may still be at the work of the step before.
-    if (step->completed.none()) {
-      if (seats_[slot].strained_at >= step->began - timing_.tick) step->load = Load::kComputation;
-      step->is_of_a_start = seats_[slot].starting_at >= step->began;
+    const std::optional<VirtualTime>& strained_at = seats_[slot].strained_at;
+    if (step->completed.none() && strained_at && *strained_at >= step->began - timing_.tick) {
+      step->load = Load::kComputation;
     }
     step->completed[slot] = true;
     step->took[slot] = step->age_at(now);
@@ -68,20 +68,12 @@ std::optional<DeadlineMeter::Straggle> DeadlineMeter::on_late_step(Slots seats, 
   if (late == open_.end()) return std::nullopt;
   // A seat that has yet to complete an earlier step is late for that one's load.
   Load load = late->load;
-  Slots behind_a_start = slots_where([&](Slot slot) {
-    return late->is_of_a_start && seats[slot] && !late->completed[slot] &&
-           seats_[slot].late_in_a_start_at >= now - kOverrunCountsFor;
-  });
   for (auto step = open_.begin(); step != late; ++step) {
     if ((step->completed & seats) != seats) load = std::max(load, step->load);
-    if (step->is_of_a_start) behind_a_start |= seats & ~step->completed;
   }
+  if (load == Load::kLight) return std::nullopt;
   for (Slot slot = 0; slot < kSlots; ++slot) {
     if (!seats[slot] || !late->completed[slot]) continue;
-    if (behind_a_start.any()) {
-      return Straggle{Load::kComputation, stragglers_.on_slip_behind_a_start(behind_a_start, now)};
-    }
-    if (load == Load::kLight) break;
     if (const auto blame = stragglers_.on_loaded_slip(slot, now)) return Straggle{load, *blame};
   }
   return std::nullopt;
@@ -116,10 +108,7 @@ void DeadlineMeter::count(const Step& step, Slots seats, Duration deadline, Virt
   if (now - minute_began_ >= kMinute) end_minute(now);
   ++steps_in_minute_;
   // If two are late, it is more likely the guest, the gateway or the deadline than their hosts.
-  if (third.first > deadline && second.first <= deadline) {
-    ++seats_[third.second].late_steps;
-    if (step.is_of_a_start) seats_[third.second].late_in_a_start_at = now;
-  }
+  if (third.first > deadline && second.first <= deadline) ++seats_[third.second].late_steps;
   // A seat that works off a stall trails in step after step, each time by less. That is one race
   // lost and not many, or whichever seat had last stalled would nearly always trail.
   Slots racing = seats & step.completed;

@@ -36,7 +36,6 @@ class DeadlineMeter {
   void add_step(Index entry, VirtualTime began, size_t input_bytes = 0);
   // See Progress::strained. Call this before on_progress().
   void on_strain(Slot slot, VirtualTime now) { seats_[slot].strained_at = now; }
-  void on_strain_of_a_start(Slot slot, VirtualTime now) { seats_[slot].starting_at = now; }
   void on_progress(Slot slot, Index executed, VirtualTime reached, VirtualTime now);
   void on_overrun(Slot slot, VirtualTime now) { seats_[slot].overran_at = now; }
   // The guest is slowed, so the fault was its own, and other hosts would do no better.
@@ -76,7 +75,6 @@ class DeadlineMeter {
     VirtualTime began;
     Duration postponed{};  // For its own large entry, or an earlier one.
     Load load = Load::kLight;
-    bool is_of_a_start = false;  // Or of an upgrade, and that strained the quickest seat.
     Slots completed;
     PerSlot<Duration> took{};
   };
@@ -94,8 +92,6 @@ class DeadlineMeter {
     VirtualTime busy_until;   // which it completed then.
     std::optional<VirtualTime> overran_at;
     std::optional<VirtualTime> strained_at;
-    std::optional<VirtualTime> starting_at;
-    std::optional<VirtualTime> late_in_a_start_at;
   };
   struct SecondCopy {
     VirtualTime counted_at;

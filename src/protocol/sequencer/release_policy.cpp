@@ -88,9 +88,6 @@ class ScheduledPolicy final : public ReleasePolicy {
     backpressure_.observe(saved, now);
     look_for_a_straggler(clock_.virtual_time(now));
     if (progress.strained) meter_.on_strain(slot, clock_.virtual_time(now));
-    if (progress.strained_by_a_start.value) {
-      meter_.on_strain_of_a_start(slot, clock_.virtual_time(now));
-    }
     meter_.on_progress(slot, progress.executed, progress.reached, clock_.virtual_time(now));
     if (progress.overran) {
       meter_.on_overrun(slot, clock_.virtual_time(now));

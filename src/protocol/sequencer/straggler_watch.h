@@ -12,8 +12,6 @@
 //     A light guest has no such steps, and light steps count neither for a seat nor against it.
 //   - In earlier loaded steps it nearly always came behind the seat that was now on time. Noise
 //     favours neither of the two. The neighbour is on the third host, and so has no say.
-//
-// A seat is also blamed if a heavy start or upgrade has left it alone behind.
 #pragma once
 
 #include <bitset>
@@ -48,29 +46,14 @@ class StragglerWatch {
     std::optional<Blame> blame;
     for (Slot slot = 0; slot < kSlots; ++slot) {
       if (!races_[slot][on_time].are_nearly_all_lost()) continue;
-      if (blame != Blame::kAgain) blame = was_blamed(slot, now) ? Blame::kAgain : Blame::kFirst;
-      blamed_at_[slot] = now;
-      is_spared_.reset(slot);
-    }
-    return blame;
-  }
-
-  // Hosts differ by chance in how fast they hand out fresh memory, and a start does not come again.
-  // So a first such blame costs no seat.
-  Blame on_slip_behind_a_start(Slots behind, VirtualTime now) {
-    Blame blame = Blame::kFirst;
-    for (Slot slot = 0; slot < kSlots; ++slot) {
-      if (!behind[slot]) continue;
-      is_spared_[slot] = !was_blamed(slot, now);
-      if (!is_spared_[slot]) blame = Blame::kAgain;
+      if (blame != Blame::kAgain) blame = is_straggler(slot, now) ? Blame::kAgain : Blame::kFirst;
       blamed_at_[slot] = now;
     }
     return blame;
   }
 
-  // Whether it is to be replaced.
   bool is_straggler(Slot slot, VirtualTime now) const {
-    return was_blamed(slot, now) && !is_spared_[slot];
+    return blamed_at_[slot] && now - *blamed_at_[slot] < kBlameLasts;
   }
 
   // The slot is another host's from now on.
@@ -101,13 +84,8 @@ class StragglerWatch {
     size_t count = 0;
   };
 
-  bool was_blamed(Slot slot, VirtualTime now) const {
-    return blamed_at_[slot] && now - *blamed_at_[slot] < kBlameLasts;
-  }
-
   PerSlot<PerSlot<Races>> races_;  // Of the first slot, against the second.
   PerSlot<std::optional<VirtualTime>> blamed_at_;
-  Slots is_spared_;
 };
 
 }  // namespace tercet::protocol

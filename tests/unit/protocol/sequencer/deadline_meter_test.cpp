@@ -39,10 +39,6 @@ class Stragglers : public DeadlineMeters {
     step(took);
     now += 1s;
   }
-  void step_of_a_start(std::array<Duration, kSeats> took) {
-    for (Slot slot = 0; slot < kSeats; ++slot) meter.on_strain_of_a_start(slot, now + kTick);
-    step(took);
-  }
   // Only the seat in slot 1 is on time.
   std::optional<Straggle> slip(Load load) {
     now += 1s;
@@ -88,21 +84,6 @@ TEST_F(Stragglers, ALightStepHasTheLoadOfOneThatASeatIsStillBusyWith) {
   heavy_step({5ms, 5ms, kSilent});
   EXPECT_EQ(slip(Load::kLight), (Straggle{Load::kComputation, Blame::kFirst}));
   EXPECT_FALSE(slip(Load::kLight)) << "it has caught up";
-}
-
-TEST_F(Stragglers, ASeatThatAStartHasLeftBehindIsBlamedButAtFirstNotReplaced) {
-  step_of_a_start({5ms, 5ms, kSilent});
-  EXPECT_EQ(slip(Load::kLight), (Straggle{Load::kComputation, Blame::kFirst}));
-  EXPECT_FALSE(meter.is_straggler(2, now));
-  EXPECT_FALSE(slip(Load::kLight)) << "it has caught up";
-  step_of_a_start({5ms, 5ms, kSilent});
-  EXPECT_EQ(slip(Load::kLight), (Straggle{Load::kComputation, Blame::kAgain}));
-  EXPECT_TRUE(meter.is_straggler(2, now));
-}
-
-TEST_F(Stragglers, ToTrailInAStartCountsForNothingLater) {
-  for (int steps = 0; steps < 10; ++steps) step_of_a_start({5ms, 5ms, 15ms});
-  EXPECT_FALSE(slip(Load::kComputation));
 }
 
 TEST_F(Stragglers, AStallIsOneRaceLostHoweverManyStepsItTakesToWorkOff) {
