@@ -172,6 +172,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Keys that still come through one host](keys-that-still-come-through-one-host.md): by a pause, by a crash, and behind a very slow host.
 - [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): without their limit, a tick shut out all requests.
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
+- [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
+- [A forced recovery is refused for a seat that has a log and no snapshot](force-refused-with-a-log-but-no-snapshot.md): the gateway waits for it to take its snapshot back.
 - [Limits that stand](limits-that-stand.md): those that were known before.
 
 ### Mended in part
@@ -319,6 +321,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
 - [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
 - [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.
+- [A request in JavaScript kept a signal that it was told to drop](javascript-keeps-a-dropped-signal.md)
 - [JavaScript misread a time west of Greenwich](javascript-misreads-a-western-time.md): a minus that was skipped.
 
 ### An old or lost etcd

@@ -42,6 +42,8 @@ Rations were not kept. With 24, the gateway no longer got to the 5,000 refusals 
 **What is left.** The wait on real processes. The long check has not run on a quiet machine since.
 In its last run on one, before this mend, the quiet guest had ten late steps and reached rung 5, so the gateway's stalls still cost slips. By reading, a copy that lay unread can count as late for a step that the stalled gateway never judged.
 
-**The tests.** `ClientThreadsTest.AQuietGuestDoesNotWaitForASlowCoreBehindAFlood`, which was expected to fail, and `ASlowCoreTakesAllOfAFloodInOrder`. Only the long check shows what is left.
+**The tests.** `ClientThreadsTest.AQuietGuestDoesNotWaitForASlowCoreBehindAFlood`, which was expected to fail, and `ASlowCoreTakesAllOfAFloodInOrder`.
+`StarvedGateway.OpenBugKeepsAQuietGuestsWaitShortBesideAFlood` is expected to fail. It has no flood, since a simulated gateway works in no time. In its place the gateway stalls for 0.2 s in every 0.23, and the quiet guest's p90 is 0.43 s.
+With 0.2 s in every 0.26 it is 0.24 s. So the test shows what such stalls cost a guest, and a mend that shortens them would show only in the long check.
 
 **The cost.** A look at the clock for every eighth request, and one more copy of each that is left over. On a gateway that is stalled or full, such a request may go into a later batch than it did.

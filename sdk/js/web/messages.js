@@ -150,7 +150,7 @@ export class Request {
     if (record.content !== null && (method === "GET" || method === "HEAD")) {
       throw new TypeError(`A ${method} request cannot have a body`);
     }
-    signal ??= base.signal;
+    if (signal === undefined) signal = base.signal;
     redirect ??= base.redirect;
     this[internal] = { ...record, method, url: base.url, signal, redirect };
   }

@@ -290,6 +290,12 @@ export const cases = {
     return seen;
   },
 
+  signalsOfRequests() {
+    const first = new Request("http://a", { signal: AbortSignal.abort() });
+    const copies = [undefined, {}, { signal: undefined }, { signal: null }].map((init) => new Request(first, init));
+    return [first, ...copies, new Request(copies.at(-1)), copies.at(-1).clone()].map(({ signal }) => signal.aborted);
+  },
+
   async signals() {
     const controller = new AbortController();
     const any = AbortSignal.any([controller.signal]);

@@ -92,5 +92,52 @@ TEST_F(OverloadedHosts, RefuseNothingOfBurstsThatTheyCanRunHoweverLongEachTakes)
   EXPECT_EQ(offer(kCapacity * 3 / 4, 10s, 1s).refused, 0u);
 }
 
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_F(OverloadedHosts, OpenBugTakeLightBurstsWholeAgainThoughWhatIsRefusedIsRepeated) {
+  constexpr size_t kBurst = kCapacity / 5;
+  size_t refused = 0;
+  // Each request that was refused comes again with the next burst, as its Retry-After says.
+  const auto burst = [&](size_t fresh) {
+    std::vector<const Heard*> sent(fresh + refused);
+    for (const Heard*& heard : sent) heard = &send();
+    world.scheduler.run_for(1s);
+    refused = std::ranges::count(sent, Verdict::kUnavailable, &Heard::verdict);
+  };
+  for (int second = 0; second < 3; ++second) burst(kBurst);
+  ASSERT_EQ(refused, 0u);
+  refused = offer(3 * kCapacity, 2s, 10ms).refused;
+  ASSERT_GT(refused, 0u);
+  for (int second = 0; second < 30; ++second) burst(kBurst);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0u), "refused");
+}
+
+using StarvedGateway = OverloadedHosts;
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+// A simulated gateway works in no time, so stalls stand in for the lumps of a neighbour's flood.
+TEST_F(StarvedGateway, OpenBugKeepsAQuietGuestsWaitShortBesideAFlood) {
+  constexpr Duration kLongestP90 = 300ms;
+  for (Machine& machine : machines) machine.process->loop.pace = {};
+  ASSERT_LT(offer(30, 1s).p99, 50ms);
+  gateway_process->loop.pace.reaction = 20ms;
+  std::vector<Duration> took;
+  std::vector<sim::Instant> sent;
+  const size_t first = answers.size();
+  for (int each = 0; each < 300; ++each) {
+    if (each % 7 == 0) gateway_process->loop.pause_for(200ms);
+    sent.push_back(world.scheduler.now());
+    gateway_process->loop.defer([this] { send(); });
+    world.scheduler.run_for(33ms);
+  }
+  world.scheduler.run_for(3s);
+  for (size_t each = 0; each < sent.size(); ++each) {
+    ASSERT_EQ(answers.at(first + each).verdict, Verdict::kReplied);
+    took.push_back(answers[first + each].when - sent[each]);
+  }
+  std::ranges::sort(took);
+  const Duration p90 = took[took.size() * 9 / 10];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p90, kLongestP90), "kLongestP90");
+}
+
 }  // namespace
 }  // namespace tercet::gateway

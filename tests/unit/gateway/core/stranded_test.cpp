@@ -108,5 +108,29 @@ TEST_F(TwoSeatsLost, OpenBugLoseNothingThatWasParkedThoughTheGatewayChangedMeanw
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(was_kept), "was_kept");
 }
 
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_F(TwoSeatsLost, OpenBugCanBeForcedOnThoughOneKeptALogWithNoSnapshot) {
+  call("early");
+  // So much that no disk keeps its log from the beginning.
+  for (int each = 0; each < 8; ++each) {
+    ASSERT_TRUE(is_answered(send("", Await::kReply, Bytes(64 << 10, 'x'))));
+  }
+  pass_a_checkpoint();
+  leave_the_third_behind();
+  ASSERT_TRUE(is_answered(send("last", Await::kSaved)));
+  kill_host(0);
+  kill_host(1);
+  machines[0].disk.restore({});
+  sim::FakeDisk::Image files = machines[1].disk.image();
+  ASSERT_GT(
+      std::erase_if(files, [](const auto& file) { return file.first.starts_with("snapshot"); }),
+      0u);
+  machines[1].disk.restore(files);
+  for (size_t host = 0; host < 3; ++host) start_host(host);
+  world.scheduler.run_for(3s);
+  const bool has_a_way_on = is_ever_stranded() || report().state != GuestState::kPaused;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_a_way_on), "has_a_way_on");
+}
+
 }  // namespace
 }  // namespace tercet::gateway
