@@ -115,7 +115,7 @@ class ThrottledGo(ClusterTest):
         def ask(path):
             """Busy hosts may shed it. It has no key, so the count would show if it ran all the same."""
             reply = request("GET", url + path)
-            if reply.status == 503 and "Retry-After" in reply.headers:
+            if reply.status == 503 and (b"cannot keep up" in reply.body or b"not taking its" in reply.body):
                 refused.append(path)
                 return None
             return reply
@@ -229,6 +229,13 @@ class Corners(ClusterTest):
         get("/yield-and-book")
         self.cluster.run("upgrade", "server", "--env=RELEASE=2")
         self.assertEqual(get("/booked").body, b"yes")
+
+    @open_bug
+    def test_an_upgrade_lets_a_job_that_collects_garbage_finish(self):
+        get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=200")
+        get("/collect-and-book")
+        self.cluster.run("upgrade", "server", "--env=RELEASE=2")
+        demand(get("/booked").body == b"yes", "the upgrade cut the job short")
 
     def test_an_upgrade_is_undone_if_busy_goroutines_fail_beside_serve(self):
         get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=200")

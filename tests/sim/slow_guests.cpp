@@ -56,7 +56,7 @@ uint64_t slow_request(uint64_t seed, bool tracing) {
   }
 
   const Errand& next = run.clients.send(guest, kTallyCount, 0, {});
-  std::set<uint64_t> learners, racers;
+  std::set<uint64_t> learners, racers, reserves;
   bool one_is_due = loss == kHost || loss == kPower;
   // The work is done twice at most: by the seats, and by one learner from the start.
   run.await("the guest to get over a slow request", 15s + to_load + 2 * to_run, [&] {
@@ -67,14 +67,18 @@ uint64_t slow_request(uint64_t seed, bool tracing) {
       if (loss == kGateway && assignment.epoch.value == 1) one_is_due = true;
       // A reserve may overtake a learner, by a later snapshot. That learner has not been given up.
       const uint64_t learner = assignment.learner->named_in;
-      if (assignment.reserve && learners.contains(assignment.reserve->named_in))
-        racers.insert(learner);
+      if (assignment.reserve) {
+        const uint64_t reserve = assignment.reserve->named_in;
+        if (learners.contains(reserve) && reserves.contains(learner)) racers.insert(learner);
+        reserves.insert(reserve);
+      }
       if (!racers.contains(learner)) learners.insert(learner);
     }
     return slow.answered && next.answered && run.healthy(guest);
   });
-  if (learners.size() > (one_is_due ? 1 : 0)) {
-    run.narration.violation("{} learners were tried on good hosts", learners.size());
+  if (learners.size() > (one_is_due ? 1 : 0) || racers.size() > 1) {
+    run.narration.violation("{} learners were tried on good hosts",
+                            learners.size() + racers.size());
   }
   nemesis.heal();
   run.pass(to_load + to_run);

@@ -119,6 +119,14 @@ func addRoutes() {
 			os.WriteFile("/data/booked", []byte("yes"), 0o600)
 		}()
 	})
+	http.HandleFunc("/collect-and-book", func(http.ResponseWriter, *http.Request) {
+		go func() {
+			for began := time.Now(); time.Since(began) < 8*time.Second; {
+				runtime.GC()
+			}
+			os.WriteFile("/data/booked", []byte("yes"), 0o600)
+		}()
+	})
 	http.HandleFunc("/booked", func(w http.ResponseWriter, _ *http.Request) {
 		booked, _ := os.ReadFile("/data/booked")
 		w.Write(booked)
