@@ -25,3 +25,15 @@ Commits 9f02c04a and 4dcd5798 ran in the same way.
 | `busy --scale 0.5` | 16,927, 15,457, 15,757 | 15,703, 14,387, 14,936 | 25.6, 26.1, 25.6 | 25.3, 28.5, 25.8 |
 
 By the medians a reply costs 4% and 5% more CPU, and it cost more in each of the six pairs. The median p99 is the same within 0.2 ms.
+
+## A third time
+
+Commits 9f02c04a and c6fdb1d4 ran in the same way.
+
+| | replies per CPU-second, 9f02c04a | with the mends | p99 in ms, 9f02c04a | with the mends |
+| --- | --- | --- | --- | --- |
+| `everyday` | 3,503, 3,516, 3,227 | 3,361, 2,927, 3,077 | 22.0, 21.8, 21.8 | 21.8, 25.3, 22.0 |
+| `busy --scale 0.5` | 15,715, 15,481, 15,993 | 14,054, 14,990, 14,428 | 24.3, 26.3, 26.3 | 26.6, 24.6, 27.1 |
+
+By the medians a reply costs 14% and 9% more CPU, and the p99 is 0.2 and 0.3 ms longer. The guests slipped 70 times in the six runs, against twice. That was not traced.
+In a second series, beside e557f2f1, the first pair was disturbed from outside. In the other two a reply cost 2 to 8% more than at e557f2f1, and the guests slipped four times, against none.
