@@ -85,7 +85,7 @@ void add_token(std::vector<Bytes>& tokens, ByteView token) {
 // that the controller still knows.
 void renew_token(std::vector<Bytes>& tokens, ByteView token) {
   add_token(tokens, token);
-  std::ranges::stable_partition(tokens, [&](const Bytes& other) {
+  std::stable_partition(tokens.begin(), tokens.end(), [&](const Bytes& other) {
     return CheckedKey::hash_in(other) != CheckedKey::hash_in(token);
   });
 }
