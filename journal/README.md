@@ -425,5 +425,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [The simulator spoiled two disks of one guest](rot-older-than-its-guest.md): it did not count rot from before a deployment. And a story overlooked the reserve.
 - [A sweep of every story with large guests](a-sweep-with-large-guests.md): one more wrong check, two new stories, and where each suspicion of the audit ended.
 - [Five checks that had been eased, and a test that failed on busy cores](five-checks-made-strict-again.md)
-- [A fresh key got 400 after a drifting sleep](a-key-after-a-drifting-sleep.md): still open.
+- [A fresh key got 400 after a drifting sleep](a-key-after-a-drifting-sleep.md): the hosts' votes were from before it. Such a key is now to be sent again.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)

@@ -1,12 +1,18 @@
 # A fresh key got 400 after a drifting sleep
 
-Script: none. Found by: the simulator's `weeks`, seed 1396. **It is still open.**
+Script: none. Found by: the simulator's `weeks`, seed 1396.
 
 **How it showed.** All machines slept for eleven days, in which a gateway's monotonic clock lost a quarter of an hour. Every calendar was right. A fresh UUIDv7 that came 41 ms after they woke got 400, for being stamped too far ahead. The guest's calendar was corrected 6 ms after that request was sealed.
 
 **The cause.** A guest's calendar follows its gateway's monotonic clock until [a vote](../docs/protocol.md#clocks) corrects it. The hosts' votes are relative to that same clock, and those that a gateway has as it wakes are from before its sleep. So they outvote its own calendar until new ones have come.
 
-**Why it is not mended.** To ignore old votes would change nothing, as a silent machine votes for no change. To trust the gateway alone would let one wrong calendar move a guest's. It would have to seal nothing after a long freeze until its hosts have voted again. That has not been tried.
-Nothing is lost or done twice, and [the guest's interface](../docs/guest-interface.md) allows a 400 while the calendar is wrong.
+The same clock that gains makes a fresh key too old, if keys are kept for less than it has gained. That got 410.
 
-**Tests.** `sim.open-bug.key-after-a-drifting-sleep` is expected to fail. `weeks` used to end all drift before its days, which hid this. It keeps the drift again, and excuses only a refused key within 250 ms of the waking of a gateway that has lost over five minutes.
+**The mend.** Before it seals requests, a gateway compares its own calendar with the one that the vote would give the guest. If the gap between them has changed by over a second, either may be wrong. For the next 5 s it answers 503 to a UUIDv7 that is fresh by its own calendar, and that the guest's would refuse. By then each host has voted again, or has lost its link and its vote.
+The gateway's calendar gets no key accepted, so no old key can be taken for fresh. `src/gateway/core/calendar_doubt.h` has the rule.
+
+To ignore old votes would have changed nothing, as a silent machine votes for no change. To seal nothing until the hosts have voted again would let one wrong calendar pause all of a gateway's guests.
+
+**The tests.** `Gateways/DriftingSleep.*`, `Calendars.AGatewayThatStaysWrong*` and `sim.key-after-a-drifting-sleep`, which was expected to fail. That story now keeps its keys for a year, as `weeks` does, since it asks for them all again after its eleven days. `weeks` no longer excuses a refused key after a sleep.
+
+**The cost.** One more count of the votes for each batch. For 5 s after calendars have parted, a key that would have got 400 or 410 may get 503 first, and so may a repeat of such a key.

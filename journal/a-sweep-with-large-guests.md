@@ -14,7 +14,7 @@ The stories of the key attack and `blamed-but-not-slowed` take up to minutes a s
 | --- | --- | --- |
 | `slow-replicas` 361, 458 and 1568, with small guests too | The check was older than [the cut for an overload](shedding-by-measured-capacity.md), which is right when all three replicas are slow. | It allows a cut once a step has been late, if the hosts' traces show a queue. `sim.slow-replicas-are-cut` runs the first seed. |
 | 272 of the default mix | [An erasure waited behind hundreds of writes](an-erasure-behind-hundreds-of-writes.md). | Mended. |
-| `weeks` 1396, in that story's first draft | A gateway's clock drifted, uncorrected, through eleven days of sleep. A fresh key got 400 in the 50 ms after it woke. | [It is an open bug](a-key-after-a-drifting-sleep.md). |
+| `weeks` 1396, in that story's first draft | A gateway's clock drifted, uncorrected, through eleven days of sleep. A fresh key got 400 in the 50 ms after it woke. | [It was mended later](a-key-after-a-drifting-sleep.md). |
 | `--huge --story etcd-restored` 1178 | A reserve was begun, and given up for another guest's standby, within one tick. | Standbys are placed first. |
 | `--huge --story hostile-host` | It took the bystander's new reserve for the intruder's doing. | With `--huge` it waits for the reserve before the attack. |
 

@@ -40,8 +40,8 @@ add_test(NAME sim.etcd-older-than-upgrade
 foreach(story large-guest-loses-two middling-guest-loses-two lost-files weeks)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
-tercet_open_bug(key-after-a-drifting-sleep "the fresh key of [0-9a-f]* got 400"
-                --story key-after-a-drifting-sleep --seeds 10)
+add_test(NAME sim.key-after-a-drifting-sleep
+         COMMAND simulate --story key-after-a-drifting-sleep --seeds 10)
 add_test(NAME sim.huge COMMAND simulate --huge --seeds 200)
 add_test(NAME sim.huge-many-tenants COMMAND simulate --huge --story many-tenants --seeds 30)
 tercet_open_bug(large-guest-loses-three "inbound delivery pauses only briefly"

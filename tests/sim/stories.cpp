@@ -279,24 +279,10 @@ uint64_t weeks(uint64_t seed, bool tracing) {
     const Duration days = run.random.between(25h, 20 * 24h);
     run.narration.say("{} hours pass", days / 1h);
     const bool is_off = run.random.percent(30);
-    std::vector<std::pair<const FakeLoop*, RealTime>> sleeping_gateways;
     for (Machine& machine : run.fleet.machines()) {
-      const FakeLoop& loop = machine.node->process.loop;
-      if (machine.gateway() && !is_off) sleeping_gateways.emplace_back(&loop, loop.now());
       is_off ? nemesis.cut_power(machine, days) : nemesis.pause(machine, days);
     }
-    run.pass(days - 1ms);
-    // A gateway that has lost minutes wakes with wrong calendars: see key_after_a_drifting_sleep.
-    if (std::ranges::any_of(sleeping_gateways, [&](const auto& gateway) {
-          return gateway.first->now() - gateway.second < days - 5min;
-        })) {
-      auto& may_be_wrong = run.clients.calendar_may_be_wrong;
-      may_be_wrong = [&run, otherwise = may_be_wrong,
-                      until = run.world.scheduler.now() + 250ms](const GuestSpec& spec) {
-        return run.world.scheduler.now() < until || otherwise(spec);
-      };
-    }
-    run.pass(1ms);
+    run.pass(days);
     expect_replies(run, "replies after days", 20s);
   }
   return conclude(run, nemesis);
@@ -306,7 +292,9 @@ uint64_t weeks(uint64_t seed, bool tracing) {
 // machines sleep, and a request comes as they wake.
 uint64_t key_after_a_drifting_sleep(uint64_t seed, bool tracing) {
   constexpr Duration kDays = 11 * 24h;
-  Simulation run(seed, tracing, draw_setup_of_one_guest(seed));
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.spec.key_lifetime = 365 * 24h;  // At its end every key is asked for again.
+  Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
   warm_up(run);
   run.await("the clients", 20s, [&] { return run.clients.idle(); });

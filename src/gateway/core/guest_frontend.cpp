@@ -196,6 +196,18 @@ void GuestFrontend::put_tokens_in_waiting_keys() {
       });
 }
 
+void GuestFrontend::refuse_keys_in_doubt(RealTime now) {
+  if (!pending_.has_unsealed() || !sequencer_.can_seal() ||
+      !calendar_doubt_.compare(loop_.wall_time(), sequencer_.voted_calendar(loop_.now()), now)) {
+    return;
+  }
+  refused_ += pending_.refuse_unsealed_keys(
+      [this](ByteView key) {
+        return calendar_doubt_.covers(CheckedKey::split(key).key, spec_.key_lifetime);
+      },
+      kNotNow);
+}
+
 void GuestFrontend::count_refusal() {
   ++requests_, ++refused_;
   usage_.count({Verdict::kUnavailable});
@@ -254,6 +266,7 @@ bool GuestFrontend::is_eager() const {
 
 void GuestFrontend::seal(RealTime now) {
   put_tokens_in_waiting_keys();
+  refuse_keys_in_doubt(now);
   // What else wakes this frontend may depend on a host. So it must not bring an input's tick
   // forward.
   const RealTime tick = round_down(now, spec_.timing.tick);

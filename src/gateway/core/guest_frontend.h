@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "common/base/token_bucket.h"
+#include "gateway/core/calendar_doubt.h"
 #include "gateway/core/egress.h"
 #include "gateway/core/host_links.h"
 #include "gateway/core/options.h"
@@ -79,6 +80,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool has_third_format() const;
   bool has_token_news() const { return has_token_changed_ && has_third_format(); }
   void put_tokens_in_waiting_keys();
+  void refuse_keys_in_doubt(RealTime now);
   void note_known_tokens(const Assignment& assignment);
   void log_later(const std::string& token_hash);
   // Appends a CheckedToken for each that the log may lack, and returns how many.
@@ -117,6 +119,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool has_inputs_of_older_format_ = false;  // Perhaps, among those that are not sealed.
   Index tokens_logged_at_ = 0;               // After the last change.
 
+  CalendarDoubt calendar_doubt_;
   RealTime last_tick_;
   std::optional<RealTime> tick_due_;
   std::optional<RealTime> unsent_tick_;  // It was sealed, and the egress is to hear when it left.

@@ -97,18 +97,36 @@ void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason) 
   }
 }
 
+size_t PendingRequests::refuse_unsealed_keys(const std::function<bool(ByteView)>& is_refused,
+                                             ByteView reason) {
+  return refuse_unsealed_if(
+      [&](const Batch& batch, const Client& client) {
+        const Input input =
+            decode<Input>(ByteView(batch.inputs).substr(client.offset, client.size)).value();
+        return is_refused(std::get<ClientInput>(input).key);
+      },
+      reason);
+}
+
 void PendingRequests::withdraw(const Withdrawal& withdrawal) {
-  const auto has_gone = [&](const Client& client) { return withdrawal.covers(client.arrival()); };
-  Batch withdrawn;
+  refuse_unsealed_if(
+      [&](const Batch&, const Client& client) { return withdrawal.covers(client.arrival()); },
+      kClientHasGone);
+}
+
+size_t PendingRequests::refuse_unsealed_if(
+    const std::function<bool(const Batch&, const Client&)>& is_refused, ByteView reason) {
+  Batch refused;
   for (auto batch = unsealed_.begin(); batch != unsealed_.end();) {
-    if (std::ranges::none_of(batch->clients, has_gone)) {
+    const auto is_to_go = [&](const Client& client) { return is_refused(*batch, client); };
+    if (std::ranges::none_of(batch->clients, is_to_go)) {
       ++batch;
       continue;
     }
     Batch kept;
     for (Client& client : batch->clients) {
-      if (has_gone(client)) {
-        withdrawn.clients.push_back(std::move(client));
+      if (is_to_go(client)) {
+        refused.clients.push_back(std::move(client));
       } else {
         kept.copy(std::move(client), batch->inputs);
       }
@@ -116,7 +134,9 @@ void PendingRequests::withdraw(const Withdrawal& withdrawal) {
     *batch = std::move(kept);
     batch = batch->clients.empty() ? unsealed_.erase(batch) : std::next(batch);
   }
-  answer_all(std::move(withdrawn), {.verdict = Verdict::kUnavailable, .reason = kClientHasGone});
+  const size_t count = refused.clients.size();
+  answer_all(std::move(refused), {.verdict = Verdict::kUnavailable, .reason = reason});
+  return count;
 }
 
 void PendingRequests::give_up_unsealed(

@@ -36,6 +36,8 @@ class PendingRequests {
   }
   bool full() const { return unsealed_.size() > kMaxUnsealedBatches; }
   void refuse_unsealed(RealTime arrived_before, ByteView reason);
+  // Returns how many.
+  size_t refuse_unsealed_keys(const std::function<bool(ByteView)>& is_refused, ByteView reason);
   void withdraw(const Withdrawal& withdrawal);
   // Hands them all to `take`, in order.
   void give_up_unsealed(
@@ -128,6 +130,8 @@ class PendingRequests {
 
   const Batch* find(Index batch) const;
   Batch* find(Index batch) { return const_cast<Batch*>(std::as_const(*this).find(batch)); }
+  size_t refuse_unsealed_if(const std::function<bool(const Batch&, const Client&)>& is_refused,
+                            ByteView reason);
   void drop_answered();
   void note_unacknowledged(const Batch& batch);
   void answer_all(Batch batch, const Answer& answer);

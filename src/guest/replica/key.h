@@ -11,18 +11,11 @@
 #include "common/model/credential_headers.h"
 #include "common/model/exchange.h"
 #include "common/model/fingerprinter.h"
+#include "common/model/key_stamp.h"
 #include "common/model/secret.h"
 #include "common/model/spec.h"
 
 namespace tercet::replica {
-
-// Milliseconds since 1970.
-using Stamp = int64_t;
-constexpr Stamp kNoStamp = -1;
-constexpr Stamp kMaxStamp = (Stamp{1} << 48) - 1;
-
-// The timestamp of a UUIDv7 in its usual text form, or kNoStamp for any other key.
-Stamp stamp_of(ByteView key);
 
 struct Key {
   Digest name;

@@ -23,10 +23,6 @@ namespace tercet::replica {
 
 class KeyTable {
  public:
-  // A UUIDv7 from further ahead is refused. That bounds how long a flood of them can keep fresh
-  // keys out: see ForgottenKeys.
-  static constexpr Duration kMaxClockLead = 5min;
-
   // The clocks as they stood when a batch was parked.
   struct Arrival {
     Index batch = 0;

@@ -389,6 +389,10 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
   return append(std::move(entry), {now, inputs.prompt});
 }
 
+WallTime Sequencer::voted_calendar(RealTime now) const {
+  return timekeeper_.calendar_after(effects_.calendar_vote(assignment_), clock_.offset(), now);
+}
+
 // A copy of etcd may be older than the log.
 Format Sequencer::format() const { return std::max(assignment_.format, log_.format()); }
 

@@ -106,6 +106,8 @@ class Sequencer {
   bool has_parked() const { return parked() > 0; }
   bool deposed() const { return deposed_; }
   const EpochClock& clock() const { return clock_; }
+  // What the guest's calendar would be in an entry that was sealed now, to within a second.
+  WallTime voted_calendar(RealTime now) const;
   // Null unless the guest's releases are scheduled.
   Schedule* schedule() { return release_->schedule(); }
 

@@ -38,6 +38,11 @@ class Timekeeper {
   void set_clocks(Entry& entry, const CalendarVote& vote, Duration clock_offset,
                   unsigned slowdown = 0);
 
+  // The guest's calendar at `now`, if an entry were made with this vote.
+  WallTime calendar_after(const CalendarVote& vote, Duration clock_offset, RealTime now) const {
+    return vote.outcome(setting_.calendar_origin + clock_offset) + now.time_since_epoch();
+  }
+
  private:
   ClockSetting setting_;
   // From resume() until the epoch's first entry: how far monotonic clocks vouch for virtual time.
