@@ -183,7 +183,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Noise halves an honest heavy guest](noise-halves-a-heavy-guest.md): one stall counted as dozens. It still can if one host has most of the noise.
 - [Five more keys through one host](five-more-keys-through-one-host.md): a reset, overruns and a host a quarter as fast carry none any more. A pause and a start still do.
 - [Upgrades slowed an honest guest](upgrades-slow-an-honest-guest.md): the blame for a heavy start was worse than the key that it stopped, and is undone.
-- [A restored guest's secret reached no gateway](a-restored-guests-secret-reached-no-gateway.md), so its replies of format 2 got 422. They still do if the token is replaced first.
+- [A restored guest's secret reached no gateway](a-restored-guests-secret-reached-no-gateway.md), so its replies of format 2 got 422.
+- [A restored guest's secret reached no controller](a-restored-guests-secret-reached-no-controller.md), so they still did if the token was replaced first.
+- [A token that had replies was pushed out](a-token-with-replies-was-pushed-out.md): a replica now drops first those that have none. It cannot always tell.
 - [Four ways to forget a callers' token](known-tokens.md): by a rebuild, by many changes, and twice for replies of format 2. Narrower cases stand.
 - [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the SDKs now leave the timing to the gateway. A guest's own timer still counts the pause.
 - [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.

@@ -15,5 +15,4 @@ The secret goes in a header that no guest may send and that no gateway passes to
 
 **The cost.** For such a guest, the first repeats that would get 422 at each gateway get 503, even a stranger's. A request with a key and a checked token costs one more SHA-256, and a lock.
 
-**What is left.** The repeat still gets 422 if the token is replaced before any such repeat has come. The controller would have to keep the fingerprint when it is given the token, and it does not have the secret.
-To give it that takes a question in the log, and new fields in a gateway's report and in the assignment. That was not made.
+**What it left.** The repeat still got 422 if the token was replaced before any such repeat had come. [A later mend](a-restored-guests-secret-reached-no-controller.md) took that up.

@@ -27,8 +27,8 @@ Each ends when the reply's key expires. Until then the reply can be fetched with
 | the repeat still gets 422 if | why |
 | --- | --- |
 | The reply is of format 2, and the token is replaced before any request with a key has shown it. And the check was turned on before format 3, or the first try did not write `Bearer` with one space. | No mend is possible. Nothing has kept the text, and neither hash can be made from the other. To accept any record would give one caller another's reply. |
-| The reply is of format 2, the guest was restored before its cluster had format 3, and the token is replaced before any such reply has been asked for with it. | Its replicas [now tell a gateway its secret](a-restored-guests-secret-reached-no-gateway.md), but not the controller. A new backup and restore before the check is turned on avoids it. |
-| The token has been pushed out. That takes 8 to 16 later ones while the guest has no gateway, or dozens in all. One that turned it on itself is safe until eight others have done so, or the guest is restored. | Each list needs a bound, and a tenant must always be able to revoke a token. |
+| The reply is of format 2, and the guest was restored before its cluster had format 3. The token is given and replaced before the guest has run in format 3, and the controller's leader is lost meanwhile. | [The rest of this case is mended](a-restored-guests-secret-reached-no-controller.md). No token's text is stored. |
+| The token has been pushed out. That takes 8 to 16 later ones while the guest has no gateway, or dozens in all. One that turned it on itself is safe until eight others have done so, or the guest is restored. A replica [keeps one whose replies it can recognise](a-token-with-replies-was-pushed-out.md). | Each list needs a bound, and a tenant must always be able to revoke a token. |
 
 Three ways to do without the bound were dropped on paper.
 
@@ -38,4 +38,4 @@ Three ways to do without the bound were dropped on paper.
 | Forget only the tokens that have no replies, or mark their records when the check comes on. | A record has one sum of all its credentials, so a replica cannot tell whose it is. That takes 8 more bytes for each key, and a pass over all keys at each change. It would not help while the guest has no gateway, nor for records of format 2. |
 | Refuse a new token while the list is full. | A token that has leaked would stay in force, or a guest stay open to all. |
 
-The tests named `UncheckedTokens*.OpenBug*` show what is left.
+The tests named `UncheckedTokens.OpenBug*` and `AnOldRestoredGuest.OpenBug*` show what is left.

@@ -175,6 +175,37 @@ class CallersTokensOfOldGuests(ClusterTest):
                 self.assertEqual(ask(url, ours, token).body, first.body)
                 self.assertProblem(ask(url, theirs, token), 422)
 
+    def test_an_old_reply_is_left_to_the_next_token_in_a_guest_that_was_restored_in_the_old_format(self):
+        cluster, names = self.start(nodes_build=LAST_RELEASE, hosts=5), ("command", "upgrade")
+        ours, theirs, token = fresh_key(), fresh_key(), cluster.folder / "token"
+
+        def ask(name, key, bearer):
+            return cluster.insist(name, "POST", "", headers=key | {"Authorization": f"Bearer {bearer}"})
+
+        cluster.deploy("shop", "probe")
+        first = ask("shop", ours, "first")
+        ask("shop", theirs, "a stranger's")
+        cluster.run("backup", "shop", cluster.folder / "backup")
+        cluster.run("stop", "shop")
+        for name in names:
+            cluster.run("restore", name, cluster.folder / "backup")
+        cluster.down()
+        cluster.up()
+        wait_until("they have the new format",
+                   lambda: all(guest["format"] == NEWEST_FORMAT for guest in cluster.status()["guests"]))
+
+        token.write_text("first")
+        cluster.run("caller-token", "command", token)
+        cluster.run("upgrade", "upgrade", "--caller-token=first")
+        token.write_text("second")
+        for name in names:
+            with self.subTest(turned_on_by=name):
+                cluster.run("caller-token", name, token)
+                wait_until("it is checked", lambda guest=name: ask(guest, {}, "second").status == 200
+                           and ask(guest, {}, "first").status == 401)
+                self.assertEqual(ask(name, ours, "second").body, first.body)
+                self.assertProblem(ask(name, theirs, "second"), 422)
+
     def test_an_old_reply_is_left_to_the_next_token_though_no_request_has_shown_the_first(self):
         cluster, names = self.start(nodes_build=LAST_RELEASE, hosts=7), ("command", "upgrade", "restore")
         ours, theirs, token = fresh_key(), fresh_key(), cluster.folder / "token"

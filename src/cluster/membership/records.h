@@ -113,11 +113,12 @@ struct GuestRecord {
   std::vector<uint64_t> upgrade_nonces;
   // What its disks had at a rebuild, if all of its seats answered then.
   std::optional<Lineage> rebuilt_from;
+  std::string key_seed;  // Secret, in hex: see GuestReport::key_seed. It is set from format 3.
   uint64_t spec_checksum = 0;
 
   TERCET_FIELDS(spec_checksum, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway,
                 chosen_hosts, epoch_nonce, lineage, suspended, upgraded, upgrade_id, upgrade_nonces,
-                rebuilt_from)
+                rebuilt_from, key_seed)
 };
 
 struct ConfigRecord : ReplicaConfig {

@@ -229,12 +229,15 @@ struct GuestReport {
   // The gateway can build no replica, and the seat that is left has all that it can be given. So a
   // recovery that is forced loses nothing that this gateway could have kept.
   Since<Format::kThird, bool> is_stranded;
+  // The secret of its keys, by the word of two seats, if it was restored in a format whose settings
+  // had no place for that. See KnownToken::print.
+  Since<Format::kThird, Bytes> key_seed;
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby,
                 snapshot_mib, wants_swap, slips, slip_debt, deadline, rung, slowdown, slowed_for,
                 straggler_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
                 settled_upgrade, crashes, saved, is_handed_over, upgraded_at, has_acknowledged,
-                reserve, is_slow_to_repeat, is_stranded)
+                reserve, is_slow_to_repeat, is_stranded, key_seed)
 };
 
 }  // namespace tercet

@@ -40,10 +40,13 @@ void note_change_of_tokens(const GuestSpec& before, const GuestSpec& after,
   }
 }
 
-void note_text_of_token(const GuestSpec& spec, ByteView text, std::vector<KnownToken>& known) {
-  if (text.empty()) return;
-  const Bytes print = CheckedKey::print_of(spec, "Authorization: Bearer " + Bytes(text) + "\r\n");
+bool note_text_of_token(const GuestSpec& spec, ByteView text, std::vector<KnownToken>& known,
+                        ByteView told_seed) {
+  if (text.empty()) return false;
+  const Bytes print =
+      CheckedKey::print_of(spec, "Authorization: Bearer " + Bytes(text) + "\r\n", told_seed);
   if (!print.empty()) note({to_hex(sha256(text)), to_hex(print)}, known);
+  return !print.empty();
 }
 
 }  // namespace tercet

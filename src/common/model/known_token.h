@@ -29,7 +29,9 @@ struct KnownToken {
 // In each, `known` has the oldest first.
 void note_change_of_tokens(const GuestSpec& before, const GuestSpec& after,
                            std::vector<KnownToken>& known);
-// The controller sees a token's text only when a tenant gives it, and keeps none.
-void note_text_of_token(const GuestSpec& spec, ByteView text, std::vector<KnownToken>& known);
+// The controller sees a token's text only when a tenant gives it, and stores none. False if no
+// print can be made, or none is needed. `told_seed` is as in CheckedKey::print_of().
+bool note_text_of_token(const GuestSpec& spec, ByteView text, std::vector<KnownToken>& known,
+                        ByteView told_seed = {});
 
 }  // namespace tercet

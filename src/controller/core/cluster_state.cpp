@@ -60,6 +60,14 @@ Lineage lineage_after(const GuestRecord& record, const Assignment& next) {
   return lineage;
 }
 
+// As among its KnownTokens, the first few stay.
+void keep_unprinted(ByteView token, Guest& guest) {
+  std::vector<Bytes>& tokens = guest.unprinted_tokens;
+  if (std::ranges::count(tokens, token) > 0) return;
+  if (tokens.size() == KnownToken::kMost) tokens.erase(tokens.begin() + KnownToken::kMostFirsts);
+  tokens.emplace_back(token);
+}
+
 ConfigRecord replica_config_of(const GuestRecord& record, const HostId& host, ByteView seal_key,
                                ByteView spec_hash) {
   const Assignment& assignment = record.assignment;
@@ -200,14 +208,32 @@ void ClusterState::hand_over(GuestId id, const GatewayId& gateway, const Takeove
   advance(guest, guest.record, handed_to(gateway, guest.assignment()), takeover);
 }
 
-void ClusterState::revise(GuestRecord record, Assignment assignment) {
+void ClusterState::revise(GuestRecord record, Assignment assignment, ByteView token) {
   Guest& guest = guests_.at(record.spec.id);
   // Or its hosts would take this etcd for an old one.
   note_ended_upgrade(record.spec, last_ended_upgrade(guest.record.spec));
-  if (assignment.format >= Format::kThird)
+  if (assignment.format >= Format::kThird) {
+    const bool is_printed =
+        note_text_of_token(record.spec, token, assignment.known_tokens, from_hex(record.key_seed));
+    if (!is_printed && !token.empty() && !record.spec.origin.empty()) keep_unprinted(token, guest);
     note_change_of_tokens(guest.record.spec, record.spec, assignment.known_tokens);
+  }
   count_modules(record.spec, 1);
   count_modules(guest.record.spec, -1);
+  advance(guest, std::move(record), std::move(assignment));
+}
+
+void ClusterState::note_key_seed(GuestId id) {
+  Guest& guest = guests_.at(id);
+  if (!guest.report || guest.report->key_seed.value.empty() || !guest.record.key_seed.empty())
+    return;
+  const Bytes seed = guest.report->key_seed.value;
+  GuestRecord record = guest.record;
+  record.key_seed = to_hex(seed);
+  Assignment assignment = record.assignment;
+  for (const Bytes& token : std::exchange(guest.unprinted_tokens, {})) {
+    note_text_of_token(record.spec, token, assignment.known_tokens, seed);
+  }
   advance(guest, std::move(record), std::move(assignment));
 }
 

@@ -44,8 +44,11 @@ class ClusterState {
   // Only if it is of the guest's present epoch, and from the gateway that has that.
   void note_saved(uint64_t gateway_incarnation, GuestId id, const SavedMark& saved);
   void hand_over(GuestId id, const GatewayId& gateway, const Takeover& takeover);
-  // For a record whose spec has changed. Hosts and the gateway are told.
-  void revise(cluster::GuestRecord record, Assignment assignment);
+  // For a record whose spec has changed. Hosts and the gateway are told. `token` is the text of a
+  // callers' token that came with the change.
+  void revise(cluster::GuestRecord record, Assignment assignment, ByteView token = {});
+  // Records the one that its gateway reports, and makes the prints that have waited for that.
+  void note_key_seed(GuestId id);
   // Either way the guest begins a new epoch.
   void set_suspended(GuestId id, bool suspended);
   // Begins a lineage that supersedes its own, and any other with up to `earlier` forced recoveries:

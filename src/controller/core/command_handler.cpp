@@ -141,9 +141,7 @@ void CommandHandler::set_caller_token(const std::string& name, const TokenChange
     upgrade->to.caller_token_hash = changed(revised(record.spec, upgrade->to));
   }
   record.spec.caller_token_hash = changed(record.spec);
-  if (record.assignment.format >= Format::kThird)
-    note_text_of_token(record.spec, change.text, record.assignment.known_tokens);
-  parts_.state.revise(record, record.assignment);
+  parts_.state.revise(record, record.assignment, change.text);
   note({"caller-token", name, guest->tenant(), change.describe()}, std::move(done), by);
 }
 

@@ -45,7 +45,7 @@ struct Deployment {
   std::shared_ptr<const Bytes> origin;   // For a restore, the backup's state. It is checked too.
   Format least_format = Format::kFirst;  // That the cluster must have for that state.
   Actor by;                  // The operator is held to no quota but a tenant's number of guests.
-  std::string caller_token;  // The text of a new one. It is not kept.
+  std::string caller_token;  // The text of a new one. It is not stored.
 };
 
 struct UpgradeOrder {
@@ -55,7 +55,7 @@ struct UpgradeOrder {
   Upgrade upgrade;  // The controller fills in its number and, with `wasm`, its module.
   Bytes wasm;       // Empty to keep the module. The caller has checked that it loads.
   Actor by;
-  std::string caller_token;  // The text of a new one. It is not kept.
+  std::string caller_token;  // The text of a new one. It is not stored.
 };
 
 // To the token of a tenant, or of a guest's callers. At most two work at a time.
@@ -68,7 +68,7 @@ struct TokenChange {
 
   Kind kind = Kind::kReplace;
   std::string hash;
-  std::string text;  // Of a callers' token. It is not kept.
+  std::string text;  // Of a callers' token. It is not stored.
 
   // The hashes that work afterwards. Both lists have the newest first.
   std::vector<std::string> applied_to(std::vector<std::string> hashes) const;

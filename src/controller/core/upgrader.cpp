@@ -119,8 +119,6 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   spec.upgrade->nonce = nonce_of(order);
   if (!spec.first_revision) spec.first_revision = revision_of(spec);
   record.upgrade_id = order.id;
-  if (record.assignment.format >= Format::kThird)
-    note_text_of_token(spec, order.caller_token, record.assignment.known_tokens);
 
   GuestSpec next = revised(spec, spec.upgrade->to);
   next.upgrade.reset();
@@ -169,7 +167,7 @@ void Upgrader::place_order(Place caller) {
     if (!record) return finish(caller, tl::unexpected(record.error()));
     context_.log(
         fmt::format("{}: upgrade {} is ordered", guest->name(), record->spec.upgrade->to.number));
-    state_.revise(*record, record->assignment);
+    state_.revise(*record, record->assignment, caller->order.caller_token);
     const Revision& to = record->spec.upgrade->to;
     actions_.note(caller->order.by, {"upgrade", guest->name(), guest->tenant(),
                                      fmt::format("revision {}, module {}", to.number, to.module)});

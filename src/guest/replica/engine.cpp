@@ -57,39 +57,6 @@ void fold(const memory::PageHasher& hasher, Digest& digest, ByteView bytes, Numb
   digest = hasher.bytes({reinterpret_cast<const char*>(words), sizeof words});
 }
 
-// The latest second spelling of a token, or else the oldest token.
-void drop_a_token(std::vector<Bytes>& tokens) {
-  for (auto at = tokens.end() - 1; at != tokens.begin(); --at) {
-    if (std::ranges::find(tokens, CheckedKey::hash_in(*at), CheckedKey::hash_in) == at) continue;
-    tokens.erase(at);
-    return;
-  }
-  tokens.erase(tokens.begin());
-}
-
-// To the last few that gateways have checked. Each spelling of its header has another print.
-void add_token(std::vector<Bytes>& tokens, ByteView token) {
-  if (!CheckedKey::is_token(token)) return;
-  const bool is_full = tokens.size() == kMaxCheckedTokens;
-  const auto known = std::ranges::find(tokens, CheckedKey::hash_in(token), CheckedKey::hash_in);
-  if (known != tokens.end()) {
-    if (known->size() < token.size()) *known = token;  // Only a request brings its print.
-    const bool has_print = token.size() > CheckedKey::kHashSize;
-    if (!has_print || is_full || std::ranges::count(tokens, token) > 0) return;
-  }
-  if (is_full) drop_a_token(tokens);
-  tokens.emplace_back(token);
-}
-
-// One that a gateway logs becomes the newest, with all its spellings. So a replica forgets none
-// that the controller still knows.
-void renew_token(std::vector<Bytes>& tokens, ByteView token) {
-  add_token(tokens, token);
-  std::stable_partition(tokens.begin(), tokens.end(), [&](const Bytes& other) {
-    return CheckedKey::hash_in(other) != CheckedKey::hash_in(token);
-  });
-}
-
 }  // namespace
 
 struct Engine::Core {
@@ -502,7 +469,7 @@ void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
     for (Inbox inbox({.batches = {batch}}); inbox.peek() != nullptr;) {
       const Inbox::Taken taken = *inbox.take();
       const auto* token = std::get_if<CheckedToken>(&taken.input);
-      if (token && format_ >= Format::kThird) renew_token(core.checked_tokens, token->hash);
+      if (token && format_ >= Format::kThird) checked(core.checked_tokens).renew(token->hash);
       if (!is_for_the_guest(taken.input)) continue;
       if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
         const Seed seed = streams.seed_of(streams.next_request());
@@ -782,7 +749,8 @@ void Engine::take_input(VirtualTime now) {
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
   if (token) {
-    if (format_ >= Format::kThird) renew_token(plain_.checked_tokens.value, token->hash);
+    if (format_ >= Format::kThird)
+      process().charge(checked(plain_.checked_tokens.value).renew(token->hash));
     return;
   }
   if (const auto* dismissal = std::get_if<Dismissal>(&taken->input)) {
@@ -872,7 +840,8 @@ bool Engine::repeats_an_untried(const Key& key, ByteView encoded) const {
 }
 
 void Engine::note_checked_token(ByteView token) {
-  if (format_ >= Format::kThird) add_token(plain_.checked_tokens.value, token);
+  if (format_ >= Format::kThird && !token.empty())
+    process().charge(checked(plain_.checked_tokens.value).add(token));
 }
 
 KeyTable::Finding Engine::look_up(const Key& key, VirtualTime now, Bytes& response) const {

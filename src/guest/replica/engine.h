@@ -11,6 +11,7 @@
 
 #include "common/base/byte_allowance.h"
 #include "common/model/lifecycle.h"
+#include "guest/replica/checked_tokens.h"
 #include "guest/replica/exported_core.h"
 #include "guest/replica/inbox.h"
 #include "guest/replica/kept_requests.h"
@@ -52,6 +53,7 @@ class Engine final : private Supervisor::Effects {
   Lifecycle lifecycle() const;
   Format format() const override { return format_; }
   uint64_t crashes() const { return plain_.crashes.value; }
+  const Bytes& inherited_key_seed() const { return keys_.inherited_seed(); }
   const Supervisor& supervisor() const { return supervisor_; }
 
   uint64_t instructions() const { return process().instructions(); }
@@ -177,6 +179,7 @@ class Engine final : private Supervisor::Effects {
   RandomStreams::Likeness likeness_of(const Request& call) const;
   std::vector<RandomStreams::Interrupted> export_interrupted(const RandomStreams& streams) const;
   void export_inbox(RandomStreams streams, ExportedCore& core) const;
+  CheckedTokens checked(std::vector<Bytes>& tokens) const { return {tokens, keys_, key_hasher_}; }
   void note_checked_token(ByteView token);
   KeyTable::Finding look_up(const Key& key, VirtualTime now, Bytes& response) const;
   bool settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged, VirtualTime now);

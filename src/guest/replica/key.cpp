@@ -51,11 +51,8 @@ std::vector<uint64_t> KeyHasher::former_credentials(const ClientInput& input,
   if (const ByteView checked = CheckedKey::split(input.key).token; !checked.empty()) {
     std::vector<uint64_t> former{shown.others};
     const auto add_unchecked = [&](ByteView token) {
-      former.push_back(shown.others + of_token(CheckedKey::hash_in(token)));
-      if (token.size() != CheckedKey::kHashSize + CheckedKey::kPrintSize) return;
-      uint64_t print;
-      std::memcpy(&print, &token[CheckedKey::kHashSize], sizeof print);
-      former.push_back(shown.others + print);
+      for (const uint64_t part : unchecked_credentials(token))
+        former.push_back(shown.others + part);
     };
     add_unchecked(checked);
     // Its own may have replaced the one with which the check was turned on.
@@ -68,6 +65,14 @@ std::vector<uint64_t> KeyHasher::former_credentials(const ClientInput& input,
     former.insert(former.end(), {shown.others, shown.others + of_checked_token()});
   }
   return former;
+}
+
+std::vector<uint64_t> KeyHasher::unchecked_credentials(ByteView token) const {
+  const uint64_t by_hash = of_token(CheckedKey::hash_in(token));
+  if (token.size() != CheckedKey::kHashSize + CheckedKey::kPrintSize) return {by_hash};
+  uint64_t print;
+  std::memcpy(&print, &token[CheckedKey::kHashSize], sizeof print);
+  return {by_hash, print};
 }
 
 KeyHasher::Credentials KeyHasher::credentials_in(ByteView headers, Format format) const {

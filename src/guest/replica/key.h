@@ -39,6 +39,8 @@ class KeyHasher {
   // have checked, each as in CheckedKey.
   std::vector<uint64_t> former_credentials(const ClientInput& input,
                                            std::span<const Bytes> checked_tokens) const;
+  // What that token adds to the credentials of a request for which nobody has checked it.
+  std::vector<uint64_t> unchecked_credentials(ByteView token) const;
   // It stays the same across a restore, as a key's does.
   uint64_t fingerprint(std::initializer_list<ByteView> texts) const {
     return fingerprinter_(texts);

@@ -129,6 +129,16 @@ void KeyTable::prefetch(const Key& key) const {
   records_.prefetch(records_.end());
 }
 
+std::vector<uint64_t> KeyTable::oldest_credentials(size_t most) const {
+  std::vector<uint64_t> credentials;
+  for (uint64_t at = records_.begin(); at < records_.end() && credentials.size() < most;) {
+    const Record record = record_at(at);
+    credentials.push_back(record.key.credentials);
+    at += sizeof record + record.response_size;
+  }
+  return credentials;
+}
+
 void KeyTable::for_each(VirtualTime now, bool consuming,
                         const std::function<void(const Key&, Duration, Bytes)>& visit) const {
   for (uint64_t position = records_.begin(); position < records_.end();) {

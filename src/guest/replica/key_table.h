@@ -90,6 +90,8 @@ class KeyTable {
   void prefetch(const Key& key) const;
   void add_to(memory::WorkingSet::Builder& set) const { records_.add_to(set); }
 
+  // Of so many replies at most.
+  std::vector<uint64_t> oldest_credentials(size_t most) const;
   // Oldest first, each with its age and its response. `consuming` frees each record's memory once
   // it has been visited, and leaves the table of no further use.
   void for_each(VirtualTime now, bool consuming,

@@ -259,6 +259,10 @@ Lifecycle Replica::lifecycle() const { return parts_->engine->lifecycle(); }
 
 uint64_t Replica::crashes() const { return parts_->engine->crashes(); }
 
+Bytes Replica::unlisted_key_seed() const {
+  return spec().inherited_key_seed.value.empty() ? parts_->engine->inherited_key_seed() : Bytes();
+}
+
 void Replica::raise_format(Format format) {
   change_idly([&] { parts_->engine->raise_format(format); });
   parts_->hashes_as = std::max(parts_->hashes_as, format);

@@ -85,6 +85,8 @@ class Replica {
   Lifecycle lifecycle() const;
   // Those that cost only their request, since its format began to count them.
   uint64_t crashes() const;
+  // The secret of a restored guest's keys, if its settings lack that. Otherwise it is empty.
+  Bytes unlisted_key_seed() const;
   // When it next has something to do, given no more deliveries. Empty if never.
   std::optional<VirtualTime> next_activity() const;
 

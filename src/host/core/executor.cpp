@@ -217,7 +217,8 @@ protocol::GuestDemand Executor::demand() const {
           .replay_is_long = replica_->instructions() - instructions_at_snapshot_ >=
                             protocol::kLongReplayInstructions,
           .snapshot_pages = static_cast<uint32_t>(snapshot_size_ / kPageSize),
-          .crashes = {replica_->crashes()}};
+          .crashes = {replica_->crashes()},
+          .key_seed = {replica_->unlisted_key_seed()}};
 }
 
 }  // namespace tercet::host

@@ -8,6 +8,7 @@
 #include "common/base/codec.h"
 #include "common/base/overloaded.h"
 #include "common/base/probe.h"
+#include "common/model/secret.h"
 #include "protocol/core/limits.h"
 #include "protocol/core/median.h"
 #include "protocol/sequencer/log_comparison.h"
@@ -436,6 +437,8 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   if (!follower.is_following()) return;
   if (!follower.is_possible(progress)) return convict(slot, now);
   keep_times_in_range(progress);
+  // It is kept, and a host may send one of any length.
+  if (Bytes& seed = progress.demand.key_seed.value; seed.size() != sizeof(Secret)) seed.clear();
   const Decider::Batch* undecided = decider_.first_undecided();
   follower.on_progress(progress, undecided ? undecided->anchor : log_[log_.last()].anchor, now);
   // Nothing below may hear of a standby, whose pace would then show in the guest's.
@@ -494,6 +497,9 @@ void Sequencer::hear_demand(const Progress& progress, RealTime now) {
   const uint64_t crashes = progress.demand.crashes.value;
   const auto has_seen = [&](const GuestDemand& demand) { return demand.crashes.value >= crashes; };
   if (crashes > crashes_ && tracker_.seats_agree(has_seen)) crashes_ = crashes;
+  const Bytes& seed = progress.demand.key_seed.value;
+  const auto has_it = [&](const GuestDemand& demand) { return demand.key_seed.value == seed; };
+  if (key_seed_.empty() && !seed.empty() && tracker_.seats_agree(has_it)) key_seed_ = seed;
 }
 
 bool Sequencer::hear_proposals(Slot slot, const Progress& progress, RealTime now) {
@@ -740,6 +746,7 @@ uint64_t Sequencer::report_signature(RealTime now) const {
   signature |= tracker_.wants_swap(now);
   signature = signature << 1 | tracker_.is_held_up(now);
   signature = signature << 1 | is_restoring_;
+  signature = signature << 1 | !key_seed_.empty();
   signature = signature << 1 | is_stranded(now);
   signature = signature << 1 | is_handed_over();
   signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
@@ -771,6 +778,7 @@ GuestReport Sequencer::report(RealTime now) const {
                      .counters = counters_,
                      .settled_upgrade = upgrades_.settled()};
   report.crashes = {crashes_};
+  report.key_seed = {key_seed_};
   if (!recovery_ && !assignment_.fresh && commit_index_ >= epoch_start_) {
     report.saved = {{assignment_.epoch, commit_index_}};
   }

@@ -221,6 +221,7 @@ class Sequencer {
 
   Lifecycle lifecycle_ = Lifecycle::kStartingUp;
   uint64_t crashes_ = 0;
+  Bytes key_seed_;
   std::optional<RealTime> slow_to_repeat_until_;
   std::optional<RealTime> paused_since_;
   GuestCounters counters_;

@@ -124,6 +124,7 @@ class Stage : public testing::Test {
   std::map<std::string, std::string> machine_of;  // A node that is not here has its own.
   std::map<GuestId, UpgradeOutcome> upgrade_outcomes;
   std::map<GuestId, uint16_t> snapshot_mib;
+  std::map<GuestId, Bytes> key_seeds;
   std::set<GuestId> failed_to_start;
   std::set<GuestId> stranded;
   std::set<GuestId> slow_to_repeat;

@@ -179,12 +179,19 @@ class UncheckedTokens : public testing::Test {
   void change_token(const std::string& token) {
     const GuestSpec before = spec;
     spec.caller_token_hash = to_hex(sha256(token));
-    note_text_of_token(spec, token, known);
+    note_text_of_token(spec, token, known, driver.replica().unlisted_key_seed());
     note_change_of_tokens(before, spec, known);
     for (const KnownToken& each : known) {
       driver.deliver(CheckedToken{from_hex(each.hash + each.print)});
     }
     driver.run_for(10ms);
+  }
+
+  void turn_on_with_many_others() {
+    for (int later = 0; later < 100; ++later) {
+      spec.caller_token_hash.clear();
+      change_token(std::to_string(later));
+    }
   }
 
   std::vector<KnownToken> known;
@@ -266,15 +273,43 @@ TEST_F(UncheckedTokens, OpenTheirRepliesInAGuestThatIsRestoredInTheThirdFormat) 
   EXPECT_EQ(ask("first", "foreign").status, 422);
 }
 
-TEST_F(UncheckedTokens, OpenBugArePushedOutIfTheCheckIsTurnedOnAgainWithManyOthers) {
+TEST_F(UncheckedTokens, AreRememberedThoughTheCheckIsTurnedOnAgainWithManyOthers) {
   answer_and_turn_on();
   change_token("first");
+  driver.ask(bearing("7", "of the third format"));
+  turn_on_with_many_others();
+  EXPECT_TRUE(ask("99", "ours").replayed);
+  EXPECT_TRUE(ask("99", "of the third format").replayed);
+  EXPECT_EQ(ask("99", "foreign").status, 422);
+}
+
+TEST_F(UncheckedTokens, ThatAllHaveRepliesLeaveRoomForTheNewest) {
+  answer_and_turn_on();
   for (int later = 0; later < 100; ++later) {
-    spec.caller_token_hash.clear();
-    change_token(std::to_string(later));
+    driver.ask(bearing(std::to_string(later), std::to_string(later)));
   }
-  const Received repeat = ask("99", "ours");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat.status, 200), "422");
+  turn_on_with_many_others();
+  for (int later = 36; later < 100; ++later) {
+    EXPECT_TRUE(ask("99", std::to_string(later)).replayed) << later;
+  }
+}
+
+// A record has one sum of all its credentials, so it does not show whose it is.
+TEST_F(UncheckedTokens, OpenBugArePushedOutIfTheirRepliesHaveOtherCredentialsToo) {
+  answer_and_turn_on();
+  const Bytes cookie = "Cookie: a=b\r\n";
+  auto first_try = bearing("0", "key");
+  first_try.headers += cookie;
+  driver.ask(first_try);
+  const auto repeat = [&](const std::string& token) {
+    return driver.ask(
+        {.target = "/count", .key = CheckedKey::join("key", token), .headers = cookie});
+  };
+  change_token("0");
+  ASSERT_TRUE(repeat("0").replayed);
+  turn_on_with_many_others();
+  const Received late = repeat("99");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late.status, 200), "422");
 }
 
 // The check was turned on in the second format, which kept only the hash.
@@ -316,11 +351,11 @@ TEST_F(UncheckedTokensOfAGuestRestoredInTheSecondFormat, OpenTheirRepliesAndAreR
   EXPECT_FALSE(told_in(driver.ask(bearing("theirs", "ours")))) << "its token was not checked";
 }
 
-TEST_F(UncheckedTokensOfAGuestRestoredInTheSecondFormat,
-       OpenBugOpenNothingIfReplacedBeforeARepeat) {
-  ask("first", "another");
-  const Received repeat = insist("second", "ours");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat.status, 200), "422");
+TEST_F(UncheckedTokensOfAGuestRestoredInTheSecondFormat, AreRememberedIfReplacedBeforeARepeat) {
+  change_token("first");
+  change_token("second");
+  EXPECT_TRUE(insist("second", "ours").replayed);
+  EXPECT_EQ(insist("second", "foreign").status, 422);
 }
 
 TEST(CallersToken, ARequestThatWaitsWhileTheFormatIsRaisedHasOneKeyOnEveryReplica) {
