@@ -4,7 +4,8 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 add_subdirectory(guests)
 
 add_library(calendar_ahead MODULE EXCLUDE_FROM_ALL calendar_ahead.c)
-add_dependencies(tests calendar_ahead)
+add_library(slow_reads MODULE EXCLUDE_FROM_ALL slow_reads.c)
+add_dependencies(tests calendar_ahead slow_reads)
 
 # It stands for the last release: it neither reads nor writes the newest format.
 tercet_program(last_release ${PROJECT_BINARY_DIR}/last-release EXCLUDE_FROM_ALL

@@ -1,9 +1,11 @@
 """A guest that is too large to be copied within a pause fails over to its standby."""
 
+import os
 import shutil
+from unittest import mock
 
 import faults
-from harness import ClusterTest, wait_until, wasm
+from harness import BUILD, ClusterTest, wait_until, wasm
 
 
 class Standbys(ClusterTest):
@@ -26,14 +28,21 @@ class Standbys(ClusterTest):
         self.verify(max_pause="2s")
 
     def test_a_seat_that_diverges_gives_way_to_the_standby(self):
-        # At this rate it would take 4 s to rebuild in place.
-        self.start(hosts=4, machines=4, transfer_mib=16)
+        # A seat is rebuilt in place from its own snapshot, which at this rate of reading takes 4 s.
+        cluster = self.start(hosts=4, machines=4, transfer_mib=16)
+        cluster.kill("h1", "h2", "h3")
+        with mock.patch.dict(os.environ, LD_PRELOAD=str(BUILD / "tests/cluster/libslow_reads.so")):
+            cluster.up()
         self.start_load(["h1,h2,h3"], "--env=STATE_MIB=64")
         standby = self.await_standby("load-1")
-        self.cluster.run("inject", "h1", "--corrupt", "load-1")
-        wait_until("the standby has a seat", lambda: standby in self.cluster.seats("load-1"))
+        victim = min(cluster.seats("load-1"))
+        snapshot = cluster.data_dir(victim) / f"snapshot-{cluster.guest('load-1')['id']:016x}"
+        wait_until("its state is in its snapshot",
+                   lambda: snapshot.exists() and snapshot.stat().st_size > 64 << 20)
+        cluster.run("inject", victim, "--corrupt", "load-1")
+        wait_until("the standby has a seat", lambda: standby in cluster.seats("load-1"))
         self.load.await_replies()
-        self.assertTrue(self.cluster.guest("load-1")["divergences"])
+        self.assertTrue(cluster.guest("load-1")["divergences"])
         self.verify(max_pause="2s")
 
     def test_a_very_large_guest_loses_two_hosts_in_a_row(self):
