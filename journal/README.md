@@ -320,6 +320,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Go's `Serve` passed a cut reply for a whole one](go-serve-passes-a-cut-reply.md): it made up the length.
 - [A Go job lost its calls' results](go-job-loses-its-calls-results.md): each garbage collection fetched one more, and the oldest was dropped.
 - [Two readers in the Go SDK lost a result](go-two-readers-lose-a-result.md): one asked while the other made its buffer.
+- [A look for results kept a Go handler's crash from being undone](a-look-kept-a-go-crash-from-being-undone.md): it came while the handler had only yielded.
 - [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
 - [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
 - [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.
@@ -427,3 +428,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Five checks that had been eased, and a test that failed on busy cores](five-checks-made-strict-again.md)
 - [A fresh key got 400 after a drifting sleep](a-key-after-a-drifting-sleep.md): still open.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
+- [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.

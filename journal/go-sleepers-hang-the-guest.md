@@ -8,7 +8,7 @@ Found by: a tester of clients and SDKs.
 
 **The cause.** On WASI, Go's runtime asks its poller only when no goroutine can run. Once a round of the sleepers takes longer than their sleep, one always can.
 
-**The mend.** While a call is open, the SDK looks for results every 100 ms by itself.
+**The mend.** While a call is open, the SDK looks for results by itself, every 100 ms, [once the other goroutines have had some turns](a-look-kept-a-go-crash-from-being-undone.md).
 
 **The test.** `test_go_takes_a_calls_result_while_a_sleep_is_always_due`.
 

@@ -3,6 +3,7 @@ package tercet
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -22,11 +23,23 @@ var saveBegan = make(chan struct{})
 
 const lookPeriod = 100 * time.Millisecond
 
+// A handler that has only yielded, as it does for a garbage collection, must get to its end before
+// a look: once a result has come, its crash can no longer be undone. Among sleepers each of these
+// turns is long in coming.
+func letOthersFinish() {
+	const fewest, most, patience = 8, 256, 2 * time.Second
+	began := time.Now()
+	for turn := 0; turn < fewest || turn < most && time.Since(began) < patience; turn++ {
+		runtime.Gosched()
+	}
+}
+
 // Go's runtime asks its poller only when no goroutine can run. Enough goroutines that sleep in a
 // loop until a call has ended would so keep its result out for ever.
 func lookForResults() {
 	for {
 		time.Sleep(lookPeriod)
+		letOthersFinish()
 		for next, ok := nextEvent(); ok; next, ok = nextEvent() {
 			dispatch(next)
 		}

@@ -199,6 +199,14 @@ class Corners(ClusterTest):
             # It aims at the SDK's second look.
             delay = max(0, delay + 206 - int(reply.body.split()[1]))
 
+    def test_go_undoes_a_crash_though_a_result_came_while_its_handler_yielded(self):
+        partner = self.enterContext(Outside(is_held=None))
+        partner.RequestHandlerClass = SlowAndLarge
+        self.serve_on_full_cores("sdk-go", "--listen", "--restart-on-crash", "--allow-call", partner.origin)
+        self.cluster.insist("server", "GET", f"/call-later?{partner.origin}/700")
+        self.assertEqual(self.cluster.insist("server", "GET", "/work-and-exit").status, 500)
+        self.assertEqual(self.cluster.insist("server", "GET", "/saved").body, b"")
+
     def test_go_loses_no_result_however_long_a_goroutine_keeps_its_turn(self):
         partner = self.enterContext(Outside(is_held=None))
         partner.RequestHandlerClass = SlowAndLarge

@@ -124,6 +124,18 @@ func main() {
 			}()
 		}
 	})
+	http.HandleFunc("/call-later", func(_ http.ResponseWriter, r *http.Request) {
+		go (&http.Client{Transport: tercet.Transport}).Get(r.URL.RawQuery)
+	})
+	http.HandleFunc("/work-and-exit", func(http.ResponseWriter, *http.Request) {
+		os.WriteFile("/data/saved", []byte("a trace"), 0o600)
+		for turn := 0; turn < 10; turn++ {
+			for began := time.Now(); time.Since(began) < 150*time.Millisecond; {
+			}
+			runtime.Gosched()
+		}
+		os.Exit(1)
+	})
 	http.HandleFunc("/head", func(w http.ResponseWriter, r *http.Request) {
 		if response, err := (&http.Client{Transport: tercet.Transport}).Head(r.URL.RawQuery); err == nil {
 			fmt.Fprint(w, response.ContentLength)
