@@ -286,6 +286,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### The SDKs
 
 - [A sleep of zero hung a Rust guest](rust-sleep-of-zero-never-yields.md): it was over before it had yielded.
+- [An upgrade cut short a job that collects garbage](a-collection-passed-for-waiting.md): the collector's looks passed for waiting.
 - [A Go watchdog let an upgrade cut a job short](go-watchdog-lets-an-upgrade-cut-a-job-short.md): its looks passed for waiting, and it was undone.
 - [It also kept a failing upgrade or request from being undone](go-watchdog-lets-a-failing-upgrade-take-over.md).
 - [It also made a restore charge twice](go-watchdog-makes-a-restore-charge-twice.md).

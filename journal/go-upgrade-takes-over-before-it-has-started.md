@@ -12,4 +12,4 @@ Found by: a tester
 
 **The test.** `Listening.ALookForEventsInPassingDoesNotEndAStart`.
 
-**The cost.** A program that spins so takes over a little later. One that already accepts requests while it migrates still takes over after 64 looks, as any busy server must.
+**The cost.** A program that spins so takes over a little later. For one that already accepts requests while it migrates, see [a later mend](a-collection-passed-for-waiting.md).

@@ -14,4 +14,4 @@ Found by: a tester
 
 **The cost.** The hang that it mended is back.
 
-**What is left.** Each garbage collection is a look too. So a job that collects 64 times in a row [counts as waiting](../docs/listening.md), and can be cut short, as at 9f02c04a. `test_an_upgrade_lets_a_job_that_collects_garbage_finish` is expected to fail.
+Each garbage collection is a look too, and [did the same](a-collection-passed-for-waiting.md).

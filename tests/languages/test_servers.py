@@ -230,12 +230,21 @@ class Corners(ClusterTest):
         self.cluster.run("upgrade", "server", "--env=RELEASE=2")
         self.assertEqual(get("/booked").body, b"yes")
 
-    @open_bug
     def test_an_upgrade_lets_a_job_that_collects_garbage_finish(self):
+        """The job takes 8 s, and an upgrade waits for 5. So the first may be refused, but not the second."""
         get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=200")
         get("/collect-and-book")
-        self.cluster.run("upgrade", "server", "--env=RELEASE=2")
-        demand(get("/booked").body == b"yes", "the upgrade cut the job short")
+        first = self.cluster.run("upgrade", "server", "--env=RELEASE=2", check=False)
+        if first.returncode != 0:
+            self.assertRefused(first, "did not finish")
+            self.cluster.run("upgrade", "server", "--env=RELEASE=2")
+        self.assertEqual(get("/booked").body, b"yes")
+
+    def test_an_upgrade_is_undone_if_a_job_that_collects_garbage_fails_beside_serve(self):
+        get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=200")
+        get("/count")
+        self.assertRefused(self.cluster.run("upgrade", "server", "--env=COLLECTS_AND_FAILS=1", check=False), "as it started")
+        self.assertEqual(get("/count").body, b"2")
 
     def test_an_upgrade_is_undone_if_busy_goroutines_fail_beside_serve(self):
         get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=200")

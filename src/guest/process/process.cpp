@@ -14,11 +14,15 @@ struct SavedProcess {
     Decoder decoder(bytes);
     SavedProcess saved{decoder.take<ByteView>(), decoder.take<ProcessState>()};
     if (spec.listen) saved.server = decoder.take<ServerState>();
+    if (spec.listen && spec.format >= Format::kThird && !decoder.at_end())
+      saved.server->can_wait = decoder.take<bool>();
     return decoder.ok() && decoder.at_end() ? std::optional(std::move(saved)) : std::nullopt;
   }
   static Bytes print(ByteView machine, const ProcessState& state,
                      const std::optional<ServerState>& server) {
-    return server ? encode(machine, state, *server) : encode(machine, state);
+    if (!server) return encode(machine, state);
+    return server->can_wait ? encode(machine, state, *server, true)
+                            : encode(machine, state, *server);
   }
 };
 

@@ -36,6 +36,7 @@ class Process {
   bool has_waited() const { return context_.state.has_waited; }
   size_t file_count() const { return context_.files->names().size(); }
   bool has_mounted_files() const { return context_.files.is_mounted(); }
+  bool is_server() const { return context_.server.has_value(); }
   bool saves() const { return context_.state.saves; }
   // While waiting or halted. A listening guest may be able to take only the results of its calls.
   bool takes_requests() const {
@@ -62,10 +63,12 @@ class Process {
   bool looks_in_passing() const {
     return blocked() && (blocked()->first_read || (blocked()->is_in_wait && !blocked()->waits));
   }
+  // While waiting or sleeping: whether it is a server whose call returns at once.
+  bool only_glances() const { return blocked() && !blocked()->waits; }
   // While waiting: whether it neither blocks nor asks for a request.
-  bool looks_for_events_alone() const {
-    return blocked() && !blocked()->waits && !blocked()->taker;
-  }
+  bool looks_for_events_alone() const { return only_glances() && !blocked()->taker; }
+  // Whether it is a server that has ever blocked until a request came, or a time.
+  bool can_wait() const { return context_.server && context_.server->can_wait; }
   // Go's runtime, which does, begins by making stdin non-blocking.
   bool may_run_threads() const { return !context_.state.descriptors.has_blocking_stdin(); }
   // While waiting. If so, an event would not end the call that it is in.

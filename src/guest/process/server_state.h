@@ -33,6 +33,9 @@ struct ServerState {
   std::optional<Blocked> blocked;
   // How often it has looked for input without waiting, since it last had something to do.
   uint32_t glances = 0;
+  // It has really waited for a request at least once. Only a spec of the third format has this, and
+  // it is saved apart from the rest.
+  bool can_wait = false;
 
   // Whether it has nothing to do but wait. A runtime may also glance at its sockets in passing.
   bool is_idle() const { return glances >= kGlancesOfIdleness; }

@@ -21,6 +21,7 @@ void block(ProcessContext& context, Phase phase, VirtualTime deadline,
   blocked.since = present ? present->since : context.uptime();
   blocked.waits = deadline > context.now();
   present = blocked;
+  context.server->can_wait |= blocked.waits && blocked.taker && context.format >= Format::kThird;
   context.state.has_waited |= phase == Phase::kWaiting;
   context.block(phase, deadline);
 }

@@ -625,7 +625,7 @@ void Engine::upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits) {
 bool Engine::has_finished() const {
   if (supervisor_.plain().order->upgrade.force || is_halted() || !plain_.refusal.empty())
     return true;
-  return process().is_idle() && requests_.size() == 0 &&
+  return supervisor_.is_at_rest() && requests_.size() == 0 &&
          !plain_.calls.has_any_through(plain_.calls_before_upgrade);
 }
 
@@ -658,7 +658,7 @@ void Engine::conclude_finishing(VirtualTime time) {
   std::string refusal = std::exchange(plain_.refusal, {});
   if (refusal.empty() && !force && is_halted()) {
     refusal = "the old program has halted, so it cannot save. --force gives up its memory";
-  } else if (refusal.empty() && !force && (!process().is_idle() || requests_.size() > 0)) {
+  } else if (refusal.empty() && !force && (!supervisor_.is_at_rest() || requests_.size() > 0)) {
     refusal = fmt::format(
         "the old program did not finish what it had taken within {} s. --force gives up its memory",
         Supervisor::kFinishLimit / 1s);

@@ -14,6 +14,12 @@ constexpr size_t kBytesClearedAtOnce = 16 * kPageSize;
 constexpr uint32_t kLooksOfOneThatHasSaved = 256;
 // There the polls of a garbage collector count too.
 constexpr uint32_t kLooksOfOneThatHasStarted = 100'000;
+// A server spins if it does no more than this between any two looks, for that long. A garbage
+// collector may look thousands of times in quick succession, but works for longer in each cycle.
+constexpr uint64_t kInstructionsOfASpin = 32'000;
+constexpr Duration kSpinning = 250ms;
+// Of its time to finish. Before that, the spin of a server that can wait may be a job in slices.
+constexpr Duration kLastPart = 1s;
 
 }  // namespace
 
@@ -114,6 +120,7 @@ void Supervisor::time_out() {
     TERCET_PROBE("replica: a server read a request after other work");
     make_suspect(*read);
   }
+  if (plain_.order) note_pace();
   savepoint_.note_waking(*process_, nullptr);
   // A guest that lives on its timers must not keep a copy of all that it writes.
   if (plain_.suspect == 0 && !savepoint_.has_journal()) savepoint_.drop();
@@ -244,6 +251,33 @@ bool Supervisor::order(Upgrade upgrade, VirtualTime at) {
   return true;
 }
 
+// As a call that has blocked times out.
+void Supervisor::note_pace() {
+  if (effects_.format() < Format::kThird || !process_->is_server()) return;
+  Pace& pace = plain_.order->pace.value;
+  const uint64_t count = process_->instructions();
+  if (count - std::exchange(pace.last_look, count) > kInstructionsOfASpin) pace.spins_since = count;
+  pace.has_slept |= process_->phase() == Phase::kSleeping && !process_->only_glances();
+}
+
+// A server that waits when it has nothing to do, as Go's runtime does, looks without waiting only
+// in the midst of work. One that sleeps between its looks has no better way to wait.
+bool Supervisor::may_glance_at_work() const {
+  return effects_.format() >= Format::kThird && process_->only_glances() &&
+         (process_->can_wait() || process_->may_run_threads()) &&
+         !plain_.order->pace.value.has_slept;
+}
+
+bool Supervisor::is_at_rest() const {
+  if (!process_->is_idle()) return false;
+  if (!may_glance_at_work()) return true;
+  const Pace& pace = plain_.order->pace.value;
+  const uint64_t count = process_->instructions();
+  const bool spins = count - pace.last_look <= kInstructionsOfASpin &&
+                     count - pace.spins_since >= guest::Clock(spec_.mips).worth(kSpinning);
+  return spins && (!process_->can_wait() || process_->now() >= plain_.order->until - kLastPart);
+}
+
 void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
   plain_.order->failure = std::move(why);
   // The process may be running, and is charged for the outputs that tell of the refusal.
@@ -275,9 +309,10 @@ void Supervisor::begin_upgrade() {
 // Whether a server only glances at its events, as a runtime may in the midst of its work.
 bool Supervisor::is_looking() const {
   if (effects_.format() < Format::kThird) return false;
-  if (plain_.stage != Stage::kSaving) return process_->looks_for_events_alone();
-  // One that sleeps between its looks would never have made enough of them.
+  // One that sleeps or works between its looks would never have made enough of them.
   const bool has_had_time = process_->deadline() >= plain_.order->until - kTrialLimit / 2;
+  if (plain_.stage != Stage::kSaving)
+    return process_->looks_for_events_alone() || (may_glance_at_work() && !has_had_time);
   return process_->looks_in_passing() && (!has_had_time || process_->may_run_threads());
 }
 
@@ -326,6 +361,7 @@ void Supervisor::step_trial(VirtualTime time, VirtualTime horizon, uint64_t limi
                       kTrialLimit / 1s));
   } else if (phase == Phase::kSleeping) {
     if (is_looking()) ++plain_.looks.value;
+    note_pace();
     process_->time_out();
   } else if (process_->run(std::min(horizon, plain_.order->until), limit)) {
     // Only where the guest has stopped by itself, or the slicing would show on its clock.
@@ -358,6 +394,7 @@ void Supervisor::start_afresh(VirtualTime at) {
       replace_process(plain_.is_trial ? revised(spec_, plain_.order->upgrade.to) : spec_, {});
   if (!started && !plain_.is_trial) return halt(started.error().message, at);
   if (!started) return abort("the new program cannot start: " + started.error().message);
+  if (plain_.is_trial) plain_.order->pace = {};
   plain_.runs_successor = plain_.is_trial;
   plain_.stage = plain_.is_trial ? Stage::kStarting : Stage::kServing;
   set_speed();

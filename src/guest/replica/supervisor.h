@@ -45,13 +45,23 @@ class Supervisor {
     kStarting,
     kUndoing,  // An upgrade has failed.
   };
+  // What a server does between its looks for input, while an upgrade waits for it to come to rest.
+  struct Pace {
+    uint64_t last_look = 0;  // In instructions.
+    uint64_t spins_since =
+        0;  // The same. It has done next to nothing between its looks since then.
+    bool has_slept = false;
+
+    TERCET_FIELDS(last_look, spins_since, has_slept)
+  };
   struct Order {
     Upgrade upgrade;
     VirtualTime from;
     VirtualTime until;  // For what it is doing now.
     std::string failure;
+    Since<Format::kThird, Pace> pace;
 
-    TERCET_FIELDS(upgrade, from, until, failure)
+    TERCET_FIELDS(upgrade, from, until, failure, pace)
   };
   struct Plain {
     Stage stage = Stage::kServing;
@@ -126,6 +136,8 @@ class Supervisor {
 
   // False if it has heard of that upgrade before.
   bool order(Upgrade upgrade, VirtualTime at);
+  // Until one of the next two: whether the old program has no work of its own in hand.
+  bool is_at_rest() const;
   // One of these must follow.
   void begin_upgrade();
   void refuse_upgrade(std::string why, VirtualTime at);
@@ -152,6 +164,8 @@ class Supervisor {
   void go_back(VirtualTime at);
   void give_up_going_back(ByteView reason, VirtualTime at);
 
+  void note_pace();
+  bool may_glance_at_work() const;
   bool is_looking() const;
   guest::Phase phase_in_trial() const;
   void step_trial(VirtualTime time, VirtualTime horizon, uint64_t limit);

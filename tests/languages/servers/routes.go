@@ -32,6 +32,13 @@ func yieldFor(span time.Duration) {
 	}
 }
 
+// Each collection looks at the sockets, and often.
+func collectFor(span time.Duration) {
+	for began := time.Now(); time.Since(began) < span; {
+		runtime.GC()
+	}
+}
+
 func yieldAndExit() {
 	fmt.Println("yielding")
 	yieldFor(2 * time.Second)
@@ -55,6 +62,12 @@ func addRoutes() {
 	}()
 	if os.Getenv("FAILS") != "" {
 		go yieldAndExit()
+	}
+	if os.Getenv("COLLECTS_AND_FAILS") != "" {
+		go func() {
+			collectFor(2 * time.Second)
+			os.Exit(1)
+		}()
 	}
 	gate := make(chan struct{})
 
@@ -121,9 +134,7 @@ func addRoutes() {
 	})
 	http.HandleFunc("/collect-and-book", func(http.ResponseWriter, *http.Request) {
 		go func() {
-			for began := time.Now(); time.Since(began) < 8*time.Second; {
-				runtime.GC()
-			}
+			collectFor(8 * time.Second)
 			os.WriteFile("/data/booked", []byte("yes"), 0o600)
 		}()
 	})

@@ -288,6 +288,97 @@ TEST(Listening, ALookForEventsInPassingDoesNotEndAStart) {
   EXPECT_EQ(server.upgrade(spec), "");
 }
 
+// Slow, so that its seconds are soon over.
+GuestSpec slow_server(const std::string& style, const std::vector<std::string>& more = {}) {
+  GuestSpec spec = listening(style);
+  spec.format = Format::kThird;
+  spec.mips = 10;
+  spec.env.insert(spec.env.end(), more.begin(), more.end());
+  return spec;
+}
+
+TEST(Listening, AnUpgradeWaitsForAJobThatLooksAtItsSockets) {
+  for (const char* how : {"UNUSED=", "FINE_SLICES=1", "STDIN_NEVER_BLOCKS=1"}) {
+    const GuestSpec spec = slow_server("close", {how});
+    Server server(spec);
+    server.run_for(100ms);
+    server.ask({"/collect/3000"});
+    server.restore();
+    server.order_upgrade(spec, server.now());
+    server.run_for(1s);
+    server.restore();
+    EXPECT_EQ(server.ask({"/count"}).number(), 2) << how;
+    EXPECT_THAT(server.log(), HasSubstr("has taken over")) << how;
+  }
+}
+
+TEST(Listening, ABackupKeepsAJobThatLooksAtItsSocketsSafeFromAnUpgrade) {
+  const GuestSpec spec = slow_server("close");
+  Server original(spec);
+  original.run_for(100ms);
+  original.ask({"/collect/3000"});
+  Driver restored("server", spec, original.back_up());
+  EXPECT_EQ(restored.upgrade(spec), "");
+  EXPECT_EQ(restored.ask({"/count"}).number(), 2);
+}
+
+TEST(Listening, AnUpgradeIsRefusedIfSuchAJobTakesTooLong) {
+  const GuestSpec spec = slow_server("close");
+  Server server(spec);
+  server.run_for(100ms);
+  server.ask({"/collect/7000"});
+  EXPECT_THAT(server.upgrade(spec), HasSubstr("did not finish"));
+  EXPECT_EQ(server.upgrade(spec), "");
+  EXPECT_EQ(server.ask({"/count"}).number(), 2);
+}
+
+TEST(Listening, AServerThatOnlyPollsCanBeUpgraded) {
+  const std::pair<std::vector<std::string>, Duration> cases[] = {
+      {{}, 1s},
+      {{"CHORE=5000"}, 1s},
+      {{"REST=1000"}, 1s},
+      {{"STDIN_NEVER_BLOCKS=1", "REST=1000", "CHORE=5000"}, 1s},
+      {{"WAITS_ONCE=1", "REST=1000", "CHORE=5000"}, 1s},
+      {{"WAITS_ONCE=1"}, 5s},
+      {{"STDIN_NEVER_BLOCKS=1"}, 6s}};
+  for (const auto& [env, longest] : cases) {
+    SCOPED_TRACE(testing::PrintToString(env));
+    const GuestSpec spec = slow_server("spin", env);
+    Server server(spec);
+    server.run_for(100ms);
+    server.ask({"/count"});
+    const VirtualTime began = server.now();
+    EXPECT_EQ(server.upgrade(spec), "");
+    EXPECT_LT(server.outputs_of(OutputKind::kUpgrade).back().at - began, longest);
+    EXPECT_EQ(server.ask({"/count"}).number(), 1);
+  }
+}
+
+TEST(Listening, ARuntimesLooksForRequestsDoNotEndAStart) {
+  GuestSpec spec = slow_server("close", {"STDIN_NEVER_BLOCKS=1"});
+  Server server(spec);
+  server.ask({"/count"});
+  spec.env.emplace_back("COLLECTS_AS_IT_STARTS=3000");
+  EXPECT_THAT(server.upgrade(spec), HasSubstr("as it started"));
+  EXPECT_EQ(server.ask({"/count"}).number(), 2);
+  // It may never rest.
+  spec.env.back() = "COLLECTS_AS_IT_STARTS=1000000";
+  EXPECT_EQ(server.upgrade(spec), "");
+}
+
+TEST(Listening, TheLooksOfAJobCountAsBeforeUntilTheFormatIsRaised) {
+  GuestSpec spec = slow_server("close", {"STDIN_NEVER_BLOCKS=1"});
+  spec.format = Format::kSecond;
+  for (const bool is_raised : {false, true}) {
+    Server server(spec);
+    server.run_for(100ms);
+    server.ask({"/collect/3000"});
+    if (is_raised) server.replica().raise_format(Format::kThird);
+    EXPECT_EQ(server.upgrade(spec), "");
+    EXPECT_EQ(server.ask({"/count"}).number(), is_raised ? 2 : 1);
+  }
+}
+
 TEST(Listening, AnUpgradeCanBeginOrEndIt) {
   Driver driver("payments");
   GuestSpec next = listening("close");

@@ -45,6 +45,24 @@ static int count_events(void) {
   return found;
 }
 
+static void compute(int64_t nanoseconds) {
+  for (const int64_t end = tercet_now() + nanoseconds; tercet_now() < end;) continue;
+}
+
+// As a garbage collector: some work, and then many looks in quick succession.
+static void collect(int milliseconds) {
+  for (const int64_t end = tercet_now() + milliseconds * 1000000LL; tercet_now() < end;) {
+    if (!getenv("FINE_SLICES")) compute(5000000);
+    for (int i = 0; i < 10; ++i) poll(&(struct pollfd){listener, POLLIN, 0}, 1, 0);
+  }
+}
+
+static void write_count(void) {
+  FILE* file = fopen("/data/count", "w");
+  fprintf(file, "%d", count);
+  fclose(file);
+}
+
 // False if the connection is to be closed.
 static bool act(int connection, const char* path, int number, const char* body, size_t size) {
 #define IS(name) (strncmp(path, name, strlen(name)) == 0)
@@ -72,6 +90,11 @@ static bool act(int connection, const char* path, int number, const char* body, 
     struct pollfd polled[] = {{listener, POLLIN, 0}, {events, POLLOUT, 0}};
     for (int i = 0; i < 20000; ++i) poll(polled, 2, 0);
     for (tercet_event event; tercet_next(&event, 1000000);) ++ticks;
+  }
+  if (IS("/collect")) {
+    reply_number(connection, 0);
+    collect(number);
+    write_count();
   }
   if (IS("/drain")) reply_number(connection, read(connection, request, 1));
   return !IS("/last");
@@ -178,6 +201,15 @@ int main(void) {
     if (look == 0) exit(1);
   }
 
+  if (getenv("STDIN_NEVER_BLOCKS")) fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
+  if (getenv("COLLECTS_AS_IT_STARTS")) {
+    collect(atoi(getenv("COLLECTS_AS_IT_STARTS")));
+    exit(1);
+  }
+  if (getenv("WAITS_ONCE")) poll(&(struct pollfd){listener, POLLIN, 0}, 1, 1);
+  const int rest = getenv("REST") ? atoi(getenv("REST")) : 0;
+  const int chore = getenv("CHORE") ? atoi(getenv("CHORE")) : 0;
+
   const tercet_text style = tercet_string(getenv("STYLE"));
   const bool closes_idle = tercet_equals(style, "close-idle");
   if (closes_idle || tercet_equals(style, "poll")) serve_by_polling(closes_idle);
@@ -191,6 +223,8 @@ int main(void) {
   if (spins) fcntl(listener, F_SETFL, O_NONBLOCK);
   for (;;) {
     const int connection = take_connection();
+    if (connection < 0 && rest) usleep(rest);
+    if (connection < 0 && chore) compute(chore * 1000LL);
     if (connection < 0 || tercet_equals(style, "never-read")) continue;
     bool stays = serve(connection);
     while (stays && tercet_equals(style, "keep-alive")) stays = serve(connection);
