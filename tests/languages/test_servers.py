@@ -7,6 +7,27 @@ import time
 from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
 from open_bugs import demand, open_bug
 
+# The words with which load is shed, and the slips that can account for them. A guest whose clock
+# has been slowed may fall behind by itself.
+SHEDDING = {"cannot take requests just now": {"overload", "congestion"},
+            "is not taking its requests": {"overload", "congestion", "overrun", "straggler"}}
+
+
+def get_all(cluster, pool, url, paths):
+    """Busy hosts may shed a request, which is then sent again. It has no key, so a count would show if it ran all the same."""
+    refusals = set()
+
+    def ask(path):
+        reply = request("GET", url + path)
+        said = {words for words in SHEDDING if reply.status == 503 and words in reply.json["detail"]}
+        refusals.update(said)
+        return None if said else reply
+    replies = list(pool.map(lambda path: wait_until("it is admitted", lambda: ask(path)), paths))
+    for words in refusals:
+        wait_until(f"a slip accounts for '{words}'", lambda: any(
+            each["kind"] in SHEDDING[words] for each in cluster.guest("server")["slips_by_kind"]))
+    return replies
+
 
 class StockRust(ClusterTest):
     SHARED = {"hosts": 3}
@@ -36,7 +57,7 @@ class StockRust(ClusterTest):
 
     def test_crashes_among_other_requests_cost_only_themselves(self):
         paths = ["/crash" if number % 10 == 5 else "/count" for number in range(200)]
-        replies = list(self.pool.map(self.get, paths))
+        replies = get_all(self.cluster, self.pool, self.url, paths)
         self.assertEqual([reply.status for reply in replies],
                          [500 if path == "/crash" else 200 for path in paths])
         self.assertEqual(sorted(int(reply.body) for reply in replies if reply.status == 200),
@@ -110,24 +131,12 @@ class ThrottledGo(ClusterTest):
         url = self.cluster.report("deploy", "server", BUILD / "languages" / "stock-go.wasm",
                                   "--listen", "--env=THROTTLE=1", "--env=GOGC=off")["url"]
         paths = ["/exit" if number % 10 == 5 else "/slow" for number in range(600)]
-        refused = []
-
-        def ask(path):
-            """Busy hosts may shed it. It has no key, so the count would show if it ran all the same."""
-            reply = request("GET", url + path)
-            if reply.status == 503 and (b"cannot keep up" in reply.body or b"not taking its" in reply.body):
-                refused.append(path)
-                return None
-            return reply
         with concurrent.futures.ThreadPoolExecutor(20) as pool:
-            replies = list(pool.map(lambda path: wait_until("it is admitted", lambda: ask(path)), paths))
+            replies = get_all(self.cluster, pool, url, paths)
         self.assertEqual([reply.status for reply in replies],
                          [500 if path == "/exit" else 200 for path in paths])
         self.assertEqual(sorted(int(reply.body) for reply in replies if reply.status == 200),
                          list(range(1, 541)))
-        if refused:
-            wait_until("a slip accounts for the refusals", lambda: any(
-                each["kind"] in ("overload", "congestion") for each in self.cluster.guest("server")["slips_by_kind"]))
 
 
 class YieldingGo(ClusterTest):
