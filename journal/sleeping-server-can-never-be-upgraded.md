@@ -8,8 +8,8 @@ Found by: a tester
 
 **The cause.** It came with [the mend of Go's saves](go-upgrade-cuts-its-save-short.md). A server that never blocks in `wait` had to look 256 times.
 
-**The mend.** Any look after 5 s ends a save too. Not so for a program that has made stdin non-blocking, as Go's runtime does, since there one goroutine may look while another saves.
+**The mend.** A look after a sleep ends a save, as it did before format 3. At first it did so only after 5 s, [which doubled payments](a-saved-server-paid-twice.md). Not so for a program that has made stdin non-blocking, as Go's runtime does, since there one goroutine may look while another saves.
 
 **The test.** `Listening.AServerThatSleepsBetweenItsLooksCanBeUpgraded`.
 
-**The cost.** Such a server's upgrade pauses it for up to 5 s and one sleep, where it took under a second before format 3. It can spare itself that by exiting once it has saved.
+**The cost.** Such a program must exit or block once it has saved.

@@ -10,7 +10,8 @@ using guest::Phase;
 namespace cost = guest::cost;
 
 constexpr size_t kBytesClearedAtOnce = 16 * kPageSize;
-// A server that looks for events this often spins. One that is still saving may look now and then.
+// A server that looks for events this often without a rest spins. One that is still saving may look
+// now and then.
 constexpr uint32_t kLooksOfOneThatHasSaved = 256;
 // There the polls of a garbage collector count too.
 constexpr uint32_t kLooksOfOneThatHasStarted = 100'000;
@@ -309,11 +310,12 @@ void Supervisor::begin_upgrade() {
 // Whether a server only glances at its events, as a runtime may in the midst of its work.
 bool Supervisor::is_looking() const {
   if (effects_.format() < Format::kThird) return false;
-  // One that sleeps or works between its looks would never have made enough of them.
+  // Without threads it has saved, and would go on with work that the new program does again.
+  if (plain_.stage == Stage::kSaving)
+    return process_->looks_in_passing() && process_->may_run_threads();
+  // One that works between its looks would never have made enough of them.
   const bool has_had_time = process_->deadline() >= plain_.order->until - kTrialLimit / 2;
-  if (plain_.stage != Stage::kSaving)
-    return process_->looks_for_events_alone() || (may_glance_at_work() && !has_had_time);
-  return process_->looks_in_passing() && (!has_had_time || process_->may_run_threads());
+  return process_->looks_for_events_alone() || (may_glance_at_work() && !has_had_time);
 }
 
 // A server that waits on its sockets may have yet to read the word to save.
@@ -361,6 +363,8 @@ void Supervisor::step_trial(VirtualTime time, VirtualTime horizon, uint64_t limi
                       kTrialLimit / 1s));
   } else if (phase == Phase::kSleeping) {
     if (is_looking()) ++plain_.looks.value;
+    // One that rests between its looks may be saving still, or be back at its usual work.
+    if (saves && !process_->only_glances()) plain_.looks = {};
     note_pace();
     process_->time_out();
   } else if (process_->run(std::min(horizon, plain_.order->until), limit)) {

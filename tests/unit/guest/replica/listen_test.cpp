@@ -252,7 +252,7 @@ TEST(Listening, ALookForEventsInPassingDoesNotEndASave) {
   for (const char* after : {"UNUSED=", "AFTER_SAVING=-1", "AFTER_SAVING=0"}) {
     GuestSpec spec = listening("poll");
     spec.format = Format::kThird;
-    spec.env.insert(spec.env.end(), {"LOOKS_AS_IT_SAVES=1", after});
+    spec.env.insert(spec.env.end(), {"LOOKS_AS_IT_SAVES=1", "STDIN_NEVER_BLOCKS=1", after});
     Server server(spec);
     for (int count = 1; count <= 4; ++count) {
       EXPECT_EQ(server.ask({"/count"}).number(), count) << after;
@@ -272,6 +272,22 @@ TEST(Listening, AServerThatSleepsBetweenItsLooksCanBeUpgraded) {
   EXPECT_EQ(server.ask({"/count"}).number(), 2);
   // One of its other threads may still be saving.
   EXPECT_THAT(server.upgrade(spec), HasSubstr("did not save"));
+}
+
+// The new program would make those calls again, from what was saved.
+TEST(Listening, NoCallLeavesThatAServerMakesOnceItHasSavedAndLooked) {
+  for (const char* rest : {"CALLS_AFTER_SAVING=1000", "CALLS_AFTER_SAVING=100000"}) {
+    for (const bool has_threads : {false, true}) {
+      GuestSpec spec = listening("poll");
+      spec.format = Format::kThird;
+      spec.env.insert(spec.env.end(), {rest, has_threads ? "HAS_THREADS=1" : "UNUSED="});
+      Server server(spec);
+      server.ask({"/count"});
+      EXPECT_EQ(server.upgrade(spec).empty(), !has_threads) << rest;
+      EXPECT_EQ(server.ask({"/count"}).number(), 2) << rest;
+      EXPECT_EQ(server.outputs_of(OutputKind::kCall).size(), 0) << rest;
+    }
+  }
 }
 
 TEST(Listening, ALookForEventsInPassingDoesNotEndAStart) {

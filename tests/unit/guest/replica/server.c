@@ -137,6 +137,10 @@ static void save(void) {
   const int status = fclose(file);
   while (getenv("AFTER_SAVING")) tercet_next(&event, atoi(getenv("AFTER_SAVING")));
   if (getenv("HAS_THREADS")) fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
+  for (; getenv("CALLS_AFTER_SAVING"); call_and_wait(false)) {
+    usleep(atoi(getenv("CALLS_AFTER_SAVING")));
+    tercet_next(&event, 0);
+  }
   for (; getenv("SLEEPS_AFTER_SAVING"); usleep(100000)) tercet_next(&event, 0);
   exit(status);
 }
