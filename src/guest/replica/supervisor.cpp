@@ -307,15 +307,16 @@ void Supervisor::begin_upgrade() {
   reopened ? process_->wake({}) : abort("the old program cannot save: " + reopened.error().message);
 }
 
-// Whether a server only glances at its events, as a runtime may in the midst of its work.
+// Whether a server only glances at its events, as a runtime may in the midst of its work. Without
+// threads it has done its part, and after a save would go on with work that is then done again.
 bool Supervisor::is_looking() const {
-  if (effects_.format() < Format::kThird) return false;
-  // Without threads it has saved, and would go on with work that the new program does again.
-  if (plain_.stage == Stage::kSaving)
-    return process_->looks_in_passing() && process_->may_run_threads();
-  // One that works between its looks would never have made enough of them.
+  if (effects_.format() < Format::kThird || !process_->may_run_threads()) return false;
+  if (plain_.stage == Stage::kSaving) return process_->looks_in_passing();
+  // One that sleeps or works between its looks would never have made enough of them.
   const bool has_had_time = process_->deadline() >= plain_.order->until - kTrialLimit / 2;
-  return process_->looks_for_events_alone() || (may_glance_at_work() && !has_had_time);
+  if (process_->looks_for_events_alone())
+    return !(has_had_time && plain_.order->pace.value.has_slept);
+  return may_glance_at_work() && !has_had_time;
 }
 
 // A server that waits on its sockets may have yet to read the word to save.

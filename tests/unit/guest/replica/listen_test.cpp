@@ -296,12 +296,25 @@ TEST(Listening, ALookForEventsInPassingDoesNotEndAStart) {
   Server server(spec);
   EXPECT_EQ(server.upgrade(spec), "");
   server.ask({"/count"});
-  spec.env.emplace_back("LOOKS_AS_IT_STARTS=1000");
+  spec.env.insert(spec.env.end(), {"STDIN_NEVER_BLOCKS=1", "LOOKS_AS_IT_STARTS=1000"});
   EXPECT_THAT(server.upgrade(spec), HasSubstr("as it started"));
   EXPECT_EQ(server.ask({"/count"}).number(), 2);
   // It may be spinning for a call's result, which cannot come before it has taken over.
   spec.env.back() = "LOOKS_AS_IT_STARTS=1000000000";
   EXPECT_EQ(server.upgrade(spec), "");
+}
+
+TEST(Listening, ANewProgramThatSleepsBetweenItsLooksForAResultTakesOver) {
+  for (const auto& [how, longest] : {std::pair("UNUSED=", 1s), {"STDIN_NEVER_BLOCKS=1", 6s}}) {
+    GuestSpec spec = listening("close");
+    spec.format = Format::kThird;
+    Server server(spec);
+    spec.env.insert(spec.env.end(), {"CALLS_AS_IT_STARTS=1", how});
+    EXPECT_EQ(server.upgrade(spec), "") << how;
+    EXPECT_LT(server.outputs_of(OutputKind::kUpgrade).back().at, VirtualTime(longest)) << how;
+    server.deliver(CallResult{1, {.status = 200}});
+    EXPECT_EQ(server.ask({"/count"}).number(), 1) << how;
+  }
 }
 
 // Slow, so that its seconds are soon over.

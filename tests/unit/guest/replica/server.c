@@ -197,6 +197,7 @@ int main(void) {
   events = atoi(getenv("EVENTS_FD"));
   FILE* saved = fopen("/data/count", "r");
   if (saved) fscanf(saved, "%d", &count);
+  if (getenv("STDIN_NEVER_BLOCKS")) fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
 
   // As Go's runtime does at each garbage collection, once a call has been made.
   for (int look = getenv("LOOKS_AS_IT_STARTS") ? atoi(getenv("LOOKS_AS_IT_STARTS")) : -1; look >= 0;
@@ -205,7 +206,10 @@ int main(void) {
     if (look == 0) exit(1);
   }
 
-  if (getenv("STDIN_NEVER_BLOCKS")) fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
+  if (getenv("CALLS_AS_IT_STARTS")) {
+    call_and_wait(false);
+    for (tercet_event result; !tercet_next(&result, 0);) usleep(10000);
+  }
   if (getenv("COLLECTS_AS_IT_STARTS")) {
     collect(atoi(getenv("COLLECTS_AS_IT_STARTS")));
     exit(1);
