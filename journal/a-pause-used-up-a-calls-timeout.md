@@ -33,6 +33,20 @@ The pause counts against any limit that the gateway is not told of:
 - A deadline that several calls share, a redirect that comes before it included. A later call gets only what the pause has left. If that is nothing, it is not sent.
 
 `test_a_pause_does_not_count_against_a_timer_that_cancels_a_call`, `test_a_pause_does_not_count_against_a_deadline_that_two_calls_share` and `ParkingOfACallingGuest.OpenBug*` are expected to fail.
+Commit 9f02c04a has both: on its nodes, the same Go guest gave up its call for a timer and for a `select`, and had no time for its second call.
+
+**Tried second, in a copy of the Go SDK, and not kept.** It had two changes. Each made one of those two scenes give 200, and each broke something worse:
+
+| the change | what else was seen |
+| --- | --- |
+| When a call is cancelled, the SDK makes a second one, which the gateway refuses at once. If that takes over 250 ms there was a pause, and the first call gets its time again. | That refusal is a result, and [stops the clock](a-parked-result-timed-out.md) while a seat is down. A guest that gave up a hung call after 1.5 s had answered with two seats. Now its reply waited for the third, for all the 6 s that the seat was away. |
+| A response that comes over 250 ms past a deadline gives that deadline its time again, for later calls too. | A handler answered "gave up" just after its deadline, and counted on that deadline to stop its worker. The worker then sent the capture. Before, it had not. |
+
+Neither helped a `select` on `time.After`, which the SDK never sees.
+
+The second shows why no SDK can mend this. Two guests make the same two calls under the same deadline. One has told its client meanwhile that nothing will be captured, and the other has not. The second call must leave for one and not for the other.
+For a timer the host is as blind. The guest that sends a report at its timer, and the one that gives up its call there, ask the same of it until then. To hold the timer until the call has left breaks "outputs continue" for the first, and to let it fire is this bug for the second.
+What is left to try is a monotonic clock that leaves each pause out for good. That changes every guest's time, and needs a new format.
 
 | another way | why not |
 | --- | --- |

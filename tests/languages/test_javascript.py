@@ -96,6 +96,20 @@ class JavaScript(ClusterTest):
         });""").json
         self.assertLess(small, 5 * large)
 
+    def test_signals_that_were_joined_to_one_make_the_next_no_dearer(self):
+        first, last = self.await_reply("POST", "/evaluate", """const life = new AbortController();
+          const spans = Array.from({ length: 10 }, () => {
+            const start = performance.now();
+            for (let i = 0; i < 50; i++) {
+              const own = new AbortController();
+              AbortSignal.any([life.signal, own.signal]);
+              own.abort();
+            }
+            return performance.now() - start;
+          });
+          return [Math.min(...spans.slice(0, 2)), Math.min(...spans.slice(-2))];""").json
+        self.assertLess(last, 3 * first)
+
     def test_a_request_and_its_reply_arrive_whole(self):
         for size in (0, 100, 1 << 20):
             body = os.urandom(size)

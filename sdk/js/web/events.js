@@ -71,11 +71,24 @@ export class EventTarget {
   }
 }
 
+// A source holds the set of the signals that any() has made of it, and each of those its sources.
+const followers = Symbol("followers");
+const sources = Symbol("sources");
+
+// All that follow it are aborted before any listener hears of it.
 function abort(signal, reason = new DOMException("This operation was aborted", "AbortError")) {
-  if (!signal.aborted) {
-    Object.assign(signal, { aborted: true, reason });
-    signal.addEventListener("abort", (event) => signal.onabort?.(event));
-    signal.dispatchEvent(new Event("abort"));
+  if (signal.aborted) return signal;
+  const all = [signal];
+  for (const each of all) {
+    Object.assign(each, { aborted: true, reason });
+    for (const source of each[sources] ?? []) source[followers].delete(each);
+    for (const follower of each[followers] ?? []) {
+      if (!follower.aborted) all.push(Object.assign(follower, { aborted: true }));
+    }
+  }
+  for (const each of all) {
+    each.addEventListener("abort", (event) => each.onabort?.(event));
+    each.dispatchEvent(new Event("abort"));
   }
   return signal;
 }
@@ -116,9 +129,15 @@ export class AbortSignal extends EventTarget {
 
   static any(signals) {
     const signal = new AbortSignal();
+    signal[sources] = [];
     for (const source of signals) {
       if (source.aborted) return abort(signal, source.reason);
-      source.addEventListener("abort", () => abort(signal, source.reason));
+      if (source instanceof AbortSignal) {
+        (source[followers] ??= new Set()).add(signal);
+        signal[sources].push(source);
+      } else {
+        source.addEventListener("abort", () => abort(signal, source.reason)); // A library's own kind.
+      }
       if (dueTimeOf(source) < dueTimeOf(signal)) signal[limit] = source[limit];
     }
     return signal;

@@ -308,6 +308,18 @@ export const cases = {
     return [heard, any.reason.name, timeout.reason.name];
   },
 
+  joinedSignals() {
+    const [first, second] = [new AbortController(), new AbortController()];
+    const inner = AbortSignal.any([first.signal, second.signal]);
+    const outer = AbortSignal.any([inner, inner]);
+    const heard = [];
+    for (const [name, signal] of Object.entries({ inner, outer })) signal.onabort = () => heard.push(name + signal.reason);
+    first.abort(1);
+    const late = AbortSignal.any([second.signal, first.signal]);
+    second.abort(2);
+    return [heard.sort(), inner.reason, outer.reason, late.reason, AbortSignal.any([]).aborted];
+  },
+
   structuredClone() {
     const bytes = new Uint8Array([1, 2, 3, 4]);
     const original = {
