@@ -286,10 +286,14 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### The SDKs
 
 - [A sleep of zero hung a Rust guest](rust-sleep-of-zero-never-yields.md): it was over before it had yielded.
+- [An upgrade cut short a job that collects garbage](a-collection-passed-for-waiting.md): the collector's looks passed for waiting.
 - [A Go watchdog let an upgrade cut a job short](go-watchdog-lets-an-upgrade-cut-a-job-short.md): its looks passed for waiting, and it was undone.
 - [It also kept a failing upgrade or request from being undone](go-watchdog-lets-a-failing-upgrade-take-over.md).
 - [It also made a restore charge twice](go-watchdog-makes-a-restore-charge-twice.md).
 - [A Go guest's save hung on a call that was overdue](go-save-hangs-on-a-call-that-is-overdue.md): it waited for a result that could not come.
+- [JavaScript kept each joined signal](javascript-kept-each-joined-signal.md), and each made the next one dearer.
+- [A server that had saved ran on, and paid twice](a-saved-server-paid-twice.md): its looks did not end the save for up to 5 s.
+- [A new program that sleeps between its looks never took over](a-sleeping-start-never-took-over.md): it was asked for 100,000 of them.
 - [A server that sleeps between its looks could not be upgraded](sleeping-server-can-never-be-upgraded.md): it made too few of them to count as having saved.
 - [A Go program took over before it had started](go-upgrade-takes-over-before-it-has-started.md): its garbage collector's polls passed for waiting.
 - [An upgrade cut a Go guest's save short](go-upgrade-cuts-its-save-short.md): a look for results passed for the end of it.
@@ -426,6 +430,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [The simulator spoiled two disks of one guest](rot-older-than-its-guest.md): it did not count rot from before a deployment. And a story overlooked the reserve.
 - [A sweep of every story with large guests](a-sweep-with-large-guests.md): one more wrong check, two new stories, and where each suspicion of the audit ended.
 - [Five checks that had been eased, and a test that failed on busy cores](five-checks-made-strict-again.md)
+- [Two tests of Go servers failed on busy cores](a-burst-of-crashes-was-shed.md): their bursts were rightly shed.
 - [A fresh key got 400 after a drifting sleep](a-key-after-a-drifting-sleep.md): still open.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
 - [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.

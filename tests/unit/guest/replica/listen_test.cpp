@@ -252,7 +252,7 @@ TEST(Listening, ALookForEventsInPassingDoesNotEndASave) {
   for (const char* after : {"UNUSED=", "AFTER_SAVING=-1", "AFTER_SAVING=0"}) {
     GuestSpec spec = listening("poll");
     spec.format = Format::kThird;
-    spec.env.insert(spec.env.end(), {"LOOKS_AS_IT_SAVES=1", after});
+    spec.env.insert(spec.env.end(), {"LOOKS_AS_IT_SAVES=1", "STDIN_NEVER_BLOCKS=1", after});
     Server server(spec);
     for (int count = 1; count <= 4; ++count) {
       EXPECT_EQ(server.ask({"/count"}).number(), count) << after;
@@ -274,18 +274,138 @@ TEST(Listening, AServerThatSleepsBetweenItsLooksCanBeUpgraded) {
   EXPECT_THAT(server.upgrade(spec), HasSubstr("did not save"));
 }
 
+// The new program would make those calls again, from what was saved.
+TEST(Listening, NoCallLeavesThatAServerMakesOnceItHasSavedAndLooked) {
+  for (const char* rest : {"CALLS_AFTER_SAVING=1000", "CALLS_AFTER_SAVING=100000"}) {
+    for (const bool has_threads : {false, true}) {
+      GuestSpec spec = listening("poll");
+      spec.format = Format::kThird;
+      spec.env.insert(spec.env.end(), {rest, has_threads ? "HAS_THREADS=1" : "UNUSED="});
+      Server server(spec);
+      server.ask({"/count"});
+      EXPECT_EQ(server.upgrade(spec).empty(), !has_threads) << rest;
+      EXPECT_EQ(server.ask({"/count"}).number(), 2) << rest;
+      EXPECT_EQ(server.outputs_of(OutputKind::kCall).size(), 0) << rest;
+    }
+  }
+}
+
 TEST(Listening, ALookForEventsInPassingDoesNotEndAStart) {
   GuestSpec spec = listening("spin");
   spec.format = Format::kThird;
   Server server(spec);
   EXPECT_EQ(server.upgrade(spec), "");
   server.ask({"/count"});
-  spec.env.emplace_back("LOOKS_AS_IT_STARTS=1000");
+  spec.env.insert(spec.env.end(), {"STDIN_NEVER_BLOCKS=1", "LOOKS_AS_IT_STARTS=1000"});
   EXPECT_THAT(server.upgrade(spec), HasSubstr("as it started"));
   EXPECT_EQ(server.ask({"/count"}).number(), 2);
   // It may be spinning for a call's result, which cannot come before it has taken over.
   spec.env.back() = "LOOKS_AS_IT_STARTS=1000000000";
   EXPECT_EQ(server.upgrade(spec), "");
+}
+
+TEST(Listening, ANewProgramThatSleepsBetweenItsLooksForAResultTakesOver) {
+  for (const auto& [how, longest] : {std::pair("UNUSED=", 1s), {"STDIN_NEVER_BLOCKS=1", 6s}}) {
+    GuestSpec spec = listening("close");
+    spec.format = Format::kThird;
+    Server server(spec);
+    spec.env.insert(spec.env.end(), {"CALLS_AS_IT_STARTS=1", how});
+    EXPECT_EQ(server.upgrade(spec), "") << how;
+    EXPECT_LT(server.outputs_of(OutputKind::kUpgrade).back().at, VirtualTime(longest)) << how;
+    server.deliver(CallResult{1, {.status = 200}});
+    EXPECT_EQ(server.ask({"/count"}).number(), 1) << how;
+  }
+}
+
+// Slow, so that its seconds are soon over.
+GuestSpec slow_server(const std::string& style, const std::vector<std::string>& more = {}) {
+  GuestSpec spec = listening(style);
+  spec.format = Format::kThird;
+  spec.mips = 10;
+  spec.env.insert(spec.env.end(), more.begin(), more.end());
+  return spec;
+}
+
+TEST(Listening, AnUpgradeWaitsForAJobThatLooksAtItsSockets) {
+  for (const char* how : {"UNUSED=", "FINE_SLICES=1", "STDIN_NEVER_BLOCKS=1"}) {
+    const GuestSpec spec = slow_server("close", {how});
+    Server server(spec);
+    server.run_for(100ms);
+    server.ask({"/collect/3000"});
+    server.restore();
+    server.order_upgrade(spec, server.now());
+    server.run_for(1s);
+    server.restore();
+    EXPECT_EQ(server.ask({"/count"}).number(), 2) << how;
+    EXPECT_THAT(server.log(), HasSubstr("has taken over")) << how;
+  }
+}
+
+TEST(Listening, ABackupKeepsAJobThatLooksAtItsSocketsSafeFromAnUpgrade) {
+  const GuestSpec spec = slow_server("close");
+  Server original(spec);
+  original.run_for(100ms);
+  original.ask({"/collect/3000"});
+  Driver restored("server", spec, original.back_up());
+  EXPECT_EQ(restored.upgrade(spec), "");
+  EXPECT_EQ(restored.ask({"/count"}).number(), 2);
+}
+
+TEST(Listening, AnUpgradeIsRefusedIfSuchAJobTakesTooLong) {
+  const GuestSpec spec = slow_server("close");
+  Server server(spec);
+  server.run_for(100ms);
+  server.ask({"/collect/7000"});
+  EXPECT_THAT(server.upgrade(spec), HasSubstr("did not finish"));
+  EXPECT_EQ(server.upgrade(spec), "");
+  EXPECT_EQ(server.ask({"/count"}).number(), 2);
+}
+
+TEST(Listening, AServerThatOnlyPollsCanBeUpgraded) {
+  const std::pair<std::vector<std::string>, Duration> cases[] = {
+      {{}, 1s},
+      {{"CHORE=5000"}, 1s},
+      {{"REST=1000"}, 1s},
+      {{"STDIN_NEVER_BLOCKS=1", "REST=1000", "CHORE=5000"}, 1s},
+      {{"WAITS_ONCE=1", "REST=1000", "CHORE=5000"}, 1s},
+      {{"WAITS_ONCE=1"}, 5s},
+      {{"STDIN_NEVER_BLOCKS=1"}, 6s}};
+  for (const auto& [env, longest] : cases) {
+    SCOPED_TRACE(testing::PrintToString(env));
+    const GuestSpec spec = slow_server("spin", env);
+    Server server(spec);
+    server.run_for(100ms);
+    server.ask({"/count"});
+    const VirtualTime began = server.now();
+    EXPECT_EQ(server.upgrade(spec), "");
+    EXPECT_LT(server.outputs_of(OutputKind::kUpgrade).back().at - began, longest);
+    EXPECT_EQ(server.ask({"/count"}).number(), 1);
+  }
+}
+
+TEST(Listening, ARuntimesLooksForRequestsDoNotEndAStart) {
+  GuestSpec spec = slow_server("close", {"STDIN_NEVER_BLOCKS=1"});
+  Server server(spec);
+  server.ask({"/count"});
+  spec.env.emplace_back("COLLECTS_AS_IT_STARTS=3000");
+  EXPECT_THAT(server.upgrade(spec), HasSubstr("as it started"));
+  EXPECT_EQ(server.ask({"/count"}).number(), 2);
+  // It may never rest.
+  spec.env.back() = "COLLECTS_AS_IT_STARTS=1000000";
+  EXPECT_EQ(server.upgrade(spec), "");
+}
+
+TEST(Listening, TheLooksOfAJobCountAsBeforeUntilTheFormatIsRaised) {
+  GuestSpec spec = slow_server("close", {"STDIN_NEVER_BLOCKS=1"});
+  spec.format = Format::kSecond;
+  for (const bool is_raised : {false, true}) {
+    Server server(spec);
+    server.run_for(100ms);
+    server.ask({"/collect/3000"});
+    if (is_raised) server.replica().raise_format(Format::kThird);
+    EXPECT_EQ(server.upgrade(spec), "");
+    EXPECT_EQ(server.ask({"/count"}).number(), is_raised ? 2 : 1);
+  }
 }
 
 TEST(Listening, AnUpgradeCanBeginOrEndIt) {
