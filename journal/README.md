@@ -172,7 +172,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Keys that still come through one host](keys-that-still-come-through-one-host.md): by a pause, by a crash, behind a very slow host, and behind or within a heavy start.
 - [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): without their limit, a tick shut out all requests.
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
-- [A job that polls or sleeps between two calls loses its keys in a restore](a-job-that-pauses-loses-its-keys.md): two mends were tried, and each broke the keys of timers.
+- [A job that polls or sleeps between two calls lost its keys in a restore](a-job-that-pauses-loses-its-keys.md): the third mend holds, but not if the next call has the time.
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
 - [A forced recovery is refused for a seat that has a log and no snapshot](force-refused-with-a-log-but-no-snapshot.md): the gateway waits for it to take its snapshot back.
 - [Limits that stand](limits-that-stand.md): those that were known before.
@@ -187,6 +187,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Four ways to forget a callers' token](known-tokens.md): by a rebuild, by many changes, and twice for replies of format 2. Narrower cases stand.
 - [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the SDKs now leave the timing to the gateway. A guest's own timer still counts the pause.
 - [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.
+- [A timer's later call held the time, and was charged twice](a-later-call-held-the-time.md): three previews with false clocks show such a call.
 - [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. The core thread now takes guests in turn, but with almost no CPU they still wait.
 - [A bad request held a concurrent server](a-bad-request-held-a-go-server.md): other replies now wait for its handler. It still does if that handler waits before it crashes.
 - [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): calls' results now get through, but new requests still do not. A watchdog for those was undone.

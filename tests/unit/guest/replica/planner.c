@@ -4,7 +4,8 @@
 //
 //   KEYS    1: It draws a key for each call, for the header. 2: For the body, after a '#'.
 //   DATED   The body of /authorize has the time, after a '#', as it was read before the draw.
-//           2: That of /capture has it instead.
+//           2: That of /capture has it instead. 3: It has the time that was read for /authorize.
+//           4: It has the day.
 //   TOKEN   It first draws the key for /authorize, and then calls /token, alike for every order.
 //           2: That call has a drawn key of its own. 3: It has, and the other is drawn after it.
 //           4: It has the key of /authorize, with a suffix.
@@ -17,8 +18,10 @@
 //   RETRY   It repeats an /authorize whose outcome is unknown.
 //   WORK    Before /capture it computes for so many milliseconds, and then polls without waiting.
 //   PAUSE   Before /capture it waits for so many milliseconds. Both drop an event that comes.
+//   AGAIN   So many milliseconds after /capture has ended, the order is due again.
 #include <fcntl.h>
 #include <stdio.h>
+#include <time.h>
 #include <unistd.h>
 
 #include "common/setting.h"
@@ -27,6 +30,7 @@
 typedef struct {
   int64_t due;
   int64_t call;
+  int64_t began;
   const char* step;
   unsigned long long key;
   char name[32];
@@ -62,8 +66,15 @@ __attribute__((noinline)) static void draw_key(unsigned long long* key) {
   getentropy(key, sizeof *key);
 }
 
+static int64_t stamp(Order* order, const char* step) {
+  const uint64_t dated = setting("DATED", 0, 0, 4);
+  if (dated == 3 && *step == 'a') order->began = tercet_now();
+  if (*step != "-accc"[dated]) return 0;
+  return dated == 4 ? time(NULL) / 86400 : dated == 3 ? order->began : tercet_now();
+}
+
 __attribute__((always_inline)) static void begin_step(Order* order, const char* step) {
-  const int64_t time = *step == "-ac"[setting("DATED", 0, 0, 2)] ? tercet_now() : 0;
+  const int64_t time = stamp(order, step);
   if (getenv("AT_ONCE") && *step == 'a') {
     for (Order* each = orders; order == orders && each < orders + planned; ++each)
       getentropy(&each->key, sizeof each->key);
@@ -129,6 +140,11 @@ int main(void) {
         --under_way;
         if (*order->step == 'a' && event.status == 0 && getenv("RETRY")) {
           send_call(order, "authorize", 0);
+          continue;
+        }
+        if (*order->step == 'c' && getenv("AGAIN")) {
+          order->due = tercet_now() + setting("AGAIN", 0, 0, 1000) * 1000000;
+          order->step = NULL;
           continue;
         }
         if (*order->step == 'a') pass_time();

@@ -256,6 +256,88 @@ TEST_P(RestoredTimers, LeaveAJobItsKeysIfItGoesStraightOnFromARepeatedCall) {
   expect_charged("J");
 }
 
+TEST_P(RestoredTimers, LeaveAJobItsKeysIfItPollsBetweenItsCalls) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1", "TICK=10", "WORK=50"};
+  Planner original = start();
+  original.plan("0 J");
+  restore_after(original, {});
+  expect_charged("J");
+}
+
+TEST_P(RestoredTimers, LeaveAJobItsKeysIfItWaitsBetweenItsCalls) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1", "PAUSE=30"};
+  Planner original = start();
+  original.plan("0 J");
+  restore_after(original, {});
+  expect_charged("J");
+}
+
+TEST_P(RestoredTimers, KeepTheirKeysIfTheyWaitBetweenTheirCalls) {
+  env_ = {"PAUSE=30"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {{"/health"}});
+  expect_charged("A");
+}
+
+TEST_P(RestoredTimers, ThatFallDueWhileAJobWaitsHaveNewKeys) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1", "PAUSE=50"};
+  Planner original = start();
+  for (const char* order : {"3600130 A", "0 J"}) original.plan(order);
+  const Bytes backup = original.driver.back_up();
+  run(original, 1s);
+  original.plan("500 A");
+  run(original);
+
+  Planner copy = start(backup);
+  run(copy);
+  expect_charged("AAJ");
+}
+
+TEST_P(RestoredTimers, ThatSetThemselvesAgainHaveNewKeysFromTheSecondRoundOn) {
+  env_ = {"AGAIN=300"};
+  Planner original = start();
+  original.plan("2000 A");
+  const Bytes backup = original.driver.back_up();
+  run(original);
+  Planner copy = start(backup);
+  run(copy);
+  EXPECT_GT(copy.answered, 10);
+  EXPECT_EQ(deeds_.size(), original.answered + copy.answered - 2);
+}
+
+TEST_P(RestoredTimers, KeepADrawnKeyThoughALaterCallHoldsTheTime) {
+  if (GetParam() != 1) return;
+  env_ = {"DATED=2"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {});
+  expect_charged("A");
+}
+
+TEST_P(RestoredTimers, KeepADrawnKeyAfterAnInputThoughALaterCallHoldsTheDay) {
+  if (GetParam() != 1) return;
+  env_ = {"DATED=4"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {{"/health"}});
+  expect_charged("A");
+}
+
+// The copy asks for B's token where the original asked for A's.
+TEST_P(RestoredTimers, NeverGetTheKeyOfAnotherOrderThoughALaterCallHoldsTheTime) {
+  if (GetParam() != 1) return;
+  env_ = {"TOKEN=3", "DATED=1"};
+  Planner original = start();
+  for (const char* order : {"3000 B", "2000 A"}) original.plan(order);
+  restore_after(original, {});
+  EXPECT_EQ(deeds_.count("capture A"), 1);
+  EXPECT_EQ(deeds_.count("capture B"), 1);
+}
+
 TEST_P(RestoredTimers, KeepADrawnKeyThoughTheirCallHoldsTheTime) {
   if (GetParam() != 1) return;
   env_ = {"DATED=1"};
@@ -322,6 +404,29 @@ TEST_P(RestoredTimers, AreRehearsedAlikeHoweverTheRunningIsSliced) {
   EXPECT_EQ(hashes.size(), 1);
 }
 
+TEST_P(RestoredTimers, ArePreviewedAlikeHoweverTheRunningIsSliced) {
+  env_ = {"LEDGER=1", "DATED=2", "WORK=1"};
+  Planner original = start();
+  original.plan("2000 A");
+  const Bytes backup = original.driver.back_up();
+  std::set<Bytes> hashes;
+  for (const uint64_t budget : {uint64_t{1}, uint64_t{70'000}, UINT64_MAX}) {
+    lives_ = 1;
+    Planner copy = start(backup);
+    copy.driver.replica().deliver(1, VirtualTime(20ms),
+                                  SharedBytes(encode(Input(CallResult{1, {200}}))));
+    std::vector<Output> outputs;
+    for (VirtualTime horizon; horizon < VirtualTime(80ms);) {
+      horizon += budget == 1 ? Duration(200us) : 80ms;
+      while (!copy.driver.replica().run(horizon, budget, outputs)) continue;
+      if (budget == 1) copy.driver.restore();
+    }
+    EXPECT_EQ(outputs.size(), 2);
+    hashes.insert(encode(copy.driver.snapshot()));
+  }
+  EXPECT_EQ(hashes.size(), 1);
+}
+
 TEST_P(RestoredTimers, ThatDrawForNoCallAreHardlySlowed) {
   env_ = {"DICE=1"};
   Planner life = start();
@@ -339,9 +444,9 @@ TEST_P(RestoredTimers, OpenBugADrawnKeyIsLostIfAnotherCallComesFirst) {
   EXPECT_NONFATAL_FAILURE(expect_charged("A"), "deeds_");
 }
 
-TEST_P(RestoredTimers, OpenBugADrawnKeyIsLostIfALaterCallHoldsTheTime) {
+TEST_P(RestoredTimers, OpenBugADrawnKeyIsLostIfALaterCallHoldsAnEarlierTime) {
   if (GetParam() != 1) return;
-  env_ = {"DATED=2"};
+  env_ = {"DATED=3"};
   Planner original = start();
   original.plan("2000 A");
   restore_after(original, {});
@@ -365,19 +470,9 @@ TEST_P(RestoredTimers, OpenBugTwoOrdersShareAKeyThatALikeFirstCallCarriesToo) {
   EXPECT_NONFATAL_FAILURE(restore_after(original, {{"/swap", "L"}}), "have one key");
 }
 
-TEST_P(RestoredTimers, OpenBugAJobLosesAKeyIfItPollsBetweenItsCalls) {
+TEST_P(RestoredTimers, OpenBugAJobLosesAKeyIfItWaitsAndItsNextCallHoldsTheTime) {
   if (GetParam() != 1) return;
-  env_ = {"RETRY=1", "TICK=10", "WORK=50"};
-  Planner original = start();
-  original.plan("0 J");
-  restore_after(original, {});
-  EXPECT_EQ(deeds_.count("authorize J"), 1);
-  EXPECT_NONFATAL_FAILURE(expect_charged("J"), "deeds_");
-}
-
-TEST_P(RestoredTimers, OpenBugAJobLosesAKeyIfItWaitsBetweenItsCalls) {
-  if (GetParam() != 1) return;
-  env_ = {"RETRY=1", "PAUSE=30"};
+  env_ = {"RETRY=1", "PAUSE=30", "DATED=2"};
   Planner original = start();
   original.plan("0 J");
   restore_after(original, {});
