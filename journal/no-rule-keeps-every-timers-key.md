@@ -28,7 +28,7 @@ and is then wrong about a call that is in only one of them. A larger table only 
 
 ## What would move the line
 
-Each was dropped on paper, since it harms more ordinary guests than it helps.
+These were dropped on paper, since each harms more ordinary guests than it helps.
 
 | idea | why not |
 | --- | --- |
@@ -37,13 +37,22 @@ Each was dropped on paper, since it harms more ordinary guests than it helps.
 | Let the copy change the key of a later call, or refuse that call. | It cannot tell a first call that is alike for all orders from one that names its order. So the same guests would capture twice, or never. |
 | Let no call name a draw once it has led to two different later calls. | The first orders would still share keys. And a renewal whose call is the same each month would lose its key again. |
 
+## What was tried last
+
+[Previews with false clocks](a-later-call-held-the-time.md) mended a later call that holds the time, if that is read after the last result and the original took no input. Two more mends were built, and run with `Keys/RestoredTimers`.
+Each mended its case, and left an order uncharged that is charged now. Neither was kept.
+
+| case | what was built | what it broke |
+| --- | --- | --- |
+| A later call holds a time that was read before the result, or a coarse one. Commit 9f02c04a kept that key if the original took no input. | The forecast named a later draw by the call before it, whatever the result. So its made-up results led to the copy's places. | The bill for one hour had the key of the hour before, even if the original had taken an input (`NeverGetTheKeyOfAnEarlierPeriodsBill`). A copy that took two orders in another order gave one the key of the other (`NeverGetTheKeyOfAnotherOrderThoughALaterCallHoldsTheTime`). |
+| A key that the next call does not carry | If the first call lacked the draw, the rehearsal gave it a made-up result, and named the draw by the second. | Where the real result says which order is due, all orders had the name of the made-up one, and so one key (`NeverGetTheKeyOfAnotherOrderThatAResultNames`). |
+
 ## What is left to try
 
 | case | what the argument leaves open | size |
 | --- | --- | --- |
-| A key that the next call does not carry | It covers only a guest that shows its key to somebody first. The usual guest, and the test's, draws a key, asks for a token and then charges. A host could go back to the draw once it knows the call, if the key has not left. | Large. It must keep the pages across a real call, and replay the events between without changing their outputs. |
-| A call that holds the time | It needs both guests to be served. No rule can, since the copy's clock must show the true time. But for a later call, commit 9f02c04a served the first guest if the original had taken no input, and now it is charged twice. The forecast could name a later call by the place of its draw. | Medium. A forecast has no results, so it needs made-up ones, with the harm that is listed above. |
-| The 16,384th call | It shows that some number of calls after a backup must fail. Now a single one can, if it happens to fill the table. The chance grows with the calls since the backup, and a table in pages, as large as that of the keys, would make it about twenty times smaller. | Medium, and it mends nothing for certain. |
+| A key that the next call does not carry | It covers only a guest that shows its key to somebody first. The usual guest, and the test's, draws a key, asks for a token and then charges. A host could go back to the draw once it has the real result, if the key has not left. That has not been built. | Large. It must keep the pages across a real call, and replay the events between without changing their outputs. |
+| The 16,384th call | No mend is possible: some number of calls after a backup must fail. Now a single one can, if it happens to fill the table. A table in pages, as large as that of the keys, would make that about twenty times rarer. It has not been built. | Medium, and it mends nothing for certain. |
 
 A guest that draws each key when it plans the work is safe from all four cases. A partner that compares a repeat's body with the first, as Tercet does, turns a shared key into an error that the guest sees.
 

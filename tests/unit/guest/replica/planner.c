@@ -18,6 +18,8 @@
 //   RETRY   It repeats an /authorize whose outcome is unknown.
 //   WORK    Before /capture it computes for so many milliseconds, and then polls without waiting.
 //   PAUSE   Before /capture it waits for so many milliseconds. Both drop an event that comes.
+//   NAMED   The result of /token is the name of the order.
+//   PERIOD  /capture names the hour, and not the order.
 //   AGAIN   So many milliseconds after /capture has ended, the order is due again.
 #include <fcntl.h>
 #include <stdio.h>
@@ -147,6 +149,9 @@ int main(void) {
           order->step = NULL;
           continue;
         }
+        if (*order->step == 't' && getenv("NAMED")) strcpy(order->name, event.body.data);
+        if (*order->step == 'a' && getenv("PERIOD"))
+          sprintf(order->name, "hour%lld", time(NULL) / 3600 % 24);
         if (*order->step == 'a') pass_time();
         if (*order->step == 'a') begin_step(order, "capture");
         if (*order->step == 't' && setting("TOKEN", 0, 0, 4) == 3) begin_step(order, "authorize");

@@ -46,7 +46,7 @@ class RestoredTimers : public testing::TestWithParam<int> {
     const Call call = decode<Call>(output.payload).value();
     const ByteView step = call.request.target.substr(19), body = call.request.body;
     if (step == "slow") return;
-    life.driver.deliver(CallResult{output.id, {200, "", "done"}});
+    life.driver.deliver(CallResult{output.id, {200, "", said_}});
     if (step == "token") return;
     const Bytes keys[] = {encode(call.key), Bytes(call.request.headers),
                           Bytes(body.substr(body.find('#')))};
@@ -77,6 +77,7 @@ class RestoredTimers : public testing::TestWithParam<int> {
   std::vector<std::string> env_;
   Format format_ = Format::kThird;
   int lives_ = 0;
+  std::string said_ = "done";  // By the partner.
   std::map<Bytes, std::string> deeds_by_key_;
   std::multiset<std::string> deeds_;  // What the partner has carried out.
 };
@@ -325,6 +326,30 @@ TEST_P(RestoredTimers, KeepADrawnKeyAfterAnInputThoughALaterCallHoldsTheDay) {
   original.plan("2000 A");
   restore_after(original, {{"/health"}});
   expect_charged("A");
+}
+
+TEST_P(RestoredTimers, NeverGetTheKeyOfAnEarlierPeriodsBill) {
+  if (GetParam() != 1) return;
+  env_ = {"PERIOD=1"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {{"/health"}});
+  EXPECT_EQ(deeds_.size(), 3);
+}
+
+TEST_P(RestoredTimers, NeverGetTheKeyOfAnotherOrderThatAResultNames) {
+  if (GetParam() != 1) return;
+  env_ = {"TOKEN=1", "NAMED=1"};
+  Planner original = start();
+  original.plan("2000 A");
+  const Bytes backup = original.driver.back_up();
+  original.driver.send({"/health"});
+  said_ = "L";
+  run(original);
+  said_ = "A";
+  Planner copy = start(backup);
+  run(copy);
+  expect_charged("AL");
 }
 
 // The copy asks for B's token where the original asked for A's.
