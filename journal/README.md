@@ -172,7 +172,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Keys that still come through one host](keys-that-still-come-through-one-host.md): by a pause, by a crash, behind a very slow host, and behind or within a heavy start.
 - [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): without their limit, a tick shut out all requests.
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
-- [A job that polls or sleeps between two calls loses its keys in a restore](a-job-that-pauses-loses-its-keys.md): two mends were tried, and each broke the keys of timers.
+- [A job that polls or sleeps between two calls lost its keys in a restore](a-job-that-pauses-loses-its-keys.md): the third mend holds, but not if the next call has the time.
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
 - [A forced recovery is refused for a seat that has a log and no snapshot](force-refused-with-a-log-but-no-snapshot.md): the gateway waits for it to take its snapshot back.
 - [Limits that stand](limits-that-stand.md): those that were known before.
@@ -189,6 +189,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Four ways to forget a callers' token](known-tokens.md): by a rebuild, by many changes, and twice for replies of format 2. Narrower cases stand.
 - [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the SDKs now leave the timing to the gateway. A guest's own timer still counts the pause.
 - [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.
+- [A timer's later call held the time, and was charged twice](a-later-call-held-the-time.md): three previews with false clocks show such a call.
 - [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. The core thread now takes guests in turn, but with almost no CPU they still wait.
 - [A bad request held a concurrent server](a-bad-request-held-a-go-server.md): other replies now wait for its handler. It still does if that handler waits before it crashes.
 - [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): calls' results now get through, but new requests still do not. A watchdog for those was undone.
@@ -288,10 +289,14 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### The SDKs
 
 - [A sleep of zero hung a Rust guest](rust-sleep-of-zero-never-yields.md): it was over before it had yielded.
+- [An upgrade cut short a job that collects garbage](a-collection-passed-for-waiting.md): the collector's looks passed for waiting.
 - [A Go watchdog let an upgrade cut a job short](go-watchdog-lets-an-upgrade-cut-a-job-short.md): its looks passed for waiting, and it was undone.
 - [It also kept a failing upgrade or request from being undone](go-watchdog-lets-a-failing-upgrade-take-over.md).
 - [It also made a restore charge twice](go-watchdog-makes-a-restore-charge-twice.md).
 - [A Go guest's save hung on a call that was overdue](go-save-hangs-on-a-call-that-is-overdue.md): it waited for a result that could not come.
+- [JavaScript kept each joined signal](javascript-kept-each-joined-signal.md), and each made the next one dearer.
+- [A server that had saved ran on, and paid twice](a-saved-server-paid-twice.md): its looks did not end the save for up to 5 s.
+- [A new program that sleeps between its looks never took over](a-sleeping-start-never-took-over.md): it was asked for 100,000 of them.
 - [A server that sleeps between its looks could not be upgraded](sleeping-server-can-never-be-upgraded.md): it made too few of them to count as having saved.
 - [A Go program took over before it had started](go-upgrade-takes-over-before-it-has-started.md): its garbage collector's polls passed for waiting.
 - [An upgrade cut a Go guest's save short](go-upgrade-cuts-its-save-short.md): a look for results passed for the end of it.
@@ -322,6 +327,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Go's `Serve` passed a cut reply for a whole one](go-serve-passes-a-cut-reply.md): it made up the length.
 - [A Go job lost its calls' results](go-job-loses-its-calls-results.md): each garbage collection fetched one more, and the oldest was dropped.
 - [Two readers in the Go SDK lost a result](go-two-readers-lose-a-result.md): one asked while the other made its buffer.
+- [A look for results kept a Go handler's crash from being undone](a-look-kept-a-go-crash-from-being-undone.md): it came while the handler had only yielded.
 - [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
 - [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
 - [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.
@@ -428,4 +434,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A sweep of every story with large guests](a-sweep-with-large-guests.md): one more wrong check, two new stories, and where each suspicion of the audit ended.
 - [Five checks that had been eased, and a test that failed on busy cores](five-checks-made-strict-again.md)
 - [A fresh key got 400 after a drifting sleep](a-key-after-a-drifting-sleep.md): the hosts' votes were from before it. Such a key is now to be sent again.
+- [Two tests of Go servers failed on busy cores](a-burst-of-crashes-was-shed.md): their bursts were rightly shed.
+- [A fresh key got 400 after a drifting sleep](a-key-after-a-drifting-sleep.md): still open.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
+- [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.

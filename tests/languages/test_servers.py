@@ -7,6 +7,27 @@ import time
 from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
 from open_bugs import demand, open_bug
 
+# The words with which load is shed, and the slips that can account for them. A guest whose clock
+# has been slowed may fall behind by itself.
+SHEDDING = {"cannot take requests just now": {"overload", "congestion"},
+            "is not taking its requests": {"overload", "congestion", "overrun", "straggler"}}
+
+
+def get_all(cluster, pool, url, paths):
+    """Busy hosts may shed a request, which is then sent again. It has no key, so a count would show if it ran all the same."""
+    refusals = set()
+
+    def ask(path):
+        reply = request("GET", url + path)
+        said = {words for words in SHEDDING if reply.status == 503 and words in reply.json["detail"]}
+        refusals.update(said)
+        return None if said else reply
+    replies = list(pool.map(lambda path: wait_until("it is admitted", lambda: ask(path)), paths))
+    for words in refusals:
+        wait_until(f"a slip accounts for '{words}'", lambda: any(
+            each["kind"] in SHEDDING[words] for each in cluster.guest("server")["slips_by_kind"]))
+    return replies
+
 
 class StockRust(ClusterTest):
     SHARED = {"hosts": 3}
@@ -36,7 +57,7 @@ class StockRust(ClusterTest):
 
     def test_crashes_among_other_requests_cost_only_themselves(self):
         paths = ["/crash" if number % 10 == 5 else "/count" for number in range(200)]
-        replies = list(self.pool.map(self.get, paths))
+        replies = get_all(self.cluster, self.pool, self.url, paths)
         self.assertEqual([reply.status for reply in replies],
                          [500 if path == "/crash" else 200 for path in paths])
         self.assertEqual(sorted(int(reply.body) for reply in replies if reply.status == 200),
@@ -110,24 +131,12 @@ class ThrottledGo(ClusterTest):
         url = self.cluster.report("deploy", "server", BUILD / "languages" / "stock-go.wasm",
                                   "--listen", "--env=THROTTLE=1", "--env=GOGC=off")["url"]
         paths = ["/exit" if number % 10 == 5 else "/slow" for number in range(600)]
-        refused = []
-
-        def ask(path):
-            """Busy hosts may shed it. It has no key, so the count would show if it ran all the same."""
-            reply = request("GET", url + path)
-            if reply.status == 503 and (b"cannot keep up" in reply.body or b"not taking its" in reply.body):
-                refused.append(path)
-                return None
-            return reply
         with concurrent.futures.ThreadPoolExecutor(20) as pool:
-            replies = list(pool.map(lambda path: wait_until("it is admitted", lambda: ask(path)), paths))
+            replies = get_all(self.cluster, pool, url, paths)
         self.assertEqual([reply.status for reply in replies],
                          [500 if path == "/exit" else 200 for path in paths])
         self.assertEqual(sorted(int(reply.body) for reply in replies if reply.status == 200),
                          list(range(1, 541)))
-        if refused:
-            wait_until("a slip accounts for the refusals", lambda: any(
-                each["kind"] in ("overload", "congestion") for each in self.cluster.guest("server")["slips_by_kind"]))
 
 
 class YieldingGo(ClusterTest):
@@ -199,6 +208,14 @@ class Corners(ClusterTest):
             # It aims at the SDK's second look.
             delay = max(0, delay + 206 - int(reply.body.split()[1]))
 
+    def test_go_undoes_a_crash_though_a_result_came_while_its_handler_yielded(self):
+        partner = self.enterContext(Outside(is_held=None))
+        partner.RequestHandlerClass = SlowAndLarge
+        self.serve_on_full_cores("sdk-go", "--listen", "--restart-on-crash", "--allow-call", partner.origin)
+        self.cluster.insist("server", "GET", f"/call-later?{partner.origin}/700")
+        self.assertEqual(self.cluster.insist("server", "GET", "/work-and-exit").status, 500)
+        self.assertEqual(self.cluster.insist("server", "GET", "/saved").body, b"")
+
     def test_go_loses_no_result_however_long_a_goroutine_keeps_its_turn(self):
         partner = self.enterContext(Outside(is_held=None))
         partner.RequestHandlerClass = SlowAndLarge
@@ -230,12 +247,21 @@ class Corners(ClusterTest):
         self.cluster.run("upgrade", "server", "--env=RELEASE=2")
         self.assertEqual(get("/booked").body, b"yes")
 
-    @open_bug
     def test_an_upgrade_lets_a_job_that_collects_garbage_finish(self):
+        """The job takes 8 s, and an upgrade waits for 5. So the first may be refused, but not the second."""
         get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=200")
         get("/collect-and-book")
-        self.cluster.run("upgrade", "server", "--env=RELEASE=2")
-        demand(get("/booked").body == b"yes", "the upgrade cut the job short")
+        first = self.cluster.run("upgrade", "server", "--env=RELEASE=2", check=False)
+        if first.returncode != 0:
+            self.assertRefused(first, "did not finish")
+            self.cluster.run("upgrade", "server", "--env=RELEASE=2")
+        self.assertEqual(get("/booked").body, b"yes")
+
+    def test_an_upgrade_is_undone_if_a_job_that_collects_garbage_fails_beside_serve(self):
+        get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=200")
+        get("/count")
+        self.assertRefused(self.cluster.run("upgrade", "server", "--env=COLLECTS_AND_FAILS=1", check=False), "as it started")
+        self.assertEqual(get("/count").body, b"2")
 
     def test_an_upgrade_is_undone_if_busy_goroutines_fail_beside_serve(self):
         get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=200")

@@ -14,11 +14,15 @@ struct SavedProcess {
     Decoder decoder(bytes);
     SavedProcess saved{decoder.take<ByteView>(), decoder.take<ProcessState>()};
     if (spec.listen) saved.server = decoder.take<ServerState>();
+    if (spec.listen && spec.format >= Format::kThird && !decoder.at_end())
+      saved.server->can_wait = decoder.take<bool>();
     return decoder.ok() && decoder.at_end() ? std::optional(std::move(saved)) : std::nullopt;
   }
   static Bytes print(ByteView machine, const ProcessState& state,
                      const std::optional<ServerState>& server) {
-    return server ? encode(machine, state, *server) : encode(machine, state);
+    if (!server) return encode(machine, state);
+    return server->can_wait ? encode(machine, state, *server, true)
+                            : encode(machine, state, *server);
   }
 };
 
@@ -164,6 +168,13 @@ void Process::carry_on_from(const Process& last) {
   context_.state.calendar_origin = state.calendar_origin;
   context_.state.earlier_uptime = state.earlier_uptime;
   context_.state.log_limiter = state.log_limiter;
+}
+
+void Process::falsify_clocks(const Readings& readings, bool stop) {
+  if (blocked()) context_.server->blocked->since += readings.uptime - context_.uptime();
+  context_.are_clocks_stopped = stop;
+  context_.state.earlier_uptime = readings.uptime - context_.elapsed();
+  context_.state.calendar_origin = WallTime(Duration(readings.calendar - context_.elapsed()));
 }
 
 void Process::add_to(memory::GuestLines& lines) {

@@ -45,6 +45,24 @@ static int count_events(void) {
   return found;
 }
 
+static void compute(int64_t nanoseconds) {
+  for (const int64_t end = tercet_now() + nanoseconds; tercet_now() < end;) continue;
+}
+
+// As a garbage collector: some work, and then many looks in quick succession.
+static void collect(int milliseconds) {
+  for (const int64_t end = tercet_now() + milliseconds * 1000000LL; tercet_now() < end;) {
+    if (!getenv("FINE_SLICES")) compute(5000000);
+    for (int i = 0; i < 10; ++i) poll(&(struct pollfd){listener, POLLIN, 0}, 1, 0);
+  }
+}
+
+static void write_count(void) {
+  FILE* file = fopen("/data/count", "w");
+  fprintf(file, "%d", count);
+  fclose(file);
+}
+
 // False if the connection is to be closed.
 static bool act(int connection, const char* path, int number, const char* body, size_t size) {
 #define IS(name) (strncmp(path, name, strlen(name)) == 0)
@@ -72,6 +90,11 @@ static bool act(int connection, const char* path, int number, const char* body, 
     struct pollfd polled[] = {{listener, POLLIN, 0}, {events, POLLOUT, 0}};
     for (int i = 0; i < 20000; ++i) poll(polled, 2, 0);
     for (tercet_event event; tercet_next(&event, 1000000);) ++ticks;
+  }
+  if (IS("/collect")) {
+    reply_number(connection, 0);
+    collect(number);
+    write_count();
   }
   if (IS("/drain")) reply_number(connection, read(connection, request, 1));
   return !IS("/last");
@@ -114,6 +137,10 @@ static void save(void) {
   const int status = fclose(file);
   while (getenv("AFTER_SAVING")) tercet_next(&event, atoi(getenv("AFTER_SAVING")));
   if (getenv("HAS_THREADS")) fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
+  for (; getenv("CALLS_AFTER_SAVING"); call_and_wait(false)) {
+    usleep(atoi(getenv("CALLS_AFTER_SAVING")));
+    tercet_next(&event, 0);
+  }
   for (; getenv("SLEEPS_AFTER_SAVING"); usleep(100000)) tercet_next(&event, 0);
   exit(status);
 }
@@ -170,6 +197,7 @@ int main(void) {
   events = atoi(getenv("EVENTS_FD"));
   FILE* saved = fopen("/data/count", "r");
   if (saved) fscanf(saved, "%d", &count);
+  if (getenv("STDIN_NEVER_BLOCKS")) fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
 
   // As Go's runtime does at each garbage collection, once a call has been made.
   for (int look = getenv("LOOKS_AS_IT_STARTS") ? atoi(getenv("LOOKS_AS_IT_STARTS")) : -1; look >= 0;
@@ -177,6 +205,18 @@ int main(void) {
     poll(&(struct pollfd){events, POLLIN, 0}, 1, 0);
     if (look == 0) exit(1);
   }
+
+  if (getenv("CALLS_AS_IT_STARTS")) {
+    call_and_wait(false);
+    for (tercet_event result; !tercet_next(&result, 0);) usleep(10000);
+  }
+  if (getenv("COLLECTS_AS_IT_STARTS")) {
+    collect(atoi(getenv("COLLECTS_AS_IT_STARTS")));
+    exit(1);
+  }
+  if (getenv("WAITS_ONCE")) poll(&(struct pollfd){listener, POLLIN, 0}, 1, 1);
+  const int rest = getenv("REST") ? atoi(getenv("REST")) : 0;
+  const int chore = getenv("CHORE") ? atoi(getenv("CHORE")) : 0;
 
   const tercet_text style = tercet_string(getenv("STYLE"));
   const bool closes_idle = tercet_equals(style, "close-idle");
@@ -191,6 +231,8 @@ int main(void) {
   if (spins) fcntl(listener, F_SETFL, O_NONBLOCK);
   for (;;) {
     const int connection = take_connection();
+    if (connection < 0 && rest) usleep(rest);
+    if (connection < 0 && chore) compute(chore * 1000LL);
     if (connection < 0 || tercet_equals(style, "never-read")) continue;
     bool stays = serve(connection);
     while (stays && tercet_equals(style, "keep-alive")) stays = serve(connection);
