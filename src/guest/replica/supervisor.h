@@ -46,11 +46,11 @@ class Supervisor {
     kUndoing,  // An upgrade has failed.
   };
   // What a server does between its looks for input, while an upgrade waits for it to come to rest.
+  // Since zeroes it: clang cannot use a nested struct's own initializers here.
   struct Pace {
-    uint64_t last_look = 0;  // In instructions.
-    uint64_t spins_since =
-        0;  // The same. It has done next to nothing between its looks since then.
-    bool has_slept = false;
+    uint64_t last_look;    // In instructions.
+    uint64_t spins_since;  // The same. It has done next to nothing between its looks since then.
+    bool has_slept;
 
     TERCET_FIELDS(last_look, spins_since, has_slept)
   };
