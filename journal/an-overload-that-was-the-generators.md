@@ -49,4 +49,14 @@ One that took over 96 ms, with no stall, brings a cut, but only if the guest is 
 
 **What is left.** The script still fails. On four cores it had a p99 of 3.1 and 8.1 s, and in the second run its generator got only a third of its requests answered or refused. The first bursts are admitted whole, and take as long as they take: up to 4 s in this scene. Bursts more than a second apart, or that are under three quarters of a guest's requests, are treated as before.
 
+Those two figures are worse than the 1.7 to 2.3 s above, so we ran the script in turn with the mend, with its detection of bursts turned off, and at commit 9f02c04a. The hosts had one core, and the rest shared four, on a busy machine. Builds and tests crowded the same five cores during the first three rounds.
+
+| | p99 in s, crowded | served/s | p99 in s, afterwards | served/s |
+| --- | --- | --- | --- | --- |
+| with the mend | 3.2, 5.8, 4.0 | 396, 819, 520 | 3.0, 2.0 | 809, 998 |
+| without it | 4.8, 7.1, 4.1 | 701, 1,040, 484 | 2.9, 1.7 | 835, 958 |
+| 9f02c04a | 14.9, 9.2, 15.8 | 1,572, 1,258, 1,002 | 2.7, 2.9 | 958, 968 |
+
+All fifteen runs failed. The p99 follows the crowding, and the mend neither helps nor harms it by more than two runs differ. So it stays. On crowded cores fewer requests were served than at 9f02c04a, with or without it.
+
 **Tests.** `OverloadedHosts.AnswerWhatIsAdmittedPromptly*` holds a steady overload to a p99 of 250 ms and 80% of the capacity, in exact time. `OverloadedHosts.AnswerWhatIsAdmittedOfBurstsPromptly` was expected to fail. `TakeBurstsWholeAgain*` and `RefuseNothingOfBursts*` hold the other side. `OverloadedHosts.OpenBug*` has the first bursts, and is expected to fail.
