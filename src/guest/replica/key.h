@@ -11,18 +11,11 @@
 #include "common/model/credential_headers.h"
 #include "common/model/exchange.h"
 #include "common/model/fingerprinter.h"
+#include "common/model/key_stamp.h"
 #include "common/model/secret.h"
 #include "common/model/spec.h"
 
 namespace tercet::replica {
-
-// Milliseconds since 1970.
-using Stamp = int64_t;
-constexpr Stamp kNoStamp = -1;
-constexpr Stamp kMaxStamp = (Stamp{1} << 48) - 1;
-
-// The timestamp of a UUIDv7 in its usual text form, or kNoStamp for any other key.
-Stamp stamp_of(ByteView key);
 
 struct Key {
   Digest name;
@@ -46,6 +39,8 @@ class KeyHasher {
   // have checked, each as in CheckedKey.
   std::vector<uint64_t> former_credentials(const ClientInput& input,
                                            std::span<const Bytes> checked_tokens) const;
+  // What that token adds to the credentials of a request for which nobody has checked it.
+  std::vector<uint64_t> unchecked_credentials(ByteView token) const;
   // It stays the same across a restore, as a key's does.
   uint64_t fingerprint(std::initializer_list<ByteView> texts) const {
     return fingerprinter_(texts);
