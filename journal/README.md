@@ -425,5 +425,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [The simulator spoiled two disks of one guest](rot-older-than-its-guest.md): it did not count rot from before a deployment. And a story overlooked the reserve.
 - [A sweep of every story with large guests](a-sweep-with-large-guests.md): one more wrong check, two new stories, and where each suspicion of the audit ended.
 - [Five checks that had been eased, and a test that failed on busy cores](five-checks-made-strict-again.md)
+- [A review of every line that the tests had lost](a-review-of-what-the-tests-lost.md)
 - [A fresh key got 400 after a drifting sleep](a-key-after-a-drifting-sleep.md): still open.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)

@@ -9,4 +9,4 @@ Script: none. Found by: the simulator's `weeks`, seed 1396. **It is still open.*
 **Why it is not mended.** To ignore old votes would change nothing, as a silent machine votes for no change. To trust the gateway alone would let one wrong calendar move a guest's. It would have to seal nothing after a long freeze until its hosts have voted again. That has not been tried.
 Nothing is lost or done twice, and [the guest's interface](../docs/guest-interface.md) allows a 400 while the calendar is wrong.
 
-**Tests.** `sim.open-bug.key-after-a-drifting-sleep` is expected to fail. `weeks` used to end all drift before its days, which hid this. It keeps the drift again, and excuses only a refused key within 250 ms of the waking of a gateway that has lost over five minutes.
+**Tests.** `sim.open-bug.key-after-a-drifting-sleep` is expected to fail. `weeks` used to end all drift before its days, which hid this. It keeps the drift again, and excuses only a 400 from a gateway that has lost over five minutes, within 250 ms of its waking.

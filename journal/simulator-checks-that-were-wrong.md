@@ -11,11 +11,9 @@ Any change to the system gives each seed another run, so a check that is wrong i
 | `learner-starves` and `learners-unreachable` with `--large`, seed 7000000: "no learner" | The host that was killed could be the standby's, and then no learner is needed. | They kill a seat's host. |
 | `passing-queue`, seed 7700841, and `one-slow-host --listen --large`, seed 7000044 | The scene asked for snapshots faster than its disks wrote them, so all its hosts really were slow. | Only if such a scene refuses requests or slips with no fault at all is it told again with its checkpoints four of the disk's bulk jobs apart, and must then pass. A first version did that without the trial, and a reviewer found it weaker, since it eased 7% of the scenes. |
 
-The stories are their own tests: `sim.passing-queue-on-a-slow-disk` and `sim.one-slow-host-on-a-slow-disk` keep the two seeds whose scenes were wrong. `passing-queue` has since been [put back as it was](five-checks-made-strict-again.md).
+The stories are their own tests: `sim.passing-queue-on-a-slow-disk` and `sim.one-slow-host-on-a-slow-disk` keep the two seeds whose scenes were wrong. Both stories have since been put back as they were: [`passing-queue`](five-checks-made-strict-again.md) and [`one-slow-host`](a-review-of-what-the-tests-lost.md).
 
 Seed 20035008 showed a mistake in the audit. A gateway's decision died with it, the next parked that batch, and the audit compared indexes of two epochs to conclude that the decision had stood. `Audit.LetsOnlyALaterGatewayPark*` has that.
 
 `passing-queue` also failed on seed 5083, which was [the system's fault](a-draining-queue-was-refused.md).
 The script's other three seeds are bugs in the system: a standby that strands a guest, a key behind large bodies, and a standby that is starved once it is called.
-
-**Cost.** A scene that fails even with no fault is judged on its easier setting.

@@ -732,18 +732,28 @@ def a_guest_that_owes_eight_slips_lets_go_at_once(record):
         for step, changes in enumerate(({}, {"slips": 4, "rung": 3}, {"slips": 4}))]
 
 
+def _descend_after_overload(record, seconds, rung):
+    usual = {"rung": rung, "slips_by_kind": [{"kind": "overload", "slips": 1}]}
+    return _stand(record, (-1, usual | {"debt_s": 260 + seconds}), (seconds - 1, usual | {"debt_s": 260}),
+                  (seconds, usual | {"debt_s": 279, "slips": 4, "rung": rung + 3}),
+                  (seconds + 1, usual | {"debt_s": 278, "slips": 4}))
+
+
 @forges("no-hurried-descent")
 def a_guest_that_was_cut_long_ago_lets_go_in_two_seconds(record):
-    cut = {"slips_by_kind": [{"kind": "overload", "slips": 1}]}
-    _stand(record, (-8, {"debt_s": 268} | cut), (0, {"debt_s": 260} | cut),
-           (1, {"debt_s": 279, "slips": 4, "rung": 3} | cut), (2, {"debt_s": 278, "slips": 4} | cut))
+    _descend_after_overload(record, seconds=8, rung=5)
+    record.guests["clock"].requests = []
+
+
+@forges("no-hurried-descent")
+def a_guest_whose_limit_has_been_lifted_lets_go_in_two_seconds(record):
+    _descend_after_overload(record, seconds=5, rung=0)
+    record.guests["clock"].requests = []
 
 
 @forges("no-hurried-descent")
 def a_guest_that_has_been_served_since_its_cut_lets_go_in_two_seconds(record):
-    cut = {"slips_by_kind": [{"kind": "overload", "slips": 1}]}
-    reply = _stand(record, (-1, {"debt_s": 265} | cut), (4, {"debt_s": 260} | cut),
-                   (5, {"debt_s": 279, "slips": 4, "rung": 3} | cut), (6, {"debt_s": 278, "slips": 4} | cut))
+    reply = _descend_after_overload(record, seconds=5, rung=5)
     reply.ended = reply.sent + 0.02
     clock = record.guests["clock"]
     clock.requests = [replace(_plain(clock)[0], made=reply.sent)]

@@ -68,6 +68,8 @@ endforeach()
 add_test(NAME sim.heavy-amid-noise COMMAND simulate --story heavy-amid-noise --first 2 --seeds 1)
 tercet_open_bug(heavy-on-a-noisy-host "an honest guest is halved"
                 --story heavy-on-a-noisy-host --first 2 --seeds 1)
+add_test(NAME sim.heavy-starts-in-a-row
+         COMMAND simulate --story heavy-starts-in-a-row --first 2 --seeds 1)
 add_test(NAME sim.slips-in-a-heavy-start COMMAND simulate --story slips-in-a-heavy-start --seeds 6)
 add_test(NAME sim.overruns-on-uneven-hosts
          COMMAND simulate --story overruns-on-uneven-hosts --first 3 --seeds 1)

@@ -158,19 +158,21 @@ void Clients::submit(Client& client, GatewayNode& gateway) {
 
 // As a gateway's client thread writes it.
 void Clients::hear_when_due(Client& client, const gateway::Answer& answer, FakeLoop& loop) {
-  if (answer.leave_at <= loop.now()) return hear(client, answer);
+  if (answer.leave_at <= loop.now()) return hear(client, answer, loop);
   loop.after(answer.leave_at.value() - loop.now(),
-             [this, &client, kept = gateway::KeptAnswer(answer)] { hear(client, kept.answer()); });
+             [this, &client, &loop, kept = gateway::KeptAnswer(answer)] {
+               hear(client, kept.answer(), loop);
+             });
 }
 
-void Clients::hear(Client& client, const gateway::Answer& answer) {
+void Clients::hear(Client& client, const gateway::Answer& answer, const FakeLoop& gateway) {
   Errand& errand = client.errand;
   narration_.say("client hears of {:x}: verdict {} {}", errand.order.token,
                  static_cast<int>(answer.verdict), answer.reason);
   narration_.fold(answer.reply.response.body);
   if (on_answer) on_answer(errand, answer);
   const uint16_t status = answer.reply.response.status;
-  if (status == 400 || status == 410) return hear_key_refused(client, status);
+  if (status == 400 || status == 410) return hear_key_refused(client, status, gateway);
   const bool is_held = status == 409 || status == 503;
   if (is_held) history_of(client.guest).note_held(errand);
   // To say that an earlier try is kept is to promise its delivery, as a 202 does.
@@ -195,9 +197,12 @@ void Clients::hear(Client& client, const gateway::Answer& answer) {
 }
 
 // No run is long enough for a key to be forgotten.
-void Clients::hear_key_refused(Client& client, uint16_t status) {
+void Clients::hear_key_refused(Client& client, uint16_t status, const FakeLoop& gateway) {
   const cluster::GuestRecord* record = census_.find(client.guest);
-  if (record && !calendar_may_be_wrong(record->spec)) {
+  const auto behind = calendar_is_behind_until.find(&gateway);
+  const bool is_excused = status == 400 && behind != calendar_is_behind_until.end() &&
+                          scheduler_.now() < behind->second;
+  if (record && !is_excused && !calendar_may_be_wrong(record->spec)) {
     narration_.violation("the fresh key of {:x} got {}", client.errand.order.token, status);
   }
   try_again(client);

@@ -55,6 +55,8 @@ class Clients {
   bool repeats = true;
   // While this holds, a fresh UUIDv7 may be refused, and its client tries again.
   std::function<bool(const GuestSpec&)> calendar_may_be_wrong = [](auto&) { return false; };
+  // So may one by these gateways until then, but only for being stamped too far ahead.
+  std::map<const FakeLoop*, Instant> calendar_is_behind_until;
 
  private:
   struct Client {
@@ -70,8 +72,8 @@ class Clients {
   void attempt_after(Duration delay, Client& client);
   void submit(Client& client, GatewayNode& gateway);
   void hear_when_due(Client& client, const gateway::Answer& answer, FakeLoop& loop);
-  void hear(Client& client, const gateway::Answer& answer);
-  void hear_key_refused(Client& client, uint16_t status);
+  void hear(Client& client, const gateway::Answer& answer, const FakeLoop& gateway);
+  void hear_key_refused(Client& client, uint16_t status, const FakeLoop& gateway);
   // After a refusal by the replicas.
   void try_again(Client& client);
   void finish(Client& client);

@@ -126,15 +126,19 @@ class LostSeat {
     if (!run.world.scheduler.run_until(is_named, 2s)) run.narration.violation("no new replica");
     return run.fleet.named((assignment().*role)->member.host.value);
   }
-  // The host lies whenever it is the learner.
-  uint64_t outlast(Machine& host, Duration longest) {
+  // The host lies whenever it is the learner. An `honest` one must be kept until the seat is taken.
+  uint64_t outlast(Machine& host, Duration longest, std::optional<Learner> honest = {}) {
     {
       const Dawdler dawdler(run, host, [&](Session) {
         return assignment().learner && assignment().learner->member.host.value == host.name;
       });
       run.await("a new seat in spite of a dawdler",
-                struck_at_ + longest - run.world.scheduler.now(),
-                [&] { return !assignment().learner && run.healthy(guest); });
+                struck_at_ + longest - run.world.scheduler.now(), [&] {
+                  if (!assignment().learner) honest.reset();
+                  if (honest && !is_kept(*honest))
+                    run.narration.violation("an honest learner was given up");
+                  return !assignment().learner && run.healthy(guest);
+                });
     }
     nemesis_.heal();
     run.demand_progress();
@@ -145,6 +149,11 @@ class LostSeat {
   const GuestId guest;
 
  private:
+  bool is_kept(const Learner& one) const {
+    const auto is_it = [&](const auto& each) { return each && each->named_in == one.named_in; };
+    return is_it(assignment().learner) || is_it(assignment().reserve);
+  }
+
   Nemesis nemesis_{run};
   Instant struck_at_;
 };
@@ -178,7 +187,8 @@ uint64_t dawdling_racer(uint64_t seed, bool tracing) {
   }
   scene.strike();
   scene.await_host_of(&Assignment::learner).node->process.loop.pace = setup.fleet.pace;
-  return scene.outlast(scene.await_host_of(&Assignment::reserve), 2800ms);
+  const std::optional<Learner> honest = scene.assignment().learner;
+  return scene.outlast(scene.await_host_of(&Assignment::reserve), 2800ms, honest);
 }
 
 uint64_t dawdling_host(uint64_t seed, bool tracing) { return dawdle(seed, tracing, lose); }

@@ -583,6 +583,29 @@ uint64_t heavy_on_a_noisy_host(uint64_t seed, bool tracing) {
   return compute_amid_noise(seed, tracing, {5, 5, 40});
 }
 
+// One host is half as fast as the others. A tenant deploys its guest anew, again and again.
+// Just after each start, while that host is still behind, another stalls.
+uint64_t heavy_starts_in_a_row(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  run.fleet.stop_recording();
+  run.fleet.named("h3").node->process.loop.pace.cpu_percent = 50;
+  SimulatedRig rig(run);
+  rig.starts_late = true;
+  rig.more_env = {"FIRST_MISSES=1000000"};
+  for (int deployment = 1; deployment <= 5; ++deployment) {
+    TERCET_CHECK(rig.deploy({key::SpyRole::kReceiver, "honest", {"h1", "h2", "h3"}, 600}));
+    run.pass(100ms);
+    if (run.report_of(rig.receiver()).value().slowdown >= kSixthsToHalve) {
+      run.narration.violation("an honest tenant's guest {} starts at half speed", deployment);
+    }
+    key::call(rig, key::SpyRole::kReceiver, "/").value();
+    run.fleet.named(deployment % 2 ? "h1" : "h2").node->process.loop.pause_for(120ms);
+    key::call(rig, key::SpyRole::kReceiver, "/").value();
+    run.pass(10s);
+  }
+  return run.narration.fingerprint();
+}
+
 // One host is half as fast. While a heavy start keeps it behind, the others stall in turn, each
 // time for longer.
 uint64_t slips_in_a_heavy_start(uint64_t seed, bool tracing) {

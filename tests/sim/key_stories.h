@@ -24,6 +24,8 @@ uint64_t blamed_but_not_slowed(uint64_t seed, bool tracing);
 uint64_t heavy_amid_noise(uint64_t seed, bool tracing);
 // Nor if one host has most of the noise.
 uint64_t heavy_on_a_noisy_host(uint64_t seed, bool tracing);
+// Nor the new guests of a tenant that keeps replacing guests with heavy starts.
+uint64_t heavy_starts_in_a_row(uint64_t seed, bool tracing);
 // Nor one that slips again and again during a heavy start.
 uint64_t slips_in_a_heavy_start(uint64_t seed, bool tracing);
 // Nor one whose code overruns on two hosts of three.

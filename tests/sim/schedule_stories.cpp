@@ -41,16 +41,8 @@ struct Telling {
   Random delays = run.random.fork();  // So that the clients do not depend on what is drawn here.
 };
 
-// A few seeds ask for snapshots faster than their disks write them, and then every host really is
-// slow. A story that finds its hosts slow is told again after this. False if it changes nothing.
-bool let_disks_keep_up(Simulation::Setup& setup) {
-  Duration& age = setup.fleet.gateway.checkpoint_ages.checkpoint;
-  const Duration enough = 4 * setup.fleet.pace.bulk;
-  return std::exchange(age, std::max(age, enough)) < enough;
-}
-
-// Tells from the hosts' own traces whether the gateway's first cut had the cause that the documents
-// ask for: enough requests, and a queue at two hosts.
+// Tells from the hosts' own traces whether each of the gateway's cuts had the cause that the
+// documents ask for: enough requests since the last, and a queue at two hosts.
 class CutWitness {
  public:
   explicit CutWitness(Simulation& run) {
@@ -61,7 +53,7 @@ class CutWitness {
     };
   }
 
-  bool saw_a_cause() const { return had_cause_.value_or(false); }
+  bool saw_every_cause() const { return all_had_cause_; }
 
  private:
   static constexpr Duration kShortestQueue = 43ms;
@@ -78,9 +70,14 @@ class CutWitness {
     if (const auto* sealed = std::get_if<trace::Sealed>(&event)) {
       batches_[sealed->batch.index] = {now, sealed->inputs, {}};
     } else if (const auto* delivered = std::get_if<trace::Delivered>(&event)) {
-      batches_[delivered->batch.index].delivered.try_emplace(machine.name, now);
-    } else if (const auto* slipped = std::get_if<trace::Slipped>(&event)) {
-      if (slipped->kind == SlipKind::kOverload && !had_cause_) had_cause_ = queue_stands(now);
+      const auto batch = batches_.find(delivered->batch.index);
+      if (batch != batches_.end()) batch->second.delivered.try_emplace(machine.name, now);
+    } else if (const auto* ended = std::get_if<trace::SlipEnded>(&event)) {
+      if (ended->kind != SlipKind::kOverload) return;
+      const bool is_cut = ended->size != kLifted;
+      all_had_cause_ &= is_cut ? queue_stands(now) : has_limit_;
+      has_limit_ = is_cut;
+      batches_.clear();
     }
   }
 
@@ -97,7 +94,8 @@ class CutWitness {
   }
 
   std::map<Index, Batch> batches_;
-  std::optional<bool> had_cause_;
+  bool has_limit_ = false;
+  bool all_had_cause_ = true;
 };
 
 // Compares the tellings of one seed.
@@ -249,25 +247,12 @@ uint64_t compare_slips(uint64_t seed, bool tracing, Trouble trouble) {
 
 uint64_t one_slow_host(uint64_t seed, bool tracing) {
   Comparison comparison(seed, tracing);
-  const auto send_a_round = [](Telling& telling) {
-    const Duration span = telling.run.random.spread(300ms, 1s);
-    telling.observer.start_closed_loop(10);
-    telling.run.clients.send(telling.guest, kTallyCall, 0, {});
-    telling.run.clients.send(telling.guest, kTallyPrint, 0, {.asks_saved = true});
-    telling.send_traffic(span);
-    telling.run.pass(span);
-  };
   const auto observe = [&](std::optional<size_t> slow_seat) {
     comparison.narration.say("WITH SEAT {} SLOW", slow_seat ? std::to_string(*slow_seat) : "none");
     // With no host to move to, a replica that falls past the bound rightly pauses delivery.
     Simulation::Setup setup = draw_scheduled_setup(seed);
     const bool has_spare = seed % 3 != 0;
     if (!has_spare) setup.fleet.hosts = 3;
-    if (Simulation::Setup easier = setup; let_disks_keep_up(easier)) {
-      Telling faultless(seed, /*tracing=*/false, setup);
-      for (int round = 0; round < 3; ++round) send_a_round(faultless);
-      if (faultless.run.report_of(faultless.guest).value().counters.slips > 0) setup = easier;
-    }
     Telling telling(seed, tracing, setup);
     constexpr std::array kDelays = {&Nemesis::pause, &Nemesis::slow_cpu, &Nemesis::slow_disk,
                                     &Nemesis::slow_network, &Nemesis::stall_guests};
@@ -275,7 +260,12 @@ uint64_t one_slow_host(uint64_t seed, bool tracing) {
       const Duration lasts = telling.delays.spread(10ms, has_spare ? 3s : 400ms);
       if (slow_seat)
         (telling.nemesis.*telling.delays.pick(kDelays))(*telling.seats[*slow_seat], lasts);
-      send_a_round(telling);
+      const Duration span = telling.run.random.spread(300ms, 1s);
+      telling.observer.start_closed_loop(10);
+      telling.run.clients.send(telling.guest, kTallyCall, 0, {});
+      telling.run.clients.send(telling.guest, kTallyPrint, 0, {.asks_saved = true});
+      telling.send_traffic(span);
+      telling.run.pass(span);
     }
     Observation seen = comparison.conclude(telling, 500ms);
     if (!seen.charges.empty()) {
@@ -300,7 +290,7 @@ uint64_t one_slow_host(uint64_t seed, bool tracing) {
 
 uint64_t slow_replicas(uint64_t seed, bool tracing) {
   Comparison comparison(seed, tracing);
-  bool cut_had_cause = false;
+  bool cuts_had_cause = false;
   const auto observe = [&](bool is_slow) {
     comparison.narration.say("WITH {} REPLICAS", is_slow ? "SLOW" : "QUICK");
     Simulation::Setup setup = draw_scheduled_setup(seed);
@@ -322,7 +312,7 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
     }
     for (Machine* host : telling.seats) host->node->process.loop.pace = setup.fleet.pace;
     telling.run.pass(3s);
-    cut_had_cause = witness.saw_a_cause();
+    cuts_had_cause = witness.saw_every_cause();
     return comparison.conclude(telling, 1s);
   };
   const Observation quick = observe(false);
@@ -335,7 +325,7 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
   for (const trace::Slipped& slip : slow.charges) {
     // Replicas that have been late may be so slow that a queue stands, and requests are refused.
     has_been_late = has_been_late || slip.kind == SlipKind::kLateStep;
-    if (slip.kind == SlipKind::kOverload && has_been_late && cut_had_cause) {
+    if (slip.kind == SlipKind::kOverload && has_been_late && cuts_had_cause) {
       first_cut = std::min(first_cut, slip.at);
       continue;
     }

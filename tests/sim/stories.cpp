@@ -287,14 +287,9 @@ uint64_t weeks(uint64_t seed, bool tracing) {
     }
     run.pass(days - 1ms);
     // A gateway that has lost minutes wakes with wrong calendars: see key_after_a_drifting_sleep.
-    if (std::ranges::any_of(sleeping_gateways, [&](const auto& gateway) {
-          return gateway.first->now() - gateway.second < days - 5min;
-        })) {
-      auto& may_be_wrong = run.clients.calendar_may_be_wrong;
-      may_be_wrong = [&run, otherwise = may_be_wrong,
-                      until = run.world.scheduler.now() + 250ms](const GuestSpec& spec) {
-        return run.world.scheduler.now() < until || otherwise(spec);
-      };
+    for (const auto& [loop, slept_at] : sleeping_gateways) {
+      if (loop->now() - slept_at < days - 5min)
+        run.clients.calendar_is_behind_until[loop] = run.world.scheduler.now() + 250ms;
     }
     run.pass(1ms);
     expect_replies(run, "replies after days", 20s);
@@ -628,6 +623,7 @@ constexpr std::array kStories = {
     Story{"key-far-under-the-strain", 0, key_far_under_the_strain},
     Story{"heavy-amid-noise", 0, heavy_amid_noise},
     Story{"heavy-on-a-noisy-host", 0, heavy_on_a_noisy_host},
+    Story{"heavy-starts-in-a-row", 0, heavy_starts_in_a_row},
     Story{"slips-in-a-heavy-start", 0, slips_in_a_heavy_start},
     Story{"overruns-on-uneven-hosts", 0, overruns_on_uneven_hosts},
     Story{"calls", 100, calls_across_restarts},

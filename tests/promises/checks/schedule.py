@@ -210,7 +210,9 @@ def _may_be_draining(guest, views, then, view):
         return False
     cut_by = next(time for time, each in views
                   if (each["epoch"], _slips_of("overload", each)) == (view["epoch"], cuts))
-    return cut_by >= then - LONGEST_DRAIN and not any(
+    # Below the allowance there is no limit, so that slip was a lift, and the cut was earlier.
+    longest = LONGEST_DRAIN - (LIFT_SECONDS if view["rung"] < ALLOWANCE_RUNG else 0)
+    return cut_by >= then - longest and not any(
         request.reply and not request.reply.replayed and request.confirmed_at < then - STATUS_AGE - EARLY_ADMISSION
         for request in _made_within(guest, cut_by, then))
 
@@ -229,7 +231,7 @@ def the_ladder_holds_on(record):
             hold = min(HOLD_PER_SLIP * owed, LONGEST_HOLD)
             hold -= WAITS_MS[before["rung"]] / 1000  # It counts from the missed step's deadline.
             if _slips_of("overload", before) != _slips_of("overload", after) or \
-                    _may_be_draining(guest, views[guest.name], then, before):
+                    _may_be_draining(guest, views[guest.name], then, after):
                 hold = 0  # A cut ends a hold once the queue has gone, and a lift ends the allowance.
             least = max(hold, before["debt_s"] - before["slip_budget"] * guest.slip_refill)
             if took < least:

@@ -72,20 +72,21 @@ class DeliveryChecker {
     tally_.unchecked(kPromise, "only one replica was recording");
   }
 
-  // The next entry carries a decision, and saving a batch saves all that is before it.
-  bool was_saved(const Batch::Decision& decision) const {
+  // The next entry carries a decision, and saving a batch saves all that is before it. So no
+  // later epoch can have parked it in the place of a saved batch either.
+  bool was_saved(const Batch::Decision& decision, Index parked_in) const {
     return std::ranges::any_of(history_.batches, [&](const auto& each) {
       const auto& [id, batch] = each;
-      return id.epoch == decision.epoch && batch.saved && batch.sealed &&
-             batch.sealed_when.time > decision.when.time;
+      return id.epoch == decision.epoch && batch.saved &&
+             (batch.sealing_event > decision.event || id.index >= parked_in);
     });
   }
 
   // A gateway's last decisions may die with it, and the next may then decide otherwise, or
-  // park the batch.
+  // park the batch. But one that was made ahead is in the batch itself.
   bool surely_stood(const Batch::Decision& decision, const Delivered& delivery) const {
     if (delivery.time == Delivered::kParked && delivery.decided_in.epoch > decision.epoch)
-      return was_saved(decision);
+      return decision.ahead || was_saved(decision, delivery.decided_in.index);
     const auto last = last_decided_.find(decision.gateway_run);
     return delivery.batch.epoch == history_.last_epoch || delivery.decided_in == delivery.batch ||
            (last != last_decided_.end() && last->second.index >= delivery.decided_in.index);

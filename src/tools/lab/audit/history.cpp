@@ -78,11 +78,12 @@ class Clerk {
         [&](const Sealed& sealed) {
           history_.batches[sealed.batch].sealed = sealed;
           history_.batches[sealed.batch].sealed_when = when;
+          history_.batches[sealed.batch].sealing_event = history_.events;
         },
         [&](const Decided& decided) {
           Batch& batch = history_.batches[decided.batch];
-          batch.decisions.push_back(
-              {decided.time, history_.gateway_runs.size() - 1, epoch_, seating_, when});
+          batch.decisions.push_back({decided.time, history_.gateway_runs.size() - 1, epoch_,
+                                     seating_, history_.events, decided.ahead});
           batch.saved = batch.saved || shows_saved(decided);
         },
         [&](const Acknowledged& ack) { history_.batches[ack.batch].saved = true; },

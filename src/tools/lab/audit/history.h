@@ -67,11 +67,13 @@ struct Batch {
     size_t gateway_run = 0;
     Epoch epoch;
     size_t seating = 0;  // Which of that epoch's was in force.
-    Moment when;
+    uint64_t event = 0;  // Its number. Unlike times, no two are alike.
+    bool ahead = false;
   };
 
   std::optional<trace::Sealed> sealed;
   Moment sealed_when;
+  uint64_t sealing_event = 0;
   bool saved = false;
   std::vector<Decision> decisions;
 };

@@ -340,6 +340,13 @@ class Forgery : public Rebuild, public testing::WithParamInterface<Format> {
     EXPECT_EQ(leader().guest_status("shop").value_or(GuestStatus{}).spec.id.value, 7u);
     EXPECT_EQ(leader().guest_status("evil").value_or(GuestStatus{}).spec.tenant, "mal");
   }
+  void expect_only_bobs_back(const char* reason) {
+    const std::vector<RebuildVerdict> verdicts = rebuild();
+    EXPECT_EQ(verdicts.at(0).kind, Verdict::kRebuilt);
+    EXPECT_EQ(verdicts.at(1).kind, Verdict::kRefused);
+    EXPECT_THAT(verdicts.at(1).reason, HasSubstr(reason));
+    EXPECT_FALSE(leader().guest_status("evil"));
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Seals, Forgery, testing::Values(Format::kSecond, Format::kThird));
@@ -401,12 +408,11 @@ TEST_P(Forgery, OfOtherSettingsIsRuledOutByAWholeSealOrByTheOperator) {
   intruders().config.spec.env = {"LATER=1"};
   seal({"h7"}, intruders().config);
   if (GetParam() == Format::kSecond) {
-    EXPECT_THAT(rebuild().at(1).reason, HasSubstr("differ from the other disks' in env. "));
+    expect_only_bobs_back("differ from the other disks' in env. ");
     EXPECT_FALSE(rebuild({.forced = {{8}}}).at(0).forced) << "no input is given up";
-  } else {
-    expect_both_back();
   }
-  EXPECT_EQ(record("evil").spec.env.size(), 1u);
+  expect_both_back();
+  EXPECT_EQ(record("evil").spec.env, std::vector<std::string>{"LATER=1"});
 }
 
 TEST_P(Forgery, OfSettingsByTheOneSeatThatHeardOfTheLastEpochIsNotBelieved) {
@@ -427,6 +433,9 @@ TEST_P(Forgery, OfAnUpgradeByTheOneSeatThatHeardOfTheLastChangeIsNotBelieved) {
   config.spec.upgrade.emplace(revision_of(config.spec)).to.allowed_calls = {"https://mal:443"};
   rebuild();
   EXPECT_FALSE(leader().guest_status("evil").value_or(GuestStatus{}).spec.upgrade);
+  rebuild({.lost = {{"h7"}}});
+  expect_both_back();
+  EXPECT_FALSE(record("evil").spec.upgrade);
 }
 
 // An open bug on disks of format 2, so the promise is expected to fail there. The intruder's disk
@@ -458,12 +467,13 @@ TEST_P(Forgery, OfOldSettingsDoesNotOutvoteTheSeatThatHasTheLatest) {
   seal({"h1"}, honest);
   intruders().config.seal = seal_of("", {"h7"}, honest, sha256(encode(honest.spec)), GetParam());
   if (GetParam() == Format::kSecond) {
-    EXPECT_THAT(rebuild().at(1).reason, HasSubstr("do not agree on its settings"));
+    expect_only_bobs_back("do not agree on its settings");
     EXPECT_THAT(rebuild({.lost = {{"h7"}}}).at(0).reason, HasSubstr("only h1 has its last"));
     rebuild({.lost = {{"h7"}}, .forced = {{8}}});
   }
   rebuild({.lost = {{"h7"}}});
-  EXPECT_EQ(record("evil").spec.env.size(), 1u);
+  expect_both_back();
+  EXPECT_EQ(record("evil").spec.env, std::vector<std::string>{"LATER=1"});
 }
 
 // It missed its tombstone, and then started under an old copy of etcd.

@@ -297,6 +297,20 @@ TEST(Audit, LetsOnlyALaterGatewayParkABatchAndOnlyIfItsDecisionWasNotSaved) {
   expect_broken(by_the_same, Promise::kMedian);
   Story though_it_was_saved = parked(10, kNext);
   expect_broken(though_it_was_saved, Promise::kMedian);
+
+  // The next batch is sealed at the very moment of the decision, and so carries it.
+  Story saved_by_the_last = parked(Story::kBatches - 1, kNext);
+  saved_by_the_last.doctor<Delivered>("abc", Story::kBatches - 1,
+                                      [](auto& event, auto&) { ++event.decided_in.index; });
+  saved_by_the_last.doctor<Decided>("g", Story::kBatches - 1,
+                                    [](auto&, auto& at) { at = Story::sealing(Story::kBatches); });
+  expect_broken(saved_by_the_last, Promise::kMedian);
+
+  Story in_a_saved_place = parked(Story::kBatches - 1, kNext);
+  in_a_saved_place.doctor<Decided>("g", Story::kBatches - 1, [](auto&, auto& at) {
+    at = Story::sealing(Story::kBatches) + 1ms;
+  });
+  expect_broken(in_a_saved_place, Promise::kMedian);
 }
 
 TEST(Audit, ExcusesALostBatchOnlyIfThoseWhoHadItWereNeverAQuorum) {
