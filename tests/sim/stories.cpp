@@ -616,6 +616,7 @@ constexpr std::array kStories = {
     Story{"key-far-under-the-strain", 0, key_far_under_the_strain},
     Story{"heavy-amid-noise", 0, heavy_amid_noise},
     Story{"heavy-on-a-noisy-host", 0, heavy_on_a_noisy_host},
+    Story{"heavy-starts-in-a-row", 0, heavy_starts_in_a_row},
     Story{"slips-in-a-heavy-start", 0, slips_in_a_heavy_start},
     Story{"overruns-on-uneven-hosts", 0, overruns_on_uneven_hosts},
     Story{"calls", 100, calls_across_restarts},
