@@ -386,6 +386,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A gateway refused repeats while it recovered a rebuilt guest](recovering-gateway-refuses-checked-repeats.md): only the log knew of the format.
 - [Repeating a failed overlap ended the token that was in use](repeated-overlap-ends-the-token.md)
 - [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
+- [A rolling upgrade ended scheduled backups](a-rolling-upgrade-ended-scheduled-backups.md): its steps left out the machines that make them.
+- [A rising format refuses a few requests that are being passed on](a-rising-format-refuses-passed-requests.md): a cost of another mend.
 - [Two gaps in the mend of the callers' token](checked-tokens-were-forgotten.md): a backup, and a gateway that is behind.
 
 ### Controllers and standbys
