@@ -174,11 +174,11 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
 - [A job that polls or sleeps between two calls loses its keys in a restore](a-job-that-pauses-loses-its-keys.md): two mends were tried, and each broke the keys of timers.
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
-- [A forced recovery is refused for a seat that has a log and no snapshot](force-refused-with-a-log-but-no-snapshot.md): the gateway waits for it to take its snapshot back.
 - [Limits that stand](limits-that-stand.md): those that were known before.
 
 ### Mended in part
 
+- [Parking let a gateway cut the only other copy of some inputs](parking-let-a-gateway-cut-its-log.md): two lost disks then cost them. They still do after a very long pause.
 - [A gateway that was cut from the hosts](a-gateway-cut-from-the-hosts.md) was the first choice for the next guest, and kept those that it could not start or repair. It still pauses its guests for 4 s.
 - [Noise halves an honest heavy guest](noise-halves-a-heavy-guest.md): one stall counted as dozens. It still can if one host has most of the noise.
 - [Five more keys through one host](five-more-keys-through-one-host.md): a reset, overruns and a host a quarter as fast carry none any more. A pause and a start still do.
@@ -205,7 +205,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A guest that had lost two disks could not be forced on](a-guest-that-could-not-be-recovered.md): its gateway lived, so it did not count as waiting.
 - [A forced recovery threw away a live gateway's log](a-forced-recovery-threw-away-a-live-log.md): it is now refused while that gateway can fill the seats.
 - [A forced recovery needed a restart of the last host](a-forced-recovery-needs-a-restart.md), which had forgotten its snapshot.
-- [Parking let a gateway cut the only other copy of some inputs](parking-let-a-gateway-cut-its-log.md): two lost disks then cost them.
+- [A forced recovery was refused for a seat that had a log and no snapshot](force-refused-with-a-log-but-no-snapshot.md): the gateway waited for it to take its snapshot back.
 - [A flipped bit in an old entry stopped a replica](a-field-that-no-checksum-covered.md): no checksum covered the fields that its format lacks.
 - [A repeat that was parked outlived its key](a-parked-repeat-outlived-its-key.md): keys aged while their requests waited for a third seat.
 - [A guest that had parked all it may could not be backed up](full-parking-could-not-be-backed-up.md): two bounds of 96 MiB met.
@@ -382,6 +382,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### Controllers and standbys
 
+- [A gateway whose path had been mended stayed empty](a-mended-gateway-stayed-empty.md): nothing took the rebalancer's mark away.
 - [A hot standby killed the gateways](a-hot-standby-killed-the-gateways.md): a learner for a seat that was none, and nodes that believed every record.
 - [A tenant's JSON stalled the leader](a-tenants-json-stalled-the-leader.md): what a caller can make an admin port read, parse and print.
 - [A storm left guests paused](a-storm-left-guests-paused.md): a seat for which inputs wait is always replaced, and one tenant makes no storm.

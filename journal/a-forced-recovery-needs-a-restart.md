@@ -12,6 +12,6 @@ Until that host answered, the refusal also said that the gateway "can fill seats
 **The mend.** The snapshot is now only set aside. At the next fence, if no other is on its way, the follower takes it back, as a restart would. It restores its replica only when a session follows, so an order that is repeated costs no restore.
 A gateway does not call itself stranded while a seat that reports no snapshot has a log which meets its own. The refusal now says only what the controller knows.
 
-**Tests.** `TwoSeatsLost.LeaveTheThirdItsSnapshotForARecoveryThatIsForced`, and `test_a_recovery_that_is_forced_under_a_stranded_gateway_needs_no_restart` in `test_seat_down.py`. Both restart the gateway first, for it would otherwise no longer be stranded.
+**Tests.** `TwoSeatsLost.LeaveTheThirdItsSnapshotForARecoveryThatIsForced`, and `test_a_recovery_that_is_forced_under_a_stranded_gateway_needs_no_restart` in `test_seat_down.py`. Both have the log cut before anything is parked, and then restart the gateway, for it would otherwise no longer be stranded.
 
 **The cost.** None.

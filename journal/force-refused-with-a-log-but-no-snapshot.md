@@ -1,14 +1,19 @@
-# A forced recovery is refused for a seat that has a log and no snapshot
+# A forced recovery was refused for a seat that had a log and no snapshot
 
 Script: `force-refused-with-a-log-but-no-snapshot`
 
-Found by: a tester of [the mend of forced recoveries](a-forced-recovery-needs-a-restart.md). **It is open.** It takes damage to two disks, which is more than is promised.
+Found by: a tester of [the mend of forced recoveries](a-forced-recovery-needs-a-restart.md). It takes damage to two disks, which is more than is promised.
 
-**How it shows.** One seat is behind the gateway's log, one has lost its disk, and one has lost only its snapshot. The gateway can fill no seat, yet `tercet recover --force` is refused without end.
-After a restart of the gateway it was accepted, but the guest stayed paused. It served again once that seat's log had been deleted by hand, and the recovery forced. Before that mend the command was accepted, but the guest did not serve either.
+**How it showed.** One seat was behind the gateway's log, one had lost its disk, and one had lost only its snapshot. The gateway could fill no seat, yet `tercet recover --force` was refused without end.
+After a restart of the gateway it was accepted, but the guest stayed paused. It served again once that seat's log had been deleted by hand, and the recovery forced.
 
-**The cause.** `ProgressTracker::is_stranded` takes a seat that reports a log and no snapshot for one that has only set its snapshot aside. By reading, a forced recovery then adopts that seat's log, which no snapshot reaches.
+**The cause.** `ProgressTracker::is_stranded` took a seat that reports a log and no snapshot for one that has only set its snapshot aside. A forced recovery then adopted that seat's log, which no snapshot reached.
 
-**Not tried**, for lack of time. The gateway could believe that only until the seat's next fence, and a forced recovery could pass over a log that no snapshot reaches. A mistake in either would throw away saved inputs.
+**The mend.** The gateway no longer has to guess. A host says `NoSnapshot` if its disk has none for its log and none is on its way. Such a seat does not keep its gateway from being stranded, nor does it count as one that is left.
+A forced recovery passes over its log, after a second, if no other replica's snapshot may reach that log and another seat has both a log and an agreed snapshot. The seat drops the log only when it has installed a snapshot.
 
-**The test.** `TwoSeatsLost.OpenBugCanBeForcedOnThoughOneKeptALogWithNoSnapshot` is expected to fail. It shows the refusal. The pause after a recovery that was accepted has been seen only on real processes.
+**What it leaves.** A snapshot that is there but damaged does not count as lost, since [it may yet be mended](../docs/formats.md#rot). To give one up, stop its host, move that file aside, and start the host again.
+
+**Tests.** `TwoSeatsLostButForOneLog.*`. Two of them show that the log is kept where it can still be of use.
+
+**The cost.** One more message in format 3.

@@ -14,5 +14,31 @@ To leave the log uncut would have been simpler, but every host that came back wo
 **Tests.** `TwoSeatsLost.LoseNothingThatWasParkedWhileTheThirdWasDown`, the story `two-disks-lost-in-a-pause`, and `test_a_gateway_that_lives_on_has_all_that_was_saved` in `test_seat_down.py`.
 
 **The cost.** While a seat is down the gateway holds the parked inputs in memory again, as at 9f02c04a, and up to 12 MiB of entries that have none. Beyond that, or beyond 192 MiB of inputs, it lets go of all.
-So the two lost disks still cost those inputs after a pause in which the guest's timers made tens of thousands of entries, or in which the gateway changed. 9f02c04a kept them then too, but only because it stopped the guest.
-`TwoSeatsLost.OpenBug*` has the change of gateway, and is expected to fail.
+
+## Mended: the gateway changed during the pause
+
+**How it showed.** The same scene, with a restart or a move of the gateway before the two disks were lost. The guest had to be forced on, without its parked inputs.
+
+**The cause.** Only the gateway had a `SpareLog`. The next one adopted a log that began at the two seats' snapshots.
+
+**The mend.** A seat now keeps what it cuts too, on its disk, if anything is parked at or after its snapshot, or the first batch after that still waits for its decision. That covers the log which 9f02c04a would not have cut.
+A new gateway that finds parked inputs asks the voting seats for it in turn, by `FetchEarlier`, 256 KiB at a time and from the end backwards. It takes only the entry that the next one's MAC names. The epoch has begun by then, so no failover waits for this.
+
+If the two seats stored a snapshot that the third lacks before any input waited, a change of gateway still leaves no log that it can follow. So it was at 9f02c04a, even with no such change.
+
+**Tests.** `TwoSeatsLost.LoseNothingThatWasParkedThough*`, the story `two-disks-lost-under-a-new-gateway`, `SpareFetcherTest.*` for a seat that lies or is slow, and `DurableLogTest.KeepsWhatItCutsForAsLongAsInputsAreParked`.
+
+**The cost.** One more message in format 3. Until the first snapshot after a pause, each seat holds that log within the gateway's bounds, in memory and on its disk, and a new gateway is sent it once.
+The inputs in it share their memory with those that the replica has parked, unless that has been restored since.
+
+## Open: a very long pause
+
+The two lost disks still cost the parked inputs once the guest's timers have made 12 MiB of entries. That takes about five minutes if the guest needs every tick, and hours if it wakes once a second.
+9f02c04a kept them then too, but only because it stopped the guest.
+
+**Tried.** The gateway recalled what was parked, and parked no more, once its `SpareLog` was three quarters full. In the test below it was then not stranded.
+But the guest stopped after about 30,000 entries, for the rest of the pause, and a snapshot that was ordered then was not stored in 60 s, so no backup could have been made.
+That breaks [a promise](../docs/guarantees.md#5-a-replica-down-costs-a-pause-never-the-median) after one fault, to save inputs after three, so it was not kept.
+A bounded log cannot cover a pause of any length. A mend would have to give the gateway a snapshot, or have a forced recovery seal the parked inputs anew. Neither was built.
+
+`SpareLogTest.*` has the bounds. `TwoSeatsLostInAVeryLongPause.OpenBug*` is expected to fail. It also checks that the gateway then says that it is stranded, and that a forced recovery works.

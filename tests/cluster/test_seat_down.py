@@ -51,13 +51,18 @@ class SeatDown(ClusterTest):
 
 
 class TwoDisksAreLostMeanwhile(ClusterTest):
+    BODY = b"x" * 900_000
+
     def setUp(self):
-        cluster, body = self.start(hosts=3), b"x" * 900_000
+        cluster = self.start(hosts=3)
         cluster.deploy("shop", "probe")
         for _ in range(30):
-            self.assertEqual(cluster.insist("shop", "POST", "", body).status, 200)
+            self.assertEqual(cluster.insist("shop", "POST", "", self.BODY).status, 200)
         cluster.kill("h3")
-        bodies = iter([body] * 80)  # Fewer than can be parked.
+
+    def park_much(self):
+        cluster = self.cluster
+        bodies = iter([self.BODY] * 80)  # Fewer than can be parked.
         self.saved = []
 
         def save_more_until_both_hosts_have_stored_much():
@@ -77,6 +82,7 @@ class TwoDisksAreLostMeanwhile(ClusterTest):
         self.cluster.up()
 
     def test_a_gateway_that_lives_on_has_all_that_was_saved(self):
+        self.park_much()
         self.lose_two_disks()
         self.cluster.await_whole()
         self.assertEqual(self.cluster.insist("shop", "POST", "").status, 200)
@@ -85,8 +91,11 @@ class TwoDisksAreLostMeanwhile(ClusterTest):
             self.assertEqual((reply.status, reply.headers["Idempotent-Replayed"]), (200, "true"))
 
     def test_a_recovery_that_is_forced_under_a_stranded_gateway_needs_no_restart(self):
-        """A new gateway has only the log that follows the two seats' snapshots."""
+        """The backup has the two seats cut their logs before anything is parked, so no new gateway gets that part."""
         cluster = self.cluster
+        wait_until("it is paused", lambda: cluster.guest("shop")["state"] == "paused")
+        cluster.run("backup", "shop", cluster.folder / "shop.backup")
+        self.park_much()
         cluster.kill("g1")
         cluster.up()
         self.assertEqual(cluster.insist("shop", "POST", "", b"x", fresh_key() | SAVE).status, 202)

@@ -77,6 +77,8 @@ foreach(story outputs-go-on restores-with-a-seat-down same-slips-with-a-seat-dow
 endforeach()
 add_test(NAME sim.two-disks-lost-in-a-pause
          COMMAND simulate --story two-disks-lost-in-a-pause --seeds 100)
+add_test(NAME sim.two-disks-lost-under-a-new-gateway
+         COMMAND simulate --story two-disks-lost-under-a-new-gateway --seeds 40)
 add_test(NAME sim.long-pause COMMAND simulate --story long-pause --seeds 20)
 # In this seed the hosts recover just as a slip ends on the top rung.
 add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)
@@ -136,7 +138,7 @@ foreach(story dawdling-host-and-a-deaf-gateway dawdling-learner dawdling-standby
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 foreach(story two-gateways-cut-from-the-hosts start-on-a-cut-gateway gateway-cut-from-the-spares
-              mended-gateway)
+              mended-gateway mended-gateway-is-filled)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
 endforeach()
 tercet_open_bug(gateway-cut-from-its-hosts "a gateway that reaches the hosts"

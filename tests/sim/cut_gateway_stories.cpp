@@ -109,6 +109,31 @@ uint64_t mended_gateway(uint64_t seed, bool tracing) {
   return scene.await(1, 12s);
 }
 
+uint64_t mended_gateway_is_filled(uint64_t seed, bool tracing) {
+  CutGateways scene(2, seed, tracing);
+  Simulation& run = scene.run;
+  for (const char* name : {"second", "third", "fourth"}) {
+    run.deploy(name);
+    run.pass(2s);
+  }
+  const std::string first = scene.own();
+  const auto is_empty = [&] {
+    return std::ranges::none_of(run.census.guests(), [&](const auto& entry) {
+      return entry.second.assignment.gateway.value == first;
+    });
+  };
+  scene.cut(first);
+  run.send_traffic(2s);
+  run.await("its guests to leave", 15s, is_empty);
+  for (int second = 0; second < 40; ++second) {
+    run.pass(1s);
+    if (!is_empty()) run.narration.violation("a guest was moved to a gateway that is cut off");
+  }
+  scene.mend();
+  run.await("a guest to come back", 20s, [&] { return !is_empty(); });
+  return scene.await(4, 5s);
+}
+
 uint64_t gateway_cut_from_its_hosts(uint64_t seed, bool tracing) {
   CutGateways scene(2, seed, tracing);
   scene.cut(scene.own());

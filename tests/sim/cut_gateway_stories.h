@@ -13,6 +13,8 @@ uint64_t start_on_a_cut_gateway(uint64_t seed, bool tracing);
 uint64_t gateway_cut_from_the_spares(uint64_t seed, bool tracing);
 // The same, where the other gateway was itself cut off a while ago.
 uint64_t mended_gateway(uint64_t seed, bool tracing);
+// One that has lost its guests is sent none while it is cut off, and its share once it is mended.
+uint64_t mended_gateway_is_filled(uint64_t seed, bool tracing);
 // It reaches none, and its guest must serve again within 2 s. This is an open bug.
 uint64_t gateway_cut_from_its_hosts(uint64_t seed, bool tracing);
 

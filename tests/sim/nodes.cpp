@@ -75,7 +75,8 @@ void GatewayNode::open(cluster::GatewayRecord self, gateway::GatewayOptions opti
           std::bind_front(&Gateway::quiesce, gateway_.get()),
           std::bind_front(&Gateway::resume, gateway_.get()),
           std::bind_front(&Gateway::reports, gateway_.get()),
-          std::bind_front(&Gateway::set_cluster_deadline, gateway_.get())});
+          std::bind_front(&Gateway::set_cluster_deadline, gateway_.get()),
+          std::bind_front(&Gateway::reaches, gateway_.get())});
 }
 
 void ControllerNode::open(Disk& disk, cluster::ControllerRecord self) {

@@ -68,9 +68,7 @@ uint64_t tell(uint64_t seed, bool tracing, bool has_a_call_open) {
   return conclude(run, nemesis);
 }
 
-}  // namespace
-
-uint64_t two_disks_lost_in_a_pause(uint64_t seed, bool tracing) {
+uint64_t lose_two_disks(uint64_t seed, bool tracing, bool changes_gateway) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.hosts = 3;
   setup.fleet.gateways = 1;
@@ -81,11 +79,18 @@ uint64_t two_disks_lost_in_a_pause(uint64_t seed, bool tracing) {
   warm_up(run);
   run.await("the first clients", 10s, [&] { return run.clients.idle(); });
   run.pass(run.random.spread(100ms, 5s));
+  // Or the log may be cut, at an entry that the third lacks, before anything is parked.
+  if (changes_gateway) run.pass(protocol::kSnapshotAge);
   run.random.percent(50) ? nemesis.kill(*seats[0], kForGood)
                          : nemesis.cut_power(*seats[0], kForGood);
+  if (changes_gateway) run.pass(5s);  // Likewise: until it is down, inputs are still delivered.
   for (uint64_t rounds = run.random.between(1, 8); rounds > 0; --rounds) {
     run.clients.send(guest, kTallyCount, 0, {.asks_saved = true});
     run.pass(run.random.spread(100ms, 5s));
+    if (!changes_gateway || (rounds > 1 && run.random.percent(50))) continue;
+    run.random.percent(50) ? nemesis.kill(nemesis.some_gateway(), 100ms)
+                           : nemesis.retire(nemesis.some_gateway(), 100ms);
+    run.pass(8s);
   }
   // The third may be back in time to be sent for a snapshot that then never comes.
   if (run.random.percent(50)) {
@@ -101,6 +106,15 @@ uint64_t two_disks_lost_in_a_pause(uint64_t seed, bool tracing) {
   run.fleet.start(*seats[0]);
   run.pass(run.random.spread(1ms, 3s));
   return conclude(run, nemesis);
+}
+
+}  // namespace
+
+uint64_t two_disks_lost_in_a_pause(uint64_t seed, bool tracing) {
+  return lose_two_disks(seed, tracing, false);
+}
+uint64_t two_disks_lost_under_a_new_gateway(uint64_t seed, bool tracing) {
+  return lose_two_disks(seed, tracing, true);
 }
 
 uint64_t outputs_go_on(uint64_t seed, bool tracing) { return tell(seed, tracing, false); }

@@ -11,5 +11,7 @@ uint64_t outputs_go_on(uint64_t seed, bool tracing);
 uint64_t outputs_behind_a_result(uint64_t seed, bool tracing);
 // The other two seats then lose their disks, and the gateway lives.
 uint64_t two_disks_lost_in_a_pause(uint64_t seed, bool tracing);
+// The same, after the gateway has changed during the pause.
+uint64_t two_disks_lost_under_a_new_gateway(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

@@ -33,7 +33,8 @@ GatewayAgent::GatewayAgent(Context context, GatewayRecord self, Handler handler)
       uplink_(context_, Uplink::identify(context_, Role::kGateway, keys::kGateways, self), mirror_,
               {.on_accept = [this] { report_all(); },
                .on_quiesce = [this](const Quiesce& order) { quiesce(order); },
-               .on_let_go = [this](const LetGo& let_go) { hear(let_go); }}),
+               .on_let_go = [this](const LetGo& let_go) { hear(let_go); },
+               .on_reach = [this](const PingHosts& question) { hear(question); }}),
       report_timer_(context_.loop.make_timer([this] { report_all(); })),
       marks_timer_(context_.loop.make_timer([this] { send_marks(); })),
       leave_timer_(context_.loop.make_timer([this] {
@@ -204,6 +205,10 @@ void GatewayAgent::hear(const LetGo& let_go) {
   if (postponed != postponed_.end() && postponed->second.epoch == let_go.epoch) {
     end_postponement(postponed->first);
   }
+}
+
+void GatewayAgent::hear(const PingHosts& question) {
+  if (handler_.reaches && handler_.reaches(question.hosts)) uplink_.send(question);
 }
 
 void GatewayAgent::note_former_gateway(const GuestRecord& before, const GuestRecord* now) {

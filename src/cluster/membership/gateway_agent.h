@@ -31,6 +31,7 @@ class GatewayAgent {
     std::function<void(GuestId)> resume;
     std::function<std::vector<GuestReport>()> reports;
     std::function<void(Duration)> set_cluster_deadline;
+    std::function<bool(const std::vector<Member>&)> reaches;  // Optional.
     // Optional. The routes are known, and these guests' records have changed, or some gateway's.
     std::function<void(const std::vector<std::string>& names)> on_routes;
   };
@@ -87,6 +88,7 @@ class GatewayAgent {
   bool postpones(const GuestRecord& record);
   void end_postponement(const std::string& name);
   void hear(const LetGo& let_go);
+  void hear(const PingHosts& question);
   void note_former_gateway(const GuestRecord& before, const GuestRecord* now);
   void quiesce(const Quiesce& order);
   void resume(GuestId guest);

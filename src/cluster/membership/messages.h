@@ -108,6 +108,14 @@ struct LetGo {
   TERCET_FIELDS(guest, epoch)
 };
 
+// From format 3 on. To a gateway that was cut off from these hosts, every second: ping them.
+// From that gateway: each has answered since it was last asked.
+struct PingHosts {
+  std::vector<Member> hosts;
+
+  TERCET_FIELDS(hosts)
+};
+
 // The answer to a heartbeat. A new leader also sends one unasked.
 struct Echo {
   Store::Revision term = 0;  // Of its election, or zero. A new term begins with no reports.
@@ -167,8 +175,8 @@ struct Chunk {
 };
 
 using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello,
-                                  TransferWeight, LetGo, SavedMarks, Deaf>;
+                                  TransferWeight, LetGo, SavedMarks, Deaf, PingHosts>;
 using FromController =
-    std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight, LetGo>;
+    std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight, LetGo, PingHosts>;
 
 }  // namespace tercet::cluster

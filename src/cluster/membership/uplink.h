@@ -33,6 +33,7 @@ class Uplink {
     std::function<void(const WantChunk&)> on_want_chunk = [](const WantChunk&) {};
     std::function<void(const TransferWeight&)> on_transfers = [](const TransferWeight&) {};
     std::function<void(const LetGo&)> on_let_go = [](const LetGo&) {};
+    std::function<void(const PingHosts&)> on_reach = [](const PingHosts&) {};
   };
 
   // Gives `record` its incarnation.

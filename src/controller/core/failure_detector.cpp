@@ -206,6 +206,8 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
   if (const auto* quiesce = std::get_if<Quiesce>(&*decoded)) handler_.on_quiesced(from, *quiesce);
   if (const auto* let_go = std::get_if<cluster::LetGo>(&*decoded); let_go && handler_.on_let_go)
     handler_.on_let_go(*let_go);
+  if (const auto* reach = std::get_if<cluster::PingHosts>(&*decoded); reach && handler_.on_reach)
+    handler_.on_reach({from.id}, *reach);
 }
 
 Duration FailureDetector::Connection::delay_of(Duration sent_at) {

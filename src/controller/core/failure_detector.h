@@ -31,6 +31,7 @@ class FailureDetector {
     std::function<void(const HostId& from, const cluster::Chunk&)> on_chunk;
     std::function<void(const HostId&, const cluster::TransferWeight&)> on_transfers;
     std::function<void(const cluster::LetGo&)> on_let_go;
+    std::function<void(const GatewayId& from, const cluster::PingHosts&)> on_reach;
   };
 
   // Links that are not for heartbeats go to `proxy`.

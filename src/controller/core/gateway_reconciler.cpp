@@ -1,6 +1,7 @@
 #include "controller/core/gateway_reconciler.h"
 
 #include "common/base/hash.h"
+#include "common/base/replication.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -39,6 +40,7 @@ GatewayReconciler::GatewayReconciler(const cluster::Context& context, ClusterSta
 
 void GatewayReconciler::on_gateway_changed(const GatewayId& id) {
   place_orphans_at_ = context_.loop.now();
+  missed_.erase(id);
   rebalancer_.on_gateway_changed(state_.observe(health_), id);
 }
 
@@ -81,6 +83,7 @@ void GatewayReconciler::tick() {
     for (const Handover& handover : plan.handovers) apply(handover);
   }
   finish_overdue_moves();
+  ask_those_cut_off();
   std::vector<GatewayRebalancer::Move> under_way;
   under_way.reserve(moves_.size());
   for (const auto& [guest, pending] : moves_) under_way.push_back({guest, pending.to});
@@ -100,6 +103,40 @@ void GatewayReconciler::finish_overdue_moves() {
   }
 }
 
+// A gateway with no guest has no link to any host, so nothing else would show that it is mended.
+void GatewayReconciler::ask_those_cut_off() {
+  if (context_.loop.now() < ask_at_ || state_.format() < Format::kThird) return;
+  ask_at_ = context_.loop.now() + timings::kReachPeriod;
+  for (const auto& [id, hosts] : missed_) {
+    const cluster::PingHosts question{hosts_to_reach(id)};
+    if (!question.hosts.empty()) detector_.send(Role::kGateway, id.value, question);
+  }
+}
+
+// Those that it missed, or if all of them are gone, a few others. None if it is too soon to ask.
+std::vector<Member> GatewayReconciler::hosts_to_reach(const GatewayId& id) const {
+  std::vector<Member> hosts;
+  const auto missed = missed_.find(id);
+  if (missed == missed_.end() || health_.cut_off_at(id)) return hosts;
+  std::vector<Member> others;
+  for (const auto& [host, record] : state_.hosts()) {
+    if (!health_.is_up(host)) continue;
+    if (missed->second.contains(host)) {
+      hosts.push_back(state_.member_on(host));
+    } else if (others.size() < kSeats) {
+      others.push_back(state_.member_on(host));
+    }
+  }
+  return hosts.empty() ? others : hosts;
+}
+
+void GatewayReconciler::on_reach(const GatewayId& id, const cluster::PingHosts& answer) {
+  if (answer.hosts.empty() || answer.hosts != hosts_to_reach(id)) return;
+  context_.log(fmt::format("gateway {} reaches its hosts again", id));
+  missed_.erase(id);
+  rebalancer_.on_gateway_mended(id);
+}
+
 void GatewayReconciler::apply(const Handover& handover) {
   const Guest& guest = *state_.find(handover.guest);
   if (guest.is_being_stopped) return;
@@ -107,6 +144,8 @@ void GatewayReconciler::apply(const Handover& handover) {
                            handover.to, describe(handover.cause)));
   if (handover.cause == Cause::kCutOff) {
     rebalancer_.on_gateway_cut_off(guest.assignment().gateway);
+    const std::vector<HostId> tried = health_.hosts_tried_for(guest);
+    missed_[guest.assignment().gateway].insert(tried.begin(), tried.end());
     health_.hear_of_cut_off(guest.assignment().gateway, context_.loop.now());
   }
   state_.hand_over(guest.id(), handover.to, describe_takeover(state_.observe(health_), handover));

@@ -3,6 +3,8 @@
 
 #include <map>
 #include <optional>
+#include <set>
+#include <vector>
 
 #include "controller/core/cluster_state.h"
 #include "controller/core/failure_detector.h"
@@ -23,6 +25,7 @@ class GatewayReconciler {
   // Lets the guest's gateway finish what is in flight first.
   void move(const Guest& guest, const GatewayId& to, Handover::Cause cause);
   void on_quiesced(const Guest& guest);
+  void on_reach(const GatewayId& id, const cluster::PingHosts& answer);
   // For a guest whose fence has been lifted. Its gateway may follow etcd although it is not heard.
   void hand_back(const Guest& guest);
   void tick();
@@ -37,6 +40,8 @@ class GatewayReconciler {
 
   void apply(const Handover& handover);
   void finish_overdue_moves();
+  void ask_those_cut_off();
+  std::vector<Member> hosts_to_reach(const GatewayId& id) const;
 
   const cluster::Context& context_;
   ClusterState& state_;
@@ -45,6 +50,8 @@ class GatewayReconciler {
   GatewayRebalancer rebalancer_;
   RealTime place_orphans_at_;
   std::map<GuestId, PendingMove> moves_;
+  std::map<GatewayId, std::set<HostId>> missed_;  // By each that the rebalancer takes for cut off.
+  RealTime ask_at_;
 };
 
 }  // namespace tercet::controller

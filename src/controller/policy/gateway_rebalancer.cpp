@@ -60,6 +60,10 @@ void GatewayRebalancer::on_gateway_cut_off(const GatewayId& id) {
   if (gateways_.contains(id)) gateways_.at(id).is_cut_off = true;
 }
 
+void GatewayRebalancer::on_gateway_mended(const GatewayId& id) {
+  if (gateways_.contains(id)) gateways_.at(id).is_cut_off = false;
+}
+
 std::optional<GatewayRebalancer::Move> GatewayRebalancer::poll(const Observation& seen,
                                                                const std::vector<Move>& under_way) {
   if (!rates_known_at_) rates_known_at_ = seen.now + timings::kRatesKnown;

@@ -32,9 +32,10 @@ class GatewayRebalancer {
 
   // Whenever a gateway begins or ceases to take guests, or is another process.
   void on_gateway_changed(const Observation& seen, const GatewayId& id);
-  // It has lost a guest whose hosts it could not reach. It is sent no more until it changes, since
-  // each of them could pause for as long as it takes to find that out.
+  // It has lost a guest whose hosts it could not reach. It is sent no more until it changes or is
+  // mended, since each of them could pause for as long as it takes to find that out.
   void on_gateway_cut_off(const GatewayId& id);
+  void on_gateway_mended(const GatewayId& id);
   // The move whose time has come, if any. Call it often.
   std::optional<Move> poll(const Observation& seen, const std::vector<Move>& under_way);
 

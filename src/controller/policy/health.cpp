@@ -348,6 +348,14 @@ std::optional<RealTime> Health::cut_off_at(const GatewayId& gateway) const {
   return holds ? std::optional(found->second.found_at) : std::nullopt;
 }
 
+std::vector<HostId> Health::hosts_tried_for(const Guest& guest) const {
+  std::vector<HostId> hosts = guest.assignment().seat_hosts();
+  if (const auto found = misses_.find(guest.id()); found != misses_.end()) {
+    for (const auto& [host, since] : found->second.since) hosts.push_back(host);
+  }
+  return hosts;
+}
+
 bool Health::was_alive_at(const HostId& host, RealTime time) const {
   const NodeStatus status = status_of(host);
   return status.liveness == Liveness::kUp && status.up_since < time &&

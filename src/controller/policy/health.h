@@ -119,6 +119,8 @@ class Health {
   // When that process last lost a guest for either, if that was of late. An empty gateway misses no
   // host, and would be the first choice for the next guest.
   std::optional<RealTime> cut_off_at(const GatewayId& gateway) const;
+  // The guest's own hosts, and any other that its gateway has called down since it last served.
+  std::vector<HostId> hosts_tried_for(const Guest& guest) const;
 
  private:
   using Machine = std::string;

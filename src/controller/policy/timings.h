@@ -165,8 +165,10 @@ constexpr Duration kThirdSeatWait = 1s;
 // blamed for not doing so.
 constexpr Duration kRecoveryGrace = 3s;
 // For so long a gateway that has lost a guest for that is the last choice: time for the guest to
-// try several others. Nothing shows when its path is mended, so it must then get guests again.
+// try several others. It must then get guests again, even if nothing shows that it is mended.
 constexpr Duration kCutOffMemory = 20s;
+// From then on it is asked this often whether it reaches those hosts, before any is moved to it.
+constexpr Duration kReachPeriod = 1s;
 
 // ---- Deployments
 

@@ -154,6 +154,12 @@ void Gateway::resume(GuestId guest) {
   request_poll(guest);
 }
 
+bool Gateway::reaches(const std::vector<Member>& hosts) {
+  bool all = true;
+  for (const Member& host : hosts) all &= links_->probe(host);
+  return all;
+}
+
 void Gateway::request_poll(GuestId guest) {
   const auto found = guests_.find(guest);
   if (found == guests_.end() || std::exchange(found->second.poll_requested, true)) return;

@@ -47,6 +47,8 @@ class Gateway {
   // It waits half a second at most. Inputs are held back until the guest's next epoch, or resume().
   void quiesce(GuestId guest, Task drained);
   void resume(GuestId guest);
+  // Pings these hosts. True if each has answered since it was last pinged in this way.
+  bool reaches(const std::vector<Member>& hosts);
 
   std::vector<GuestReport> reports() const;
   // The guest's newest voted log output, oldest first.

@@ -1,5 +1,6 @@
 #include "gateway/core/host_links.h"
 
+#include <utility>
 #include <vector>
 
 #include "common/base/probe.h"
@@ -55,6 +56,13 @@ void HostLinks::flush() {
   unflushed_.clear();
 }
 
+bool HostLinks::probe(const Member& member) {
+  Channel& channel = channel_to(member);
+  const bool was_probed = std::exchange(channel.kept_for_sweeps, kCloseAfterSweeps) > 0;
+  send_frame(channel);
+  return std::exchange(channel.was_heard, false) && was_probed;
+}
+
 std::optional<WallTime> HostLinks::calendar_of(const Member& member) const {
   const auto found = channels_.find(member);
   return found == channels_.end() ? std::nullopt : found->second.calendar;
@@ -76,6 +84,7 @@ void HostLinks::on_frame(Channel& channel, const SharedBytes& frame) {
   const RealTime now = channel.dater.date(sent_at, loop_.received_after(), latest);
   channel.calendar = opened->first.calendar;
   channel.silent_sweeps = 0;
+  channel.was_heard = true;
 
   bool proposes = false;
   const bool well_formed = protocol::read_messages<protocol::ToSequencer>(
@@ -101,10 +110,11 @@ void HostLinks::sweep() {
   std::vector<Channel*> finished;
   std::vector<Member> doubted;
   for (auto& [member, channel] : channels_) {
+    if (channel.kept_for_sweeps > 0) --channel.kept_for_sweeps;
     if (++channel.silent_sweeps > kCloseAfterSweeps) {
       TERCET_PROBE("gateway: closed a silent link");
       finished.push_back(&channel);
-    } else if (!users_.contains(member)) {
+    } else if (!users_.contains(member) && channel.kept_for_sweeps == 0) {
       finished.push_back(&channel);
     } else if (channel.silent_sweeps > kPingAfterSweeps) {
       send_frame(channel);

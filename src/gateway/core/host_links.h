@@ -36,6 +36,8 @@ class HostLinks {
             const protocol::ToFollower& message);
   // Sends the frames that have gathered.
   void flush();
+  // Pings a host, which no guest need have. True if it has been heard since the last such ping.
+  bool probe(const Member& member);
 
   // As of its last frame: see FrameHeader. Empty if it has sent none on this link.
   std::optional<WallTime> calendar_of(const Member& member) const;
@@ -51,6 +53,8 @@ class HostLinks {
     FrameDater dater;
     std::optional<WallTime> calendar;
     unsigned silent_sweeps = 0;
+    unsigned kept_for_sweeps = 0;  // For a probe.
+    bool was_heard = false;        // Since the last one.
   };
 
   Channel& channel_to(const Member& member);

@@ -314,6 +314,7 @@ class GatewayRole final : public node::NodeRole {
             .resume = std::bind_front(&Gateway::resume, &gateway_),
             .reports = std::bind_front(&Gateway::reports, &gateway_),
             .set_cluster_deadline = std::bind_front(&Gateway::set_cluster_deadline, &gateway_),
+            .reaches = std::bind_front(&Gateway::reaches, &gateway_),
             .on_routes = std::bind_front(&GatewayRole::publish_routes, this)};
   }
 

@@ -383,7 +383,7 @@ void Host::commit() {
 protocol::Ticket Host::reclaim_log() {
   reclaim_at_ = loop_.now() + kReclaimPeriod;
   size_t live_bytes = inventory_.log_weight();
-  for (auto& [id, hosted] : replicas_) live_bytes += hosted->follower().log().weight();
+  for (auto& [id, hosted] : replicas_) live_bytes += hosted->follower().log_weight();
   const protocol::Ticket overdue = log_.overdue_before(live_bytes);
 
   protocol::Ticket oldest_needed = inventory_.rewrite_logs(overdue);

@@ -74,6 +74,10 @@ void HostedReplica::receive(GatewayLink& from, protocol::Session session,
   } else if (std::holds_alternative<protocol::Fence>(message) && !installing_ &&
              !snapshots_->is_busy()) {
     follower_.take_snapshot_back(snapshots_->checkpoint());
+    const protocol::FollowerLog& log = follower_.log();
+    if (log.format() >= Format::kThird && snapshots_->checkpoint().index < log.first()) {
+      send(session, protocol::NoSnapshot{});
+    }
   }
   follower_.receive(session, std::move(message), arrival);
 }

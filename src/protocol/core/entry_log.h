@@ -27,6 +27,14 @@ class EntryLog {
   const Note& note(Index index) const { return lines_[offset(index)].note; }
   Note& note(Index index) { return lines_[offset(index)].note; }
 
+  // Whether any input was parked at the time of this entry, or of a later one.
+  bool has_parked_from(Index index) const {
+    for (index = std::max(index, first_); index <= last(); ++index) {
+      if ((*this)[index].parked.value > 0) return true;
+    }
+    return false;
+  }
+
   // The weight of the entries that are kept after `index`.
   size_t weight_after(Index index) const {
     if (index >= last() || empty()) return 0;
@@ -41,7 +49,7 @@ class EntryLog {
     total_weight_ += weight;
   }
 
-  // Of an entry that drop_before() has taken.
+  // Of the entry before first().
   void prepend(Entry entry, Note note) {
     TERCET_CHECK(entry.index + 1 == first_);
     const size_t weight_before = total_weight_ - weight() - entry.weight();

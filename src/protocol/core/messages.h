@@ -2,8 +2,10 @@
 //
 //   gateway                     seat
 //   Fence              ->       refuses older epochs from now on
+//                      <-       NoSnapshot    if it has a log and has lost its snapshot
 //                      <-       LogStatus
 //   Fetch              <->      Fetched       only while a new gateway looks for the log
+//   FetchEarlier       <->      Fetched       later, if inputs are parked
 //   Rebuild            ->       gets a snapshot from another host, then says Lost
 //   Supply             ->       lets that host have its snapshot
 //   Follow, Append...  ->
@@ -118,8 +120,15 @@ struct SnapshotSize {
   TERCET_FIELDS(mib)
 };
 
+// From the third format on. For some of the entries just before this one: see SpareFetcher.
+struct FetchEarlier {
+  Index before = 0;
+
+  TERCET_FIELDS(before)
+};
+
 using ToFollower = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, SwapNotice,
-                                Supply, StandBy, Peers, SnapshotSize>;
+                                Supply, StandBy, Peers, SnapshotSize, FetchEarlier>;
 
 // A guest's virtual time, as a host's monotonic clock has carried it on from one epoch's gateway.
 struct ClockReading {
@@ -254,6 +263,12 @@ struct Noted {
   TERCET_FIELDS(version)
 };
 
-using ToSequencer = std::variant<LogStatus, Fetched, Progress, Work, Lost, Noted>;
+// From the third format on. The LogStatus that follows names no snapshot because the disk has none
+// for that log, and none is on its way. It has not only been set aside.
+struct NoSnapshot {
+  TERCET_FIELDS()
+};
+
+using ToSequencer = std::variant<LogStatus, Fetched, Progress, Work, Lost, Noted, NoSnapshot>;
 
 }  // namespace tercet::protocol

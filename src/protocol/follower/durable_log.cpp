@@ -9,6 +9,20 @@ namespace tercet::protocol {
 namespace {
 
 constexpr size_t kMaxFetchedWeight = 4 << 20;
+// The guest runs meanwhile, and its outputs would wait behind more.
+constexpr size_t kMaxEarlierWeight = 256 << 10;
+
+// Whether the first batch from this entry on still has no decision. When a snapshot of that entry
+// has been agreed and stored, that is a sign of a seat that is down.
+bool waits_from(const FollowerLog& log, Index index) {
+  while (index <= log.last() && !log[index].is_batch()) ++index;
+  if (index > log.last() || log[index].format < Format::kThird) return false;
+  for (Index later = index; later <= log.last(); ++later) {
+    const std::vector<Decision>& decisions = log[later].decisions;
+    if (!decisions.empty() && decisions.back().batch >= index) return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -34,6 +48,18 @@ Fetched DurableLog::read_from(Index first) const {
     weight += entries_[index].weight();
     fetched.entries.push_back(entries_[index]);
   }
+  return fetched;
+}
+
+Fetched DurableLog::read_before(Index before) const {
+  Fetched fetched;
+  size_t weight = 0;
+  for (Index index = before - 1; weight < kMaxEarlierWeight; --index) {
+    const EntryLog<FollowerNote>& holder = entries_.contains(index) ? entries_ : spare_.entries();
+    if (!holder.contains(index)) break;
+    weight += fetched.entries.emplace_back(holder[index]).weight();
+  }
+  std::reverse(fetched.entries.begin(), fetched.entries.end());
   return fetched;
 }
 
@@ -89,13 +115,17 @@ void DurableLog::on_synced(Ticket ticket) {
 void DurableLog::start_from(const Checkpoint& snapshot) {
   snapshot_ = snapshot;
   if (snapshot.is_genesis() ? entries_.first() == 1 : entries_.contains(snapshot)) {
-    entries_.drop_before(snapshot.index);
+    // Inputs are parked only while a seat is down, and that one has no such snapshot.
+    const bool is_lacked =
+        entries_.has_parked_from(snapshot.index) || waits_from(entries_, snapshot.index);
+    spare_.cut(entries_, snapshot.index, is_lacked);
     synced_ = std::max(synced_, snapshot.index - 1);
     return;
   }
   // A later snapshot stands for the entries that it replaces. An earlier one does not.
   entries_.whole = entries_.whole && snapshot.index >= entries_.first();
   entries_.restart_at(snapshot.index);
+  spare_.forget();
   synced_ = entries_.last();
   intact_ = false;
   rewrite();
@@ -107,13 +137,23 @@ void DurableLog::give_up() {
 }
 
 std::optional<Ticket> DurableLog::oldest_ticket() const {
+  if (const EntryLog<FollowerNote>& spare = spare_.entries(); !spare.empty()) {
+    return std::max(rewritten_, spare.note(spare.first()).ticket);
+  }
   if (entries_.empty()) return entries_.whole ? std::optional(rewritten_) : std::nullopt;
   return std::max(rewritten_, entries_.note(entries_.first()).ticket);
 }
 
 void DurableLog::rewrite() {
-  rewritten_ =
-      write_whole(entries_, [&](const LogRecord& record) { return writer_.write(record); });
+  const auto write = [&](const LogRecord& record) { return writer_.write(record); };
+  if (spare_.empty() || spare_.entries().last() + 1 != entries_.first()) {
+    rewritten_ = write_whole(entries_, write);
+    return;
+  }
+  FollowerLog all = entries_;
+  SpareLog<FollowerNote> spare = spare_;
+  spare.put_back(all);
+  rewritten_ = write_whole(all, write);
 }
 
 }  // namespace tercet::protocol

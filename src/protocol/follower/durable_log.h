@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "protocol/core/messages.h"
+#include "protocol/core/spare_log.h"
 #include "protocol/follower/log_record.h"
 
 namespace tercet::protocol {
@@ -32,6 +33,10 @@ class DurableLog {
   LogStatus status() const;
   // As many entries as one message should carry.
   Fetched read_from(Index first) const;
+  // Fewer, which end just before that one. They may be from before the snapshot.
+  Fetched read_before(Index before) const;
+  // Of all that it keeps on the disk.
+  size_t weight() const { return entries_.weight() + spare_.entries().weight(); }
 
   // That entry is damaged. The log is now neither intact nor whole, like that of a damaged disk.
   void lose_entries_from(Index damaged);
@@ -63,7 +68,8 @@ class DurableLog {
 
  private:
   LogWriter& writer_;
-  FollowerLog entries_;  // They start at `snapshot_`, when there is one.
+  FollowerLog entries_;           // They start at `snapshot_`, when there is one.
+  SpareLog<FollowerNote> spare_;  // What has been cut since inputs were first parked.
   std::optional<Checkpoint> snapshot_;
   bool intact_ = false;
   Index whole_at_ = 0;  // A log that is not whole becomes so with this entry.

@@ -107,6 +107,10 @@ void Follower::handle(const Fetch& fetch, const Arrival&) {
   effects_.send(session_, log_.read_from(fetch.from));
 }
 
+void Follower::handle(const FetchEarlier& fetch, const Arrival&) {
+  effects_.send(session_, log_.read_before(fetch.before));
+}
+
 void Follower::handle(const Rebuild& order, const Arrival&) {
   is_set_aside_ |= log_.snapshot().has_value();
   log_.give_up();

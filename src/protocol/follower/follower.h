@@ -86,6 +86,7 @@ class Follower {
   // The oldest write that is still needed.
   std::optional<Ticket> oldest_ticket() const { return log_.oldest_ticket(); }
   const FollowerLog& log() const { return log_.entries(); }
+  size_t log_weight() const { return log_.weight(); }
   // Writes all that is needed again, so that older writes are not.
   void rewrite_log() { log_.rewrite(); }
 
@@ -120,6 +121,7 @@ class Follower {
 
   void handle(Fence, const Arrival& arrival);
   void handle(const Fetch& fetch, const Arrival&);
+  void handle(const FetchEarlier& fetch, const Arrival&);
   void handle(const Rebuild& order, const Arrival&);
   void handle(const Follow& follow, const Arrival&);
   void handle(Append& append, const Arrival& arrival);

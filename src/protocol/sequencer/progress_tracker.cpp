@@ -157,7 +157,7 @@ bool ProgressTracker::is_stranded(RealTime now) const {
   bool has_a_survivor = false;
   for (const Slot slot : order_) {
     const Replicator& follower = (*this)[slot];
-    if (!is_seat(slot) || !answers(follower, now)) continue;
+    if (!is_seat(slot) || !answers(follower, now) || follower.has_lost_its_snapshot()) continue;
     // It may have set its snapshot aside, and can follow when it takes that back.
     if (!follower.status().stored && follower.status().last >= log.first()) return false;
     if (follower.is_following() && follower.synced() < log.last()) return false;

@@ -49,7 +49,12 @@ bool Recovery::advance(const Assignment& assignment, RealTime now) {
     TERCET_PROBE("recovery: gave up on a slow source");
     source_.reset();
   }
-  if (!source_ && may_adopt(seats, assignment, now)) fetch_most_advanced(seats, now);
+  if (source_ || !may_adopt(seats, assignment, now)) return false;
+  const Slots passed_over = assignment.forced ? out_of_reach(seats) : Slots();
+  // A learner or a standby that has yet to answer may have the snapshot for them.
+  if (passed_over.any() && now - enough_since_.value_or(now) < kForcedWait) return false;
+  if (passed_over.any()) TERCET_PROBE("recovery: passed over a log that no snapshot reaches");
+  fetch_most_advanced(seats & ~passed_over, now);
   return false;
 }
 
@@ -113,6 +118,32 @@ bool Recovery::may_adopt(Slots seats, const Assignment& assignment, RealTime now
   const size_t intact = std::ranges::count_if(heard, &LogStatus::intact);
   if (intact < kQuorum) TERCET_PROBE("recovery: from all seats");
   return true;
+}
+
+// Those of `seats` whose logs no replica could ever run. None, unless another of them has a log and
+// the snapshot for it.
+Slots Recovery::out_of_reach(Slots seats) const {
+  Slots sound;
+  for (const Slot slot : tracker_.slots()) {
+    const std::optional<Checkpoint>& stored = tracker_[slot].status().stored;
+    sound[slot] = stored && authenticator_.is_agreed(*stored);
+  }
+  const auto can_go_on = [&](Slot slot) {
+    return seats[slot] && sound[slot] && !tracker_[slot].status().blank();
+  };
+  if (slots_where(can_go_on).none()) return {};
+  return slots_where([&](Slot slot) {
+    if (!seats[slot] || !tracker_[slot].has_lost_its_snapshot()) return false;
+    const trace::EntryId first = tracker_[slot].status().runs.front();
+    const auto may_reach_it = [&](Slot other) {
+      const LogStatus& status = tracker_[other].status();
+      // A snapshot that has been set aside may be any.
+      if (!status.stored) return !status.blank() && !tracker_[other].has_lost_its_snapshot();
+      return sound[other] &&
+             (status.stored->index >= first.index || epoch_at(status, first.index) == first.epoch);
+    };
+    return std::none_of(tracker_.slots().begin(), tracker_.slots().end(), may_reach_it);
+  });
 }
 
 void Recovery::fetch_most_advanced(Slots seats, RealTime now) {

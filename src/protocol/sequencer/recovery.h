@@ -61,6 +61,7 @@ class Recovery {
   bool are_enough(Slots seats, const Assignment& assignment) const;
   bool is_worth_waiting(Slots seats, const Assignment& assignment, RealTime now) const;
   bool may_adopt(Slots seats, const Assignment& assignment, RealTime now);
+  Slots out_of_reach(Slots seats) const;
   void fetch_most_advanced(Slots seats, RealTime now);
   bool is_overdue(const Source& source, RealTime now) const;
   void doubt(Slot slot);

@@ -37,6 +37,7 @@ bool Replicator::hears(Session session, RealTime now) {
 void Replicator::on_status(LogStatus status, RealTime now) {
   if (stage_ != Stage::kFencing) return;
   stored_ = status.stored ? status.stored->index : 0;
+  has_lost_its_snapshot_ = says_no_snapshot_ && !status.stored && !status.blank();
   status_ = std::move(status);
   enter(Stage::kFenced, now);
 }
@@ -159,6 +160,7 @@ void Replicator::send(const ToFollower& message) {
 void Replicator::fence(RealTime now) {
   session_ = ++shared_.last_session.number;
   notice_given_ = noted_ = peers_named_ = 0;
+  says_no_snapshot_ = false;
   enter(Stage::kFencing, now);
   send(Fence{named_in_});
 }

@@ -63,6 +63,7 @@ class Replicator {
   void on_status(LogStatus status, RealTime now);
   void on_work(Work work, bool needed, RealTime now);
   void on_noted(const Noted& noted) { noted_ = noted.version; }
+  void on_no_snapshot() { says_no_snapshot_ = true; }
   // Whether the follower speaks only of entries that it was sent.
   bool is_possible(const Progress& progress) const;
   // `horizon` is how far the whole log lets a replica run.
@@ -107,6 +108,8 @@ class Replicator {
   RealTime stage_since() const { return since_; }
   RealTime heard_at() const { return heard_at_; }
   const LogStatus& status() const { return status_; }
+  // As of that status. See NoSnapshot.
+  bool has_lost_its_snapshot() const { return has_lost_its_snapshot_; }
   Index sent() const { return sent_; }
   Index synced() const { return synced_; }
   Index executed() const { return executed_; }
@@ -152,6 +155,8 @@ class Replicator {
   bool is_stuck_ = false;  // It outlasts the session.
 
   LogStatus status_;
+  bool says_no_snapshot_ = false;  // Since its last fence.
+  bool has_lost_its_snapshot_ = false;
   Index target_ = 0;  // It has caught up when it has executed this.
   Index sent_ = 0;
   Index synced_ = 0;

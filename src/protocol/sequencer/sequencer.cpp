@@ -124,6 +124,7 @@ void Sequencer::receive(const HostId& from, Session session, ToSequencer message
                    follower.on_status(std::move(status), now);
                  },
                  [&](Fetched& fetched) {
+                   if (spare_fetcher_) return spare_fetcher_->on_fetched(*slot, std::move(fetched));
                    if (!recovery_ || recovery_->on_fetched(*slot, std::move(fetched), now)) return;
                    convict(*slot, now);
                  },
@@ -131,6 +132,7 @@ void Sequencer::receive(const HostId& from, Session session, ToSequencer message
                  [&](Work& work) { follower.on_work(work, !tracker_.all_seats_vote(), now); },
                  [&](Lost& lost) { on_lost(*slot, lost.cause, now); },
                  [&](Noted& noted) { follower.on_noted(noted); },
+                 [&](NoSnapshot&) { follower.on_no_snapshot(); },
              },
              message);
 }
@@ -176,6 +178,10 @@ void Sequencer::poll(Now now) {
   if (recovery_ && recovery_->advance(assignment_, now.real)) begin_epoch(now);
   for (const Slot slot : tracker_.slots()) supervise(slot, now.real);
   tracker_.monitor_catch_ups(now.real);
+  if (spare_fetcher_ && synced_by_absent_seats(tracker_, now.real) >= log_.first()) {
+    spare_fetcher_.reset();
+  }
+  if (spare_fetcher_) spare_fetcher_->poll(now.real);
   upgrades_.poll(now.real);
   if (tracker_.prepare_swap(now.real)) tracker_.trace_seats(timing_, tracer_);
   tracker_.give_notice();
@@ -235,6 +241,9 @@ void Sequencer::begin_epoch(Now now) {
     }
   }
   if (decider_.first_undecided()) TERCET_PROBE("recovery: adopted an undecided batch");
+  if (log_.has_parked_from(log_.first())) {
+    spare_fetcher_.emplace(authenticator_, tracker_, log_, spare_log_);
+  }
   is_restoring_ = is_restoring_ && !tracker_.quorum().met_by(tracker_.with_snapshots());
   if (is_restoring_) checkpointer_.want_snapshot(Checkpoint{}.index + 1);
   checkpointer_.want_format(format());
@@ -441,7 +450,9 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   advance_commit_index();
   tracker_.measure_pace(now);
   hear_demand(progress, now);
-  spare_log_.cut(log_, tracker_.first_needed(now), synced_by_absent_seats(tracker_, now));
+  const Index first = tracker_.first_needed(now);
+  spare_log_.cut(log_, first,
+                 synced_by_absent_seats(tracker_, now) < std::max(first, log_.first()));
 
   if (!hear_proposals(slot, progress, now)) return convict(slot, now);
   for (Output& copy : progress.outputs) {

@@ -14,7 +14,7 @@
 #include "protocol/sequencer/progress_tracker.h"
 #include "protocol/sequencer/recovery.h"
 #include "protocol/sequencer/release_policy.h"
-#include "protocol/sequencer/spare_log.h"
+#include "protocol/sequencer/spare_fetcher.h"
 #include "protocol/sequencer/timekeeper.h"
 #include "protocol/sequencer/upgrade_tracker.h"
 #include "protocol/sequencer/vote.h"
@@ -193,8 +193,9 @@ class Sequencer {
 
   const LogAuthenticator authenticator_;
   SequencerLog log_;
-  SpareLog spare_log_;
+  SpareLog<Sealing> spare_log_;
   ProgressTracker tracker_;
+  std::optional<SpareFetcher> spare_fetcher_;
   std::optional<Recovery> recovery_;  // Until the epoch has begun,
   Index epoch_start_ = 0;             // with this entry.
   VirtualTime inherited_until_ = VirtualTime::min();

@@ -68,6 +68,7 @@ void Printer::print_arrival(const HostId& to, const ToFollower& message) {
       Overloaded{
           [&](const Fence&) { say("sessions", "Fence"); },
           [&](const Fetch&) { say("sessions", "Fetch"); },
+          [&](const FetchEarlier&) { say("sessions", "FetchEarlier"); },
           [&](const Rebuild& order) {
             say("sessions", fmt::format("Rebuild: get checkpoint {} or later from {}",
                                         order.at_least, describe_suppliers(order)));
@@ -112,6 +113,7 @@ void Printer::print_arrival(const HostId& from, const ToSequencer& message) {
                  },
                  [&](const Work&) {},
                  [&](const Noted&) { say("Noted"); },
+                 [&](const NoSnapshot&) { say("NoSnapshot"); },
                  [&](const Lost& lost) {
                    say(fmt::format("Lost: {}", kCauses.at(static_cast<size_t>(lost.cause))));
                  },

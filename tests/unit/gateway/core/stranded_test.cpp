@@ -20,15 +20,20 @@ class TwoSeatsLost : public Stage {
   bool is_ever_stranded() {
     return comes_to([](const GuestReport& now) { return now.is_stranded.value; });
   }
-  // A new gateway has only the log that follows the two seats' snapshots.
-  void leave_the_third_behind() {
-    kill_host(2);
-    ASSERT_TRUE(is_answered(send("saved", Await::kSaved)));
-    pass_a_checkpoint();
-    pass_a_checkpoint();
+  void change_the_gateway() {
     start_gateway();
     ASSERT_TRUE(reaches(GuestState::kPaused));
     world.scheduler.run_for(1s);
+  }
+  // The two seats cut their logs before anything is parked, so no new gateway gets that part.
+  void leave_the_third_behind() {
+    call();
+    kill_host(2);
+    pass_a_checkpoint();
+    ASSERT_TRUE(is_answered(send("saved", Await::kSaved)));
+    pass_a_checkpoint();
+    pass_a_checkpoint();
+    change_the_gateway();
   }
   void force_a_recovery() {
     change([](Assignment& next) {
@@ -92,44 +97,172 @@ TEST_F(TwoSeatsLost, LoseNothingThatWasParkedWhileTheThirdWasDown) {
   for (const char* key : {"first", "second", "third"}) EXPECT_TRUE(call(key).replayed);
 }
 
-// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST_F(TwoSeatsLost, OpenBugLoseNothingThatWasParkedThoughTheGatewayChangedMeanwhile) {
+TEST_F(TwoSeatsLost, LoseNothingThatWasParkedThoughTheGatewayChangedMeanwhile) {
   call("early");
   pass_a_checkpoint();
-  leave_the_third_behind();
+  kill_host(2);
+  for (const char* key : {"first", "second", "third"}) {
+    ASSERT_TRUE(is_answered(send(key, Await::kSaved)));
+    pass_a_checkpoint();
+    pass_a_checkpoint();
+    change_the_gateway();
+  }
   lose_two_disks();
   start_host(2);
-  if (is_ever_stranded()) force_a_recovery();
+  ASSERT_FALSE(is_ever_stranded());
   start_host(0);
   start_host(1);
   ASSERT_TRUE(reaches(GuestState::kServing));
-  EXPECT_TRUE(call("early").replayed);
-  const bool was_kept = call("saved").replayed;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(was_kept), "was_kept");
+  for (const char* key : {"early", "first", "second", "third"}) EXPECT_TRUE(call(key).replayed);
 }
 
-// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST_F(TwoSeatsLost, OpenBugCanBeForcedOnThoughOneKeptALogWithNoSnapshot) {
-  call("early");
-  // So much that no disk keeps its log from the beginning.
-  for (int each = 0; each < 8; ++each) {
-    ASSERT_TRUE(is_answered(send("", Await::kReply, Bytes(64 << 10, 'x'))));
-  }
+TEST_F(TwoSeatsLost, LoseNothingThatWasParkedThoughASnapshotCameWithTheFirstThatWaited) {
+  call();
   pass_a_checkpoint();
-  leave_the_third_behind();
-  ASSERT_TRUE(is_answered(send("last", Await::kSaved)));
-  kill_host(0);
-  kill_host(1);
-  machines[0].disk.restore({});
-  sim::FakeDisk::Image files = machines[1].disk.image();
-  ASSERT_GT(
-      std::erase_if(files, [](const auto& file) { return file.first.starts_with("snapshot"); }),
-      0u);
-  machines[1].disk.restore(files);
+  kill_host(2);
+  ASSERT_TRUE(reaches(GuestState::kPaused));
+  const Heard& saved = send("saved", Await::kSaved);
+  ASSERT_TRUE(gateway->order_snapshot(spec.id, 0));
+  ASSERT_TRUE(is_answered(saved));
+  pass_a_checkpoint();
+  change_the_gateway();
+  lose_two_disks();
   for (size_t host = 0; host < 3; ++host) start_host(host);
-  world.scheduler.run_for(3s);
-  const bool has_a_way_on = is_ever_stranded() || report().state != GuestState::kPaused;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_a_way_on), "has_a_way_on");
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  EXPECT_TRUE(call("saved").replayed);
+}
+
+TEST_F(TwoSeatsLost, LoseNothingThatWasParkedThoughEveryNodeRestartedMeanwhile) {
+  call();
+  pass_a_checkpoint();
+  kill_host(2);
+  // More than one message carries, and than a disk keeps of a log that is not needed.
+  const Bytes body(100 << 10, 'x');
+  for (int each = 0; each < 12; ++each) {
+    ASSERT_TRUE(is_answered(send(std::to_string(each), Await::kSaved, body)));
+    pass_a_checkpoint();
+  }
+  for (size_t host = 0; host < 2; ++host) {
+    kill_host(host);
+    start_host(host);
+    world.scheduler.run_for(2s);
+  }
+  change_the_gateway();
+  lose_two_disks();
+  for (size_t host = 0; host < 3; ++host) start_host(host);
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(call().field("seq"), 14);
+}
+
+// This guest never waits, so each tick adds an entry.
+class TwoSeatsLostInAVeryLongPause : public TwoSeatsLost {
+ protected:
+  TwoSeatsLostInAVeryLongPause() {
+    spec.name = "spinner";
+    spec.mips = 1;
+  }
+
+  void pause_until_the_spare_log_overflows() {
+    kill_host(2);
+    ASSERT_TRUE(is_answered(send("saved", Await::kSaved)));
+    const protocol::FollowerLog& log = *machines[0].host->log_of(spec.id);
+    constexpr Index kMostKept = protocol::kCheckpointBytes / sizeof(protocol::Entry);
+    const Index enough = log.last() + kMostKept + 1;
+    ASSERT_TRUE(world.scheduler.run_until([&] { return log.first() > enough; }, 1h));
+    world.scheduler.run_for(1s);
+  }
+};
+
+// An open bug, so the promise is expected to fail: the gateway should not be stranded. That it is
+// must show, and a forced recovery must work. This test fails once the bug is gone.
+TEST_F(TwoSeatsLostInAVeryLongPause, OpenBugLoseNothingThatWasParked) {
+  pass_a_checkpoint();
+  pause_until_the_spare_log_overflows();
+  lose_two_disks();
+  EXPECT_FALSE(is_ever_stranded()) << "no seat answers";
+  start_host(2);
+  const bool needs_force = is_ever_stranded();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(needs_force), "needs_force");
+  force_a_recovery();
+  start_host(0);
+  start_host(1);
+  EXPECT_TRUE(reaches(GuestState::kServing));
+}
+
+class TwoSeatsLostButForOneLog : public TwoSeatsLost {
+ protected:
+  void SetUp() override {
+    TwoSeatsLost::SetUp();
+    call("early");
+    // So much that no disk keeps its log from the beginning.
+    for (int each = 0; each < 8; ++each) {
+      ASSERT_TRUE(is_answered(send("", Await::kReply, Bytes(64 << 10, 'x'))));
+    }
+    pass_a_checkpoint();
+  }
+
+  // The third's log is older than any that the other two still have on their disks.
+  void leave_the_third_far_behind() {
+    kill_host(2);
+    for (int each = 0; each < 500; ++each) {
+      gateway->order_snapshot(spec.id, 0);
+      world.scheduler.run_for(50ms);
+    }
+    ASSERT_TRUE(is_answered(send("saved", Await::kSaved)));
+    pass_a_checkpoint();
+    change_the_gateway();
+  }
+  void lose_a_disk_and_a_snapshot() {
+    ASSERT_TRUE(is_answered(send("last", Await::kSaved)));
+    kill_host(0);
+    kill_host(1);
+    machines[0].disk.restore({});
+    sim::FakeDisk::Image files = machines[1].disk.image();
+    ASSERT_GT(
+        std::erase_if(files, [](const auto& file) { return file.first.starts_with("snapshot"); }),
+        0u);
+    machines[1].disk.restore(files);
+    start_host(0);
+    start_host(1);
+    world.scheduler.run_for(3s);
+  }
+};
+
+TEST_F(TwoSeatsLostButForOneLog, CanBeForcedOnIfNoSnapshotReachesIt) {
+  leave_the_third_far_behind();
+  lose_a_disk_and_a_snapshot();
+  EXPECT_FALSE(is_ever_stranded()) << "no seat that answers could go on";
+  start_host(2);
+  ASSERT_TRUE(is_ever_stranded());
+  force_a_recovery();
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  EXPECT_TRUE(call("early").replayed);
+}
+
+TEST_F(TwoSeatsLostButForOneLog, KeepThatLogUnlessTheyAreForcedAndAnotherSeatCanGoOn) {
+  leave_the_third_far_behind();
+  lose_a_disk_and_a_snapshot();
+  const protocol::FollowerLog& log = *machines[1].host->log_of(spec.id);
+  const Index last = log.last();
+  force_a_recovery();
+  world.scheduler.run_for(5s);
+  assignment.forced = false;
+  start_host(2);
+  start_gateway();
+  EXPECT_FALSE(reaches(GuestState::kServing));
+  EXPECT_EQ(log.last(), last);
+}
+
+TEST_F(TwoSeatsLostButForOneLog, LoseNothingByForceIfTheThirdReachesIt) {
+  kill_host(2);
+  ASSERT_TRUE(is_answered(send("saved", Await::kSaved)));
+  pass_a_checkpoint();
+  lose_a_disk_and_a_snapshot();
+  start_host(2);
+  force_a_recovery();
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  for (const char* key : {"early", "saved", "last"}) EXPECT_TRUE(call(key).replayed);
 }
 
 }  // namespace

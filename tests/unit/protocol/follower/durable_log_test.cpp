@@ -161,5 +161,28 @@ TEST_F(DurableLogTest, ACheckpointOrARewriteReleasesOlderWrites) {
   EXPECT_EQ(disk.read_back().note(3).proposal, at(7ms));
 }
 
+TEST_F(DurableLogTest, KeepsWhatItCutsForAsLongAsInputsAreParked) {
+  append(3);
+  log.start_from({2, {1}});
+  log.append({.index = 4, .epoch = {1}, .parked = {1}}, {});
+  log.start_from({4, {1}});
+  EXPECT_EQ(span_of(log.entries()), Span(4, 4));
+  EXPECT_EQ(log.oldest_ticket(), 2u);
+  EXPECT_EQ(log.weight(), 3 * sizeof(Entry));
+
+  log.rewrite();
+  DurableLog restarted(disk.read_back(), disk);
+  restarted.start_from({4, {1}});
+  const Fetched earlier = restarted.read_before(5);
+  ASSERT_EQ(earlier.entries.size(), 3u);
+  EXPECT_EQ(earlier.entries.front().index, 2u);
+  for (const Index before : {0, 1, 2, 9}) EXPECT_TRUE(log.read_before(before).entries.empty());
+
+  append(1);
+  log.start_from({5, {1}});
+  EXPECT_TRUE(log.read_before(5).entries.empty());
+  EXPECT_EQ(log.weight(), sizeof(Entry));
+}
+
 }  // namespace
 }  // namespace tercet::protocol
