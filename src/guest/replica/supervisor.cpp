@@ -259,7 +259,7 @@ bool Supervisor::order(Upgrade upgrade, VirtualTime at) {
 // As a call that has blocked times out.
 void Supervisor::note_pace() {
   if (effects_.format() < Format::kThird || !process_->is_server()) return;
-  Pace& pace = plain_.order->pace.value;
+  ServerPace& pace = plain_.order->pace.value;
   const uint64_t count = process_->instructions();
   if (count - std::exchange(pace.last_look, count) > kInstructionsOfASpin) pace.spins_since = count;
   pace.has_slept |= process_->phase() == Phase::kSleeping && !process_->only_glances();
@@ -276,7 +276,7 @@ bool Supervisor::may_glance_at_work() const {
 bool Supervisor::is_at_rest() const {
   if (!process_->is_idle()) return false;
   if (!may_glance_at_work()) return true;
-  const Pace& pace = plain_.order->pace.value;
+  const ServerPace& pace = plain_.order->pace.value;
   const uint64_t count = process_->instructions();
   const bool spins = count - pace.last_look <= kInstructionsOfASpin &&
                      count - pace.spins_since >= guest::Clock(spec_.mips).worth(kSpinning);

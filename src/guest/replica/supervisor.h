@@ -17,6 +17,15 @@ namespace tercet::replica {
 // By the hashes of their modules.
 using Executables = std::map<std::string, std::shared_ptr<const guest::Executable>>;
 
+// What a server does between its looks for input, while an upgrade waits for it to come to rest.
+struct ServerPace {
+  uint64_t last_look = 0;    // In instructions.
+  uint64_t spins_since = 0;  // The same. It has done next to nothing between its looks since then.
+  bool has_slept = false;
+
+  TERCET_FIELDS(last_look, spins_since, has_slept)
+};
+
 class Supervisor {
  public:
   // In virtual time: for the old program to finish what it has taken,
@@ -45,21 +54,12 @@ class Supervisor {
     kStarting,
     kUndoing,  // An upgrade has failed.
   };
-  // What a server does between its looks for input, while an upgrade waits for it to come to rest.
-  struct Pace {
-    uint64_t last_look = 0;  // In instructions.
-    uint64_t spins_since =
-        0;  // The same. It has done next to nothing between its looks since then.
-    bool has_slept = false;
-
-    TERCET_FIELDS(last_look, spins_since, has_slept)
-  };
   struct Order {
     Upgrade upgrade;
     VirtualTime from;
     VirtualTime until;  // For what it is doing now.
     std::string failure;
-    Since<Format::kThird, Pace> pace;
+    Since<Format::kThird, ServerPace> pace;
 
     TERCET_FIELDS(upgrade, from, until, failure, pace)
   };
