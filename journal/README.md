@@ -169,10 +169,11 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ### Still open
 
+Those that are [mended in part](#mended-in-part) have open cases too.
+
 - [Keys that still come through one host](keys-that-still-come-through-one-host.md): by a pause, by a crash, behind a very slow host, and behind or within a heavy start.
 - [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): without their limit, a tick shut out all requests.
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
-- [A job that polls or sleeps between two calls lost its keys in a restore](a-job-that-pauses-loses-its-keys.md): the third mend holds, but not if the next call has the time.
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
 - [Limits that stand](limits-that-stand.md): those that were known before.
 
@@ -184,7 +185,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Five more keys through one host](five-more-keys-through-one-host.md): a reset, overruns and a host a quarter as fast carry none any more. A pause and a start still do.
 - [Upgrades slowed an honest guest](upgrades-slow-an-honest-guest.md): the blame for a heavy start was worse than the key that it stopped, and is undone.
 - [A restored guest's secret reached no gateway](a-restored-guests-secret-reached-no-gateway.md), so its replies of format 2 got 422.
-- [A restored guest's secret reached no controller](a-restored-guests-secret-reached-no-controller.md), so they still did if the token was replaced first.
+- [A restored guest's secret reached no controller](a-restored-guests-secret-reached-no-controller.md), so they still did if the token was replaced first. They still can if the leader is lost too.
 - [A token that had replies was pushed out](a-token-with-replies-was-pushed-out.md): a replica now drops first those that have none. It cannot always tell.
 - [Four ways to forget a callers' token](known-tokens.md): by a rebuild, by many changes, and twice for replies of format 2. Narrower cases stand.
 - [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the SDKs now leave the timing to the gateway. A guest's own timer still counts the pause.
@@ -201,6 +202,12 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by, and a guest that is slow to build has a reserve. A third loss within the time of a copy is still open.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU, and an overload in bursts was shed badly. The first bursts are still admitted whole.
 - [A stall halved a guest's speed](a-stall-halved-a-guests-speed.md). Noise that is taken for a straggler still can.
+- [A job that polls or sleeps between two calls lost its keys in a restore](a-job-that-pauses-loses-its-keys.md): the third mend holds, but not if the next call has the time.
+- [A refusal hid an unknown outcome](a-refusal-hid-an-unknown-outcome.md): only a header told the guest that an earlier sending may have been carried out. A true refusal can now give status 0.
+- [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2. A callers' token can still be forged there.
+- [A look for results kept a Go handler's crash from being undone](a-look-kept-a-go-crash-from-being-undone.md): it came while the handler had only yielded. It still can if the handler yields very often.
+- [HAProxy refused a reply for its headers](haproxy-refuses-a-replys-headers.md): many now pass, but a name of over 255 bytes still does not.
+- [A tenant's start took another's standby](a-start-took-anothers-standby.md): now only from a tenant with more guests. Still open in a full cluster.
 
 ### Disks and memory
 
@@ -274,7 +281,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 ### A guest's calls
 
 - [A cut HTTPS response looked whole](a-cut-https-response.md): the end of a TCP stream is nobody's word.
-- [A refusal hid an unknown outcome](a-refusal-hid-an-unknown-outcome.md): only a header told the guest that an earlier sending may have been carried out.
 - [A call that was sent again looked refused](a-repeated-call-looked-refused.md): the bank's 409 was about the second sending, and the card was charged.
 - [A call got its first sending's 503, though its second was carried out](moved-call-gets-a-stale-503.md): any two 503s passed for alike.
 - [A call got the refusal of its first sending, though its second was carried out](moved-call-gets-a-stale-refusal.md): a gateway between had died.
@@ -327,7 +333,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [Go's `Serve` passed a cut reply for a whole one](go-serve-passes-a-cut-reply.md): it made up the length.
 - [A Go job lost its calls' results](go-job-loses-its-calls-results.md): each garbage collection fetched one more, and the oldest was dropped.
 - [Two readers in the Go SDK lost a result](go-two-readers-lose-a-result.md): one asked while the other made its buffer.
-- [A look for results kept a Go handler's crash from being undone](a-look-kept-a-go-crash-from-being-undone.md): it came while the handler had only yielded.
 - [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
 - [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
 - [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.
@@ -350,7 +355,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A guest was said to be gone, and came back](a-stopped-guest-came-back.md): etcd had not confirmed its stop.
 - [An upgrade lowered the format of a guest's settings](an-upgrade-lowered-a-format.md): it came in the tick after a rebuild.
 - [A name taken in a rebuild](a-name-taken-in-a-rebuild.md): what a seal covers, and what is believed without one.
-- [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2.
 - [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)
 - [A restore after a refused rebuild began in the first format](restore-after-a-refused-rebuild.md)
 - [Under an old etcd, an upgrade took a guest back to an older format](old-etcd-lowers-a-guests-format.md)
@@ -363,7 +367,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A stranger's trailer refused the next client's payment](a-trailer-refuses-the-next-clients-payment.md): the parser heeded `Connection: close` after a body.
 - [The proxies waited two minutes for a frozen gateway](proxies-wait-for-a-frozen-gateway.md): its kernel took requests on the connections that were kept.
 - [The proxies favoured a gateway that refused](proxies-favour-a-gateway-that-refuses.md): it always had the fewest requests under way.
-- [HAProxy refused a reply for its headers](haproxy-refuses-a-replys-headers.md): many now pass, but a name of over 255 bytes still does not.
 - [Behind HAProxy, a gateway's death made clients pay twice](haproxy-refuses-a-paid-stream.md)
 - [nginx sent a second request at a guest's word](nginx-obeyed-a-guests-redirect.md)
 - [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.
@@ -409,7 +412,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [An upgrade succeeded without its token](upgrade-succeeds-without-its-token.md): an order that came back from the hosts was given the old etcd's token.
 - [A rebuild preferred an abandoned guest of the same name](rebuild-prefers-an-abandoned-namesake.md): it went by ids, and by the disks that answered.
 - [A deployment deleted inputs that had their 202](deploy-deletes-saved-requests.md): they had come while a guest was starting that then failed.
-- [A tenant's start took another's standby](a-start-took-anothers-standby.md): now only from a tenant with more guests. Still open in a full cluster.
 - [A rebuild made upgrades refuse](rebuild-makes-upgrades-refuse.md): it lost the count of those that were undone.
 - [A controller's memory suspended a rebuilt guest](rebuilt-guest-is-suspended-by-a-controllers-memory.md): it knew of a forced recovery that no disk had heard of.
 - [A follower's memory suspended a rebuilt guest](a-followers-memory-suspends-a-rebuilt-guest.md): the rebuild heeded only the leader's.
@@ -439,6 +441,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [A fresh key got 400 after a drifting sleep](a-key-after-a-drifting-sleep.md): the hosts' votes were from before it. Such a key is now to be sent again.
 - [Two tests of Go servers failed on busy cores](a-burst-of-crashes-was-shed.md): their bursts were rightly shed.
 - [A review of every line that the tests had lost](a-review-of-what-the-tests-lost.md)
-- [A fresh key got 400 after a drifting sleep](a-key-after-a-drifting-sleep.md): still open.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
 - [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.

@@ -21,6 +21,6 @@ A replica remembers it with the hash, in backups too, so that a token which repl
 
 In both the reply can be fetched while the check is turned off.
 
-**The tests.** `UncheckedTokens.*`, and `CallersTokensOfOldGuests` in `test_rolling_upgrade.py`. The two named `OpenBug*` show what is left.
+**The tests.** `UncheckedTokens.*`, and `CallersTokensOfOldGuests` in `test_rolling_upgrade.py`. [The later entry](known-tokens.md#what-is-left) has what is still left.
 
 **The cost.** Only for a guest that was deployed before format 3: 8 bytes in the log, and two SHA-256 and a fingerprint at the gateway, for each request with a key and a checked token. The time was not measured.

@@ -21,6 +21,7 @@ The system passes all that was tightened.
 **Still weaker than at 9f02c04a.**
 
 - `ThrottledGo` and two tests of JavaScript ask again when busy hosts shed load or time out. Their answers must be as before.
+- So does [`test_crashes_among_other_requests_cost_only_themselves`](a-burst-of-crashes-was-shed.md) when it is shed, in Rust as well as in Go. In it and in `ThrottledGo`, one slip of the right kind excuses any number of refusals.
 - The JavaScript engine's own tests lack two assertions that Node fails too.
 - On real processes, a learner [replays its slowest request](two-cluster-tests-that-failed-now-and-then.md) only with `--release at-once`. `slow-request` has it on a schedule.
 - `nothing-forgiven` excuses [a slip that died with all who knew of it](a-slip-that-nobody-had-logged.md).

@@ -2,7 +2,7 @@
 
 Found by: the audit of commit 9f02c04a.
 
-These were known at that commit. **They are open, and no fix has been tried since.**
+These were known at that commit. **They are open.** Only the third has had [a mend, in part](quiet-guests-rested-with-a-flood.md).
 
 | how it shows | the cause | the test |
 | --- | --- | --- |

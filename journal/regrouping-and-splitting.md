@@ -15,7 +15,7 @@ stricter than the tests.
 | --- | --- | --- |
 | Ten folders, and the new words | 600 | `66ad5a7cd86b90e6` |
 | The follower's parts | 600 | `66ad5a7cd86b90e6` |
-| Both classes' parts, on the code with this round's bug fixes | 3,000 | `bc6cb34e71727acb` |
+| Both classes' parts, on the code with the bug fixes of that time | 3,000 | `bc6cb34e71727acb` |
 
 The move and the renaming were scripts, so that work in progress could be put through them too. Their
 regular expressions renamed a CMake function, a test's own `Seat`, and the "standing queue" of a comment. The compiler found the first two.
