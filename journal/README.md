@@ -174,6 +174,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
 - [A job that polls or sleeps between two calls lost its keys in a restore](a-job-that-pauses-loses-its-keys.md): the third mend holds, but not if the next call has the time.
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
+- [An upgrade lets a bad request hold a server](an-upgrade-released-a-bad-requests-replies.md): its order releases the replies that were withheld.
 - [Limits that stand](limits-that-stand.md): those that were known before.
 
 ### Mended in part

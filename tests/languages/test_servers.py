@@ -216,6 +216,19 @@ class Corners(ClusterTest):
         self.assertEqual(self.cluster.insist("server", "GET", "/work-and-exit").status, 500)
         self.assertEqual(self.cluster.insist("server", "GET", "/saved").body, b"")
 
+    @open_bug
+    def test_go_undoes_a_crash_though_a_result_came_while_its_handler_yielded_often(self):
+        partner = self.enterContext(Outside(is_held=lambda *_: True))
+        get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=100", "--restart-on-crash", "--allow-call", partner.origin)
+        get(f"/post-later?{partner.origin}/")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            crashing = pool.submit(get, "/yield-often-and-exit")
+            wait_until("it has begun", lambda: "yielding" in self.cluster.run("logs", "server").stdout)
+            partner.answering.set()
+            status = crashing.result().status
+        self.assertIn(status, (500, 502))
+        demand(status == 500, "a result was let in beside the handler, so its crash was not undone")
+
     def test_go_loses_no_result_however_long_a_goroutine_keeps_its_turn(self):
         partner = self.enterContext(Outside(is_held=None))
         partner.RequestHandlerClass = SlowAndLarge

@@ -136,6 +136,20 @@ func main() {
 		}
 		os.Exit(1)
 	})
+	http.HandleFunc("/post-later", func(_ http.ResponseWriter, r *http.Request) {
+		go func() {
+			(&http.Client{Transport: tercet.Transport}).Post(r.URL.RawQuery, "", nil)
+			results.Add(1)
+		}()
+	})
+	// It crashes just after another's result has been let in, or else much later.
+	http.HandleFunc("/yield-often-and-exit", func(http.ResponseWriter, *http.Request) {
+		fmt.Println("yielding")
+		for began := time.Now(); results.Load() == 0 && time.Since(began) < 45*time.Second; {
+			runtime.Gosched()
+		}
+		os.Exit(1)
+	})
 	http.HandleFunc("/head", func(w http.ResponseWriter, r *http.Request) {
 		if response, err := (&http.Client{Transport: tercet.Transport}).Head(r.URL.RawQuery); err == nil {
 			fmt.Fprint(w, response.ContentLength)

@@ -1,4 +1,5 @@
 // A guest with --listen: docs/listening.md.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "guest/process/socket_table.h"
@@ -206,6 +207,22 @@ TEST(Listening, ABackupHasTheRepliesThatAreWithheldUnlessTheyAreToBeTakenBack) {
   const Received repeat = copy.ask(first);
   EXPECT_TRUE(repeat.replayed);
   EXPECT_EQ(repeat.number(), 1);
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST(Listening, OpenBugLetsAnUpgradeReleaseTheRepliesOfABadRequestsTurn) {
+  const auto status_of_bad = [](bool upgrades) {
+    Driver server = withholding_server("ar1ar2s1c1s2");
+    server.send(kGood);
+    const InputId bad = server.send(kBad);
+    server.run_for(10ms);
+    if (upgrades) server.order_upgrade(listening("close"), server.now());
+    server.run_for(1s);
+    return server.reply_to(bad).value().status;
+  };
+  EXPECT_EQ(status_of_bad(false), 500);
+  const int with_an_upgrade = status_of_bad(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(with_an_upgrade, 500), "502");
 }
 
 TEST(Listening, CrashesDoNotLetAServerHoardRequests) {
