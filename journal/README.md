@@ -175,6 +175,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): without their limit, a tick shut out all requests.
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
+- [An upgrade lets a bad request hold a server](an-upgrade-released-a-bad-requests-replies.md): its order releases the replies that were withheld.
 - [Limits that stand](limits-that-stand.md): those that were known before.
 
 ### Mended in part
