@@ -180,13 +180,14 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 ### Mended in part
 
-- [Parking let a gateway cut the only other copy of some inputs](parking-let-a-gateway-cut-its-log.md): two lost disks then cost them. They still do after a very long pause.
+- [Parking let a gateway cut the only other copy of some inputs](parking-let-a-gateway-cut-its-log.md): two lost disks then cost them. They still do after a very long pause, or after an early snapshot and a change of gateway.
 - [A gateway that was cut from the hosts](a-gateway-cut-from-the-hosts.md) was the first choice for the next guest, and kept those that it could not start or repair. It still pauses its guests for 4 s.
 - [Noise halves an honest heavy guest](noise-halves-a-heavy-guest.md): one stall counted as dozens. It still can if one host has most of the noise.
 - [Five more keys through one host](five-more-keys-through-one-host.md): a reset, overruns and a host a quarter as fast carry none any more. A pause and a start still do.
 - [Upgrades slowed an honest guest](upgrades-slow-an-honest-guest.md): the blame for a heavy start was worse than the key that it stopped, and is undone.
 - [A restored guest's secret reached no gateway](a-restored-guests-secret-reached-no-gateway.md), so its replies of format 2 got 422.
 - [A restored guest's secret reached no controller](a-restored-guests-secret-reached-no-controller.md), so they still did if the token was replaced first. They still can if the leader is lost too.
+- [An old restored guest forgot a token that a request had shown](an-old-restored-guest-forgot-a-shown-token.md): gateways now take its secret from etcd. It still can before that has reached them.
 - [A token that had replies was pushed out](a-token-with-replies-was-pushed-out.md): a replica now drops first those that have none. It cannot always tell.
 - [Four ways to forget a callers' token](known-tokens.md): by a rebuild, by many changes, and twice for replies of format 2. Narrower cases stand.
 - [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the SDKs now leave the timing to the gateway. A guest's own timer still counts the pause.
@@ -216,6 +217,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A guest that had lost two disks could not be forced on](a-guest-that-could-not-be-recovered.md): its gateway lived, so it did not count as waiting.
 - [A forced recovery threw away a live gateway's log](a-forced-recovery-threw-away-a-live-log.md): it is now refused while that gateway can fill the seats.
 - [A forced recovery needed a restart of the last host](a-forced-recovery-needs-a-restart.md), which had forgotten its snapshot.
+- [The fetch of a pause's log choked a thin link](a-fetch-choked-a-thin-link.md): a new gateway asked again before the answer had come.
 - [A forced recovery was refused for a seat that had a log and no snapshot](force-refused-with-a-log-but-no-snapshot.md): the gateway waited for it to take its snapshot back.
 - [A flipped bit in an old entry stopped a replica](a-field-that-no-checksum-covered.md): no checksum covered the fields that its format lacks.
 - [A repeat that was parked outlived its key](a-parked-repeat-outlived-its-key.md): keys aged while their requests waited for a third seat.

@@ -11,7 +11,8 @@ Found by: the author of that mend, as a known issue.
 **The mend.** Such a guest's replicas name the secret in their reports, from format 3 on. The gateway passes it on once two seats agree, and the controller keeps it in the guest's record. After a rebuild it hears it again.
 A token that comes before the secret waits in the leader's memory, and gets its fingerprint when the secret has come. No text is stored.
 
-**The tests.** `test_an_old_reply_is_left_to_the_next_token_in_a_guest_that_was_restored_in_the_old_format`, `AnOldRestoredGuest.*`, and `UncheckedTokensOfAGuestRestoredInTheSecondFormat.AreRememberedIfReplacedBeforeARepeat`, which was expected to fail.
+**The tests.** `test_an_old_reply_is_left_to_the_next_token_in_a_guest_that_was_restored_in_the_old_format`, `AnOldRestoredGuest.*`, and `UncheckedTokensOfAGuestRestoredInTheSecondFormat.AreRememberedIfReplacedBeforeARepeat`.
+That one took the place of a test that was expected to fail, but has another scene. [The first scene still failed](an-old-restored-guest-forgot-a-shown-token.md).
 
 **The cost.** In format 3, a byte in each report of a replica or a gateway, and 32 more for such a guest. Each guest's record has one more field.
 

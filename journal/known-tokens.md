@@ -28,6 +28,7 @@ Each ends when the reply's key expires. Until then the reply can be fetched with
 | --- | --- |
 | The reply is of format 2, and the token is replaced before any request with a key has shown it. And the check was turned on before format 3, or the first try did not write `Bearer` with one space. | No mend is possible. Nothing has kept the text, and neither hash can be made from the other. To accept any record would give one caller another's reply. |
 | The reply is of format 2, and the guest was restored before its cluster had format 3. The token is given and replaced before the guest has run in format 3, and the controller's leader is lost meanwhile. | [The rest of this case is mended](a-restored-guests-secret-reached-no-controller.md). No token's text is stored. |
+| The reply is of format 2, and the guest was restored before its cluster had format 3. The check was turned on before that too, or the first try did not write `Bearer` with one space. Requests with a key show the token only before their gateway has the guest's secret, and it is then replaced. | [The rest of this case is mended](an-old-restored-guest-forgot-a-shown-token.md). A gateway does not wait for a controller. |
 | The token has been pushed out. That takes 8 to 16 later ones while the guest has no gateway, or dozens in all. One that turned it on itself is safe until eight others have done so, or the guest is restored. A replica [keeps one whose replies it can recognise](a-token-with-replies-was-pushed-out.md). | Each list needs a bound, and a tenant must always be able to revoke a token. |
 
 Three ways to do without the bound were dropped on paper.
@@ -38,4 +39,4 @@ Three ways to do without the bound were dropped on paper.
 | Forget only the tokens that have no replies, or mark their records when the check comes on. | A record has one sum of all its credentials, so a replica cannot tell whose it is. That takes 8 more bytes for each key, and a pass over all keys at each change. It would not help while the guest has no gateway, nor for records of format 2. |
 | Refuse a new token while the list is full. | A token that has leaked would stay in force, or a guest stay open to all. |
 
-The tests named `UncheckedTokens.OpenBug*` and `AnOldRestoredGuest.OpenBug*` show what is left.
+The tests named `UncheckedTokens*.OpenBug*` and `AnOldRestoredGuest.OpenBug*` show what is left.

@@ -22,14 +22,28 @@ To leave the log uncut would have been simpler, but every host that came back wo
 **The cause.** Only the gateway had a `SpareLog`. The next one adopted a log that began at the two seats' snapshots.
 
 **The mend.** A seat now keeps what it cuts too, on its disk, if anything is parked at or after its snapshot, or the first batch after that still waits for its decision. That covers the log which 9f02c04a would not have cut.
-A new gateway that finds parked inputs asks the voting seats for it in turn, by `FetchEarlier`, 256 KiB at a time and from the end backwards. It takes only the entry that the next one's MAC names. The epoch has begun by then, so no failover waits for this.
-
-If the two seats stored a snapshot that the third lacks before any input waited, a change of gateway still leaves no log that it can follow. So it was at 9f02c04a, even with no such change.
+A new gateway that finds parked inputs asks the voting seats for it in turn, by `FetchEarlier`, 256 KiB at a time and from the end backwards. It takes only the entry that the next one's MAC names. The epoch has begun by then, so no failover waits for this. At first it [choked a thin link](a-fetch-choked-a-thin-link.md).
 
 **Tests.** `TwoSeatsLost.LoseNothingThatWasParkedThough*`, the story `two-disks-lost-under-a-new-gateway`, `SpareFetcherTest.*` for a seat that lies or is slow, and `DurableLogTest.KeepsWhatItCutsForAsLongAsInputsAreParked`.
 
 **The cost.** One more message in format 3. Until the first snapshot after a pause, each seat holds that log within the gateway's bounds, in memory and on its disk, and a new gateway is sent it once.
 The inputs in it share their memory with those that the replica has parked, unless that has been restored since.
+A tester measured a seat with 67 MB parked. The mend about doubles what it takes:
+
+| | before the mend | with it |
+| --- | --- | --- |
+| its disk | 244 MiB | 501 MiB |
+| its memory after a restart | 161 MiB | 390 MiB |
+
+## Open: a snapshot before any input waited
+
+The two seats may store a snapshot after the third has gone down, and before any input waits. A backup does that, and so does the snapshot that follows any activity within 30 s, or a new guest's first.
+The seats then see no sign that the third is down, and keep nothing of what they cut. After a change of gateway, nobody has a log that the third can follow. Two lost disks then need a forced recovery, which loses the parked inputs.
+So it was at 9f02c04a, even with no change of gateway.
+
+**Not tried**, for lack of time. The gateway would have to tell the seats that one is down, and they would keep their logs through every pause, at the cost above.
+
+`TwoSeatsLost.OpenBugLoseNothingThatWasParkedThoughASnapshotCameBeforeAnyWaited` is expected to fail. It also checks that a forced recovery works.
 
 ## Open: a very long pause
 

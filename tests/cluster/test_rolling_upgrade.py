@@ -6,6 +6,7 @@ import pathlib
 import signal
 
 from harness import BUILD, ClusterTest, fresh_key, request, wait_until, wasm
+from links import Etcd
 
 # A real build of an earlier commit may be given instead.
 LAST_RELEASE = pathlib.Path(os.environ.get("TERCET_LAST_RELEASE", BUILD / "last-release"))
@@ -205,6 +206,41 @@ class CallersTokensOfOldGuests(ClusterTest):
                            and ask(guest, {}, "first").status == 401)
                 self.assertEqual(ask(name, ours, "second").body, first.body)
                 self.assertProblem(ask(name, theirs, "second"), 422)
+
+    def test_an_old_reply_is_left_to_the_next_token_if_a_restored_guest_was_shown_the_first_with_another_key(self):
+        """The check is turned on in the old format, so only a request can bring that token's text."""
+        cluster = self.start(nodes_build=LAST_RELEASE, hosts=5)
+        ours, theirs, token = fresh_key(), fresh_key(), cluster.folder / "token"
+
+        def ask(key, bearer):
+            return cluster.insist("shop", "POST", "", headers=key | {"Authorization": f"Bearer {bearer}"})
+
+        def change_token(text):
+            token.write_text(text)
+            cluster.run("caller-token", "shop", token)
+            wait_until("it is checked", lambda: ask({}, text).status == 200 and ask({}, "wrong").status == 401)
+
+        cluster.deploy("shop", "probe")
+        first = ask(ours, "first")
+        ask(theirs, "a stranger's")
+        cluster.run("backup", "shop", cluster.folder / "backup")
+        cluster.run("stop", "shop")
+        cluster.run("restore", "shop", cluster.folder / "backup")
+        change_token("first")
+        cluster.down()
+        cluster.up()
+
+        places = json.loads((cluster.folder / "layout.json").read_text())["places"]
+        etcd = Etcd(next(place["port"] for place in places if place["role"].startswith("e")),
+                    cluster.folder / "credentials/nodes/c1")
+        wait_until("etcd has its secret", lambda: etcd.record("/tercet/state/routes/guests/shop").get("key_seed"))
+        cluster.deploy("later", "probe")  # A gateway that serves this has read that record too.
+
+        self.assertEqual(ask(fresh_key(), "first").status, 200)
+        change_token("second")
+        repeat = ask(ours, "second")
+        self.assertEqual((repeat.status, repeat.body), (200, first.body))
+        self.assertProblem(ask(theirs, "second"), 422)
 
     def test_an_old_reply_is_left_to_the_next_token_though_no_request_has_shown_the_first(self):
         cluster, names = self.start(nodes_build=LAST_RELEASE, hosts=7), ("command", "upgrade", "restore")

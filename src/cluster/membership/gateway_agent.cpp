@@ -92,7 +92,8 @@ GatewayAgent::Route GatewayAgent::route_of(const GuestRecord& guest) const {
               .local = owned_.contains(guest.spec.id),
               .epoch = guest.assignment.epoch,
               .format = guest.assignment.format,
-              .version = guest.assignment.version};
+              .version = guest.assignment.version,
+              .key_seed = guest.key_seed};
   const auto relay = relays_.find(guest.assignment.gateway);
   if (guest.assignment.gateway != id_ && relay != relays_.end()) route.owner_relay = relay->second;
   return route;

@@ -44,6 +44,7 @@ class GatewayAgent {
     Epoch epoch;
     Format format = Format::kFirst;  // These two are the assignment's.
     uint64_t version = 0;
+    std::string_view key_seed;  // See GuestRecord::key_seed.
   };
 
   GatewayAgent(Context context, GatewayRecord self, Handler handler);

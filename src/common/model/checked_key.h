@@ -9,7 +9,7 @@
 //
 // A guest that was restored in an earlier format has that print's secret in its state alone. So a
 // replica that refuses a key with no print tells the secret in its 422. The gateway keeps it, and
-// has the client try again.
+// has the client try again. That is needed only until the guest's record in etcd has the secret.
 #pragma once
 
 #include <optional>

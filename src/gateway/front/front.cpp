@@ -82,8 +82,10 @@ class ToldSeeds {
     if (seeds_.size() == kMost) seeds_.clear();
     seeds_[told.own_seed] = told.inherited_seed;
   }
-  // Empty if the guest needs none, or its replicas have not told it.
-  Bytes of(const GuestSpec& spec) {
+  // Empty if the guest needs none, or its replicas have told neither us nor the controller.
+  Bytes of(const Directory::Here& guest) {
+    if (!guest.key_seed.empty()) return Bytes(guest.key_seed);
+    const GuestSpec& spec = *guest.spec;
     if (spec.origin.empty() || !spec.inherited_key_seed.value.empty()) return {};
     const Bytes own_seed = first_key_seed(spec);
     const std::scoped_lock lock(mutex_);
@@ -241,7 +243,7 @@ void Front::submit(const Directory::Here& guest, const Request& request, uint64_
   const Bytes checked =
       is_checked ? CheckedKey::join(
                        wishes->key, http::bearer_token(request.headers).value_or(""),
-                       CheckedKey::print_of(spec, request.headers, ToldSeeds::shared().of(spec)))
+                       CheckedKey::print_of(spec, request.headers, ToldSeeds::shared().of(guest)))
                  : "";
   submit_(spec.id,
           {is_checked ? checked : wishes->key,

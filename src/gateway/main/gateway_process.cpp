@@ -206,8 +206,9 @@ class GatewayRole final : public node::NodeRole {
       }
       std::shared_ptr<RouteTable::Route> route;
       if (found.spec) {
-        route = std::make_shared<RouteTable::Route>(RouteTable::Route{
-            *found.spec, found.local, !self_.may_serve(found.spec->tenant), found.format});
+        route = std::make_shared<RouteTable::Route>(
+            RouteTable::Route{*found.spec, found.local, !self_.may_serve(found.spec->tenant),
+                              found.format, from_hex(found.key_seed)});
         // The controller refuses such a name, but this gateway may have come later.
         if (route->spec.host_name == self_.host_name()) route->spec.host_name.clear();
       }

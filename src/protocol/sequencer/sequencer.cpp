@@ -125,7 +125,8 @@ void Sequencer::receive(const HostId& from, Session session, ToSequencer message
                    follower.on_status(std::move(status), now);
                  },
                  [&](Fetched& fetched) {
-                   if (spare_fetcher_) return spare_fetcher_->on_fetched(*slot, std::move(fetched));
+                   if (spare_fetcher_)
+                     return spare_fetcher_->on_fetched(*slot, std::move(fetched), now);
                    if (!recovery_ || recovery_->on_fetched(*slot, std::move(fetched), now)) return;
                    convict(*slot, now);
                  },

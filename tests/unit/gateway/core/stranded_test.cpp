@@ -155,6 +155,20 @@ TEST_F(TwoSeatsLost, LoseNothingThatWasParkedThoughEveryNodeRestartedMeanwhile) 
   EXPECT_EQ(call().field("seq"), 14);
 }
 
+// An open bug, so the promise is expected to fail: the gateway should not be stranded.
+TEST_F(TwoSeatsLost, OpenBugLoseNothingThatWasParkedThoughASnapshotCameBeforeAnyWaited) {
+  pass_a_checkpoint();
+  leave_the_third_behind();
+  lose_two_disks();
+  for (size_t host = 0; host < 3; ++host) start_host(host);
+  const bool needs_force = is_ever_stranded();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(needs_force), "needs_force");
+  force_a_recovery();
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  const bool is_kept = call("saved").replayed;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+}
+
 // This guest never waits, so each tick adds an entry.
 class TwoSeatsLostInAVeryLongPause : public TwoSeatsLost {
  protected:

@@ -358,6 +358,23 @@ TEST_F(UncheckedTokensOfAGuestRestoredInTheSecondFormat, AreRememberedIfReplaced
   EXPECT_EQ(insist("second", "foreign").status, 422);
 }
 
+// The check was turned on in the second format, and the gateway has the secret from the controller.
+TEST_F(UncheckedTokensOfAGuestRestoredInTheSecondFormat, AreRememberedIfShownWithAnotherKey) {
+  const Bytes print = CheckedKey::print_of(spec, bearing("first", "another").headers,
+                                           driver.replica().unlisted_key_seed());
+  driver.ask({.target = "/count", .key = CheckedKey::join("another", "first", print)});
+  EXPECT_TRUE(insist("second", "ours").replayed);
+  EXPECT_EQ(insist("second", "foreign").status, 422);
+}
+
+// The same, but the secret has yet to reach that gateway.
+TEST_F(UncheckedTokensOfAGuestRestoredInTheSecondFormat,
+       OpenBugOpenNothingIfReplacedBeforeARepeat) {
+  ask("first", "another");
+  const Received repeat = insist("second", "ours");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat.status, 200), "422");
+}
+
 TEST(CallersToken, ARequestThatWaitsWhileTheFormatIsRaisedHasOneKeyOnEveryReplica) {
   std::vector<Digest> hashes;
   for (const bool restores : {false, true}) {

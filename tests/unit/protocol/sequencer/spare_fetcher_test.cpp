@@ -53,6 +53,20 @@ class SpareFetcherTest : public WithThreeSeats {
   Fetched entries(int first, int last) const {
     return {{sealed.begin() + first - 1, sealed.begin() + last}};
   }
+  void answer(const std::string& host, Fetched fetched) {
+    fetcher.on_fetched(slot(host), std::move(fetched), now);
+  }
+  // How long it is until somebody is asked for the entries before that one.
+  Duration wait_for_a_request(Index before) {
+    const RealTime since = now;
+    while (asked_for(before).empty() && now - since < 1h) now += 100ms;
+    return now - since;
+  }
+  void drain_b() {
+    ASSERT_EQ(asked_for(9), "b");
+    answer("b", {});
+    ASSERT_EQ(asked_for(9), "a");
+  }
   // Who is asked for the entries before that one. Empty if nobody is.
   std::string asked_for(Index before) {
     fetcher.poll(now);
@@ -74,18 +88,66 @@ TEST_F(SpareFetcherTest, AsksTheSeatsInTurnUntilNeitherHasMore) {
   EXPECT_EQ(asked_for(9), "");
   now += 1s;
   ASSERT_EQ(asked_for(9), "a");
-  fetcher.on_fetched(slot("a"), entries(6, 8));
+  answer("a", entries(6, 8));
+  answer("b", entries(6, 8));
+  now += 4s;
   ASSERT_EQ(asked_for(6), "b");
-  fetcher.on_fetched(slot("b"), entries(6, 8));
-  fetcher.on_fetched(slot("b"), entries(3, 5));
+  answer("b", entries(3, 5));
   ASSERT_EQ(asked_for(3), "a");
-  fetcher.on_fetched(slot("a"), {});
+  answer("a", {});
   ASSERT_EQ(asked_for(3), "b");
-  fetcher.on_fetched(slot("b"), {});
+  answer("b", {});
   EXPECT_EQ(asked_for(3), "");
   spare.put_back(log);
   EXPECT_EQ(log.first(), 3u);
   EXPECT_EQ(log.weight(), 7 * sizeof(Entry));
+}
+
+TEST_F(SpareFetcherTest, AsksNoSeatThatHasYetToAnswer) {
+  ASSERT_EQ(asked_for(9), "b");
+  now += 1s;
+  ASSERT_EQ(asked_for(9), "a");
+  answer("a", entries(8, 8));
+  ASSERT_EQ(asked_for(8), "a");
+  for (int second = 0; second < 8; ++second) {
+    now += 1s;
+    EXPECT_EQ(asked_for(8), "");
+  }
+}
+
+TEST_F(SpareFetcherTest, LetsASeatRestAfterASlowAnswer) {
+  drain_b();
+  now += 550ms;
+  answer("a", entries(8, 8));
+  EXPECT_EQ(wait_for_a_request(8), 2s);
+  now += 50ms;
+  answer("a", entries(7, 7));
+  EXPECT_EQ(wait_for_a_request(7), 0s);
+}
+
+TEST_F(SpareFetcherTest, RepeatsARequestThatWasLost) {
+  drain_b();
+  EXPECT_EQ(wait_for_a_request(9), 12s);
+  answer("a", entries(8, 8));
+  EXPECT_EQ(wait_for_a_request(8), 0s);
+}
+
+TEST_F(SpareFetcherTest, AsksAgainInANewSessionButLaterEachTimeThatNoAnswerCame) {
+  const auto reconnect = [&] {
+    now += 100ms;
+    follower("a").close_session(now);
+    fence("a", intact_log(9));
+    follower("a").admit({}, now);
+  };
+  drain_b();
+  for (const Duration rest : {2s, 8s, 32s, 128s, 512s, 512s}) {
+    reconnect();
+    EXPECT_EQ(wait_for_a_request(9), rest);
+  }
+  answer("a", entries(8, 8));
+  ASSERT_EQ(asked_for(8), "a");
+  reconnect();
+  EXPECT_EQ(wait_for_a_request(8), 2s);
 }
 
 TEST_F(SpareFetcherTest, TakesNothingButTheEntryThatTheNextOneNames) {
@@ -94,11 +156,11 @@ TEST_F(SpareFetcherTest, TakesNothingButTheEntryThatTheNextOneNames) {
   authenticator.sign(never_saved.entries[0], sealed[6].mac);
   ASSERT_EQ(asked_for(9), "b");
   for (const Fetched& lie : {altered, never_saved, entries(5, 7)}) {
-    fetcher.on_fetched(slot("b"), lie);
+    answer("b", lie);
     EXPECT_TRUE(spare.empty());
   }
   ASSERT_EQ(asked_for(9), "a");
-  fetcher.on_fetched(slot("a"), entries(7, 8));
+  answer("a", entries(7, 8));
   EXPECT_EQ(asked_for(7), "a");
 }
 
