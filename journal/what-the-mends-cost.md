@@ -37,3 +37,14 @@ Commits 9f02c04a and c6fdb1d4 ran in the same way.
 
 By the medians a reply costs 14% and 9% more CPU, and the p99 is 0.2 and 0.3 ms longer. The guests slipped 70 times in the six runs, against twice. That was not traced.
 In a second series, beside e557f2f1, the first pair was disturbed from outside. In the other two a reply cost 2 to 8% more than at e557f2f1, and the guests slipped four times, against none.
+
+## A fourth time
+
+Commits 9f02c04a and 56956100 ran in the same way.
+
+| | replies per CPU-second, 9f02c04a | with the mends | p99 in ms, 9f02c04a | with the mends |
+| --- | --- | --- | --- | --- |
+| `everyday` | 3,400, 3,232, 3,568 | 2,986, 3,233, 3,159 | 22.0, 22.0, 21.8 | 22.0, 21.8, 21.8 |
+| `busy --scale 0.5` | 14,704, 15,074, 16,097 | 14,073, 14,751, 14,737 | 31.2, 25.8, 26.1 | 31.2, 24.6, 24.6 |
+
+By the medians a reply costs 8% and 2% more CPU, and the p99 is no longer. The guests slipped 38 times with the mends, and 28 times without.
