@@ -302,6 +302,9 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [It also made a restore charge twice](go-watchdog-makes-a-restore-charge-twice.md).
 - [A Go guest's save hung on a call that was overdue](go-save-hangs-on-a-call-that-is-overdue.md): it waited for a result that could not come.
 - [JavaScript kept each joined signal](javascript-kept-each-joined-signal.md), and each made the next one dearer.
+- [JavaScript kept a listener that had been removed](javascript-kept-a-removed-listener.md), on its signal.
+- [JavaScript cancelled a stream that it was told to keep](javascript-cancelled-a-stream-it-was-to-keep.md)
+- [JavaScript pulls a stream only once for a read](javascript-pulls-a-stream-only-once.md). Open.
 - [A server that had saved ran on, and paid twice](a-saved-server-paid-twice.md): its looks did not end the save for up to 5 s.
 - [A new program that sleeps between its looks never took over](a-sleeping-start-never-took-over.md): it was asked for 100,000 of them.
 - [A server that sleeps between its looks could not be upgraded](sleeping-server-can-never-be-upgraded.md): it made too few of them to count as having saved.

@@ -11,6 +11,7 @@ import subprocess
 import uuid
 
 from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
+from open_bugs import demand, open_bug
 
 SOURCES = pathlib.Path(__file__).parent / "javascript"
 SDK = pathlib.Path(__file__).parents[2] / "sdk/js"
@@ -109,6 +110,31 @@ class JavaScript(ClusterTest):
           });
           return [Math.min(...spans.slice(0, 2)), Math.min(...spans.slice(-2))];""").json
         self.assertLess(last, 3 * first)
+
+    def test_listeners_that_were_removed_make_the_next_with_their_signal_no_dearer(self):
+        first, last = self.await_reply("POST", "/evaluate", """const { signal } = new AbortController();
+          const spans = Array.from({ length: 10 }, () => {
+            const start = performance.now();
+            for (let i = 0; i < 50; i++) {
+              const order = new EventTarget();
+              order.addEventListener("paid", () => {}, { signal, once: true });
+              order.dispatchEvent(new Event("paid"));
+            }
+            return performance.now() - start;
+          });
+          return [Math.min(...spans.slice(0, 2)), Math.min(...spans.slice(-2))];""").json
+        self.assertLess(last, 3 * first)
+
+    @open_bug
+    def test_a_stream_whose_first_pull_gives_nothing_is_pulled_again_as_in_node(self):
+        program = """const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms, "nothing"));
+          let pulls = 0;
+          const stream = new ReadableStream({ pull: (source) => void (pulls++ && source.enqueue("row")) });
+          await sleep(1);
+          return Promise.race([stream.getReader().read().then((read) => read.value), sleep(100)]);"""
+        in_node = subprocess.check_output(["node", "-e", f"(async () => {{{program}}})().then(console.log)"], text=True)
+        self.assertEqual(in_node, "row\n")
+        demand(self.await_reply("POST", "/evaluate", program).json == "row", "the read was never answered")
 
     def test_a_request_and_its_reply_arrive_whole(self):
         for size in (0, 100, 1 << 20):

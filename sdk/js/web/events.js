@@ -36,9 +36,9 @@ export class EventTarget {
 
   addEventListener(type, callback, options) {
     if (!callback || options?.signal?.aborted || this.#find(type, callback)) return;
-    const added = { type, callback, once: options?.once };
+    const added = { type, callback, once: options?.once, signal: options?.signal };
     this.#listeners.push(added);
-    options?.signal?.addEventListener("abort", () => this.#remove(added));
+    added.signal?.addEventListener("abort", (added.onAbort = () => this.#remove(added)));
   }
 
   removeEventListener(type, callback) {
@@ -64,6 +64,7 @@ export class EventTarget {
 
   #remove(unwanted) {
     this.#listeners = this.#listeners.filter((listener) => listener !== unwanted);
+    unwanted?.signal?.removeEventListener?.("abort", unwanted.onAbort);
   }
 
   #find(type, callback) {

@@ -115,7 +115,7 @@ export class ReadableStream {
     }));
   }
 
-  async *[Symbol.asyncIterator]() {
+  async *[Symbol.asyncIterator](options) {
     const reader = this.getReader();
     let isLeftEarly = false;
     try {
@@ -125,7 +125,7 @@ export class ReadableStream {
       }
     } finally {
       reader.releaseLock();
-      if (isLeftEarly) await this.cancel();
+      if (isLeftEarly && !options?.preventCancel) await this.cancel();
     }
   }
 

@@ -646,6 +646,15 @@ export const cases = {
       () => new Response(rows(() => "again")).clone().text(), () => text({ toString: () => "plain" }), () => text(inOneBuffer(new Uint8Array(16))));
   },
 
+  async aLoopThatIsToldNotToCancel() {
+    let count = 0;
+    const stream = new ReadableStream({ pull: (source) => (count < 3 ? source.enqueue(count++) : source.close()) });
+    const seen = [];
+    for await (const _ of stream[Symbol.asyncIterator]({ preventCancel: true })) break;
+    for await (const row of stream) seen.push(row);
+    return seen;
+  },
+
   async teedStreams() {
     const seen = [];
     const counting = () => {

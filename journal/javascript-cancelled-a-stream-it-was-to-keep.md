@@ -1,0 +1,13 @@
+# JavaScript cancelled a stream that it was told to keep
+
+Script: none. Found by: a tester, by reading.
+
+**How it showed.** A loop read a stream's first row with `preventCancel`, and left. A second loop then found the stream ended, with its other rows gone.
+
+**The cause.** The stream's iterator took no options.
+
+**The mend.** It obeys `preventCancel`.
+
+**Test.** The case `aLoopThatIsToldNotToCancel`, which is compared with Node.
+
+**The cost.** Guests must be built again.
