@@ -23,7 +23,7 @@ The first demanded that one upgrade succeed during a job of 8 s, though an upgra
 **The cost.**
 
 - Requests wait while such a job ends, for up to 5 s. If it takes longer, the upgrade is refused.
-- A Go guest that never rests needs `--force`, as it did already if it made no garbage. As a new program it takes over after up to 5 s.
+- A Go guest that never rests [needs `--force`](busy-workers-bar-an-upgrade.md), as it did already if it made no garbage. As a new program it takes over after 5 s, [if it still collects garbage then](a-warm-up-never-takes-over.md).
 - A server that once blocked for a request, and now only spins, has finished after 4 s. If it also works between its looks and never sleeps, it needs `--force`: nothing tells it from one with a long job.
 - Format 3 has three more fields in an upgrade's order, and a byte in a server's process.
 

@@ -11,7 +11,7 @@ Found by: a tester. Commit 9f02c04a does not have it.
 **The mend.** For a program without threads, a look ends a save just as at 9f02c04a. For one that has made stdin non-blocking, as Go's runtime does, the 256 looks must come with no sleep between them.
 So if it goes back to such a loop, the upgrade is undone, and none of those calls leaves.
 
-**The test.** `Listening.NoCallLeavesThatAServerMakesOnceItHasSavedAndLooked`. `ALookForEventsInPassingDoesNotEndASave` now has a server that may have threads, since that is whom it protects.
+**The test.** `Listening.NoCallLeavesThatAServerMakesOnceItHasSavedAndLooked`.
 
-**The cost.** A server without threads that sleeps and looks in the middle of its save is ended there, as at 9f02c04a and as `tercet.h` says.
+**The cost.** A server without threads that sleeps and looks in the middle of its save was ended there again, as at 9f02c04a. That is [mended in part](a-look-cut-a-c-save-short.md).
 One that has made stdin non-blocking, and sleeps between its looks, must exit or block once it has saved, or it cannot be upgraded without `--force`. The SDK for Go exits.

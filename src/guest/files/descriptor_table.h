@@ -46,7 +46,17 @@ class DescriptorTable {
   }
 
   size_t size() const { return entries_.size(); }
-  bool has_blocking_stdin() const { return size() > 0 && entries_[0] && entries_[0]->blocks(); }
+  // The first standard stream that is still open decides.
+  bool has_non_blocking_streams() const {
+    for (size_t number = 0; number < std::min<size_t>(size(), kStandardStreams); ++number) {
+      if (entries_[number]) return !entries_[number]->blocks();
+    }
+    return false;
+  }
+  uint32_t count_writable_files() const {
+    return std::ranges::count_if(
+        entries_, [](const auto& entry) { return entry && entry->node && entry->writable; });
+  }
 
   // The pointer is good until the next put().
   Outcome<OpenFile*> get(uint64_t number) {

@@ -10,6 +10,7 @@ namespace {
 
 using guest::SocketTable;
 using testing::HasSubstr;
+using testing::Pair;
 
 GuestSpec listening(const std::string& style) {
   GuestSpec spec = usual_spec({"STYLE=" + style});
@@ -269,7 +270,7 @@ TEST(Listening, ALookForEventsInPassingDoesNotEndASave) {
   for (const char* after : {"UNUSED=", "AFTER_SAVING=-1", "AFTER_SAVING=0"}) {
     GuestSpec spec = listening("poll");
     spec.format = Format::kThird;
-    spec.env.insert(spec.env.end(), {"LOOKS_AS_IT_SAVES=1", "STDIN_NEVER_BLOCKS=1", after});
+    spec.env.insert(spec.env.end(), {"LOOKS_AS_IT_SAVES=1", after});
     Server server(spec);
     for (int count = 1; count <= 4; ++count) {
       EXPECT_EQ(server.ask({"/count"}).number(), count) << after;
@@ -313,7 +314,7 @@ TEST(Listening, ALookForEventsInPassingDoesNotEndAStart) {
   Server server(spec);
   EXPECT_EQ(server.upgrade(spec), "");
   server.ask({"/count"});
-  spec.env.insert(spec.env.end(), {"STDIN_NEVER_BLOCKS=1", "LOOKS_AS_IT_STARTS=1000"});
+  spec.env.emplace_back("LOOKS_AS_IT_STARTS=1000");
   EXPECT_THAT(server.upgrade(spec), HasSubstr("as it started"));
   EXPECT_EQ(server.ask({"/count"}).number(), 2);
   // It may be spinning for a call's result, which cannot come before it has taken over.
@@ -341,6 +342,91 @@ GuestSpec slow_server(const std::string& style, const std::vector<std::string>& 
   spec.mips = 10;
   spec.env.insert(spec.env.end(), more.begin(), more.end());
   return spec;
+}
+
+// Why its upgrade was refused, if it was, and what it counts next. It has counted to 1 before.
+std::pair<std::string, int> upgrade_and_count(const std::string& style,
+                                              const std::vector<std::string>& env) {
+  const GuestSpec spec = slow_server(style, env);
+  Server server(spec);
+  server.ask({"/count"});
+  std::string refusal = server.upgrade(spec);
+  EXPECT_EQ(server.outputs_of(OutputKind::kCall).size(), 0);
+  return {std::move(refusal), server.ask({"/count"}).number()};
+}
+
+TEST(Listening, NoLookEndsASaveWhileItsFileIsOpen) {
+  for (const char* how : {"LOOKS_AS_IT_SAVES=1", "SPINS_AS_IT_SAVES=1"}) {
+    for (const char* kind : {"UNUSED=", "KEEPS_A_LOG=1", "STDIN_NEVER_BLOCKS=1"})
+      EXPECT_THAT(upgrade_and_count("poll", {how, kind}), Pair("", 2)) << how << kind;
+  }
+}
+
+TEST(Listening, ASnapshotKnowsWhichFilesWereOpenBeforeASave) {
+  const GuestSpec spec =
+      slow_server("poll", {"KEEPS_A_LOG=1", "LOOKS_AS_IT_SAVES=1", "CALLS_AFTER_SAVING=1000"});
+  Server server(spec);
+  server.ask({"/count"});
+  server.order_upgrade(spec, server.now());
+  for (int step = 0; step < 20; ++step) {
+    server.run_for(5ms);
+    server.restore();
+  }
+  EXPECT_EQ(server.ask({"/count"}).number(), 2);
+  EXPECT_THAT(server.log(), HasSubstr("has taken over"));
+  EXPECT_EQ(server.outputs_of(OutputKind::kCall).size(), 0);
+}
+
+// It may be back at its usual work, which the new program would do again.
+TEST(Listening, AServerThatLeavesItsFileOpenHasSavedOnlyIfItBlocksAtOnce) {
+  EXPECT_THAT(upgrade_and_count("poll", {"LEAVES_IT_OPEN=1", "AFTER_SAVING=-1"}), Pair("", 2));
+  for (const char* how : {"UNUSED=", "AWAITS_RESULTS=1"}) {
+    EXPECT_THAT(upgrade_and_count("poll", {"LEAVES_IT_OPEN=1", "CALLS_AFTER_SAVING=100000", how}),
+                Pair(HasSubstr("did not save"), 2));
+  }
+}
+
+TEST(Listening, ALookDoesNotEndTheSaveOfARuntimeThatHasNoFileOpen) {
+  std::vector<std::string> env = {"LOOKS_BEFORE_IT_SAVES=1", "STDIN_NEVER_BLOCKS=1"};
+  EXPECT_THAT(upgrade_and_count("poll", env), Pair("", 2));
+  env.insert(env.end(), {"STDOUT_NEVER_BLOCKS=1", "CLOSES_STDIN=1"});
+  EXPECT_THAT(upgrade_and_count("poll", env), Pair("", 2));
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST(Listening, OpenBugLetsALookEndASaveThatHasNoFileOpen) {
+  const int count = upgrade_and_count("poll", {"LOOKS_BEFORE_IT_SAVES=1"}).second;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, 2), "Which is: 1");
+}
+
+TEST(Listening, AServerThatHasClosedStdinCanBeUpgraded) {
+  EXPECT_THAT(upgrade_and_count("poll", {"CLOSES_STDIN=1", "SLEEPS_AFTER_SAVING=1"}), Pair("", 2));
+  EXPECT_THAT(upgrade_and_count("spin", {"CLOSES_STDIN=1", "CHORE=5000"}), Pair("", 1));
+}
+
+TEST(Listening, ANewProgramThatWorksBetweenItsLooksForAResultTakesOver) {
+  Server server(slow_server("close"));
+  EXPECT_EQ(server.upgrade(slow_server("close", {"CALLS_AS_IT_STARTS=1", "CHORE=1"})), "");
+  server.deliver(CallResult{1, {.status = 200}});
+  EXPECT_EQ(server.ask({"/count"}).number(), 1);
+}
+
+// An open bug, as above.
+TEST(Listening, OpenBugLetsBusyWorkersBarAnUpgrade) {
+  const GuestSpec spec = slow_server("close", {"STDIN_NEVER_BLOCKS=1"});
+  Server server(spec);
+  server.ask({"/collect/1000000"});
+  const std::string refusal = server.upgrade(spec);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, ""), "did not finish");
+}
+
+// An open bug, as above.
+TEST(Listening, OpenBugKeepsAProgramThatWarmsUpFromTakingOver) {
+  Server server(slow_server("close"));
+  EXPECT_EQ(server.upgrade(slow_server("close", {"STDIN_NEVER_BLOCKS=1", "WARMS_UP=7000"})), "");
+  const std::string refusal =
+      server.upgrade(slow_server("close", {"STDIN_NEVER_BLOCKS=1", "WARMS_UP=12000"}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, ""), "did not wait for an event");
 }
 
 TEST(Listening, AnUpgradeWaitsForAJobThatLooksAtItsSockets) {

@@ -124,20 +124,25 @@ static int take_connection(void) {
   return connection;
 }
 
+static void sleep_and_look(void) {
+  tercet_event event;
+  usleep(100);
+  tercet_next(&event, 0);
+}
+
 static void save(void) {
+  if (getenv("LOOKS_BEFORE_IT_SAVES")) sleep_and_look();
   FILE* file = fopen("/data/count", "w");
   // A runtime may wait on its sockets before it is done.
   poll(&(struct pollfd){listener, POLLIN, 0}, 1, 20);
   tercet_event event;
-  for (int look = 0; getenv("LOOKS_AS_IT_SAVES") && look < 100; ++look) {
-    usleep(100);
-    tercet_next(&event, 0);
-  }
+  for (int look = 0; getenv("LOOKS_AS_IT_SAVES") && look < 100; ++look) sleep_and_look();
+  for (int look = 0; getenv("SPINS_AS_IT_SAVES") && look < 1000; ++look) tercet_next(&event, 0);
   fprintf(file, "%d", count);
-  const int status = fclose(file);
+  const int status = getenv("LEAVES_IT_OPEN") ? fflush(file) : fclose(file);
   while (getenv("AFTER_SAVING")) tercet_next(&event, atoi(getenv("AFTER_SAVING")));
   if (getenv("HAS_THREADS")) fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
-  for (; getenv("CALLS_AFTER_SAVING"); call_and_wait(false)) {
+  for (; getenv("CALLS_AFTER_SAVING"); call_and_wait(getenv("AWAITS_RESULTS"))) {
     usleep(atoi(getenv("CALLS_AFTER_SAVING")));
     tercet_next(&event, 0);
   }
@@ -198,6 +203,9 @@ int main(void) {
   FILE* saved = fopen("/data/count", "r");
   if (saved) fscanf(saved, "%d", &count);
   if (getenv("STDIN_NEVER_BLOCKS")) fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
+  if (getenv("STDOUT_NEVER_BLOCKS")) fcntl(STDOUT_FILENO, F_SETFL, O_NONBLOCK);
+  if (getenv("CLOSES_STDIN")) close(STDIN_FILENO);
+  if (getenv("KEEPS_A_LOG")) fopen("/data/log", "a");
 
   // As Go's runtime does at each garbage collection, once a call has been made.
   for (int look = getenv("LOOKS_AS_IT_STARTS") ? atoi(getenv("LOOKS_AS_IT_STARTS")) : -1; look >= 0;
@@ -208,7 +216,12 @@ int main(void) {
 
   if (getenv("CALLS_AS_IT_STARTS")) {
     call_and_wait(false);
-    for (tercet_event result; !tercet_next(&result, 0);) usleep(10000);
+    for (tercet_event result; !tercet_next(&result, 0);)
+      getenv("CHORE") ? compute(10000000) : (void)usleep(10000);
+  }
+  if (getenv("WARMS_UP")) {
+    collect(1000);
+    compute(atoi(getenv("WARMS_UP")) * 1000000LL);
   }
   if (getenv("COLLECTS_AS_IT_STARTS")) {
     collect(atoi(getenv("COLLECTS_AS_IT_STARTS")));
