@@ -174,6 +174,9 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [Keys that still come through one host](keys-that-still-come-through-one-host.md): by a pause, by a crash, behind a very slow host, and behind or within a heavy start.
 - [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): without their limit, a tick shut out all requests.
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
+- [A job that polls or sleeps between two calls loses its keys in a restore](a-job-that-pauses-loses-its-keys.md): three mends were tried, and each broke other keys.
+- [A timer's later call holds the time, and is charged twice](a-later-call-held-the-time.md): previews with false clocks mended that, and were undone.
+- [A timer's later call takes the key of a like order](a-later-call-takes-a-like-orders-key.md), which commit 9f02c04a did not.
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
 - [An upgrade lets a bad request hold a server](an-upgrade-released-a-bad-requests-replies.md): its order releases the replies that were withheld.
 - [Limits that stand](limits-that-stand.md): those that were known before.
@@ -191,7 +194,6 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [Four ways to forget a callers' token](known-tokens.md): by a rebuild, by many changes, and twice for replies of format 2. Narrower cases stand.
 - [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the SDKs now leave the timing to the gateway. A guest's own timer still counts the pause.
 - [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.
-- [A timer's later call held the time, and was charged twice](a-later-call-held-the-time.md): three previews with false clocks show such a call.
 - [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. The core thread now takes guests in turn, but with almost no CPU they still wait.
 - [A bad request held a concurrent server](a-bad-request-held-a-go-server.md): other replies now wait for its handler. It still does if that handler waits before it crashes.
 - [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): calls' results now get through, but new requests still do not. A watchdog for those was undone.
@@ -203,7 +205,6 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by, and a guest that is slow to build has a reserve. A third loss within the time of a copy is still open.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU, and an overload in bursts was shed badly. The first bursts are still admitted whole.
 - [A stall halved a guest's speed](a-stall-halved-a-guests-speed.md). Noise that is taken for a straggler still can.
-- [A job that polls or sleeps between two calls lost its keys in a restore](a-job-that-pauses-loses-its-keys.md): the third mend holds, but not if the next call has the time.
 - [A refusal hid an unknown outcome](a-refusal-hid-an-unknown-outcome.md): only a header told the guest that an earlier sending may have been carried out. A true refusal can now give status 0.
 - [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2. A callers' token can still be forged there.
 - [A look for results kept a Go handler's crash from being undone](a-look-kept-a-go-crash-from-being-undone.md): it came while the handler had only yielded. It still can if the handler yields very often.
@@ -265,6 +266,9 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A guest that was never idle for a day hung its hosts](busy-day-hangs-the-host.md): a span that was cut to 24 hours.
 - [A restore charged a partner twice](restore-charges-twice.md): a repeat rejoins the chain of seeds, and a slow call does not end it.
 - [A restored request that computed for long lost its keys](restore-charges-a-busy-request-twice.md): a gap in the mend before.
+- [A periodic job was charged twice after a restore](a-periodic-job-was-charged-twice.md): a preview misjudged a call at the start of its period, and is undone.
+- [A later period's bill took an earlier one's key](a-later-bill-took-an-earlier-key.md), by the same preview.
+- [A job that had paused took another order's key](a-sequel-took-another-orders-key.md): the preview of its next calls is undone too.
 - [Four bugs in the mends of held and restored guests](held-and-restored-guests.md): a repeat that was none, and dismissals that came late.
 - [A held guest said that a kept request was gone](restored-held-guest-calls-a-kept-request-gone.md): its key's age was judged again.
 - [A restored guest carried out a kept repeat](restore-carries-out-a-kept-repeat.md): a backup did not say that its first try had been taken.

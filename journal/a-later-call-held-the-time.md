@@ -1,6 +1,6 @@
-# A timer's later call held the time, and was charged twice
+# A timer's later call holds the time, and is charged twice
 
-Script: `restore-charges-a-timer-twice`, whose [mend](restore-charges-a-timer-twice.md) caused this. The test below is the case.
+Script: `restore-charges-a-timer-twice`, whose [mend](restore-charges-a-timer-twice.md) caused this. The tests below are the case. **It is open.**
 
 Found by: the author of that mend.
 
@@ -8,19 +8,18 @@ Found by: the author of that mend.
 
 **The cause.** A timer's draw is named by the call that carries it, and the copy's call has a later time. For a first call the backup's forecast has the original's name. For a later one it cannot, since it does not know when the result will come.
 
-**The mend.** Both guests find out for themselves. When the result of a timer's call comes, the host previews what follows: it rehearses from there with clocks that stand still.
-If the guest draws and makes a call, it does so again with the clocks a second back, and again at a fixed time. If the three calls go to one place and all differ, the call holds the time.
-Its draws are then named by the call at the fixed time, and by the place in the result's stream.
+**A mend was made, and undone** (commit 041e923e). When the result of a timer's call came, the host *previewed* what followed: it rehearsed from there with clocks that stood still at the true time, a second before, and at a fixed time.
+If the three calls went to one place and all differed, the call held the time. Its draws were then named by the call at the fixed time, and by the place in the result's stream.
 
-- That stream is what commit 9f02c04a used. So no two calls share a key now that did not then, and the key is still lost if the original took an input first.
-- The call at the fixed time keeps two orders apart if the copy takes them in another order.
-- A field as coarse as a day does not count. A copy of the same day makes the very same call, and keeps its key whatever the original took.
+That mended the case above. A tester then showed two faults on real processes:
 
-As in commit 9f02c04a, a guest that bills all use up to that time gets the original's key if the original took no input. [No rule serves both guests](no-rule-keeps-every-timers-key.md).
+- [A periodic job was charged twice](a-periodic-job-was-charged-twice.md), which had been right both in commit 9f02c04a and before this mend.
+- [A later period's bill took an earlier one's key](a-later-bill-took-an-earlier-key.md), and was never charged. Commit 9f02c04a does that too.
 
-**What is left** is a time that was read before the result, and a coarse one that has changed by the restore. [That entry](no-rule-keeps-every-timers-key.md#what-was-tried-last) has the attempt.
+With [the preview of a job's next calls](a-job-that-pauses-loses-its-keys.md), it also cost timer workers 7 to 15% of their calls, and the first reply after a restore came in 9 to 11.5 s, against 3 to 4 s.
 
-**The tests**, in `Keys/RestoredTimers`. `KeepADrawnKeyThoughALaterCallHoldsTheTime` fails without the mend. `KeepADrawnKeyAfterAnInputThoughALaterCallHoldsTheDay`, `NeverGetTheKeyOfAnotherOrderThoughALaterCallHoldsTheTime` and `ArePreviewedAlikeHoweverTheRunningIsSliced` guard it.
+The second fault lies in the aim itself. A host cannot tell an order that is stamped with the time from a bill for that time, so [no rule serves both](no-rule-keeps-every-timers-key.md). We chose the charge that is made twice, and can be seen, over the one that is dropped.
 
-**The cost.** After the result of a timer's call, the work up to the next call or wait is counted once more, with about 0.15 ms. It is twice if the guest draws for a call, and three times if that holds the time.
-Previews that find no such call take a twentieth of a guest's time at most, and 100 ms at once. Beyond that they are left out, and the key is lost as before.
+**The way round it.** Draw the key when the work is planned.
+
+**The tests.** `Keys/RestoredTimers.OpenBugADrawnKeyIsLostIfALaterCallHoldsTheTime` and `OpenBugADrawnKeyIsLostIfALaterCallHoldsAnEarlierTime` are expected to fail.

@@ -39,7 +39,7 @@ These were dropped on paper, since each harms more ordinary guests than it helps
 
 ## What was tried last
 
-[Previews with false clocks](a-later-call-held-the-time.md) mended a later call that holds the time, if that is read after the last result and the original took no input. Two more mends were built, and run with `Keys/RestoredTimers`.
+[Previews with false clocks](a-later-call-held-the-time.md) mended a later call that holds the time, if that was read after the last result and the original took no input. They broke other keys, and were undone. Two more mends were built on top of them, and run with `Keys/RestoredTimers`.
 Each mended its case, and left an order uncharged that is charged now. Neither was kept.
 
 | case | what was built | what it broke |

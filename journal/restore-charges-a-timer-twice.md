@@ -31,12 +31,12 @@ A tester found [five faults in the first form of this mend](five-faults-in-the-k
 | case | why |
 | --- | --- |
 | Another call comes between the draw and the call that carries it. | A rehearsal cannot go past a call, since the result is not known. So the two cases above look the same again. |
-| The call holds the time. | To a host it is another call, like the other order of the second case. The forecast reaches only a first call, since it does not know the results. [Previews](a-later-call-held-the-time.md) reach most later ones. |
+| The call holds the time. | To a host it is another call, like the other order of the second case. The forecast reaches only a first call, since it does not know the results. |
 | The original's timers make their 16,384th different call, or a multiple, after the backup. | The counts are then dropped and the secret is replaced. A count that was simply forgotten would give a repeated order an old key, and bounded state cannot keep them all. |
 | Other draws of the same size, from the same functions, have used up the time for rehearsals. | A host cannot tell them from the key's draw without one, and [a limit is needed](a-tick-used-up-a-keys-rehearsals.md). |
 | The timer fell due while the guest was busy with a request, and the guest ran it with no wait between. | To a host it is that request's work. |
 
-Two like calls cannot be told apart either. If a lost request planned an order with the very same call as the renewal, the copy's renewal has the key of whichever the original made first.
+Two like calls cannot be told apart either. If a lost request planned an order with the very same call as the renewal, the copy's renewal has the key of whichever the original made first. If the original made only the other, [the renewal is never charged](a-later-call-takes-a-like-orders-key.md).
 
 For the same reason two orders can get one key, if the guest draws it once, and sends it first with a call that is alike for both. That could not happen before this mend, unless the copy took its timers in another order.
 We keep the mend, since the old bug needed only one request after the backup. [No rule keeps every key](no-rule-keeps-every-timers-key.md).
@@ -45,4 +45,4 @@ We keep the mend, since the old bug needed only one request after the backup. [N
 
 **The cost.** A timer's work from a draw to its call is counted three times, with about 0.3 ms more, and so for each of up to nine draws. Rehearsals that find no such call take a twentieth of a guest's time at most, for each of up to eight places that draw.
 A host holds up to 8 MiB of pages during one. A snapshot has up to 180 KB of counts. A backup of a guest that may make calls runs it on for up to 100 million instructions, twice. It has a new part, and tells whoever has it the keys that the original's timers give their calls from then on.
-One case has got worse. A timer that hears a result, and then draws a key for a call that holds the time, kept that key if the original took no other input. It now does so only if it [reads the time after that result](a-later-call-held-the-time.md), to the second or finer.
+One case has got worse. A timer that hears a result, and then draws a key for a call that holds the time, kept that key if the original took no other input. It does not now, and [a mend of that was undone](a-later-call-held-the-time.md).

@@ -170,13 +170,6 @@ void Process::carry_on_from(const Process& last) {
   context_.state.log_limiter = state.log_limiter;
 }
 
-void Process::falsify_clocks(const Readings& readings, bool stop) {
-  if (blocked()) context_.server->blocked->since += readings.uptime - context_.uptime();
-  context_.are_clocks_stopped = stop;
-  context_.state.earlier_uptime = readings.uptime - context_.elapsed();
-  context_.state.calendar_origin = WallTime(Duration(readings.calendar - context_.elapsed()));
-}
-
 void Process::add_to(memory::GuestLines& lines) {
   lines.data.add_object(*this);
   lines.code.add_object(executable_);

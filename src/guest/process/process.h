@@ -95,14 +95,6 @@ class Process {
   void set_speed(uint32_t mips) { context_.state.clock.set_speed(instructions(), mips); }
   WallTime calendar_origin() const { return context_.state.calendar_origin; }
   void set_calendar_origin(WallTime origin) { context_.state.calendar_origin = origin; }
-  // What the guest would read now, in nanoseconds.
-  struct Readings {
-    uint64_t uptime = 0;
-    uint64_t calendar = 0;
-  };
-  Readings readings() const { return {context_.uptime(), context_.calendar_time()}; }
-  // Only for a process that will be thrown away. Its clocks go on from there, unless they `stop`.
-  void falsify_clocks(const Readings& readings, bool stop);
   // All that jumps and charges change.
   struct Moment {
     uint64_t instructions;

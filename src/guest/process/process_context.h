@@ -59,15 +59,14 @@ struct ProcessContext {
   std::string data_path;
   std::optional<ServerState> server;
   bool is_put_off = false;  // The call to the host has done nothing, and is to be made again.
-  bool are_clocks_stopped = false;  // Only ever in a rehearsal.
 
   VirtualTime now() const { return state.clock.at(instance.instructions()); }
-  uint64_t elapsed() const { return are_clocks_stopped ? 0 : now().time_since_epoch().count(); }
   // The clock that never goes back, as the guest reads it.
-  uint64_t uptime() const { return state.earlier_uptime + elapsed(); }
+  uint64_t uptime() const { return state.earlier_uptime + now().time_since_epoch().count(); }
   // In nanoseconds since 1970.
   uint64_t calendar_time() const {
-    return static_cast<uint64_t>(state.calendar_origin.time_since_epoch().count()) + elapsed();
+    return static_cast<uint64_t>(state.calendar_origin.time_since_epoch().count()) +
+           now().time_since_epoch().count();
   }
   // By WASI's number for it.
   uint64_t read_clock(uint32_t clock) const { return clock == 0 ? calendar_time() : uptime(); }

@@ -31,12 +31,6 @@ ByteView idempotency_key_in(ByteView headers) {
   return {};
 }
 
-// The first call of a rehearsal, if that could change something. It is a view of `outcome`.
-std::optional<Request> deed_in(const Rehearsal::Outcome& outcome) {
-  const auto call = outcome.calls.empty() ? std::nullopt : decode<Request>(outcome.calls.front());
-  return call && call->method != "GET" && call->method != "HEAD" ? call : std::nullopt;
-}
-
 // The first and the last request that it names. `id` is its own.
 std::pair<InputId, InputId> span_of(const Dismissal& dismissal, InputId id) {
   if (dismissal.request != Dismissal::kWholeBatch) return {dismissal.request, dismissal.request};
@@ -301,7 +295,7 @@ bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
     if (!supervisor_.is_serving()) return supervisor_.step(time, horizon, limit);
     step_to_finish(time, horizon, limit);
   } else if (process().phase() == Phase::kRunning) {
-    streams_.timers().wants_preview() ? begin_preview() : run_guest(horizon, limit);
+    run_guest(horizon, limit);
   } else if (takes_up_kept()) [[unlikely]] {
     take_kept(time);
   } else if (takes_up_aside()) [[unlikely]] {
@@ -341,116 +335,43 @@ void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
 
 void Engine::rehearse(uint64_t budget) {
   for (uint64_t spent = 0; rehearsal_ && spent < budget; spent += Rehearsal::kSlice) {
-    std::optional<Rehearsal::Outcome> outcome = rehearsal_->go_on();
-    if (!outcome) continue;
-    rehearsal_.reset();
-    rehearsed_.push_back(std::move(*outcome));
-    if (!streams_.timers().wants_preview()) {
-      conclude_rehearsal();
-    } else {
-      streams_.timers().wants_dates() ? conclude_preview_of_dates() : conclude_preview_of_sequels();
-    }
+    if (auto outcome = rehearsal_->go_on()) conclude_rehearsal(std::move(*outcome));
   }
 }
 
-void Engine::begin_rehearsal(std::optional<uint64_t> varied,
-                             const std::optional<Rehearsal::Preview>& preview) {
-  rehearsal_ =
-      supervisor_.rehearse({TimerWork::stand_in(0), TimerWork::stand_in(1), varied}, preview);
+void Engine::begin_rehearsal(std::optional<uint64_t> varied) {
+  rehearsal_ = supervisor_.rehearse({streams_.stand_in(0), streams_.stand_in(1), varied});
 }
 
 // A second rehearsal, with other bytes for this draw, shows whether the call carries it. Two for
 // each draw of a long run would cost too much. So the call is taken to carry all of that if it
 // carries the first and the last. If it lacks the first, only the last few are tried.
-void Engine::conclude_rehearsal() {
+void Engine::conclude_rehearsal(Rehearsal::Outcome outcome) {
   constexpr uint64_t kTriedSingly = 8;
+  rehearsal_.reset();
+  rehearsed_.push_back(std::move(outcome));
   const Rehearsal::Outcome& first = rehearsed_.front();
   const bool is_long = first.draws > kTriedSingly;
+  const auto call = first.call ? decode<Request>(*first.call) : std::nullopt;
   TimerWork::Lead lead{.draws = first.draws};
-  if (const std::optional<Request> call = deed_in(first)) {
+  if (call && call->method != "GET" && call->method != "HEAD") {
     if (rehearsed_.size() == 1) return begin_rehearsal(0);
-    if (rehearsed_[1].calls == first.calls) {
+    if (rehearsed_[1].call == first.call) {
       lead.draws = is_long ? first.draws - kTriedSingly : 1;
     } else {
       if (is_long && rehearsed_.size() == 2) return begin_rehearsal(first.draws - 1);
-      lead.content = content_of(*call);
-      lead.route = route_of(*call);
-      if (!is_long || rehearsed_[2].calls == first.calls) lead.draws = 1;
+      lead.content = key_hasher_.fingerprint({call->method, call->target, call->body});
+      if (!is_long || rehearsed_[2].call == first.call) lead.draws = 1;
     }
   }
 
-  const VirtualTime began = process().now();
-  const Duration time = charge_for_rehearsals();
-  if (!lead.content) streams_.timers().note_waste(rehearsed_site_, time, began);
-  streams_.take_lead(lead);
-}
-
-// For dates the clocks stand at the true time, then a second before, and then at a fixed time. A
-// field as coarse as a day may well be the same in a restored guest, so it must not count. They
-// never go forward, since other timers would fall due.
-void Engine::begin_preview() {
-  constexpr uint64_t kJustBefore = 1'001'001'001;
-  constexpr guest::Process::Readings kFixed{.uptime = 1, .calendar = 1'000'000'000'000'000'000};
-  constexpr uint64_t kLongBefore = Duration(2 * RandomStreams::kInheritanceLimit).count();
-  Rehearsal::Preview preview{.clocks = process().readings(),
-                             .last_call = plain_.calls.last_number()};
-  const auto put_back = [&clocks = preview.clocks](uint64_t most) {
-    const uint64_t by = std::min(most, clocks.uptime - clocks.uptime / 16);
-    clocks = {clocks.uptime - by, clocks.calendar - by};
-    return Duration(by);
-  };
-  if (!streams_.timers().wants_dates()) {
-    // It stops short of the true time, or it would see the timers that have only just fallen due.
-    preview.span = std::min(put_back(kLongBefore) * 3 / 4, RandomStreams::kInheritanceLimit);
-  } else if (rehearsed_.size() == 1) {
-    put_back(kJustBefore);
-  } else if (rehearsed_.size() == 2) {
-    preview.clocks = kFixed;
-  }
-  begin_rehearsal(/*varied=*/std::nullopt, preview);
-}
-
-// The call holds the time if all three differ. Two would if another timer's call came first.
-void Engine::conclude_preview_of_dates() {
-  const Rehearsal::Outcome& last = rehearsed_.back();
-  const std::optional<Request> call = last.draws > 0 ? deed_in(last) : std::nullopt;
-  const auto is_dated_otherwise = [&](const Rehearsal::Outcome& earlier) {
-    const Request other = deed_in(earlier).value();
-    return route_of(other) == route_of(*call) && content_of(other) != content_of(*call);
-  };
-  std::optional<TimerWork::Dated> dated;
-  if (call && std::all_of(rehearsed_.begin(), rehearsed_.end() - 1, is_dated_otherwise)) {
-    if (rehearsed_.size() < 3) return begin_preview();
-    dated = {route_of(*call), content_of(*call)};
-  }
-  const VirtualTime began = process().now();
-  streams_.timers().note_dates(dated, charge_for_rehearsals(), began);
-}
-
-void Engine::conclude_preview_of_sequels() {
-  std::vector<uint64_t> contents;
-  for (const Bytes& call : rehearsed_.back().calls)
-    contents.push_back(content_of(decode<Request>(call).value()));
-  const Duration time = charge_for_rehearsals();
-  streams_.timers().note_sequels(contents, time);
-  streams_.extend_inheritance(time);
-}
-
-Duration Engine::charge_for_rehearsals() {
   const VirtualTime began = process().now();
   for (const Rehearsal::Outcome& each : std::exchange(rehearsed_, {})) {
     process().charge(each.instructions);
     process().charge(each.time);
   }
-  return process().now() - began;
-}
-
-uint64_t Engine::content_of(const Request& call) const {
-  return key_hasher_.fingerprint({call.method, call.target, call.body});
-}
-
-uint64_t Engine::route_of(const Request& call) const {
-  return key_hasher_.fingerprint({call.method, call.target.substr(0, call.target.find('?'))});
+  if (!lead.content) streams_.timers().note_waste(rehearsed_site_, process().now() - began, began);
+  streams_.take_lead(lead);
 }
 
 void Engine::take_result_or_set_aside(VirtualTime now) {
@@ -850,7 +771,6 @@ void Engine::take_result(const CallResult& result, InputId id, SharedBytes encod
                              response.body == kUnknown.body;
   streams_.begin_result(call, key_hasher_.fingerprint({encode(response.status), response.body}),
                         is_of_restore, now);
-  if (is_of_restore || !keys_timers() || supervisor_.is_busy()) streams_.timers().forgo_previews();
   supervisor_.give_result({call, std::move(encoded)});
 }
 
@@ -1003,7 +923,8 @@ std::optional<uint64_t> Engine::call(const Call& call) {
   const VirtualTime now = process().stopped_at();
   const Request& request = call.request;
   const Digest key = streams_.open_call(
-      plain_.calls.last_number() + 1, content_of(request),
+      plain_.calls.last_number() + 1,
+      key_hasher_.fingerprint({request.method, request.target, request.body}),
       streams_.needs_likeness() ? likeness_of(request) : RandomStreams::Likeness{}, now);
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
   if (!is_trial()) emit(output);

@@ -162,15 +162,8 @@ class Engine final : private Supervisor::Effects {
   void wake(VirtualTime time);
   void run_guest(VirtualTime horizon, uint64_t limit);
   [[gnu::cold]] void rehearse(uint64_t budget);
-  void begin_rehearsal(std::optional<uint64_t> varied,
-                       const std::optional<Rehearsal::Preview>& preview = {});
-  void conclude_rehearsal();
-  [[gnu::cold]] void begin_preview();
-  void conclude_preview_of_dates();
-  void conclude_preview_of_sequels();
-  Duration charge_for_rehearsals();
-  uint64_t content_of(const Request& call) const;
-  uint64_t route_of(const Request& call) const;
+  void begin_rehearsal(std::optional<uint64_t> varied);
+  void conclude_rehearsal(Rehearsal::Outcome outcome);
   void look_ahead();
   void take_input(VirtualTime now);
   void take_result_or_set_aside(VirtualTime now);
@@ -217,7 +210,7 @@ class Engine final : private Supervisor::Effects {
   // These take no virtual time, and so are empty at every snapshot.
   std::unique_ptr<Rehearsal> rehearsal_;
   uint64_t rehearsed_site_ = 0;
-  std::vector<Rehearsal::Outcome> rehearsed_;  // For the same draw or result, before that one.
+  std::vector<Rehearsal::Outcome> rehearsed_;  // For the same draw, before that one.
   OutputArena arena_;
   std::vector<Output>* outputs_ = nullptr;  // During run().
   Bytes payload_;                           // Scratch space: the last Reply that was sent.

@@ -54,9 +54,9 @@ void RandomStreams::begin_result(uint64_t call, uint64_t content, bool is_of_res
   const auto found = std::ranges::find(state_.calls, call, &OpenCall::number);
   TERCET_CHECK(found != state_.calls.end());
   state_.current = {.seed = found->seed.derive(Purpose::kResult, content)};
+  timers().begin_result(call);
   state_.calls.erase(found);
   Heritage* left = heritage();
-  timers().begin_result(call, left && std::ranges::count(left->calls, call) > 0, now);
   if (!left || !state_.inherits_until) return;
   left->is_in_hand = std::erase(left->calls, call) > 0;
   if (left->is_in_hand) {
@@ -89,8 +89,6 @@ bool RandomStreams::needs_rehearsal(VirtualTime now) {
 }
 
 void RandomStreams::take_lead(TimerWork::Lead lead) {
-  const std::optional<TimerWork::Dated>& dated = timers().dated();
-  if (lead.content && dated && dated->route == lead.route) lead.content = dated->content ^ place();
   if (lead.content && !is_late_) lead.content = timers().as_foreseen(place(), *lead.content);
   note_step(/*is_call=*/false, lead.content);
   timers().take_lead(secret_, lead);

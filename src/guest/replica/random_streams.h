@@ -131,8 +131,10 @@ class RandomStreams {
 
   TimerWork& timers() { return state_.timers.value; }
   const TimerWork& timers() const { return state_.timers.value; }
-  // Call it before each draw. If so, rehearse if that is allowed, and then call take_lead().
+  // Call it before each draw. If so, rehearse with stand_in() if that is allowed, and then call
+  // take_lead().
   bool needs_rehearsal(VirtualTime now);
+  Secret stand_in(uint64_t attempt) { return timers().stand_in(secret_, attempt); }
   void take_lead(TimerWork::Lead lead);
 
   guest::Draw draw(VirtualTime now);

@@ -9,12 +9,10 @@ namespace cost = guest::cost;
 
 Rehearsal::Rehearsal(const guest::Process& process, const guest::Executable& executable,
                      const GuestSpec& spec, Memories& memories, Savepoint& savepoint,
-                     const StandIns& stand_ins, const std::optional<Preview>& preview)
+                     const StandIns& stand_ins)
     : memories_(memories),
       savepoint_(savepoint),
       stand_ins_(stand_ins),
-      preview_(preview.value_or(Preview{})),
-      until_(process.now() + preview_.span),
       guest_size_(memories.guest->size()),
       files_size_(memories.files->size()),
       start_(process.instructions()),
@@ -26,7 +24,6 @@ Rehearsal::Rehearsal(const guest::Process& process, const guest::Executable& exe
   auto opened = guest::Process::open(executable, spec, *memories.guest, *memories.files, *this,
                                      saved, /*is_brief=*/true);
   if (opened) process_ = std::move(*opened);
-  if (process_ && preview) process_->falsify_clocks(preview->clocks, preview->span == 0ns);
 }
 
 Rehearsal::~Rehearsal() {
@@ -51,8 +48,6 @@ std::optional<Rehearsal::Outcome> Rehearsal::go_on() {
     if (process_->phase() == Phase::kRunning) {
       process_->run(guest::kNever, limit);
     } else {
-      if (process_->deadline() > process_->now()) outcome_.draws = 0;
-      process_->jump_to(process_->deadline());
       process_->time_out();
     }
   }
@@ -64,22 +59,14 @@ std::optional<Rehearsal::Outcome> Rehearsal::go_on() {
 
 // A runtime may look for events in passing, with a timeout of zero.
 bool Rehearsal::is_over() const {
-  const uint64_t spent = process_->instructions() - start_;
-  const bool has_stopped = process_->phase() != Phase::kRunning;
-  if (preview_.span == 0ns) {
-    return !outcome_.calls.empty() || spent >= kMaxInstructions || pages_.size() >= kMaxPages ||
-           (has_stopped && process_->deadline() > process_->now());
-  }
-  return outcome_.calls.size() >= kMaxCallsWithWaits || spent >= kMaxInstructionsWithWaits ||
-         pages_.size() >= kMaxPagesWithWaits || process_->now() >= until_ ||
-         (has_stopped && (!outcome_.calls.empty() || process_->deadline() >= until_));
+  return outcome_.call || process_->instructions() - start_ >= kMaxInstructions ||
+         pages_.size() >= kMaxPages ||
+         (process_->phase() != Phase::kRunning && process_->deadline() > process_->now());
 }
 
 std::optional<uint64_t> Rehearsal::call(const Call& call) {
-  outcome_.calls.push_back(encode(call.request));
-  if (preview_.span == 0ns) return std::nullopt;
-  outcome_.draws = 0;  // So that the next call has the stand-ins that its own rehearsal will have.
-  return preview_.last_call + outcome_.calls.size();
+  outcome_.call = encode(call.request);
+  return std::nullopt;
 }
 
 guest::Draw Rehearsal::draw() {

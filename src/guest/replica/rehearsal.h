@@ -1,6 +1,5 @@
 // Runs a guest on from a call of `random_get`, to see which call those bytes are for, and then puts
-// everything back. The guest never learns of it, except that it is charged for the work. A preview
-// is a rehearsal that begins where the guest has been given a call's result, and has false clocks.
+// everything back. The guest never learns of it, except that it is charged for the work.
 //
 // A second process runs on the guest's own memories, with stand-ins for the bytes, and nothing that
 // it sends goes anywhere. It takes no virtual time until it is over, so no snapshot holds any of
@@ -10,7 +9,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "guest/replica/savepoint.h"
 
@@ -22,13 +20,9 @@ class Rehearsal final : private guest::Outside, private memory::PagedMemory::Wat
   static constexpr uint64_t kMaxInstructions = 16'000'000;
   static constexpr size_t kMaxPages = 2048;
   static constexpr uint64_t kSlice = 100'000;
-  // Of a preview that sits out waits.
-  static constexpr uint64_t kMaxInstructionsWithWaits = 200'000'000;
-  static constexpr size_t kMaxPagesWithWaits = 8192;
-  static constexpr size_t kMaxCallsWithWaits = 16;
 
   struct Outcome {
-    std::vector<Bytes> calls;  // Encoded Requests. None if the guest waited or halted first.
+    std::optional<Bytes> call;  // An encoded Request, unless the guest waited or halted first.
     uint64_t draws = 0;
     // What to charge.
     uint64_t instructions = 0;
@@ -42,18 +36,10 @@ class Rehearsal final : private guest::Outside, private memory::PagedMemory::Wat
     std::optional<uint64_t> varied;
   };
 
-  struct Preview {
-    guest::Process::Readings clocks;
-    // For so long it sits out waits, and it ends at the first after a call. If this is zero the
-    // clocks stand still, and it ends as any rehearsal does.
-    Duration span{};
-    uint64_t last_call = 0;
-  };
-
-  // `process` is running, and must not run on while this exists.
+  // `process` is in its call of `random_get`, and must not run while this exists.
   Rehearsal(const guest::Process& process, const guest::Executable& executable,
             const GuestSpec& spec, Memories& memories, Savepoint& savepoint,
-            const StandIns& stand_ins, const std::optional<Preview>& preview);
+            const StandIns& stand_ins);
   Rehearsal(const Rehearsal&) = delete;
   ~Rehearsal();
 
@@ -71,8 +57,6 @@ class Rehearsal final : private guest::Outside, private memory::PagedMemory::Wat
   Memories& memories_;
   Savepoint& savepoint_;
   const StandIns stand_ins_;
-  const Preview preview_;
-  const VirtualTime until_;
   const size_t guest_size_;
   const size_t files_size_;
   const uint64_t start_;

@@ -138,13 +138,9 @@ void Supervisor::note_result(uint64_t result) {
   if (result != 0) plain_.suspect = 0;
 }
 
-std::unique_ptr<Rehearsal> Supervisor::rehearse(const Rehearsal::StandIns& stand_ins,
-                                                const std::optional<Rehearsal::Preview>& preview) {
-  // A replay would lack the charge. And the preview's pages may then have the savepoint's room.
-  if (preview) note_interruption();
-  if (preview && plain_.suspect == 0) savepoint_.drop();
+std::unique_ptr<Rehearsal> Supervisor::rehearse(const Rehearsal::StandIns& stand_ins) {
   return std::make_unique<Rehearsal>(*process_, *executables_.at(spec_.module), spec_, memories_,
-                                     savepoint_, stand_ins, preview);
+                                     savepoint_, stand_ins);
 }
 
 // An upgrade's limits are on the time that the guest is given.

@@ -125,8 +125,7 @@ class Supervisor {
   // At the end of each call to the outside. For a reply or a call, zero says that it was refused.
   void note_result(uint64_t result);
   void note_draw(const guest::Draw& draw) { savepoint_.note_draw(*process_, draw); }
-  std::unique_ptr<Rehearsal> rehearse(const Rehearsal::StandIns& stand_ins,
-                                      const std::optional<Rehearsal::Preview>& preview);
+  std::unique_ptr<Rehearsal> rehearse(const Rehearsal::StandIns& stand_ins);
   // The engine has sent a reply that the process wrote earlier.
   void clear_suspect() { plain_.suspect = 0; }
   // The engine has moved the clock of a process that may be running.

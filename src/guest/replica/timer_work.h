@@ -23,16 +23,6 @@
 // A restored guest has other clocks. Its call may differ by the time in its body, and it may find a
 // timer due without waiting for it. So a backup also has a forecast of what the original does if no
 // more input comes, and a restored guest consults that where its streams are at the same place.
-//
-// No forecast knows a result, or when it comes. So there are two kinds of preview from a result:
-//
-// - For dates, after a timer's call. If the next call holds the time, its draws are named by what
-//   it would be at a fixed time, and by the place in the event's stream. Without that place, the
-//   bill for a later period would get the key of an earlier one.
-// - For sequels, after an inherited call. A job may sleep or poll before its next call, which then
-//   looks like a new timer's. But with the clocks put back, the timers that were set before the
-//   result do not fall due, and the job's sleep still ends. The calls that it then makes are its
-//   sequels. They alone keep the backup's secret once new work has begun.
 #pragma once
 
 #include <optional>
@@ -52,14 +42,6 @@ class TimerWork {
   struct Lead {
     std::optional<uint64_t> content;
     uint64_t draws = 1;
-    uint64_t route = 0;  // A hash of the call's method, and its URL up to the query.
-  };
-  // What previews have found of a next call that holds the time.
-  struct Dated {
-    uint64_t route = 0;
-    uint64_t content = 0;  // At a fixed time.
-
-    TERCET_FIELDS(route, content)
   };
   // Of a forecast: a call, or a draw.
   struct Step {
@@ -83,16 +65,7 @@ class TimerWork {
   void note_output() { has_output_ = true; }
   // The guest is given an input, or has lost its memory.
   void end();
-  void begin_result(uint64_t call, bool is_inherited, VirtualTime now);
-
-  // Each is wanted before the guest runs on from the result, until its outcome has been noted.
-  bool wants_preview() const { return wants_dates_ || wants_sequels_; }
-  bool wants_dates() const { return wants_dates_; }
-  void forgo_previews() { wants_dates_ = wants_sequels_ = false; }
-  // `time` is what the previews took.
-  void note_dates(const std::optional<Dated>& dated, Duration time, VirtualTime now);
-  void note_sequels(const std::vector<uint64_t>& contents, Duration time);
-  const std::optional<Dated>& dated() const { return dated_; }
+  void begin_result(uint64_t call);
 
   // Whether it is settled where the next draw comes from.
   bool has_lead() const { return draws_.has_value(); }
@@ -101,9 +74,8 @@ class TimerWork {
   // rehearsals of a charge's key.
   bool may_rehearse(uint64_t site, VirtualTime now) const;
   void note_waste(uint64_t site, Duration time, VirtualTime now);
-  // They are the same for all guests, so that a call's name does not depend on a secret.
-  static Secret stand_in(uint64_t attempt);
   // `own` is the guest's secret, here and below.
+  Secret stand_in(const Seed& own, uint64_t attempt);
   void take_lead(const Seed& own, const Lead& lead);
   // Empty if the event's stream is to be used.
   std::optional<guest::Draw> draw();
@@ -123,8 +95,7 @@ class TimerWork {
   uint64_t as_foreseen(uint64_t place, uint64_t content) const;
   // It does nothing while a timer's call is open, since the calls that follow need the same secret.
   void begin_new_work();
-  // Then begin_new_work() leaves nothing of the backup's.
-  void forget_calls();
+  void forget_calls() { calls_.clear(); }
 
   // Empty if a guest that is restored from it must go by the events' streams, as this one does.
   std::optional<TimerWork> exported(const Seed& own, std::optional<Forecast> forecast) const;
@@ -132,9 +103,8 @@ class TimerWork {
   bool is_within_limits() const;
   static TimerWork imported(std::optional<TimerWork> exported);
 
-  TERCET_FIELDS(source_, book_, due_, is_in_hand_, has_timed_out_, has_output_, draws_, calls_,
-                wasteful_, forecast_, head_start_, wants_dates_, wants_sequels_, dated_,
-                dates_wasted_until_, sequels_)
+  TERCET_FIELDS(source_, secret_, counts_, due_, is_in_hand_, has_timed_out_, has_output_, draws_,
+                calls_, wasteful_, forecast_, head_start_)
 
  private:
   // Of the secret. An earlier release's backup has none, and its timers used the events' streams.
@@ -144,23 +114,6 @@ class TimerWork {
     uint32_t calls = 0;
 
     TERCET_FIELDS(content, calls)
-  };
-  struct Book {
-    std::optional<Seed> secret;  // Empty until it is needed.
-    std::vector<Count> counts;   // In the order of their contents.
-
-    TERCET_FIELDS(secret, counts)
-  };
-  // Of a restored guest, for as long as it inherits.
-  struct Sequels {
-    std::optional<Book> book;        // The backup's, once new work has begun.
-    std::vector<uint64_t> expected;  // Their contents.
-    std::vector<uint64_t> made;      // The contents of all calls since the restore.
-    std::vector<uint64_t> open;      // Their numbers.
-    bool is_next = false;            // The guest has drawn for one.
-    Duration time_taken{};           // By previews.
-
-    TERCET_FIELDS(book, expected, made, open, is_next, time_taken)
   };
   struct Site {
     uint64_t hash = 0;
@@ -176,14 +129,13 @@ class TimerWork {
   };
 
   size_t index_of_site(uint64_t site) const;
-  void forget_next_call();
   const Step* find_step(uint64_t place, bool is_call) const;
-  void note_content(uint64_t content);
-  static const Seed& secret(Book& book, const Seed& own);
+  const Seed& secret(const Seed& own);
   Seed next_deed(const Seed& own, uint64_t content);
 
   Source source_ = Source::kOwn;
-  Book book_;
+  std::optional<Seed> secret_;  // Empty until it is needed.
+  std::vector<Count> counts_;   // In the order of their contents.
   std::optional<VirtualTime> due_;
   // These four are of the time since the last input.
   bool is_in_hand_ = false;
@@ -194,11 +146,6 @@ class TimerWork {
   std::vector<Site> wasteful_;
   Forecast forecast_;
   uint32_t head_start_ = 0;  // In timeouts.
-  bool wants_dates_ = false;
-  bool wants_sequels_ = false;
-  std::optional<Dated> dated_;
-  VirtualTime dates_wasted_until_;
-  std::optional<Sequels> sequels_;
 };
 
 }  // namespace tercet::replica

@@ -19,7 +19,9 @@
 //   WORK    Before /capture it computes for so many milliseconds, and then polls without waiting.
 //   PAUSE   Before /capture it waits for so many milliseconds. Both drop an event that comes.
 //   NAMED   The result of /token is the name of the order.
-//   PERIOD  /capture names the hour, and not the order.
+//   PERIOD  /capture names the current period of so many seconds, and not the order.
+//   EARLY   With PERIOD, so does /authorize.
+//   BRIEF   /capture has only the first letter of the order's name.
 //   AGAIN   So many milliseconds after /capture has ended, the order is due again.
 #include <fcntl.h>
 #include <stdio.h>
@@ -86,6 +88,10 @@ __attribute__((always_inline)) static void begin_step(Order* order, const char* 
   send_call(order, step, time);
 }
 
+static void name_period(Order* order) {
+  sprintf(order->name, "period%lld", time(NULL) / setting("PERIOD", 1, 1, 86400));
+}
+
 static void pass_time(void) {
   tercet_event dropped;
   if (getenv("PAUSE")) tercet_next(&dropped, setting("PAUSE", 0, 0, 1000) * 1000000);
@@ -124,6 +130,7 @@ int main(void) {
     for (Order* order = orders; order < orders + planned; ++order) {
       if (order->step || (under_way && getenv("SERIAL"))) continue;
       const int64_t left = order->due - tercet_now();
+      if (left <= 0 && getenv("EARLY")) name_period(order);
       if (left <= 0) begin_step(order, getenv("TOKEN") ? "token" : "authorize");
       if (left > 0 && (timeout == TERCET_FOREVER || left < timeout)) timeout = left;
     }
@@ -150,8 +157,8 @@ int main(void) {
           continue;
         }
         if (*order->step == 't' && getenv("NAMED")) strcpy(order->name, event.body.data);
-        if (*order->step == 'a' && getenv("PERIOD"))
-          sprintf(order->name, "hour%lld", time(NULL) / 3600 % 24);
+        if (*order->step == 'a' && getenv("PERIOD")) name_period(order);
+        if (*order->step == 'a' && getenv("BRIEF")) order->name[1] = 0;
         if (*order->step == 'a') pass_time();
         if (*order->step == 'a') begin_step(order, "capture");
         if (*order->step == 't' && setting("TOKEN", 0, 0, 4) == 3) begin_step(order, "authorize");
