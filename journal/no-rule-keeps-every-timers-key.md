@@ -18,7 +18,7 @@ After the backup, a request puts another order in the second account. The partne
 If it was the copy's key, the second history leaves an order uncharged. If it was not, the first charges one twice.
 
 **A key that the next call does not carry.** Take the same guest, but let it give the key to a client, and not to the partner, before it asks. The key has again left before the histories part.
-For a guest that shows its key to nobody meanwhile, a host could go back and draw again once it knows the call. It would have to undo every event between, which was not made.
+For a guest that shows its key to nobody meanwhile, a host could go back and draw again once it knows the call. It would have to undo every event between. [A model of that](#going-back-to-the-draw) broke another guest.
 
 **A call that holds the time.** One guest stamps an order with the time. Another bills all use up to that time. They can be the same program, and differ only in what the partner makes of the field.
 The copy's call has a later time than the original's. For the first guest it must have the original's key, and for the second it must not.
@@ -47,11 +47,24 @@ Each mended its case, and left an order uncharged that is charged now. Neither w
 | A later call holds a time that was read before the result, or a coarse one. Commit 9f02c04a kept that key if the original took no input. | The forecast named a later draw by the call before it, whatever the result. So its made-up results led to the copy's places. | The bill for one hour had the key of the hour before, even if the original had taken an input (`NeverGetTheKeyOfAnEarlierPeriodsBill`). A copy that took two orders in another order gave one the key of the other (`NeverGetTheKeyOfAnotherOrderThoughALaterCallHoldsTheTime`). |
 | A key that the next call does not carry | If the first call lacked the draw, the rehearsal gave it a made-up result, and named the draw by the second. | Where the real result says which order is due, all orders had the name of the made-up one, and so one key (`NeverGetTheKeyOfAnotherOrderThatAResultNames`). |
 
+## Going back to the draw
+
+The usual guest draws a key, asks for a token, and then charges. Its key has not left when the token comes, so a host could go back to the draw then, and name it by the charge.
+
+We built a model of that, and not the thing itself. The test told the host beforehand what the partner would answer. A rehearsal then went past up to eight calls with those true results, and named the draw by the first call that carried it.
+That gives the keys that going back would give, and leaves out the hard part: to keep the pages across a real call, and replay the events between without changing their outputs.
+
+- It mended `OpenBugADrawnKeyIsLostIfAnotherCallComesFirst`, also with two overdue orders. No other test that `Keys/RestoredTimers` then had failed, not even the one that a made-up result breaks.
+- But it charged twice if that charge holds the time, and the original took no input. Such a guest keeps its key now, by the event's stream. Named by the charge, the key differs with the time, and no forecast reaches past a result.
+  `KeepAKeyThatIsDrawnBeforeAFirstCallThoughTheSecondHoldsTheTime` shows it.
+
+So it would trade one double charge for another, though probably a rarer one. It was not kept.
+
 ## What is left to try
 
 | case | what the argument leaves open | size |
 | --- | --- | --- |
-| A key that the next call does not carry | It covers only a guest that shows its key to somebody first. The usual guest, and the test's, draws a key, asks for a token and then charges. A host could go back to the draw once it has the real result, if the key has not left. That has not been built. | Large. It must keep the pages across a real call, and replay the events between without changing their outputs. |
+| A key that the next call does not carry | It covers only a guest that shows its key to somebody first. [Going back to the draw](#going-back-to-the-draw) would help the others, but only the model has been built, and it harms a charge that holds the time. | Large, and it needs an answer for that charge. |
 | The 16,384th call | No mend is possible: some number of calls after a backup must fail. Now a single one can, if it happens to fill the table. A table in pages, as large as that of the keys, would make that about twenty times rarer. It has not been built. | Medium, and it mends nothing for certain. |
 
 A guest that draws each key when it plans the work is safe from all four cases. A partner that compares a repeat's body with the first, as Tercet does, turns a shared key into an error that the guest sees.

@@ -9,6 +9,7 @@
 //   TOKEN   It first draws the key for /authorize, and then calls /token, alike for every order.
 //           2: That call has a drawn key of its own. 3: It has, and the other is drawn after it.
 //           4: It has the key of /authorize, with a suffix.
+//   STAMP   The /authorize that follows /token has the time.
 //   SERIAL  It has one order's calls open at a time.
 //   AT_ONCE It draws the keys of all its orders when the first is due.
 //   TICK    It wakes every so many milliseconds. With JITTER it then draws a byte, and counts
@@ -162,7 +163,7 @@ int main(void) {
         if (*order->step == 'a') pass_time();
         if (*order->step == 'a') begin_step(order, "capture");
         if (*order->step == 't' && setting("TOKEN", 0, 0, 4) == 3) begin_step(order, "authorize");
-        if (*order->step == 't') send_call(order, "authorize", 0);
+        if (*order->step == 't') send_call(order, "authorize", getenv("STAMP") ? tercet_now() : 0);
       }
     }
   }

@@ -150,6 +150,25 @@ TEST_P(RestoredTimers, KeepAKeyThatIsDrawnAfterAFirstCall) {
   expect_charged("A");
 }
 
+TEST_P(RestoredTimers, KeepAKeyThatIsDrawnBeforeAFirstCallThoughTheSecondHoldsTheTime) {
+  if (GetParam() != 1) return;
+  env_ = {"TOKEN=1", "STAMP=1"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {});
+  expect_charged("A");
+}
+
+TEST_P(RestoredTimers, KeepTheKeyOfALaterCallIfTheBackupHasTheFirstOpen) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1"};
+  Planner original = start();
+  original.plan("50 A");
+  original.driver.run_for(100ms);
+  restore_after(original, {});
+  expect_charged("A");
+}
+
 TEST_P(RestoredTimers, KeepTheirKeysIfTheCopyTakesThemInAnotherOrderOrOneAtATime) {
   for (const std::vector<std::string>& env : {std::vector<std::string>{}, {"SERIAL=1"}}) {
     env_ = env;
