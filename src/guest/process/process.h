@@ -69,8 +69,10 @@ class Process {
   bool looks_for_events_alone() const { return only_glances() && !blocked()->taker; }
   // Whether it is a server that has ever blocked until a request came, or a time.
   bool can_wait() const { return context_.server && context_.server->can_wait; }
-  // Go's runtime, which does, begins by making stdin non-blocking.
-  bool may_run_threads() const { return !context_.state.descriptors.has_blocking_stdin(); }
+  // Go's runtime, which does, begins by making stdin, stdout and stderr non-blocking.
+  bool may_run_threads() const { return context_.state.descriptors.has_non_blocking_streams(); }
+  // How many files it has open for writing.
+  uint32_t writable_files() const { return context_.state.descriptors.count_writable_files(); }
   // While waiting. If so, an event would not end the call that it is in.
   bool waits_on_sockets() const { return blocked() && !blocked()->is_in_wait; }
 
@@ -95,14 +97,6 @@ class Process {
   void set_speed(uint32_t mips) { context_.state.clock.set_speed(instructions(), mips); }
   WallTime calendar_origin() const { return context_.state.calendar_origin; }
   void set_calendar_origin(WallTime origin) { context_.state.calendar_origin = origin; }
-  // What the guest would read now, in nanoseconds.
-  struct Readings {
-    uint64_t uptime = 0;
-    uint64_t calendar = 0;
-  };
-  Readings readings() const { return {context_.uptime(), context_.calendar_time()}; }
-  // Only for a process that will be thrown away. Its clocks go on from there, unless they `stop`.
-  void falsify_clocks(const Readings& readings, bool stop);
   // All that jumps and charges change.
   struct Moment {
     uint64_t instructions;
