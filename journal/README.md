@@ -179,6 +179,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A timer's later call takes the key of a like order](a-later-call-takes-a-like-orders-key.md), which commit 9f02c04a did not.
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
 - [An upgrade lets a bad request hold a server](an-upgrade-released-a-bad-requests-replies.md): its order releases the replies that were withheld.
+- [A look cuts a C server's save short](a-look-cut-a-c-save-short.md): three mends failed.
 - [Busy workers bar an upgrade](busy-workers-bar-an-upgrade.md): nothing tells them from a long job.
 - [A Go program that warms up never takes over](a-warm-up-never-takes-over.md), if it looks at its sockets only early on.
 - [Limits that stand](limits-that-stand.md): those that were known before.
@@ -211,7 +212,6 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A refusal hid an unknown outcome](a-refusal-hid-an-unknown-outcome.md): only a header told the guest that an earlier sending may have been carried out. A true refusal can now give status 0.
 - [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2. A callers' token can still be forged there.
 - [A look for results kept a Go handler's crash from being undone](a-look-kept-a-go-crash-from-being-undone.md): it came while the handler had only yielded. It still can if the handler yields very often.
-- [A look cut a C server's save short](a-look-cut-a-c-save-short.md): none does while its file is open. One before or between its files still can.
 - [HAProxy refused a reply for its headers](haproxy-refuses-a-replys-headers.md): many now pass, but a name of over 255 bytes still does not.
 - [A tenant's start took another's standby](a-start-took-anothers-standby.md): now only from a tenant with more guests. Still open in a full cluster.
 
@@ -315,6 +315,8 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [JavaScript cancelled a stream that it was told to keep](javascript-cancelled-a-stream-it-was-to-keep.md)
 - [JavaScript pulls a stream only once for a read](javascript-pulls-a-stream-only-once.md). Open.
 - [A server that had closed stdin could not be upgraded](closed-stdin-barred-an-upgrade.md): it was taken for one with threads.
+- [An open file let a saved server pay twice](an-open-file-let-a-saved-server-pay-twice.md): a mend that was undone.
+- [A new program's first call timed out before it was sent](a-new-programs-first-call-timed-out.md): the same mend.
 - [A server that had saved ran on, and paid twice](a-saved-server-paid-twice.md): its looks did not end the save for up to 5 s.
 - [A new program that sleeps between its looks never took over](a-sleeping-start-never-took-over.md): it was asked for 100,000 of them.
 - [A server that sleeps between its looks could not be upgraded](sleeping-server-can-never-be-upgraded.md): it made too few of them to count as having saved.

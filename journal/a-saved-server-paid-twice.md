@@ -13,5 +13,5 @@ So if it goes back to such a loop, the upgrade is undone, and none of those call
 
 **The test.** `Listening.NoCallLeavesThatAServerMakesOnceItHasSavedAndLooked`.
 
-**The cost.** A server without threads that sleeps and looks in the middle of its save was ended there again, as at 9f02c04a. That is [mended in part](a-look-cut-a-c-save-short.md).
+**The cost.** A server without threads that sleeps and looks in the middle of its save is ended there again, as at 9f02c04a. That is [still open](a-look-cut-a-c-save-short.md).
 One that has made stdin non-blocking, and sleeps between its looks, must exit or block once it has saved, or it cannot be upgraded without `--force`. The SDK for Go exits.

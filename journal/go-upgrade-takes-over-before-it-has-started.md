@@ -8,7 +8,7 @@ Found by: a tester
 
 **The cause.** After the first call, each of the garbage collector's polls looks for events. 64 of them counted as waiting, as in [a save](go-upgrade-cuts-its-save-short.md).
 
-**The mend.** From format 3, a look that does not block and asks for no request does not end a start, [unless the program sleeps between its looks](a-sleeping-start-never-took-over.md). After 100,000 it does, since a program may spin for the result of a call, which cannot leave before that.
+**The mend.** From format 3, a look that does not block and asks for no request does not end the start of a program [that may have threads](a-sleeping-start-never-took-over.md). After 100,000 it does, since a program may spin for the result of a call, which cannot leave before that.
 
 **The test.** `Listening.ALookForEventsInPassingDoesNotEndAStart`.
 

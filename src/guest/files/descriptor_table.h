@@ -53,10 +53,6 @@ class DescriptorTable {
     }
     return false;
   }
-  uint32_t count_writable_files() const {
-    return std::ranges::count_if(
-        entries_, [](const auto& entry) { return entry && entry->node && entry->writable; });
-  }
 
   // The pointer is good until the next put().
   Outcome<OpenFile*> get(uint64_t number) {

@@ -71,8 +71,6 @@ class Process {
   bool can_wait() const { return context_.server && context_.server->can_wait; }
   // Go's runtime, which does, begins by making stdin, stdout and stderr non-blocking.
   bool may_run_threads() const { return context_.state.descriptors.has_non_blocking_streams(); }
-  // How many files it has open for writing.
-  uint32_t writable_files() const { return context_.state.descriptors.count_writable_files(); }
   // While waiting. If so, an event would not end the call that it is in.
   bool waits_on_sockets() const { return blocked() && !blocked()->is_in_wait; }
 

@@ -303,34 +303,20 @@ void Supervisor::begin_upgrade() {
   const bool saves = process_->saves() && !plain_.order->upgrade.force;
   plain_.stage = saves ? Stage::kSaving : Stage::kClearing;
   if (!saves) return;
-  if (effects_.format() >= Format::kThird && process_->is_server())
-    plain_.order->pace.value.files_before_save = process_->writable_files();
   const Result<> reopened = replace_process(spec_of_process(), process_->save());
   reopened ? process_->wake({}) : abort("the old program cannot save: " + reopened.error().message);
 }
 
-// Whether a server only glances at its events, as a runtime may in the midst of its work.
+// Whether a server only glances at its events, as a runtime may in the midst of its work. Without
+// threads it has done its part, and after a save would go on with work that is then done again.
 bool Supervisor::is_looking() const {
-  if (effects_.format() < Format::kThird) return false;
-  const bool has_threads = process_->may_run_threads();
-  // One without threads may have saved, and would go on with work that is then done again.
-  if (plain_.stage == Stage::kSaving) return has_threads && process_->looks_in_passing();
+  if (effects_.format() < Format::kThird || !process_->may_run_threads()) return false;
+  if (plain_.stage == Stage::kSaving) return process_->looks_in_passing();
   // One that sleeps or works between its looks would never have made enough of them.
   const bool has_had_time = process_->deadline() >= plain_.order->until - kTrialLimit / 2;
-  const bool has_slept = plain_.order->pace.value.has_slept;
   if (process_->looks_for_events_alone())
-    return has_threads ? !(has_had_time && has_slept) : !(has_had_time || has_slept);
-  return has_threads && may_glance_at_work() && !has_had_time;
-}
-
-// A server closes the files of its save before it waits, so no look ends the save until it has. If
-// it never does, it may go back to its usual work after a look. Then not even blocking may end the
-// save, or the calls of that work would leave, and the new program would make them again.
-bool Supervisor::is_amid_file() const {
-  if (effects_.format() < Format::kThird || plain_.stage != Stage::kSaving) return false;
-  const ServerPace& pace = plain_.order->pace.value;
-  return (process_->looks_in_passing() || pace.has_looked_amid_file) &&
-         process_->writable_files() > pace.files_before_save;
+    return !(has_had_time && plain_.order->pace.value.has_slept);
+  return may_glance_at_work() && !has_had_time;
 }
 
 // A server that waits on its sockets may have yet to read the word to save.
@@ -339,8 +325,8 @@ Phase Supervisor::phase_in_trial() const {
   const bool saves = plain_.stage == Stage::kSaving;
   const bool only_looks = is_looking() && plain_.looks.value < (saves ? kLooksOfOneThatHasSaved
                                                                       : kLooksOfOneThatHasStarted);
-  const bool is_done = process_->is_idle() && !only_looks && !is_amid_file() &&
-                       !(saves && process_->waits_on_sockets());
+  const bool is_done =
+      process_->is_idle() && !only_looks && !(saves && process_->waits_on_sockets());
   return is_done ? Phase::kWaiting : Phase::kSleeping;
 }
 
@@ -378,7 +364,6 @@ void Supervisor::step_trial(VirtualTime time, VirtualTime horizon, uint64_t limi
                       kTrialLimit / 1s));
   } else if (phase == Phase::kSleeping) {
     if (is_looking()) ++plain_.looks.value;
-    if (process_->is_idle() && is_amid_file()) plain_.order->pace.value.has_looked_amid_file = true;
     // One that rests between its looks may be saving still, or be back at its usual work.
     if (saves && !process_->only_glances()) plain_.looks = {};
     note_pace();

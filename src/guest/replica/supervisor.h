@@ -22,10 +22,8 @@ struct ServerPace {
   uint64_t last_look = 0;    // In instructions.
   uint64_t spins_since = 0;  // The same. It has done next to nothing between its looks since then.
   bool has_slept = false;
-  uint32_t files_before_save = 0;     // Open for writing when it was told to save.
-  bool has_looked_amid_file = false;  // Only an open file kept a look from ending its save.
 
-  TERCET_FIELDS(last_look, spins_since, has_slept, files_before_save, has_looked_amid_file)
+  TERCET_FIELDS(last_look, spins_since, has_slept)
 };
 
 class Supervisor {
@@ -169,7 +167,6 @@ class Supervisor {
   void note_pace();
   bool may_glance_at_work() const;
   bool is_looking() const;
-  bool is_amid_file() const;
   guest::Phase phase_in_trial() const;
   void step_trial(VirtualTime time, VirtualTime horizon, uint64_t limit);
   void charge_for_kept_pages();

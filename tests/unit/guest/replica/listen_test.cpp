@@ -270,7 +270,7 @@ TEST(Listening, ALookForEventsInPassingDoesNotEndASave) {
   for (const char* after : {"UNUSED=", "AFTER_SAVING=-1", "AFTER_SAVING=0"}) {
     GuestSpec spec = listening("poll");
     spec.format = Format::kThird;
-    spec.env.insert(spec.env.end(), {"LOOKS_AS_IT_SAVES=1", after});
+    spec.env.insert(spec.env.end(), {"LOOKS_AS_IT_SAVES=1", "STDIN_NEVER_BLOCKS=1", after});
     Server server(spec);
     for (int count = 1; count <= 4; ++count) {
       EXPECT_EQ(server.ask({"/count"}).number(), count) << after;
@@ -314,7 +314,7 @@ TEST(Listening, ALookForEventsInPassingDoesNotEndAStart) {
   Server server(spec);
   EXPECT_EQ(server.upgrade(spec), "");
   server.ask({"/count"});
-  spec.env.emplace_back("LOOKS_AS_IT_STARTS=1000");
+  spec.env.insert(spec.env.end(), {"STDIN_NEVER_BLOCKS=1", "LOOKS_AS_IT_STARTS=1000"});
   EXPECT_THAT(server.upgrade(spec), HasSubstr("as it started"));
   EXPECT_EQ(server.ask({"/count"}).number(), 2);
   // It may be spinning for a call's result, which cannot come before it has taken over.
@@ -355,34 +355,13 @@ std::pair<std::string, int> upgrade_and_count(const std::string& style,
   return {std::move(refusal), server.ask({"/count"}).number()};
 }
 
-TEST(Listening, NoLookEndsASaveWhileItsFileIsOpen) {
-  for (const char* how : {"LOOKS_AS_IT_SAVES=1", "SPINS_AS_IT_SAVES=1"}) {
-    for (const char* kind : {"UNUSED=", "KEEPS_A_LOG=1", "STDIN_NEVER_BLOCKS=1"})
-      EXPECT_THAT(upgrade_and_count("poll", {how, kind}), Pair("", 2)) << how << kind;
-  }
-}
-
-TEST(Listening, ASnapshotKnowsWhichFilesWereOpenBeforeASave) {
-  const GuestSpec spec =
-      slow_server("poll", {"KEEPS_A_LOG=1", "LOOKS_AS_IT_SAVES=1", "CALLS_AFTER_SAVING=1000"});
-  Server server(spec);
-  server.ask({"/count"});
-  server.order_upgrade(spec, server.now());
-  for (int step = 0; step < 20; ++step) {
-    server.run_for(5ms);
-    server.restore();
-  }
-  EXPECT_EQ(server.ask({"/count"}).number(), 2);
-  EXPECT_THAT(server.log(), HasSubstr("has taken over"));
-  EXPECT_EQ(server.outputs_of(OutputKind::kCall).size(), 0);
-}
-
-// It may be back at its usual work, which the new program would do again.
-TEST(Listening, AServerThatLeavesItsFileOpenHasSavedOnlyIfItBlocksAtOnce) {
+// It is back at its usual work, which the new program would do again.
+TEST(Listening, NoCallLeavesAfterASaveAndALookThoughAFileIsOpen) {
+  EXPECT_THAT(upgrade_and_count("poll", {"PAYS_AFTER_SAVING=1"}), Pair("", 2));
   EXPECT_THAT(upgrade_and_count("poll", {"LEAVES_IT_OPEN=1", "AFTER_SAVING=-1"}), Pair("", 2));
   for (const char* how : {"UNUSED=", "AWAITS_RESULTS=1"}) {
     EXPECT_THAT(upgrade_and_count("poll", {"LEAVES_IT_OPEN=1", "CALLS_AFTER_SAVING=100000", how}),
-                Pair(HasSubstr("did not save"), 2));
+                Pair("", 2));
   }
 }
 
@@ -394,9 +373,19 @@ TEST(Listening, ALookDoesNotEndTheSaveOfARuntimeThatHasNoFileOpen) {
 }
 
 // An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST(Listening, OpenBugLetsALookEndASaveThatHasNoFileOpen) {
-  const int count = upgrade_and_count("poll", {"LOOKS_BEFORE_IT_SAVES=1"}).second;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, 2), "Which is: 1");
+TEST(Listening, OpenBugLetsALookEndTheSaveOfAServerWithoutThreads) {
+  for (const char* how :
+       {"LOOKS_BEFORE_IT_SAVES=1", "LOOKS_AS_IT_SAVES=1", "SPINS_AS_IT_SAVES=1"}) {
+    const int count = upgrade_and_count("poll", {how}).second;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, 2), "Which is: 1");
+  }
+}
+
+// An open bug, as above.
+TEST(Listening, OpenBugLetsALookEndTheStartOfAServerWithoutThreads) {
+  Server server(slow_server("poll"));
+  const std::string refusal = server.upgrade(slow_server("poll", {"LOOKS_AS_IT_STARTS=1000"}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(refusal, HasSubstr("as it started")), "as it started");
 }
 
 TEST(Listening, AServerThatHasClosedStdinCanBeUpgraded) {
@@ -404,9 +393,13 @@ TEST(Listening, AServerThatHasClosedStdinCanBeUpgraded) {
   EXPECT_THAT(upgrade_and_count("spin", {"CLOSES_STDIN=1", "CHORE=5000"}), Pair("", 1));
 }
 
-TEST(Listening, ANewProgramThatWorksBetweenItsLooksForAResultTakesOver) {
+// Its call cannot leave before that, and it may give the result only a short time.
+TEST(Listening, ANewProgramThatWorksBetweenItsLooksForAResultTakesOverSoon) {
   Server server(slow_server("close"));
-  EXPECT_EQ(server.upgrade(slow_server("close", {"CALLS_AS_IT_STARTS=1", "CHORE=1"})), "");
+  server.order_upgrade(slow_server("close", {"CALLS_AS_IT_STARTS=1", "CHORE=1"}), server.now());
+  server.run_for(2s);
+  EXPECT_EQ(server.outputs_of(OutputKind::kCall).size(), 1);
+  server.run_for(10s);
   server.deliver(CallResult{1, {.status = 200}});
   EXPECT_EQ(server.ask({"/count"}).number(), 1);
 }

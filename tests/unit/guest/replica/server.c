@@ -140,6 +140,11 @@ static void save(void) {
   for (int look = 0; getenv("SPINS_AS_IT_SAVES") && look < 1000; ++look) tercet_next(&event, 0);
   fprintf(file, "%d", count);
   const int status = getenv("LEAVES_IT_OPEN") ? fflush(file) : fclose(file);
+  if (getenv("PAYS_AFTER_SAVING")) {
+    FILE* receipts = fopen("/data/receipts", "a");
+    for (int order = 0; order < 10; ++order, call_and_wait(false)) sleep_and_look();
+    fclose(receipts);
+  }
   while (getenv("AFTER_SAVING")) tercet_next(&event, atoi(getenv("AFTER_SAVING")));
   if (getenv("HAS_THREADS")) fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
   for (; getenv("CALLS_AFTER_SAVING"); call_and_wait(getenv("AWAITS_RESULTS"))) {
@@ -205,7 +210,6 @@ int main(void) {
   if (getenv("STDIN_NEVER_BLOCKS")) fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
   if (getenv("STDOUT_NEVER_BLOCKS")) fcntl(STDOUT_FILENO, F_SETFL, O_NONBLOCK);
   if (getenv("CLOSES_STDIN")) close(STDIN_FILENO);
-  if (getenv("KEEPS_A_LOG")) fopen("/data/log", "a");
 
   // As Go's runtime does at each garbage collection, once a call has been made.
   for (int look = getenv("LOOKS_AS_IT_STARTS") ? atoi(getenv("LOOKS_AS_IT_STARTS")) : -1; look >= 0;
@@ -217,7 +221,7 @@ int main(void) {
   if (getenv("CALLS_AS_IT_STARTS")) {
     call_and_wait(false);
     for (tercet_event result; !tercet_next(&result, 0);)
-      getenv("CHORE") ? compute(10000000) : (void)usleep(10000);
+      getenv("CHORE") ? compute(10000) : (void)usleep(10000);
   }
   if (getenv("WARMS_UP")) {
     collect(1000);
