@@ -335,12 +335,14 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [JavaScript kept a date that was set to NaN](javascript-keeps-a-date-that-is-set-to-nan.md): the setters did not store it.
 - [Go's `Serve` turned a bad status into 200](go-serve-turns-a-bad-status-into-200.md): it took a status of 0 for an interim one.
 - [Go's `Serve` passed a cut reply for a whole one](go-serve-passes-a-cut-reply.md): it made up the length.
+- [A Go guest's look for results held them back](go-look-holds-results-back.md): it waited though no crash could be undone. It still does in a server on `Listen`.
 - [A Go job lost its calls' results](go-job-loses-its-calls-results.md): each garbage collection fetched one more, and the oldest was dropped.
 - [Two readers in the Go SDK lost a result](go-two-readers-lose-a-result.md): one asked while the other made its buffer.
 - [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
 - [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
 - [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.
 - [A request in JavaScript kept a signal that it was told to drop](javascript-keeps-a-dropped-signal.md)
+- [JavaScript took nonsense for an address or a date](javascript-takes-nonsense-for-an-address.md): a host was not checked, and a second year replaced the first.
 - [JavaScript misread a time west of Greenwich](javascript-misreads-a-western-time.md): a minus that was skipped.
 
 ### An old or lost etcd

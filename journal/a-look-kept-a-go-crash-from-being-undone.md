@@ -12,7 +12,7 @@ Found by: a tester of clients and SDKs.
 
 **The test.** `test_go_undoes_a_crash_though_a_result_came_while_its_handler_yielded`.
 
-**The cost.** 256 switches of goroutine in each 100 ms while a call is open. Among goroutines that always have a sleep due, a result comes after about 2 s, where it took 0.1 s, and later if their turns are long. Guests must be built again.
+**The cost.** 256 switches of goroutine in each 100 ms while a call is open. Among goroutines that always have a sleep due, a result comes after about 2 s, where it took 0.1 s, and later if their turns are long. With `Serve` that is now so [only while a crash could be undone](go-look-holds-results-back.md). Guests must be built again.
 
 **What is left.** A handler that yields 256 times, or eight times and for over 2 s, is taken for such a goroutine. If it then crashes after another's result has come, that crash stands.
 The script `go-look-outlasts-a-handler-that-yields-often` shows it with 1,000 yields in 30 ms, for 2 requests of 40. The SDK of 9f02c04a undid them all. `test_go_undoes_a_crash_though_a_result_came_while_its_handler_yielded_often` is expected to fail.

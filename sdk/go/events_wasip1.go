@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,13 +24,22 @@ var saveBegan = make(chan struct{})
 
 const lookPeriod = 100 * time.Millisecond
 
+// The socket of the request that Serve read last, until that is answered or a call is made. While it
+// is zero, no handler's crash can be undone.
+var suspect atomic.Int64
+
+// Without Serve, the requests are not seen here.
+var isServing atomic.Bool
+
+func mayUndoACrash() bool { return suspect.Load() != 0 || !isServing.Load() }
+
 // A handler that has only yielded, as it does for a garbage collection, must get to its end before
 // a look: once a result has come, its crash can no longer be undone. Among sleepers each of these
 // turns is long in coming.
 func letOthersFinish() {
 	const fewest, most, patience = 8, 256, 2 * time.Second
 	began := time.Now()
-	for turn := 0; turn < fewest || turn < most && time.Since(began) < patience; turn++ {
+	for turn := 0; mayUndoACrash() && (turn < fewest || turn < most && time.Since(began) < patience); turn++ {
 		runtime.Gosched()
 	}
 }
@@ -122,6 +132,7 @@ func call(method, url, headers string, body []byte, timeout int64) (<-chan event
 	if err != nil {
 		return nil, err
 	}
+	suspect.Store(0)
 	result := make(chan event, 1)
 	waiting.calls[id] = result
 	if !waiting.isLooking {

@@ -12,8 +12,15 @@ const MENDS = [
     pattern: /(emit_label\(s, label_body\);)(\s+if \(js_parse_statement\(s\)\)\s+goto fail;)(?=\s+\/\* close the closures before the next)/g,
     replacement: "$1 break_entry.label_cont = new_label(s);$2 emit_label(s, break_entry.label_cont);",
   },
-  // In a date, a number that can be no day or month is taken for the year, even after a year: "2024-00-10" is in 2000.
-  { file: "quickjs.c", pattern: /if \(val < 1 \|\| val > 31\) \{/g, replacement: "$& if (has_year) return false;" },
+  // In a date, a number that can be no day or month is taken for the year, even after a year: "2024-00-10" is in 2000, and "12/32/27" in 2032.
+  { file: "quickjs.c", pattern: /if \(val < 1 \|\| val > 31\) \{/g, replacement: "$& if (has_year || (sp[p] == '/' && num_index && !has_mon)) return false;" },
+  // And a real year then takes its place: "12-32-2027" is 1 December.
+  { file: "quickjs.c", pattern: /if \(p - p_start > 2\) \{/g, replacement: "$& if (has_year && val != fields[0]) return false;" },
+  // So does an offset with no time of day: "Jan 7 2027 GMT+0100" is in the year 100.
+  { file: "quickjs.c", pattern: /if \(c == '-'\) \{\s+if \(val == 0\)/g, replacement: "if (has_year) return false; $&" },
+  // It takes no zone just after the minutes, as in "2027-01-07 10:00Z", and no more than nine digits of a fraction.
+  { file: "quickjs.c", pattern: /sp\[p\] != '\\0' && sp\[p\] != ' '/g, replacement: "$& && !string_get_tzoffset(sp, &(int){p}, &(int){0}, false)" },
+  { file: "quickjs.c", pattern: /if \(p - p_start == 9\)\s+break;/g, replacement: "" },
   // After the time of day it skips a minus, and so takes an offset west of Greenwich for another time or a year.
   { file: "quickjs.c", pattern: /has_time = true;/g, replacement: "$& if (sp[p] == '-') continue;" },
   // A setter that is given no finite number leaves the date as it was. With no argument it makes it invalid, as it should.

@@ -232,3 +232,11 @@ class JavaScript(ClusterTest):
         self.assertEqual(self.get("/count").json, 2)
         self.cluster.run("upgrade", "app", "--env=SETTING=c")
         self.assertEqual((self.get("/count").json, self.get("/env").json), (3, ["c", "c"]))
+
+
+class NumberedName(ClusterTest):
+    SHARED = {"hosts": 3}
+
+    def test_a_guest_whose_name_ends_in_a_number_can_parse_its_requests_url(self):
+        url = self.cluster.report("deploy", "shop-1.2", BUILD / "languages/javascript.wasm")["url"]
+        self.assertEqual(request("POST", url + "/evaluate", 'return new URL("http://shop-1.2/a").host').json, "shop-1.2")

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import os
+import re
 import time
 
 from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
@@ -235,6 +236,32 @@ class Corners(ClusterTest):
         get = self.serve("sdk-go", "--listen", "--allow-call", partner.origin)
         get(f"/job?{partner.origin}/0")
         wait_until("each call has its result", lambda: get("/results").body == b"8")
+
+    def has_a_prompt_result_beside_a_job(self, *flags):
+        """One that is held back takes 2 s. Busy hosts may delay any one. A garbage collection would let it in."""
+        partner = self.enterContext(Outside(is_held=lambda *_: False))
+        get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=100", "--env=GOGC=off", "--allow-call", partner.origin, *flags)
+        return any(int(get(f"/post-beside-a-job?{partner.origin}/").body) < 1500 for _ in range(5))
+
+    def test_go_holds_no_result_back_beside_a_job_after_a_call(self):
+        self.assertTrue(self.has_a_prompt_result_beside_a_job())
+
+    @open_bug
+    def test_go_holds_no_result_back_beside_a_job_in_a_server_on_listen(self):
+        demand(self.has_a_prompt_result_beside_a_job("--env=OWN_SERVER=1"), "each of five results took over 1.5 s")
+
+    def test_go_holds_no_result_back_beside_a_job_after_a_reply(self):
+        partner = self.enterContext(Outside(is_held=lambda *_: True))
+        get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=100", "--env=GOGC=off", "--allow-call", partner.origin)
+
+        def delay_of(number):
+            partner.answering.clear()
+            get(f"/post-later?{partner.origin}/")
+            get("/work-until-a-result")
+            partner.answering.set()
+            return int(wait_until("the result has come", lambda: re.search(
+                rf"result {number} after (\d+) ms", self.cluster.run("logs", "server").stdout))[1])
+        self.assertTrue(any(delay_of(number) < 1500 for number in range(1, 6)))
 
     def test_go_makes_up_no_length_for_a_call(self):
         partner = self.enterContext(Outside(is_held=None))

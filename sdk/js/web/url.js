@@ -1,6 +1,6 @@
 // The URL Standard's URL, but that a host must be ASCII, and an IP address is left as written.
 import { percentDecode, percentEncode } from "./encoding.js";
-import { internal, unnoted } from "./native.js";
+import { internal, native, unnoted } from "./native.js";
 import { parseQuery, URLSearchParams } from "./search_params.js";
 
 const DEFAULT_PORTS = new Map([["http", "80"], ["https", "443"], ["ws", "80"], ["wss", "443"], ["ftp", "21"]]);
@@ -28,13 +28,36 @@ function normalizePath(path) {
   return percentEncode(`/${kept.join("/")}`, UNSAFE_IN.path);
 }
 
+// With its brackets. The last two groups may be written as four decimal bytes.
+function isIpv6(host) {
+  const halves = host.slice(1, -1).replace(unnoted(/:((25[0-5]|(2[0-4]|1\d|[1-9]?)\d)(\.(?=\d)|$)){4}$/), ":0:0").split("::");
+  const groups = halves.flatMap((half) => (half ? half.split(":") : []));
+  const fits = halves.length === 1 ? groups.length === 8 : halves.length === 2 && groups.length < 8;
+  return fits && host.endsWith("]") && groups.every((group) => unnoted(/^[\da-f]{1,4}$/i).test(group));
+}
+
+// A host that ends in a number must be an IPv4 address. That has up to four, and the last fills the bytes that are left.
+function isNameOrIpv4(host) {
+  if (!unnoted(/(^|\.)(\d+|0x[\da-f]*)\.?$/).test(host)) return true;
+  // The guest's name is the host of each request's URL, and may be "shop-1.2".
+  if (host === native.guestName.toLowerCase()) return true;
+  const numbers = host.replace(unnoted(/\.$/), "").split(".").map((label) => {
+    if (unnoted(/^0[0-7]*$/).test(label)) return parseInt(label, 8);
+    return label === "0x" ? 0 : unnoted(/^([1-9]\d*|0x[\da-f]+)$/).test(label) ? Number(label) : NaN;
+  });
+  const last = numbers.pop();
+  return numbers.length < 4 && numbers.every((number) => number < 256) && last < 256 ** (4 - numbers.length);
+}
+
 function parseAuthority(text, scheme) {
   const match = unnoted(/^(?:([^:]*)(?::(.*))?@)?(\[[\da-f:.]+\]|[^:@]*)(?::(\d*))?$/i).exec(text);
   if (!match || match[4] > 65535) return null;
   let [, username = "", password = "", hostname, port = ""] = match;
+  const hasBrackets = hostname.startsWith("[");
+  if (hasBrackets && !isIpv6(hostname)) return null;
   if (DEFAULT_PORTS.has(scheme)) {
     hostname = percentDecode(hostname).toLowerCase();
-    if (!unnoted(/^(\[[\da-f:.]+\]|[\w!"$&'()*+,.;=`{}~-]+)$/).test(hostname)) return null;
+    if (!hasBrackets && !(unnoted(/^[\w!"$&'()*+,.;=`{}~-]+$/).test(hostname) && isNameOrIpv4(hostname))) return null;
   }
   port &&= String(Number(port));
   return {

@@ -24,6 +24,12 @@ const URLS = [
   "http://a/b/..", "http://a//b//", "http:\\\\a\\b", " http://a/\tb ", "http://a:65536/", "http://a b/", "http://", "http://a:/?#",
   "http://a@b@c/", "mailto:someone@example.com?subject=hi", "postgres://u:p@db:5432/ledger", "urn:isbn:1", "/no/base", "",
 ];
+const HOSTS = [
+  "[deadbeef]", "[::::]", "[:]", "[]", "[zz]", "[::1", "[1:2]", "[1.2.3.4]", "[::]", "[1::]", "[::A]", "[1::2::3]", "[:1::2]", "[12345::]",
+  "[1:2:3:4:5:6:7:8]", "[1:2:3:4:5:6:7::]", "[1:2:3:4::5:6:7:8]", "[1:2:3:4:5:6:7:8:9]", "[::ffff:1.2.3.4]", "[1:2:3:4:5:6:1.2.3.4]",
+  "[::1.2.3]", "[::1.2.3.4.]", "[::1.2.3.256]", "[::1.2.3.04]", "[1.2.3.4::]", "%5b%3a%3a1%5d", "10.0.0.1", "255.255.255.255.", "256.1.1.1",
+  "1.1.1.256", "1.2.3.4.5", "1..2", "1.65536", "1.16777216", "4294967295", "4294967296", "0x7F.1", "0x", "0377.1", "08.1", "a.1", "1.a", "a1",
+];
 const REFERENCES = ["", "g", "./g", "g/", "/g", "//g", "?y", "g?y#s", "#s", ".", "..", "../..", "../../../g", "http:g", "https:g", "g:h"];
 
 function randomJson(depth) {
@@ -68,6 +74,8 @@ function callsOf(make, names) {
 
 export const cases = {
   urls: () => each(URLS, (text) => partsOf(new URL(text))),
+
+  addresses: () => each(HOSTS, (host) => ["http", "db"].map((scheme) => URL.canParse(`${scheme}://${host}/`))),
 
   references: () => each(REFERENCES, (text) => new URL(text, "http://a/b/c/d;p?q#f").href),
 
@@ -385,6 +393,8 @@ export const cases = {
 
   radixes: () => [2 ** 53, 2 ** 64, -(2 ** 60), 255.5, 0.25].map((number) => [2, 8, 16, 32].map((radix) => number.toString(radix))),
 
+  impossibleDays: () => ["12/32/2027", "12/32/27", "12/00/2027", "12-32-2027", "Dec 32 2027", "32 Dec 2027", "Jan 7 2027 +0100", "12/31/2027", "12/31/99"].map((text) => isNaN(Date.parse(text))),
+  zonesAndFractions: () => ["2027-01-07 10:00Z", "2027-01-07 10:00+01:00", "2027-01-07 10:00-0500", "2027-01-07 10:00-", "2027-01-07T10:00:00.1234567891Z", "2027-01-07 10:00:00.123456789123Z"].map(Date.parse),
   impossibleDates: () => ["2024-13-45", "2024-00-10", "2024-01-00", "2024-1-45", "2024-01-32", "Jan 5 99 GMT", "5 Jan 2024 10:00 GMT", "2024-01-01T25:00:00Z", "2024-01-01T10:61:00Z", "2024-02-29"].map((text) => `${Date.parse(text)}`),
 
   optionalCalls() {

@@ -32,6 +32,15 @@ func yieldFor(span time.Duration) {
 	}
 }
 
+// The runtime never waits meanwhile, and 256 of its turns take over 2 s.
+func workInSlices(isDone func() bool) {
+	for !isDone() {
+		for began := time.Now(); time.Since(began) < 10*time.Millisecond; {
+		}
+		runtime.Gosched()
+	}
+}
+
 // Each collection looks at the sockets, and often.
 func collectFor(span time.Duration) {
 	for began := time.Now(); time.Since(began) < span; {

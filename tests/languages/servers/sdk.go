@@ -150,6 +150,23 @@ func main() {
 		}
 		os.Exit(1)
 	})
+	// These two tell for how many milliseconds a job ran before a result came.
+	http.HandleFunc("/post-beside-a-job", func(w http.ResponseWriter, r *http.Request) {
+		var isDone atomic.Bool
+		defer isDone.Store(true)
+		go workInSlices(isDone.Load)
+		began := time.Now()
+		if _, err := (&http.Client{Transport: tercet.Transport}).Post(r.URL.RawQuery, "", nil); err == nil {
+			fmt.Fprint(w, time.Since(began).Milliseconds())
+		}
+	})
+	http.HandleFunc("/work-until-a-result", func(http.ResponseWriter, *http.Request) {
+		began, before := time.Now(), results.Load()
+		go func() {
+			workInSlices(func() bool { return results.Load() > before })
+			fmt.Println("result", before+1, "after", time.Since(began).Milliseconds(), "ms")
+		}()
+	})
 	http.HandleFunc("/head", func(w http.ResponseWriter, r *http.Request) {
 		if response, err := (&http.Client{Transport: tercet.Transport}).Head(r.URL.RawQuery); err == nil {
 			fmt.Fprint(w, response.ContentLength)
