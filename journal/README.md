@@ -194,6 +194,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A restored guest's secret reached no gateway](a-restored-guests-secret-reached-no-gateway.md), so its replies of format 2 got 422.
 - [A restored guest's secret reached no controller](a-restored-guests-secret-reached-no-controller.md), so they still did if the token was replaced first. They still can if the leader is lost too.
 - [An old restored guest forgot a token that a request had shown](an-old-restored-guest-forgot-a-shown-token.md): gateways now take its secret from etcd. It still can before that has reached them.
+- [A damaged secret in etcd gave a true repeat 422](a-damaged-secret-gave-422.md)
 - [A token that had replies was pushed out](a-token-with-replies-was-pushed-out.md): a replica now drops first those that have none. It cannot always tell.
 - [Four ways to forget a callers' token](known-tokens.md): by a rebuild, by many changes, and twice for replies of format 2. Narrower cases stand.
 - [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the SDKs now leave the timing to the gateway. A guest's own timer still counts the pause.
@@ -222,6 +223,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A forced recovery threw away a live gateway's log](a-forced-recovery-threw-away-a-live-log.md): it is now refused while that gateway can fill the seats.
 - [A forced recovery needed a restart of the last host](a-forced-recovery-needs-a-restart.md), which had forgotten its snapshot.
 - [The fetch of a pause's log choked a thin link](a-fetch-choked-a-thin-link.md): a new gateway asked again before the answer had come.
+- [That fetch then slept for minutes](a-fetch-slept-for-minutes.md) after the links had healed.
 - [A forced recovery was refused for a seat that had a log and no snapshot](force-refused-with-a-log-but-no-snapshot.md): the gateway waited for it to take its snapshot back.
 - [A flipped bit in an old entry stopped a replica](a-field-that-no-checksum-covered.md): no checksum covered the fields that its format lacks.
 - [A repeat that was parked outlived its key](a-parked-repeat-outlived-its-key.md): keys aged while their requests waited for a third seat.
@@ -315,6 +317,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [JavaScript cancelled a stream that it was told to keep](javascript-cancelled-a-stream-it-was-to-keep.md)
 - [JavaScript pulls a stream only once for a read](javascript-pulls-a-stream-only-once.md). Open.
 - [A server that had closed stdin could not be upgraded](closed-stdin-barred-an-upgrade.md): it was taken for one with threads.
+- [A Go guest's look for results got its upgrade refused](go-look-refused-an-upgrade.md), three times in a hundred.
 - [An open file let a saved server pay twice](an-open-file-let-a-saved-server-pay-twice.md): a mend that was undone.
 - [A new program's first call timed out before it was sent](a-new-programs-first-call-timed-out.md): the same mend.
 - [A server that had saved ran on, and paid twice](a-saved-server-paid-twice.md): its looks did not end the save for up to 5 s.

@@ -9,9 +9,9 @@ Found by: a tester of [the mend that added that fetch](parking-let-a-gateway-cut
 **The cause.** The gateway asked again after a second, whether or not that seat had answered. At 200 KB/s an answer takes longer, so the answers piled up, and the seat's votes waited behind them.
 
 **The mend.** A seat has one `FetchEarlier` open at most. After an answer it rests for four times what that took beyond 50 ms, so a fast link is used as before.
-A request is given up when its session ends, or after 10 s. That seat is asked again 2 s later. The wait grows fourfold with each loss in a row, up to 512 s, since the answer itself may have ended the session.
+A request is given up when its session ends, or after 10 s. That seat is asked again 2 s later. After a second loss in a row it waits 8 s, since the answer itself may have ended the session.
 
-**Measured** on real processes, once each, with 40 MB parked and a proxy that passed 200 KB/s from seat to gateway. For 30 s after the gateway's restart, a client asked for one 202 after another, with 0.1 s between.
+**Measured** on real processes, once each, while that wait [still grew to 512 s](a-fetch-slept-for-minutes.md), with 40 MB parked and a proxy that passed 200 KB/s from seat to gateway. For 30 s after the gateway's restart, a client asked for one 202 after another, with 0.1 s between.
 
 | thin links | size of each parked input | 202s, before and after | median wait | longest wait |
 | --- | --- | --- | --- | --- |

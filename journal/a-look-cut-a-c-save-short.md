@@ -18,3 +18,4 @@ Each of these harmed a server that obeys `tercet.h`, so none was kept. A server 
 
 **Tests.** `Listening.OpenBugLetsALookEndTheSaveOfAServerWithoutThreads` and `OpenBugLetsALookEndTheStartOfAServerWithoutThreads` are expected to fail.
 `ALookForEventsInPassingDoesNotEndASave` and `ALookForEventsInPassingDoesNotEndAStart` had those scenes at 1ffbece4. They now have a server that may have threads, which is all that is mended.
+Even its save is ended by 256 looks in a row with no sleep between them: `OpenBugLetsHundredsOfLooksEndTheSaveOfAServerWithThreads` is expected to fail too.

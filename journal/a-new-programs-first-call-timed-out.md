@@ -12,4 +12,5 @@ Found by: a tester. Commits 1ffbece4 and 40712117 have it, and 9f02c04a does not
 
 **The test.** `Listening.ANewProgramThatWorksBetweenItsLooksForAResultTakesOverSoon`.
 
-**The cost.** One that fails just after those looks [is not undone](a-look-cut-a-c-save-short.md).
+**The cost.** One that fails just after those looks [is not undone](a-look-cut-a-c-save-short.md). One that works for 200 ms between its looks does not make 64 in time, and is refused, as at 9f02c04a.
+The undone rule's test had a program that worked for a second between its looks. The test above has taken its place, with 1 ms and a bound on the time.

@@ -6,7 +6,7 @@ Script: none. Found by: a tester, by reading.
 
 **The cause.** The stream's iterator took no options.
 
-**The mend.** It obeys `preventCancel`.
+**The mend.** It obeys `preventCancel`, also through `values()`, which was missing.
 
 **Test.** The case `aLoopThatIsToldNotToCancel`, which is compared with Node.
 

@@ -115,7 +115,11 @@ export class ReadableStream {
     }));
   }
 
-  async *[Symbol.asyncIterator](options) {
+  [Symbol.asyncIterator](options) {
+    return this.values(options);
+  }
+
+  async *values(options) {
     const reader = this.getReader();
     let isLeftEarly = false;
     try {

@@ -5,6 +5,7 @@
 
 #include "cluster/membership/keys.h"
 #include "cluster/membership/record_checks.h"
+#include "common/model/secret.h"
 
 namespace tercet::cluster {
 namespace {
@@ -21,6 +22,11 @@ constexpr Duration kMoveLimit = 1500ms;
 constexpr Duration kLetGoLimit = 800ms;
 // A call lasts a minute at most, and a guest seldom moves more often than this in one.
 constexpr size_t kFormerGateways = 4;
+
+bool is_a_secret_in_hex(std::string_view text) {
+  return text.size() == 2 * sizeof(Secret) &&
+         text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
 
 }  // namespace
 
@@ -92,8 +98,9 @@ GatewayAgent::Route GatewayAgent::route_of(const GuestRecord& guest) const {
               .local = owned_.contains(guest.spec.id),
               .epoch = guest.assignment.epoch,
               .format = guest.assignment.format,
-              .version = guest.assignment.version,
-              .key_seed = guest.key_seed};
+              .version = guest.assignment.version};
+  // A damaged one would make true repeats look like strangers'. Without any, the replicas tell it.
+  if (is_a_secret_in_hex(guest.key_seed)) route.key_seed = guest.key_seed;
   const auto relay = relays_.find(guest.assignment.gateway);
   if (guest.assignment.gateway != id_ && relay != relays_.end()) route.owner_relay = relay->second;
   return route;

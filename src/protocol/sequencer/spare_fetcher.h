@@ -10,7 +10,6 @@
 // answer that was slow or never came.
 #pragma once
 
-#include <algorithm>
 #include <optional>
 
 #include "protocol/core/spare_log.h"
@@ -59,7 +58,7 @@ class SpareFetcher {
     std::optional<RealTime> open_since;  // Until the seat answers, or its request is given up.
     RealTime admitted_at;                // In the session of that request.
     RealTime rests_until;
-    unsigned losses = 0;  // In a row.
+    bool was_lost = false;  // Its last request.
   };
 
   // A thin link is left to the guest for about four fifths of the time.
@@ -70,15 +69,15 @@ class SpareFetcher {
   }
 
   // An answer ends with its session. It may itself have ended that, by holding the link for too
-  // long, so the rest grows: 2 s, 8 s, and so on up to 512 s.
+  // long, so a second loss brings a longer rest. But parked inputs are at risk until the fetch
+  // ends.
   void give_up_if_lost(Slot slot, RealTime now) {
     constexpr Duration kLostAfter = 10s;  // A link that is silent for so long has been closed.
     Turn& turn = turns_[slot];
     if (!turn.open_since) return;
     const bool is_same_session = tracker_[slot].stage_since() == turn.admitted_at;
     if (is_same_session && now - *turn.open_since < kLostAfter) return;
-    turn = {.rests_until = now + 2s * (1 << 2 * std::min(turn.losses, 4u)),
-            .losses = turn.losses + 1};
+    turn = {.rests_until = now + (turn.was_lost ? 8s : 2s), .was_lost = true};
   }
 
   const SequencerLog& oldest() const { return spare_.empty() ? log_ : spare_.entries(); }

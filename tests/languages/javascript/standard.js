@@ -658,8 +658,9 @@ export const cases = {
 
   async aLoopThatIsToldNotToCancel() {
     let count = 0;
-    const stream = new ReadableStream({ pull: (source) => (count < 3 ? source.enqueue(count++) : source.close()) });
+    const stream = new ReadableStream({ pull: (source) => (count < 4 ? source.enqueue(count++) : source.close()) });
     const seen = [];
+    for await (const _ of stream.values({ preventCancel: true })) break;
     for await (const _ of stream[Symbol.asyncIterator]({ preventCancel: true })) break;
     for await (const row of stream) seen.push(row);
     return seen;

@@ -50,6 +50,19 @@ TEST_F(AnOldRestoredGuest, HasTheTokensPrintedThatCameBeforeItsSecret) {
   EXPECT_TRUE(eventually([&] { return has_print_of("first") && has_print_of("19"); }));
 }
 
+TEST_F(AnOldRestoredGuest, HasItsSecretReadByGateways) {
+  key_seeds[shop.id] = seed;
+  const auto& agent = gateways.at("g1").agent;
+  EXPECT_TRUE(eventually([&] { return agent->find("shop").key_seed == to_hex(seed); }));
+}
+
+TEST_F(AnOldRestoredGuest, HasADamagedSecretIgnoredByGateways) {
+  key_seeds[shop.id] = "short";
+  ASSERT_TRUE(eventually([&] { return !record("shop").key_seed.empty(); }));
+  const auto& agent = gateways.at("g1").agent;
+  EXPECT_FALSE(eventually([&] { return !agent->find("shop").key_seed.empty(); }));
+}
+
 // An open bug, so the promise is expected to fail. This test fails once the bug is gone.
 TEST_F(AnOldRestoredGuest, OpenBugLosesThoseWithItsLeader) {
   give("first");

@@ -382,6 +382,13 @@ TEST(Listening, OpenBugLetsALookEndTheSaveOfAServerWithoutThreads) {
 }
 
 // An open bug, as above.
+TEST(Listening, OpenBugLetsHundredsOfLooksEndTheSaveOfAServerWithThreads) {
+  const int count =
+      upgrade_and_count("poll", {"SPINS_AS_IT_SAVES=1", "STDIN_NEVER_BLOCKS=1"}).second;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, 2), "Which is: 1");
+}
+
+// An open bug, as above.
 TEST(Listening, OpenBugLetsALookEndTheStartOfAServerWithoutThreads) {
   Server server(slow_server("poll"));
   const std::string refusal = server.upgrade(slow_server("poll", {"LOOKS_AS_IT_STARTS=1000"}));

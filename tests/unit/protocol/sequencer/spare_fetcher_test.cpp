@@ -132,7 +132,7 @@ TEST_F(SpareFetcherTest, RepeatsARequestThatWasLost) {
   EXPECT_EQ(wait_for_a_request(8), 0s);
 }
 
-TEST_F(SpareFetcherTest, AsksAgainInANewSessionButLaterEachTimeThatNoAnswerCame) {
+TEST_F(SpareFetcherTest, AsksAgainInANewSessionWithinSecondsThoughNoAnswerEverCame) {
   const auto reconnect = [&] {
     now += 100ms;
     follower("a").close_session(now);
@@ -140,7 +140,7 @@ TEST_F(SpareFetcherTest, AsksAgainInANewSessionButLaterEachTimeThatNoAnswerCame)
     follower("a").admit({}, now);
   };
   drain_b();
-  for (const Duration rest : {2s, 8s, 32s, 128s, 512s, 512s}) {
+  for (const Duration rest : {2s, 8s, 8s, 8s, 8s, 8s}) {
     reconnect();
     EXPECT_EQ(wait_for_a_request(9), rest);
   }
