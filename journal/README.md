@@ -418,6 +418,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 - [A gateway whose path had been mended stayed empty](a-mended-gateway-stayed-empty.md): nothing took the rebalancer's mark away.
 - [A hot standby killed the gateways](a-hot-standby-killed-the-gateways.md): a learner for a seat that was none, and nodes that believed every record.
+- [A record that could not be read passed for a deletion](an-unreadable-record-passed-for-a-deletion.md), and its guest did not come back.
 - [A tenant's JSON stalled the leader](a-tenants-json-stalled-the-leader.md): what a caller can make an admin port read, parse and print.
 - [A storm left guests paused](a-storm-left-guests-paused.md): a seat for which inputs wait is always replaced, and one tenant makes no storm.
 - [A standby stranded a guest](a-standby-stranded-a-guest.md): the one host that could take a seat was the one that no search looked at.

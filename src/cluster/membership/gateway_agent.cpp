@@ -128,7 +128,9 @@ void GatewayAgent::follow(const std::vector<Store::Item>& changes) {
 }
 
 void GatewayAgent::follow_guest(const std::string& name) {
-  std::optional<GuestRecord> record = context_.read<GuestRecord>(mirror_.get(keys::kGuests + name));
+  const Store::Item item = mirror_.get(keys::kGuests + name);
+  std::optional<GuestRecord> record = context_.read<GuestRecord>(item);
+  if (item.value && !record) return;  // It cannot be read, which is no deletion.
   if (record) {
     auto spec = spec_named(record->spec_checksum, mirror_.get(keys::kSpecs + name).value);
     if (!spec) return;  // Until the watch brings it.

@@ -95,5 +95,14 @@ TEST_F(UnsoundRecords, NodesGoOnAsTheyWereIfTheSeatsOrSettingsMakeNoSense) {
   }
 }
 
+TEST_F(UnsoundRecords, OneThatCannotBeReadIsNotTakenForADeletion) {
+  kill("c1");
+  world.etcd.commit({.writes = {{keys::kGuests + "shop", "{"},
+                                {keys::replica_config({"h1"}, sound.spec.id), "{"}}});
+  wait(1s);
+  EXPECT_TRUE(gateways.at("g1").guests.contains(sound.spec.id));
+  EXPECT_EQ(hosts.at("h1").configs.size(), 1);
+}
+
 }  // namespace
 }  // namespace tercet::controller
