@@ -180,6 +180,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
 - [An upgrade lets a bad request hold a server](an-upgrade-released-a-bad-requests-replies.md): its order releases the replies that were withheld.
 - [A look cuts a C server's save short](a-look-cut-a-c-save-short.md): three mends failed.
+- [A new leader forgets a guest whose record cannot be read](a-new-leader-forgets-an-unreadable-guest.md), and lets another take its name.
 - [Busy workers bar an upgrade](busy-workers-bar-an-upgrade.md): nothing tells them from a long job.
 - [A Go program that warms up never takes over](a-warm-up-never-takes-over.md), if it looks at its sockets only early on.
 - [Limits that stand](limits-that-stand.md): those that were known before.

@@ -12,4 +12,4 @@ Found by: a tester of [the mend for thin links](a-fetch-choked-a-thin-link.md), 
 
 **The test.** `SpareFetcherTest.AsksAgainInANewSessionWithinSecondsThoughNoAnswerEverCame`. It replaces the one that demanded the long rests.
 
-**The cost.** Over a link so thin that each answer ends its session, that now happens every 8 s or so, for as long as the pause lasts.
+**The cost.** Over a link so thin that each answer ends its session, that now happens every 8 s or so, for as long as the pause lasts. The three scenes of the earlier mend had 230, 205 and 120 202s, against 222, 204 and 121 with the long rests.

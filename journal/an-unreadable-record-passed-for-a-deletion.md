@@ -12,4 +12,4 @@ Found by: a tester. Commit 9f02c04a has it too.
 
 **The test.** `UnsoundRecords.OneThatCannotBeReadIsNotTakenForADeletion`.
 
-**The cost.** None. A node that starts while the record is damaged still has no sound one to go on with.
+**What is left.** A node that starts while the record is damaged has no sound one to go on with. A controller that is elected then [forgets the guest](a-new-leader-forgets-an-unreadable-guest.md), which goes on serving.

@@ -10,4 +10,6 @@ Script: none. Found by: a tester, by reading.
 
 **Test.** The case `aLoopThatIsToldNotToCancel`, which is compared with Node.
 
+**What is left.** Used by hand and not in a loop, the iterator locks its stream only at the first `next()`, cancels nothing before that, and drops the reason given to `return()`. No test shows that.
+
 **The cost.** Guests must be built again.
