@@ -4,6 +4,11 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_C_FLAGS_RELEASE "-O2 -g1")
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
+# Most of a source's cost is its headers, so a target's sources are compiled in batches. The private
+# names of one target must therefore differ.
+option(CMAKE_UNITY_BUILD "Compile each target's sources in batches" ON)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 10)
+
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wcast-qual -Wformat=2
                     -Wimplicit-fallthrough -Wundef -Wvla)
 add_compile_options("$<$<COMPILE_LANGUAGE:CXX>:-Wextra-semi;-Wnon-virtual-dtor>"

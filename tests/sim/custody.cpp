@@ -11,7 +11,7 @@ constexpr size_t kCheckedAtSwap = 8;
 // A host's replicas share one log, and rot in it costs all that is written after it. So a disk's
 // last rot is also noted under this id, for the guests that are deployed before it must be mended.
 constexpr GuestId kYetToBeDeployed{};
-constexpr Duration kTimeToMend = 60s;
+constexpr Duration kTimeToRegainCopies = 60s;
 
 }  // namespace
 
@@ -69,7 +69,7 @@ void Custody::observe(const Machine& machine, GuestId guest, const trace::Event&
   for (const auto& [seat, rot] : damages_) {
     if (seat.first != kYetToBeDeployed) break;
     const Machine& host = fleet_.named(seat.second);
-    if (host.node && host.lives == rot.life && scheduler_.now() - rot.when < kTimeToMend) {
+    if (host.node && host.lives == rot.life && scheduler_.now() - rot.when < kTimeToRegainCopies) {
       damages_.try_emplace({guest, host.name}, rot);
     }
   }

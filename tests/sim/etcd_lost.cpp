@@ -13,9 +13,9 @@ using controller::RebuildReport;
 using controller::RebuildVerdict;
 
 // Long enough for every host that can hear to have heard what etcd last said.
-constexpr Duration kCalm = 1500ms;
+constexpr Duration kCalmAroundLoss = 1500ms;
 
-Simulation::Setup draw_roomy_setup(uint64_t seed) {
+Simulation::Setup draw_rebuild_setup(uint64_t seed) {
   Simulation::Setup setup = draw_setup(seed);
   setup.fleet.hosts = setup.fleet.labels = 12;
   return setup;
@@ -25,7 +25,7 @@ Simulation::Setup draw_roomy_setup(uint64_t seed) {
 // census catches a stopped guest that comes back, and an epoch that is given out twice.
 class EtcdLost {
  public:
-  EtcdLost(uint64_t seed, bool tracing) : run_(seed, tracing, draw_roomy_setup(seed)) {}
+  EtcdLost(uint64_t seed, bool tracing) : run_(seed, tracing, draw_rebuild_setup(seed)) {}
 
   uint64_t tell() {
     warm_up(run_);
@@ -98,13 +98,13 @@ class EtcdLost {
   void stop_a_guest_behind_two_backs() {
     const GuestId doomed = deploy("doomed");
     run_.clients.send_burst(doomed, 5, 100ms);
-    run_.pass(kCalm);
+    run_.pass(kCalmAroundLoss);
     std::vector<Machine*> seats = seats_of(run_, doomed);
     sole_witness_ = seats.back();
     seats.pop_back();
     deafen(seats);
     run_.fleet.leader()->controller()->controller().stop("doomed", {}, [](const auto&) {});
-    run_.pass(kCalm);
+    run_.pass(kCalmAroundLoss);
   }
 
   void cut_from_control(Nemesis& nemesis, const Machine& node) {
@@ -162,7 +162,7 @@ class EtcdLost {
   }
 
   void lose_etcd_at_rest() {
-    run_.pass(kCalm);
+    run_.pass(kCalmAroundLoss);
     lose_etcd();
   }
 

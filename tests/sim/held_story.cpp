@@ -8,7 +8,7 @@ namespace tercet::sim {
 namespace {
 
 // No fault of these stories lasts over 3 s, but several may follow each other.
-constexpr Duration kPatience = 40s;
+constexpr Duration kHeldPatience = 40s;
 constexpr Duration kHang = 1h;
 constexpr int kMostOrders = 30;
 
@@ -74,7 +74,7 @@ class Ordeal {
 
  private:
   void await_answer(const char* what, const Errand& errand) {
-    run_.await(what, kPatience, [&] { return errand.answered.has_value(); });
+    run_.await(what, kHeldPatience, [&] { return errand.answered.has_value(); });
   }
 
   void open_requests_and_calls() {
@@ -126,7 +126,7 @@ class Ordeal {
   void demand_that_it_is_held() {
     const Errand* probe = nullptr;
     bool is_refused = false;
-    run_.await("the guest to be reported as held", kPatience, [&] {
+    run_.await("the guest to be reported as held", kHeldPatience, [&] {
       const std::optional<GuestReport> report = run_.report_of(guest_);
       return report && report->state == GuestState::kHalted;
     });
@@ -143,7 +143,7 @@ class Ordeal {
     };
     probe = &run_.clients.send(guest_, kTallyCount, 0, {.asks_saved = random_.percent(50)});
     run_.clients.repeat_old_requests(guest_);
-    run_.await("a held guest's 503", kPatience, [&] { return is_refused; });
+    run_.await("a held guest's 503", kHeldPatience, [&] { return is_refused; });
     run_.clients.on_answer = nullptr;
     TERCET_PROBE("story: a held guest refuses a request");
   }
@@ -164,7 +164,7 @@ class Ordeal {
       run_.pass(random_.between(1ms, 600ms));
       maybe_strike();
       run_.pass(random_.between(10ms, 300ms));
-      run_.await("an upgrade to end", kPatience, has_ended);
+      run_.await("an upgrade to end", kHeldPatience, has_ended);
     }
   }
 

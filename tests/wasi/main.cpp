@@ -76,7 +76,7 @@ Result<> run(const fs::path& module) {
   while (process.phase() != guest::Phase::kHalted) {
     if (process.instructions() >= kMaxInstructions) return fail("it does not end");
     if (process.phase() == guest::Phase::kRunning) {
-      process.run(guest::kNever, kMaxInstructions);
+      process.run(kNever, kMaxInstructions);
     } else {
       process.jump_to(process.deadline());
       process.time_out();

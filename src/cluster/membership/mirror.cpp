@@ -5,7 +5,7 @@
 namespace tercet::cluster {
 namespace {
 
-constexpr Duration kRetry = 250ms;
+constexpr Duration kListRetry = 250ms;
 
 }  // namespace
 
@@ -22,7 +22,7 @@ void Mirror::refresh() {
   const auto listed =
       [this, seen = std::max(revision_, foreseen_)](const Result<Store::Listing>& listing) {
         listing_ = false;
-        if (!listing) return retry_->set(context_.loop.now() + kRetry);
+        if (!listing) return retry_->set(context_.loop.now() + kListRetry);
         if (!contradicts(*listing, seen)) return adopt(*listing);
         watch_.reset();
         context_.on_rollback();
@@ -82,7 +82,7 @@ void Mirror::adopt(const Store::Listing& listing) {
   watch_ = context_.store.watch(
       prefix_, revision_,
       {.on_changes = std::bind_front(&Mirror::follow, this), .on_broken = [this] {
-         retry_->set(context_.loop.now() + kRetry / 5);
+         retry_->set(context_.loop.now() + kListRetry / 5);
          watch_.reset();
        }});
   if (!overtaken) apply(missed);

@@ -9,7 +9,7 @@
 namespace tercet::cluster {
 namespace {
 
-constexpr Duration kRetry = 250ms;
+constexpr Duration kFetchRetry = 250ms;
 constexpr size_t kChunksAtOnce = 4;
 
 }  // namespace
@@ -79,7 +79,7 @@ void ModuleFetcher::start_over(const std::string& hash) {
     return;
   }
   fetch.stored.clear();
-  fetch.retry->set(context_.loop.now() + kRetry);
+  fetch.retry->set(context_.loop.now() + kFetchRetry);
 }
 
 }  // namespace tercet::cluster

@@ -21,7 +21,7 @@ constexpr size_t kMaxStrangers = 1024;
 constexpr size_t kMaxWaiting = 64;
 constexpr size_t kMaxWatches = 8;
 constexpr size_t kMaxCallSize = 512 << 10;
-constexpr size_t kMaxBacklog = 16 << 20;
+constexpr size_t kMaxProxyBacklog = 16 << 20;
 constexpr uint32_t kReadsPerSecond = 100;
 constexpr uint32_t kWritesPerSecond = 10;
 
@@ -31,7 +31,7 @@ constexpr Duration kComplaintGap = 1s;
 
 // A host that does not read is sent no more, and its link is closed when it next speaks.
 void send(Link& link, uint64_t number, FromProxy::Body body) {
-  if (link.backlog() <= kMaxBacklog) link.send(encode(FromProxy{number, std::move(body)}));
+  if (link.backlog() <= kMaxProxyBacklog) link.send(encode(FromProxy{number, std::move(body)}));
 }
 
 }  // namespace
@@ -96,7 +96,7 @@ void StoreProxy::close(Session& session) {
 }
 
 void StoreProxy::receive(const std::shared_ptr<Session>& session, const SharedBytes& message) {
-  if (message.size() > kMaxCallSize || session->link->backlog() > kMaxBacklog ||
+  if (message.size() > kMaxCallSize || session->link->backlog() > kMaxProxyBacklog ||
       session->waiting.size() == kMaxWaiting || session->watches.size() > kMaxWatches) {
     return close(*session);
   }
@@ -128,7 +128,7 @@ void StoreProxy::follow(Session& session, uint64_t number, const WatchCall& call
   const auto pass_on = [&session, number,
                         has_gap = false](std::vector<Store::Item> changes) mutable {
     if (has_gap) return;
-    has_gap = session.link->backlog() > kMaxBacklog;
+    has_gap = session.link->backlog() > kMaxProxyBacklog;
     session.link->send(encode(FromProxy{
         number, has_gap ? FromProxy::Body(WatchEnd{}) : WatchChanges{std::move(changes)}}));
   };

@@ -41,4 +41,11 @@ std::string to_hex(ByteView bytes);
 // Of what to_hex() gave. Any other text gives meaningless bytes.
 Bytes from_hex(ByteView text);
 
+// Removes up to `most` bytes from the front of `bytes`, and returns them.
+inline ByteView take_prefix(ByteView& bytes, size_t most) {
+  const ByteView taken = bytes.substr(0, most);
+  bytes.remove_prefix(taken.size());
+  return taken;
+}
+
 }  // namespace tercet

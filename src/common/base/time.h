@@ -15,6 +15,7 @@ struct VirtualClock {
 
 // A guest's clock, which starts at zero when the guest is deployed.
 using VirtualTime = std::chrono::time_point<VirtualClock, Duration>;
+constexpr VirtualTime kNever = VirtualTime::max();
 
 // Its zero is not steady_clock's (see clock.h), so std::this_thread::sleep_until must refuse it.
 struct RealClock {

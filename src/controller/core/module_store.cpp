@@ -13,9 +13,9 @@ namespace {
 
 using namespace cluster;
 
-constexpr uint64_t kMaxBytes = 1536 << 20;
+constexpr uint64_t kMaxStoredBytes = 1536 << 20;
 static_assert(is_fair_share(kMaxExportedState + kMaxModuleSize, kMaxExportedState + kMaxModuleSize,
-                            kMaxBytes),
+                            kMaxStoredBytes),
               "an empty etcd must take the largest backup");
 
 }  // namespace
@@ -55,7 +55,7 @@ void ModuleStore::put(const std::string& tenant, const PackedModule& packed, Don
   if (modules_.contains(packed.hash)) return write(tenant, packed, std::move(done));
   const Usage usage = usage_of(tenant);
   const uint64_t size = packed.stored.size();
-  if (is_fair_share(usage.own + size, usage.all + size, kMaxBytes)) {
+  if (is_fair_share(usage.own + size, usage.all + size, kMaxStoredBytes)) {
     return write(tenant, packed, std::move(done));
   }
   done(refuse(Refusal::Kind::kNoRoom,
@@ -66,7 +66,8 @@ void ModuleStore::put(const std::string& tenant, const PackedModule& packed, Don
 }
 
 void ModuleStore::put_back(const std::string& tenant, const PackedModule& packed, Done<> done) {
-  if (modules_.contains(packed.hash) || usage_of(tenant).all + packed.stored.size() <= kMaxBytes) {
+  if (modules_.contains(packed.hash) ||
+      usage_of(tenant).all + packed.stored.size() <= kMaxStoredBytes) {
     return write(tenant, packed, std::move(done));
   }
   done(refuse(Refusal::Kind::kNoRoom,

@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kFirstLook = 5s;
 constexpr Duration kPeriod = 1min;
-constexpr Duration kPatience = 2s;
+constexpr Duration kProbeTimeout = 2s;
 
 }  // namespace
 
@@ -32,7 +32,7 @@ void EtcdCertificates::probe_all() {
   unanswered_ = members_.size();
   for (Probed& member : members_) {
     member.probe = std::make_unique<net::ServerProbe>(
-        node_.loop(), member.server, *node_.client_tls(), kPatience,
+        node_.loop(), member.server, *node_.client_tls(), kProbeTimeout,
         [this, &member](const Result<net::ServerFacts>& facts) { take(member, facts); });
   }
 }

@@ -30,7 +30,7 @@ constexpr net::ProcessLimits kLimits{.memory = (size_t{1536} << 20) * kSanitizer
                                      .stack = net::kThreadStack / 8 * kSanitizerCost,
                                      .cpu_time = 10s * kSanitizerCost};
 // Only a child that is stuck, or is given hardly any CPU, lasts this many times its CPU time.
-constexpr int kPatience = 6;
+constexpr int kWallTimePerCpuTime = 6;
 
 // The replica, and another that is made from its snapshot.
 constexpr size_t kReplicasInACheck = 2;
@@ -112,7 +112,7 @@ Outcome<CheckedModule> check_module(ByteView wasm, const GuestSpec& spec, ByteVi
   const std::chrono::seconds cpu_time = limits_for(spec, origin).cpu_time;
   const Result<net::ChildExit> child =
       net::run_child(net::kThisProgram, {"tercet", kModuleCheckCommand},
-                     {encode(CheckRequest{wasm, spec}), origin}, kPatience * cpu_time);
+                     {encode(CheckRequest{wasm, spec}), origin}, kWallTimePerCpuTime * cpu_time);
   if (!child) return could_not_check(child.error().message);
   if (!child->output.starts_with(kConfined)) {
     return could_not_check("the child process did not start. " + child->errors);

@@ -5,8 +5,7 @@
 namespace tercet::gateway {
 namespace {
 
-constexpr VirtualTime kNever = VirtualTime::max();
-constexpr Duration kReadingPatience = 2ms;
+constexpr Duration kVoteReadingPatience = 2ms;
 // The loop reads for as long in so many turns. A stall uses up the time, but not these.
 constexpr unsigned kReadingTurns = 8;
 
@@ -114,7 +113,7 @@ std::optional<RealTime> ScheduledEgress::poll() {
 std::optional<VirtualTime> ScheduledEgress::step_to_judge(RealTime now) {
   const VirtualTime latest = step_at(now);
   if (loop_.has_read_until(instant_of(latest))) return latest;
-  if (!reading_) reading_ = {latest, now + kReadingPatience};
+  if (!reading_) reading_ = {latest, now + kVoteReadingPatience};
   const bool gives_up = ++reading_->turns > kReadingTurns && now >= reading_->until;
   if (gives_up || loop_.has_read_until(instant_of(reading_->step))) return reading_->step;
   return std::nullopt;

@@ -75,7 +75,6 @@ class Clock {
 };
 
 // The deadline that never comes.
-constexpr VirtualTime kNever = VirtualTime::max();
 
 // For spans that a guest chose, which may be too long to add.
 constexpr VirtualTime deadline_after(VirtualTime now, uint64_t nanoseconds) {

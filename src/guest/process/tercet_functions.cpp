@@ -169,7 +169,7 @@ Value store_commit(ProcessContext& context, Arguments arguments) {
                       transaction.commit(context.calendar_time()).map([] { return size_t{0}; }));
 }
 
-constexpr HostFunction kFunctions[] = {
+constexpr HostFunction kTercetFunctions[] = {
     {"wait", "I", "i", wait},
     {"read", "iii", "i", read},
     {"reply", "Iiiiii", "i", reply},
@@ -183,7 +183,7 @@ constexpr HostFunction kFunctions[] = {
 
 }  // namespace
 
-std::span<const HostFunction> tercet_functions() { return kFunctions; }
+std::span<const HostFunction> tercet_functions() { return kTercetFunctions; }
 
 uint32_t buffer_size_for(const GuestEvent& event) {
   // The encoding is longer than the texts in it. One zero follows each of the first three, and

@@ -158,7 +158,7 @@ Outcome<> fd_fdstat_set_rights(ProcessContext& context, Arguments arguments) {
   return refuse(files::kNotSupported);
 }
 
-constexpr HostFunction kFunctions[] = {
+constexpr HostFunction kDescriptorFunctions[] = {
     {"fd_close", "i", "i", file_call<fd_close>},
     {"fd_datasync", "i", "i", file_call<fd_sync>},
     {"fd_fdstat_get", "ii", "i", file_call<fd_fdstat_get>},
@@ -175,6 +175,6 @@ constexpr HostFunction kFunctions[] = {
 
 }  // namespace
 
-std::span<const HostFunction> wasi_descriptor_functions() { return kFunctions; }
+std::span<const HostFunction> wasi_descriptor_functions() { return kDescriptorFunctions; }
 
 }  // namespace tercet::guest

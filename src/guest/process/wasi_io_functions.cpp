@@ -155,7 +155,7 @@ Outcome<> fd_filestat_set_size(ProcessContext& context, Arguments arguments) {
   return context.files->nodes().resize(*(*file)->node, arguments[1], context.calendar_time());
 }
 
-constexpr HostFunction kFunctions[] = {
+constexpr HostFunction kIoFunctions[] = {
     {"fd_advise", "iIIi", "i", file_call<fd_advise>},
     {"fd_allocate", "iII", "i", file_call<fd_allocate>},
     {"fd_filestat_set_size", "iI", "i", file_call<fd_filestat_set_size>},
@@ -169,6 +169,6 @@ constexpr HostFunction kFunctions[] = {
 
 }  // namespace
 
-std::span<const HostFunction> wasi_io_functions() { return kFunctions; }
+std::span<const HostFunction> wasi_io_functions() { return kIoFunctions; }
 
 }  // namespace tercet::guest

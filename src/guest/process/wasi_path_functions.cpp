@@ -117,7 +117,7 @@ Outcome<> at_path(ProcessContext& context, Arguments arguments) {
   return (*context.files.*change)(*path, context.calendar_time());
 }
 
-constexpr HostFunction kFunctions[] = {
+constexpr HostFunction kPathFunctions[] = {
     {"path_create_directory", "iii", "i", file_call<at_path<&FileSystem::make_directory>>},
     {"path_filestat_get", "iiiii", "i", file_call<path_filestat_get>},
     {"path_filestat_set_times", "iiiiIIi", "i", file_call<path_filestat_set_times>},
@@ -132,6 +132,6 @@ constexpr HostFunction kFunctions[] = {
 
 }  // namespace
 
-std::span<const HostFunction> wasi_path_functions() { return kFunctions; }
+std::span<const HostFunction> wasi_path_functions() { return kPathFunctions; }
 
 }  // namespace tercet::guest

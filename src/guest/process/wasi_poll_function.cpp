@@ -123,10 +123,10 @@ Outcome<> poll_oneoff(ProcessContext& context, Arguments arguments) {
   return {};
 }
 
-constexpr HostFunction kFunctions[] = {{"poll_oneoff", "iiii", "i", file_call<poll_oneoff>}};
+constexpr HostFunction kPollFunctions[] = {{"poll_oneoff", "iiii", "i", file_call<poll_oneoff>}};
 
 }  // namespace
 
-std::span<const HostFunction> wasi_poll_function() { return kFunctions; }
+std::span<const HostFunction> wasi_poll_function() { return kPollFunctions; }
 
 }  // namespace tercet::guest

@@ -145,7 +145,7 @@ Outcome<> sock_shutdown(ProcessContext& context, Arguments arguments) {
   return {};
 }
 
-constexpr HostFunction kFunctions[] = {
+constexpr HostFunction kSocketFunctions[] = {
     {"sock_accept", "iii", "i", file_call<sock_accept>},
     {"sock_recv", "iiiiii", "i", file_call<sock_recv>},
     {"sock_send", "iiiii", "i", file_call<sock_send>},
@@ -171,6 +171,6 @@ void close_socket(ProcessContext& context, Socket socket) {
   answer(context, sockets.close(socket));
 }
 
-std::span<const HostFunction> wasi_socket_functions() { return kFunctions; }
+std::span<const HostFunction> wasi_socket_functions() { return kSocketFunctions; }
 
 }  // namespace tercet::guest

@@ -329,7 +329,7 @@ void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
   if (process().phase() == Phase::kRunning) return;
   const VirtualTime deadline = process().deadline();
   if (deadline > process().now() || supervisor_.plain().suspect == 0) withheld.end_turn();
-  if (keys_timers() && deadline != guest::kNever && deadline > process().now())
+  if (keys_timers() && deadline != kNever && deadline > process().now())
     streams_.timers().note_deadline(deadline);
 }
 

@@ -59,7 +59,7 @@ class Engine final : private Supervisor::Effects {
   uint64_t instructions() const { return process().instructions(); }
   const Inbox& inbox() const { return inbox_; }
   const KeptRequests& kept() const { return kept_; }
-  // guest::kNever if there is none, given no more deliveries.
+  // kNever if there is none, given no more deliveries.
   VirtualTime next_step() const;
   // As the Process's.
   void watch() { process().watch(); }

@@ -46,7 +46,7 @@ std::optional<Rehearsal::Outcome> Rehearsal::go_on() {
   while (!is_over()) {
     if (process_->instructions() >= limit) return std::nullopt;
     if (process_->phase() == Phase::kRunning) {
-      process_->run(guest::kNever, limit);
+      process_->run(kNever, limit);
     } else {
       process_->time_out();
     }

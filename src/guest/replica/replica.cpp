@@ -276,7 +276,7 @@ void Replica::set_clocks(const ClockSetting& clocks) {
 
 std::optional<VirtualTime> Replica::next_activity() const {
   const VirtualTime next = parts_->engine->next_step();
-  return next == guest::kNever ? std::nullopt : std::optional(next);
+  return next == kNever ? std::nullopt : std::optional(next);
 }
 
 size_t Replica::backlog(VirtualTime before) const {

@@ -34,7 +34,7 @@ class Savepoint::Player final : public guest::Outside {
     process_ = &process;
     while (is_faithful_ && process.phase() != Phase::kHalted && process.instructions() < limit) {
       if (process.phase() == Phase::kRunning) {
-        process.run(guest::kNever, limit);
+        process.run(kNever, limit);
       } else if (!rest_.empty()) {
         resume();
       } else if (process.phase() == Phase::kWaiting || process.request_about_to_be_read()) {

@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kPagesAtOnce = 64;
 // The next round of scrubbing asks again.
-constexpr Duration kPatience = 5s;
+constexpr Duration kPagePatience = 5s;
 
 }  // namespace
 
@@ -57,7 +57,7 @@ void PageAsker::ask() {
     next_slot_ = damaged.back().slot + 1;
     asked_ = damaged.size();
     link_->send(encode(damaged));
-    patience_->set(loop_.now() + kPatience);
+    patience_->set(loop_.now() + kPagePatience);
   };
   snapshots->list_damaged(next_slot_, kPagesAtOnce, lifetime_.guard(send));
 }

@@ -15,7 +15,7 @@
 namespace tercet::http {
 namespace {
 
-constexpr size_t kHeadLimit = 64 << 10;
+constexpr size_t kHttp2HeadLimit = 64 << 10;
 
 }  // namespace
 
@@ -139,7 +139,7 @@ class Http2Pool::Channel final : private net::Stream::Reader, private Http2Sessi
     } else {
       append_header(response.headers, field.name, field.value);
     }
-    return response.headers.size() <= kHeadLimit;
+    return response.headers.size() <= kHttp2HeadLimit;
   }
 
   void on_data(StreamId stream, ByteView bytes) override {
@@ -167,7 +167,7 @@ class Http2Pool::Channel final : private net::Stream::Reader, private Http2Sessi
 
   Http2Pool& pool_;
   const std::unique_ptr<net::Stream> stream_;
-  Http2Session session_{Http2Session::Side::kClient, *this, 0, kHeadLimit};
+  Http2Session session_{Http2Session::Side::kClient, *this, 0, kHttp2HeadLimit};
   std::map<StreamId, Call> calls_;
   std::vector<Call> ended_;
   bool reporting_soon_ = false;

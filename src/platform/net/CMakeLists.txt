@@ -7,3 +7,5 @@ tercet_library(
   tercet::common::runtime
   Threads::Threads
 )
+# The macros of intel-ipsec-mb.h rename OpenSSL's functions.
+set_source_files_properties(aes_gcm.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

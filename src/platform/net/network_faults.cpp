@@ -15,6 +15,8 @@ bool applies(const Fault& fault, const std::string& peer, Direction way) {
   return peer == Faults::kEtcd ? fault.etcd : fault.peers.empty();
 }
 
+}  // namespace
+
 struct StreamEvent {
   enum class Kind { kBytes, kEnd, kError };
 
@@ -36,8 +38,6 @@ struct InFlight {
     return event;
   }
 };
-
-}  // namespace
 
 // A stream's way through the injected faults. If its owner closes it during a fault it stays
 // behind, an orphan, so that the peer hears of the close no sooner than of anything else.

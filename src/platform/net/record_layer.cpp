@@ -40,12 +40,6 @@ size_t size_of_record(ByteView start) {
   return kHeaderSize + (sealed <= kMaxSealed ? sealed : 0);
 }
 
-ByteView take(ByteView& bytes, size_t most) {
-  const ByteView taken = bytes.substr(0, most);
-  bytes.remove_prefix(taken.size());
-  return taken;
-}
-
 }  // namespace
 
 RecordLayer::Direction::Direction(ByteView secret) {
@@ -80,8 +74,8 @@ void RecordLayer::seal(ByteView head, ByteView body, Bytes& out) {
       seal_record(Content::kHandshake, kKeyUpdate, {}, out);
       sending_.renew();
     }
-    const ByteView first = take(head, kMaxPlaintext);
-    seal_record(Content::kData, first, take(body, kMaxPlaintext - first.size()), out);
+    const ByteView first = take_prefix(head, kMaxPlaintext);
+    seal_record(Content::kData, first, take_prefix(body, kMaxPlaintext - first.size()), out);
   }
 }
 
@@ -112,17 +106,17 @@ RecordLayer::Opened RecordLayer::open(ByteView bytes, Bytes& room) {
 
 std::optional<ByteView> RecordLayer::take_record(ByteView& bytes) {
   if (partial_.empty() && bytes.size() >= size_of_record(bytes)) {
-    return take(bytes, size_of_record(bytes));
+    return take_prefix(bytes, size_of_record(bytes));
   }
   while (partial_.size() < size_of_record(partial_)) {
     if (bytes.empty()) return std::nullopt;
-    partial_ += take(bytes, size_of_record(partial_) - partial_.size());
+    partial_ += take_prefix(bytes, size_of_record(partial_) - partial_.size());
   }
   return partial_;
 }
 
 void RecordLayer::open_record(ByteView record, char* into, Opened& opened) {
-  const ByteView header = take(record, kHeaderSize);
+  const ByteView header = take_prefix(record, kHeaderSize);
   if (record.size() < kMinSealed ||
       !receiving_.cipher().open(receiving_.next_nonce(), header, record, into)) {
     opened.failure = "TLS: a record is damaged or forged";

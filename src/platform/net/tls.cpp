@@ -13,7 +13,7 @@ using Context = std::shared_ptr<SSL_CTX>;
 
 constexpr long kLongestClientChain = 16 << 10;
 
-Result<Context> load(const TlsFiles& files) {
+Result<Context> load_context(const TlsFiles& files) {
   Context context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   if (!context) return fail("cannot set up TLS: {}", take_openssl_error());
   SSL_CTX* raw = context.get();
@@ -74,7 +74,7 @@ void require_certificate(const Context& context) {
 
 Result<std::shared_ptr<Tls>> Tls::for_server(const TlsFiles& files) {
   if (files.certificate.empty()) return fail("a TLS server needs a certificate and its key");
-  const Result<Context> context = load(files);
+  const Result<Context> context = load_context(files);
   TERCET_TRY(context);
   if (!files.authority.empty()) require_certificate(*context);
   SSL_CTX_set_alpn_select_cb(context->get(), choose_protocol, nullptr);
@@ -91,7 +91,7 @@ std::shared_ptr<Tls> Tls::choosing(const Tls& first, Choose choose) {
 }
 
 Result<std::shared_ptr<Tls>> Tls::for_client(const TlsFiles& files) {
-  const Result<Context> context = load(files);
+  const Result<Context> context = load_context(files);
   TERCET_TRY(context);
   if (files.authority.empty()) SSL_CTX_set_default_verify_paths(context->get());
   require_certificate(*context);

@@ -34,8 +34,6 @@ class ReportTimer {
   }
 
  private:
-  static constexpr VirtualTime kNever = VirtualTime::max();
-
   Duration gateway_lead_{};
   Duration clock_offset_{};
   std::optional<VirtualTime> due_;

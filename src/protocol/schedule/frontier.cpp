@@ -4,11 +4,6 @@
 #include <utility>
 
 namespace tercet::protocol {
-namespace {
-
-constexpr VirtualTime kNever = VirtualTime::max();
-
-}  // namespace
 
 std::optional<VirtualTime> Frontier::note(const Entry& entry) {
   if (entry.is_batch()) {

@@ -10,7 +10,6 @@ namespace tercet::protocol {
 namespace {
 
 constexpr VirtualTime kNothing = VirtualTime::min();
-constexpr VirtualTime kNever = VirtualTime::max();
 // So n slips in a row take n * n / 8 seconds, and hosts that are late for half a minute cost about
 // 16 late steps.
 constexpr Duration kHoldPerSlipOwed = 250ms;

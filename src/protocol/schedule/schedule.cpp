@@ -10,7 +10,6 @@
 namespace tercet::protocol {
 namespace {
 
-constexpr VirtualTime kNever = VirtualTime::max();
 // A quorum that came and went on every tick would spend a whole budget in a second. So sealing
 // stays stopped for a while, which grows with the debt as a hold does.
 constexpr Duration kStopPerSlipOwed = 16ms;

@@ -11,7 +11,7 @@ constexpr size_t kTrees = 210;
 constexpr int kDepth = 4;
 constexpr size_t kFeatureStride = 2;  // Each tree sees one feature in this many.
 constexpr float kLearningRate = 0.07f;
-constexpr float kRidge = 1;
+constexpr float kLeafRidge = 1;
 constexpr float kLeastGain = 6;  // About a chi-squared statistic.
 constexpr size_t kBins = 200;
 
@@ -35,7 +35,7 @@ struct Boosting::Slope {
   Slope operator-(Slope other) const {
     return {gradient - other.gradient, curvature - other.curvature};
   }
-  float step() const { return -gradient / (curvature + kRidge); }
+  float step() const { return -gradient / (curvature + kLeafRidge); }
   float gain() const { return -gradient * step(); }
 };
 

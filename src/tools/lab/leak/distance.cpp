@@ -9,8 +9,8 @@ namespace tercet::leak {
 namespace {
 
 constexpr size_t kGrid = 256;
-constexpr size_t kResamples = 400;
-constexpr size_t kRuns = 50;  // Of consecutive symbols, which are resampled whole.
+constexpr size_t kDistanceResamples = 400;
+constexpr size_t kDistanceRuns = 50;  // Of consecutive symbols, which are resampled whole.
 
 // How many values are at most each point of a grid. The last point is above them all.
 using Counts = std::array<float, kGrid + 1>;
@@ -34,7 +34,7 @@ using CountsByBit = std::array<Counts, 2>;
 
 std::vector<CountsByBit> count_runs(std::span<const Symbol> symbols,
                                     const std::vector<float>& grid) {
-  std::vector<CountsByBit> runs(std::min(kRuns, symbols.size()));
+  std::vector<CountsByBit> runs(std::min(kDistanceRuns, symbols.size()));
   for (size_t at = 0; at < symbols.size(); ++at) {
     Counts& counts = runs[at * runs.size() / symbols.size()][symbols[at].bit];
     for (const float value : symbols[at].during) {
@@ -97,7 +97,7 @@ Estimate ks_distance(std::span<const Symbol> symbols, uint64_t seed) {
 
   const Counts seen = difference(runs, nullptr);
   load::Random random(seed);
-  std::vector<float> errors(kResamples);
+  std::vector<float> errors(kDistanceResamples);
   for (float& error : errors) {
     const Counts again = difference(runs, &random);
     for (size_t at = 0; at < kGrid; ++at) error = std::max(error, std::abs(again[at] - seen[at]));

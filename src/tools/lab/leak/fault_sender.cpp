@@ -10,10 +10,6 @@ namespace {
 
 constexpr Duration kTimeToLook = 20ms;
 
-bool among(const std::vector<std::string>& hosts, const std::string& host) {
-  return std::ranges::count(hosts, host) > 0;
-}
-
 }  // namespace
 
 FaultSender::FaultSender(const client::Cluster& cluster, const api::ClusterView& status,

@@ -11,10 +11,6 @@ constexpr Duration kLookEvery = 1s;
 constexpr Duration kSettling = 4s;
 constexpr int kAttempts = 4;
 
-bool among(const std::vector<std::string>& hosts, const std::string& host) {
-  return std::ranges::count(hosts, host) > 0;
-}
-
 bool shares_a_host(const Attack& attack) {
   return attack.sharing != Sharing::kNothing && attack.sharing != Sharing::kGateway;
 }

@@ -13,7 +13,7 @@ constexpr size_t kHeadSize = 9;
 constexpr ByteView kPreface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 constexpr ByteView kSettings = "\0\0\0\4\0\0\0\0\0"sv;
 constexpr ByteView kSettingsSeen = "\0\0\0\4\1\0\0\0\0"sv;
-constexpr ByteView kPing = "\0\0\10\6\0\0\0\0\0anybody?"sv;
+constexpr ByteView kPingFrame = "\0\0\10\6\0\0\0\0\0anybody?"sv;
 constexpr ByteView kPongHead = "\0\0\10\6\1\0\0\0\0"sv;
 
 size_t frame_size(ByteView head) {
@@ -28,7 +28,7 @@ void Pinger::ping() {
   if (!stream_) return connect();
   if (!is_greeted_) return;
   unanswered_.push_back(loop_.now());
-  stream_->write(kPing);
+  stream_->write(kPingFrame);
 }
 
 void Pinger::connect() {

@@ -18,4 +18,8 @@ class Sender {
   virtual uint64_t missed() const = 0;
 };
 
+inline bool among(const std::vector<std::string>& hosts, const std::string& host) {
+  return std::ranges::count(hosts, host) > 0;
+}
+
 }  // namespace tercet::leak

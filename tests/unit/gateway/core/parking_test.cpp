@@ -61,10 +61,10 @@ class ParkingOfACallingGuest : public Parking {
   }
 };
 
-const auto kRules = testing::Values(ReleaseRule::kScheduled, ReleaseRule::kAtOnce);
-INSTANTIATE_TEST_SUITE_P(, Parking, kRules);
-INSTANTIATE_TEST_SUITE_P(, ParkingOfABusyGuest, kRules);
-INSTANTIATE_TEST_SUITE_P(, ParkingOfACallingGuest, kRules);
+const auto kReleaseRules = testing::Values(ReleaseRule::kScheduled, ReleaseRule::kAtOnce);
+INSTANTIATE_TEST_SUITE_P(, Parking, kReleaseRules);
+INSTANTIATE_TEST_SUITE_P(, ParkingOfABusyGuest, kReleaseRules);
+INSTANTIATE_TEST_SUITE_P(, ParkingOfACallingGuest, kReleaseRules);
 
 TEST_P(ParkingOfACallingGuest, DoesNotBeginWhileAResultWaits) {
   EXPECT_LT(answer_a_call_in_a_long_pause([] {}), 100ms);

@@ -8,7 +8,7 @@
 namespace tercet::files {
 namespace {
 
-constexpr size_t kMib = 1 << 20;
+constexpr size_t kMebibyte = 1 << 20;
 
 Bytes put(ByteView key, ByteView value) {
   const Transaction::WriteHeader header{static_cast<uint32_t>(key.size()),
@@ -136,11 +136,11 @@ TEST_F(KeyValues, ThatDoNotFitChangeNoPageUntilOthersAreDeleted) {
 }
 
 TEST_F(KeyValues, HaveTheLimitsThatAreDocumented) {
-  const Bytes longest(512, 'k'), largest(kMib, 'v');
+  const Bytes longest(512, 'k'), largest(kMebibyte, 'v');
   Bytes most;
   for (int number = 0; number < 1000; ++number)
     most += put(fmt::format("{:512}", number), Bytes(1585, 'v'));
-  const Bytes heaviest = put(longest, largest) + put("", Bytes(kMib - 512, 'v'));
+  const Bytes heaviest = put(longest, largest) + put("", Bytes(kMebibyte - 512, 'v'));
   for (const Bytes& writes :
        {put(longest + 'k', ""), put("a", largest + 'v'), most + erase(""), heaviest + erase("a")}) {
     EXPECT_EQ(get("a", writes), refuse(kTooBig));
@@ -210,7 +210,7 @@ TEST_F(KeyValues, CannotHarmTheHostWhateverTheFileHolds) {
     for (int call = 0; call < 3; ++call) {
       const Bytes writes = random_writes(ignored, 5), from = random_key();
       EXPECT_GE(seek(from, writes).value_or(from), from);
-      EXPECT_LE(get(from).value_or("").size(), kMib);
+      EXPECT_LE(get(from).value_or("").size(), kMebibyte);
       count_changed_pages();
       if (commit(writes)) continue;
       ++refusals;

@@ -159,7 +159,7 @@ TEST(Clock, FindsTheCountOfAnyTimeHoweverLongAgoItLastJumped) {
       EXPECT_LT(clock.at(clock.count_at(time) - 1), time);
     }
   }
-  EXPECT_EQ(guest::Clock(guest::Clock::kMaxMips).count_at(guest::kNever), UINT64_MAX);
+  EXPECT_EQ(guest::Clock(guest::Clock::kMaxMips).count_at(kNever), UINT64_MAX);
 }
 
 }  // namespace

@@ -11,9 +11,9 @@ namespace tercet::protocol {
 namespace {
 
 constexpr Duration kAge = kCheckpointAge;
-const Quorum kSeats{0b0111};
+const Quorum kThreeSeats{0b0111};
 
-Entry batch(Index index, Duration anchor, size_t bytes = 1) {
+Entry sized_batch(Index index, Duration anchor, size_t bytes = 1) {
   return {.index = index, .anchor = at(anchor), .inputs = SharedBytes(Bytes(bytes, 'x'))};
 }
 
@@ -34,12 +34,13 @@ class CheckpointerTest : public testing::Test {
   }
 
   void agree_on(Index index) {
-    for (const Slot slot : {0, 1}) EXPECT_TRUE(checkpointer.hear(slot, hash(index, 1), kSeats));
+    for (const Slot slot : {0, 1})
+      EXPECT_TRUE(checkpointer.hear(slot, hash(index, 1), kThreeSeats));
   }
 
   // Entry 2, at 14 s, has a snapshot, and entry 3 the agreement on it.
   void take_first_snapshot() {
-    seal(batch(1, 10s));
+    seal(sized_batch(1, 10s));
     const Entry mark = seal({.index = 2, .anchor = at(14s)});
     EXPECT_TRUE(mark.checkpoint && !mark.compares_only);
     agree_on(2);
@@ -49,7 +50,7 @@ class CheckpointerTest : public testing::Test {
 
   // Of the checkpoint that follows one more batch.
   bool has_snapshot_after(size_t bytes, const GuestDemand& demand = {}) {
-    seal(batch(4, 15s, bytes));
+    seal(sized_batch(4, 15s, bytes));
     checkpointer.hear_demand(4, demand);
     const Entry mark = seal({.index = 5, .anchor = at(19s)});
     EXPECT_TRUE(mark.checkpoint);
@@ -68,7 +69,7 @@ TEST(Checkpointer, GuestsAreDueAtDifferentTimesBetweenHalfTheAgeAndAllOfIt) {
   std::set<VirtualTime> times;
   for (uint64_t guest = 1; guest <= 100; ++guest) {
     Checkpointer checkpointer(GuestId{guest}, {});
-    checkpointer.note(batch(1, 10s));
+    checkpointer.note(sized_batch(1, 10s));
     times.insert(checkpointer.due().value());
   }
   EXPECT_GE(*times.begin(), at(10s + kAge / 2));
@@ -77,14 +78,14 @@ TEST(Checkpointer, GuestsAreDueAtDifferentTimesBetweenHalfTheAgeAndAllOfIt) {
 }
 
 TEST_F(CheckpointerTest, MoreActivityDoesNotPutACheckpointOff) {
-  checkpointer.note(batch(1, 10s));
+  checkpointer.note(sized_batch(1, 10s));
   const auto due = checkpointer.due();
-  checkpointer.note(batch(2, 11s));
+  checkpointer.note(sized_batch(2, 11s));
   EXPECT_EQ(checkpointer.due(), due);
 }
 
 TEST_F(CheckpointerTest, OnlyARunSinceTheLastCheckpointCallsForAnother) {
-  checkpointer.note(batch(1, 10s));
+  checkpointer.note(sized_batch(1, 10s));
   checkpointer.note({.index = 2, .anchor = at(14s), .checkpoint = true});
   checkpointer.hear_demand(1, {.has_run = true});
   EXPECT_EQ(checkpointer.due(), std::nullopt);
@@ -93,10 +94,10 @@ TEST_F(CheckpointerTest, OnlyARunSinceTheLastCheckpointCallsForAnother) {
 }
 
 TEST_F(CheckpointerTest, MuchInputMakesItDueAtOnceAndIsThenCountedAfresh) {
-  checkpointer.note(batch(1, 10s, kCheckpointBytes));
+  checkpointer.note(sized_batch(1, 10s, kCheckpointBytes));
   EXPECT_LE(checkpointer.due().value(), at(10s));
   checkpointer.note({.index = 2, .anchor = at(11s), .checkpoint = true});
-  checkpointer.note(batch(3, 12s, kCheckpointBytes / 3));
+  checkpointer.note(sized_batch(3, 12s, kCheckpointBytes / 3));
   EXPECT_GT(checkpointer.due(), at(12s));
 }
 
@@ -128,7 +129,7 @@ TEST_F(CheckpointerTest, MuchWorkGetsASnapshotHoweverLittleTheLog) {
 
 TEST_F(CheckpointerTest, MuchWorkBringsASnapshotForwardAsFarAsItsSizeAllows) {
   take_first_snapshot();
-  seal(batch(4, 14s + 16ms));
+  seal(sized_batch(4, 14s + 16ms));
   constexpr uint32_t kPagesOfASecond = kSnapshotBytesPerSecond / kPageSize;
   checkpointer.hear_demand(4, {.snapshot_pages = 1});
   EXPECT_GE(checkpointer.due().value(), at(14s + kAge / 2));
@@ -154,13 +155,13 @@ TEST_F(CheckpointerTest, MuchWorkBringsNoSnapshotForwardWhileMuchIsParked) {
 TEST_F(CheckpointerTest, NoSnapshotIsSoLargeThatTheLogGrowsWithoutBound) {
   take_first_snapshot();
   checkpointer.hear_demand(3, {.snapshot_pages = 1 << 20});
-  seal(batch(4, 15s, 2 * kCheckpointBytes));
+  seal(sized_batch(4, 15s, 2 * kCheckpointBytes));
   const Entry mark = seal({.index = 5, .anchor = at(15s + 8ms)});
   EXPECT_TRUE(mark.checkpoint && !mark.compares_only);
 }
 
 TEST_F(CheckpointerTest, EveryCheckpointHasASnapshotUntilOneIsAgreed) {
-  seal(batch(1, 10s));
+  seal(sized_batch(1, 10s));
   seal({.index = 2, .anchor = at(14s)});
   seal({.index = 3, .anchor = at(14s + 8ms)});
   EXPECT_TRUE(has_snapshot_after(1));
@@ -172,35 +173,35 @@ TEST_F(CheckpointerTest, TheAgreementOnAMereHashWaitsBrieflyForABatch) {
   agree_on(5);
   EXPECT_GT(checkpointer.due().value(), at(19s));
   EXPECT_LE(checkpointer.due().value(), at(19s + 250ms));
-  EXPECT_EQ(seal(batch(6, 19s + 8ms)).agreed, hash(5, 1));
+  EXPECT_EQ(seal(sized_batch(6, 19s + 8ms)).agreed, hash(5, 1));
 }
 
 TEST_F(CheckpointerTest, TwoEqualHashesAreAnAgreementUntilTheLogHoldsIt) {
-  EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), kSeats));
-  EXPECT_TRUE(checkpointer.hear(1, hash(5, 2), kSeats));
+  EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), kThreeSeats));
+  EXPECT_TRUE(checkpointer.hear(1, hash(5, 2), kThreeSeats));
   EXPECT_EQ(unannounced(), std::nullopt);
-  EXPECT_TRUE(checkpointer.hear(2, hash(5, 1), kSeats));
+  EXPECT_TRUE(checkpointer.hear(2, hash(5, 1), kThreeSeats));
   EXPECT_EQ(unannounced(), hash(5, 1));
   checkpointer.note({.index = 6, .agreed = hash(5, 1)});
   EXPECT_EQ(unannounced(), std::nullopt);
 }
 
 TEST_F(CheckpointerTest, SaysWhenNoTwoSeatsAgree) {
-  EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), kSeats));
-  EXPECT_TRUE(checkpointer.hear(1, hash(5, 2), kSeats));
-  EXPECT_FALSE(checkpointer.hear(2, hash(5, 3), kSeats));
+  EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), kThreeSeats));
+  EXPECT_TRUE(checkpointer.hear(1, hash(5, 2), kThreeSeats));
+  EXPECT_FALSE(checkpointer.hear(2, hash(5, 3), kThreeSeats));
 }
 
 TEST_F(CheckpointerTest, DoesNotAgreeAgainOnWhatAnAdoptedLogHolds) {
   checkpointer.note({.index = 6, .agreed = hash(5, 1)});
-  for (const Slot slot : {0, 1}) EXPECT_TRUE(checkpointer.hear(slot, hash(5, 1), kSeats));
+  for (const Slot slot : {0, 1}) EXPECT_TRUE(checkpointer.hear(slot, hash(5, 1), kThreeSeats));
   EXPECT_EQ(unannounced(), std::nullopt);
 }
 
 TEST_F(CheckpointerTest, AWithdrawnHashDoesNotCount) {
-  EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), kSeats));
+  EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), kThreeSeats));
   checkpointer.withdraw(0);
-  EXPECT_TRUE(checkpointer.hear(1, hash(5, 1), kSeats));
+  EXPECT_TRUE(checkpointer.hear(1, hash(5, 1), kThreeSeats));
   EXPECT_EQ(unannounced(), std::nullopt);
 }
 

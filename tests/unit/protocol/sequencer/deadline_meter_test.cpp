@@ -10,7 +10,7 @@ constexpr Duration kTick = 5ms;
 constexpr Duration kDeadline = 12ms;
 constexpr Duration kSilent = 1h;
 
-uint64_t at(const SlipsByDeadline& slips, Duration deadline) {
+uint64_t slips_at(const SlipsByDeadline& slips, Duration deadline) {
   return slips.at(std::ranges::find(kTrialDeadlines, deadline) - kTrialDeadlines.begin());
 }
 
@@ -106,11 +106,11 @@ TEST_F(Stragglers, NoSeatIsBlamedIfTheyTakeTurnsToBeLate) {
 
 TEST_F(DeadlineMeters, OneHostsHiccupWouldBeASlipOnlyIfAnotherWereSilent) {
   step({1ms, 7ms, 25ms});
-  EXPECT_EQ(at(meter.as_it_was(), 6ms), 1u);
-  EXPECT_EQ(at(meter.as_it_was(), 7ms), 0u);
-  EXPECT_EQ(at(meter.without(0), 21ms), 1u);
-  EXPECT_EQ(at(meter.without(1), 21ms), 1u);
-  EXPECT_EQ(at(meter.without(1), 25ms), 0u);
+  EXPECT_EQ(slips_at(meter.as_it_was(), 6ms), 1u);
+  EXPECT_EQ(slips_at(meter.as_it_was(), 7ms), 0u);
+  EXPECT_EQ(slips_at(meter.without(0), 21ms), 1u);
+  EXPECT_EQ(slips_at(meter.without(1), 21ms), 1u);
+  EXPECT_EQ(slips_at(meter.without(1), 25ms), 0u);
   EXPECT_EQ(meter.without(2), meter.as_it_was());
 }
 
@@ -118,16 +118,16 @@ TEST_F(DeadlineMeters, OneStallIsOneSlip) {
   for (int stall = 0; stall < 2; ++stall) {
     for (Duration left = 90ms; left > 0ms; left -= kTick) step({left, left, left});
   }
-  EXPECT_EQ(at(meter.as_it_was(), 10ms), 2u);
-  EXPECT_EQ(at(meter.as_it_was(), 60ms), 2u);
-  EXPECT_EQ(at(meter.as_it_was(), 100ms), 0u);
+  EXPECT_EQ(slips_at(meter.as_it_was(), 10ms), 2u);
+  EXPECT_EQ(slips_at(meter.as_it_was(), 60ms), 2u);
+  EXPECT_EQ(slips_at(meter.as_it_was(), 100ms), 0u);
 }
 
 TEST_F(DeadlineMeters, AHostThatNeverAnswersHoldsUpTheCountOnlyForAWhile) {
   for (int steps = 0; steps < 1000; ++steps) step({1ms, 1ms, kSilent});
   EXPECT_EQ(meter.steps(), 600u);
   EXPECT_EQ(meter.as_it_was(), SlipsByDeadline{});
-  EXPECT_EQ(at(meter.without(0), 200ms), 2u);
+  EXPECT_EQ(slips_at(meter.without(0), 200ms), 2u);
 }
 
 TEST_F(DeadlineMeters, AReportCompletesEveryEarlierStepOnce) {
@@ -138,8 +138,8 @@ TEST_F(DeadlineMeters, AReportCompletesEveryEarlierStepOnce) {
     meter.on_progress(slot, 2, {}, now + 500ms);
   }
   meter.count(kThreeSeats, kDeadline, now + 500ms);
-  EXPECT_EQ(at(meter.as_it_was(), 45ms), 1u);
-  EXPECT_EQ(at(meter.as_it_was(), 60ms), 0u);
+  EXPECT_EQ(slips_at(meter.as_it_was(), 45ms), 1u);
+  EXPECT_EQ(slips_at(meter.as_it_was(), 60ms), 0u);
 }
 
 TEST_F(DeadlineMeters, AStepIsCompleteOnceItsHeadIs) {
@@ -149,8 +149,8 @@ TEST_F(DeadlineMeters, AStepIsCompleteOnceItsHeadIs) {
     meter.on_progress(slot, 0, now + kTick / 4, now + 4ms);
   }
   meter.count(kThreeSeats, kDeadline, now + 4ms);
-  EXPECT_EQ(at(meter.as_it_was(), 3ms), 1u);
-  EXPECT_EQ(at(meter.as_it_was(), 4ms), 0u);
+  EXPECT_EQ(slips_at(meter.as_it_was(), 3ms), 1u);
+  EXPECT_EQ(slips_at(meter.as_it_was(), 4ms), 0u);
 }
 
 TEST_F(DeadlineMeters, TheDeadlineNeededReachesThreeTimesAsFarAsTheSlowestHundredth) {
@@ -167,8 +167,8 @@ TEST_F(DeadlineMeters, TheTimeThatALargeEntryIsGivenIsNoPartOfTheDeadline) {
     for (Slot slot = 0; slot < kSeats; ++slot) meter.on_progress(slot, entry, {}, now + 19ms);
     meter.count(kThreeSeats, kDeadline, now + 19ms);
   }
-  EXPECT_EQ(at(meter.as_it_was(), 10ms), 10u);
-  EXPECT_EQ(at(meter.as_it_was(), 12ms), 0u);
+  EXPECT_EQ(slips_at(meter.as_it_was(), 10ms), 10u);
+  EXPECT_EQ(slips_at(meter.as_it_was(), 12ms), 0u);
   EXPECT_EQ(meter.deadline_needed(now), 0ns);
 }
 
