@@ -10,9 +10,10 @@ from links import Etcd
 
 # A real build of an earlier commit may be given instead.
 LAST_RELEASE = pathlib.Path(os.environ.get("TERCET_LAST_RELEASE", BUILD / "last-release"))
+SECOND_RELEASE = BUILD / "second-release"
 TRANSFER = json.dumps({"from": 0, "to": 1, "amount": 5})
 CRASH = json.dumps({"crash": 1})
-NEWEST_FORMAT = 3
+NEWEST_FORMAT = 4
 
 
 class RollingUpgrade(ClusterTest):
@@ -105,7 +106,7 @@ class NewerBackups(ClusterTest):
 
 class CallersTokensOfOldGuests(ClusterTest):
     def test_repeats_get_their_replies_after_the_check_is_turned_on_replaced_and_turned_off(self):
-        cluster = self.start(nodes_build=LAST_RELEASE, hosts=3)
+        cluster = self.start(nodes_build=SECOND_RELEASE, hosts=3)
         url = cluster.deploy("shop", "probe")
         keys, replies = {}, {}
 
@@ -139,7 +140,7 @@ class CallersTokensOfOldGuests(ClusterTest):
         self.assertProblem(ask("under second", None), 422)
 
     def test_an_old_reply_can_be_fetched_after_an_upgrade_has_turned_the_check_on(self):
-        cluster, ours = self.start(nodes_build=LAST_RELEASE, hosts=3), fresh_key() | {"Authorization": "bearer  ours"}
+        cluster, ours = self.start(nodes_build=SECOND_RELEASE, hosts=3), fresh_key() | {"Authorization": "bearer  ours"}
         url = cluster.deploy("shop", "probe")
         first = cluster.insist("shop", "POST", "", headers=ours)
         cluster.down()
@@ -150,7 +151,7 @@ class CallersTokensOfOldGuests(ClusterTest):
         self.assertEqual(cluster.insist("shop", "POST", "", headers=ours).body, first.body)
 
     def test_an_old_reply_can_be_fetched_from_a_guest_that_was_restored_in_the_old_format(self):
-        cluster, ours, theirs = self.start(nodes_build=LAST_RELEASE, hosts=3, gateways=2), fresh_key(), fresh_key()
+        cluster, ours, theirs = self.start(nodes_build=SECOND_RELEASE, hosts=3, gateways=2), fresh_key(), fresh_key()
         cluster.deploy("shop", "probe")
         first = cluster.insist("shop", "POST", "", headers=ours | {"Authorization": "Bearer first"})
         cluster.insist("shop", "POST", "", headers=theirs | {"Authorization": "Bearer a stranger's"})
@@ -177,7 +178,7 @@ class CallersTokensOfOldGuests(ClusterTest):
                 self.assertProblem(ask(url, theirs, token), 422)
 
     def test_an_old_reply_is_left_to_the_next_token_in_a_guest_that_was_restored_in_the_old_format(self):
-        cluster, names = self.start(nodes_build=LAST_RELEASE, hosts=5), ("command", "upgrade")
+        cluster, names = self.start(nodes_build=SECOND_RELEASE, hosts=5), ("command", "upgrade")
         ours, theirs, token = fresh_key(), fresh_key(), cluster.folder / "token"
 
         def ask(name, key, bearer):
@@ -209,7 +210,7 @@ class CallersTokensOfOldGuests(ClusterTest):
 
     def test_an_old_reply_is_left_to_the_next_token_if_a_restored_guest_was_shown_the_first_with_another_key(self):
         """The check is turned on in the old format, so only a request can bring that token's text."""
-        cluster = self.start(nodes_build=LAST_RELEASE, hosts=5)
+        cluster = self.start(nodes_build=SECOND_RELEASE, hosts=5)
         ours, theirs, token = fresh_key(), fresh_key(), cluster.folder / "token"
 
         def ask(key, bearer):
@@ -243,7 +244,7 @@ class CallersTokensOfOldGuests(ClusterTest):
         self.assertProblem(ask(theirs, "second"), 422)
 
     def test_an_old_reply_is_left_to_the_next_token_though_no_request_has_shown_the_first(self):
-        cluster, names = self.start(nodes_build=LAST_RELEASE, hosts=7), ("command", "upgrade", "restore")
+        cluster, names = self.start(nodes_build=SECOND_RELEASE, hosts=7), ("command", "upgrade", "restore")
         ours, theirs, token = fresh_key(), fresh_key(), cluster.folder / "token"
 
         def ask(name, key, bearer):

@@ -12,7 +12,7 @@ namespace {
 
 constexpr ByteView kMagic = "TercetBk";
 constexpr uint32_t kOldestFormat = number_of(Format::kSecond);
-constexpr uint32_t kNewestFormat = number_of(Format::kThird);
+constexpr uint32_t kNewestFormat = number_of(Format::kFourth);
 constexpr size_t kChecksumSize = 32;
 constexpr size_t kMaxSettingsSize = 512 << 10;
 

@@ -14,6 +14,7 @@ enum class Format : uint8_t {
   kFirst = 1,
   kSecond,  // Replicas count their guest's crashes, and random bytes cost more.
   kThird,   // docs/rolling-upgrades.md lists what it added.
+  kFourth,  // Likewise.
 };
 
 // Plain numbers, since they may be those of a later release.

@@ -322,7 +322,6 @@ void Follower::accept(Outcome outcome) {
   if (outcome.executed) {
     // The gateway must hear at once that the guest needs time sooner than it thought, or that a
     // step on its schedule is complete. All else can ride with the outputs.
-    constexpr VirtualTime kNever = VirtualTime::max();
     const bool sooner =
         outcome.demand.next_activity.value_or(kNever) < demand_.next_activity.value_or(kNever);
     executed_ = *outcome.executed;

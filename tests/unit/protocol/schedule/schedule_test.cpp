@@ -7,8 +7,6 @@
 namespace tercet::protocol {
 namespace {
 
-constexpr VirtualTime kNever = VirtualTime::max();
-
 // The guest began at time zero, and its hosts have just run an entry at one second.
 class ScheduleTest : public testing::Test {
  protected:

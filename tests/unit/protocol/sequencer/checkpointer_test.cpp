@@ -11,7 +11,7 @@ namespace tercet::protocol {
 namespace {
 
 constexpr Duration kAge = kCheckpointAge;
-const Quorum kThreeSeats{0b0111};
+const Quorum kQuorumOfThree{0b0111};
 
 Entry sized_batch(Index index, Duration anchor, size_t bytes = 1) {
   return {.index = index, .anchor = at(anchor), .inputs = SharedBytes(Bytes(bytes, 'x'))};
@@ -35,7 +35,7 @@ class CheckpointerTest : public testing::Test {
 
   void agree_on(Index index) {
     for (const Slot slot : {0, 1})
-      EXPECT_TRUE(checkpointer.hear(slot, hash(index, 1), kThreeSeats));
+      EXPECT_TRUE(checkpointer.hear(slot, hash(index, 1), kQuorumOfThree));
   }
 
   // Entry 2, at 14 s, has a snapshot, and entry 3 the agreement on it.
@@ -177,31 +177,31 @@ TEST_F(CheckpointerTest, TheAgreementOnAMereHashWaitsBrieflyForABatch) {
 }
 
 TEST_F(CheckpointerTest, TwoEqualHashesAreAnAgreementUntilTheLogHoldsIt) {
-  EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), kThreeSeats));
-  EXPECT_TRUE(checkpointer.hear(1, hash(5, 2), kThreeSeats));
+  EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), kQuorumOfThree));
+  EXPECT_TRUE(checkpointer.hear(1, hash(5, 2), kQuorumOfThree));
   EXPECT_EQ(unannounced(), std::nullopt);
-  EXPECT_TRUE(checkpointer.hear(2, hash(5, 1), kThreeSeats));
+  EXPECT_TRUE(checkpointer.hear(2, hash(5, 1), kQuorumOfThree));
   EXPECT_EQ(unannounced(), hash(5, 1));
   checkpointer.note({.index = 6, .agreed = hash(5, 1)});
   EXPECT_EQ(unannounced(), std::nullopt);
 }
 
 TEST_F(CheckpointerTest, SaysWhenNoTwoSeatsAgree) {
-  EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), kThreeSeats));
-  EXPECT_TRUE(checkpointer.hear(1, hash(5, 2), kThreeSeats));
-  EXPECT_FALSE(checkpointer.hear(2, hash(5, 3), kThreeSeats));
+  EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), kQuorumOfThree));
+  EXPECT_TRUE(checkpointer.hear(1, hash(5, 2), kQuorumOfThree));
+  EXPECT_FALSE(checkpointer.hear(2, hash(5, 3), kQuorumOfThree));
 }
 
 TEST_F(CheckpointerTest, DoesNotAgreeAgainOnWhatAnAdoptedLogHolds) {
   checkpointer.note({.index = 6, .agreed = hash(5, 1)});
-  for (const Slot slot : {0, 1}) EXPECT_TRUE(checkpointer.hear(slot, hash(5, 1), kThreeSeats));
+  for (const Slot slot : {0, 1}) EXPECT_TRUE(checkpointer.hear(slot, hash(5, 1), kQuorumOfThree));
   EXPECT_EQ(unannounced(), std::nullopt);
 }
 
 TEST_F(CheckpointerTest, AWithdrawnHashDoesNotCount) {
-  EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), kThreeSeats));
+  EXPECT_TRUE(checkpointer.hear(0, hash(5, 1), kQuorumOfThree));
   checkpointer.withdraw(0);
-  EXPECT_TRUE(checkpointer.hear(1, hash(5, 1), kThreeSeats));
+  EXPECT_TRUE(checkpointer.hear(1, hash(5, 1), kQuorumOfThree));
   EXPECT_EQ(unannounced(), std::nullopt);
 }
 
