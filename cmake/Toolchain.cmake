@@ -25,6 +25,8 @@ if(TERCET_WERROR)
   add_compile_options(-Werror)
 endif()
 
+# No object names the checkout's path, so checkouts can share a cache.
+add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
 find_program(CCACHE ccache)
 if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
