@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
+#include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "common/model/checked_key.h"
 
@@ -90,7 +91,8 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
   }
   // A gateway that knows only of an older format names no token, and may have checked none.
   const uint64_t token = errand.arrival.token;
-  const bool is_judged = token == 0 ? owner->format >= Format::kThird : token != kNewerToken;
+  const bool is_judged =
+      token == 0 ? format_rules::relays_checked_token(owner->format) : token != kNewerToken;
   if (is_judged && !handler_.accepts(errand.guest, token)) {
     errand.respond(
         {.verdict = Verdict::kUnavailable,
@@ -114,7 +116,8 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
                 .due = errand.arrival.time,
                 .await = errand.await,
                 .input = input},
-               {owner->format >= Format::kThird ? errand.arrival.token : 0, owner->version},
+               {format_rules::relays_checked_token(owner->format) ? errand.arrival.token : 0,
+                owner->version},
                owner->bandwidth_mib, std::move(errand.respond));
   return true;
 }

@@ -1,0 +1,19 @@
+// Where behaviour differs between formats, code asks one of these questions, and does not compare
+// formats itself. When a format stops running, its questions go, with the code behind their "no".
+#pragma once
+
+#include "common/base/format.h"
+
+namespace tercet::format_rules {
+
+// True of the format `first`, and of all later ones.
+struct Rule {
+  Format first;
+
+  constexpr bool operator()(Format format) const { return format >= first; }
+};
+
+// A request that a gateway passes on to another names the callers' token that was checked.
+constexpr Rule relays_checked_token{Format::kThird};
+
+}  // namespace tercet::format_rules
