@@ -13,8 +13,9 @@ struct RebuildRequest {
   bool dry_run = false;
   std::vector<std::string> lost;
   std::vector<uint64_t> force;
+  std::string guest;  // If not empty, only this quarantined guest is repaired.
 
-  TERCET_FIELDS(dry_run, lost, force)
+  TERCET_FIELDS(dry_run, lost, force, guest)
 };
 
 struct RebuiltGuestView {

@@ -164,6 +164,15 @@ struct QuotaView {
   TERCET_FIELDS(tenant, guests, max_guests, shares, free_shares_in_debt, leak_bound)
 };
 
+// A key of etcd whose value cannot be used.
+struct DamagedRecordView {
+  std::string key;
+  std::string damage;
+  std::string remedy;
+
+  TERCET_FIELDS(key, damage, remedy)
+};
+
 struct ClusterView {
   std::vector<HostView> hosts;
   std::vector<GatewayView> gateways;
@@ -174,12 +183,13 @@ struct ClusterView {
   std::vector<double> latency_bounds_ms;  // The last bucket has no bound.
   double etcd_silence_ms = 0;             // Since etcd last confirmed a write of the leader's.
   uint8_t format = 0;                     // The newest that is in use.
+  std::vector<DamagedRecordView> damaged_records;
 
   // It was read from a TenantView.
   bool is_for_tenant() const { return controllers.empty(); }
 
   TERCET_FIELDS(hosts, gateways, controllers, guests, quotas, guests_without_spare,
-                latency_bounds_ms, etcd_silence_ms, format)
+                latency_bounds_ms, etcd_silence_ms, format, damaged_records)
 };
 
 struct TenantView {

@@ -14,6 +14,27 @@
 
 namespace tercet::cluster {
 
+// What one key of etcd holds: nothing, a record, or something that cannot be read. To take the last
+// for the first would free names, hosts and quotas, so this has no conversion to bool.
+template <class Record>
+class Reading {
+ public:
+  Reading() = default;
+  explicit Reading(Result<Record> parsed) : parsed_(std::move(parsed)) {}
+
+  bool is_absent() const { return !parsed_; }
+  bool is_damaged() const { return parsed_ && !*parsed_; }
+  // Requires is_damaged().
+  const std::string& damage() const { return parsed_->error().message; }
+  // Empty if it is absent or damaged. Ask which, or say why that does not matter.
+  std::optional<Record> if_sound() && {
+    return parsed_ && *parsed_ ? std::optional(std::move(**parsed_)) : std::nullopt;
+  }
+
+ private:
+  std::optional<Result<Record>> parsed_;
+};
+
 // All that agents and controllers know of the world. It must outlive them.
 struct Context {
   Loop& loop;
@@ -45,14 +66,13 @@ struct Context {
     return false;
   }
 
-  // Empty for a deletion, and for a record that cannot be read, which is logged.
+  // Damage is logged.
   template <class Record>
-  std::optional<Record> read(const Store::Item& item) const {
-    if (!item.value) return std::nullopt;
+  Reading<Record> read(const Store::Item& item) const {
+    if (!item.value) return {};
     Result<Record> record = parse_record<Record>(*item.value);
-    if (record) return std::move(*record);
-    log(fmt::format("cannot read {} in etcd: {}", item.key, record.error().message));
-    return std::nullopt;
+    if (!record) log(fmt::format("cannot read {} in etcd: {}", item.key, record.error().message));
+    return Reading<Record>(std::move(record));
   }
 };
 

@@ -80,7 +80,7 @@ void GatewayAgent::report_all() {
 }
 
 bool GatewayAgent::are_all_listed() const {
-  return mirror_.get(keys::kAllListed).value.has_value();
+  return mirror_.get(keys::kAllListed).value.has_value() && unreadable_.empty();
 }
 
 GatewayAgent::Route GatewayAgent::find(std::string_view name) const {
@@ -114,12 +114,15 @@ void GatewayAgent::follow(const std::vector<Store::Item>& changes) {
       std::string name = item.key.substr(item.key.rfind('/') + 1);
       if (followed.insert(name).second) follow_guest(rerouted.emplace_back(std::move(name)));
     } else if (item.key.starts_with(keys::kGateways)) {
-      const auto gateway = context_.read<GatewayRecord>(item);
+      auto reading = context_.read<GatewayRecord>(item);
+      if (reading.is_damaged()) continue;  // Its relay is probably where it was.
+      const auto gateway = std::move(reading).if_sound();
       const GatewayId id{item.key.substr(keys::kGateways.size())};
       relays_.erase(id);
       if (gateway) relays_.emplace(id, gateway->relay);
     } else if (item.key == keys::kDeadline && handler_.set_cluster_deadline) {
-      const auto record = context_.read<DeadlineRecord>(item);
+      const auto record =
+          context_.read<DeadlineRecord>(item).if_sound();  // Or the last one stands.
       if (record) handler_.set_cluster_deadline(record->deadline);
     }
   }
@@ -128,20 +131,18 @@ void GatewayAgent::follow(const std::vector<Store::Item>& changes) {
 }
 
 void GatewayAgent::follow_guest(const std::string& name) {
-  const Store::Item item = mirror_.get(keys::kGuests + name);
-  std::optional<GuestRecord> record = context_.read<GuestRecord>(item);
-  if (item.value && !record) return;  // It cannot be read, which is no deletion.
-  if (record) {
-    auto spec = spec_named(record->spec_checksum, mirror_.get(keys::kSpecs + name).value);
-    if (!spec) return;  // Until the watch brings it.
-    record->spec = std::move(*spec);
-    if (const Result<> sound = check_guest(name, *record); !sound) {
-      return context_.log(
-          fmt::format("{}: its record in etcd is ignored: {}", name, sound.error().message));
-    }
-    if (!drop_unsound_extras(record->assignment).empty()) {
-      context_.log(fmt::format("{}: its learner or standby makes no sense, and is ignored", name));
-    }
+  Reading<GuestRecord> reading = read_guest(mirror_, name);
+  unreadable_.erase(name);
+  if (reading.is_damaged()) {
+    // The guest goes on as it was. The watch may only have yet to bring its spec.
+    if (!guests_.contains(name)) unreadable_.insert(name);
+    if (mirror_.get(keys::kGuests + name).modified > mirror_.revision()) return;
+    return context_.log(
+        fmt::format("{}: its record in etcd is ignored: {}", name, reading.damage()));
+  }
+  std::optional<GuestRecord> record = std::move(reading).if_sound();
+  if (record && !drop_unsound_extras(record->assignment).empty()) {
+    context_.log(fmt::format("{}: its learner or standby makes no sense, and is ignored", name));
   }
   if (record && postpones(*record)) return;
   postponed_.erase(name);

@@ -102,6 +102,7 @@ class GatewayAgent {
   const GatewayId id_;
   const Handler handler_;
   std::map<std::string, GuestRecord, std::less<>> guests_;
+  std::set<std::string> unreadable_;  // Guests that etcd has, and `guests_` lacks.
   std::map<GuestId, const GuestRecord*> by_id_;
   std::map<GatewayId, Address> relays_;
   std::map<GuestId, std::vector<GatewayId>> former_gateways_;  // Oldest first.

@@ -42,9 +42,9 @@ void HostAgent::follow(const std::vector<Store::Item>& changes) {
 }
 
 void HostAgent::follow_placement(const std::string& key) {
-  const Store::Item item = mirror_.get(key);
-  std::optional<PlacementRecord> record = context_.read<PlacementRecord>(item);
-  if (item.value && !record) return;  // It cannot be read, which is no deletion.
+  auto reading = context_.read<PlacementRecord>(mirror_.get(key));
+  if (reading.is_damaged()) return;  // The replica goes on as it was.
+  std::optional<PlacementRecord> record = std::move(reading).if_sound();
   if (record && record->config) {
     auto spec =
         spec_named(record->config->spec_checksum, mirror_.get(key + keys::kSpecSuffix).value);

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include <cctype>
+#include <cstdlib>
 #include <optional>
 #include <string>
 #include <utility>
@@ -83,12 +84,18 @@ inline std::optional<std::string> module_of_chunk(const std::string& key) {
   std::string module = key.substr(kChunks.size(), end - kChunks.size());
   return key.size() == chunk(module, 0).size() ? std::optional(module) : std::nullopt;
 }
+inline std::string actions_of(const std::string& book) { return "/tercet/actions/" + book + "/"; }
 inline std::string page_of_book(const std::string& book, uint64_t page) {
-  return fmt::format("/tercet/actions/{}/{}/", book, page);
+  return fmt::format("{}{}/", actions_of(book), page);
 }
 inline std::string action(const std::string& book, uint64_t number) {
   return fmt::format("{}{:02}", page_of_book(book, number / books::kPageSize),
                      number % books::kPageSize);
+}
+inline uint64_t number_of_action(const std::string& key) {
+  const size_t line = key.rfind('/'), page = key.rfind('/', line - 1);
+  return std::strtoull(&key[page + 1], nullptr, 10) * books::kPageSize +
+         std::strtoull(&key[line + 1], nullptr, 10);
 }
 
 }  // namespace tercet::cluster::keys

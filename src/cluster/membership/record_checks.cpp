@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/membership/keys.h"
+
 namespace tercet::cluster {
 namespace {
 
@@ -64,6 +66,29 @@ Result<> check_guest(const std::string& name, const GuestRecord& record) {
     if (seats_on(assignment, host) == 0) return fail("its forgotten seat {} is no seat", host);
   }
   return {};
+}
+
+Reading<GuestRecord> read_guest(const Mirror& mirror, const std::string& name) {
+  const Store::Item item = mirror.get(keys::kGuests + name);
+  const Store::Item stored_spec = mirror.get(keys::kSpecs + name);
+  if (!item.value && !stored_spec.value) return {};
+  const auto join = [&](GuestRecord record) -> Result<GuestRecord> {
+    std::optional<GuestSpec> spec = spec_named(record.spec_checksum, stored_spec.value);
+    if (!spec) return fail("{} does not hold the settings that it names", stored_spec.key);
+    record.spec = std::move(*spec);
+    TERCET_TRY(check_guest(name, record));
+    return record;
+  };
+  if (!item.value) return Reading<GuestRecord>(fail("it is gone, but its settings are there"));
+  return Reading<GuestRecord>(parse_record<GuestRecord>(*item.value).and_then(join));
+}
+
+Result<NodeRecord> parse_node(Role role, ByteView value) {
+  const auto common_part = [](const NodeRecord& record) { return record; };
+  if (role == Role::kHost) return parse_record<HostRecord>(value).map(common_part);
+  if (role == Role::kGateway) return parse_record<GatewayRecord>(value).map(common_part);
+  if (role == Role::kController) return parse_record<ControllerRecord>(value).map(common_part);
+  return parse_record<NodeRecord>(value);
 }
 
 std::vector<HostId> drop_unsound_extras(Assignment& assignment) {

@@ -8,7 +8,7 @@
 
 #include <vector>
 
-#include "cluster/membership/records.h"
+#include "cluster/membership/mirror.h"
 
 namespace tercet::cluster {
 
@@ -17,6 +17,11 @@ Result<> check_timing(const Timing& timing);
 Result<> check_runnable(const GuestSpec& spec);
 // Its spec and its seats, for a record that is stored under `name`.
 Result<> check_guest(const std::string& name, const GuestRecord& record);
+// A guest's record with its spec. It is damaged if either is missing or fails check_guest().
+Reading<GuestRecord> read_guest(const Mirror& mirror, const std::string& name);
+
+// Fails unless the whole record of a node in that role can be read.
+Result<NodeRecord> parse_node(Role role, ByteView value);
 
 // A guest can serve without a learner or a standby. So one that makes no sense is left out, and
 // its host is returned.

@@ -48,6 +48,12 @@ Result<Record> parse_record(ByteView value) {
   return record;
 }
 
+bool is_of_another_release(ByteView value) {
+  const Result<json::Value> tree = json::parse_value(value);
+  Stamp stamp;
+  return tree && json::from_value(*tree, stamp) && stamp.format != 0 && stamp.format != kFormat;
+}
+
 #define TERCET_RECORD(Record)                 \
   template Bytes print_record(const Record&); \
   template Result<Record> parse_record(ByteView);

@@ -207,6 +207,8 @@ template <class Record>
 Bytes print_record(const Record& record);
 template <class Record>
 Result<Record> parse_record(ByteView value);
+// Such a record cannot be parsed, but is not damaged, and must not be overwritten.
+bool is_of_another_release(ByteView value);
 
 // Names go into keys and URLs: 1 to 63 letters, digits, '.', '_' and '-', the first no mark.
 Result<> check_name(std::string_view what, std::string_view name);

@@ -1,6 +1,7 @@
 #include "cluster/membership/uplink.h"
 
 #include "cluster/membership/keys.h"
+#include "cluster/membership/record_checks.h"
 #include "common/base/hash.h"
 #include "common/base/overloaded.h"
 
@@ -66,7 +67,7 @@ void Uplink::register_self() {
       // An earlier try has landed, and only its answer was lost.
       return finish(Store::Outcome{.committed = true, .revision = listing->items.front().modified});
     }
-    if (exists && registered_at_ != 0) {
+    if (exists && registered_at_ != 0 && !is_damaged(listing->items.front())) {
       if (!is_predecessor(listing->items.front())) return finish(Store::Outcome{});
       // A dead controller's last bid to lead also writes its record, and may land late. Otherwise
       // only a restored etcd can bring back the record that this process has replaced.
@@ -79,14 +80,18 @@ void Uplink::register_self() {
   context_.store.list(self_.key, lifetime_.guard(write));
 }
 
+bool Uplink::is_damaged(const Store::Item& record) const {
+  return !parse_node(self_.hello.role, *record.value) && !is_of_another_release(*record.value);
+}
+
 bool Uplink::is_own(const Store::Item& record) const {
-  const auto node = context_.read<NodeRecord>(record);
+  const auto node = context_.read<NodeRecord>(record).if_sound();
   return node && node->incarnation == self_.hello.incarnation;
 }
 
 bool Uplink::is_predecessor(const Store::Item& record) const {
   if (record.value == self_.record) return false;
-  const auto other = context_.read<NodeRecord>(record);
+  const auto other = context_.read<NodeRecord>(record).if_sound();
   return record.modified <= registered_at_ || (other && other->started < self_.started);
 }
 
@@ -94,8 +99,8 @@ void Uplink::follow_controllers() {
   auto old_links = std::exchange(links_, {});
   std::vector<Address> addresses;
   for (const Store::Item& item : controllers_.under(keys::kControllers)) {
-    const auto controller = context_.read<ControllerRecord>(item);
-    if (!controller) continue;
+    const auto controller = context_.read<ControllerRecord>(item).if_sound();
+    if (!controller) continue;  // Until that controller has written its record again.
     addresses.push_back(controller->address);
     const uint64_t incarnation = controller->incarnation;
     if (links_.insert(old_links.extract(incarnation)).inserted) continue;

@@ -66,9 +66,11 @@ class Uplink {
   // The highest in which a controller now says that it leads, or zero.
   Store::Revision latest_term() const { return leader() ? leader()->term() : 0; }
   uint64_t incarnation() const { return self_.hello.incarnation; }
+  // It does this by itself at first, and whenever the leader does not know it.
+  void register_self();
 
  private:
-  void register_self();
+  bool is_damaged(const Store::Item& record) const;
   bool is_own(const Store::Item& record) const;
   bool is_predecessor(const Store::Item& record) const;
   void follow_controllers();

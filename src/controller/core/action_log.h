@@ -1,6 +1,7 @@
 // Writes the history of who did what. Each entry is in the same transaction as its change.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <string>
 
@@ -20,8 +21,19 @@ class ActionLog {
   const std::map<std::string, uint64_t>& written() const { return written_; }
 
  private:
+  // A book whose count in etcd is damaged.
+  struct Uncounted {
+    std::deque<std::pair<Actor, Action>> waiting;
+    std::unique_ptr<Timer> retry;
+  };
+
+  void count_entries(const std::string& book);
+
+  const cluster::Context& context_;
   CommitChain& chain_;
   std::map<std::string, uint64_t> written_;
+  std::map<std::string, Uncounted> uncounted_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tercet::controller

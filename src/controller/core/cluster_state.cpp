@@ -6,6 +6,7 @@
 
 #include "cluster/membership/keys.h"
 #include "cluster/membership/record_checks.h"
+#include "common/base/check.h"
 #include "common/base/hash.h"
 #include "common/base/probe.h"
 #include "controller/core/seal.h"
@@ -82,34 +83,71 @@ ConfigRecord replica_config_of(const GuestRecord& record, const HostId& host, By
 }  // namespace
 
 ClusterState::ClusterState(const Context& context, const Mirror& mirror, CommitChain& chain)
-    : context_(context),
-      chain_(chain),
-      format_{
-          context.read<FormatRecord>(mirror.get(keys::kFormat)).value_or(FormatRecord{}).number} {
+    : context_(context), chain_(chain) {
+  auto format = context.read<FormatRecord>(mirror.get(keys::kFormat));
+  const bool is_format_damaged = format.is_damaged();
+  format_ = Format{std::move(format).if_sound().value_or(FormatRecord{}).number};
   for (const Store::Item& item : mirror.under(keys::kDrains)) {
     draining_.insert({item.key.substr(keys::kDrains.size())});
   }
-  for (const Store::Item& item : mirror.under(keys::kGuests)) {
-    auto record = context.read<GuestRecord>(item);
-    if (!record) continue;
-    const std::string name = item.key.substr(keys::kGuests.size());
-    const std::string spec_key = keys::kSpecs + name;
-    if (auto spec = spec_named(record->spec_checksum, mirror.get(spec_key).value)) {
-      record->spec = std::move(*spec);
-      load(name, std::move(*record));
-    } else {
-      context.log(fmt::format("cannot read {} in etcd", spec_key));
-    }
+  std::set<std::string> names;
+  for (const std::string& prefix : {keys::kGuests, keys::kSpecs}) {
+    for (const Store::Item& item : mirror.under(prefix))
+      names.insert(item.key.substr(prefix.size()));
   }
+  for (const std::string& name : names) load(mirror, name);
+  if (!is_format_damaged) return;
+  for (const auto& [id, guest] : guests_) format_ = std::max(format_, guest.assignment().format);
+  set_format(format_);
 }
 
-void ClusterState::load(const std::string& name, GuestRecord record) {
-  Result<> sound = check_guest(name, record);
-  if (sound && find(record.spec.id)) sound = fail("another guest has its id");
-  if (!sound) {
-    return context_.log(
-        fmt::format("{}: its record in etcd is ignored: {}", name, sound.error().message));
+void ClusterState::load(const Mirror& mirror, const std::string& name) {
+  TERCET_CHECK(!find(name));
+  Reading<GuestRecord> reading = read_guest(mirror, name);
+  if (reading.is_absent()) return end_quarantine(name);
+  const std::string damage = reading.is_damaged() ? reading.damage() : "another guest has its id";
+  std::optional<GuestRecord> record = std::move(reading).if_sound();
+  if (record && !find(record->spec.id)) return load_sound(std::move(*record));
+
+  TERCET_PROBE("controller: quarantined a guest");
+  context_.log(
+      fmt::format("{}: quarantined, since its record in etcd is damaged: {}", name, damage));
+  if (!quarantined_.contains(name)) {
+    const Bytes stored = mirror.get(keys::kSpecs + name).value.value_or("");
+    const std::optional<GuestSpec> spec = spec_named(checksum(stored), stored);
+    const bool is_its_own = spec && spec->name == name && !find(spec->id);
+    quarantine({.spec = is_its_own ? *spec : GuestSpec{.name = name, .protect = true}});
   }
+  quarantined_.at(name).damage = damage;
+}
+
+void ClusterState::quarantine(QuarantinedGuest guest) {
+  const std::string name = guest.spec.name;
+  TERCET_CHECK(!find(name));
+  end_quarantine(name);
+  reserve_hosts(quarantined_[name] = std::move(guest), true);
+}
+
+void ClusterState::end_quarantine(const std::string& name) {
+  if (const auto ended = quarantined_.extract(name)) reserve_hosts(ended.mapped(), false);
+}
+
+void ClusterState::reserve_hosts(const QuarantinedGuest& guest, bool is_reserved) {
+  std::vector<placement::Place> places;
+  places.reserve(guest.hosts.size());
+  for (const HostId& host : guest.hosts) places.push_back(fleet_.place_of(host));
+  fleet_.set_reserved(places, start_of(guest.spec).demand, is_reserved);
+}
+
+void ClusterState::write_again(GuestId id) {
+  const GuestRecord& record = guests_.at(id).record;
+  chain_.append({{keys::kGuests + record.spec.name, print_record(record)},
+                 {keys::kSpecs + record.spec.name, encode(record.spec)}});
+}
+
+void ClusterState::load_sound(GuestRecord record) {
+  const std::string name = record.spec.name;
+  chain_.note_guest_id(record.spec.id);
   const std::vector<HostId> dropped = drop_unsound_extras(record.assignment);
   const Guest& guest = admit(std::move(record));
   guests_.at(guest.id()).was_slow_to_build = guest.assignment().reserve.has_value();
@@ -145,6 +183,8 @@ const Guest* ClusterState::find(const std::string& name) const {
 }
 
 Guest& ClusterState::admit(GuestRecord record) {
+  TERCET_CHECK(!find(record.spec.name) && !find(record.spec.id));
+  end_quarantine(record.spec.name);
   Guest& guest = guests_[record.spec.id];
   guest.record = std::move(record);
   guest.epoch_since = context_.loop.now();
@@ -157,6 +197,7 @@ Guest& ClusterState::admit(GuestRecord record) {
 
 const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
                                std::optional<GatewayId> chosen_gateway, bool chosen_hosts) {
+  TERCET_CHECK(!quarantined_.contains(spec.name));
   spec.id = chain_.take_guest_id();
   spec.format = assignment.format = format_;
   assignment.version = 1;
@@ -169,16 +210,13 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
                   .stragglers_paid_at = context_.loop.now() + guest.record.spec.straggler_debt};
   displace_reserves(guest);
   write(nullptr, &guest.record);
+  chain_.require_absent(keys::kGuests + guest.name());
   return guest;
 }
 
-void ClusterState::revive(GuestSpec spec, Assignment assignment, Lineage lineage,
-                          std::optional<Lineage> rebuilt_from) {
-  Guest& guest = admit({.spec = std::move(spec),
-                        .assignment = std::move(assignment),
-                        .epoch_nonce = draw_nonce(),
-                        .lineage = std::move(lineage),
-                        .rebuilt_from = std::move(rebuilt_from)});
+void ClusterState::revive(GuestRecord record) {
+  record.epoch_nonce = draw_nonce();
+  Guest& guest = admit(std::move(record));
   displace_reserves(guest);
   write(nullptr, &guest.record);
 }
@@ -238,6 +276,7 @@ void ClusterState::note_key_seed(GuestId id) {
 }
 
 bool ClusterState::uses_module(const std::string& hash) const {
+  if (!quarantined_.empty()) return true;  // Nobody can be sure which those guests use.
   return module_users_.contains(hash) || std::ranges::any_of(guests_, [&](const auto& each) {
            return each.second.needs_origin() && each.second.record.spec.origin == hash;
          });
@@ -497,8 +536,9 @@ void ClusterState::write(const GuestRecord* before, GuestRecord* after) {
 }
 
 void ClusterState::write_tombstone(const HostId& host, const Tombstone& tombstone) {
-  chain_.append({{keys::replica_config(host, tombstone.guest),
-                  print_record(PlacementRecord{.tombstone = tombstone})}});
+  const std::string key = keys::replica_config(host, tombstone.guest);
+  chain_.append({{key, print_record(PlacementRecord{.tombstone = tombstone})},
+                 {key + keys::kSpecSuffix, std::nullopt}});
 }
 
 std::vector<GuestId> ClusterState::guests_on(const HostId& host) const {
@@ -510,6 +550,11 @@ std::vector<GuestId> ClusterState::guests_on(const HostId& host) const {
 }
 
 Member ClusterState::member_on(const HostId& host) const { return member_of(hosts_.at(host)); }
+
+Member ClusterState::member_on_or_nowhere(const HostId& host) const {
+  constexpr const char* kNowhere = "127.0.0.1:0";  // Nothing can listen on port 0.
+  return hosts_.contains(host) ? member_on(host) : Member{host, kNowhere, host.value};
+}
 
 void ClusterState::set_host(const HostId& host, std::optional<HostRecord> record, bool up) {
   const placement::Place place = fleet_.place_of(host);
@@ -558,15 +603,21 @@ void ClusterState::forget_host(const HostId& host) {
     ++record.assignment.version;
     rewrite(guest, std::move(record));
   }
-  set_draining(host, false, false);
+  draining_.erase(host);
   set_host(host, std::nullopt, false);
   chain_.append({{keys::kHosts + host.value, std::nullopt},
+                 {keys::kDrains + host.value, std::nullopt},
                  {keys::kKept + host.value, std::nullopt},
                  {keys::own_kept(host), std::nullopt},
                  {keys::vouched(host), std::nullopt}});
 }
 
 void ClusterState::vouch_for(const HostId& host) { chain_.append({{keys::vouched(host), "{}"}}); }
+
+// A host compares its report with its own copy, and writes both if they differ.
+void ClusterState::ask_for_kept_report(const HostId& host) {
+  chain_.append({{keys::own_kept(host), "{}"}});
+}
 
 void ClusterState::reinstate(GuestId id, const HostId& seat) {
   Guest& guest = guests_.at(id);

@@ -16,6 +16,15 @@
 
 namespace tercet::controller {
 
+// A guest whose record in etcd is damaged: see Quarantine.
+struct QuarantinedGuest {
+  // As far as it is known. With nothing but a name, the guest is the operator's, and is protected.
+  GuestSpec spec;
+  std::string damage;
+  std::set<HostId> hosts;               // Those for which etcd has a replica config.
+  std::optional<ReplicaConfig> config;  // The newest of those that is sound.
+};
+
 class ClusterState {
  public:
   // `mirror` must hold all that earlier leaders wrote.
@@ -28,14 +37,22 @@ class ClusterState {
   size_t guests_of(const Tenant& tenant) const;
   const Guest* find(GuestId id) const;
   const Guest* find(const std::string& name) const;
+  // By name. None of these is among guests().
+  const std::map<std::string, QuarantinedGuest>& quarantined() const { return quarantined_; }
+  // Takes up a guest that it does not have, as etcd has it: sound, damaged or absent.
+  void load(const cluster::Mirror& mirror, const std::string& name);
+  // Reserves its name and its hosts, in place of any that it had.
+  void quarantine(QuarantinedGuest guest);
+  void end_quarantine(const std::string& name);
+  // Its record and its spec, unchanged.
+  void write_again(GuestId id);
   // A restored guest's origin counts as a module, for as long as a replica may start from it.
   bool uses_module(const std::string& hash) const;
 
   const Guest& add(GuestSpec spec, Assignment assignment, std::optional<GatewayId> chosen_gateway,
                    bool chosen_hosts);
-  // A guest that an earlier etcd knew.
-  void revive(GuestSpec spec, Assignment assignment, Lineage lineage,
-              std::optional<Lineage> rebuilt_from);
+  // A guest that an earlier etcd knew, or that is quarantined.
+  void revive(cluster::GuestRecord record);
   void choose_gateway(GuestId id, const GatewayId& gateway);
   // Gives `assignment` the next version. A learner takes the place of any standby, and if it is on
   // the same host as that or the reserve it keeps that replica. With neither a learner nor a
@@ -66,6 +83,8 @@ class ClusterState {
 
   const std::map<HostId, cluster::HostRecord>& hosts() const { return hosts_; }
   Member member_on(const HostId& host) const;
+  // For a seat whose host may have no record.
+  Member member_on_or_nowhere(const HostId& host) const;
   // An empty record for a host that has none.
   void set_host(const HostId& host, std::optional<cluster::HostRecord> record, bool up);
   bool is_draining(const HostId& host) const { return draining_.contains(host); }
@@ -73,6 +92,8 @@ class ClusterState {
   void forget_host(const HostId& host);
   // Its disk is this cluster's, even if this etcd has never heard of it.
   void vouch_for(const HostId& host);
+  // Has the host write its report of kept replicas again.
+  void ask_for_kept_report(const HostId& host);
   // Gives a forgotten seat its replica config again.
   void reinstate(GuestId id, const HostId& seat);
 
@@ -92,7 +113,8 @@ class ClusterState {
   std::vector<GuestId> guests_on(const HostId& host) const;
 
  private:
-  void load(const std::string& name, cluster::GuestRecord record);
+  void load_sound(cluster::GuestRecord record);
+  void reserve_hosts(const QuarantinedGuest& guest, bool is_reserved);
   Guest& admit(cluster::GuestRecord record);
   void advance(Guest& guest, cluster::GuestRecord record, Assignment assignment,
                const Takeover& takeover = {});

@@ -26,6 +26,13 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
                           Done<> done, const Actor& by) {
   const Guest* guest = parts_.state.find(name);
   if (parts_.deployer.cancel(name, tenant) && !guest) return done({});
+  if (const auto found = parts_.state.quarantined().find(name);
+      found != parts_.state.quarantined().end() &&
+      (!tenant || *tenant == found->second.spec.tenant)) {
+    Action action{"stop", name, found->second.spec.tenant};
+    guest = parts_.quarantine.release_for_stop(name);
+    if (!guest) return note(std::move(action), std::move(done), by);
+  }
   if (!guest || (tenant && *tenant != guest->tenant())) {
     return done(no_such_guest(name));
   }
@@ -98,10 +105,14 @@ void CommandHandler::forget(const std::string& node, Done<> done, const Actor& b
     if (parts_.detector.status_of(role, node).liveness != Liveness::kDown) {
       return done(refuse(Kind::kConflict, "{} is not down: stop it first", node));
     }
-    if (role == Role::kHost && parts_.state.hosts().contains({node})) {
+    if (role == Role::kHost) {
       parts_.state.forget_host({node});
     } else {
       parts_.chain.append({{item.key, std::nullopt}});
+      // Only that controller could have written it again.
+      const Store::Item memory = parts_.mirror.get(keys::kRemembered + node);
+      if (context_.read<KeptRecord>(memory).is_damaged())
+        parts_.chain.amend({{memory.key, std::nullopt}});
     }
     return note({"forget", node}, std::move(done), by);
   }

@@ -7,6 +7,7 @@
 #include "controller/core/deployer.h"
 #include "controller/core/gateway_reconciler.h"
 #include "controller/core/kept_replicas.h"
+#include "controller/core/quarantine.h"
 #include "controller/core/seat_reconciler.h"
 #include "controller/core/serving_waiters.h"
 #include "controller/core/stopper.h"
@@ -30,6 +31,7 @@ class CommandHandler {
     Quotas& quotas;
     ServingWaiters& waiters;
     ActionLog& actions;
+    Quarantine& quarantine;
   };
 
   CommandHandler(const cluster::Context& context, const Parts& parts)

@@ -93,15 +93,18 @@ void CommitChain::send_next() {
   // etcd refuses a transaction that names a key twice.
   std::map<std::string, std::optional<Bytes>> latest;
   size_t bytes = 0;
+  std::vector<Store::Condition> conditions{{keys::kPulse, revision_}};
   for (steps_in_flight_ = 0; steps_in_flight_ < steps_.size(); ++steps_in_flight_) {
     std::vector<Store::Write>& writes = steps_[steps_in_flight_].writes;
     bytes += size_of(writes);
     const bool full = latest.size() + writes.size() > kMaxWrites || bytes > kMaxBytes;
     if (full && steps_in_flight_ > 0) break;
     steps_[steps_in_flight_].sent = true;
+    const std::string& absent = steps_[steps_in_flight_].absent_key;
+    if (!absent.empty() && !latest.contains(absent)) conditions.push_back({absent, 0});
     for (Store::Write& write : writes) latest[write.key] = std::move(write.value);
   }
-  in_flight_ = {{{keys::kPulse, revision_}}, {{keys::kPulse, print_record(pulse_)}}};
+  in_flight_ = {std::move(conditions), {{keys::kPulse, print_record(pulse_)}}};
   for (auto& [key, value] : latest) in_flight_->writes.push_back({key, std::move(value)});
   sent_at_ = context_.loop.now();
   send();
@@ -122,7 +125,7 @@ void CommitChain::inquire() {
     if (!listing) return retry_->set(context_.loop.now() + timings::kEtcdRetry);
     if (listing->items.empty()) return handler_.on_deposed();
     const Store::Item& item = listing->items.front();
-    const auto pulse = context_.read<PulseRecord>(item);
+    const auto pulse = context_.read<PulseRecord>(item).if_sound();  // An election mends it.
     const bool ours = pulse && pulse->leader == pulse_.leader && item.modified > revision_;
     ours ? finish(item.modified) : handler_.on_deposed();
   }));

@@ -31,6 +31,9 @@ class CommitChain {
 
   // Commits `writes` together, and after everything appended before.
   void append(std::vector<Store::Write> writes);
+  // What was appended last holds only if etcd has no such key. If it has, somebody has written
+  // behind this leader's back: it is deposed, and the next one reads what is there.
+  void require_absent(std::string key) { steps_.back().absent_key = std::move(key); }
   // Commits `writes` together with those that were appended last, if those have not left yet.
   void amend(std::vector<Store::Write> writes);
   // Calls `done` once all that has been appended is committed, or when that has taken too long.
@@ -60,6 +63,7 @@ class CommitChain {
     std::vector<Store::Write> writes;
     Done<> done;
     bool sent = false;
+    std::string absent_key;
   };
 
   void send_next();

@@ -1,12 +1,27 @@
 #include "controller/core/controller.h"
 
 #include "cluster/membership/keys.h"
+#include "cluster/membership/record_checks.h"
 #include "controller/core/leader.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
 
 using namespace cluster;
+
+namespace {
+
+// A node whose record is damaged is still a member, but no process passes for it. So it is down,
+// and not forgotten, until it has registered again, which a running one does when it is turned
+// away.
+uint64_t incarnation_in(Role role, const Store::Item& item) {
+  constexpr uint64_t kOfNoProcess = 1;
+  if (!item.value) return 0;
+  const Result<NodeRecord> node = parse_node(role, *item.value);
+  return node && node->incarnation != 0 ? node->incarnation : kOfNoProcess;
+}
+
+}  // namespace
 
 Result<std::unique_ptr<Controller>> Controller::open(Context context, ControllerRecord self,
                                                      std::shared_ptr<Disk> disk,
@@ -61,21 +76,29 @@ void Controller::follow(const std::vector<Store::Item>& changes) {
     if (item.key == keys::kPulse) pulse_seen_at_ = context_.loop.now();
     if (item.key == keys::kFormat) follow_format(item);
     if (item.key.starts_with(keys::kGuests)) memory_.note(item.key);
+    if (item.key == keys::kRemembered + self_.id) memory_.check_published(item);
+    if (item.key == keys::kControllers + self_.id &&
+        context_.read<ControllerRecord>(item).is_damaged()) {
+      uplink_->register_self();  // No node can dial it, so no leader would tell it to.
+    }
     if (item.key == keys::kLeader && leader_ && item.modified > leader_->term()) step_down();
     if (item.key.starts_with(keys::kTenants)) {
+      // No token works under a damaged record, which may have been revoking one.
       note_tokens(item.key.substr(keys::kTenants.size()),
-                  context_.read<TenantRecord>(item).value_or(TenantRecord{}));
+                  context_.read<TenantRecord>(item).if_sound().value_or(TenantRecord{}));
     }
     for (const auto& [role, prefix] : keys::kRegisters) {
       if (!item.key.starts_with(prefix)) continue;
-      const auto node = context_.read<NodeRecord>(item);
-      detector_.enrol(role, item.key.substr(prefix.size()), node ? node->incarnation : 0);
+      detector_.enrol(role, item.key.substr(prefix.size()), incarnation_in(role, item));
     }
   }
+  if (leader_) leader_->follow(changes);
 }
 
 void Controller::follow_format(const Store::Item& item) {
-  const uint8_t format = context_.read<FormatRecord>(item).value_or(FormatRecord{}).number;
+  auto reading = context_.read<FormatRecord>(item);
+  if (reading.is_damaged()) return;  // The leader writes it again.
+  const uint8_t format = std::move(reading).if_sound().value_or(FormatRecord{}).number;
   detector_.set_format(format);
   is_fit_ = context_.check_format(format);
 }
@@ -121,7 +144,7 @@ bool Controller::leads() const {
 
 std::optional<ControllerRecord> Controller::leader() const {
   if (leads()) return self_;
-  auto leader = context_.read<ControllerRecord>(mirror_.get(keys::kLeader));
+  auto leader = context_.read<ControllerRecord>(mirror_.get(keys::kLeader)).if_sound();
   return leader && leader->id != self_.id ? leader : std::nullopt;
 }
 
@@ -207,7 +230,9 @@ void Controller::discard(GuestId guest, Done<> done, const Actor& by) {
 }
 
 void Controller::rebuild(RebuildOrder order, Done<RebuildReport> done) {
-  if (takes_command(done)) leader_->rebuilder().start_round(std::move(order), std::move(done));
+  if (!takes_command(done)) return;
+  if (!order.guest.empty()) return leader_->quarantine().repair(order, std::move(done));
+  leader_->rebuilder().start_round(std::move(order), std::move(done));
 }
 
 void Controller::revoke(const std::string& node, Done<> done, const Actor& by) {

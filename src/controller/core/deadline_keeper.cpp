@@ -11,8 +11,14 @@ DeadlineKeeper::DeadlineKeeper(const Context& context, const Mirror& mirror, Com
     : context_(context),
       chain_(chain),
       state_(state),
-      policy_(
-          context.read<DeadlineRecord>(mirror.get(keys::kDeadline)).value_or(DeadlineRecord{})) {}
+      policy_(context.read<DeadlineRecord>(mirror.get(keys::kDeadline))
+                  .if_sound()
+                  .value_or(DeadlineRecord{})) {
+  // The deadline is then measured afresh, as in a new cluster.
+  if (context.read<DeadlineRecord>(mirror.get(keys::kDeadline)).is_damaged()) {
+    chain_.append({{keys::kDeadline, print_record(policy_.record())}});
+  }
+}
 
 void DeadlineKeeper::tick() {
   if (context_.loop.now() < next_sample_) return;

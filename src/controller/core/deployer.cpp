@@ -117,7 +117,11 @@ bool Deployer::is_taken(const std::string& host_name, const Guest* replaced) con
     return each.second.deployment.spec.host_name == host_name;
   };
   const auto of_gateway = [&](const auto& each) { return each.second.host_name() == host_name; };
+  const auto of_quarantined = [&](const auto& each) {
+    return each.second.spec.host_name == host_name;
+  };
   return std::ranges::any_of(state_.guests(), of_guest) ||
+         std::ranges::any_of(state_.quarantined(), of_quarantined) ||
          std::ranges::any_of(pending_, of_pending) ||
          std::ranges::any_of(state_.gateways(), of_gateway);
 }
@@ -153,6 +157,7 @@ Outcome<> Deployer::check(const Deployment& deployment) const {
 
 Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deployment) const {
   const GuestSpec& spec = deployment.spec;
+  if (state_.quarantined().contains(spec.name)) return name_is_taken(spec.name);
   const Guest* replaced = find_replaced(spec);
   if (const Guest* namesake = state_.find(spec.name); namesake != replaced) {
     if (!has_failed_to_start(namesake, spec.tenant) || !may_hold_inputs(*namesake))

@@ -22,14 +22,16 @@ void Election::consider(bool leader_answers) {
 
   // There is no waiting for a leader of this controller's own name: it is a dead predecessor, or
   // this very process, whose winning answer was lost. Unless a successor has taken the name.
-  const auto leader = context_.read<ControllerRecord>(mirror_.get(keys::kLeader));
+  const auto leader = context_.read<ControllerRecord>(mirror_.get(keys::kLeader)).if_sound();
   const bool own_name = leader && leader->id == self_.id &&
                         mirror_.get(keys::kControllers + self_.id).value == print_record(self_);
   if (!own_name &&
       now - seen_at_ < (leader_answers ? timings::kLeaderTimeout : timings::kUnheardLeaderTimeout))
     return;
-  if (const auto pulse = context_.read<PulseRecord>(item)) return stand(item, *pulse);
-  stand_back();
+  auto pulse = context_.read<PulseRecord>(item).if_sound();
+  if (!pulse && is_of_another_release(*item.value)) return stand_back();
+  // With a damaged pulse the last guest id is lost. The leader goes on from the highest in use.
+  stand(item, pulse.value_or(PulseRecord{}));
 }
 
 void Election::stand(const Store::Item& seen, PulseRecord pulse) {

@@ -51,7 +51,8 @@ Format FormatRaiser::newest_known_to_all() const {
   uint8_t newest = context_.formats.newest;
   for (const auto& [role, prefix] : keys::kRegisters) {
     for (const Store::Item& item : mirror_.under(prefix)) {
-      const auto node = context_.read<NodeRecord>(item);
+      // One whose record is damaged may know only the oldest.
+      const auto node = context_.read<NodeRecord>(item).if_sound();
       newest = std::min(newest, node.value_or(NodeRecord{}).formats.newest);
     }
   }

@@ -10,9 +10,9 @@ using namespace cluster;
 HeldNames::HeldNames(const Context& context, const Mirror& mirror, CommitChain& chain)
     : context_(context), chain_(chain) {
   for (const Store::Item& item : mirror.under(keys::kHeldNames)) {
-    if (const auto record = context.read<HeldNameRecord>(item)) {
-      enter(item.key.substr(keys::kHeldNames.size()), record->tenant);
-    }
+    // If nobody can tell whose it was, it is held from every tenant.
+    const auto record = context.read<HeldNameRecord>(item).if_sound();
+    enter(item.key.substr(keys::kHeldNames.size()), record ? record->tenant : Tenant());
   }
 }
 

@@ -62,10 +62,16 @@ void KeptReplicas::read_reports() {
   if (std::exchange(read_, current) == current) return;
 
   for (auto& [id, kept] : kept_) kept.clear();
+  has_damaged_report_ = false;
   for (const Store::Item& item : items) {
     const HostId host{item.key.substr(keys::kKept.size())};
-    const KeptRecord record = context_.read<KeptRecord>(item).value_or(KeptRecord{});
-    for (const KeptReplica& replica : record.replicas) {
+    const auto record = context_.read<KeptRecord>(item).if_sound();
+    if (!record) {
+      has_damaged_report_ = true;
+      state_.ask_for_kept_report(host);
+      continue;
+    }
+    for (const KeptReplica& replica : record->replicas) {
       if (!is_sealed(context_.seal_key, host, replica)) continue;
       kept_[replica.guest][host] = replica;
       if (vouched_.insert(host).second) state_.vouch_for(host);
@@ -75,11 +81,17 @@ void KeptReplicas::read_reports() {
 
 // What was once remembered stays true, so nothing is taken back.
 void KeptReplicas::read_memories() {
+  std::erase_if(damaged_memories_,
+                [&](const auto& each) { return mirror_.get(each.first).modified != each.second; });
   for (const Store::Item& item : mirror_.under(keys::kRemembered)) {
     if (std::exchange(memories_read_[item.key], item.modified) == item.modified) continue;
     const HostId controller{item.key.substr(keys::kRemembered.size())};
-    const KeptRecord record = context_.read<KeptRecord>(item).value_or(KeptRecord{});
-    for (const KeptReplica& entry : record.replicas) {
+    const auto record = context_.read<KeptRecord>(item).if_sound();
+    if (!record) {
+      damaged_memories_[item.key] = item.modified;
+      continue;
+    }
+    for (const KeptReplica& entry : record->replicas) {
       // A controller of an earlier release does not know what a rebuild has shown.
       const Guest* guest = state_.find(entry.guest);
       if (guest && accounts_for(guest->record, entry.lineage)) continue;
@@ -125,6 +137,8 @@ void KeptReplicas::review(const Guest& guest, const ByHost& kept) {
   const bool ahead =
       !who_is_ahead(guest, kept_).empty() || !who_is_ahead(guest, remembered_).empty();
   if (ahead == guest.record.suspended) return;
+  // The record that cannot be read may be the one for which it was suspended.
+  if (!ahead && (has_damaged_report_ || !damaged_memories_.empty())) return;
   state_.set_suspended(guest.id(), ahead);
   if (!ahead) return;
   TERCET_PROBE("controller: suspended a guest");
@@ -133,6 +147,7 @@ void KeptReplicas::review(const Guest& guest, const ByHost& kept) {
 
 std::vector<KeptReplica> KeptReplicas::on(const HostId& host) const {
   return context_.read<KeptRecord>(mirror_.get(keys::kKept + host.value))
+      .if_sound()
       .value_or(KeptRecord{})
       .replicas;
 }

@@ -48,6 +48,8 @@ class KeptReplicas {
   // By the controller's name in place of a host's, and with nothing but the lineage.
   std::map<GuestId, ByHost> remembered_;
   std::map<std::string, Store::Revision> memories_read_;
+  std::map<std::string, Store::Revision> damaged_memories_;
+  bool has_damaged_report_ = false;
   // Each has had an epoch for keeping a replica under the present one. An honest host needs no
   // second.
   std::set<std::pair<GuestId, HostId>> obliged_;

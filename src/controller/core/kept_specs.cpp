@@ -65,8 +65,9 @@ void KeptSpecs::ask_hosts() {
     const bool is_known = witness.has_answered && witness.reported == item.modified;
     if (is_known || now < witness.asked_at + timings::kKeptQuestionGap) continue;
     if (std::exchange(witness.reported, item.modified) != item.modified) {
-      witness.guests.clear();
-      const KeptRecord record = context_.read<KeptRecord>(item).value_or(KeptRecord{});
+      auto reading = context_.read<KeptRecord>(item);
+      if (!reading.is_damaged()) witness.guests.clear();
+      const KeptRecord record = std::move(reading).if_sound().value_or(KeptRecord{});
       for (const KeptReplica& replica : record.replicas) {
         if (is_sealed(context_.seal_key, host, replica)) witness.guests.insert(replica.guest);
       }

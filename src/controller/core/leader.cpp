@@ -32,6 +32,8 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       modules_(context, mirror, chain_, state_, term),
       quotas_(context, mirror, chain_, state_),
       names_(context, mirror, chain_),
+      quarantine_(context, {mirror, chain_, state_, health_, names_, actions_}),
+      damaged_(mirror),
       shares_(context, mirror, chain_, state_, quotas_),
       stopper_(context, {detector, chain_, state_, gateways_, names_, shares_, actions_}),
       deadlines_(context, mirror, chain_, state_),
@@ -41,13 +43,14 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
                 defragmenter_, standbys_, actions_),
       kept_(context, mirror, state_, memory),
       rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_, memory}),
-      sweeper_(context, state_),
+      sweeper_(context, mirror),
       formats_(context, mirror, state_, rebuilder_),
-      reporter_(context, mirror, detector, chain_, state_, health_, seats_, kept_, shares_),
+      reporter_(context, mirror, detector, chain_, state_, health_, seats_, kept_, shares_,
+                damaged_),
       waiters_(context.loop, state_, reporter_),
       upgrader_(context, chain_, state_, modules_, quotas_, reporter_, actions_),
       commands_(context, {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_,
-                          stopper_, kept_, quotas_, waiters_, actions_}) {
+                          stopper_, kept_, quotas_, waiters_, actions_, quarantine_}) {
   detector.begin_term(term,
                       {.on_change = std::bind_front(&Leader::follow_node, this),
                        .on_reports = std::bind_front(&Leader::take_reports, this),
@@ -118,10 +121,12 @@ void Leader::tick() {
   const bool cut_off =
       detector_.is_cut_off_from(Role::kGateway) || detector_.is_cut_off_from(Role::kHost);
   if (!cut_off || state_.guests().empty()) in_touch_at_ = now;
-  ready_ = ready_ || now - elected_at_ >= timings::kMessageDelay || has_heard_everybody();
+  ready_ = ready_ || (quarantine_.has_surveyed() &&
+                      (now - elected_at_ >= timings::kMessageDelay || has_heard_everybody()));
 
   if (decides()) {
     seats_.assess();
+    quarantine_.tick();
     formats_.tick();
     kept_specs_.tick();
     kept_.tick();
@@ -147,13 +152,36 @@ void Leader::tick() {
   chain_.tick();
 }
 
+void Leader::follow(const std::vector<Store::Item>& changes) {
+  // Whatever was written together with the pulse is a leader's, and need not be parsed.
+  std::set<Store::Revision> by_a_leader;
+  for (const Store::Item& item : changes) {
+    if (item.key == keys::kPulse) by_a_leader.insert(item.modified);
+  }
+  for (const Store::Item& item : changes) {
+    damaged_.on_changed(item);
+    if (by_a_leader.contains(item.modified)) continue;
+    for (const std::string* prefix : {&keys::kGuests, &keys::kSpecs}) {
+      if (item.key.starts_with(*prefix)) quarantine_.on_changed(item.key.substr(prefix->size()));
+    }
+    if (item.key == keys::kFormat && context_.read<FormatRecord>(item).is_damaged()) {
+      state_.set_format(state_.format());
+    }
+  }
+}
+
+// If a node's record is damaged, the last that was read stands.
 void Leader::follow_node(Role role, const std::string& id) {
   if (role == Role::kGateway) {
-    state_.set_gateway({id}, context_.read<GatewayRecord>(mirror_.get(keys::kGateways + id)));
+    auto reading = context_.read<GatewayRecord>(mirror_.get(keys::kGateways + id));
+    if (!reading.is_damaged()) state_.set_gateway({id}, std::move(reading).if_sound());
     gateways_.on_gateway_changed({id});
   } else if (role == Role::kHost) {
-    const auto record = context_.read<HostRecord>(mirror_.get(keys::kHosts + id));
+    auto reading = context_.read<HostRecord>(mirror_.get(keys::kHosts + id));
     const auto known = state_.hosts().find({id});
+    const std::optional<HostRecord> record = reading.is_damaged() && known != state_.hosts().end()
+                                                 ? known->second
+                                                 : std::move(reading).if_sound();
     if (!record || known == state_.hosts().end() ||
         known->second.incarnation != record->incarnation) {
       health_.clear({id});

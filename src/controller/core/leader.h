@@ -41,6 +41,8 @@ class Leader {
   // Answers everybody who still waits. Nothing may follow but the destructor.
   void end();
   void tick();
+  // With each batch of changes that the mirror has taken.
+  void follow(const std::vector<Store::Item>& changes);
 
   const StatusReporter& reporter() const { return reporter_; }
   const ActionLog& actions() const { return actions_; }
@@ -50,6 +52,7 @@ class Leader {
   Quotas& quotas() { return quotas_; }
   Upgrader& upgrader() { return upgrader_; }
   Rebuilder& rebuilder() { return rebuilder_; }
+  Quarantine& quarantine() { return quarantine_; }
 
  private:
   void follow_node(Role role, const std::string& id);
@@ -86,6 +89,8 @@ class Leader {
   ModuleStore modules_;
   Quotas quotas_;
   HeldNames names_;
+  Quarantine quarantine_;
+  DamagedRecords damaged_;
   SlipShares shares_;
   Stopper stopper_;
   DeadlineKeeper deadlines_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/membership/keys.h"
+#include "cluster/membership/record_checks.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
 #include "common/runtime/offload.h"
@@ -103,20 +104,19 @@ void LineageMemory::tick() {
 }
 
 void LineageMemory::read(const std::string& key) {
+  const std::string name = key.substr(keys::kGuests.size());
+  Reading<GuestRecord> reading = read_guest(mirror_, name);
+  if (reading.is_damaged()) return;  // What is remembered stands.
+  const std::optional<GuestRecord> record = std::move(reading).if_sound();
   const auto before = listed_.extract(key);
-  const auto record = context_.read<GuestRecord>(mirror_.get(key));
   const bool was_ahead = before && ahead_.erase(before.mapped()) > 0;
   is_published_ &= !was_ahead;
-  const std::string name = key.substr(keys::kGuests.size());
   if (!record) {
     is_saved_ &= bearers_.erase(name) == 0;
     return;
   }
-  const Store::Item spec = mirror_.get(keys::kSpecs + name);
-  const std::optional<GuestSpec> named = spec_named(record->spec_checksum, spec.value);
-  if (!named) return;
-  const GuestId guest = listed_[key] = named->id;
-  const Bearer bearer{guest, named->born};
+  const GuestId guest = listed_[key] = record->spec.id;
+  const Bearer bearer{guest, record->spec.born};
   is_saved_ &= std::exchange(bearers_[name], bearer) == bearer;
   Lineage& lineage = lineages_[guest];
   if (!accounts_for(*record, lineage)) {

@@ -40,6 +40,10 @@ class LineageMemory {
 
   // The record under this key of keys::kGuests has changed.
   void note(const std::string& key) { unread_.insert(key); }
+  // With this controller's own record under keys::kRemembered, which is written again if damaged.
+  void check_published(const Store::Item& item) {
+    is_published_ &= !context_.read<cluster::KeptRecord>(item).is_damaged();
+  }
   void tick();
 
   const std::string& controller() const { return id_; }

@@ -12,8 +12,11 @@ Quotas::Quotas(const Context& context, const Mirror& mirror, CommitChain& chain,
                const ClusterState& state)
     : context_(context), chain_(chain), state_(state) {
   for (const Store::Item& item : mirror.under(keys::kQuotas)) {
-    if (const auto record = context.read<QuotaRecord>(item)) {
-      quotas_[item.key.substr(keys::kQuotas.size())] = *record;
+    const Tenant tenant = item.key.substr(keys::kQuotas.size());
+    if (const auto record = context.read<QuotaRecord>(item).if_sound()) {
+      quotas_[tenant] = *record;
+    } else {
+      unknown_.insert(tenant);
     }
   }
 }
@@ -25,6 +28,7 @@ Outcome<> Quotas::change(const Tenant& tenant, const Quota& changes) {
   if (changes.max_guests > kMostGuests) {
     return refuse(Kind::kInvalid, "a tenant may have at most {} guests", kMostGuests);
   }
+  unknown_.erase(tenant);
   quotas_[tenant].change(changes);
   if (changes.max_deployments) deployments_.erase(tenant);
   chain_.append({{keys::kQuotas + tenant, print_record(QuotaRecord{quotas_[tenant]})}});
@@ -38,11 +42,13 @@ Quota Quotas::of(const Tenant& tenant) const {
 
 uint64_t Quotas::used_by(const Tenant& tenant, const QuotaKind& kind) const {
   uint64_t used = 0;
-  for (const auto& [id, guest] : state_.guests()) {
-    if (guest.tenant() != tenant) continue;
-    const uint64_t taken = kind.taken_by(guest.record.spec);
+  const auto count = [&](const GuestSpec& spec) {
+    if (spec.tenant != tenant) return;
+    const uint64_t taken = kind.taken_by(spec);
     used = kind.scope == Scope::kAllGuests ? used + taken : std::max(used, taken);
-  }
+  };
+  for (const auto& [id, guest] : state_.guests()) count(guest.record.spec);
+  for (const auto& [name, guest] : state_.quarantined()) count(guest.spec);
   return used;
 }
 
@@ -62,6 +68,11 @@ Outcome<> Quotas::check(const GuestSpec& spec, const Guest* replaced) const {
     const uint64_t had = spec.upgrade ? kind.amount(spec) : 0;
     uint64_t wanted = kind.taken_by(spec);
     if (wanted <= had) continue;
+    if (unknown_.contains(spec.tenant)) {
+      return refuse(Kind::kForbidden,
+                    "the record of the quota of {} is damaged: ask the operator to set it again",
+                    spec.tenant);
+    }
     const uint64_t freed = replaced ? kind.taken_by(replaced->record.spec) : 0;
     if (kind.scope == Scope::kAllGuests) wanted += used_by(spec.tenant, kind) - had - freed;
     const uint64_t most = quota.most(kind.limit);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/base/token_bucket.h"
 #include "controller/core/cluster_state.h"
@@ -38,6 +39,7 @@ class Quotas {
   CommitChain& chain_;
   const ClusterState& state_;
   std::map<Tenant, Quota> quotas_;
+  std::set<Tenant> unknown_;  // Their records are damaged, so nothing of theirs may grow.
   std::map<Tenant, TokenBucket> deployments_;
 };
 

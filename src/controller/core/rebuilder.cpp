@@ -17,9 +17,6 @@ namespace {
 using namespace cluster;
 using Verdict = RebuildVerdict::Kind;
 
-// For a seat whose host is gone, and was never known to this etcd. Nothing can listen on port 0.
-constexpr const char* kNowhere = "127.0.0.1:0";
-
 // No swap is made without a notice. The last one's learner was told of all before it, so only the
 // last can be unknown to the disks, unless that learner is lost.
 bool has_moved_on(const Lineage& remembered, const Evidence& evidence) {
@@ -274,7 +271,11 @@ Result<> Rebuilder::check_fits(const Round& round, const Revival& revival) const
   for (const HostId& seat : revival.seats) record.assignment.seats.push_back({seat});
   TERCET_TRY(check_name("guest", spec.name));
   TERCET_TRY(check_guest(spec.name, record));
-  if (state.find(spec.name)) {
+  const auto namesake = state.quarantined().find(spec.name);
+  const bool is_reserved = namesake != state.quarantined().end() &&
+                           namesake->second.spec.id != GuestId{} &&
+                           namesake->second.spec.id != spec.id;
+  if (state.find(spec.name) || is_reserved) {
     return fail("another guest has its name. To have this one instead, stop that one");
   }
   for (const auto& [id, other] : state.guests()) {
@@ -339,8 +340,7 @@ Result<> Rebuilder::revive(const Round& round, const Revival& revival) {
                         .fresh = false,
                         .known_tokens = round.guests.at(revival.spec.id).tokens};
   for (const HostId& seat : revival.seats) {
-    assignment.seats.push_back(state.hosts().contains(seat) ? state.member_on(seat)
-                                                            : Member{seat, kNowhere, seat.value});
+    assignment.seats.push_back(state.member_on_or_nowhere(seat));
     if (!round.answered.contains(seat)) assignment.forgotten.push_back(seat);
   }
   const auto gateway =
@@ -352,7 +352,10 @@ Result<> Rebuilder::revive(const Round& round, const Revival& revival) {
   TERCET_PROBE("rebuild: a guest is back in etcd");
   context_.log(fmt::format("{}: rebuilt from the disks of {}{}", revival.spec.name,
                            fmt::join(revival.seats, ", "), revival.forced ? ", by force" : ""));
-  state.revive(revival.spec, std::move(assignment), revival.lineage, revival.rebuilt_from);
+  state.revive({.spec = revival.spec,
+                .assignment = std::move(assignment),
+                .lineage = revival.lineage,
+                .rebuilt_from = revival.rebuilt_from});
   parts_.actions.note(round.order.by, {.verb = "rebuild",
                                        .subject = revival.spec.name,
                                        .detail = revival.forced ? "by force" : ""});

@@ -81,6 +81,7 @@ struct RebuildOrder {
   std::set<HostId> lost;     // Their disks are gone for good.
   std::set<GuestId> forced;  // These are to be rebuilt even without a proof.
   Actor by;
+  std::string guest;  // If not empty, only this quarantined guest is repaired.
 };
 
 // Of one guest that hosts keep and etcd did not list.
@@ -166,6 +167,7 @@ struct GuestStatus {
   GuestYields yields;
   Format format = Format::kFirst;  // Of its log.
   uint64_t crashes = 0;
+  bool is_quarantined = false;  // Then only `spec` and `reason` say anything.
 };
 
 struct QuotaStatus {
@@ -181,6 +183,12 @@ struct QuotaUse {
   std::optional<uint64_t> used;  // By all guests, or by the one that has most. Empty for a rate.
 };
 
+struct DamagedRecord {
+  std::string key;
+  std::string damage;
+  std::string remedy;
+};
+
 struct Status {
   std::vector<HostStatus> hosts;
   std::vector<GatewayStatus> gateways;
@@ -191,6 +199,7 @@ struct Status {
   uint32_t guests_without_spare = 0;
   Duration etcd_silence{};  // See CommitChain::silence().
   Format format = Format::kFirst;
+  std::vector<DamagedRecord> damaged_records;
 };
 
 template <class... Arguments>
@@ -207,6 +216,12 @@ template <class... Arguments>
 
 inline tl::unexpected<Refusal> is_being_stopped(const std::string& name) {
   return refuse(Refusal::Kind::kNotYet, "{} is being stopped: try again", name);
+}
+
+inline tl::unexpected<Refusal> is_quarantined(const std::string& name) {
+  return refuse(Refusal::Kind::kConflict,
+                "the record of {0} is damaged: the operator must run `tercet rebuild {0}` first",
+                name);
 }
 
 inline tl::unexpected<Refusal> room_is_spare() {

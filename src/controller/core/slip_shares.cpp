@@ -31,9 +31,15 @@ SlipShares::SlipShares(const Context& context, const Mirror& mirror, CommitChain
       quotas_(quotas),
       next_save_(context.loop.now() + timings::kSharesSavePeriod) {
   for (const Store::Item& item : mirror.under(keys::kShares)) {
-    const auto record = context.read<SharesRecord>(item);
-    if (!record) continue;
-    Account& account = accounts_[item.key.substr(keys::kShares.size())];
+    const Tenant tenant = item.key.substr(keys::kShares.size());
+    auto record = context.read<SharesRecord>(item).if_sound();
+    if (!record) {
+      // Damage forgives nothing: each share that may be free owes all that a usual one can.
+      const size_t quota = quota_of(tenant);
+      record.emplace().free.assign(quota - std::min(quota, state.guests_of(tenant)),
+                                   {most_debt(Timing{})});
+    }
+    Account& account = accounts_[tenant];
     const RealTime now = context.loop.now();
     for (const auto& [debt, hosts] : record->free) account.free.emplace(now + debt, hosts);
     account.draws = {record->debt_for_draws, now};

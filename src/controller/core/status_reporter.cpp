@@ -22,6 +22,12 @@ GuestYields yields_of(const placement::Fleet& fleet, GuestId guest) {
   return {named(yields.meets_own_on), yields.covered_by, named(yields.shares_gateway_on)};
 }
 
+GuestStatus describe_quarantined(const QuarantinedGuest& guest) {
+  return {.spec = guest.spec,
+          .reason = is_quarantined(guest.spec.name).value().message,
+          .is_quarantined = true};
+}
+
 }  // namespace
 
 GuestStatus StatusReporter::describe(const Guest& guest) const {
@@ -89,6 +95,8 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
 
 Outcome<GuestStatus> StatusReporter::guest_status(const std::string& name) const {
   if (const Guest* guest = state_.find(name)) return describe(*guest);
+  const auto quarantined = state_.quarantined().find(name);
+  if (quarantined != state_.quarantined().end()) return describe_quarantined(quarantined->second);
   return no_such_guest(name);
 }
 
@@ -97,13 +105,20 @@ bool StatusReporter::is_up(Role role, const std::string& id) const {
 }
 
 Status StatusReporter::status(const ControllerRecord& self) const {
-  Status status{
-      .quotas = shares_.status(), .etcd_silence = chain_.silence(), .format = state_.format()};
+  Status status{.quotas = shares_.status(),
+                .etcd_silence = chain_.silence(),
+                .format = state_.format(),
+                .damaged_records = damaged_.all()};
   std::map<GatewayId, uint32_t> owned;
   for (const auto& [id, guest] : state_.guests()) {
     status.guests.push_back(describe(guest));
     status.guests_without_spare += !has_spare(state_.fleet(), id);
     ++owned[guest.assignment().gateway];
+  }
+  for (const auto& [name, guest] : state_.quarantined()) {
+    status.guests.push_back(describe_quarantined(guest));
+    status.damaged_records.push_back(
+        {keys::kGuests + name, guest.damage, fmt::format("run `tercet rebuild {}`", name)});
   }
   std::ranges::sort(status.guests, {},
                     [](const GuestStatus& guest) -> const std::string& { return guest.spec.name; });
@@ -119,7 +134,7 @@ Status StatusReporter::status(const ControllerRecord& self) const {
   // Not from the mirror, which may not yet show the record that its election wrote.
   status.controllers.push_back({self, true, true});
   for (const Store::Item& item : mirror_.under(keys::kControllers)) {
-    if (const auto record = context_.read<ControllerRecord>(item);
+    if (const auto record = context_.read<ControllerRecord>(item).if_sound();
         record && record->id != self.id) {
       status.controllers.push_back({*record, is_up(Role::kController, record->id), false});
     }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "controller/core/cluster_state.h"
+#include "controller/core/damaged_records.h"
 #include "controller/core/failure_detector.h"
 #include "controller/core/kept_replicas.h"
 #include "controller/core/seat_reconciler.h"
@@ -16,7 +17,7 @@ class StatusReporter {
   StatusReporter(const cluster::Context& context, const cluster::Mirror& mirror,
                  const FailureDetector& detector, const CommitChain& chain,
                  const ClusterState& state, const Health& health, const SeatReconciler& seats,
-                 const KeptReplicas& kept, const SlipShares& shares)
+                 const KeptReplicas& kept, const SlipShares& shares, const DamagedRecords& damaged)
       : context_(context),
         mirror_(mirror),
         detector_(detector),
@@ -25,7 +26,8 @@ class StatusReporter {
         health_(health),
         seats_(seats),
         kept_(kept),
-        shares_(shares) {}
+        shares_(shares),
+        damaged_(damaged) {}
 
   Status status(const cluster::ControllerRecord& self) const;
   Outcome<GuestStatus> guest_status(const std::string& name) const;
@@ -43,6 +45,7 @@ class StatusReporter {
   const SeatReconciler& seats_;
   const KeptReplicas& kept_;
   const SlipShares& shares_;
+  const DamagedRecords& damaged_;
 };
 
 }  // namespace tercet::controller

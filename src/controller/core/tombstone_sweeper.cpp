@@ -19,8 +19,8 @@ void TombstoneSweeper::tick() {
 void TombstoneSweeper::sweep(const Store::Listing& listing) {
   for (const Store::Item& item : listing.items) {
     if (!keys::is_replica_config(item.key)) continue;
-    if (state_.hosts().contains(*keys::host_of_replica_config(item.key))) continue;
-    const auto record = context_.read<PlacementRecord>(item);
+    if (mirror_.get(keys::kHosts + keys::host_of_replica_config(item.key)->value).value) continue;
+    const auto record = context_.read<PlacementRecord>(item).if_sound();  // Or it stays.
     if (!record || !record->tombstone) continue;
     context_.store.commit({{{item.key, item.modified}}, {{item.key, std::nullopt}}},
                           [](const auto&) {});

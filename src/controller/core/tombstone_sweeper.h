@@ -2,17 +2,17 @@
 // hosts that an operator has forgotten, which may never come back to do so.
 #pragma once
 
+#include "cluster/membership/mirror.h"
 #include "common/runtime/lifetime.h"
-#include "controller/core/cluster_state.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
 
 class TombstoneSweeper {
  public:
-  TombstoneSweeper(const cluster::Context& context, const ClusterState& state)
+  TombstoneSweeper(const cluster::Context& context, const cluster::Mirror& mirror)
       : context_(context),
-        state_(state),
+        mirror_(mirror),
         next_sweep_(context.loop.now() + timings::kTombstoneSweep) {}
 
   void tick();
@@ -21,7 +21,7 @@ class TombstoneSweeper {
   void sweep(const Store::Listing& listing);
 
   const cluster::Context& context_;
-  const ClusterState& state_;
+  const cluster::Mirror& mirror_;
   RealTime next_sweep_;
   Lifetime lifetime_;
 };

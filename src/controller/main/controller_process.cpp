@@ -89,6 +89,8 @@ class ControllerRole final : public node::NodeRole {
       if (host.state == "up") free_slots += host.slots - std::min(host.slots, host.replicas);
     }
     metrics.gauge("tercet_free_slots", "Empty slots on hosts that are up.", free_slots);
+    metrics.gauge("tercet_damaged_records", "Records in etcd that cannot be used.",
+                  status->damaged_records.size());
     metrics.gauge("tercet_guests_without_spare", "Guests with a seat that no host could take over.",
                   status->guests_without_spare);
     metrics.gauge("tercet_guests_without_standby", "Large guests that have no standby ready.",

@@ -56,9 +56,11 @@ void HistoryReader::send_page(const node::Exchange& exchange) {
     if (!listing) return exchange.refuse_for_now("the history cannot be read just now: try again");
     std::vector<api::ActionView> actions;
     for (const Store::Item& item : listing->items) {
-      if (const auto record = context_.read<cluster::ActionRecord>(item)) {
-        actions.push_back(view(book, *record));
-      }
+      const cluster::ActionRecord damaged{
+          .number = cluster::keys::number_of_action(item.key),
+          .action = {.verb = "unknown", .detail = "this entry is damaged in etcd"}};
+      actions.push_back(
+          view(book, context_.read<cluster::ActionRecord>(item).if_sound().value_or(damaged)));
     }
     exchange.reply(actions);
   };

@@ -374,7 +374,7 @@ Done<GuestStatus> ManagementApi::when_deployed(const node::Exchange& exchange,
 void ManagementApi::rebuild(const node::Exchange& exchange) {
   const auto request = exchange.parse_body<api::RebuildRequest>();
   if (!request) return;
-  RebuildOrder order{.dry_run = request->dry_run, .by = exchange.by};
+  RebuildOrder order{.dry_run = request->dry_run, .by = exchange.by, .guest = request->guest};
   for (const std::string& host : request->lost) order.lost.insert({host});
   for (const uint64_t guest : request->force) order.forced.insert({guest});
   controller_.rebuild(std::move(order), [this, exchange](Outcome<RebuildReport> report) {

@@ -134,10 +134,13 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
           .tenant = spec.tenant,
           .url = fmt::format("{}/g/{}", guest.gateway_url, spec.name),
           .host_name = spec.host_name,
-          .state = api::name_of(starting ? GuestState::kStarted
-                                : halted ? GuestState::kHalted
-                                         : GuestState::kServing),
-          .reason = halted ? guest.halt_reason : "",
+          .state = guest.is_quarantined ? "quarantined"
+                                        : api::name_of(starting ? GuestState::kStarted
+                                                       : halted ? GuestState::kHalted
+                                                                : GuestState::kServing),
+          .reason = guest.is_quarantined ? guest.reason
+                    : halted             ? guest.halt_reason
+                                         : "",
           .timing = std::string(api::kTimingRules[static_cast<size_t>(spec.timing.rule)]),
           .release = std::string(api::kReleaseRules[static_cast<size_t>(spec.timing.release)]),
           .module = spec.module,
@@ -148,7 +151,7 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
 
 api::GuestView view(const GuestStatus& guest) {
   api::GuestView status{tenant_view(guest, {})};
-  status.state = api::name_of(guest.state);
+  if (!guest.is_quarantined) status.state = api::name_of(guest.state);
   status.reason = guest.state == GuestState::kHalted ? guest.halt_reason : guest.reason;
   status.id = guest.spec.id.value;
   status.gateway = guest.assignment.gateway.value;
@@ -196,6 +199,10 @@ api::GuestView view(const GuestStatus& guest) {
 api::ClusterView view(const Status& status, const Timing& usual) {
   std::vector<double> bounds;
   for (const Duration bound : kLatencyBounds) bounds.push_back(to_milliseconds(bound));
+  std::vector<api::DamagedRecordView> damaged;
+  damaged.reserve(status.damaged_records.size());
+  for (const auto& [key, damage, remedy] : status.damaged_records)
+    damaged.push_back({key, damage, remedy});
   return {in_natural_order(view_all(status.hosts)),
           in_natural_order(view_all(status.gateways)),
           in_natural_order(view_all(status.controllers)),
@@ -204,7 +211,8 @@ api::ClusterView view(const Status& status, const Timing& usual) {
           status.guests_without_spare,
           bounds,
           to_milliseconds(status.etcd_silence),
-          number_of(status.format)};
+          number_of(status.format),
+          std::move(damaged)};
 }
 
 // Nodes that are down are listed too, so that Prometheus misses them.

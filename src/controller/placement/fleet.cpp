@@ -38,7 +38,7 @@ bool Fleet::Host::fits(const Demand& demand) const {
 }
 
 bool Fleet::Host::fits_instead(const Demand& demand, const Demand& leaving) const {
-  return open && capacity && guests.size() <= capacity->slots &&
+  return open && capacity && guests.size() + reserved_slots <= capacity->slots &&
          within(memory_mib - leaving.memory_mib + demand.memory_mib, capacity->memory_mib) &&
          within(mips - leaving.mips + demand.mips, capacity->mips);
 }
@@ -155,6 +155,22 @@ void Fleet::erase(GuestId guest) {
     });
   }
   if (!footprint.tenant.empty()) take_from_tenant(footprint);
+}
+
+void Fleet::set_reserved(const std::vector<Place>& places, const Demand& demand, bool is_reserved) {
+  const int64_t change = is_reserved ? 1 : -1;
+  for (const Place place : places) {
+    change_host(place, [&](Host& host) {
+      for (const Place other : places) {
+        if (other == place) continue;
+        is_reserved ? host.partners.push_back(other)
+                    : void(host.partners.erase(std::ranges::find(host.partners, other)));
+      }
+      host.reserved_slots += change;
+      host.memory_mib += change * demand.memory_mib;
+      host.mips += change * demand.mips;
+    });
+  }
 }
 
 void Fleet::add_to_tenant(const Footprint& footprint) {

@@ -77,11 +77,14 @@ class Fleet {
     std::vector<Place> partners;
     std::vector<TenantNumber> tenants;  // In order, and one for each replica that has a tenant.
     size_t learners = 0;
+    size_t reserved_slots = 0;
     uint64_t memory_mib = 0;
     uint64_t mips = 0;
     uint64_t requests_per_second = 0;
 
-    bool has_slot() const { return open && capacity && guests.size() < capacity->slots; }
+    bool has_slot() const {
+      return open && capacity && guests.size() + reserved_slots < capacity->slots;
+    }
     bool has_memory(const Demand& demand) const;
     bool has_mips(const Demand& demand) const;
     bool fits(const Demand& demand) const;
@@ -106,6 +109,8 @@ class Fleet {
   // Records facts, and checks nothing: see choice.h.
   void put(GuestId guest, Footprint footprint);
   void erase(GuestId guest);
+  // Takes, or gives back, the room and the pairs of hosts of a guest that nothing can move.
+  void set_reserved(const std::vector<Place>& places, const Demand& demand, bool is_reserved);
 
   const std::vector<Host>& hosts() const { return hosts_; }
   const Host& host(Place place) const { return hosts_[place]; }

@@ -95,6 +95,16 @@ Result<std::vector<api::GuestView>> await_recoveries(const client::Cluster& clus
   }
 }
 
+Result<> check_recovered(const client::Cluster& cluster, const api::RebuildView& report) {
+  const auto waiting = await_recoveries(cluster, report);
+  TERCET_TRY(waiting);
+  if (!waiting->empty()) {
+    return fail("{} is back in etcd, but does not serve yet: {}. See `tercet status`",
+                waiting->front().name, waiting->front().reason);
+  }
+  return {};
+}
+
 void print_report(const api::RebuildView& report) {
   fmt::print("{} answered: {}\n", counted(report.hosts.size(), "host", "hosts"),
              fmt::join(report.hosts, ", "));
@@ -127,17 +137,28 @@ Result<> rebuild(const client::Cluster& cluster, const RebuildArguments& options
   options.json ? print_json(*report) : print_report(*report);
   std::fflush(stdout);
 
-  const auto waiting = await_recoveries(cluster, *report);
-  TERCET_TRY(waiting);
-  if (!waiting->empty()) {
-    return fail("{} is back in etcd, but does not serve yet: {}. See `tercet status`",
-                waiting->front().name, waiting->front().reason);
-  }
+  TERCET_TRY(check_recovered(cluster, *report));
   const size_t refused =
       std::ranges::count(report->guests, "refused", &api::RebuiltGuestView::outcome);
   if (refused == 0) return {};
   return fail("{} refused, and kept on the disks. It is safe to repeat this command",
               counted(refused, "guest was", "guests were"));
+}
+
+Result<> repair_record(const client::Cluster& cluster, const RebuildArguments& options) {
+  const std::string& name = options.request.guest;
+  const Result<api::RebuildView> report = cluster.rebuild(options.request);
+  TERCET_TRY(report);
+  if (options.json) {
+    print_json(*report);
+  } else if (report->guests.empty()) {
+    fmt::print("The record of {} is sound, so nothing was done.\n", name);
+  } else {
+    fmt::print("{} {} rebuilt on {}, with every acknowledged input.\n", name,
+               options.request.dry_run ? "would be" : "is",
+               fmt::join(report->guests.front().seats, ", "));
+  }
+  return check_recovered(cluster, *report);
 }
 
 // Its hosts would exit until the leader has been told to let them in, so they start last.
@@ -161,6 +182,8 @@ void add_rebuild(Command root) {
   Command command = root.subcommand(
       "rebuild", "Bring the guests back from the hosts' disks, when etcd is lost for good");
   auto& options = command.keep<RebuildArguments>();
+  command.option("NAME", &options.request.guest,
+                 "Only repair the damaged record of this quarantined guest");
   command.option("--lost", &options.request.lost, "A host whose disk is gone for good")
       .value_name("HOST")
       .comma_separated();
@@ -183,9 +206,16 @@ void add_rebuild(Command root) {
       if (absl::SimpleAtoi(id, &options.request.force.emplace_back())) continue;
       return fail("--force takes a guest's id, a number: see `tercet rebuild --dry-run`");
     }
+    const bool is_repair = !options.request.guest.empty();
+    if (is_repair &&
+        !(options.folder.empty() && options.force.empty() && options.request.lost.empty())) {
+      return fail(
+          "--dir, --force and --lost are for a lost etcd: leave them out, or the guest's name");
+    }
     if (!options.folder.empty()) return rebuild_local(options);
     const Result<client::Cluster> cluster = open();
     TERCET_TRY(cluster);
+    if (is_repair) return repair_record(*cluster, options);
     return rebuild(*cluster, options, [] { return Result<>(); });
   });
 }

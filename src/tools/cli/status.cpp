@@ -202,6 +202,12 @@ void print_kept_replicas(const api::ClusterView& status) {
       "copy and you have a newer one, put that back. `tercet discard ID` deletes them.\n");
 }
 
+void print_damaged_records(const api::ClusterView& status) {
+  for (const auto& [key, damage, remedy] : status.damaged_records) {
+    fmt::print("{} in etcd is damaged ({}): {}.\n", harmless(key), harmless(damage), remedy);
+  }
+}
+
 }  // namespace
 
 void add_status(Command root) {
@@ -218,6 +224,7 @@ void add_status(Command root) {
       print_yields(*status);
       print_upgrade_under_way(*status);
       print_kept_replicas(*status);
+      print_damaged_records(*status);
     } else if (status->is_for_tenant()) {
       print_json(api::TenantView{{status->guests.begin(), status->guests.end()}});
     } else {

@@ -1,6 +1,4 @@
 // A guest's record that breaks the rules costs at most that guest, whoever wrote it.
-#include <gtest/gtest-spi.h>
-
 #include "cluster/membership/keys.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
@@ -92,7 +90,7 @@ TEST_F(UnsoundRecords, NodesGoOnAsTheyWereIfTheSeatsOrSettingsMakeNoSense) {
     ASSERT_EQ(at_gateway(), sound.assignment) << "damage " << writes;
     EXPECT_EQ(encode(hosts.at("h1").configs.at(0).spec), encode(sound.spec));
     start_controller("c1");
-    EXPECT_FALSE(leader().guest_status("shop"));
+    EXPECT_TRUE(status("shop").is_quarantined);
     EXPECT_TRUE(leader().guest_status("other"));
   }
 }
@@ -104,15 +102,6 @@ TEST_F(UnsoundRecords, OneThatCannotBeReadIsNotTakenForADeletion) {
   wait(1s);
   EXPECT_TRUE(gateways.at("g1").guests.contains(sound.spec.id));
   EXPECT_EQ(hosts.at("h1").configs.size(), 1);
-}
-
-// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST_F(UnsoundRecords, OpenBugLetsADeploymentOverwriteOneThatCannotBeRead) {
-  kill("c1");
-  world.etcd.commit({.writes = {{keys::kGuests + "shop", "{"}}});
-  start_controller("c1");
-  const bool is_overwritten = deploy("shop", {{"h7"}, {"h8"}, {"h4"}}).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_overwritten), "is_overwritten");
 }
 
 }  // namespace
