@@ -862,7 +862,7 @@ components:
         tenant: {type: string}
         url: {type: string}
         host_name: {type: string, description: Empty if it has none of its own.}
-        state: {enum: [starting, serving, halted], description: "A pause would tell of hosts, so it is not shown."}
+        state: {enum: [starting, serving, halted, quarantined], description: "A pause would tell of hosts, so it is not shown."}
         reason: {type: string, description: "Why it halted."}
         timing: {enum: [anchored, paper, none]}
         release: {enum: [scheduled, at-once]}
@@ -879,7 +879,7 @@ components:
         tenant: {type: string}
         url: {type: string}
         host_name: {type: string, description: Empty if it has none of its own.}
-        state: {enum: [starting, recovering, serving, paused, halted]}
+        state: {enum: [starting, recovering, serving, paused, halted, quarantined]}
         reason: {type: string, description: "Why it is not serving, or refuses requests."}
         timing: {enum: [anchored, paper, none]}
         release: {enum: [scheduled, at-once]}
@@ -989,6 +989,7 @@ components:
         dry_run: {type: boolean, description: Change no guest.}
         lost: {type: array, items: {type: string}, description: Hosts whose disks are gone for good.}
         force: {type: array, items: {type: integer}, description: The ids of guests that are to be rebuilt even without a proof.}
+        guest: {type: string, description: "Only write the damaged record of this quarantined guest again. No host is asked."}
 
     Rebuild:
       type: object
@@ -1125,6 +1126,9 @@ components:
         guests_without_spare: {type: integer, description: "With a seat that no other host could take over now."}
         latency_bounds_ms: {type: array, items: {type: number}, description: "The last bucket has no bound."}
         format: {type: integer, description: "The newest format that is in use."}
+        damaged_records:
+          type: array
+          items: {type: object, properties: {key: {type: string}, damage: {type: string}, remedy: {type: string}}}
         etcd_silence_ms: {type: number, description: "Since etcd last confirmed a write of the leader's. The leader writes four times a second."}
 
     TenantStatus:

@@ -180,7 +180,6 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
 - [An upgrade lets a bad request hold a server](an-upgrade-released-a-bad-requests-replies.md): its order releases the replies that were withheld.
 - [A look cuts a C server's save short](a-look-cut-a-c-save-short.md): three mends failed.
-- [A new leader forgets a guest whose record cannot be read](a-new-leader-forgets-an-unreadable-guest.md), and lets another take its name.
 - [Busy workers bar an upgrade](busy-workers-bar-an-upgrade.md): nothing tells them from a long job.
 - [A Go program that warms up never takes over](a-warm-up-never-takes-over.md), if it looks at its sockets only early on.
 - [Limits that stand](limits-that-stand.md): those that were known before.
@@ -363,6 +362,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 ### An old or lost etcd
 
+- [A new leader forgot a guest whose record could not be read](a-new-leader-forgets-an-unreadable-guest.md), and let another take its name.
 - [An old etcd undid upgrades](an-old-etcd-undid-upgrades.md): the hosts refuse older settings, and the leader takes the newer ones back from them.
 - [Settings that came back too freely](settings-that-came-back-too-freely.md): two faults in the first mend of an old etcd's upgrades.
 - [An old etcd shut out its witnesses](an-old-etcd-shut-out-its-witnesses.md): hosts that are newer than the copy, and the names of guests that are.

@@ -132,6 +132,7 @@ class ClusterState {
   Format format_;
   std::map<GuestId, Guest> guests_;
   std::map<std::string, GuestId> names_;
+  std::map<std::string, QuarantinedGuest> quarantined_;
   std::map<HostId, cluster::HostRecord> hosts_;
   std::set<HostId> draining_;
   std::map<GatewayId, cluster::GatewayRecord> gateways_;

@@ -24,7 +24,8 @@ ModuleStore::ModuleStore(const Context& context, const Mirror& mirror, CommitCha
                          const ClusterState& state, Store::Revision term)
     : context_(context), chain_(chain), state_(state), term_(term) {
   for (const Store::Item& item : mirror.under(keys::kModules)) {
-    if (const auto record = context.read<ModuleRecord>(item)) {
+    // One whose record is damaged is never swept, and is stored again when it is next deployed.
+    if (const auto record = context.read<ModuleRecord>(item).if_sound()) {
       modules_[item.key.substr(keys::kModules.size())] = {*record, context.loop.now()};
     }
   }

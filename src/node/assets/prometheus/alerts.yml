@@ -142,6 +142,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot use the files in its credentials' folder, and would not start again."
 
+      - alert: TercetDamagedRecords
+        expr: max by (job) (tercet_damaged_records) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} records in etcd are damaged. `tercet status` says what to do."
+
       - alert: TercetKeptReplicas
         expr: tercet_host_kept_replicas > 0
         for: 1m
