@@ -1,0 +1,55 @@
+"""Nothing but an explicit stop deletes a guest: not silence, a forgotten host or a damaged record."""
+import base64
+import json
+import unittest
+
+from harness import ClusterTest, request, wait_until
+
+PAYMENT = '{"from":1,"to":2,"amount":1}'
+
+
+class GuestWithAPayment(ClusterTest):
+    def setUp(self):
+        self.start(hosts=3)
+        self.cluster.deploy("shop")
+        self.assertEqual(self.pay(), 1)
+
+    def pay(self):
+        return self.cluster.insist("shop", "POST", "/transfer", PAYMENT).json["seq"]
+
+
+class DamagedRecord(GuestWithAPayment):
+    def damage_between_leaders(self, *keys):
+        places = json.loads((self.cluster.folder / "layout.json").read_text())["places"]
+        port = next(place["port"] for place in places if place["role"] == "etcd")
+        self.cluster.kill("c1")
+        for key in keys:
+            put = json.dumps({"key": base64.b64encode(key.encode()).decode(), "value": "ew=="})
+            self.assertEqual(request("POST", f"http://127.0.0.1:{port}/v3/kv/put", put).status, 200)
+        self.cluster.up()
+
+    def test_the_guest_is_quarantined_until_it_is_rebuilt_by_name(self):
+        cluster = self.cluster
+        self.damage_between_leaders("/tercet/state/routes/guests/shop")
+        self.assertEqual(cluster.guest("shop")["state"], "quarantined")
+        self.assertIn("run `tercet rebuild shop`", cluster.run("status").stdout)
+        for command in (["logs", "shop"], ["backup", "shop", cluster.folder / "copy"],
+                        ["upgrade", "shop", "--rate-limit=5"], ["move", "shop", "g1"]):
+            self.assertRefused(cluster.run(*command, check=False), "tercet rebuild shop")
+        self.assertEqual(self.pay(), 2)
+        cluster.run("rebuild", "shop")
+        self.assertEqual(self.pay(), 3)
+        self.assertEqual(cluster.status()["damaged_records"], [])
+
+    def test_the_disks_bring_it_back_if_its_replica_configs_are_damaged_too(self):
+        cluster = self.cluster
+        number = cluster.guest("shop")["id"]
+        cluster.kill(*cluster.ids("h"))
+        self.damage_between_leaders("/tercet/state/routes/guests/shop",
+                                    *(f"/tercet/tenancies/h{n}/{number}" for n in (1, 2, 3)))
+        cluster.run("rebuild", "--hosts=3", "--wait=0s")
+        self.assertEqual(self.pay(), 2)
+
+
+if __name__ == "__main__":
+    unittest.main()
