@@ -7,7 +7,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
 
 .PHONY: all demo test clients languages language-guests lint asan tsan sanitized fuzz planted-bugs configure-tests
-.PHONY: limits sqlite-source rewrite-expected package format check-format clean
+.PHONY: lint-tools limits sqlite-source rewrite-expected package format check-format clean
 
 all:
 	@tools/install-packages packages.txt
@@ -49,9 +49,13 @@ language-guests: all
 	@command -v npm >/dev/null || tools/install-packages <(echo npm)
 	$(MAKE) -C guests/languages --jobs $$(nproc) OUT=$(CURDIR)/$(BUILD)/languages
 
-lint: configure-tests
-	@tools/install-packages <(echo clang-tidy-19 git pylint shellcheck)
+lint: configure-tests lint-tools
 	tools/lint --build $(BUILD) $(LINT_FLAGS)
+
+lint-tools:
+	@tools/install-packages tools/linters/packages.txt guests/languages/packages.txt
+	@command -v npm >/dev/null || tools/install-packages <(echo npm)
+	cd tools/linters && npm ci --ignore-scripts --no-audit --no-fund
 
 # The unit tests and tests/sanitized, under the preset of that name.
 asan tsan:
