@@ -6,9 +6,12 @@
 #include "cluster/membership/module_fetcher.h"
 #include "controller/core/controller.h"
 #include "controller/core/host_name.h"
+#include "controller/main/credential_verbs.h"
 #include "controller/main/etcd_certificates.h"
 #include "controller/main/etcd_usage.h"
-#include "controller/main/management_api.h"
+#include "controller/main/guest_verbs.h"
+#include "controller/main/operator_verbs.h"
+#include "controller/main/query_verbs.h"
 #include "controller/main/views.h"
 #include "node/core/node.h"
 #include "platform/net/folder_disk.h"
@@ -65,8 +68,12 @@ class ControllerRole final : public node::NodeRole {
         context, self, disk, [this](const Address& bound) { return node_.advertised(bound); });
     TERCET_TRY(controller);
     controller_ = std::move(*controller);
-    api_.emplace(node_, *controller_,
-                 HouseRules{options_.tenant_calls, options_.tenant_domains, *timing});
+    api_.emplace(node_, *controller_);
+    serve_operator_verbs(*api_);
+    credential_verbs_.emplace(*api_);
+    query_verbs_.emplace(*api_, *timing);
+    guest_verbs_.emplace(*api_,
+                         HouseRules{options_.tenant_calls, options_.tenant_domains, *timing});
     return {};
   }
 
@@ -108,6 +115,9 @@ class ControllerRole final : public node::NodeRole {
   EtcdCertificates etcd_certificates_;
   std::unique_ptr<Controller> controller_;
   std::optional<ManagementApi> api_;
+  std::optional<CredentialVerbs> credential_verbs_;
+  std::optional<QueryVerbs> query_verbs_;
+  std::optional<GuestVerbs> guest_verbs_;
 };
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "controller/main/etcd_certificates.h"
 
+#include "cluster/api/verbs.h"
+
 namespace tercet::controller {
 namespace {
 
@@ -15,7 +17,7 @@ EtcdCertificates::EtcdCertificates(node::Node& node)
     const net::Origin origin = net::parse_origin(endpoint).value();
     if (origin.secure && node.client_tls()) members_.push_back({origin.server, {endpoint}});
   }
-  node.router().add("GET", "/v1/etcd/credentials",
+  node.router().add(api::verbs::kEtcdCredentials,
                     [this](const node::Exchange& exchange) { answer(exchange); });
   timer_->set(node.loop().now() + kFirstLook);
 }

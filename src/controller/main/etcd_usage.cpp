@@ -1,5 +1,7 @@
 #include "controller/main/etcd_usage.h"
 
+#include "cluster/api/verbs.h"
+
 #include "platform/etcd/metrics.h"
 
 namespace tercet::controller {
@@ -18,7 +20,7 @@ api::NodeCounters read_counters(const std::string& endpoint, ByteView page) {
 
 EtcdUsage::EtcdUsage(node::Node& node)
     : endpoints_(node.options().etcd), client_(node.loop(), {.tls = node.client_tls()}) {
-  node.router().add("GET", "/v1/etcd",
+  node.router().add(api::verbs::kEtcdCounters,
                     [this](const node::Exchange& exchange) { gather(exchange); });
 }
 

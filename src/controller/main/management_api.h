@@ -1,84 +1,89 @@
-// The routes by which operators and tenants manage a cluster. Only the leader answers them: other
-// controllers redirect to it.
+// What all verbs of the management API share: only the leader answers them, other controllers
+// redirect to it, tenants have a limited rate, and a tenant is told nothing of hosts.
+// cluster/api/verbs.h lists the verbs, and the *_verbs files here carry them out.
 #pragma once
 
 #include <map>
 #include <string>
-#include <vector>
 
+#include "cluster/api/verbs.h"
 #include "common/base/token_bucket.h"
 #include "controller/core/controller.h"
-#include "controller/main/admission.h"
-#include "controller/main/admission_queue.h"
 #include "controller/main/answer_pacer.h"
-#include "controller/main/backup_service.h"
-#include "controller/main/history_reader.h"
+#include "controller/main/views.h"
 #include "node/core/node.h"
-#include "platform/http/client.h"
 
 namespace tercet::controller {
 
+namespace verbs = api::verbs;
+
 class ManagementApi {
  public:
-  ManagementApi(node::Node& node, Controller& controller, HouseRules rules);
+  // Converts to the Done of any outcome whose view is an `Answer`, and answers the request with it.
+  template <class Answer>
+  struct Answerer {
+    const ManagementApi* api;
+    node::Exchange exchange;
 
- private:
-  // The leader also detects failures, so no tenant may keep it busy.
-  TokenBucket& allowance_of(const std::string& tenant);
+    template <class T>
+    void operator()(const Outcome<T>& outcome) const {
+      if (!outcome) return api->refuse(exchange, outcome.error());
+      if constexpr (std::is_void_v<Answer>) {
+        exchange.reply_done();
+      } else if constexpr (std::same_as<T, Answer>) {
+        exchange.reply(*outcome);
+      } else if constexpr (std::same_as<Answer, api::GuestView>) {
+        api->show_guest(exchange, *outcome);
+      } else {
+        exchange.reply<Answer>(view(*outcome));
+      }
+    }
+  };
 
-  void add_viewer_routes();
-  void add_guest_routes();
-  void add_backup_routes();
-  void add_operator_routes();
-  void add_credential_routes();
-  void add_history_routes();
-  void add(const char* method, const char* pattern, node::Audience audience,
-           node::Router::Handler handler);
+  template <class Body, class Answer>
+  struct VerbCall : node::Exchange {
+    Body request;  // The body, parsed. Bytes stay in `body`.
+    Answerer<Answer> done;
+  };
 
-  void status(const node::Exchange& exchange);
-  void print_status();
-  void show_quota(const node::Exchange& exchange);
-  // Whether a module may be checked now. If not, this has answered.
-  bool lets_in(const node::Exchange& exchange);
-  void deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin = nullptr);
-  // For a restore, `origin` is the upload that the exchange names.
-  void check_and_deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin);
-  void stop(const node::Exchange& exchange, bool even_if_protected);
-  void back_up(const node::Exchange& exchange);
-  void upgrade(const node::Exchange& exchange);
-  void check_and_upgrade(const node::Exchange& exchange, const GuestSpec& guest);
-  // Answers a tenant only at one of the pacer's times.
-  Done<GuestStatus> when_deployed(const node::Exchange& exchange, const std::string& name);
-  void rebuild(const node::Exchange& exchange);
-  void issue_token(const node::Exchange& exchange, TokenChange::Kind kind);
-  void set_caller_token(const node::Exchange& exchange);
-  void change_caller_token(const node::Exchange& exchange, const TokenChange& change);
-  void note_rotation(const node::Exchange& exchange);
-  // If not, it has said so.
-  bool may_read_history(const node::Exchange& exchange) const;
-  // Passes on what the guest's gateway knows of it.
-  void relay(const node::Exchange& exchange, const char* topic);
+  ManagementApi(node::Node& node, Controller& controller);
+
+  // `handler` takes a const VerbCall<Body, Answer>&.
+  template <class Body, class Answer, class Handler>
+  void serve(const api::ApiVerb<Body, Answer>& verb, Handler handler) {
+    add(verb, [this, handler](const node::Exchange& exchange) {
+      std::optional<Body> request = Body{};
+      if constexpr (!std::same_as<Body, api::NoBody> && !std::same_as<Body, Bytes>)
+        request = exchange.parse_body<Body>();
+      if (!request) return;
+      const VerbCall<Body, Answer> call{exchange, std::move(*request), answer<Answer>(exchange)};
+      handler(call);
+    });
+  }
+
+  template <class Answer = void>
+  Answerer<Answer> answer(const node::Exchange& exchange) const {
+    return {this, exchange};
+  }
+  void refuse(const node::Exchange& exchange, const Refusal& refusal) const;
 
   // To a tenant, another's guest is like one that does not exist.
   Outcome<GuestStatus> find_guest(const node::Exchange& exchange) const;
 
-  Done<> when_done(const node::Exchange& exchange) const;
-  Done<GuestStatus> when_serving(const node::Exchange& exchange) const;
-  void refuse(const node::Exchange& exchange, const Refusal& refusal) const;
+  node::Node& node() { return node_; }
+  Controller& controller() { return controller_; }
+  AnswerPacer& pacer() { return pacer_; }
+
+ private:
+  // The leader also detects failures, so no tenant may keep it busy.
+  TokenBucket& allowance_of(const std::string& tenant);
+  void add(const api::AdminRoute& route, node::Router::Handler handler);
+  void show_guest(const node::Exchange& exchange, const GuestStatus& guest) const;
 
   node::Node& node_;
   Controller& controller_;
-  const HouseRules rules_;
-  http::Client gateways_;
-  AdmissionQueue admissions_;
-  node::Transfers transfers_{node_.loop()};
-  BackupService backups_{node_, controller_, transfers_};
-  HistoryReader history_{node_.context()};
   AnswerPacer pacer_{node_.loop()};
   std::map<std::string, TokenBucket> allowances_;
-  std::map<std::string, TokenBucket> token_changes_;
-  std::vector<node::Exchange> status_callers_;
-  bool printing_status_ = false;
 };
 
 }  // namespace tercet::controller

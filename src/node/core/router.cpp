@@ -75,18 +75,14 @@ bool Exchange::has_short_body() const {
   return false;
 }
 
-void Router::add(std::string method, std::string pattern, Handler handler, Audience audience) {
-  routes_.push_back({std::move(method), std::move(pattern), std::move(handler), audience});
-}
-
-void Router::take_uploads(ByteView method, ByteView pattern) {
-  for (Route& route : routes_)
-    route.takes_uploads |= route.method == method && route.pattern == pattern;
+void Router::add(const api::AdminRoute& route, Handler handler) {
+  routes_.push_back({route, std::move(handler)});
 }
 
 std::vector<std::string> Router::describe() const {
   std::vector<std::string> lines;
-  for (const Route& route : routes_) lines.push_back(route.method + ' ' + route.pattern);
+  for (const Route& route : routes_)
+    lines.push_back(fmt::format("{} {}", route.method, route.pattern));
   return lines;
 }
 
@@ -121,8 +117,8 @@ std::optional<http::Server::Rejection> Router::screen(const Request& head, size_
   const std::optional<Caller> caller = identify(head.headers, path);
   if (!caller) return kUnknownToken;
   const auto takes_it = [&](const Route& route) {
-    return route.takes_uploads && route.method == head.method && match(route.pattern, path) &&
-           caller->belongs_to(route.audience);
+    return route.body_size == api::BodySize::kUpload && route.method == head.method &&
+           match(route.pattern, path) && caller->belongs_to(route.audience);
   };
   if (caller->belongs_to(Audience::kOperator) || std::ranges::any_of(routes_, takes_it)) {
     return std::nullopt;
@@ -155,7 +151,7 @@ void Router::handle(const Request& request, const http::Responder& responder) co
     const std::optional<ByteView> name = match(route.pattern, path);
     if (!name) continue;
     if (route.method != request.method) {
-      allowed += (allowed.empty() ? "" : ", ") + route.method;
+      allowed.append(allowed.empty() ? "" : ", ").append(route.method);
     } else if (!caller->belongs_to(route.audience)) {
       return responder.send_problem(403, "only the cluster's operator may do that");
     } else {

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/api/route.h"
 #include "common/base/byte_allowance.h"
 #include "common/base/json.h"
 #include "common/model/action.h"
@@ -55,8 +56,7 @@ struct Exchange {
   bool has_short_body() const;
 };
 
-// The operator may use every route. For viewers, see cluster/api/tokens.h.
-enum class Audience { kOperator, kTenantsToo, kViewersToo, kTenantsAndViewersToo };
+using api::Audience;
 
 class Router {
  public:
@@ -65,11 +65,11 @@ class Router {
 
   explicit Router(TokenHashes hashes) : hashes_(std::move(hashes)) {}
 
-  // One segment of `pattern` may be *.
-  void add(std::string method, std::string pattern, Handler handler,
-           Audience audience = Audience::kOperator);
-  // For a route that has been added: its body may be as large as the port allows.
-  void take_uploads(ByteView method, ByteView pattern);
+  void add(const api::AdminRoute& route, Handler handler);
+  void add(const char* method, const char* pattern, Handler handler,
+           Audience audience = Audience::kOperator) {
+    add({method, pattern, audience}, std::move(handler));
+  }
   void set_hashes(TokenHashes hashes) { hashes_ = std::move(hashes); }
   void admit_tenants(FindTenant find_tenant) { find_tenant_ = std::move(find_tenant); }
 
@@ -82,12 +82,8 @@ class Router {
   std::optional<RealTime> pace(const Request& head, size_t bytes, RealTime now);
 
  private:
-  struct Route {
-    std::string method;
-    std::string pattern;
+  struct Route : api::AdminRoute {
     Handler handler;
-    Audience audience;
-    bool takes_uploads = false;
   };
 
   struct Caller {

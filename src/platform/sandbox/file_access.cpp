@@ -30,25 +30,25 @@ uint64_t all_rights(long version) {
   return 2 * last - 1;
 }
 
-struct Rule {
+struct PathRule {
   fs::path path;
   uint64_t rights;
 };
 
 // A rule sticks to a file and not to its name, and these are replaced while a process runs. So the
 // rules name their folders.
-std::vector<Rule> rules_of_any_process() {
+std::vector<PathRule> rules_of_any_process() {
   std::error_code ignored;
-  std::vector<Rule> rules{{"/proc/self/exe", kRun},
-                          {"/proc", kRead},
-                          {"/etc", kRead},
-                          {"/etc/localtime", kRead},
-                          {fs::canonical("/etc/resolv.conf", ignored).parent_path(), kRead}};
+  std::vector<PathRule> rules{{"/proc/self/exe", kRun},
+                              {"/proc", kRead},
+                              {"/etc", kRead},
+                              {"/etc/localtime", kRead},
+                              {fs::canonical("/etc/resolv.conf", ignored).parent_path(), kRead}};
   dl_iterate_phdr(
       [](dl_phdr_info* library, size_t, void* into) {
         std::error_code missing;
         const fs::path file = fs::canonical(library->dlpi_name, missing);
-        auto& found = *static_cast<std::vector<Rule>*>(into);
+        auto& found = *static_cast<std::vector<PathRule>*>(into);
         found.push_back({file.parent_path(), kRead});
         if (library->dlpi_addr == getauxval(AT_BASE)) found.push_back({file, kRun});
         return 0;
@@ -57,7 +57,7 @@ std::vector<Rule> rules_of_any_process() {
   return rules;
 }
 
-Result<> add(const net::Descriptor& ruleset, const Rule& rule) {
+Result<> add(const net::Descriptor& ruleset, const PathRule& rule) {
   const net::Descriptor target(::open(rule.path.c_str(), O_PATH | O_CLOEXEC));
   if (!target) return {};
   std::error_code ignored;
@@ -92,7 +92,7 @@ Result<bool> restrict_files(const FileAccess& access) {
       static_cast<int>(syscall(SYS_landlock_create_ruleset, &handled, sizeof handled, 0)));
   if (!ruleset) return fail("cannot make rules for Landlock: {}", net::error_text());
 
-  std::vector<Rule> rules = rules_of_any_process();
+  std::vector<PathRule> rules = rules_of_any_process();
   for (const fs::path& path : access.readable) rules.push_back({path, kRead});
   for (const fs::path& path : access.writable) rules.push_back({path, kWrite});
   for (const auto& [path, rights] : rules) {

@@ -17,12 +17,12 @@ Result<std::string> change(const client::Cluster& cluster, const CallerTokenArgu
     return fail("give either a FILE with the new token, or --end-overlap");
   }
   if (options.end_overlap) {
-    TERCET_TRY(cluster.end_former_caller_token(options.name));
+    TERCET_TRY(cluster.call(api::verbs::kEndFormerCallerToken, options.name));
     return fmt::format("Only the newest token works for {}.", options.name);
   }
   const Result<std::string> token = read_token(options.file);
   TERCET_TRY(token);
-  TERCET_TRY(cluster.set_caller_token(options.name, {*token, options.overlap}));
+  TERCET_TRY(cluster.call(api::verbs::kSetCallerToken, options.name, {*token, options.overlap}));
   if (!options.overlap) return fmt::format("Only the new token works for {}.", options.name);
   return fmt::format(
       "The new token works for {0}. Once its callers use that, run `tercet caller-token {0} "

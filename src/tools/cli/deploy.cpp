@@ -16,7 +16,8 @@ struct DeployArguments {
 std::string end_of_log(const client::Cluster& cluster, const std::string& name) {
   constexpr size_t kShown = 2000;
   std::string log;
-  for (const api::LogEntry& entry : cluster.logs(name).value_or(std::vector<api::LogEntry>{})) {
+  for (const api::LogEntry& entry :
+       cluster.call(api::verbs::kLogs, name).value_or(std::vector<api::LogEntry>{})) {
     log += entry.text;
   }
   if (log.ends_with('\n')) log.pop_back();

@@ -17,7 +17,7 @@ void add_discard(Command root) {
           "these may be the only copies of a guest that is newer than etcd. Put back the newest "
           "copy of etcd if you can; to give them up, add --force");
     }
-    TERCET_TRY(cluster.discard_kept(id));
+    TERCET_TRY(cluster.call(api::verbs::kDiscardKept, id));
     return fmt::format("The hosts will delete what they keep of guest {}.", id);
   });
 }

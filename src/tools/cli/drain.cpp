@@ -17,7 +17,7 @@ struct DrainArguments {
 };
 
 Result<std::string> drain(const client::Cluster& cluster, const DrainArguments& options) {
-  TERCET_TRY(cluster.set_draining(options.host, !options.undo));
+  TERCET_TRY(cluster.call(options.undo ? api::verbs::kUndrain : api::verbs::kDrain, options.host));
   if (options.undo) return fmt::format("{} takes replicas again.", options.host);
   if (options.wait == 0s) return fmt::format("{} is draining.", options.host);
 
@@ -31,7 +31,7 @@ Result<std::string> drain(const client::Cluster& cluster, const DrainArguments& 
       // that was decided before it is committed. After that the status must still say the same.
       if (host != status->hosts.end() && host->state == "drained" &&
           !std::exchange(is_committed, true)) {
-        TERCET_TRY(cluster.set_draining(options.host, true));
+        TERCET_TRY(cluster.call(api::verbs::kDrain, options.host));
         continue;
       }
       return fmt::format("{} has no replicas, and can be stopped.", options.host);

@@ -9,7 +9,9 @@ void add_forget(Command root) {
   command.option("NODE", &node, "It must be down. A host loses its replicas").required();
 
   cluster_order(command, [&](const client::Cluster& cluster) {
-    return cluster.forget(node).map([&] { return fmt::format("Forgot {}.", node); });
+    return cluster.call(api::verbs::kForget, node).map([&] {
+      return fmt::format("Forgot {}.", node);
+    });
   });
 }
 

@@ -14,7 +14,8 @@ struct LogsArguments {
 
 Result<> print_logs(const client::Cluster& cluster, const LogsArguments& options) {
   for (uint64_t next = 0;; std::this_thread::sleep_for(250ms)) {
-    const Result<std::vector<api::LogEntry>> entries = cluster.logs(options.name);
+    const Result<std::vector<api::LogEntry>> entries =
+        cluster.call(api::verbs::kLogs, options.name);
     TERCET_TRY(entries);
     if (options.json && !options.follow) {
       print_json(*entries);

@@ -12,7 +12,7 @@ void add_move(Command root) {
       .required();
 
   cluster_order(command, [&](const client::Cluster& cluster) {
-    return cluster.move(name, gateway).map([](const api::GuestView& guest) {
+    return cluster.call(api::verbs::kMove, name, {gateway}).map([](const api::GuestView& guest) {
       return fmt::format("{} is serving at {}", guest.name, guest.url);
     });
   });

@@ -14,7 +14,7 @@ void add_quota(Command root) {
   add_json_flag(command, options.json);
 
   cluster_action(command, [&](const client::Cluster& cluster) -> Result<> {
-    const auto lines = cluster.quota(options.tenant);
+    const auto lines = cluster.call(api::verbs::kQuota, options.tenant);
     TERCET_TRY(lines);
     Table table{{"QUOTA", "USED", "MOST", "THE OPERATOR'S FLAG"}};
     for (const api::QuotaLineView& line : *lines) {

@@ -30,7 +30,7 @@ struct RebuildArguments {
 Result<api::RebuildView> insist(const client::Cluster& cluster,
                                 const api::RebuildRequest& request) {
   for (const RealTime began = real_now();; std::this_thread::sleep_for(kPollPeriod)) {
-    Result<api::RebuildView> round = cluster.rebuild(request);
+    Result<api::RebuildView> round = cluster.call(api::verbs::kRebuild, {}, request);
     if (round || real_now() - began > kPatience) return round;
   }
 }

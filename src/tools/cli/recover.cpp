@@ -17,7 +17,7 @@ void add_recover(Command root) {
           "this can lose payments that were acknowledged. Bring the guest's hosts back if "
           "you can; if you cannot, add --force");
     }
-    TERCET_TRY(cluster.force_recovery(name));
+    TERCET_TRY(cluster.call(api::verbs::kForceRecovery, name));
     return fmt::format("{} will go on from whichever seats answer. See `tercet status`.", name);
   });
 }

@@ -26,8 +26,9 @@ Result<std::string> revoke(const client::Cluster& cluster, const RevokeArguments
         id);
   }
   // A leader that revokes itself may stop before it has answered.
-  if (const Result<> revoked = cluster.revoke(id); !revoked) {
-    if (std::ranges::count(cluster.revoked().value_or(std::vector<std::string>()), id) == 0)
+  if (const Result<> revoked = cluster.call(api::verbs::kRevokeNode, id); !revoked) {
+    if (std::ranges::count(
+            cluster.call(api::verbs::kRevokedNodes).value_or(std::vector<std::string>()), id) == 0)
       return tl::unexpected(revoked.error());
   }
   const std::string& folder = cluster.file().credentials_dir;

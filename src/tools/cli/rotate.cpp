@@ -82,7 +82,8 @@ class Rotator {
 
   // They may have been revoked from another machine.
   Result<> mark_revoked() const {
-    const auto revoked = open_cluster().and_then(&client::Cluster::revoked);
+    const auto revoked = open_cluster().and_then(
+        [](const client::Cluster& opened) { return opened.call(api::verbs::kRevokedNodes); });
     if (!revoked)
       return fail("{}. For a cluster that cannot run, see --offline", revoked.error().message);
     for (const std::string& id : *revoked) {
@@ -95,7 +96,7 @@ class Rotator {
     const std::string change = rotation.describe(rotation.steps_taken() + 1);
     if (!options_.offline && rotation.steps_taken() == rotation.steps_begun()) {
       TERCET_TRY(open_cluster().and_then([&](const client::Cluster& cluster) {
-        return cluster.note_rotation({options_.subject, change});
+        return cluster.call(api::verbs::kNoteRotation, {}, {options_.subject, change});
       }));
     }
     TERCET_TRY(rotation.take_step());

@@ -35,7 +35,7 @@ void add_stop(Command root) {
 
   cluster_order(command, [&](const client::Cluster& cluster) -> Result<std::string> {
     if (!is_confirmed(options)) return fail("{} was not stopped", options.name);
-    TERCET_TRY(options.unprotect ? cluster.stop_protected(options.name)
+    TERCET_TRY(options.unprotect ? cluster.call(api::verbs::kStopProtected, options.name)
                                  : cluster.stop(options.name));
     return fmt::format("Stopped {}.", options.name);
   });

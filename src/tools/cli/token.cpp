@@ -39,22 +39,27 @@ void add_token(Command root) {
     if (options.keep + options.revoke + options.overlap + options.end_overlap > 1) {
       return fail("give only one of --keep, --revoke, --overlap and --end-overlap");
     }
-    if (changes_quota) TERCET_TRY(cluster.set_quota(options.tenant, options.quota));
+    if (changes_quota)
+      TERCET_TRY(cluster.call(api::verbs::kSetQuota, options.tenant, options.quota));
     if (options.keep) {
       report_done(options.json, fmt::format("Changed the quota of {}.", options.tenant));
       return {};
     }
     if (options.end_overlap) {
-      TERCET_TRY(cluster.end_former_token(options.tenant));
+      TERCET_TRY(cluster.call(api::verbs::kEndFormerToken, options.tenant));
       report_done(options.json, fmt::format("Only the newest token of {} works.", options.tenant));
       return {};
     }
     if (options.revoke) {
-      TERCET_TRY(cluster.revoke_token(options.tenant));
+      TERCET_TRY(cluster.call(api::verbs::kRevokeToken, options.tenant));
       report_done(options.json, fmt::format("Revoked the token of {}.", options.tenant));
       return {};
     }
-    const Result<std::string> token = cluster.issue_token(options.tenant, options.overlap);
+    const Result<std::string> token =
+        cluster
+            .call(options.overlap ? api::verbs::kIssueNextToken : api::verbs::kIssueToken,
+                  options.tenant)
+            .map([](const api::Token& issued) { return issued.token; });
     TERCET_TRY(token);
     const client::ClusterFile file{cluster.file().controllers, *token, cluster.file().authority};
     if (options.out.empty()) {

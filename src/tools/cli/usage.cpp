@@ -62,7 +62,7 @@ void add_usage(Command root) {
   add_json_flag(command, options.json);
 
   cluster_action(command, [&](const client::Cluster& cluster) -> Result<> {
-    const Result<api::UsageView> usage = cluster.usage(options.name);
+    const Result<api::UsageView> usage = cluster.call(api::verbs::kUsage, options.name);
     TERCET_TRY(usage);
     options.json ? print_json(*usage) : print_usage(*usage);
     return {};

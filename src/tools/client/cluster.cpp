@@ -1,6 +1,7 @@
 #include "tools/client/cluster.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 
 #include <fstream>
 #include <random>
@@ -15,6 +16,8 @@
 namespace tercet::client {
 namespace {
 
+namespace verbs = api::verbs;
+
 constexpr Duration kElectionTimeout = 10s;
 constexpr Duration kCrowdTimeout = 30s;
 constexpr Duration kLeaderTimeout = 120s;  // A deployment waits for the guest to start.
@@ -25,14 +28,13 @@ constexpr Duration kNodeTimeout = 5s;
 Result<> discard(const Bytes&) { return {}; }
 
 // Names come from people, and must not be able to choose another route.
-std::string path_of(std::string_view collection, std::string_view name,
-                    std::string_view rest = "") {
-  std::string path = fmt::format("/v1/{}/", collection);
+std::string path_of(const api::AdminRoute& route, std::string_view name) {
+  std::string escaped;
   for (const unsigned char letter : name) {
     const bool plain = std::isalnum(letter) || letter == '.' || letter == '_' || letter == '-';
-    path += plain ? std::string(1, letter) : fmt::format("%{:02X}", letter);
+    escaped += plain ? std::string(1, letter) : fmt::format("%{:02X}", letter);
   }
-  return path.append(rest);
+  return absl::StrReplaceAll(route.pattern, {{"*", escaped}});
 }
 
 Question question_for(const api::NodeView& node, std::string method, const std::string& path,
@@ -95,7 +97,8 @@ Result<Cluster> Cluster::open(ClusterFile file) {
 Result<std::string> Cluster::find_leader(Conversation& conversation) const {
   const bool uses_tls = file_.controllers.front().starts_with("https:");
   std::vector<Question> questions;
-  for (const std::string& url : file_.controllers) questions.push_back({"GET", url + "/v1/leader"});
+  for (const std::string& url : file_.controllers)
+    questions.push_back({verbs::kLeader.method, url + verbs::kLeader.pattern});
   const RealTime began = real_now();
   while (true) {
     const RealTime asked_at = real_now();
@@ -120,16 +123,17 @@ Result<std::string> Cluster::find_leader(Conversation& conversation) const {
 
 // A request that gets no answer may have taken effect, so it is not repeated. Finding the leader
 // first, with a request that can be, makes that rare.
-Result<Bytes> Cluster::ask_leader(const std::string& method, const std::string& path,
+Result<Bytes> Cluster::ask_leader(const api::AdminRoute& route, const std::string& name,
                                   const Bytes& body, std::optional<Duration> timeout) const {
-  const bool reading = method == "GET";
+  const bool reading = ByteView(route.method) == "GET";
   const RealTime deadline = real_now() + kElectionTimeout;
   Conversation conversation = messenger_.converse();
   while (true) {
     const Result<std::string> leader = find_leader(conversation);
     TERCET_TRY(leader);
-    const Result<ApiResponse> answer = conversation.ask(
-        {method, *leader + path, body}, timeout.value_or(reading ? kNodeTimeout : kLeaderTimeout));
+    const Result<ApiResponse> answer =
+        conversation.ask({route.method, *leader + path_of(route, name), body},
+                         timeout.value_or(reading ? kNodeTimeout : kLeaderTimeout));
     const bool again = answer ? answer->try_again : reading;
     if (again && real_now() < deadline) {
       std::this_thread::sleep_for(50ms);
@@ -141,19 +145,16 @@ Result<Bytes> Cluster::ask_leader(const std::string& method, const std::string& 
   }
 }
 
-Result<api::ClusterView> Cluster::status() const {
-  return ask_leader("GET", "/v1/status").and_then(json::parse<api::ClusterView>);
-}
+Result<api::ClusterView> Cluster::status() const { return call(verbs::kStatus); }
 
 Result<api::GuestView> Cluster::guest(const std::string& name) const {
-  return ask_leader("GET", path_of("guests", name)).and_then(json::parse<api::GuestView>);
+  return call(verbs::kGuest, name);
 }
 
 Result<api::GuestView> Cluster::deploy(const api::DeployRequest& deployment, ByteView wasm) const {
   json::Value body = choices_of(deployment);
   std::get<json::Object>(body.held).emplace_back("wasm", upload_of(wasm));
-  return ask_leader("POST", "/v1/guests", json::print_value(body, false))
-      .and_then(json::parse<api::GuestView>);
+  return call(verbs::kDeploy, {}, json::print_value(body, false));
 }
 
 // Its id makes it safe to repeat, so it outlasts the loss of a leader.
@@ -173,7 +174,7 @@ Result<api::GuestView> Cluster::upgrade(const std::string& name, api::UpgradeReq
     const Result<std::string> leader = find_leader(conversation);
     if (!leader && !may_be_done) return tl::unexpected(leader.error());
     const Result<ApiResponse> answer = leader.and_then([&](const std::string& url) {
-      return conversation.ask({"POST", url + path_of("guests", name, "/upgrade"), body},
+      return conversation.ask({verbs::kUpgrade.method, url + path_of(verbs::kUpgrade, name), body},
                               kLeaderTimeout);
     });
     const bool is_unknown = !answer || answer->status == kOutcomeUnknown;
@@ -194,23 +195,16 @@ Result<api::GuestView> Cluster::upgrade(const std::string& name, api::UpgradeReq
   }
 }
 
-Result<> Cluster::stop(const std::string& name) const {
-  return ask_leader("DELETE", path_of("guests", name)).and_then(discard);
-}
-
-Result<> Cluster::stop_protected(const std::string& name) const {
-  return ask_leader("DELETE", path_of("protected-guests", name)).and_then(discard);
-}
+Result<> Cluster::stop(const std::string& name) const { return call(verbs::kStop, name); }
 
 Result<Bytes> Cluster::back_up(const std::string& name) const {
-  const auto parcel = ask_leader("POST", path_of("guests", name, "/backup"), {}, kBackupTimeout)
-                          .and_then(json::parse<api::Parcel>);
+  const auto parcel = call(verbs::kBackUp, name, {}, kBackupTimeout);
   TERCET_TRY(parcel);
   Bytes file;
   file.reserve(std::min(parcel->size, kMaxExportedState + api::BackupFile::kMaxWrapping));
   for (size_t offset = 0; offset < parcel->size; offset += api::Parcel::kPieceSize) {
     const Result<Bytes> piece =
-        ask_leader("GET", path_of("downloads", fmt::format("{}.{}", parcel->id, offset)));
+        call(verbs::kDownloadPiece, fmt::format("{}.{}", parcel->id, offset));
     TERCET_TRY(piece);
     file += *piece;
   }
@@ -224,43 +218,24 @@ Result<api::GuestView> Cluster::restore(const api::BackupFile& backup) const {
   std::random_device random;
   const std::string upload = fmt::format("{:08x}{:08x}", random(), random());
   for (size_t offset = 0; offset < backup.state.size(); offset += api::Parcel::kPieceSize) {
-    TERCET_TRY(ask_leader("PUT", path_of("uploads", fmt::format("{}.{}", upload, offset)),
-                          backup.state.substr(offset, api::Parcel::kPieceSize)));
+    TERCET_TRY(call(verbs::kUploadPiece, fmt::format("{}.{}", upload, offset),
+                    backup.state.substr(offset, api::Parcel::kPieceSize)));
   }
   json::Value body = choices_of(backup.settings);
   auto& members = std::get<json::Object>(body.held);
   members.emplace_back("wasm", upload_of(backup.wasm));
   std::ranges::move(std::get<json::Object>(json::to_value(backup.provenance).held),
                     std::back_inserter(members));
-  return ask_leader("POST", path_of("uploads", upload, "/restore"), json::print_value(body, false),
-                    kBackupTimeout)
-      .and_then(json::parse<api::GuestView>);
-}
-
-Result<std::vector<api::LogEntry>> Cluster::logs(const std::string& name) const {
-  return ask_leader("GET", path_of("guests", name, "/logs"))
-      .and_then(json::parse<std::vector<api::LogEntry>>);
-}
-
-Result<> Cluster::set_caller_token(const std::string& name,
-                                   const api::CallerTokenRequest& request) const {
-  return ask_leader("PUT", path_of("guests", name, "/caller-token"), json::print(request))
-      .and_then(discard);
-}
-
-Result<> Cluster::end_former_caller_token(const std::string& name) const {
-  return ask_leader("DELETE", path_of("guests", name, "/former-caller-token")).and_then(discard);
+  return call(verbs::kRestore, upload, json::print_value(body, false), kBackupTimeout);
 }
 
 Result<std::vector<api::ActionView>> Cluster::history() const {
-  const auto books =
-      ask_leader("GET", "/v1/history").and_then(json::parse<std::vector<api::BookView>>);
+  const auto books = call(verbs::kHistoryBooks);
   TERCET_TRY(books);
   std::vector<api::ActionView> all;
   for (const api::BookView& book : *books) {
     for (uint64_t page = book.first_page; page <= book.last_page; ++page) {
-      auto actions = ask_leader("GET", path_of("history", fmt::format("{}.{}", book.name, page)))
-                         .and_then(json::parse<std::vector<api::ActionView>>);
+      auto actions = call(verbs::kHistoryPage, fmt::format("{}.{}", book.name, page));
       TERCET_TRY(actions);
       std::ranges::move(*actions, std::back_inserter(all));
     }
@@ -270,87 +245,9 @@ Result<std::vector<api::ActionView>> Cluster::history() const {
 }
 
 Result<std::string> Cluster::leader_for_operator() const {
-  TERCET_TRY(ask_leader("GET", "/v1/targets"));
+  TERCET_TRY(call(verbs::kTargets));
   Conversation conversation = messenger_.converse();
   return find_leader(conversation);
-}
-
-Result<api::DeadlineTrialsView> Cluster::deadline_trials(const std::string& name) const {
-  return ask_leader("GET", path_of("guests", name, "/deadlines"))
-      .and_then(json::parse<api::DeadlineTrialsView>);
-}
-
-Result<api::GuestView> Cluster::move(const std::string& name, const std::string& gateway) const {
-  return ask_leader("POST", path_of("guests", name, "/move"),
-                    json::print(api::MoveRequest{gateway}))
-      .and_then(json::parse<api::GuestView>);
-}
-
-Result<> Cluster::force_recovery(const std::string& name) const {
-  return ask_leader("POST", path_of("guests", name, "/recover")).and_then(discard);
-}
-
-Result<> Cluster::set_draining(const std::string& host, bool draining) const {
-  return ask_leader(draining ? "PUT" : "DELETE", path_of("hosts", host, "/drain"))
-      .and_then(discard);
-}
-
-Result<> Cluster::forget(const std::string& node) const {
-  return ask_leader("DELETE", path_of("nodes", node)).and_then(discard);
-}
-
-Result<> Cluster::discard_kept(const std::string& guest_id) const {
-  return ask_leader("DELETE", path_of("kept", guest_id)).and_then(discard);
-}
-
-Result<api::RebuildView> Cluster::rebuild(const api::RebuildRequest& request) const {
-  return ask_leader("POST", "/v1/rebuild", json::print(request))
-      .and_then(json::parse<api::RebuildView>);
-}
-
-Result<std::string> Cluster::issue_token(const std::string& tenant, bool overlap) const {
-  return ask_leader("POST", path_of("tenants", tenant, overlap ? "/next-token" : "/token"))
-      .and_then(json::parse<api::Token>)
-      .map([](const api::Token& issued) { return issued.token; });
-}
-
-Result<> Cluster::end_former_token(const std::string& tenant) const {
-  return ask_leader("DELETE", path_of("tenants", tenant, "/former-token")).and_then(discard);
-}
-
-Result<> Cluster::revoke(const std::string& node) const {
-  return ask_leader("PUT", path_of("revoked", node)).and_then(discard);
-}
-
-Result<std::vector<std::string>> Cluster::revoked() const {
-  return ask_leader("GET", "/v1/revoked").and_then(json::parse<std::vector<std::string>>);
-}
-
-Result<std::vector<api::EtcdCredentialsView>> Cluster::etcd_credentials() const {
-  return ask_leader("GET", "/v1/etcd/credentials")
-      .and_then(json::parse<std::vector<api::EtcdCredentialsView>>);
-}
-
-Result<> Cluster::note_rotation(const api::RotationNote& note) const {
-  return ask_leader("POST", "/v1/rotations", json::print(note)).and_then(discard);
-}
-
-Result<> Cluster::revoke_token(const std::string& tenant) const {
-  return ask_leader("DELETE", path_of("tenants", tenant, "/token")).and_then(discard);
-}
-
-Result<api::UsageView> Cluster::usage(const std::string& name) const {
-  return ask_leader("GET", path_of("guests", name, "/usage")).and_then(json::parse<api::UsageView>);
-}
-
-Result<std::vector<api::QuotaLineView>> Cluster::quota(const std::string& tenant) const {
-  return ask_leader("GET", path_of("tenants", tenant, "/quota"))
-      .and_then(json::parse<std::vector<api::QuotaLineView>>);
-}
-
-Result<> Cluster::set_quota(const std::string& tenant, const Quota& changes) const {
-  return ask_leader("PUT", path_of("tenants", tenant, "/quota"), json::print(changes))
-      .and_then(discard);
 }
 
 std::vector<Readiness> Cluster::health(const std::vector<api::NodeView>& nodes) const {
@@ -386,7 +283,7 @@ Result<> Cluster::inject(const api::NodeView& node, const api::FaultRequest& fau
 }
 
 Result<std::vector<api::NodeCounters>> Cluster::counters(const api::ClusterView& nodes) const {
-  auto all = ask_leader("GET", "/v1/etcd").and_then(json::parse<std::vector<api::NodeCounters>>);
+  auto all = call(verbs::kEtcdCounters);
   TERCET_TRY(all);
 
   std::vector<Question> questions;

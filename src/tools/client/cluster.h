@@ -6,14 +6,9 @@
 #include <vector>
 
 #include "cluster/api/backup_file.h"
-#include "cluster/api/credentials.h"
-#include "cluster/api/history.h"
-#include "cluster/api/rebuild.h"
-#include "cluster/api/requests.h"
-#include "cluster/api/status.h"
-#include "cluster/api/usage.h"
+#include "cluster/api/verbs.h"
+#include "common/base/json.h"
 #include "common/base/result.h"
-#include "common/model/quota.h"
 #include "tools/client/messenger.h"
 
 namespace tercet::client {
@@ -42,6 +37,21 @@ class Cluster {
   // Trusts the cluster's authority. Null if it has none.
   std::shared_ptr<net::Tls> tls() const { return messenger_.tls(); }
 
+  // Asks the leader. `name` stands for the * in the verb's route.
+  template <class Body, class Answer>
+  Result<Answer> call(const api::ApiVerb<Body, Answer>& verb, const std::string& name = {},
+                      const std::type_identity_t<Body>& body = {},
+                      std::optional<Duration> timeout = {}) const {
+    Result<Bytes> answer = ask_leader(verb, name, print_body(body), timeout);
+    if constexpr (std::is_void_v<Answer>) {
+      return answer.map([](const Bytes&) {});
+    } else if constexpr (std::same_as<Answer, Bytes>) {
+      return answer;
+    } else {
+      return answer.and_then(json::parse<Answer>);
+    }
+  }
+
   // A tenant is told only of its own guests, and only their TenantGuestStatus.
   Result<api::ClusterView> status() const;
   Result<api::GuestView> guest(const std::string& name) const;
@@ -52,15 +62,10 @@ class Cluster {
   Result<api::GuestView> upgrade(const std::string& name, api::UpgradeRequest upgrade,
                                  ByteView wasm) const;
   Result<> stop(const std::string& name) const;
-  Result<> stop_protected(const std::string& name) const;
   // Returns a BackupFile, printed.
   Result<Bytes> back_up(const std::string& name) const;
   // A deployment with the backup's settings, which starts from its state.
   Result<api::GuestView> restore(const api::BackupFile& backup) const;
-  // Its newest voted output to stdout and stderr, oldest first.
-  Result<std::vector<api::LogEntry>> logs(const std::string& name) const;
-  Result<> set_caller_token(const std::string& name, const api::CallerTokenRequest& request) const;
-  Result<> end_former_caller_token(const std::string& name) const;
   // All that the caller may read, oldest first.
   Result<std::vector<api::ActionView>> history() const;
 
@@ -68,24 +73,6 @@ class Cluster {
 
   // The leading controller's admin URL.
   Result<std::string> leader_for_operator() const;
-  Result<api::DeadlineTrialsView> deadline_trials(const std::string& name) const;
-  Result<api::GuestView> move(const std::string& name, const std::string& gateway) const;
-  Result<> force_recovery(const std::string& name) const;
-  Result<> set_draining(const std::string& host, bool draining) const;
-  Result<> forget(const std::string& node) const;
-  Result<> discard_kept(const std::string& guest_id) const;
-  Result<api::RebuildView> rebuild(const api::RebuildRequest& request) const;
-  // Any earlier token of that tenant stops working, but with `overlap` not the newest.
-  Result<std::string> issue_token(const std::string& tenant, bool overlap = false) const;
-  Result<> end_former_token(const std::string& tenant) const;
-  Result<> revoke_token(const std::string& tenant) const;
-  Result<> set_quota(const std::string& tenant, const Quota& changes) const;
-  Result<std::vector<api::QuotaLineView>> quota(const std::string& tenant) const;
-  Result<api::UsageView> usage(const std::string& name) const;
-  Result<> revoke(const std::string& node) const;
-  Result<std::vector<std::string>> revoked() const;
-  Result<std::vector<api::EtcdCredentialsView>> etcd_credentials() const;
-  Result<> note_rotation(const api::RotationNote& note) const;
 
   // These ask nodes directly. Take them from status().
 
@@ -108,8 +95,11 @@ class Cluster {
       : file_(std::move(file)), messenger_(std::move(messenger)) {}
 
   Result<std::string> find_leader(Conversation& conversation) const;
-  Result<Bytes> ask_leader(const std::string& method, const std::string& path,
-                           const Bytes& body = {}, std::optional<Duration> timeout = {}) const;
+  Result<Bytes> ask_leader(const api::AdminRoute& route, const std::string& name, const Bytes& body,
+                           std::optional<Duration> timeout) const;
+  static Bytes print_body(api::NoBody) { return {}; }
+  static Bytes print_body(const Bytes& body) { return body; }
+  static Bytes print_body(const auto& body) { return json::print(body); }
 
   ClusterFile file_;
   Messenger messenger_;

@@ -59,7 +59,7 @@ Result<std::vector<Laggard>> find_laggards(const client::Cluster& cluster,
     if (auto laggard = judge(nodes[at], views[at], credentials.of(nodes[at].id)))
       laggards.push_back(*laggard);
   }
-  const auto members = cluster.etcd_credentials();
+  const auto members = cluster.call(api::verbs::kEtcdCredentials);
   TERCET_TRY(members);
   for (const api::EtcdCredentialsView& member : *members) {
     if (auto laggard = judge(member, credentials)) laggards.push_back(*laggard);

@@ -24,7 +24,8 @@ Result<Curve> watch(const client::Cluster& cluster, const std::vector<std::strin
   const auto sample = [&](api::DeadlineTrialsView GuestSamples::*into) {
     load::side_by_side(guests.size(), kAskedAtOnce, [&](size_t at) {
       samples[at].guest = guests[at];
-      if (auto trials = cluster.deadline_trials(guests[at])) samples[at].*into = std::move(*trials);
+      if (auto trials = cluster.call(api::verbs::kDeadlines, guests[at]))
+        samples[at].*into = std::move(*trials);
       return Result<>{};
     });
   };

@@ -55,7 +55,7 @@ TEST_F(Upgrading, KeepsTheOldModuleUntilNoReplicaCanNeedIt) {
 
 // As for a moment after a rebuild, when the cluster has yet to take its format again.
 TEST_F(Upgrading, NeverLowersTheFormatOfAGuestsSettings) {
-  ASSERT_EQ(shop.format, Format::kThird);
+  ASSERT_EQ(shop.format, Format{known_formats().newest});
   formats_of_hosts.newest = number_of(Format::kFirst);
   for (const char* id : {"c1", "c2", "h5"}) kill(id);
   sim::Process operators(world, "operator");

@@ -1,0 +1,96 @@
+#include "controller/main/query_verbs.h"
+
+#include "controller/main/page.h"
+
+namespace tercet::controller {
+namespace {
+
+constexpr size_t kMaxStatusCallers = 256;
+constexpr Duration kGatewayTimeout = 2s;
+
+}  // namespace
+
+QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usual_(usual) {
+  api.serve(verbs::kLeader, [](auto& call) { call.reply_done(); });
+  api.serve(verbs::kStatus, [this](auto& call) { status(call); });
+  api.serve(verbs::kTargets, [this](auto& call) {
+    call.done(controller_.status().map([this](const Status& status) {
+      return scrape_targets(status, std::bind_front(&node::Node::token_for, &node_));
+    }));
+  });
+  api.serve(verbs::kPageFile, send_page_file);
+  api.serve(verbs::kHistoryBooks, [this](auto& call) {
+    if (may_read_history(call)) HistoryReader::send_books(call, controller_.books().value());
+  });
+  api.serve(verbs::kHistoryPage, [this](auto& call) {
+    if (may_read_history(call)) history_.send_page(call);
+  });
+  api.serve(verbs::kGuest, [this](auto& call) { call.done(api_.find_guest(call)); });
+  api.serve(verbs::kLogs, [this](auto& call) { relay(call, "logs"); });
+  api.serve(verbs::kUsage, [this](auto& call) { relay(call, "usage"); });
+  api.serve(verbs::kDecisions, [this](auto& call) { relay(call, "decisions"); });
+  api.serve(verbs::kDeadlines, [this](auto& call) { relay(call, "deadlines"); });
+}
+
+// The moment at which a deployment's entry appears would tell what the pacer hides.
+bool QueryVerbs::may_read_history(const node::Exchange& exchange) const {
+  const auto is_own = [&](const auto& open) { return open.second.tenant == exchange.tenant; };
+  if (std::ranges::none_of(api_.pacer().unanswered(), is_own)) return true;
+  exchange.refuse_for_now("a deployment of yours is under way: try again");
+  return false;
+}
+
+void QueryVerbs::status(const node::Exchange& exchange) {
+  // Half of the places are kept for the operator, whom no tenant may shut out.
+  if (status_callers_.size() >= kMaxStatusCallers / (exchange.tenant ? 2 : 1)) {
+    return exchange.refuse_for_now("too many ask at once");
+  }
+  status_callers_.push_back(exchange);
+  if (!printing_status_) print_status();
+}
+
+// A large fleet's status takes long enough to print that it would hold up a failover. So that is
+// done off the loop, once for all who have asked meanwhile.
+void QueryVerbs::print_status() {
+  const std::vector<node::Exchange> callers = std::exchange(status_callers_, {});
+  Outcome<Status> status = controller_.status();
+  if (!status) {
+    for (const node::Exchange& caller : callers) api_.refuse(caller, status.error());
+    return;
+  }
+  const auto texts = std::make_shared<std::map<std::optional<std::string>, std::string>>();
+  for (const node::Exchange& caller : callers) texts->try_emplace(caller.tenant);
+  printing_status_ = true;
+  node_.loop().offload(
+      Lane::kBulk,
+      [texts, status = std::move(*status), unanswered = api_.pacer().unanswered(), usual = usual_] {
+        for (auto& [tenant, text] : *texts) {
+          text = tenant ? json::print(tenant_view(status, *tenant, unanswered))
+                        : json::print(view(status, usual));
+        }
+      },
+      [this, texts, callers] {
+        printing_status_ = false;
+        const bool still_leads = controller_.leads();  // It may have been paused meanwhile.
+        for (const node::Exchange& caller : callers) {
+          still_leads ? caller.reply_bytes("application/json", texts->at(caller.tenant))
+                      : api_.refuse(caller, {Refusal::Kind::kNotLeader});
+        }
+        if (!status_callers_.empty()) print_status();
+      });
+}
+
+void QueryVerbs::relay(const node::Exchange& exchange, const char* topic) {
+  const Outcome<GuestStatus> guest = api_.find_guest(exchange);
+  if (!guest) return api_.refuse(exchange, guest.error());
+
+  const AdminPort& gateway = guest->gateway_admin;
+  const Bytes headers = node_.headers_for(gateway.node);
+  const std::string url = fmt::format("{}/v1/hosted/{}/{}", gateway.url, guest->spec.id, topic);
+  gateways_.send({"GET", url, headers}, kGatewayTimeout, [exchange](const Result<Response>& got) {
+    if (got && got->status == 200) return exchange.reply_bytes("application/json", got->body);
+    exchange.refuse_for_now("the guest's gateway does not answer for it: try again");
+  });
+}
+
+}  // namespace tercet::controller
