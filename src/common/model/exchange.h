@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -84,6 +85,12 @@ constexpr size_t kMaxBatchInputs = 1 << 12;
 constexpr InputId input_id(Index batch, size_t place) { return batch * kMaxBatchInputs + place; }
 constexpr Index batch_of(InputId input) { return input / kMaxBatchInputs; }
 constexpr size_t place_of(InputId input) { return input % kMaxBatchInputs; }
+
+// The first and the last request that a dismissal names. `id` is its own.
+constexpr std::pair<InputId, InputId> span_of(const Dismissal& dismissal, InputId id) {
+  if (dismissal.request != Dismissal::kWholeBatch) return {dismissal.request, dismissal.request};
+  return {input_id(batch_of(id), 0), id};
+}
 
 struct Reply {
   bool replayed = false;  // Taken from the key table: the guest did not see this input.

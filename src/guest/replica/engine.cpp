@@ -1,12 +1,10 @@
 #include "guest/replica/engine.h"
 
 #include <algorithm>
-#include <map>
 
 #include "common/base/codec.h"
-#include "common/model/checked_key.h"
 #include "common/model/problems.h"
-#include "guest/process/message_rules.h"
+#include "guest/replica/core_export.h"
 
 namespace tercet::replica {
 namespace {
@@ -16,37 +14,6 @@ namespace cost = guest::cost;
 
 // An encoded Reply is this many bytes of `replayed`, and then its Response.
 constexpr size_t kFlagSize = 1;
-
-constexpr Response kUnknown{
-    .body = "the guest was restored from a backup, so the outcome of this call is unknown"};
-
-// Empty if there is none.
-ByteView idempotency_key_in(ByteView headers) {
-  constexpr ByteView kName = "idempotency-key:";
-  while (!headers.empty()) {
-    const ByteView line = headers.substr(0, headers.find('\n'));
-    if (guest::same_name(line.substr(0, kName.size()), kName)) return line.substr(kName.size());
-    headers.remove_prefix(std::min(line.size() + 1, headers.size()));
-  }
-  return {};
-}
-
-// The first and the last request that it names. `id` is its own.
-std::pair<InputId, InputId> span_of(const Dismissal& dismissal, InputId id) {
-  if (dismissal.request != Dismissal::kWholeBatch) return {dismissal.request, dismissal.request};
-  return {input_id(batch_of(id), 0), id};
-}
-
-// The last of each span that these batches dismiss, by its first.
-std::map<InputId, InputId> dismissed_in(const std::vector<Inbox::Batch>& batches) {
-  std::map<InputId, InputId> spans;
-  for (Inbox inbox({.batches = batches}); !inbox.empty();) {
-    const std::optional<Inbox::Taken> taken = inbox.take();
-    const auto* dismissal = taken ? std::get_if<Dismissal>(&taken->input) : nullptr;
-    if (dismissal) spans.insert(span_of(*dismissal, taken->id));
-  }
-  return spans;
-}
 
 uint64_t nanoseconds_of(VirtualTime time) { return time.time_since_epoch().count(); }
 
@@ -59,23 +26,9 @@ void fold(const memory::PageHasher& hasher, Digest& digest, ByteView bytes, Numb
 
 }  // namespace
 
-struct Engine::Core {
-  Format format = Format::kFirst;
-  Supervisor::State supervisor;
-  Inbox::State inbox;
-  OpenRequests::State requests;
-  KeyTable::State keys;
-  RandomStreams::State streams;
-  Plain plain;
-  Since<Format::kThird, KeptRequests::State> kept;
-  Since<Format::kThird, std::vector<Inbox::Batch>> parked;
-
-  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, plain, kept, parked)
-};
-
 Result<std::unique_ptr<Engine>> Engine::open(Executables& executables, const GuestSpec& spec,
                                              Memories& memories, ByteView core) {
-  auto past = core.empty() ? Core{} : decode<Core>(core);
+  auto past = core.empty() ? EngineState{} : decode<EngineState>(core);
   if (!past) return fail("the snapshot's core is malformed");
   const GuestSpec in_force = Supervisor::spec_in(past->supervisor.plain, spec);
   if (core.empty()) past->format = in_force.format;
@@ -95,34 +48,37 @@ std::optional<std::string> Engine::missing_module(const Executables& executables
   return Supervisor::missing_module(plain, Supervisor::spec_in(plain, spec), executables);
 }
 
-Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memories, Core& core)
+Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memories,
+               EngineState& core)
     : format_(core.format),
       hasher_(memories.hasher),
       bandwidth_mib_(spec.bandwidth_mib),
-      key_hasher_(spec, core.keys.inherited_seed),
       supervisor_(spec, executables, memories, *this),
       inbox_(core.inbox),
       parked_(std::move(core.parked.value)),
       kept_(core.kept.value),
       requests_(core.requests),
-      keys_(spec, memories, std::move(core.keys)),
+      keys_(spec, memories, std::move(core.keys), std::move(core.checked_tokens.value)),
       streams_(spec.seed, std::move(core.streams), requests_),
       plain_(std::move(core.plain)),
+      withheld_(std::move(core.withheld.value)),
       memories_(memories) {
   streams_.put_off_expiry(has_parked());
   look_ahead();
 }
 
 Bytes Engine::save() const {
-  return encode(Core{format_,
-                     supervisor_.state(),
-                     inbox_.state(),
-                     requests_.state(),
-                     keys_.state(),
-                     streams_.state(),
-                     plain_,
-                     {kept_.state()},
-                     {parked_}});
+  return encode(EngineState{format_,
+                            supervisor_.state(),
+                            inbox_.state(),
+                            requests_.state(),
+                            keys_.table().state(),
+                            streams_.state(),
+                            plain_,
+                            {keys_.checked_tokens()},
+                            {withheld_},
+                            {kept_.state()},
+                            {parked_}});
 }
 
 void Engine::raise_format(Format format) {
@@ -148,7 +104,7 @@ void Engine::park(Index batch, VirtualTime now, SharedBytes inputs) {
   if (inputs.empty()) return;
   parked_.push_back({input_id(batch, 0), now, std::move(inputs)});
   streams_.put_off_expiry(true);
-  keys_.note_parked(batch, now);
+  keys_.table().note_parked(batch, now);
 }
 
 size_t Engine::recall(VirtualTime time) {
@@ -194,7 +150,7 @@ std::optional<VirtualTime> Engine::oldest_waiting() const {
 
 void Engine::set_clocks(const ClockSetting& clocks) {
   supervisor_.set_clocks(clocks);
-  keys_.set_clocks(clocks, format_);
+  keys_.table().set_clocks(clocks, format_);
 }
 
 Lifecycle Engine::lifecycle() const {
@@ -224,7 +180,7 @@ void Engine::add_to(memory::GuestLines& lines) {
   lines.intake.add_object(*this);
   lines.intake.add_object(hasher_);
   lines.data.add(payload_.data(), 2 * memory::WorkingSet::kLineSize);
-  keys_.add_to(lines.intake);
+  keys_.table().add_to(lines.intake);
   process().add_to(lines);
 }
 
@@ -245,15 +201,14 @@ bool Engine::has_answers_due() const {
 }
 
 bool Engine::withholds_replies() const {
-  return plain_.withheld.value.is_in_turn() && supervisor_.plain().suspect != 0 &&
-         !supervisor_.is_busy() && !process().request_about_to_be_read();
+  return withheld_.is_in_turn() && supervisor_.plain().suspect != 0 && !supervisor_.is_busy() &&
+         !process().request_about_to_be_read();
 }
 
 // After a crash they wait to see whether it is undone.
 bool Engine::has_withheld_due() const {
-  const WithheldReplies& withheld = plain_.withheld.value;
-  return !withheld.empty() && supervisor_.plain().stage != Supervisor::Stage::kReplaying &&
-         (!withholds_replies() || process().now() >= withheld.until());
+  return !withheld_.empty() && supervisor_.plain().stage != Supervisor::Stage::kReplaying &&
+         (!withholds_replies() || process().now() >= withheld_.until());
 }
 
 bool Engine::has_input_in_time() const {
@@ -318,17 +273,15 @@ void Engine::wake(VirtualTime time) {
   if (has_waited && requests_.size() == 0) streams_.begin_new_work();
   if (keys_timers() && !process().looks_in_passing())
     streams_.timers().note_timeout(time, has_waited, requests_.size() > 0);
-  if (format_ >= Format::kThird && process().request_about_to_be_read())
-    plain_.withheld.value.begin_turn();
+  if (format_ >= Format::kThird && process().request_about_to_be_read()) withheld_.begin_turn();
   supervisor_.time_out();
 }
 
 void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
-  WithheldReplies& withheld = plain_.withheld.value;
-  supervisor_.run(withheld.empty() ? horizon : std::min(horizon, withheld.until()), limit);
+  supervisor_.run(withheld_.empty() ? horizon : std::min(horizon, withheld_.until()), limit);
   if (process().phase() == Phase::kRunning) return;
   const VirtualTime deadline = process().deadline();
-  if (deadline > process().now() || supervisor_.plain().suspect == 0) withheld.end_turn();
+  if (deadline > process().now() || supervisor_.plain().suspect == 0) withheld_.end_turn();
   if (keys_timers() && deadline != kNever && deadline > process().now())
     streams_.timers().note_deadline(deadline);
 }
@@ -360,7 +313,7 @@ void Engine::conclude_rehearsal(Rehearsal::Outcome outcome) {
       lead.draws = is_long ? first.draws - kTriedSingly : 1;
     } else {
       if (is_long && rehearsed_.size() == 2) return begin_rehearsal(first.draws - 1);
-      lead.content = key_hasher_.fingerprint({call->method, call->target, call->body});
+      lead.content = keys_.hasher().fingerprint({call->method, call->target, call->body});
       if (!is_long || rehearsed_[2].call == first.call) lead.draws = 1;
     }
   }
@@ -387,107 +340,11 @@ void Engine::take_result_or_set_aside(VirtualTime now) {
 ExportedCore Engine::export_core(std::optional<TimerWork::Forecast> forecast) {
   std::vector<Output> ignored;
   outputs_ = &ignored;
-  while (!plain_.withheld.value.empty()) release_withheld(process().now());
+  while (!withheld_.empty()) release_withheld(process().now());
   outputs_ = nullptr;
-  KeyTable::State keys = keys_.state();
-  ExportedCore core{.process = process().export_state(),
-                    .was_ready = supervisor_.was_ready(),
-                    .key_seed = keys.inherited_seed.empty() ? first_key_seed(supervisor_.spec())
-                                                            : keys.inherited_seed,
-                    .forgotten = std::move(keys.forgotten),
-                    .requests = requests_.state(),
-                    .crashed = plain_.crashed,
-                    .has_orphans = plain_.has_orphans,
-                    .last_call = plain_.calls.last_number(),
-                    .orphaned_calls = plain_.orphaned_calls};
-  if (plain_.halt) core.halt_reason = plain_.halt->payload.view();
-  core.checked_tokens = plain_.checked_tokens.value;
-  core.requests.forget_clients();
-  RandomStreams streams = streams_;
-  core.streams = streams.export_begun_work(process().now());
-  if (format_ >= Format::kThird) core.interrupted = export_interrupted(streams);
-  if (keys_timers()) core.timers = streams.export_timers(std::move(forecast));
-  export_inbox(std::move(streams), core);
-  return core;
-}
-
-std::vector<RandomStreams::Interrupted> Engine::export_interrupted(
-    const RandomStreams& streams) const {
-  const auto& heritage = streams.state().heritage.value;
-  std::vector<RandomStreams::Interrupted> all;
-  const std::vector<Output>& calls = plain_.calls.outputs();
-  for (const RandomStreams::OpenCall& open : streams.state().calls) {
-    const auto found = std::ranges::find(calls, open.number, &Output::id);
-    // One that came with a backup has no payload, and is in the heritage.
-    const auto call = found == calls.end() ? std::nullopt : decode<Call>(found->payload.view());
-    if (const auto likeness = call ? likeness_of(call->request) : std::nullopt)
-      all.push_back({open, likeness});
-  }
-  if (heritage) all.insert(all.end(), heritage->interrupted.rbegin(), heritage->interrupted.rend());
-  all.resize(std::min(all.size(), kMaxInterrupted));
-  return all;
-}
-
-RandomStreams::Likeness Engine::likeness_of(const Request& call) const {
-  const ByteView key = idempotency_key_in(call.headers);
-  if (key.empty()) return std::nullopt;
-  return key_hasher_.fingerprint({call.method, call.target, call.body, key});
-}
-
-// A restored guest carries out what waits, however old its key is by then. So a request that this
-// guest is going to refuse for its key's age is left out: it may have been carried out before.
-// So is one whose dismissal waits, and a kept one whose first try has been given to the guest.
-void Engine::export_inbox(RandomStreams streams, ExportedCore& core) const {
-  Inbox::State waiting = untaken();
-  const auto dismissed = is_halted() ? dismissed_in(waiting.batches) : std::map<InputId, InputId>();
-  const auto is_dismissed = [&](InputId id) {
-    const auto after = dismissed.upper_bound(id);
-    return after != dismissed.begin() && id <= std::prev(after)->second;
-  };
-
-  Bytes requests;
-  size_t count = 0;
-  for (const KeptRequests::Kept& request : kept_.state().requests) {
-    if (is_dismissed(request.id) && !kept_.is_promised(request.key)) continue;
-    if (request.key && kept_.was_tried(*request.key)) continue;
-    core.streams.waiting.push_back(streams.seed_of(request.stream));
-    requests += request.encoded.view();
-    if (++count % kMaxBatchInputs == 0) core.batches.emplace_back(std::exchange(requests, {}));
-  }
-  if (!requests.empty()) core.batches.emplace_back(std::move(requests));
-
-  waiting.batches.insert(waiting.batches.begin(), waiting.aside.begin(), waiting.aside.end());
-  // A long pause parks more batches than a backup may have, so those are joined.
-  size_t unparked = waiting.batches.size() - parked_.size();
-  Bytes kept;
-  count = 0;
-  const auto end_batch = [&] {
-    if (std::exchange(count, 0) > 0) core.batches.emplace_back(std::exchange(kept, {}));
-  };
-  for (const Inbox::Batch& batch : waiting.batches) {
-    const VirtualTime now = std::max(process().now(), batch.time);
-    for (Inbox inbox({.batches = {batch}}); inbox.peek() != nullptr;) {
-      const Inbox::Taken taken = *inbox.take();
-      const auto* token = std::get_if<CheckedToken>(&taken.input);
-      if (token && format_ >= Format::kThird) checked(core.checked_tokens).renew(token->hash);
-      if (!is_for_the_guest(taken.input)) continue;
-      if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
-        const Seed seed = streams.seed_of(streams.next_request());
-        if (is_dismissed(taken.id)) continue;
-        if (batch_of(taken.id) != kImportedBatch && !request->key.empty() &&
-            keys_.judge_age(key_hasher_(*request), now) != KeyTable::Finding::kNew) {
-          continue;
-        }
-        core.streams.waiting.push_back(seed);
-      }
-      kept += taken.encoded.view();
-      if (++count == kMaxBatchInputs) end_batch();
-    }
-    if (unparked == 0) continue;
-    --unparked;
-    end_batch();
-  }
-  end_batch();
+  return core_for_backup({format_, supervisor_, untaken(), parked_.size(), kept_, requests_, keys_,
+                          streams_, plain_, keys_timers()},
+                         std::move(forecast));
 }
 
 bool Engine::is_about_to_crash() {
@@ -495,9 +352,8 @@ bool Engine::is_about_to_crash() {
   const uint64_t suspect = supervisor_.plain().suspect;
   // A backup has the replies that are withheld, so the original must not take them back.
   const uint64_t withholding =
-      plain_.withheld.value.empty()
-          ? 0
-          : guest::Clock(supervisor_.spec().mips).worth(WithheldReplies::kLongest);
+      withheld_.empty() ? 0
+                        : guest::Clock(supervisor_.spec().mips).worth(WithheldReplies::kLongest);
   const uint64_t limit = instructions() + kInstructionsTried + withholding;
   const VirtualTime horizon = process().now() + 10s;
   std::vector<Output> ignored;
@@ -535,36 +391,6 @@ TimerWork::Forecast Engine::forecast(Duration late_by) {
   }
   outputs_ = nullptr;
   return streams_.forecast();
-}
-
-Bytes Engine::core_from(ExportedCore exported, KeyTable::State keys, Format format) {
-  const std::vector<uint64_t> open_calls = exported.streams.call_numbers();
-  // The release that knew two formats began every restored guest in the first.
-  Core core{.format = format >= Format::kThird ? format : Format::kFirst,
-            .supervisor = {.plain = {.was_ready = exported.was_ready},
-                           .process = std::move(exported.process)},
-            .requests = std::move(exported.requests),
-            .keys = std::move(keys),
-            .streams = RandomStreams::import_state(std::move(exported.streams),
-                                                   std::move(exported.interrupted),
-                                                   std::move(exported.timers), format),
-            .plain = {.calls = OpenCalls(exported.last_call, open_calls),
-                      .crashed = exported.crashed,
-                      .has_orphans = exported.has_orphans,
-                      .orphaned_calls = exported.orphaned_calls}};
-  core.plain.checked_tokens.value = std::move(exported.checked_tokens);
-  if (exported.halt_reason) {
-    core.plain.halt = {.kind = OutputKind::kHalt, .payload = SharedBytes(*exported.halt_reason)};
-  }
-  core.requests.forget_clients();
-  // These come last, so a real result that was waiting is the one that counts.
-  Bytes results;
-  for (const uint64_t call : open_calls) encode_to(results, Input(CallResult{call, kUnknown}));
-  exported.batches.emplace_back(std::move(results));
-  for (const SharedBytes& batch : exported.batches) {
-    core.inbox.batches.push_back({.next = input_id(kImportedBatch, 0), .rest = batch});
-  }
-  return encode(core);
 }
 
 Result<> Engine::finish_import() {
@@ -650,7 +476,7 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
 
   const GuestSpec& spec = supervisor_.spec();
   TERCET_CHECK(memories_.make_room_for_keys(spec).has_value());
-  keys_.set_limits(spec, at);
+  keys_.table().set_limits(spec, at);
   bandwidth_mib_ = spec.bandwidth_mib;
   plain_.halt.reset();
   plain_.calls.redate_after(plain_.calls_before_upgrade, at);
@@ -663,7 +489,7 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
 
 void Engine::on_contained(uint64_t request) {
   plain_.crashed = request;
-  plain_.withheld.value = {};
+  withheld_ = {};
   // What a snapshot would leave out must not be in the state, or a restored replica would differ.
   if (format_ >= plain_.crashes.kFormat) ++plain_.crashes.value;
 }
@@ -687,7 +513,7 @@ void Engine::tell_tenant(ByteView text, VirtualTime at) { emit(plain_.log.add(te
 
 void Engine::give_due_answer(VirtualTime now) {
   supervisor_.note_interruption();
-  Owed& owed = plain_.owed;
+  EngineState::Owed& owed = plain_.owed;
   if (owed.repeats.empty() && has_withheld_due()) return release_withheld(now);
   if (owed.repeats.empty() && plain_.crashed != 0) {
     answer(std::exchange(plain_.crashed, 0), problem::kCrashed, now);
@@ -709,15 +535,15 @@ void Engine::give_due_answer(VirtualTime now) {
 bool Engine::withhold(uint64_t request, const Response& response) {
   if (!withholds_replies() || request >= supervisor_.plain().suspect) return false;
   Bytes encoded = encode(response);
-  if (!plain_.withheld.value.has_room_for(encoded.size())) return false;
-  plain_.withheld.value.add(request, std::move(encoded), process().stopped_at());
+  if (!withheld_.has_room_for(encoded.size())) return false;
+  withheld_.add(request, std::move(encoded), process().stopped_at());
   streams_.timers().note_output();
   supervisor_.note_interruption();
   return true;
 }
 
 void Engine::release_withheld(VirtualTime now) {
-  const WithheldReplies::Withheld reply = plain_.withheld.value.take_first();
+  const WithheldReplies::Withheld reply = withheld_.take_first();
   supervisor_.clear_suspect();
   answer(reply.request, decode<Response>(reply.response).value(), now);
   plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
@@ -729,7 +555,8 @@ void Engine::look_ahead() {
   next_key_.reset();
   const auto* request = std::get_if<ClientInput>(inbox_.peek());
   if (request == nullptr) return;
-  if (!request->key.empty()) keys_.prefetch(next_key_.emplace(key_hasher_(*request, format_)));
+  if (!request->key.empty())
+    keys_.table().prefetch(next_key_.emplace(keys_.hasher()(*request, format_)));
   arena_.prefetch();
 }
 
@@ -742,17 +569,13 @@ void Engine::take_input(VirtualTime now) {
   if (batch_of(taken->id) != kImportedBatch && !token) streams_.note_new_input(now);
   // Requests are taken in their order, but a result may overtake those that are set aside.
   if (std::holds_alternative<ClientInput>(taken->input) || !inbox_.has_aside())
-    keys_.come_to(batch_of(taken->id));
+    keys_.table().come_to(batch_of(taken->id));
   process().charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
   if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
-    note_checked_token(CheckedKey::split(request->key).token);
+    if (const uint64_t spent = keys_.on_request(*request, format_)) process().charge(spent);
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
-  if (token) {
-    if (format_ >= Format::kThird)
-      process().charge(checked(plain_.checked_tokens.value).renew(token->hash));
-    return;
-  }
+  if (token) return process().charge(keys_.on_logged_token(*token, format_));
   if (const auto* dismissal = std::get_if<Dismissal>(&taken->input)) {
     const auto [first, last] = span_of(*dismissal, taken->id);
     return dismiss(first, last, now);
@@ -767,9 +590,10 @@ void Engine::take_result(const CallResult& result, InputId id, SharedBytes encod
   if (is_halted() || call <= plain_.orphaned_calls) return streams_.drop_calls(call, call);
   // A server that replays its answer gives it new headers, such as the date.
   const Response& response = result.response;
-  const bool is_of_restore = batch_of(id) == kImportedBatch && response.status == kUnknown.status &&
-                             response.body == kUnknown.body;
-  streams_.begin_result(call, key_hasher_.fingerprint({encode(response.status), response.body}),
+  const bool is_of_restore = batch_of(id) == kImportedBatch &&
+                             response.status == kUnknownAfterRestore.status &&
+                             response.body == kUnknownAfterRestore.body;
+  streams_.begin_result(call, keys_.hasher().fingerprint({encode(response.status), response.body}),
                         is_of_restore, now);
   supervisor_.give_result({call, std::move(encoded)});
 }
@@ -824,9 +648,7 @@ void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
 // The key under which this request is kept. The caller's credentials may have had another form.
 std::optional<Key> Engine::kept_as(Key key, ByteView encoded) const {
   if (kept_.has(key)) return key;
-  const auto input = std::get<ClientInput>(Decoder(encoded).take<Input>());
-  for (const uint64_t credentials :
-       key_hasher_.former_credentials(input, plain_.checked_tokens.value)) {
+  for (const uint64_t credentials : keys_.former_credentials(encoded)) {
     key.credentials = credentials;
     if (kept_.has(key)) return key;
   }
@@ -839,71 +661,25 @@ bool Engine::repeats_an_untried(const Key& key, ByteView encoded) const {
   return !kept_.was_tried(key) && kept_as(key, encoded);
 }
 
-void Engine::note_checked_token(ByteView token) {
-  if (format_ >= Format::kThird && !token.empty())
-    process().charge(checked(plain_.checked_tokens.value).add(token));
-}
-
-KeyTable::Finding Engine::look_up(const Key& key, VirtualTime now, Bytes& response) const {
-  const OpenRequests::Open* unanswered = requests_.find(key);
-  return unanswered ? KeyTable::compare(*unanswered->key, key) : keys_.find(key, now, response);
-}
-
 // False if the key is new, so that the request is the guest's to answer.
 bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged,
                            VirtualTime now) {
-  const OpenRequests::Open* unanswered = requests_.find(key);
-  Bytes response;
-  KeyTable::Finding finding = look_up(key, now, response);
-  if (finding == KeyTable::Finding::kOtherCaller && format_ >= Format::kThird) [[unlikely]] {
-    const auto input = std::get<ClientInput>(Decoder(encoded).take<Input>());
-    Key former = key;
-    for (const uint64_t credentials :
-         key_hasher_.former_credentials(input, plain_.checked_tokens.value)) {
-      former.credentials = credentials;
-      if (finding == KeyTable::Finding::kOtherCaller) finding = look_up(former, now, response);
-    }
-  }
-  if (finding == KeyTable::Finding::kNew && !is_judged) finding = keys_.judge_age(key, now);
-  switch (finding) {
-    case KeyTable::Finding::kNew:
+  const KeyJudge::Verdict verdict =
+      keys_.judge({key, encoded, is_judged, now}, requests_, supervisor_.spec(), format_);
+  switch (verdict.action) {
+    case KeyJudge::Action::kRun:
       return false;
-    case KeyTable::Finding::kRepeat:
-      if (!unanswered) {
-        replay(id, response, now);
-      } else if (!requests_.add_repeat(unanswered->number, id)) {
-        send(id, problem::kTooManyRepeats, now);
-      }
+    case KeyJudge::Action::kAwait:
+      if (!requests_.add_repeat(verdict.first_try, id)) send(id, problem::kTooManyRepeats, now);
       break;
-    case KeyTable::Finding::kOtherCaller:
-      refuse_other_caller(id, encoded, now);
+    case KeyJudge::Action::kReplay:
+      replay(id, verdict.response, now);
       break;
-    case KeyTable::Finding::kOtherRequest:
-      send(id, problem::kOtherRequest, now);
-      break;
-    case KeyTable::Finding::kTooOld:
-      send(id, problem::kKeyTooOld, now);
-      break;
-    case KeyTable::Finding::kTooNew:
-      send(id, problem::kKeyTooNew, now);
+    case KeyJudge::Action::kRefuse:
+      send(id, decode<Response>(verdict.response).value(), now);
       break;
   }
   return true;
-}
-
-void Engine::refuse_other_caller(InputId id, ByteView encoded, VirtualTime now) {
-  const auto input = std::get<ClientInput>(Decoder(encoded).take<Input>());
-  const GuestSpec& spec = supervisor_.spec();
-  // With a print it might have been known: see CheckedKey.
-  if (format_ < Format::kThird || spec.origin.empty() ||
-      CheckedKey::split(input.key).token.size() != CheckedKey::kHashSize) {
-    return send(id, problem::kOtherCaller, now);
-  }
-  Response refusal = problem::kOtherCaller;
-  const Bytes headers =
-      ToldSeed{first_key_seed(spec), keys_.inherited_seed()}.as_header() + Bytes(refusal.headers);
-  refusal.headers = headers;
-  send(id, refusal, now);
 }
 
 bool Engine::reply(uint64_t request, const Response& response) {
@@ -924,8 +700,9 @@ std::optional<uint64_t> Engine::call(const Call& call) {
   const Request& request = call.request;
   const Digest key = streams_.open_call(
       plain_.calls.last_number() + 1,
-      key_hasher_.fingerprint({request.method, request.target, request.body}),
-      streams_.needs_likeness() ? likeness_of(request) : RandomStreams::Likeness{}, now);
+      keys_.hasher().fingerprint({request.method, request.target, request.body}),
+      streams_.needs_likeness() ? likeness_of(request, keys_.hasher()) : RandomStreams::Likeness{},
+      now);
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
   if (!is_trial()) emit(output);
   streams_.timers().note_output();
@@ -941,7 +718,7 @@ void Engine::log(ByteView text) {
 
 bool Engine::is_ready_to_draw(size_t bytes) {
   if (supervisor_.is_busy() || !streams_.needs_rehearsal(process().stopped_at())) return true;
-  rehearsed_site_ = key_hasher_.fingerprint({encode(bytes, process().functions_under_way())});
+  rehearsed_site_ = keys_.hasher().fingerprint({encode(bytes, process().functions_under_way())});
   if (!streams_.timers().may_rehearse(rehearsed_site_, process().stopped_at())) {
     streams_.take_lead({});
     return true;
@@ -961,7 +738,7 @@ bool Engine::answer(uint64_t request, const Response& response, VirtualTime at) 
   if (!closed) return false;
   send(closed->input, response, at);
   const ByteView encoded = ByteView(payload_).substr(kFlagSize);
-  if (closed->key) keys_.remember(*closed->key, at, encoded);
+  if (closed->key) keys_.table().remember(*closed->key, at, encoded);
   if (!closed->repeats.empty()) {
     plain_.owed = {{closed->repeats.rbegin(), closed->repeats.rend()}, Bytes(encoded)};
   }

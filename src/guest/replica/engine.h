@@ -9,21 +9,12 @@
 #include <optional>
 #include <vector>
 
-#include "common/base/byte_allowance.h"
 #include "common/model/lifecycle.h"
-#include "guest/replica/checked_tokens.h"
+#include "guest/replica/engine_state.h"
 #include "guest/replica/exported_core.h"
-#include "guest/replica/inbox.h"
-#include "guest/replica/kept_requests.h"
-#include "guest/replica/key_table.h"
-#include "guest/replica/log_tail.h"
+#include "guest/replica/key_judge.h"
 #include "guest/replica/memories.h"
-#include "guest/replica/open_calls.h"
-#include "guest/replica/open_requests.h"
 #include "guest/replica/output_arena.h"
-#include "guest/replica/random_streams.h"
-#include "guest/replica/supervisor.h"
-#include "guest/replica/withheld_replies.h"
 
 namespace tercet::replica {
 
@@ -53,7 +44,7 @@ class Engine final : private Supervisor::Effects {
   Lifecycle lifecycle() const;
   Format format() const override { return format_; }
   uint64_t crashes() const { return plain_.crashes.value; }
-  const Bytes& inherited_key_seed() const { return keys_.inherited_seed(); }
+  const Bytes& inherited_key_seed() const { return keys_.table().inherited_seed(); }
   const Supervisor& supervisor() const { return supervisor_; }
 
   uint64_t instructions() const { return process().instructions(); }
@@ -68,56 +59,17 @@ class Engine final : private Supervisor::Effects {
   Bytes save() const;
 
   // For backups: see state_export.h.
-  const KeyTable& keys() const { return keys_; }
+  const KeyTable& keys() const { return keys_.table(); }
   // Only while the supervisor is not busy. Replies that are withheld are remembered, and not sent.
   ExportedCore export_core(std::optional<TimerWork::Forecast> forecast);
   // As Replica's.
   bool is_about_to_crash();
   TimerWork::Forecast forecast(Duration late_by);
-  // What open() takes. `exported` has been checked, and its process imported.
-  static Bytes core_from(ExportedCore exported, KeyTable::State keys, Format format);
-  // Once it has been opened from that. It refuses what only an engine can judge.
+  // Once it has been opened from import_core(). It refuses what only an engine can judge.
   Result<> finish_import();
 
  private:
-  // A reply that repeats were waiting for. They get it one to a step, as it may be large.
-  struct Owed {
-    std::vector<InputId> repeats;
-    Bytes response;
-
-    TERCET_FIELDS(repeats, response)
-  };
-  // The state that needs no rebuilding after a restore.
-  struct Plain {
-    OpenCalls calls;
-    Owed owed;
-    uint64_t crashed = 0;         // A request that is owed its 500.
-    bool has_orphans = false;     // The open requests were taken by a program that has gone,
-    uint64_t orphaned_calls = 0;  // and so were the calls up to this one.
-    // An upgrade waits for the calls up to this one. Once it has begun, it holds back later ones.
-    uint64_t calls_before_upgrade = 0;
-    std::string refusal;  // Of the upgrade that has been ordered, if it cannot be tried.
-    // The end of the last skip. When an input came before that must not show, for a late median
-    // there is no slip.
-    VirtualTime resumed_at;
-    LogTail log;
-    ByteAllowance<VirtualTime> allowance;  // For outputs.
-    std::optional<Output> halt;
-    std::optional<Output> upgrade_ended;  // The last.
-    // Two digests, as how deliveries and outputs interleave depends on real time.
-    Digest deliveries;
-    Digest outputs;
-    Since<Format::kSecond, uint64_t> crashes;
-    Since<Format::kThird, std::vector<Bytes>> checked_tokens;  // The last few: see CheckedKey.
-    Since<Format::kThird, WithheldReplies> withheld;
-
-    TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
-                  resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes,
-                  checked_tokens, withheld)
-  };
-  struct Core;
-
-  Engine(const GuestSpec& spec, Executables& executables, Memories& memories, Core& core);
+  Engine(const GuestSpec& spec, Executables& executables, Memories& memories, EngineState& core);
 
   bool reply(uint64_t request, const Response& response) override;
   std::optional<uint64_t> call(const Call& call) override;
@@ -170,18 +122,11 @@ class Engine final : private Supervisor::Effects {
   void take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                     VirtualTime now);
   void take_kept(VirtualTime now);
-  void refuse_other_caller(InputId id, ByteView encoded, VirtualTime now);
   void settle_tried(InputId id, const Key& key, ByteView encoded, VirtualTime now);
   std::optional<Key> kept_as(Key key, ByteView encoded) const;
   bool repeats_an_untried(const Key& key, ByteView encoded) const;
   void dismiss(InputId first, InputId last, VirtualTime now);
   void take_result(const CallResult& result, InputId id, SharedBytes encoded, VirtualTime now);
-  RandomStreams::Likeness likeness_of(const Request& call) const;
-  std::vector<RandomStreams::Interrupted> export_interrupted(const RandomStreams& streams) const;
-  void export_inbox(RandomStreams streams, ExportedCore& core) const;
-  CheckedTokens checked(std::vector<Bytes>& tokens) const { return {tokens, keys_, key_hasher_}; }
-  void note_checked_token(ByteView token);
-  KeyTable::Finding look_up(const Key& key, VirtualTime now, Bytes& response) const;
   bool settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged, VirtualTime now);
 
   bool answer(uint64_t request, const Response& response, VirtualTime at);
@@ -196,15 +141,15 @@ class Engine final : private Supervisor::Effects {
   Format format_;
   const memory::PageHasher& hasher_;
   uint32_t bandwidth_mib_;
-  KeyHasher key_hasher_;
   Supervisor supervisor_;
   Inbox inbox_;
   std::vector<Inbox::Batch> parked_;  // Each has the time at which it was parked.
   KeptRequests kept_;
   OpenRequests requests_;
-  KeyTable keys_;
+  KeyJudge keys_;
   RandomStreams streams_;
-  Plain plain_;
+  EngineState::Plain plain_;
+  WithheldReplies withheld_;
 
   std::optional<Key> next_key_;  // Of the input that is next in the inbox, if it has one.
   // These take no virtual time, and so are empty at every snapshot.

@@ -8,6 +8,7 @@
 #include "common/model/checked_key.h"
 #include "common/model/replica_memory.h"
 #include "guest/process/message_rules.h"
+#include "guest/replica/core_export.h"
 
 namespace tercet::replica {
 namespace {
@@ -272,7 +273,7 @@ class ExportReader {
     TERCET_TRY(process);
     core.process = std::move(*process);
     keys_.inherit(core.key_seed, core.forgotten);
-    return Engine::core_from(std::move(core), keys_.state(), spec_.format);
+    return import_core(std::move(core), keys_.state(), spec_.format);
   }
 
   Result<> check_room(size_t weight) const {

@@ -1,0 +1,174 @@
+#include "guest/replica/core_export.h"
+
+#include <algorithm>
+#include <map>
+
+#include "common/base/codec.h"
+#include "guest/process/message_rules.h"
+
+namespace tercet::replica {
+namespace {
+
+// Empty if there is none.
+ByteView idempotency_key_in(ByteView headers) {
+  constexpr ByteView kName = "idempotency-key:";
+  while (!headers.empty()) {
+    const ByteView line = headers.substr(0, headers.find('\n'));
+    if (guest::same_name(line.substr(0, kName.size()), kName)) return line.substr(kName.size());
+    headers.remove_prefix(std::min(line.size() + 1, headers.size()));
+  }
+  return {};
+}
+
+// The last of each span that these batches dismiss, by its first.
+std::map<InputId, InputId> dismissed_in(const std::vector<Inbox::Batch>& batches) {
+  std::map<InputId, InputId> spans;
+  for (Inbox inbox({.batches = batches}); !inbox.empty();) {
+    const std::optional<Inbox::Taken> taken = inbox.take();
+    const auto* dismissal = taken ? std::get_if<Dismissal>(&taken->input) : nullptr;
+    if (dismissal) spans.insert(span_of(*dismissal, taken->id));
+  }
+  return spans;
+}
+
+std::vector<RandomStreams::Interrupted> export_interrupted(const ExportSource& source,
+                                                           const RandomStreams& streams) {
+  const auto& heritage = streams.state().heritage.value;
+  std::vector<RandomStreams::Interrupted> all;
+  const std::vector<Output>& calls = source.plain.calls.outputs();
+  for (const RandomStreams::OpenCall& open : streams.state().calls) {
+    const auto found = std::ranges::find(calls, open.number, &Output::id);
+    // One that came with a backup has no payload, and is in the heritage.
+    const auto call = found == calls.end() ? std::nullopt : decode<Call>(found->payload.view());
+    if (const auto likeness =
+            call ? likeness_of(call->request, source.keys.hasher()) : std::nullopt)
+      all.push_back({open, likeness});
+  }
+  if (heritage) all.insert(all.end(), heritage->interrupted.rbegin(), heritage->interrupted.rend());
+  all.resize(std::min(all.size(), kMaxInterrupted));
+  return all;
+}
+
+// A restored guest carries out what waits, however old its key is by then. So a request that this
+// guest is going to refuse for its key's age is left out: it may have been carried out before.
+// So is one whose dismissal waits, and a kept one whose first try has been given to the guest.
+void export_inbox(ExportSource& source, RandomStreams streams, ExportedCore& core) {
+  Inbox::State& waiting = source.untaken;
+  const auto dismissed =
+      source.plain.halt ? dismissed_in(waiting.batches) : std::map<InputId, InputId>();
+  const auto is_dismissed = [&](InputId id) {
+    const auto after = dismissed.upper_bound(id);
+    return after != dismissed.begin() && id <= std::prev(after)->second;
+  };
+
+  Bytes requests;
+  size_t count = 0;
+  for (const KeptRequests::Kept& request : source.kept.state().requests) {
+    if (is_dismissed(request.id) && !source.kept.is_promised(request.key)) continue;
+    if (request.key && source.kept.was_tried(*request.key)) continue;
+    core.streams.waiting.push_back(streams.seed_of(request.stream));
+    requests += request.encoded.view();
+    if (++count % kMaxBatchInputs == 0) core.batches.emplace_back(std::exchange(requests, {}));
+  }
+  if (!requests.empty()) core.batches.emplace_back(std::move(requests));
+
+  waiting.batches.insert(waiting.batches.begin(), waiting.aside.begin(), waiting.aside.end());
+  // A long pause parks more batches than a backup may have, so those are joined.
+  size_t unparked = waiting.batches.size() - source.parked_batches;
+  Bytes kept;
+  count = 0;
+  const auto end_batch = [&] {
+    if (std::exchange(count, 0) > 0) core.batches.emplace_back(std::exchange(kept, {}));
+  };
+  for (const Inbox::Batch& batch : waiting.batches) {
+    const VirtualTime now = std::max(source.supervisor.process().now(), batch.time);
+    for (Inbox inbox({.batches = {batch}}); inbox.peek() != nullptr;) {
+      const Inbox::Taken taken = *inbox.take();
+      const auto* token = std::get_if<CheckedToken>(&taken.input);
+      if (token && source.format >= Format::kThird)
+        source.keys.editor_of(core.checked_tokens).renew(token->hash);
+      if (!is_for_the_guest(taken.input)) continue;
+      if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
+        const Seed seed = streams.seed_of(streams.next_request());
+        if (is_dismissed(taken.id)) continue;
+        if (batch_of(taken.id) != kImportedBatch && !request->key.empty() &&
+            source.keys.table().judge_age(source.keys.hasher()(*request), now) !=
+                KeyTable::Finding::kNew) {
+          continue;
+        }
+        core.streams.waiting.push_back(seed);
+      }
+      kept += taken.encoded.view();
+      if (++count == kMaxBatchInputs) end_batch();
+    }
+    if (unparked == 0) continue;
+    --unparked;
+    end_batch();
+  }
+  end_batch();
+}
+
+}  // namespace
+
+RandomStreams::Likeness likeness_of(const Request& call, const KeyHasher& hasher) {
+  const ByteView key = idempotency_key_in(call.headers);
+  if (key.empty()) return std::nullopt;
+  return hasher.fingerprint({call.method, call.target, call.body, key});
+}
+
+ExportedCore core_for_backup(ExportSource source, std::optional<TimerWork::Forecast> forecast) {
+  KeyTable::State keys = source.keys.table().state();
+  ExportedCore core{.process = source.supervisor.process().export_state(),
+                    .was_ready = source.supervisor.was_ready(),
+                    .key_seed = keys.inherited_seed.empty()
+                                    ? first_key_seed(source.supervisor.spec())
+                                    : keys.inherited_seed,
+                    .forgotten = std::move(keys.forgotten),
+                    .requests = source.requests.state(),
+                    .crashed = source.plain.crashed,
+                    .has_orphans = source.plain.has_orphans,
+                    .last_call = source.plain.calls.last_number(),
+                    .orphaned_calls = source.plain.orphaned_calls};
+  if (source.plain.halt) core.halt_reason = source.plain.halt->payload.view();
+  core.checked_tokens = source.keys.checked_tokens();
+  core.requests.forget_clients();
+  RandomStreams streams = source.streams;
+  core.streams = streams.export_begun_work(source.supervisor.process().now());
+  if (source.format >= Format::kThird) core.interrupted = export_interrupted(source, streams);
+  if (source.keys_timers) core.timers = streams.export_timers(std::move(forecast));
+  export_inbox(source, std::move(streams), core);
+  return core;
+}
+
+Bytes import_core(ExportedCore exported, KeyTable::State keys, Format format) {
+  const std::vector<uint64_t> open_calls = exported.streams.call_numbers();
+  // The release that knew two formats began every restored guest in the first.
+  EngineState core{.format = format >= Format::kThird ? format : Format::kFirst,
+                   .supervisor = {.plain = {.was_ready = exported.was_ready},
+                                  .process = std::move(exported.process)},
+                   .requests = std::move(exported.requests),
+                   .keys = std::move(keys),
+                   .streams = RandomStreams::import_state(std::move(exported.streams),
+                                                          std::move(exported.interrupted),
+                                                          std::move(exported.timers), format),
+                   .plain = {.calls = OpenCalls(exported.last_call, open_calls),
+                             .crashed = exported.crashed,
+                             .has_orphans = exported.has_orphans,
+                             .orphaned_calls = exported.orphaned_calls}};
+  core.checked_tokens.value = std::move(exported.checked_tokens);
+  if (exported.halt_reason) {
+    core.plain.halt = {.kind = OutputKind::kHalt, .payload = SharedBytes(*exported.halt_reason)};
+  }
+  core.requests.forget_clients();
+  // These come last, so a real result that was waiting is the one that counts.
+  Bytes results;
+  for (const uint64_t call : open_calls)
+    encode_to(results, Input(CallResult{call, kUnknownAfterRestore}));
+  exported.batches.emplace_back(std::move(results));
+  for (const SharedBytes& batch : exported.batches) {
+    core.inbox.batches.push_back({.next = input_id(kImportedBatch, 0), .rest = batch});
+  }
+  return encode(core);
+}
+
+}  // namespace tercet::replica

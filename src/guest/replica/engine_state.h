@@ -1,0 +1,70 @@
+// All of an Engine's state that is not paged, as a snapshot's core holds it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/base/byte_allowance.h"
+#include "guest/replica/inbox.h"
+#include "guest/replica/kept_requests.h"
+#include "guest/replica/key_table.h"
+#include "guest/replica/log_tail.h"
+#include "guest/replica/open_calls.h"
+#include "guest/replica/open_requests.h"
+#include "guest/replica/random_streams.h"
+#include "guest/replica/supervisor.h"
+#include "guest/replica/withheld_replies.h"
+
+namespace tercet::replica {
+
+struct EngineState {
+  // A reply that repeats were waiting for. They get it one to a step, as it may be large.
+  struct Owed {
+    std::vector<InputId> repeats;
+    Bytes response;
+
+    TERCET_FIELDS(repeats, response)
+  };
+  // The state that needs no rebuilding after a restore.
+  struct Plain {
+    OpenCalls calls;
+    Owed owed;
+    uint64_t crashed = 0;         // A request that is owed its 500.
+    bool has_orphans = false;     // The open requests were taken by a program that has gone,
+    uint64_t orphaned_calls = 0;  // and so were the calls up to this one.
+    // An upgrade waits for the calls up to this one. Once it has begun, it holds back later ones.
+    uint64_t calls_before_upgrade = 0;
+    std::string refusal;  // Of the upgrade that has been ordered, if it cannot be tried.
+    // The end of the last skip. When an input came before that must not show, for a late median
+    // there is no slip.
+    VirtualTime resumed_at;
+    LogTail log;
+    ByteAllowance<VirtualTime> allowance;  // For outputs.
+    std::optional<Output> halt;
+    std::optional<Output> upgrade_ended;  // The last.
+    // Two digests, as how deliveries and outputs interleave depends on real time.
+    Digest deliveries;
+    Digest outputs;
+    Since<Format::kSecond, uint64_t> crashes;
+
+    TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
+                  resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes)
+  };
+
+  Format format = Format::kFirst;
+  Supervisor::State supervisor;
+  Inbox::State inbox;
+  OpenRequests::State requests;
+  KeyTable::State keys;
+  RandomStreams::State streams;
+  Plain plain;
+  Since<Format::kThird, std::vector<Bytes>> checked_tokens;  // The last few: see CheckedKey.
+  Since<Format::kThird, WithheldReplies> withheld;
+  Since<Format::kThird, KeptRequests::State> kept;
+  Since<Format::kThird, std::vector<Inbox::Batch>> parked;
+
+  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, plain, checked_tokens, withheld,
+                kept, parked)
+};
+
+}  // namespace tercet::replica
