@@ -301,6 +301,17 @@ paths:
       tags: [controller]
       responses:
         "204": {description: Done.}
+        "409": {$ref: "#/components/responses/Problem", description: "It is still up, or most of a guest's seats would be forgotten."}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/needed-nodes/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: The same, even if most of a guest's seats would then be forgotten.
+      operationId: forgetNeededNode
+      tags: [controller]
+      responses:
+        "204": {description: Done.}
         "409": {$ref: "#/components/responses/Problem", description: It is still up.}
         default: {$ref: "#/components/responses/Refusal"}
 

@@ -417,6 +417,8 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 ### Controllers and standbys
 
+- [A dead host left an input's timing to two replicas](a-dead-host-left-timing-to-two.md).
+- [`forget` and `stop` deleted what nobody had given up](only-a-stop-deletes.md).
 - [A gateway whose path had been mended stayed empty](a-mended-gateway-stayed-empty.md): nothing took the rebalancer's mark away.
 - [A hot standby killed the gateways](a-hot-standby-killed-the-gateways.md): a learner for a seat that was none, and nodes that believed every record.
 - [A record that could not be read passed for a deletion](an-unreadable-record-passed-for-a-deletion.md), and its guest did not come back.

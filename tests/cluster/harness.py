@@ -370,7 +370,7 @@ class ClusterTest(unittest.TestCase):
     def deploy(self, name, *arguments):
         """A guest that is stopped when the test ends."""
         url = self.cluster.deploy(name, *arguments)
-        self.addCleanup(self.cluster.run, "stop", name, check=False)
+        self.addCleanup(self.cluster.run, "stop", name, "--yes", check=False)
         return url
 
     def start_load(self, placements, *flags, **options):

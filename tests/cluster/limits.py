@@ -35,7 +35,7 @@ class LimitTest(ClusterTest):
     def assertRuns(self, module):
         """Its hosts run a module whose _start returns at once."""
         done = self.deploy_bytes(module)
-        self.cluster.run("stop", "limit", check=False)
+        self.cluster.run("stop", "limit", "--yes", check=False)
         self.assertRefused(done, "exited with status 0")
 
     def deploy_bytes(self, module):

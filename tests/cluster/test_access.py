@@ -102,7 +102,7 @@ class Access(ClusterTest):
             self.assertRefused(self.run_as("ann", "deploy", "spy", wasm("probe"), flag), "operator")
         self.run_as("ann", "deploy", "fine", wasm("probe"), "--release=scheduled", "--mips=100",
                     "--allow-call=https://issuer.example:443", check=True)
-        self.run_as("ann", "stop", "fine", check=True)
+        self.run_as("ann", "stop", "fine", "--yes", check=True)
 
     def test_a_tenant_cannot_keep_the_leader_busy(self):
         token, leader = self.admit("eve"), self.cluster.leader()

@@ -108,7 +108,7 @@ class HostileModules(AdmissionTest):
 
     def test_mutated_modules_harm_no_node_and_no_bystander(self):
         campaign = Campaign(self.cluster, self.cluster.folder / "logs")
-        self.addCleanup(self.cluster.run, "stop", "bystander")
+        self.addCleanup(self.cluster.run, "stop", "bystander", "--yes")
         counts = campaign.run(lambda counts: counts["tried"] >= 300, tenants=3, seed=1)
         self.assertGreater(min(counts["admitted"], counts["refused"]), 10, counts)
         self.assertEqual(counts["child_crashes"], 0)

@@ -33,7 +33,7 @@ class Backups(ClusterTest):
         return path
 
     def restore(self, name, path, *flags):
-        self.addCleanup(self.cluster.run, "stop", name, "--unprotect", check=False)
+        self.addCleanup(self.cluster.run, "stop", name, "--yes", "--unprotect", check=False)
         return self.cluster.report("restore", name, path, *flags)
 
     def test_a_copy_has_the_ledger_its_keys_and_its_token_and_refuses_what_the_original_took_later(self):
@@ -98,7 +98,7 @@ class Backups(ClusterTest):
         self.assertRefused(as_tenant("backup", "theirs", path), "no guest named")
         self.assertRefused(as_tenant("restore", "own-copy", self.back_up("theirs")), "operator")
         self.assertIn("Backed up", as_tenant("backup", "own", path).stdout)
-        self.cluster.run("stop", "own")
+        self.cluster.run("stop", "own", "--yes")
         self.assertIn("is serving", as_tenant("restore", "own", path).stdout)
         self.assertEqual(self.restore("own-copy", path)["tenant"], "acme")
 
@@ -138,7 +138,7 @@ class Backups(ClusterTest):
         self.deploy("shop", "probe")
         self.cluster.run("backup", "--all", folder)
         [of_stopped] = folder.glob("*/*")
-        self.cluster.run("stop", "shop")
+        self.cluster.run("stop", "shop", "--yes")
         self.deploy("shop", "probe")
         self.deploy("other", "probe")
         command = [TERCET, "backup", "--all", folder, "--every=1ms", "--keep=2", "--cluster", self.cluster.file]
@@ -163,7 +163,7 @@ class Backups(ClusterTest):
         with subprocess.Popen(command, stdout=writing) as one_round, open(reading, "rb") as lines:
             os.close(writing)
             wait_until("the round has begun", lambda: len(list(of_first.parent.glob("*.backup"))) == 2)
-            self.cluster.run("stop", "shop")
+            self.cluster.run("stop", "shop", "--yes")
             self.deploy("shop", "probe")
             lines.read()
         self.assertEqual((one_round.returncode, list(of_stopped.parent.iterdir())), (1, [of_stopped]))
@@ -172,9 +172,9 @@ class Backups(ClusterTest):
         self.deploy("shop", "probe", "--protect")
         self.restore("copy", self.back_up("shop"))
         for name in ("shop", "copy"):
-            self.assertRefused(self.cluster.run("stop", name, check=False), "--protect")
+            self.assertRefused(self.cluster.run("stop", name, "--yes", check=False), "--protect")
             self.assertEqual(self.cluster.guest(name)["state"], "serving")
-            self.cluster.run("stop", name, "--unprotect")
+            self.cluster.run("stop", name, "--yes", "--unprotect")
 
     def test_stop_asks_on_a_terminal(self):
         self.deploy("shop", "probe")
@@ -205,13 +205,13 @@ class BackupsAmongFaults(ClusterTest):
                     backup.result()
                 cluster.up()
                 cluster.await_whole()
-                cluster.run("stop", "shop")
+                cluster.run("stop", "shop", "--yes")
                 cluster.run("restore", "shop", path)
                 cluster.kill(cluster.seats("shop")[0])
                 again = cluster.insist("shop", "POST", "/transfer", TRANSFER, key)
                 self.assertEqual((again.body, again.headers["Idempotent-Replayed"]), (reply.body, "true"))
                 cluster.up()
-        cluster.run("stop", "shop")
+        cluster.run("stop", "shop", "--yes")
         cluster.run("restore", "copy", cluster.folder / "load.backup")
         self.assertEqual(cluster.insist("copy", "GET", "/total").json["total"], 50 * 10**6)
         self.verify()

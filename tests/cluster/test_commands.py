@@ -87,7 +87,7 @@ class Commands(ClusterTest):
         padding = b"\x00\x80\x80\x80\x02\x01x" + os.urandom((1 << 22) - 2)
         large = self.cluster.folder / "large.wasm"
         large.write_bytes(wasm("probe").read_bytes() + padding)
-        self.addCleanup(self.cluster.run, "stop", "large")
+        self.addCleanup(self.cluster.run, "stop", "large", "--yes")
         self.assertEqual(request("GET", self.cluster.report("deploy", "large", large)["url"]).status,
                          200)
 
@@ -95,14 +95,14 @@ class Commands(ClusterTest):
         key = fresh_key()
         url = self.cluster.deploy("shop")
         request("POST", url + "/transfer", TRANSFER, key)
-        self.cluster.run("stop", "shop")
+        self.cluster.run("stop", "shop", "--yes")
         self.assertProblem(request("GET", url + "/total"), 404)
-        self.assertRefused(self.cluster.run("stop", "shop", check=False), "tercet status")
+        self.assertRefused(self.cluster.run("stop", "shop", "--yes", check=False), "tercet status")
         reply = request("POST", self.deploy("shop") + "/transfer", TRANSFER, key)
         self.assertEqual((reply.json["seq"], reply.headers["Idempotent-Replayed"]), (1, None))
 
     def test_a_guest_that_exits_says_why_in_status_and_logs(self):
-        self.addCleanup(self.cluster.run, "stop", "broken")
+        self.addCleanup(self.cluster.run, "stop", "broken", "--yes")
         self.cluster.run("deploy", "broken", wasm("payments"), "--env=ACCOUNTS=0", check=False)
         wait_until("it has halted", lambda: self.cluster.guest("broken")["state"] == "halted")
         self.assertIn("exit", self.cluster.guest("broken")["reason"])

@@ -47,7 +47,7 @@ class ControlFails(ClusterTest):
         with faults.killed(cluster, "e1"):
             wait_until("the leader gives up on etcd", lambda: "etcd does not answer" in cluster.run(
                 "drain", "h1", "--undo", check=False).stderr)
-            self.assertRefused(cluster.run("stop", "shop", check=False), "etcd does not answer")
+            self.assertRefused(cluster.run("stop", "shop", "--yes", check=False), "etcd does not answer")
 
     def test_guests_serve_on_without_a_controller_and_without_etcd(self):
         self.start_loaded()

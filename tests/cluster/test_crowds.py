@@ -77,5 +77,5 @@ class Commands(unittest.TestCase):
         self.addCleanup(leader.shutdown)
         file = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory())) / "cluster.json"
         file.write_text(json.dumps({"controllers": [f"http://127.0.0.1:{leader.server_port}"]}))
-        tercet("stop", "shop", "--cluster", file)
+        tercet("stop", "shop", "--yes", "--cluster", file)
         self.assertEqual((leader.connections, leader.commands), (2, 2))

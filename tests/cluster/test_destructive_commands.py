@@ -1,9 +1,9 @@
 """Nothing but an explicit stop deletes a guest: not silence, a forgotten host or a damaged record."""
-import base64
 import json
 import unittest
 
-from harness import ClusterTest, request, wait_until
+from harness import ClusterTest, wait_until
+from links import Etcd
 
 PAYMENT = '{"from":1,"to":2,"amount":1}'
 
@@ -18,14 +18,32 @@ class GuestWithAPayment(ClusterTest):
         return self.cluster.insist("shop", "POST", "/transfer", PAYMENT).json["seq"]
 
 
+class Stop(GuestWithAPayment):
+    def test_silence_is_not_taken_for_yes(self):
+        self.assertRefused(self.cluster.run("stop", "shop", check=False), "--yes")
+        self.assertEqual(self.pay(), 2)
+
+
+class Forget(GuestWithAPayment):
+    def test_a_majority_needs_force_and_keeps_its_copies(self):
+        cluster = self.cluster
+        cluster.kill(*cluster.ids("h"))
+        wait_until("h1 is forgotten", lambda: cluster.run("forget", "h1", check=False).returncode == 0)
+        for host in ("h2", "h3"):
+            wait_until("it is refused", lambda host=host: "--force" in cluster.run("forget", host, check=False).stderr)
+            cluster.run("forget", host, "--force")
+        cluster.kill("g1")  # So that the disks have the only copies.
+        cluster.up()
+        self.assertEqual(self.pay(), 2)
+
+
 class DamagedRecord(GuestWithAPayment):
     def damage_between_leaders(self, *keys):
         places = json.loads((self.cluster.folder / "layout.json").read_text())["places"]
         port = next(place["port"] for place in places if place["role"] == "etcd")
         self.cluster.kill("c1")
         for key in keys:
-            put = json.dumps({"key": base64.b64encode(key.encode()).decode(), "value": "ew=="})
-            self.assertEqual(request("POST", f"http://127.0.0.1:{port}/v3/kv/put", put).status, 200)
+            self.assertTrue(Etcd(port, self.cluster.folder / "credentials/nodes/c1").write(key, "damaged"))
         self.cluster.up()
 
     def test_the_guest_is_quarantined_until_it_is_rebuilt_by_name(self):

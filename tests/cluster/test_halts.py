@@ -12,7 +12,7 @@ class Halts(ClusterTest):
     SHARED = {"hosts": 3, "gateways": 2}
 
     def try_deploy(self, *flags):
-        self.addCleanup(self.cluster.run, "stop", "mortal", check=False)
+        self.addCleanup(self.cluster.run, "stop", "mortal", "--yes", check=False)
         return self.cluster.run("deploy", "mortal", wasm("mortal"), *flags, check=False)
 
     def test_deploy_fails_with_the_reason_if_the_guest_dies_while_it_starts(self):
@@ -27,11 +27,11 @@ class Halts(ClusterTest):
         self.assertIn("is serving", self.try_deploy(WORK).stdout)
 
     def test_a_failed_start_that_has_given_a_202_gives_way_to_none_but_an_upgrade(self):
-        self.addCleanup(self.cluster.run, "stop", "mortal", check=False)
+        self.addCleanup(self.cluster.run, "stop", "mortal", "--yes", check=False)
         url = self.cluster.nodes["g1"]["url"] + "/g/mortal"
 
         def save_one_while_it_starts():
-            self.cluster.run("stop", "mortal", check=False)
+            self.cluster.run("stop", "mortal", "--yes", check=False)
             with concurrent.futures.ThreadPoolExecutor() as pool:
                 deployed = pool.submit(self.cluster.run, "deploy", "mortal", wasm("mortal"), WORK,
                                        "--mips=40", "--env=DEATH=trap", check=False)
@@ -84,7 +84,7 @@ class Halts(ClusterTest):
             self.cluster.run("backup", "mortal", path)
             wait_until("it is held", lambda: self.cluster.guest("mortal")["state"] == "halted")
             self.assertProblem(request("POST", url, headers=fresh_key()), 503)
-            self.cluster.run("stop", "mortal")
+            self.cluster.run("stop", "mortal", "--yes")
             status = waiting.result().status
         self.cluster.run("restore", "mortal", path, check=False)
         wait_until("the copy is held", lambda: self.cluster.guest("mortal")["state"] == "halted")

@@ -40,16 +40,16 @@ class History(ClusterTest):
         backup = cluster.folder / "shop.backup"
         ann.run("deploy", "shop", wasm("payments"), "--env=PASSWORD=hunter2")
         bob.run("deploy", "blog", wasm("hello"))
-        self.assertRefused(bob.run("stop", "shop", check=False))
+        self.assertRefused(bob.run("stop", "shop", "--yes", check=False))
         ann.run("upgrade", "shop", "--env=PASSWORD=hunter3")
         cluster.run("move", "shop", "g2")
         cluster.run("backup", "shop", backup)
         cluster.kill(cluster.leader())
-        ann.run("stop", "shop")
+        ann.run("stop", "shop", "--yes")
         cluster.up()
         ann.run("restore", "shop", backup)
-        cluster.run("stop", "shop")
-        cluster.run("stop", "blog")
+        cluster.run("stop", "shop", "--yes")
+        cluster.run("stop", "blog", "--yes")
 
         anns = [("operator", "token", "ann"), ("tenant ann", "deploy", "shop"),
                 ("tenant ann", "upgrade", "shop"), ("operator", "backup", "shop"),
@@ -109,7 +109,7 @@ class History(ClusterTest):
 
         self.deploy("bank", "payments", "--env-file", self.secret("env", "# Ours\r\n\r\nACCOUNTS=7\r\n"))
         seven = accounts()
-        self.cluster.run("stop", "bank")
+        self.cluster.run("stop", "bank", "--yes")
         self.deploy("bank", "payments", "--env-file", self.cluster.folder / "env", "--env=ACCOUNTS=14")
         self.assertEqual(accounts(), 2 * seven)
 

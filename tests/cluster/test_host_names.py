@@ -30,7 +30,7 @@ class HostNames(ClusterTest):
 
         self.assertRefused(self.cluster.run("deploy", "twin", wasm("probe"), "--host-name=shop.test",
                                             check=False), "has the host name")
-        self.cluster.run("stop", "shop")
+        self.cluster.run("stop", "shop", "--yes")
         self.deploy("heir", "probe", "--host-name=shop.test")
         wait_until("the name has passed on", lambda: "now_ns" in self.call("shop.test", "/").json)
 
@@ -45,7 +45,7 @@ class HostNames(ClusterTest):
             self.assertRefused(deploy(name), "ann.guests.test")
         self.assertRefused(deploy("A.ann.guests.test"), "lower case")
         self.assertEqual(deploy("pay.ann.guests.test").returncode, 0)
-        self.cluster.run("stop", "anns")
+        self.cluster.run("stop", "anns", "--yes")
 
 
 class Certificates(ClusterTest):

@@ -180,7 +180,7 @@ class Calling(ClusterTest):
                 url = self.cluster.deploy("probe", "probe", flag)
                 first, second = (request("PUT", url + "/any").json for _ in range(2))
                 seats = self.cluster.seats("probe")
-                self.cluster.run("stop", "probe")
+                self.cluster.run("stop", "probe", "--yes")
                 self.assertEqual((first["seq"], second["seq"]), (1, 2))
                 self.assertLess(first["now_ns"], second["now_ns"])
                 self.assertEqual(len(seats), 1 if flag == "--timing=none" else 3)

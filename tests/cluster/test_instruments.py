@@ -47,7 +47,7 @@ class Instruments(ClusterTest):
             self.assertTrue(report["correct"])
             for number in (1, 2):
                 self.assertRegex(self.cluster.guest(f"{name}-{number}")["tenant"], f"{name}-t[12]")
-                self.cluster.run("stop", f"{name}-{number}")
+                self.cluster.run("stop", f"{name}-{number}", "--yes")
 
     def test_an_audit_of_a_sample_checks_those_guests_in_full_and_no_others(self):
         self.cluster.run("audit", "--start", "--one-in=2")

@@ -27,7 +27,7 @@ class LargeModules(ClusterTest):
         for name, hosts in (("one", "h1,h2,h3"), ("two", "h1,h4,h5")):
             self.cluster.run("deploy", name, module, "--on", hosts)
         self.assertEqual(self.modules_on("h1"), 1)
-        self.cluster.run("stop", "one")
+        self.cluster.run("stop", "one", "--yes")
         wait_until("h2 has dropped it", lambda: self.modules_on("h2") == 0)
         self.assertEqual(self.modules_on("h1"), 1)
 

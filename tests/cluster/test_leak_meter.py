@@ -19,7 +19,7 @@ class LeakMeter(ClusterTest):
         """Returns a function that runs a command as that tenant."""
         file = self.cluster.folder / f"{tenant}.json"
         self.cluster.run("token", tenant, "--out", file, *flags)
-        self.addCleanup(self.cluster.run, "stop", "shop", check=False)
+        self.addCleanup(self.cluster.run, "stop", "shop", "--yes", check=False)
         return lambda *words, check=True: tercet(*words, "--cluster", file, check=check)
 
     def stall_two_hosts(self, url):
@@ -87,7 +87,7 @@ class LeakMeter(ClusterTest):
             self.assertRegex(self.cluster.run("status").stdout, r"raw .* no bound")
             self.assertEqual(self.cluster.metrics("g1")['tercet_guest_leak_bound_rate{guest="raw"}'],
                              float("inf"))
-            self.cluster.run("stop", "raw")
+            self.cluster.run("stop", "raw", "--yes")
 
     def test_the_operator_is_told_why_a_guest_is_suspended(self):
         """A refill of an hour leaves room for 19 slips beyond the budget."""
@@ -119,7 +119,7 @@ class LeakMeter(ClusterTest):
             self.stall_two_hosts(self.cluster.guest("shop")["url"])
             self.cluster.insist("shop", "GET", "/")
         left = self.cluster.guest("shop")["slips_left"]
-        ann("stop", "shop")
+        ann("stop", "shop", "--yes")
         ann("deploy", "shop", wasm("probe"))
         self.assertLess(self.cluster.guest("shop")["slips_left"], left)
 
@@ -202,7 +202,7 @@ class Deadlines(ClusterTest):
     SHARED = {"hosts": 3}
 
     def test_the_curve_shows_a_slow_host_that_no_guest_can_feel(self):
-        self.addCleanup(self.cluster.run, "stop", "load-1")
+        self.addCleanup(self.cluster.run, "stop", "load-1", "--yes")
         self.start_load(["h1,h2,h3"], "--deadline=200ms", "--grace=400ms", rate=200)
         self.cluster.run("inject", "h2", "--disk-delay=70ms")
         self.addCleanup(self.cluster.admin, "h2", "PUT", "/v1/fault", "{}")

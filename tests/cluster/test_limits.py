@@ -51,7 +51,7 @@ class OfOneGuest(LimitTest):
             self.assertProblem(request("POST", url + "/g/big/echo", "", {"Padding": "x" * 16 * 1024}), 431)
 
         path, _ = self.back_up("big")
-        self.cluster.run("stop", "big")
+        self.cluster.run("stop", "big", "--yes")
         self.cluster.run("restore", "big", path)
         again = self.cluster.insist("big", "POST", "/echo", body, headers)
         self.assertEqual((again.body, again.headers["Idempotent-Replayed"]), (body, "true"))
@@ -68,7 +68,7 @@ class OfOneGuest(LimitTest):
         taken = 1 + 1 + 18 + 16 + 256  # The root, the hoard, the links and the two paths.
         self.assertEqual(self.ask("files", "/files"), 9 * 256 - taken)
         path, check = self.back_up("files")
-        self.cluster.run("stop", "files")
+        self.cluster.run("stop", "files", "--yes")
         self.cluster.run("restore", "files", path)
         check("files")
 
@@ -110,7 +110,7 @@ class OfOneGuest(LimitTest):
         self.assertEqual((statuses.count(b"200"), statuses.count(b"409")), (1 + 8192, 1))
 
     def test_a_server_takes_and_gives_the_largest_body(self):
-        self.addCleanup(self.cluster.run, "stop", "server")
+        self.addCleanup(self.cluster.run, "stop", "server", "--yes")
         self.cluster.run("deploy", "server", BUILD / "tests/unit/guest/replica/server.wasm", "--listen", "--env=STYLE=close")
         self.assertEqual(len(self.cluster.insist("server", "POST", f"/flood/{MIB}", b"x" * MIB).body), MIB)
 
@@ -126,7 +126,7 @@ class OfOneGuest(LimitTest):
                     "--key-limit=4000000", "--key-lifetime=87600h")
         self.cluster.run("upgrade", "most", "--env=NEW=1", "--force")
         path, check = self.back_up("most")
-        self.cluster.run("stop", "most")
+        self.cluster.run("stop", "most", "--yes")
         self.cluster.run("restore", "most", path)
         check("most")
 

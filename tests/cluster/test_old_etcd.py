@@ -172,7 +172,7 @@ class OldEtcd(ClusterTest):
         guest = self.cluster.guest("older")["id"]
         wait_until("it has snapshots", lambda: len(self.snapshots(guest)) == 3)
         self.cluster.kill("h1")
-        self.cluster.run("stop", "older")
+        self.cluster.run("stop", "older", "--yes")
         self.cluster.down()
         self.cluster.up()
         wait_until("all are gone", lambda: not self.snapshots(guest))

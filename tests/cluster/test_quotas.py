@@ -16,7 +16,7 @@ class Quotas(ClusterTest):
         return lambda *arguments, check=True: tercet(*arguments, "--cluster", file, check=check)
 
     def deploy_as(self, tenant, name, guest, *flags):
-        self.addCleanup(self.cluster.run, "stop", name, check=False)
+        self.addCleanup(self.cluster.run, "stop", name, "--yes", check=False)
         return json.loads(tenant("deploy", name, wasm(guest), *flags, "--json").stdout)["url"]
 
     def await_reserved(self, cores):
@@ -35,7 +35,7 @@ class Quotas(ClusterTest):
         backup = self.cluster.folder / "fast.backup"
         ann("backup", "fast", backup)
         self.assertRefused(ann("restore", "copy", backup, check=False), "3328 mips", "--max-mips")
-        self.addCleanup(self.cluster.run, "stop", "copy", check=False)
+        self.addCleanup(self.cluster.run, "stop", "copy", "--yes", check=False)
         self.assertRefused(ann("restore", "copy", backup, "--mips=416", "--memory-mib=1", check=False), "memory")
         ann("restore", "copy", backup, "--mips=416", "--memory-mib=400", "--data-mib=8")
         self.await_reserved(4 * 2.5)
@@ -70,7 +70,7 @@ class Quotas(ClusterTest):
         cat, dan = self.admit("cat"), self.admit("dan")
         self.deploy_as(cat, "prized", "probe")
         taken = dan("deploy", "prized", wasm("probe"), check=False)
-        cat("stop", "prized")
+        cat("stop", "prized", "--yes")
         self.assertEqual(dan("deploy", "prized", wasm("probe"), check=False).stderr, taken.stderr)
         self.assertRefused(taken, "name is taken")
 
@@ -94,7 +94,7 @@ class Quotas(ClusterTest):
 
     def test_the_counts_are_the_clients_own_under_load_and_a_lost_host(self):
         load = self.start_load(["h1,h2,h3"])
-        self.addCleanup(self.cluster.run, "stop", "load-1")
+        self.addCleanup(self.cluster.run, "stop", "load-1", "--yes")
         self.cluster.kill("h2")
         self.verify()
         counted = self.cluster.report("usage", load.guests[0])["answers"]
@@ -116,7 +116,7 @@ class DeployingAgain(ClusterTest):
             places.add(frozenset(cluster.seats("eve")))
             for _ in range(2):
                 backups += tercet("backup", "eve", backup, "--cluster", file, check=False).returncode == 0
-            tercet("stop", "eve", "--cluster", file)
+            tercet("stop", "eve", "--yes", "--cluster", file)
         self.assertGreaterEqual(len(places), 3)
         self.assertGreaterEqual(backups, 10)
         self.assertLessEqual(backups, 10 + (time.monotonic() - began) // 60)

@@ -99,7 +99,7 @@ class OfNamesakes(RebuildTest):
         self.assertEqual(cluster.insist("shop", "GET", "/total").status, 200)
         wait_until("the disks have the module", lambda: list(cluster.data_dir("h1").glob("module-*")))
         cluster.kill("h1", "h2", "h3")
-        cluster.run("stop", "shop")
+        cluster.run("stop", "shop", "--yes")
         cluster.deploy("shop", "payments", "--on", "h4,h5,h6")
         self.assertEqual(cluster.insist("shop", "POST", "/transfer", TRANSFER).status, 200)
         wait_until("the disks have the module", lambda: list(cluster.data_dir("h4").glob("module-*")))
@@ -182,7 +182,7 @@ class AtRest(RebuildTest):
 
     def test_a_guest_that_was_stopped_behind_two_backs_is_refused(self):
         self.cluster.kill("h1", "h2")
-        self.cluster.run("stop", "shop")
+        self.cluster.run("stop", "shop", "--yes")
         wait_until("h3 has deleted it", lambda: not self.modules("h3"))
         self.switch_off_and_lose_etcd()
         refused = self.rebuild(succeeds=False)["shop"]

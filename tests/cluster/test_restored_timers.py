@@ -23,7 +23,7 @@ class RestoredTimers(ClusterTest):
                 break
         self.assertTrue(was_in_time)
 
-        cluster.run("stop", "shop")
+        cluster.run("stop", "shop", "--yes")
         charged = len(keys)
         cluster.run("restore", "shop", backup)
         wait_until("the copy has charged", lambda: len(keys) > charged)

@@ -156,7 +156,7 @@ class CallersTokensOfOldGuests(ClusterTest):
         first = cluster.insist("shop", "POST", "", headers=ours | {"Authorization": "Bearer first"})
         cluster.insist("shop", "POST", "", headers=theirs | {"Authorization": "Bearer a stranger's"})
         cluster.run("backup", "shop", cluster.folder / "backup")
-        cluster.run("stop", "shop")
+        cluster.run("stop", "shop", "--yes")
         cluster.run("restore", "shop", cluster.folder / "backup")
         cluster.down()
         cluster.up()
@@ -188,7 +188,7 @@ class CallersTokensOfOldGuests(ClusterTest):
         first = ask("shop", ours, "first")
         ask("shop", theirs, "a stranger's")
         cluster.run("backup", "shop", cluster.folder / "backup")
-        cluster.run("stop", "shop")
+        cluster.run("stop", "shop", "--yes")
         for name in names:
             cluster.run("restore", name, cluster.folder / "backup")
         cluster.down()
@@ -225,7 +225,7 @@ class CallersTokensOfOldGuests(ClusterTest):
         first = ask(ours, "first")
         ask(theirs, "a stranger's")
         cluster.run("backup", "shop", cluster.folder / "backup")
-        cluster.run("stop", "shop")
+        cluster.run("stop", "shop", "--yes")
         cluster.run("restore", "shop", cluster.folder / "backup")
         change_token("first")
         cluster.down()
@@ -256,7 +256,7 @@ class CallersTokensOfOldGuests(ClusterTest):
             replies[name] = ask(name, ours, "first").body
             ask(name, theirs, "a stranger's")
         cluster.run("backup", "restore", cluster.folder / "backup")
-        cluster.run("stop", "restore")
+        cluster.run("stop", "restore", "--yes")
         cluster.down()
         cluster.up()
         wait_until("they have the new format",

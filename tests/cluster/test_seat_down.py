@@ -27,7 +27,7 @@ class SeatDown(ClusterTest):
             if time.monotonic() < due - 1:
                 break
             cluster.up()
-            cluster.run("stop", "shop")
+            cluster.run("stop", "shop", "--yes")
         self.assertLess(time.monotonic(), due)
 
         time.sleep(due + 4 - time.monotonic())
@@ -44,7 +44,7 @@ class SeatDown(ClusterTest):
         subprocess.run([TERCET, "backup", "shop", backup, "--cluster", cluster.file], timeout=10, check=True)
 
         cluster.up()
-        cluster.run("stop", "shop")
+        cluster.run("stop", "shop", "--yes")
         cluster.run("restore", "shop", backup)
         reply = request("POST", url + "/transfer", TRANSFER, key)
         self.assertEqual((reply.status, reply.headers["Idempotent-Replayed"]), (200, "true"))

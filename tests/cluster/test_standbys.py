@@ -85,7 +85,7 @@ class Standbys(ClusterTest):
     def test_the_operator_is_warned_if_no_host_can_stand_by(self):
         self.start(hosts=3)
         self.assertEqual(self.cluster.run("deploy", "small", wasm("probe")).stderr, "")
-        self.cluster.run("stop", "small")
+        self.cluster.run("stop", "small", "--yes")
         deployed = self.cluster.run("deploy", "large", wasm("probe"), "--memory-mib=512")
         for text in (deployed.stderr, self.cluster.run("status").stdout):
             self.assertIn("no host can be its standby", text)

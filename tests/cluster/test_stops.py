@@ -14,7 +14,7 @@ class Stops(ClusterTest):
         for node in CUT_OFF:
             cluster.run("inject", node, "--cut", "both", "--peer", "c1", "--cut-etcd")
         cluster.run("inject", "c1", "--cut", "both", "--peer", ",".join(CUT_OFF))
-        self.assertRefused(cluster.run("stop", "shop", check=False), "shop was not stopped")
+        self.assertRefused(cluster.run("stop", "shop", "--yes", check=False), "shop was not stopped")
         self.assertRefused(cluster.run("deploy", "shop", wasm("payments"), check=False), "already exists")
         statuses = [request("POST", url + "/transfer", TRANSFER, fresh_key()).status for _ in range(5)]
         self.assertEqual(statuses, [200] * 5)
@@ -24,6 +24,6 @@ class Stops(ClusterTest):
         cluster.await_whole()
         self.assertEqual(cluster.insist("shop", "GET", "/balance/1").json["balance"], 1_000_035)
 
-        cluster.run("stop", "shop")
+        cluster.run("stop", "shop", "--yes")
         self.assertNotEqual(request("POST", url + "/transfer", TRANSFER, fresh_key()).status, 200)
         wait_until("it is unknown", lambda: request("GET", url + "/total").status == 404)

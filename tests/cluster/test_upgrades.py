@@ -60,7 +60,7 @@ class Upgrades(ClusterTest):
             second = {"Authorization": "Bearer second"}
             self.assertEqual(self.cluster.insist(name, "POST", "", headers=key | second).body, first.body)
             self.assertProblem(self.cluster.insist(name, "POST", "", headers=foreign | second), 422)
-            self.cluster.run("stop", name)
+            self.cluster.run("stop", name, "--yes")
 
     def test_force_replaces_a_guest_that_loops_or_is_held(self):
         url = self.deploy("stuck", "spinner", "--mips=1")
@@ -161,7 +161,7 @@ class TokensWithoutAGateway(ClusterTest):
         cluster.up()
         cluster.await_whole()
         cluster.run("backup", "shop", backup)
-        cluster.run("stop", "shop")
+        cluster.run("stop", "shop", "--yes")
         cluster.run("restore", "shop", backup, "--caller-token=second")
         check("second")
 

@@ -20,7 +20,7 @@ class Rust(ClusterTest):
         self.url = self.cluster.report(
             "deploy", "shop", BUILD / "languages" / f"{self.GUEST}.wasm", *self.FLAGS,
             f"--env=ISSUER_URL={self.issuer.origin}/ask?x=1", "--allow-call", self.issuer.origin)["url"]
-        self.addCleanup(self.cluster.run, "stop", "shop")
+        self.addCleanup(self.cluster.run, "stop", "shop", "--yes")
 
     def note(self, path, _, body):
         self.asked.append((path, json.loads(body)))

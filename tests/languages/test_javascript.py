@@ -34,7 +34,7 @@ class JavaScript(ClusterTest):
         self.url = self.cluster.report(
             "deploy", "app", BUILD / "languages/javascript.wasm", "--memory-mib=24", "--data-mib=2",
             "--env=SETTING=a=b", "--allow-call", self.outside.origin)["url"]
-        self.addCleanup(self.cluster.run, "stop", "app")
+        self.addCleanup(self.cluster.run, "stop", "app", "--yes")
 
     def get(self, path):
         return request("GET", self.url + path)

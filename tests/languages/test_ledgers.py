@@ -37,11 +37,11 @@ class Ledgers(ClusterTest):
         cluster.run("deploy", "ledger", module, *flags)
         self.assertEqual(self.answers("ledger"), self.answers("model"))
         cluster.run("backup", "ledger", cluster.folder / "backup")
-        cluster.run("stop", "ledger")
+        cluster.run("stop", "ledger", "--yes")
         cluster.run("restore", "ledger", cluster.folder / "backup")
         self.assertEqual(self.answers("ledger"), self.answers("model"))
         for name in ("ledger", "model"):
-            cluster.run("stop", name)
+            cluster.run("stop", name, "--yes")
 
         self.load = Load(cluster, ["h1,h2,h3"], "--env=ACCOUNTS=50", *flags, module=module, rate=150,
                          bench_flags=["--bodies=500"])

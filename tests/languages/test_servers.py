@@ -38,7 +38,7 @@ class StockRust(ClusterTest):
     def setUp(self):
         module = BUILD / "languages" / f"{self.GUEST}.wasm"
         self.url = self.cluster.report("deploy", "server", module, *self.FLAGS)["url"]
-        self.addCleanup(self.cluster.run, "stop", "server")
+        self.addCleanup(self.cluster.run, "stop", "server", "--yes")
         self.pool = self.enterContext(concurrent.futures.ThreadPoolExecutor(100))
 
     def get(self, path, headers=None):
@@ -174,7 +174,7 @@ class Corners(ClusterTest):
 
     def serve(self, guest, *flags):
         url = self.cluster.report("deploy", "server", BUILD / "languages" / f"{guest}.wasm", *flags)["url"]
-        self.addCleanup(self.cluster.run, "stop", "server")
+        self.addCleanup(self.cluster.run, "stop", "server", "--yes")
         return lambda path: request("GET", url + path)
 
     def serve_on_full_cores(self, guest, *flags):

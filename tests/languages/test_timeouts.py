@@ -33,7 +33,7 @@ class JavaScript(ClusterTest):
     def serve(self, *flags):
         self.cluster.report("deploy", "shop", BUILD / "languages" / f"{self.GUEST}.wasm", *self.FLAGS, *flags,
                             "--allow-call", self.partner.origin)
-        self.addCleanup(self.cluster.run, "stop", "shop")
+        self.addCleanup(self.cluster.run, "stop", "shop", "--yes")
 
     def order(self, how, path, span=TIMEOUT_MS):
         return "GET", f"/limited?how={how}&ms={span}&url={self.partner.origin}{path}", None, fresh_key()

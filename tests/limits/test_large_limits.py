@@ -59,7 +59,7 @@ class Backups(LimitTest):
         self.hoard("shop", "memory")
         self.start_neighbours()
         path, check = self.back_up("shop")
-        self.cluster.run("stop", "shop")
+        self.cluster.run("stop", "shop", "--yes")
         self.cluster.run("restore", "shop", path, "--on=h1,h2,h3")
         check("shop")
         self.check_neighbours()

@@ -47,7 +47,7 @@ async def own_guest(faults, kind, module, *options, **settings):
         raise Stuck(faults.episode) from None  # The record shows what went unanswered.
     finally:
         client.close()
-    wait_for(lambda: faults.operate("stop", guest.name), 60)
+    wait_for(lambda: faults.operate("stop", guest.name, "--yes"), 60)
 
 
 @asynccontextmanager

@@ -110,7 +110,7 @@ class Cluster:
 
     def stop(self, name):
         """Whether the guest is gone, now or already."""
-        if self.tercet("stop", name).returncode == 0:
+        if self.tercet("stop", name, "--yes").returncode == 0:
             return True
         status = self.status()
         return status and all(guest["name"] != name for guest in status["guests"])

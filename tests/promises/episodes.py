@@ -210,7 +210,7 @@ def reply_under_way(faults):
         faults.kill(faults.seat(guest))
         window["replied"] = not reply.exception()
     faults.heal()
-    wait_for(lambda: faults.operate("stop", "thinker"), 60)
+    wait_for(lambda: faults.operate("stop", "thinker", "--yes"), 60)
 
 
 def two_paused_seats(faults):

@@ -211,7 +211,7 @@ def copy_of(faults, original, path):
         yield client
     finally:
         client.close()
-    wait_for(lambda: faults.operate("stop", guest.name), 60)
+    wait_for(lambda: faults.operate("stop", guest.name, "--yes"), 60)
 
 
 def restore(how, faults):

@@ -45,7 +45,7 @@ def lodgers(faults, count, *options, module="payments", rate=30, state_mib=1):
     if any(client.exitcode for client in clients):
         raise RuntimeError("A client crashed, so the record is incomplete")
     for guest in guests:
-        wait_for(lambda name=guest.name: faults.operate("stop", name), 60)
+        wait_for(lambda name=guest.name: faults.operate("stop", name, "--yes"), 60)
 
 
 @contextmanager

@@ -85,7 +85,7 @@ class C(ClusterTest):
 
     def deploy_project(self, flags=""):
         self.make("deploy", flags)
-        self.addCleanup(self.cluster.run, "stop", "tickets")
+        self.addCleanup(self.cluster.run, "stop", "tickets", "--yes")
 
     def post(self, path, body=None, key=None):
         return self.cluster.insist("tickets", "POST", path, body, key)

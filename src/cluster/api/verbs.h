@@ -65,6 +65,7 @@ constexpr ApiVerb<NoBody> kForceRecovery{{"POST", "/v1/guests/*/recover"}};
 constexpr ApiVerb<NoBody> kDrain{{"PUT", "/v1/hosts/*/drain"}};
 constexpr ApiVerb<NoBody> kUndrain{{"DELETE", "/v1/hosts/*/drain"}};
 constexpr ApiVerb<NoBody> kForget{{"DELETE", "/v1/nodes/*"}};
+constexpr ApiVerb<NoBody> kForgetNeeded{{"DELETE", "/v1/needed-nodes/*"}};
 constexpr ApiVerb<NoBody> kDiscardKept{{"DELETE", "/v1/kept/*"}};
 constexpr ApiVerb<RebuildRequest, RebuildView> kRebuild{{"POST", "/v1/rebuild"}};
 constexpr ApiVerb<Quota> kSetQuota{{"PUT", "/v1/tenants/*/quota"}};

@@ -511,10 +511,15 @@ void ClusterState::write(const GuestRecord* before, GuestRecord* after) {
   const Tombstone tombstone =
       after ? Tombstone{spec.id, false, after->assignment.version, after->lineage}
             : Tombstone{.guest = spec.id, .stopped = true};
-  for (const HostId& host : old_hosts) {
-    if (new_hosts.contains(host)) continue;
+  for (const Member& member : before ? before->assignment.members() : std::vector<Member>()) {
+    const HostId& host = member.host;
+    // A forgotten seat may come back with the last copy. It keeps that until it has been replaced.
+    const bool keeps_its_replica = after && is_forgotten(*after, host);
+    if (new_hosts.contains(host) || (keeps_its_replica && !old_hosts.contains(host))) continue;
     const std::string key = keys::replica_config(host, spec.id);
-    writes.push_back({key, print_record(PlacementRecord{.tombstone = tombstone})});
+    writes.push_back({key, keeps_its_replica ? std::nullopt
+                                             : std::optional(print_record(
+                                                   PlacementRecord{.tombstone = tombstone}))});
     writes.push_back({key + keys::kSpecSuffix, std::nullopt});
   }
   Bytes spec_hash;

@@ -15,6 +15,14 @@ using Kind = Refusal::Kind;
 // Every node keeps the list.
 constexpr size_t kMaxRevoked = 4096;
 
+tl::unexpected<Refusal> CommandHandler::why_not_found(const std::string& name,
+                                                      const Actor& by) const {
+  const auto found = parts_.state.quarantined().find(name);
+  const bool is_visible = found != parts_.state.quarantined().end() &&
+                          (by.tenant.empty() || by.tenant == found->second.spec.tenant);
+  return is_visible ? is_quarantined(name) : no_such_guest(name);
+}
+
 void CommandHandler::deploy(Deployment deployment, Done<GuestStatus> done) {
   parts_.deployer.start(std::move(deployment), [this, done](const Outcome<GuestId>& guest) {
     guest ? parts_.waiters.add(*guest, {}, done, timings::kStartUpPatience)
@@ -42,7 +50,7 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
 void CommandHandler::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
                           const Actor& by) {
   const Guest* found = parts_.state.find(name);
-  if (!found) return done(no_such_guest(name));
+  if (!found) return done(why_not_found(name, by));
   const Guest& guest = *found;
   if (guest.is_being_stopped) return done(is_being_stopped(name));
   if (!parts_.state.observe(parts_.health).takes_guests(gateway)) {
@@ -61,7 +69,7 @@ void CommandHandler::move(const std::string& name, const GatewayId& gateway, Don
 
 void CommandHandler::force_recovery(const std::string& name, Done<> done, const Actor& by) {
   const Guest* found = parts_.state.find(name);
-  if (!found) return done(no_such_guest(name));
+  if (!found) return done(why_not_found(name, by));
   const Guest& guest = *found;
   if (!guest.report || parts_.health.is_orphan(guest)) {
     return done(
@@ -98,7 +106,24 @@ void CommandHandler::drain(const HostId& host, bool draining, Done<> done, const
   parts_.chain.when_committed(std::move(done));
 }
 
-void CommandHandler::forget(const std::string& node, Done<> done, const Actor& by) {
+Outcome<> CommandHandler::check_majorities_outlast(const HostId& host) const {
+  for (const GuestId id : parts_.state.guests_on(host)) {
+    const Guest& guest = *parts_.state.find(id);
+    const Assignment& assignment = guest.assignment();
+    if (std::ranges::count(assignment.seats, host, &Member::host) == 0 ||
+        assignment.forgotten.size() < assignment.seats.size() / 2)
+      continue;
+    return refuse(
+        Kind::kConflict,
+        "{} has a seat of {}, and most of that guest's seats would then be forgotten, with "
+        "inputs that may be on no other disk. Bring one of them back, or wait until the "
+        "first is replaced. If their disks are gone for good, add --force",
+        host, guest.name());
+  }
+  return {};
+}
+
+void CommandHandler::forget(const std::string& node, Done<> done, const Actor& by, bool is_forced) {
   for (const auto& [role, prefix] : keys::kRegisters) {
     const Store::Item item = parts_.mirror.get(prefix + node);
     if (!item.value) continue;
@@ -106,6 +131,8 @@ void CommandHandler::forget(const std::string& node, Done<> done, const Actor& b
       return done(refuse(Kind::kConflict, "{} is not down: stop it first", node));
     }
     if (role == Role::kHost) {
+      if (const Outcome<> safe = check_majorities_outlast({node}); !safe && !is_forced)
+        return done(safe);
       parts_.state.forget_host({node});
     } else {
       parts_.chain.append({{item.key, std::nullopt}});
@@ -114,7 +141,8 @@ void CommandHandler::forget(const std::string& node, Done<> done, const Actor& b
       if (context_.read<KeptRecord>(memory).is_damaged())
         parts_.chain.amend({{memory.key, std::nullopt}});
     }
-    return note({"forget", node}, std::move(done), by);
+    return note({.verb = "forget", .subject = node, .detail = is_forced ? "by force" : ""},
+                std::move(done), by);
   }
   done(refuse(Kind::kNotFound, "there is no node {}: see `tercet status`", node));
 }
@@ -140,7 +168,7 @@ void CommandHandler::set_caller_token(const std::string& name, const TokenChange
                                       Done<> done, const Actor& by) {
   const Guest* guest = parts_.state.find(name);
   if (!guest || (!by.tenant.empty() && by.tenant != guest->tenant())) {
-    return done(no_such_guest(name));
+    return done(why_not_found(name, by));
   }
   const auto changed = [&](const GuestSpec& spec) {
     return fmt::to_string(fmt::join(change.applied_to(caller_token_hashes(spec)), ","));

@@ -44,7 +44,7 @@ class CommandHandler {
             const Actor& by);
   void force_recovery(const std::string& name, Done<> done, const Actor& by);
   void drain(const HostId& host, bool draining, Done<> done, const Actor& by);
-  void forget(const std::string& node, Done<> done, const Actor& by);
+  void forget(const std::string& node, Done<> done, const Actor& by, bool is_forced);
   void discard(GuestId guest, Done<> done, const Actor& by);
   void set_token(const std::string& tenant, const cluster::TenantRecord& tokens,
                  const std::string& change, Done<> done, const Actor& by);
@@ -55,6 +55,9 @@ class CommandHandler {
   void set_quota(const std::string& tenant, const Quota& changes, Done<> done, const Actor& by);
 
  private:
+  tl::unexpected<Refusal> why_not_found(const std::string& name, const Actor& by) const;
+  Outcome<> check_majorities_outlast(const HostId& host) const;
+
   const cluster::Context& context_;
   const Parts parts_;
 };

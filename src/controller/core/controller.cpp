@@ -221,8 +221,8 @@ void Controller::drain(const HostId& host, bool draining, Done<> done, const Act
   if (takes_command(done)) leader_->commands().drain(host, draining, std::move(done), by);
 }
 
-void Controller::forget(const std::string& node, Done<> done, const Actor& by) {
-  if (takes_command(done)) leader_->commands().forget(node, std::move(done), by);
+void Controller::forget(const std::string& node, Done<> done, const Actor& by, bool is_forced) {
+  if (takes_command(done)) leader_->commands().forget(node, std::move(done), by, is_forced);
 }
 
 void Controller::discard(GuestId guest, Done<> done, const Actor& by) {

@@ -69,7 +69,8 @@ class Controller {
   // Done once it is recorded. Status shows the host's replicas leave.
   void drain(const HostId& host, bool draining, Done<> done, const Actor& by = {});
   // Declares a node that is down gone for good. If a host comes back, it comes back empty.
-  void forget(const std::string& node, Done<> done, const Actor& by = {});
+  // Unless `is_forced`, most of each guest's seats must be left.
+  void forget(const std::string& node, Done<> done, const Actor& by = {}, bool is_forced = false);
   // Has hosts delete what they keep of a guest that etcd does not place on them.
   void discard(GuestId guest, Done<> done, const Actor& by = {});
   // One round of putting back the guests that hosts keep and etcd does not list. Repeat it while

@@ -29,6 +29,12 @@ TokenBucket& ManagementApi::allowance_of(const std::string& tenant) {
   return allowances_.try_emplace(tenant, kTenantRequestsPerSecond).first->second;
 }
 
+Outcome<GuestStatus> ManagementApi::find_sound_guest(const node::Exchange& exchange) const {
+  Outcome<GuestStatus> guest = find_guest(exchange);
+  if (guest && guest->is_quarantined) return is_quarantined(exchange.name);
+  return guest;
+}
+
 Outcome<GuestStatus> ManagementApi::find_guest(const node::Exchange& exchange) const {
   Outcome<GuestStatus> guest = controller_.guest_status(exchange.name);
   const bool hidden = guest ? exchange.tenant && guest->spec.tenant != *exchange.tenant

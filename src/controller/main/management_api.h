@@ -69,6 +69,8 @@ class ManagementApi {
 
   // To a tenant, another's guest is like one that does not exist.
   Outcome<GuestStatus> find_guest(const node::Exchange& exchange) const;
+  // The same, but a quarantined guest is refused.
+  Outcome<GuestStatus> find_sound_guest(const node::Exchange& exchange) const;
 
   node::Node& node() { return node_; }
   Controller& controller() { return controller_; }

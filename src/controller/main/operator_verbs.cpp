@@ -6,7 +6,7 @@ namespace tercet::controller {
 namespace {
 
 RebuildOrder order_of(const api::RebuildRequest& request, const Actor& by) {
-  RebuildOrder order{.dry_run = request.dry_run, .by = by};
+  RebuildOrder order{.dry_run = request.dry_run, .by = by, .guest = request.guest};
   for (const std::string& host : request.lost) order.lost.insert({host});
   for (const uint64_t guest : request.force) order.forced.insert({guest});
   return order;
@@ -26,6 +26,9 @@ void serve_operator_verbs(ManagementApi& api) {
   api.serve(verbs::kUndrain,
             [&](auto& call) { controller.drain({call.name}, false, call.done, call.by); });
   api.serve(verbs::kForget, [&](auto& call) { controller.forget(call.name, call.done, call.by); });
+  api.serve(verbs::kForgetNeeded, [&](auto& call) {
+    controller.forget(call.name, call.done, call.by, /*is_forced=*/true);
+  });
   api.serve(verbs::kDiscardKept, [&](auto& call) {
     GuestId guest;
     if (!absl::SimpleAtoi(call.name, &guest.value))

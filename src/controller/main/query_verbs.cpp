@@ -81,7 +81,7 @@ void QueryVerbs::print_status() {
 }
 
 void QueryVerbs::relay(const node::Exchange& exchange, const char* topic) {
-  const Outcome<GuestStatus> guest = api_.find_guest(exchange);
+  const Outcome<GuestStatus> guest = api_.find_sound_guest(exchange);
   if (!guest) return api_.refuse(exchange, guest.error());
 
   const AdminPort& gateway = guest->gateway_admin;

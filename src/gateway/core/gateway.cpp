@@ -175,6 +175,9 @@ void Gateway::poll_requested_guests() {
     Guest& guest = found->second;
     guest.poll_requested = false;
     std::optional<RealTime> next = guest.frontend->poll(now);
+    if (guest.is_tick_held) {
+      next = guest.frontend->sequencer().holds_tick_until(now.real).value_or(now.real);
+    }
     // A tick that is already due must not be put off to the next.
     if (guest.next_tick && *guest.next_tick <= now.real) next = guest.next_tick;
     set_next_tick(id, guest, next);
@@ -235,7 +238,10 @@ void Gateway::on_tick() {
   while (!ticks_.empty() && ticks_.begin()->first <= now) {
     const GuestId id = ticks_.begin()->second;
     Guest& guest = guests_.at(id);
-    set_next_tick(id, guest, std::nullopt);
+    const std::optional<RealTime> held_until = guest.frontend->sequencer().holds_tick_until(now);
+    set_next_tick(id, guest, held_until);
+    guest.is_tick_held = held_until.has_value();
+    if (guest.is_tick_held) continue;
     if (guest.frontend->has_bulk_waiting()) {
       // The others' frames leave first.
       loop_.defer([this, id] { tick(id, loop_.now()); });

@@ -75,6 +75,7 @@ class Gateway {
     std::unique_ptr<GuestFrontend> frontend;
     std::optional<RealTime> next_tick;
     bool poll_requested = false;
+    bool is_tick_held = false;  // See Sequencer::holds_tick_until().
     bool is_eager = false;
   };
 

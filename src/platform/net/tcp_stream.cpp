@@ -205,7 +205,11 @@ class TcpStream final : public Stream, private Poller::Watcher {
     if (filled) watch_->expect_bytes();
     if (!filled) emptied_at_ = loop_.now();
     if (write_error_) watch_->rearm();
-    if (size > 0) return reader_->on_bytes({buffer.data(), static_cast<size_t>(size)});
+    if (size > 0) {
+      const ByteView bytes(buffer.data(), static_cast<size_t>(size));
+      return !filled && loop_.poller().peer_has_ended ? deliver_last(bytes)
+                                                      : reader_->on_bytes(bytes);
+    }
     if (write_error_) return fail_now(error_text(write_error_));
     if (size == 0) {
       ended_ = true;
@@ -213,6 +217,14 @@ class TcpStream final : public Stream, private Poller::Watcher {
       return reader_->on_end();
     }
     if (!must_wait(errno)) fail_now(error_text());
+  }
+
+  // The end is reported in the same turn. Otherwise a timer could act on a dead peer's last words,
+  // as if it lived: a gateway's tick would count a killed host's offer.
+  void deliver_last(ByteView bytes) {
+    const auto alive = lifetime_.observe();
+    reader_->on_bytes(bytes);
+    if (!alive.expired() && watch_ && wants_bytes()) receive();
   }
 
   // The kernel stamps by the calendar, which may have been stepped since. Bytes that seemed days

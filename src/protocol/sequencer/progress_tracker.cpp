@@ -14,6 +14,8 @@ constexpr unsigned kTriesSkippedAtStart = 2;
 constexpr Duration kPatience = 900ms;
 // A new link and a fence take several round trips.
 constexpr Duration kSlowToRejoin = 400ms;
+// Delivery waits for a seat that has no link, and its replacement must begin in time.
+constexpr Duration kLongestRelink = 100ms;
 // How often a replica is looked at while it alone is awaited.
 constexpr Duration kHoldUpPeriod = 50ms;
 
@@ -35,6 +37,7 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
     replicators_[slot].reset();
     hold_ups_.forget(slot);
     presumed_.reset(slot);
+    unlinked_.reset(slot);
     change.left.set(slot);
   }
   is_fresh_ = assignment.fresh;
@@ -120,6 +123,16 @@ void ProgressTracker::presume_voting(Slots seats, RealTime since) {
 
 bool ProgressTracker::stop_presuming(Slot slot) {
   return std::exchange(presumed_, Slots(presumed_).reset(slot))[slot];
+}
+
+void ProgressTracker::note_unlinked(Slot slot, RealTime now) {
+  TERCET_CHECK(presumed_[slot]);
+  if (!has_an_unlinked_seat()) unlinked_since_ = now;
+  unlinked_.set(slot);
+}
+
+bool ProgressTracker::has_long_been_unlinked(Slot slot, RealTime now) const {
+  return (unlinked_ & presumed_)[slot] && now - unlinked_since_ > kLongestRelink;
 }
 
 bool ProgressTracker::no_seat_is_down() const {

@@ -67,6 +67,13 @@ class ProgressTracker {
   // False if it was not presumed to vote.
   bool stop_presuming(Slot slot);
   bool no_seat_is_down() const;
+  // A seat whose link was reset may be dead, until it answers on another.
+  void note_unlinked(Slot slot, RealTime now);
+  void note_linked(Slot slot) { unlinked_.reset(slot); }
+  bool has_an_unlinked_seat() const { return (unlinked_ & presumed_).any(); }
+  bool has_long_been_unlinked(Slot slot, RealTime now) const;
+  // Whether three replicas exist, so that two equal proposals are their median.
+  bool may_decide() const { return no_seat_is_down() && !has_an_unlinked_seat(); }
   // Call it after supervise(), which admits whoever has caught up.
   ParkingWatch::Seats look_for_a_third(RealTime now) const;
 
@@ -192,6 +199,8 @@ class ProgressTracker {
   PerSlot<Arrears> arrears_;
   Slots presumed_;
   RealTime presumed_since_;
+  Slots unlinked_;
+  RealTime unlinked_since_;
   HoldUpWatch hold_ups_;
   size_t recalled_ = 0;
   bool has_origin_ = false;

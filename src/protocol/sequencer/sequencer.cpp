@@ -117,6 +117,7 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
 void Sequencer::receive(const HostId& from, Session session, ToSequencer message, RealTime now) {
   const auto slot = tracker_.find(from);
   if (!slot || deposed_ || !tracker_[*slot].hears(session, now)) return;
+  tracker_.note_linked(*slot);
   Replicator& follower = tracker_[*slot];
   std::visit(Overloaded{
                  [&](LogStatus& status) {
@@ -155,24 +156,32 @@ bool Sequencer::on_link_lost(const Member& member, RealTime now, bool was_reset)
   const auto slot = tracker_.find(member.host);
   if (!slot || tracker_[*slot].member() != member) return false;
   if (recovery_) recovery_->on_link_lost(*slot);
-  if (!was_reset || !bear_a_reset(*slot, now)) mark_down(*slot, now);
+  if (!was_reset || !tolerate_link_reset(*slot, now)) mark_down(*slot, now);
   return true;
 }
 
-// If a reset paused the guest, one host alone could choose the tick of a slip. So the seat is asked
-// again at once, and is taken for a silent one meanwhile, for what is left of the same 2 s. A host
-// that has died refuses the new link, and is down then.
-bool Sequencer::bear_a_reset(Slot slot, RealTime now) {
+// A link is reset both when its host dies and when a neighbour there attacks. A dead host must not
+// leave an input's timing to two replicas, so nothing is decided until the seat has answered on a
+// new link. But if a reset paused the guest, one host alone could choose the tick of a slip. So the
+// seat is asked again at once, a tick waits a moment for its answer, and from then on it is taken
+// for a silent seat, for what is left of the same 2 s.
+bool Sequencer::tolerate_link_reset(Slot slot, RealTime now) {
   if (recovery_ || assignment_.fresh || timing_.seats() < kSeats || !tracker_.is_seat(slot))
     return false;
   const bool is_first = tracker_.all_seats_vote();
   if (!is_first && !tracker_.is_presumed(slot)) return false;
   TERCET_PROBE("sequencer: bore a reset of a seat's link");
   if (is_first) tracker_.presume_voting(Slots().set(slot), now - tracker_.lag(slot, now));
+  tracker_.note_unlinked(slot, now);
   decider_.close(slot);
   tracker_[slot].close_session(now);
   tracker_[slot].fence(now);
   return true;
+}
+
+std::optional<RealTime> Sequencer::holds_tick_until(RealTime now) const {
+  const RealTime limit = round_down(now, timing_.tick) + timing_.tick / 2;
+  return tracker_.has_an_unlinked_seat() && now < limit ? std::optional(limit) : std::nullopt;
 }
 
 void Sequencer::poll(Now now) {
@@ -374,7 +383,7 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
                                   now - round_down(now, timing_.tick),
                                   schedule ? schedule->deadline() : 0ns});
     }
-    if (tracker_.no_seat_is_down()) {
+    if (tracker_.may_decide()) {
       const auto* batch = decider_.decide_ahead(entry.id(), entry.anchor, entry.recalls.value);
       if (batch) announce(*batch);
     }
@@ -424,7 +433,7 @@ const Entry& Sequencer::append(Entry entry, Sealing sealing) {
 }
 
 void Sequencer::decide() {
-  if (!tracker_.no_seat_is_down()) return;
+  if (!tracker_.may_decide()) return;
   while (const Decider::Batch* batch = decider_.decide_next()) announce(*batch);
 }
 
@@ -620,6 +629,10 @@ void Sequencer::hear_of_later_epoch(Slot slot, RealTime now) {
 void Sequencer::supervise(Slot slot, RealTime now) {
   Replicator& follower = tracker_[slot];
   if (tracker_.is_presumption_over(now)) stop_presuming(slot);
+  if (tracker_.has_long_been_unlinked(slot, now)) {
+    stop_presuming(slot);
+    follower.mark_down();
+  }
   if (format() >= Format::kThird && timing_.seats() > 1) follower.name_peers(assignment_);
   switch (tracker_.supervise(slot, now)) {
     case Replicator::Due::kNothing:

@@ -71,6 +71,9 @@ class Sequencer {
 
   // Whether two seats can log an entry.
   bool can_seal() const;
+  // A tick that is due should wait until then, or until a poll finds this empty: a seat's link has
+  // just been reset, and a batch that was sealed before it answered could not be decided.
+  std::optional<RealTime> holds_tick_until(RealTime now) const;
   // Call it first, on every tick that next_wake() asks for.
   void on_tick(RealTime now) { release_->on_tick(position(now)); }
   // Why no new input should be taken just now, if none should.
@@ -179,7 +182,7 @@ class Sequencer {
   void rewind(Slot slot, RealTime now);   // It does not know that, and must start over.
 
   void mark_down(Slot slot, RealTime now);  // Dismisses it, and has it replaced.
-  bool bear_a_reset(Slot slot, RealTime now);
+  bool tolerate_link_reset(Slot slot, RealTime now);
   void stop_presuming(Slot slot);
   void forget_votes(Slot slot);
 

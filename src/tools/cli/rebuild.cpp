@@ -147,7 +147,7 @@ Result<> rebuild(const client::Cluster& cluster, const RebuildArguments& options
 
 Result<> repair_record(const client::Cluster& cluster, const RebuildArguments& options) {
   const std::string& name = options.request.guest;
-  const Result<api::RebuildView> report = cluster.rebuild(options.request);
+  const Result<api::RebuildView> report = cluster.call(api::verbs::kRebuild, {}, options.request);
   TERCET_TRY(report);
   if (options.json) {
     print_json(*report);

@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <unistd.h>
 
 #include <iostream>
@@ -14,14 +15,20 @@ struct StopArguments {
   bool unprotect = false;
 };
 
-// A script that was started from a terminal, and reads this command's output, is not asked.
-bool is_confirmed(const StopArguments& options) {
-  if (options.yes || !isatty(STDIN_FILENO) || !isatty(STDERR_FILENO)) return true;
+Result<> confirm(const StopArguments& options) {
+  if (options.yes) return {};
+  if (!isatty(STDIN_FILENO) || !isatty(STDERR_FILENO)) {
+    return fail(
+        "this would delete {} with all its state, and there is no terminal to ask on: add --yes",
+        options.name);
+  }
   fmt::print(stderr, "This deletes {}, with its memory, files and keys. Stop it? [y/N] ",
              options.name);
   std::string answer;
   std::getline(std::cin, answer);
-  return answer == "y" || answer == "Y" || answer == "yes";
+  answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
+  if (answer == "y" || answer == "yes") return {};
+  return fail("{} was not stopped", options.name);
 }
 
 }  // namespace
@@ -30,11 +37,11 @@ void add_stop(Command root) {
   Command command = root.subcommand("stop", "Stop a guest, and delete its state");
   auto& options = command.keep<StopArguments>();
   command.option("NAME", &options.name, "The guest").required();
-  command.flag("--yes", options.yes, "Do not ask first, even on a terminal");
+  command.flag("--yes", options.yes, "Do not ask first. Needed where there is no terminal");
   command.flag("--unprotect", options.unprotect, "Even if it was deployed with --protect");
 
   cluster_order(command, [&](const client::Cluster& cluster) -> Result<std::string> {
-    if (!is_confirmed(options)) return fail("{} was not stopped", options.name);
+    TERCET_TRY(confirm(options));
     TERCET_TRY(options.unprotect ? cluster.call(api::verbs::kStopProtected, options.name)
                                  : cluster.stop(options.name));
     return fmt::format("Stopped {}.", options.name);

@@ -263,6 +263,20 @@ TEST_F(OneLiar, CannotPauseAGuestByAResetButIsDownOnceItRefusesANewLink) {
   EXPECT_EQ(state_of("a"), ReplicaState::kDown);
 }
 
+TEST_F(OneLiar, LeavesNoInputsTimingToTwoWhileItHasNoLink) {
+  recover_with({"a", "b", "c"});
+  sequencer.on_link_lost(member("a"), now, /*was_reset=*/true);
+  const auto batch = seal_a_batch();
+  for (const char* host : {"b", "c"}) run_all(host, {batch});
+  poll();
+  EXPECT_TRUE(sequencer.recent_decisions().empty());
+  EXPECT_TRUE(sequencer.holds_tick_until(round_up(now, Timing{}.tick)));
+  now += 101ms;
+  poll();
+  EXPECT_EQ(state_of("a"), ReplicaState::kDown);
+  EXPECT_FALSE(sequencer.holds_tick_until(round_up(now, Timing{}.tick)));
+}
+
 TEST_F(OneLiar, GainsNoTimeByResetsOnceItHasFallenSilent) {
   recover_with({"a", "b", "c"});
   seal_a_batch();
