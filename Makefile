@@ -2,12 +2,13 @@
 SHELL := bash
 PRESET ?= release
 BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
-# Cluster tests start a dozen processes each, so tests get a quarter of the cores. They mostly
-# wait, so even two cores take two at once.
-TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
+# The optional suites that `make test` is to run too. Each has a target for-NAME below.
+WITH ?=
+OPTIONAL := asan clients fuzz languages last-release linters tsan
 
-.PHONY: all demo test clients languages language-guests lint asan tsan sanitized fuzz planted-bugs configure-tests
-.PHONY: lint-tools limits sqlite-source rewrite-expected package format check-format clean
+.PHONY: all demo test test-programs configure-tests language-guests lint lint-tools planted-bugs limits
+.PHONY: every-package sqlite-source rewrite-expected package format check-format clean
+.PHONY: $(OPTIONAL) $(OPTIONAL:%=for-%)
 
 all:
 	@tools/install-packages packages.txt
@@ -17,10 +18,18 @@ all:
 demo: all
 	tools/demo $(BUILD)
 
-test: configure-tests
-	cmake --build $(BUILD) --target all tests
-	ctest --test-dir $(BUILD) --output-on-failure --parallel $(TEST_JOBS) --output-junit tests.xml
+test: test-programs $(WITH:%=for-%)
+	tools/run-tests $(BUILD) --sanitized $(addprefix build-,$(filter asan tsan fuzz,$(WITH))) $(TEST_FLAGS)
 	@tools/report-skips $(BUILD)/tests.xml $(SKIP_FLAGS)
+
+test-programs: configure-tests
+	cmake --build $(BUILD) --target all tests
+
+# One optional suite alone.
+asan tsan clients languages linters: %: for-%
+	$(MAKE) configure-tests all WITH=$@
+	$(if $(filter clients,$@),cmake --build $(BUILD) --target charges_wasm)
+	tools/run-tests $(BUILD) --sanitized $(addprefix build-,$(filter asan tsan,$@)) --only '^$@' $(TEST_FLAGS)
 
 # Fetches SQLite from npm, after which `make test` runs the suite `sqlite`.
 sqlite-source:
@@ -33,18 +42,14 @@ limits: configure-tests
 	cd tests/limits && TERCET_BUILD=$(CURDIR)/$(BUILD) PYTHONPATH=../cluster python3 -m unittest --verbose
 
 # Ordinary clients, through nginx and HAProxy. Node may have come with an npm of its own.
-clients: configure-tests
+for-clients:
 	@tools/install-packages tests/clients/packages.txt
 	@command -v npm >/dev/null || tools/install-packages <(echo npm)
 	cd tests/clients && npm ci --ignore-scripts --no-audit --no-fund
-	cmake --build $(BUILD) --target all charges_wasm
-	cd tests/clients && TERCET_BUILD=$(CURDIR)/$(BUILD) PYTHONPATH=../cluster python3 -m unittest --verbose
 
 # Guests in Go, Rust, JavaScript and on SQLite, on real clusters.
-languages: language-guests
-	cd tests/languages && TERCET_BUILD=$(CURDIR)/$(BUILD) PYTHONPATH=../cluster:../tenant python3 -m unittest --verbose
-
-language-guests: all
+language-guests: all for-languages
+for-languages:
 	@tools/install-packages guests/languages/packages.txt
 	@command -v npm >/dev/null || tools/install-packages <(echo npm)
 	$(MAKE) -C guests/languages --jobs $$(nproc) OUT=$(CURDIR)/$(BUILD)/languages
@@ -52,26 +57,29 @@ language-guests: all
 lint: configure-tests lint-tools
 	tools/lint --build $(BUILD) $(LINT_FLAGS)
 
+for-linters: lint-tools
 lint-tools:
 	@tools/install-packages tools/linters/packages.txt guests/languages/packages.txt
 	@command -v npm >/dev/null || tools/install-packages <(echo npm)
 	cd tools/linters && npm ci --ignore-scripts --no-audit --no-fund
 
 # The unit tests and tests/sanitized, under the preset of that name.
-asan tsan:
-	$(MAKE) sanitized PRESET=$@
+for-asan for-tsan: for-%:
+	$(MAKE) test-programs PRESET=$* WITH=
 
-# The thread sanitizer takes the helper process of platform/net/cpu_denial.h for a fork, and breaks.
-tsan: export GTEST_FILTER = -FaultsTest.DeniedCpu*:FaultsTest.APause*
+# Rolling upgrades then start from a real build of the last release, and not from a stand-in.
+for-last-release:
+	@tools/install-packages packages.txt <(echo git)
+	tests/last_release/build build-last-release
 
-sanitized: configure-tests
-	cmake --build $(BUILD) --target all tests
-	tools/fail-on-reports ctest --test-dir $(BUILD) --output-on-failure --parallel $(TEST_JOBS) \
-	  --tests-regex '^(unit|sanitized)\.|^(spec|differential|transcripts|golden)$$'
+last-release:
+	$(MAKE) test WITH=$@ TEST_FLAGS=--only=rolling_upgrade
 
-fuzz:
-	$(MAKE) configure-tests PRESET=fuzz
+for-fuzz:
+	$(MAKE) configure-tests PRESET=fuzz WITH=
 	cmake --build build-fuzz --target fuzzers
+
+fuzz: for-fuzz
 	tests/fuzz/run build-fuzz $(FUZZ_FLAGS)
 
 # Each of a list of deliberate bugs must make the simulator fail. It takes some minutes.
@@ -87,7 +95,13 @@ rewrite-expected: configure-tests
 
 configure-tests:
 	@tools/install-packages packages.txt tests/packages.txt
-	cmake --preset $(PRESET) -DBUILD_TESTING=ON
+	cmake --preset $(PRESET) -DBUILD_TESTING=ON -DTERCET_WITH='$(WITH)'
+
+# For targets that are to run side by side, since only one at a time can install.
+every-package:
+	@tools/install-packages packages.txt $(addsuffix /packages.txt,tests tests/clients guests/languages tools/linters) \
+	  <(echo clang-format)
+	@command -v npm >/dev/null || tools/install-packages <(echo npm)
 
 package: all
 	@tools/install-packages <(echo dpkg-dev file)

@@ -26,20 +26,6 @@ function(tercet_library)
   target_link_libraries(tercet_${name} PUBLIC ${ARGN})
 endfunction()
 
-# Everything that only `make test` needs hangs off this target.
-add_custom_target(tests)
-
-# tercet_unit_test(NAME DEPENDENCY...) makes the current folder the test program NAME_test.
-function(tercet_unit_test name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-  add_executable(${name}_test EXCLUDE_FROM_ALL ${sources})
-  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_compile_options(${name}_test PRIVATE -O0)
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
-  add_dependencies(tests ${name}_test)
-  add_test(NAME unit.${name} COMMAND ${name}_test)
-endfunction()
-
 # tercet_embed(TARGET FOLDER PATTERN...) writes files.inc for that target. It has {"path", "text"},
 # for each file below FOLDER that matches a pattern.
 function(tercet_embed target folder)

@@ -14,6 +14,7 @@ import subprocess
 import time
 
 from harness import BUILD, ClusterTest, request, wait_until
+from marks import quiet
 from open_bugs import demand, open_bug
 from payers import Curl, H2load, Program
 from proxies import Proxy
@@ -172,6 +173,7 @@ class Clients(ClusterTest):
             self.cluster.kill("g1", "g2", "g3")
             self.assertEqual([each.result() for each in waiting], ["504"] * len(waiting))
 
+    @quiet
     def test_a_frozen_gateway_keeps_few_requests_and_none_for_long(self):
         """Its kernel goes on taking requests, on every connection that a proxy has kept."""
         self.await_guest("shop")

@@ -1,6 +1,4 @@
-# Real processes, seen from outside. Each test_*.py is one CTest test; see harness.py.
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
-
+# Real processes, seen from outside. See harness.py.
 add_subdirectory(guests)
 
 add_library(calendar_ahead MODULE EXCLUDE_FROM_ALL calendar_ahead.c)
@@ -17,12 +15,13 @@ foreach(release last second first)
   add_dependencies(tests ${release}_release)
 endforeach()
 
-file(GLOB suites CONFIGURE_DEPENDS test_*.py)
-foreach(suite ${suites})
-  cmake_path(GET suite STEM module)
-  string(REGEX REPLACE "^test_" "cluster." name ${module})
-  add_test(NAME ${name} COMMAND Python3::Interpreter -m unittest --verbose ${module}
+tercet_python_tests(cluster)
+
+# With a real build of the last release, the tests above take that. This keeps the stand-in tested.
+if(last-release IN_LIST optional_suites)
+  add_test(NAME cluster.rolling_upgrade.from_the_stand_in
+           COMMAND Python3::Interpreter -B -m unittest --verbose test_rolling_upgrade.RollingUpgrade
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(${name} PROPERTIES TIMEOUT 900 LABELS cluster
+  set_tests_properties(cluster.rolling_upgrade.from_the_stand_in PROPERTIES TIMEOUT 900 LABELS quiet
                        ENVIRONMENT TERCET_BUILD=${PROJECT_BINARY_DIR})
-endforeach()
+endif()

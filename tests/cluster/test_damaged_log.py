@@ -6,6 +6,7 @@ import unittest
 
 import faults
 from harness import ClusterTest, fresh_key, tercet, wait_until
+from marks import on_disk
 
 PAYMENT = b'{"from":1,"to":2,"amount":100}'
 
@@ -39,6 +40,7 @@ class TheLogKey(unittest.TestCase):
         self.assertEqual((folder / "nodes/g1/log.key").read_text(), key)
 
 
+@on_disk
 class APaymentOnTwoHosts(ClusterTest):
     def setUp(self):
         self.start(hosts=3, gateways=2)

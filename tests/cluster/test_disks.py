@@ -13,10 +13,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import faults
 from harness import ClusterTest, fresh_key, request, tercet, wait_until
+from marks import on_disk
 
 TRANSFER = {"from": 0, "to": 1, "amount": 7}
 
 
+@on_disk
 class UnderLoad(ClusterTest):
     def setUp(self):
         self.start(hosts=3, gateways=2)
@@ -54,6 +56,7 @@ class UnderLoad(ClusterTest):
         self.verify()
 
 
+@on_disk
 class OneRequestAtATime(ClusterTest):
     def setUp(self):
         self.start(hosts=3)
@@ -120,6 +123,7 @@ class OneRequestAtATime(ClusterTest):
         self.assertEqual(self.balance(), 1_000_007)
 
 
+@on_disk
 class Rot(ClusterTest):
     """Files rot under hosts that go on running."""
 
@@ -228,6 +232,7 @@ class ShortOfMemory(ClusterTest):
         self.assertEqual(cluster.insist("shop", "GET", "/balance/1").json["balance"], 1_000_007)
 
 
+@on_disk
 class FullDisk(ClusterTest):
     def test_a_host_with_no_room_for_a_snapshot_exits_and_nothing_has_diverged(self):
         cluster = self.start(hosts=4)

@@ -2,11 +2,13 @@
 
 import faults
 from harness import ClusterTest, Outside, fresh_key, wait_until
+from marks import quiet
 
 # The 2 s that a failover may take, and the time for which the bench waits on a silent gateway.
 LONGEST_STALL_MS = 2000 + 500
 
 
+@quiet
 class UnderLoad(ClusterTest):
     def setUp(self):
         self.start(hosts=7, gateways=2)

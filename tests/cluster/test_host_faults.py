@@ -4,11 +4,13 @@ import time
 
 import faults
 from harness import ClusterTest, wait_until
+from marks import quiet
 
 # h1 has a seat of each, and h8 to h10 have none.
 PLACEMENTS = ["h1,h2,h3", "h1,h4,h5", "h1,h6,h7"]
 
 
+@quiet
 class OneHostFails(ClusterTest):
     def setUp(self):
         self.start(hosts=10)
@@ -80,6 +82,7 @@ class OneHostFails(ClusterTest):
 
 
 class AnIdleGuest(ClusterTest):
+    @quiet
     def test_a_bit_flipped_in_memory_that_it_never_reads_is_found_within_ten_seconds(self):
         cluster = self.start(hosts=3)
         cluster.deploy("shop", "payments", "--env=STATE_MIB=8")
@@ -106,6 +109,7 @@ class TwoHostsAreSlow(ClusterTest):
         _, audit = self.verify()
         self.assertGreater(audit["late_medians"], 50)
 
+    @quiet
     def test_they_move_a_scheduled_guests_until_the_grace_of_its_rung_covers_them(self):
         self.start(hosts=3)
         # A quick refill keeps the debt low, and so the rung is soon let go between the rounds.
@@ -192,6 +196,7 @@ class TwoThingsFail(ClusterTest):
         self.verify()
 
 
+@quiet
 class AStormRages(ClusterTest):
     """Five hosts' disks are slow, so the controller repairs only what is dead or pauses a guest.
 

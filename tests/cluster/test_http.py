@@ -10,6 +10,7 @@ import time
 import urllib.parse
 
 from harness import ClusterTest, fresh_key, request, wait_until
+from marks import quiet
 
 TRANSFER = {"from": 1, "to": 2, "amount": 100}
 
@@ -185,6 +186,7 @@ class Calling(ClusterTest):
                 self.assertLess(first["now_ns"], second["now_ns"])
                 self.assertEqual(len(seats), 1 if flag == "--timing=none" else 3)
 
+    @quiet
     def test_a_spinner_on_each_host_does_not_hold_up_payments(self):
         def median_latency():
             latencies = []

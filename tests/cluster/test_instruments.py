@@ -9,6 +9,7 @@ import xml.etree.ElementTree
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import ClusterTest, request, wait_until
+from marks import quiet
 
 LIGHT = ("--rate=200", "--warmup=0", "--quiet")
 
@@ -68,6 +69,7 @@ class Instruments(ClusterTest):
         self.cluster.run("audit", "--start")
         self.assertRefused(self.cluster.run("audit", check=False), "nothing was recorded")
 
+    @quiet
     def test_a_paused_host_moves_the_clock_of_one_copy_far_more_than_that_of_three(self):
         out = self.cluster.folder / "leak"
         # So few symbols may fail a control, so the figures are judged and not the exit status.
@@ -84,6 +86,7 @@ class Instruments(ClusterTest):
 
 
 class GuestsAsSenders(ClusterTest):
+    @quiet
     def test_a_second_guest_and_a_steered_receiver_are_read_on_every_channel(self):
         cluster = self.start(hosts=6, gateways=2)
         # The first three parts are the controls. So short a trial bounds nothing.

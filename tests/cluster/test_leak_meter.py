@@ -8,6 +8,7 @@ from xml.etree import ElementTree
 
 import faults
 from harness import ClusterTest, request, tercet, wait_until, wasm
+from marks import quiet
 
 
 class LeakMeter(ClusterTest):
@@ -158,6 +159,7 @@ class LeakMeter(ClusterTest):
                 self.cluster.insist("shop", "POST", "/trap")
 
 
+@quiet
 class SlowDisks(ClusterTest):
     """Two of a guest's three disks are slow to sync. No slip is paid off during a test."""
 
@@ -201,6 +203,7 @@ class SlowDisks(ClusterTest):
 class Deadlines(ClusterTest):
     SHARED = {"hosts": 3}
 
+    @quiet
     def test_the_curve_shows_a_slow_host_that_no_guest_can_feel(self):
         self.addCleanup(self.cluster.run, "stop", "load-1")
         self.start_load(["h1,h2,h3"], "--deadline=200ms", "--grace=400ms", rate=200)

@@ -5,9 +5,11 @@ import signal
 import subprocess
 
 from harness import PIPELINED, TERCET, ClusterTest, check_placement, request, wait_until, wasm
+from marks import quiet
 
 
 class UnderLoad(ClusterTest):
+    @quiet
     def test_a_drained_host_gives_up_its_replicas_and_takes_none_until_undone(self):
         cluster = self.start(hosts=8)
         self.start_load(["h1,h2,h3", "h1,h4,h5"], rate=300)

@@ -7,6 +7,7 @@ import signal
 
 from harness import BUILD, ClusterTest, fresh_key, request, wait_until, wasm
 from links import Etcd
+from marks import quiet
 
 # A real build of an earlier commit may be given instead.
 LAST_RELEASE = pathlib.Path(os.environ.get("TERCET_LAST_RELEASE", BUILD / "last-release"))
@@ -41,6 +42,7 @@ class RollingUpgrade(ClusterTest):
         status = self.cluster.status()
         return {status["format"], *(guest["format"] for guest in status["guests"])}
 
+    @quiet
     def test_under_load_it_is_rolled_back_halfway_and_then_completed(self):
         self.start_load(["h1,h2,h3", "h1,h4,h5", "h2,h4,h6"])
         key = fresh_key()

@@ -14,6 +14,7 @@ import urllib.parse
 
 import faults
 from harness import PATIENCE, TERCET, ClusterTest, request, tercet, wait_until
+from marks import quiet
 
 
 class Caller(threading.Thread):
@@ -119,6 +120,7 @@ class RotationTest(ClusterTest):
 
 
 class UnderLoad(RotationTest):
+    @quiet
     def test_the_authority_is_replaced_and_a_host_revoked_and_no_request_fails(self):
         cluster = self.start(hosts=12, gateways=2, controllers=2, etcd_members=3)
         load = self.start_load(["h1,h2,h3", "h1,h4,h5", "h2,h4,h6"])

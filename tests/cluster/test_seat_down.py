@@ -4,12 +4,14 @@ import subprocess
 import time
 
 from harness import TERCET, ClusterTest, Outside, fresh_key, request, wait_until
+from marks import quiet
 
 SAVE = {"Prefer": "respond-async"}
 TRANSFER = {"from": 0, "to": 1, "amount": 1}
 
 
 class SeatDown(ClusterTest):
+    @quiet
     def test_a_timer_fires_while_a_replica_is_down_although_an_input_waits(self):
         calls = []
         issuer = self.enterContext(Outside(is_held=lambda _, key, __: calls.append(key)))

@@ -6,6 +6,7 @@ from unittest import mock
 
 import faults
 from harness import BUILD, ClusterTest, wait_until, wasm
+from marks import quiet
 
 
 class Standbys(ClusterTest):
@@ -15,6 +16,7 @@ class Standbys(ClusterTest):
             return guest["standby_state"] == "ready" and guest["standby"]
         return wait_until("the standby is ready", ready)
 
+    @quiet
     def test_a_large_guest_outlasts_a_killed_and_a_paused_host_on_a_slow_network(self):
         # At this rate its 64 MiB take 4 s, even when they are urgent.
         self.start(hosts=6, machines=6, transfer_mib=16)
@@ -27,6 +29,7 @@ class Standbys(ClusterTest):
             self.assertIn(standby, self.cluster.seats("load-1"))
         self.verify(max_pause="2s")
 
+    @quiet
     def test_a_seat_that_diverges_gives_way_to_the_standby(self):
         # A seat is rebuilt in place from its own snapshot, which at this rate of reading takes 4 s.
         cluster = self.start(hosts=4, machines=4, transfer_mib=16)
@@ -45,6 +48,7 @@ class Standbys(ClusterTest):
         self.assertTrue(cluster.guest("load-1")["divergences"])
         self.verify(max_pause="2s")
 
+    @quiet
     def test_a_very_large_guest_loses_two_hosts_in_a_row(self):
         # At this rate its 128 MiB take 4 s.
         self.start(hosts=6, machines=6, transfer_mib=32)

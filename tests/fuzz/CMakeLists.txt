@@ -1,5 +1,11 @@
 # libFuzzer targets. README.md says how to run them.
 add_custom_target(fuzzers)
+if(TERCET_FUZZ)
+  file(GLOB fuzzers CONFIGURE_DEPENDS *_fuzzer.cpp)
+  list(LENGTH fuzzers count)
+  add_test(NAME fuzz COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run ${PROJECT_BINARY_DIR})
+  set_tests_properties(fuzz PROPERTIES LABELS compute PROCESSORS ${count})
+endif()
 
 # Where other compilers find libFuzzer's FuzzedDataProvider.h.
 execute_process(COMMAND ${TERCET_WASM_CLANG} -print-resource-dir OUTPUT_VARIABLE clang_resources

@@ -7,3 +7,4 @@ target_link_libraries(golden_test PRIVATE tercet::host::core tercet::cluster::me
                                           tercet::fakes wasm_kit GTest::gmock_main)
 add_dependencies(tests golden_test)
 add_test(NAME golden COMMAND golden_test)
+set_tests_properties(golden PROPERTIES LABELS compute)

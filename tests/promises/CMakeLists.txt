@@ -1,7 +1,4 @@
 # The promises, checked from outside. README.md has the long run, which asserts times as well.
-# Debian's Python comes first: it is the one that has Debian's module for HTTP/2.
-find_program(TERCET_DEBIAN_PYTHON python3 HINTS /usr/bin REQUIRED)
-
 add_library(promises_calendar MODULE EXCLUDE_FROM_ALL calendar.c)
 tercet_guest(diary diary.c)
 tercet_guest(diary_server server.c)
@@ -10,4 +7,4 @@ add_dependencies(tests promises_calendar)
 
 add_test(NAME promises COMMAND ${TERCET_DEBIAN_PYTHON} -B run.py --build ${PROJECT_BINARY_DIR}
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(promises PROPERTIES TIMEOUT 900 LABELS cluster)
+set_tests_properties(promises PROPERTIES TIMEOUT 900 LABELS cluster PROCESSORS 2)

@@ -2,14 +2,14 @@
 if(NOT TERCET_SANITIZE)
   return()
 endif()
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 # The simulator has one thread, so the thread sanitizer has little to learn from it.
 if(TERCET_SANITIZE MATCHES thread)
-  add_test(NAME sanitized.seeds COMMAND simulate --seeds 20 --jobs 2)
+  add_test(NAME sanitized.seeds COMMAND simulate --seeds 20 --jobs 4)
 else()
   add_test(NAME sanitized.seeds COMMAND simulate --seeds 200 --jobs 4)
 endif()
+set_tests_properties(sanitized.seeds PROPERTIES LABELS compute PROCESSORS 4)
 
 # Tests of tests/cluster, as they are. A sanitized node is several times slower, so none of these
 # bounds a pause or has to act within a window. Nor does any inject --cpu or --pause: the thread
@@ -32,6 +32,6 @@ foreach(test
   string(REGEX REPLACE "\\..*\\.test_" "." name ${test})
   add_test(NAME sanitized.${name} COMMAND Python3::Interpreter -m unittest --verbose test_${test}
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests/cluster)
-  set_tests_properties(sanitized.${name} PROPERTIES TIMEOUT 900
+  set_tests_properties(sanitized.${name} PROPERTIES TIMEOUT 900 PROCESSORS 2
                        ENVIRONMENT TERCET_BUILD=${PROJECT_BINARY_DIR})
 endforeach()

@@ -17,6 +17,14 @@ set_property(SOURCE key_stories.cpp PROPERTY COMPILE_DEFINITIONS
 add_dependencies(simulate spy_wasm late_spy_wasm tally_wasm listening_tally_wasm)
 add_dependencies(tests simulate)
 
+# Left to itself, each run of the simulator would take every core.
+function(share_the_cores)
+  get_directory_property(tests TESTS)
+  set_tests_properties(${tests} PROPERTIES LABELS compute ENVIRONMENT TERCET_SIM_JOBS=1)
+  set_tests_properties(sim.seeds PROPERTIES PROCESSORS 8 ENVIRONMENT TERCET_SIM_JOBS=8)
+endfunction()
+cmake_language(DEFER CALL share_the_cores)
+
 # tercet_open_bug(NAME FAILURE ARGUMENT...) is the test of a bug that is still open. It passes only
 # while the simulator fails with a message that matches FAILURE, and so fails once the bug is gone.
 function(tercet_open_bug name failure)

@@ -130,7 +130,9 @@ int main(int argc, char** argv) {
   CLI::App app("Runs the real cluster on a simulated network, disks and clocks, under faults.");
   app.add_option("--first", options.first, "The first seed")->capture_default_str();
   app.add_option("--seeds", options.seeds, "How many seeds to run")->capture_default_str();
-  app.add_option("--jobs", options.jobs, "Worker processes")->check(CLI::Range(1ul, kMaxJobs));
+  app.add_option("--jobs", options.jobs, "Worker processes")
+      ->envname("TERCET_SIM_JOBS")
+      ->check(CLI::Range(1ul, kMaxJobs));
   app.add_option("--max-failures", options.max_failures, "Stop after so many")
       ->capture_default_str();
   app.add_option("--story", options.story, "Tell only this one")->check(CLI::IsMember(names));

@@ -7,4 +7,4 @@ target_link_libraries(spec_test PRIVATE tercet::guest::wasm)
 add_dependencies(tests spec_test)
 add_test(NAME spec COMMAND spec_test ${TERCET_WASM_SPEC} ${CMAKE_CURRENT_SOURCE_DIR}/spectest.wast
                            ${CMAKE_CURRENT_BINARY_DIR}/converted)
-set_tests_properties(spec PROPERTIES SKIP_RETURN_CODE 77)
+set_tests_properties(spec PROPERTIES SKIP_RETURN_CODE 77 LABELS compute)

@@ -4,7 +4,6 @@ set(TERCET_SQLITE ${PROJECT_SOURCE_DIR}/../shared/sqlite CACHE PATH
 if(NOT EXISTS ${TERCET_SQLITE}/sqlite3.c)
   set(TERCET_SQLITE ${PROJECT_BINARY_DIR}/languages)
 endif()
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 if(EXISTS ${TERCET_SQLITE}/sqlite3.c)
   set(compile ${TERCET_WASM_CLANG} --target=wasm32-wasi -Xclang -O2 -mbulk-memory -msign-ext

@@ -1,4 +1,3 @@
-find_package(Python3 REQUIRED)
 tercet_guest(thirds thirds.c)
 add_dependencies(tests thirds_wasm)
 # tests/languages runs these two in the other languages.

@@ -7,3 +7,4 @@ target_link_libraries(transcripts_test PRIVATE tercet::protocol::sequencer
                                                tercet::protocol::follower GTest::gmock_main)
 add_dependencies(tests transcripts_test)
 add_test(NAME transcripts COMMAND transcripts_test)
+set_tests_properties(transcripts PROPERTIES LABELS compute)

@@ -1,1 +1,1 @@
-tercet_unit_test(front tercet::gateway::front tercet::fakes)
+tercet_unit_test(front REAL_TIME tercet::gateway::front tercet::fakes)

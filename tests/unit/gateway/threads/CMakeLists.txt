@@ -1,1 +1,1 @@
-tercet_unit_test(gateway_threads tercet::gateway::threads tercet::fakes)
+tercet_unit_test(gateway_threads REAL_TIME tercet::gateway::threads tercet::fakes)

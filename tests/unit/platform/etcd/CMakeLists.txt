@@ -1,1 +1,1 @@
-tercet_unit_test(etcd tercet::platform::etcd)
+tercet_unit_test(etcd REAL_TIME tercet::platform::etcd)

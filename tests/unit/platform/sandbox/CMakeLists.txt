@@ -1,1 +1,1 @@
-tercet_unit_test(sandbox tercet::platform::sandbox)
+tercet_unit_test(sandbox REAL_TIME tercet::platform::sandbox)

@@ -1,1 +1,1 @@
-tercet_unit_test(bench tercet::tools::lab::bench)
+tercet_unit_test(bench REAL_TIME tercet::tools::lab::bench)

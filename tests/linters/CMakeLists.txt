@@ -1,0 +1,3 @@
+if(linters IN_LIST optional_suites)
+  tercet_python_tests(linters)
+endif()

@@ -1,0 +1,1 @@
+tercet_python_tests(runner)
