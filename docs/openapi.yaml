@@ -1073,6 +1073,7 @@ components:
       properties:
         id: {type: string}
         machine: {type: string}
+        zone: {type: string, description: "Empty if it has none."}
         pid: {type: integer}
         admin_url: {type: string}
         newest_format: {type: integer, description: "That its release knows."}
@@ -1095,6 +1096,7 @@ components:
       properties:
         id: {type: string}
         machine: {type: string}
+        zone: {type: string, description: "Empty if it has none."}
         pid: {type: integer}
         admin_url: {type: string}
         newest_format: {type: integer, description: "That its release knows."}
@@ -1108,6 +1110,7 @@ components:
       properties:
         id: {type: string}
         machine: {type: string}
+        zone: {type: string, description: "Empty if it has none."}
         pid: {type: integer}
         admin_url: {type: string}
         newest_format: {type: integer, description: "That its release knows."}
@@ -1122,7 +1125,11 @@ components:
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
         guests: {type: array, items: {$ref: "#/components/schemas/Guest"}}
         quotas: {type: array, items: {$ref: "#/components/schemas/Quota"}, description: "Of the tenants that have guests, debts or a quota of their own."}
-        guests_without_spare: {type: integer, description: "With a seat that no other host could take over now."}
+        guests_without_spare: {type: integer, description: "That the loss of the wrong host or machine would leave paused."}
+        spare_machines: {type: integer, description: "How many could be lost, one after another, with room for their replicas elsewhere."}
+        spare_zones: {type: integer, description: "Likewise."}
+        zones: {type: integer, description: "That have hosts."}
+        guests_sharing_a_zone: {type: integer, description: "With two seats in one."}
         latency_bounds_ms: {type: array, items: {type: number}, description: "The last bucket has no bound."}
         format: {type: integer, description: "The newest format that is in use."}
         etcd_silence_ms: {type: number, description: "Since etcd last confirmed a write of the leader's. The leader writes four times a second."}

@@ -80,6 +80,26 @@ tests:
           - exp_labels: {job: tercet, severity: warning}
             exp_annotations: {summary: 4 guests have a seat that no other host could take over. Add hosts.}
 
+  - name: a zone stays away
+    interval: 1m
+    input_series:
+      - {series: 'tercet_zones{job="tercet", node="c1"}', values: 3x40}
+      - {series: 'tercet_spare_zones{job="tercet", node="c1"}', values: 1 1 0x38}
+      - {series: 'tercet_guests_sharing_a_zone{job="tercet", node="c1"}', values: 0 0 7x38}
+    alert_rule_test:
+      - {alertname: TercetNoRoomForAZone, eval_time: 3m}
+      - alertname: TercetNoRoomForAZone
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: tercet, severity: warning}
+            exp_annotations: {summary: "If a zone were lost now, some guests would stay paused. Add hosts."}
+      - {alertname: TercetSeatsShareAZone, eval_time: 20m}
+      - alertname: TercetSeatsShareAZone
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {job: tercet, severity: warning}
+            exp_annotations: {summary: "7 guests have two seats in one zone, and could lose inputs with it."}
+
   - name: a standby is soon built, and later no host can be one
     interval: 1m
     input_series:

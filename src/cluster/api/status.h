@@ -19,6 +19,7 @@ struct NodeView {
   std::string state;  // "up" or "down"; a host may also be "draining" or "drained".
   std::string admin_url;
   uint8_t newest_format = 0;  // That its release knows.
+  std::string zone;           // Empty if it has none.
 };
 
 // On a host's disk, and served to nobody, because etcd does not list it or is older than it.
@@ -36,7 +37,7 @@ struct HostView : NodeView {
   uint32_t replicas = 0;
   std::vector<KeptReplicaView> kept;
 
-  TERCET_FIELDS(id, machine, pid, state, admin_url, newest_format, address, data_dir, slots,
+  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, address, data_dir, slots,
                 replicas, kept)
 };
 
@@ -45,13 +46,13 @@ struct GatewayView : NodeView {
   uint32_t guests = 0;
   std::string tenant;  // To which it is dedicated, if any.
 
-  TERCET_FIELDS(id, machine, pid, state, admin_url, newest_format, url, guests, tenant)
+  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, url, guests, tenant)
 };
 
 struct ControllerView : NodeView {
   bool leader = false;
 
-  TERCET_FIELDS(id, machine, pid, state, admin_url, newest_format, leader)
+  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, leader)
 };
 
 struct ReplicaView {
@@ -170,16 +171,22 @@ struct ClusterView {
   std::vector<ControllerView> controllers;  // The leader is always among them.
   std::vector<GuestView> guests;
   std::vector<QuotaView> quotas;  // Of the tenants that have guests, debts or a quota of their own.
-  uint32_t guests_without_spare = 0;      // With a seat that no other host could take over now.
+  uint32_t guests_without_spare = 0;      // That the wrong host or machine would leave paused.
   std::vector<double> latency_bounds_ms;  // The last bucket has no bound.
   double etcd_silence_ms = 0;             // Since etcd last confirmed a write of the leader's.
   uint8_t format = 0;                     // The newest that is in use.
+  // How many could be lost, one after another, with room for all their replicas elsewhere.
+  uint32_t spare_machines = 0;
+  uint32_t spare_zones = 0;
+  uint32_t zones = 0;                  // That have hosts.
+  uint32_t guests_sharing_a_zone = 0;  // With two seats in one.
 
   // It was read from a TenantView.
   bool is_for_tenant() const { return controllers.empty(); }
 
   TERCET_FIELDS(hosts, gateways, controllers, guests, quotas, guests_without_spare,
-                latency_bounds_ms, etcd_silence_ms, format)
+                latency_bounds_ms, etcd_silence_ms, format, spare_machines, spare_zones, zones,
+                guests_sharing_a_zone)
 };
 
 struct TenantView {

@@ -39,6 +39,9 @@ Result<> check_claims(const HostRecord& record, const NodeIdentity& certified) {
   if (record.machine != certified.machine) {
     return fail("its certificate is for the machine {}", certified.machine);
   }
+  if (record.zone != certified.zone && !record.zone.empty()) {
+    return fail("its certificate is not for the zone {}", record.zone);
+  }
   const HostOffer& most = certified.most;
   const std::tuple<const char*, uint32_t, uint32_t> claims[] = {
       {"slots", record.slots, most.slots},

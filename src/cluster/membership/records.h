@@ -24,8 +24,9 @@ struct NodeRecord {
   uint64_t incarnation = 0;  // Drawn by the node's agent: leave it zero.
   WallTime started;          // Likewise.
   FormatRange formats;       // Likewise.
+  std::string zone;          // Empty if it has none.
 
-  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, formats)
+  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats)
 };
 
 struct HostRecord : NodeRecord {
@@ -37,8 +38,8 @@ struct HostRecord : NodeRecord {
   uint32_t mips = 0;
   uint32_t cores = 0;  // On which it runs guests. Zero if unknown.
 
-  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, formats, address, data_dir, slots,
-                memory_mib, mips, cores)
+  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, address, data_dir,
+                slots, memory_mib, mips, cores)
 };
 
 struct GatewayRecord : NodeRecord {
@@ -49,14 +50,14 @@ struct GatewayRecord : NodeRecord {
   // That of its URL, in lower case.
   std::string host_name() const;
   bool may_serve(const std::string& owner) const { return tenant.empty() || tenant == owner; }
-  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, formats, url, relay, tenant)
+  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, url, relay, tenant)
 };
 
 // The leader's is also kept under keys::kLeader.
 struct ControllerRecord : NodeRecord {
   Address address;  // Of its link listener.
 
-  TERCET_FIELDS(id, machine, pid, admin, incarnation, started, formats, address)
+  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, address)
 };
 
 // Written by a host while it keeps replicas that it does not serve, and by a controller while it

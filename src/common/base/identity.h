@@ -37,7 +37,8 @@ struct NodeIdentity {
   Role role = Role::kHost;
   std::string id;
   std::string machine;
-  HostOffer most;  // That a host may claim.
+  HostOffer most;    // That a host may claim.
+  std::string zone;  // Empty if it has none.
 
   bool operator==(const NodeIdentity&) const = default;
 };

@@ -50,8 +50,13 @@ void Defragmenter::separate_tenants() {
   const auto move =
       separator_.next_move(state_.fleet(), std::bind_front(&Defragmenter::may_separate, this));
   if (!move) return;
-  TERCET_PROBE("controller: separated tenants");
-  separation_ = {{*move}, now + timings::kRoomLimit, "to keep tenants apart"};
+  const placement::Replacement seat{move->guest, move->from};
+  const bool is_for_a_zone = count_zone_sharers(state_.fleet(), seat, move->to) <
+                             count_zone_sharers(state_.fleet(), seat, move->from);
+  if (!is_for_a_zone) TERCET_PROBE("controller: separated tenants");
+  separation_ = {{*move},
+                 now + timings::kRoomLimit,
+                 is_for_a_zone ? "to use another zone" : "to keep tenants apart"};
   advance(separation_);
 }
 
@@ -60,8 +65,12 @@ bool Defragmenter::may_separate(const placement::Move& move) const {
   const auto was_put_there = [this](GuestId id) {
     return state_.find(id)->is_where_the_operator_put_it();
   };
+  const bool shares_a_zone =
+      count_zone_sharers(state_.fleet(), {move.guest, move.from}, move.from) > 0;
   return is_movable(move.guest) &&
-         std::ranges::none_of(state_.fleet().host(move.from).guests, was_put_there) &&
+         (shares_a_zone
+              ? !was_put_there(move.guest) || state_.fleet().zones_present() >= kSeats
+              : std::ranges::none_of(state_.fleet().host(move.from).guests, was_put_there)) &&
          health_.suspicion(move.to, state_.find(move.guest)->tenant(), context_.loop.now()) ==
              Health::Suspicion::kNone;
 }

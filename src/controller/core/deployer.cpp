@@ -7,6 +7,7 @@
 #include "controller/core/fair_share.h"
 #include "controller/core/spec_check.h"
 #include "controller/placement/room.h"
+#include "controller/placement/spare_room.h"
 #include "controller/placement/triples.h"
 #include "controller/policy/footprint.h"
 #include "controller/policy/gateway_policy.h"
@@ -265,7 +266,8 @@ std::optional<std::vector<placement::Place>> Deployer::find_harmless_seats(const
   constexpr size_t kMostLooks = 8192;
   placement::Start start = start_of(spec);
   start.lot = checksum(context_.loop.random_bytes(8));
-  const size_t tries = kMostLooks / (state_.guests().size() + 1);
+  const size_t looks_per_guest = are_losses_tried_on_paper(state_.fleet()) ? 16 : 1;
+  const size_t tries = kMostLooks / looks_per_guest / (state_.guests().size() + 1);
   for (const auto& seats : list_seats(state_.fleet(), start, tries)) {
     if (leaves_enough_room(spec, seats)) return seats;
   }

@@ -191,6 +191,10 @@ struct Status {
   uint32_t guests_without_spare = 0;
   Duration etcd_silence{};  // See CommitChain::silence().
   Format format = Format::kFirst;
+  uint32_t spare_machines = 0;  // See placement::SpareRoom.
+  uint32_t spare_zones = 0;
+  uint32_t zones = 0;
+  uint32_t guests_sharing_a_zone = 0;
 };
 
 template <class... Arguments>

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "cluster/membership/keys.h"
+#include "controller/placement/spare_room.h"
 #include "controller/placement/tenant_rules.h"
+#include "controller/placement/triples.h"
 #include "controller/policy/standby_policy.h"
 
 namespace tercet::controller {
@@ -102,9 +104,15 @@ Status StatusReporter::status(const ControllerRecord& self) const {
   std::map<GatewayId, uint32_t> owned;
   for (const auto& [id, guest] : state_.guests()) {
     status.guests.push_back(describe(guest));
-    status.guests_without_spare += !has_spare(state_.fleet(), id);
+    const std::vector<placement::Place>& seats = state_.fleet().footprint(id).seats;
+    status.guests_sharing_a_zone += count_zones(state_.fleet(), seats) < seats.size();
     ++owned[guest.assignment().gateway];
   }
+  const placement::SpareRoom spare = measure_spare_room(state_.fleet());
+  status.guests_without_spare = spare.guests_without_spare;
+  status.spare_machines = spare.machines;
+  status.spare_zones = spare.zones;
+  status.zones = state_.fleet().zones();
   std::ranges::sort(status.guests, {},
                     [](const GuestStatus& guest) -> const std::string& { return guest.spec.name; });
 

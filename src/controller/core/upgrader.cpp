@@ -4,6 +4,7 @@
 #include "common/runtime/offload.h"
 #include "controller/core/spec_check.h"
 #include "controller/placement/room.h"
+#include "controller/placement/spare_room.h"
 #include "controller/policy/footprint.h"
 #include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"

@@ -89,8 +89,15 @@ class ControllerRole final : public node::NodeRole {
       if (host.state == "up") free_slots += host.slots - std::min(host.slots, host.replicas);
     }
     metrics.gauge("tercet_free_slots", "Empty slots on hosts that are up.", free_slots);
-    metrics.gauge("tercet_guests_without_spare", "Guests with a seat that no host could take over.",
+    metrics.gauge("tercet_guests_without_spare",
+                  "Guests that the loss of the wrong host or machine would leave paused.",
                   status->guests_without_spare);
+    metrics.gauge("tercet_spare_machines", "Machines whose loss there is room for.",
+                  status->spare_machines);
+    metrics.gauge("tercet_spare_zones", "Zones whose loss there is room for.", status->spare_zones);
+    metrics.gauge("tercet_zones", "Zones that have hosts.", status->zones);
+    metrics.gauge("tercet_guests_sharing_a_zone", "Guests with two seats in one zone.",
+                  status->guests_sharing_a_zone);
     metrics.gauge("tercet_guests_without_standby", "Large guests that have no standby ready.",
                   std::ranges::count_if(status->guests, [](const api::GuestView& guest) {
                     return guest.standby_state != "ready" && guest.standby_state != "unneeded";

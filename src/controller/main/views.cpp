@@ -31,8 +31,8 @@ std::string name_of(ReplicaState state) {
 }
 
 api::NodeView view_node(const cluster::NodeRecord& record, bool up) {
-  return {record.id,          record.machine, record.pid,
-          up ? "up" : "down", record.admin,   record.formats.newest};
+  return {record.id,    record.machine,        record.pid, up ? "up" : "down",
+          record.admin, record.formats.newest, record.zone};
 }
 
 std::vector<std::string> names_of(const std::vector<HostId>& hosts) {
@@ -204,7 +204,11 @@ api::ClusterView view(const Status& status, const Timing& usual) {
           status.guests_without_spare,
           bounds,
           to_milliseconds(status.etcd_silence),
-          number_of(status.format)};
+          number_of(status.format),
+          status.spare_machines,
+          status.spare_zones,
+          status.zones,
+          status.guests_sharing_a_zone};
 }
 
 // Nodes that are down are listed too, so that Prometheus misses them.

@@ -17,11 +17,20 @@ static_assert(kSeats == 3, "the search lists triples, and counts their machines 
 constexpr size_t kShortList = 24;
 constexpr size_t kAll = std::numeric_limits<size_t>::max();
 
-// With two machines the rule asks nothing, but it is still better to use both.
-std::vector<size_t> machine_counts_to_try(const Fleet& fleet) {
-  if (fleet.machines() >= kSeats) return {kSeats};
-  if (fleet.machines() == 2) return {2, 1};
-  return {1};
+// What the rule demands of a new guest.
+Spread least_spread(const Fleet& fleet) {
+  return {fleet.machines() >= kSeats ? kSeats : 1, fleet.zones_present() >= kSeats ? kSeats : 1};
+}
+
+// Best first. With two machines or two zones the rule asks nothing, but it is better to use both.
+std::vector<Spread> spreads_to_try(const Fleet& fleet) {
+  const Spread least = least_spread(fleet);
+  std::vector<Spread> spreads;
+  for (size_t zones = std::clamp<size_t>(fleet.zones(), 1, kSeats); zones >= least.zones; --zones) {
+    if (fleet.machines() == 2) spreads.push_back({2, zones});
+    spreads.push_back({least.machines, zones});
+  }
+  return spreads;
 }
 
 // Emptiest first.
@@ -52,10 +61,10 @@ std::vector<Place> list_for(const Fleet& fleet, const Start& start, const Avoid&
 }
 
 std::optional<Triple> first_triple(const Fleet& fleet, const Start& start, const Avoid& avoid,
-                                   size_t machines) {
+                                   Spread spread) {
   for (const size_t limit : {kShortList, kAll}) {
     const std::vector<Place> places = list_for(fleet, start, avoid, limit);
-    const std::vector<Triple> found = list_triples(fleet, places, machines, 1);
+    const std::vector<Triple> found = list_triples(fleet, places, spread, 1);
     if (!found.empty()) return found.front();
     if (places.size() < limit) break;
   }
@@ -63,28 +72,28 @@ std::optional<Triple> first_triple(const Fleet& fleet, const Start& start, const
 }
 
 std::optional<Triple> best_large_triple(const Fleet& fleet, const Start& start, const Avoid& avoid,
-                                        size_t machines) {
-  const std::optional<Triple> emptiest = first_triple(fleet, start, avoid, machines);
+                                        Spread spread) {
+  const std::optional<Triple> emptiest = first_triple(fleet, start, avoid, spread);
   const TenantCost cost(fleet, start.tenant);
   if (!emptiest || cost_of(cost, *emptiest) == 0) return emptiest;
   std::vector<Place> places = list_for(fleet, start, avoid, kAll);
-  const Triple cheapest = cheapest_triple(fleet, places, machines, cost, *emptiest);
+  const Triple cheapest = cheapest_triple(fleet, places, spread, cost, *emptiest);
   if (cost_of(cost, cheapest) == 0) return cheapest;
   // See kUnevenCost.
   std::erase_if(places, [&, median = fleet.median_pressure()](Place place) {
     return fleet.host(place).pressure() > median;
   });
-  return cheapest_triple(fleet, places, machines, cost, *emptiest);
+  return cheapest_triple(fleet, places, spread, cost, *emptiest);
 }
 
 std::optional<Triple> best_small_triple(const Fleet& fleet, const Start& start, const Avoid& avoid,
-                                        size_t machines) {
+                                        Spread spread) {
   constexpr size_t kCompared = 256;
   const SmallCluster cluster(fleet);
   const std::vector<Place> places = list_for(fleet, start, avoid, kAll);
   std::vector<Triple> triples = cluster.free_triples_of_blueprint(places);
-  std::erase_if(triples, [&](const Triple& one) { return count_machines(fleet, one) < machines; });
-  if (triples.empty()) triples = list_triples(fleet, places, machines, kCompared);
+  std::erase_if(triples, [&](const Triple& one) { return !has_spread(fleet, one, spread); });
+  if (triples.empty()) triples = list_triples(fleet, places, spread, kCompared);
   return cluster.safest(triples, TenantCost(fleet, start.tenant), Lot(fleet, start.lot));
 }
 
@@ -166,8 +175,8 @@ std::optional<std::vector<Place>> choose_seats(const Fleet& fleet, const Start& 
   }
   const auto choose =
       fleet.members() <= SmallCluster::kMaxHosts ? best_small_triple : best_large_triple;
-  for (const size_t machines : machine_counts_to_try(fleet)) {
-    if (const auto triple = choose(fleet, start, avoid, machines)) {
+  for (const Spread spread : spreads_to_try(fleet)) {
+    if (const auto triple = choose(fleet, start, avoid, spread)) {
       return std::vector(triple->begin(), triple->end());
     }
   }
@@ -180,8 +189,7 @@ std::vector<std::vector<Place>> list_seats(const Fleet& fleet, const Start& star
   if (start.seats == 1) {
     for (const Place place : places) choices.push_back({place});
   } else if (limit > 0) {
-    std::vector<Triple> triples =
-        list_triples(fleet, places, machine_counts_to_try(fleet).back(), limit);
+    std::vector<Triple> triples = list_triples(fleet, places, least_spread(fleet), limit);
     const TenantCost cost(fleet, start.tenant);
     std::ranges::stable_sort(triples, {}, [&](const Triple& one) { return cost_of(cost, one); });
     for (const Triple& triple : triples) choices.emplace_back(triple.begin(), triple.end());
@@ -192,7 +200,7 @@ std::vector<std::vector<Place>> list_seats(const Fleet& fleet, const Start& star
 
 bool can_start(const Fleet& fleet, const Start& start) {
   if (start.seats == 1) return choose_seats(fleet, start).has_value();
-  return first_triple(fleet, start, {}, machine_counts_to_try(fleet).back()).has_value();
+  return first_triple(fleet, start, {}, least_spread(fleet)).has_value();
 }
 
 Result<> check_seats(const Fleet& fleet, const Start& start, const std::vector<Place>& seats) {
@@ -215,6 +223,9 @@ Result<> check_seats(const Fleet& fleet, const Start& start, const std::vector<P
       if (fleet.machines() >= kSeats && fleet.share_machine(earlier, *seat)) {
         return fail("{} and {} are on one machine: the placement rule wants three", other, id);
       }
+      if (least_spread(fleet).zones == kSeats && fleet.share_zone(earlier, *seat)) {
+        return fail("{} and {} are in one zone: the placement rule wants three", other, id);
+      }
     }
   }
   return {};
@@ -222,6 +233,18 @@ Result<> check_seats(const Fleet& fleet, const Start& start, const std::vector<P
 
 bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Place learner) {
   return fleet.machines() < kSeats || machines_after_swap(fleet, replacement, learner) == kSeats;
+}
+
+size_t count_zone_sharers(const Fleet& fleet, const Replacement& replacement, Place learner) {
+  if (fleet.zones() == 0) return 0;
+  return std::ranges::count_if(fleet.footprint(replacement.guest).seats, [&](Place seat) {
+    return seat != replacement.leaving && fleet.share_zone(seat, learner);
+  });
+}
+
+bool keeps_zones(const Fleet& fleet, const Replacement& replacement, Place learner) {
+  return !replacement.leaving || count_zone_sharers(fleet, replacement, learner) <=
+                                     count_zone_sharers(fleet, replacement, *replacement.leaving);
 }
 
 bool can_be_learner(const Fleet& fleet, const Replacement& replacement, Place place) {
@@ -258,6 +281,8 @@ std::optional<Place> choose_learner(const Fleet& fleet, const Replacement& repla
 std::optional<Place> choose_best_learner(const Fleet& fleet, const Replacement& replacement,
                                          const Ranking& ranking) {
   struct Score {
+    bool has_grave_penalty = false;
+    size_t zone_sharers = 0;
     unsigned penalty = 0;
     bool leaves_a_machine_unused = false;
     unsigned tenant_cost = 0;
@@ -267,23 +292,29 @@ std::optional<Place> choose_best_learner(const Fleet& fleet, const Replacement& 
   };
   const Footprint& footprint = fleet.footprint(replacement.guest);
   const TenantCost cost(fleet, replacement.guest);
-  const size_t machines = machine_counts_to_try(fleet).front();
+  const size_t machines = std::min<size_t>(fleet.machines(), kSeats);
   const double median = fleet.has_tenants() ? fleet.median_pressure() : 0;
+  // While a zone is away, and for a standby, a search would look at every host in vain.
+  const size_t staying = footprint.seats.size() - (replacement.leaving ? 1 : 0);
+  const Score perfect{.zone_sharers =
+                          fleet.zones() > 0 && fleet.zones_present() <= staying ? 1U : 0U};
   std::optional<Place> best;
   Score best_score;
   size_t nearly_perfect = 0;
   for (const auto& [pressure, scrambled, place] : fleet.vacancies()) {
     // The cheapest test first: most hosts fail it.
-    const Score at_best{.tenant_cost = cost.of_host(place)};
+    const Score at_best{.zone_sharers = count_zone_sharers(fleet, replacement, place),
+                        .tenant_cost = cost.of_host(place)};
     if (best && at_best >= best_score) continue;
     if (!can_be_learner(fleet, replacement, place)) continue;
     const Penalty penalty = ranking(place);
     if (!penalty) continue;
-    Score score{*penalty, machines_after_swap(fleet, replacement, place) < machines,
+    Score score{*penalty >= kGravePenalty, at_best.zone_sharers, *penalty,
+                machines_after_swap(fleet, replacement, place) < machines,
                 cost.of_seat(place, footprint.seats, replacement.leaving)};
     if (score.tenant_cost > 0 && pressure > median) score.tenant_cost = kUnevenCost;
     if (best && score >= best_score) continue;
-    nearly_perfect += score == Score{};
+    nearly_perfect += score <= perfect;
     score.gateway_sharers =
         count_gateway_sharers(fleet, footprint.tenant, footprint.gateway, place);
     if (!best || score < best_score) {
@@ -291,7 +322,7 @@ std::optional<Place> choose_best_learner(const Fleet& fleet, const Replacement& 
       best_score = score;
     }
     // With few gateways every host has sharers, and no search should go through them all for that.
-    if (best_score == Score{} || nearly_perfect == kShortList) break;
+    if (best_score <= perfect || nearly_perfect == kShortList) break;
   }
   return best;
 }
@@ -322,7 +353,12 @@ bool has_spare(const Fleet& fleet, GuestId guest, const Avoid& avoid) {
 
 std::string explain(const Fleet& fleet, const Start& start) {
   if (const auto shortage = explain_budgets(fleet, start.demand, start.seats, {})) return *shortage;
-  if (first_triple(fleet, start, {}, 1)) return std::string(kTooFewMachines);
+  if (first_triple(fleet, start, {}, {.machines = least_spread(fleet).machines}) &&
+      least_spread(fleet).zones == kSeats) {
+    return "the placement rule wants its three seats in different zones, and too few zones have a "
+           "host that could take it: add hosts to the fullest zone, or stop a guest";
+  }
+  if (first_triple(fleet, start, {}, {})) return std::string(kTooFewMachines);
   return "by the placement rule two guests may share at most one host, and among any three hosts "
          "with room two already share a guest: add hosts, or stop a guest";
 }

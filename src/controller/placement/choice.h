@@ -1,5 +1,7 @@
 // Choosing hosts under the rule: any two guests share at most one host, learners included, and a
-// guest's seats are on different machines wherever the cluster has three.
+// guest's seats are on different machines wherever the cluster has three. A new guest's
+// seats are in different zones too, while three are present. A replacement prefers that, but may
+// share a zone, since its guest is paused until it has a host.
 //
 // Every search here is complete: it finds hosts whenever the rule and the budgets allow any. Among
 // those it takes hosts that keep tenants apart (tenant_rules.h), and among those the emptiest.
@@ -21,6 +23,8 @@ using Avoid = std::function<bool(Place)>;
 
 // Of a host: lower is better, and empty if it must not be chosen.
 using Penalty = std::optional<unsigned>;
+// From here on, it is better for two seats to share a zone than to choose that host.
+constexpr unsigned kGravePenalty = 1 << 8;
 using Ranking = std::function<Penalty(Place)>;
 
 struct Start {
@@ -63,6 +67,11 @@ bool can_be_learner(const Fleet& fleet, const Replacement& replacement, Place pl
 std::vector<Place> freed_by(const Fleet& fleet, const Replacement& replacement, GuestId other);
 // Whether the seats would be on enough machines after the swap.
 bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Place learner);
+
+// The seats that stay, and are in the learner's zone.
+size_t count_zone_sharers(const Fleet& fleet, const Replacement& replacement, Place learner);
+// Whether the seats would be in as many zones as now. Every move that no fault forces must be so.
+bool keeps_zones(const Fleet& fleet, const Replacement& replacement, Place learner);
 
 // A seat that must move because the cluster has grown to three machines.
 std::optional<Place> find_crowded_seat(const Fleet& fleet, GuestId guest);

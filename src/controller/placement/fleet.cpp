@@ -110,12 +110,21 @@ void Fleet::set_host(Place place, std::optional<Capacity> capacity, bool open) {
       --members_;
       const std::string& machine = host.capacity->machine;
       if (--hosts_by_machine_[machine] == 0) hosts_by_machine_.erase(machine);
+      if (const auto zone = zones_.find(host.capacity->zone); zone != zones_.end()) {
+        zone->second.open -= host.open;
+        if (--zone->second.members == 0) zones_.erase(zone);
+      }
     }
     host.capacity = std::move(capacity);
     host.open = open;
     if (host.capacity) {
       ++members_;
       ++hosts_by_machine_[host.capacity->machine];
+      if (!host.capacity->zone.empty()) {
+        Zone& zone = zones_[host.capacity->zone];
+        ++zone.members;
+        zone.open += open;
+      }
     }
   });
 }
@@ -126,7 +135,10 @@ void Fleet::put(GuestId guest, Footprint footprint) {
   for (const Place place : places) {
     change_host(place, [&](Host& host) {
       host.guests.push_back(guest);
-      std::ranges::remove_copy(places, std::back_inserter(host.partners), place);
+      for (const Place other : places) {
+        if (other != place)
+          host.partners.insert(std::ranges::lower_bound(host.partners, other), other);
+      }
       host.learners += place == footprint.learner;
       host.memory_mib += footprint.demand.memory_mib;
       host.mips += footprint.demand.mips;
@@ -134,6 +146,8 @@ void Fleet::put(GuestId guest, Footprint footprint) {
     });
   }
   if (!footprint.tenant.empty()) add_to_tenant(footprint);
+  memory_demands_.insert(footprint.demand.memory_mib);
+  mips_demands_.insert(footprint.demand.mips);
   guests_.emplace(guest, std::move(footprint));
 }
 
@@ -146,7 +160,7 @@ void Fleet::erase(GuestId guest) {
     change_host(place, [&](Host& host) {
       std::erase(host.guests, guest);
       for (const Place other : places) {
-        if (other != place) host.partners.erase(std::ranges::find(host.partners, other));
+        if (other != place) host.partners.erase(std::ranges::lower_bound(host.partners, other));
       }
       host.learners -= place == footprint.learner;
       host.memory_mib -= footprint.demand.memory_mib;
@@ -155,6 +169,8 @@ void Fleet::erase(GuestId guest) {
     });
   }
   if (!footprint.tenant.empty()) take_from_tenant(footprint);
+  memory_demands_.extract(footprint.demand.memory_mib);
+  mips_demands_.extract(footprint.demand.mips);
 }
 
 void Fleet::add_to_tenant(const Footprint& footprint) {
@@ -194,13 +210,29 @@ size_t Fleet::learners_on(const std::string& machine) const {
 }
 
 bool Fleet::are_partners(Place one, Place other) const {
-  return std::ranges::find(hosts_[one].partners, other) != hosts_[one].partners.end();
+  return std::ranges::binary_search(hosts_[one].partners, other);
 }
 
 bool Fleet::share_machine(Place one, Place other) const {
   const auto& first = hosts_[one].capacity;
   const auto& second = hosts_[other].capacity;
   return first && second && first->machine == second->machine;
+}
+
+bool Fleet::share_zone(Place one, Place other) const {
+  const auto& first = hosts_[one].capacity;
+  const auto& second = hosts_[other].capacity;
+  return first && second && !first->zone.empty() && first->zone == second->zone;
+}
+
+size_t Fleet::zones_present() const {
+  return std::ranges::count_if(
+      zones_, [](const auto& zone) { return 2 * zone.second.open >= zone.second.members; });
+}
+
+Demand Fleet::largest_demand() const {
+  if (memory_demands_.empty()) return {};
+  return {*memory_demands_.rbegin(), *mips_demands_.rbegin()};
 }
 
 }  // namespace tercet::placement

@@ -31,6 +31,7 @@ struct Capacity {
   // What its cores keep up with. Unlike a budget, it is exceeded when no other host will do. Zero
   // if unknown.
   uint32_t reservable_mips = 0;
+  std::string zone;  // Empty if it has none. Such a host shares a zone with no other.
 };
 
 // What each of a guest's replicas takes, beside a slot.
@@ -74,7 +75,7 @@ class Fleet {
     bool open = false;                 // It may be given replicas.
     bool warm = false;                 // By its own report it has little headroom.
     std::vector<GuestId> guests;
-    std::vector<Place> partners;
+    std::vector<Place> partners;        // In order.
     std::vector<TenantNumber> tenants;  // In order, and one for each replica that has a tenant.
     size_t learners = 0;
     uint64_t memory_mib = 0;
@@ -129,13 +130,26 @@ class Fleet {
   }
   // With three machines, each guest needs them all.
   bool can_spare_a_machine() const { return machines() > kSeats; }
+  size_t zones() const { return zones_.size(); }
+  // A zone is away while most of its hosts are down or draining.
+  size_t zones_present() const;
+
+  // No guest's replica takes more of either budget.
+  Demand largest_demand() const;
+
   size_t learners() const { return learners_; }
   size_t learners_on(const std::string& machine) const;
 
   bool are_partners(Place one, Place other) const;
   bool share_machine(Place one, Place other) const;
+  bool share_zone(Place one, Place other) const;
 
  private:
+  struct Zone {
+    size_t members = 0;
+    size_t open = 0;
+  };
+
   Rank rank(Place place) const;
   template <class Change>
   void change_host(Place place, Change change);
@@ -150,6 +164,9 @@ class Fleet {
   std::set<Rank> vacancies_;
   std::map<std::string, size_t> hosts_by_machine_;
   std::map<std::string, size_t> learners_by_machine_;
+  std::map<std::string, Zone> zones_;
+  std::multiset<uint32_t> memory_demands_;  // One for each guest.
+  std::multiset<uint32_t> mips_demands_;
   size_t members_ = 0;
   size_t learners_ = 0;
 };

@@ -17,17 +17,6 @@ bool is_possible(const Fleet& fleet, const Goal& goal) {
                     goal);
 }
 
-// A lost host's replicas need slots on the others, and its own free ones go with it.
-bool has_slots_for_a_lost_host(const Fleet& fleet) {
-  size_t free = 0, needed = 0;
-  for (const Fleet::Host& host : fleet.hosts()) {
-    const size_t own_free = host.has_slot() ? host.capacity->slots - host.guests.size() : 0;
-    free += own_free;
-    if (!host.guests.empty()) needed = std::max(needed, host.guests.size() + own_free);
-  }
-  return free >= needed;
-}
-
 // Moves shift free slots about, and make no more of them.
 bool has_enough_slots(const Fleet& fleet, const Goal& goal) {
   const auto* start = std::get_if<Start>(&goal);
@@ -52,29 +41,13 @@ std::optional<Move> draw_move(const Fleet& fleet, const Movable& movable,
   // The slot that an earlier move freed may be what the goal needs, or what this move needs.
   const bool keep_freed = random() % 2 == 0;
   const std::optional<Place> to = choose_learner(fleet, {guest, from}, [&](Place place) {
-    return keep_freed && std::ranges::count(earlier, place, &Move::from) != 0;
+    return (keep_freed && std::ranges::count(earlier, place, &Move::from) != 0) ||
+           !keeps_zones(fleet, {guest, from}, place);
   });
   return to ? std::optional(Move{guest, from, *to}) : std::nullopt;
 }
 
 }  // namespace
-
-bool takes_spare_room(Fleet& fleet, GuestId guest, Footprint footprint) {
-  // So few hosts could replace nothing anyway.
-  if (fleet.members() <= kSeats) return false;
-  const auto found = fleet.guests().find(guest);
-  const auto before = found == fleet.guests().end() ? std::nullopt : std::optional(found->second);
-
-  fleet.put(guest, std::move(footprint));
-  const bool lacks_slots = !before && !has_slots_for_a_lost_host(fleet);
-  std::vector<GuestId> without_spare;
-  for (const auto& [other, unused] : fleet.guests()) {
-    if (other != guest && !has_spare(fleet, other)) without_spare.push_back(other);
-  }
-  before ? fleet.put(guest, *before) : fleet.erase(guest);
-  return lacks_slots ||
-         std::ranges::any_of(without_spare, [&](GuestId other) { return has_spare(fleet, other); });
-}
 
 bool lacks_room_for_standby(Fleet& fleet, GuestId guest, Footprint footprint) {
   // So few hosts could not replace a seat of the smallest guest either.

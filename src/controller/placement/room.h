@@ -23,11 +23,6 @@ using Movable = std::function<bool(GuestId)>;
 // bounded, and random by `seed`: it is empty if it found none. It leaves `fleet` as it was.
 std::vector<Move> make_room(Fleet& fleet, const Goal& goal, const Movable& movable, uint64_t seed);
 
-// Whether `guest`, a new one or one that grows, would take room that replacements need with this
-// footprint: another guest's last spare host, or slots that the loss of one host would use. It
-// leaves `fleet` as it was.
-bool takes_spare_room(Fleet& fleet, GuestId guest, Footprint footprint);
-
 // As if the move had been made.
 void apply(Fleet& fleet, const Move& move);
 

@@ -29,16 +29,32 @@ std::optional<Move> find_move(const Fleet& fleet, GuestId guest, Place from, con
   const Footprint& footprint = fleet.footprint(guest);
   if (follows_blueprint(fleet, footprint)) return std::nullopt;
   const std::optional<Place> to = choose_learner(fleet, {guest, from}, [&](Place place) {
-    return cost.of_seat(place, footprint.seats, from) > 0 || !permit({guest, from, place});
+    return cost.of_seat(place, footprint.seats, from) > 0 ||
+           !keeps_zones(fleet, {guest, from}, place) || !permit({guest, from, place});
   });
   if (!to || is_a_last_spare(fleet, *to)) return std::nullopt;
   return Move{guest, from, *to};
 }
 
+bool could_use_another_zone(const Fleet& fleet, GuestId guest, Place seat) {
+  const std::vector<Place>& seats = fleet.footprint(guest).seats;
+  return std::ranges::count(seats, seat) > 0 &&
+         count_zone_sharers(fleet, {guest, seat}, seat) > 0 &&
+         count_zones(fleet, seats) < fleet.zones_present();
+}
+
+std::optional<Move> find_move_to_another_zone(const Fleet& fleet, GuestId guest, Place from,
+                                              const Separator::Permit& permit) {
+  const std::optional<Place> to = choose_learner(fleet, {guest, from}, [&](Place place) {
+    return count_zone_sharers(fleet, {guest, from}, place) > 0 || !permit({guest, from, place});
+  });
+  return to ? std::optional(Move{guest, from, *to}) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Move> Separator::next_move(const Fleet& fleet, const Permit& permit) {
-  if (!fleet.has_tenants()) return std::nullopt;
+  if (!fleet.has_tenants() && fleet.zones() < 2) return std::nullopt;
   size_t searches = 0;
   for (size_t hosts = std::min(kHostsEachCall, fleet.hosts().size());
        hosts > 0 && searches < kSearchesEachCall; --hosts) {
@@ -47,6 +63,10 @@ std::optional<Move> Separator::next_move(const Fleet& fleet, const Permit& permi
     for (const GuestId guest : fleet.host(cursor_).guests) {
       const Footprint& footprint = fleet.footprint(guest);
       if (footprint.learner) continue;
+      if (could_use_another_zone(fleet, guest, cursor_)) {
+        ++searches;
+        if (const auto move = find_move_to_another_zone(fleet, guest, cursor_, permit)) return move;
+      }
       const TenantCost cost(fleet, guest);
       if (cost.of_seat(cursor_, footprint.seats, cursor_) == 0) continue;
       ++searches;

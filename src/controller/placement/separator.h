@@ -1,5 +1,6 @@
-// Finds the moves that keep tenants apart again, after the rules of tenant_rules.h have had to
-// yield to a failure or a crowd. Each is an ordinary swap, which its guest cannot see.
+// Finds the moves that put a guest's seats in different zones again, and keep tenants apart again,
+// after those rules have had to yield to a failure or a crowd. Each is an ordinary swap, which its
+// guest cannot see.
 #pragma once
 
 #include <optional>
@@ -16,7 +17,8 @@ class Separator {
 
   // Looks at the next few hosts for a seat that breaks a rule on hosts, and can go where it breaks
   // none. So every move leaves fewer yields, and a cluster that is too small is left in peace.
-  // No move takes a guest's last spare host, or a triple of a small cluster's blueprint apart.
+  // Only for a zone's sake does a move take a guest's last spare host, or a triple of a small
+  // cluster's blueprint apart.
   std::optional<Move> next_move(const Fleet& fleet, const Permit& permit);
 
  private:

@@ -31,12 +31,35 @@ SmallCluster::Set SmallCluster::reach_of(const std::vector<Place>& places) const
   return reach;
 }
 
+// The most triples that the hosts can hold: a Steiner system, or in three zones a Latin square.
+std::vector<Triple> SmallCluster::blueprint() const {
+  std::map<std::string_view, std::vector<Place>> zones;
+  for (const Place place : members_) zones[fleet_.host(place).capacity->zone].push_back(place);
+
+  std::vector<Triple> triples;
+  if (zones.size() != kSeats || zones.contains("")) {
+    for (const auto& [first, second, third] : steiner_triples(members_.size())) {
+      triples.push_back({members_[first], members_[second], members_[third]});
+    }
+    return triples;
+  }
+  std::array<std::vector<Place>, kSeats> by_size;
+  std::ranges::transform(zones, by_size.begin(), [](const auto& zone) { return zone.second; });
+  std::ranges::stable_sort(by_size, {}, [](const auto& zone) { return zone.size(); });
+  const auto& [rows, columns, symbols] = by_size;
+  for (size_t row = 0; row < rows.size(); ++row) {
+    for (size_t column = 0; column < columns.size(); ++column) {
+      triples.push_back({rows[row], columns[column], symbols[(row + column) % symbols.size()]});
+    }
+  }
+  return triples;
+}
+
 std::vector<Triple> SmallCluster::free_triples_of_blueprint(
     const std::vector<Place>& places) const {
   const Set allowed = set_of(places);
   std::vector<Triple> triples;
-  for (const auto& [first, second, third] : steiner_triples(members_.size())) {
-    const Triple triple{members_[first], members_[second], members_[third]};
+  for (const Triple& triple : blueprint()) {
     const Set hosts = set_of(triple);
     const Set partners = partners_[triple[0]] | partners_[triple[1]];
     if ((hosts & ~allowed) == 0 && (hosts & partners) == 0) triples.push_back(triple);
@@ -45,10 +68,8 @@ std::vector<Triple> SmallCluster::free_triples_of_blueprint(
 }
 
 bool SmallCluster::is_in_blueprint(const std::vector<Place>& seats) const {
-  return std::ranges::any_of(steiner_triples(members_.size()), [&](const Triple& points) {
-    return set_of(Triple{members_[points[0]], members_[points[1]], members_[points[2]]}) ==
-           set_of(seats);
-  });
+  return std::ranges::any_of(blueprint(),
+                             [&](const Triple& triple) { return set_of(triple) == set_of(seats); });
 }
 
 std::optional<Triple> SmallCluster::safest(const std::vector<Triple>& triples,

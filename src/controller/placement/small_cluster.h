@@ -21,7 +21,7 @@ class SmallCluster {
   // `fleet` has at most kMaxHosts members, and must not change while this lives.
   explicit SmallCluster(const Fleet& fleet);
 
-  // The triples of a Steiner system that lie within `places` and have no pair in use.
+  // The triples of the blueprint that lie within `places` and have no pair in use.
   std::vector<Triple> free_triples_of_blueprint(const std::vector<Place>& places) const;
   // The one that leaves the fewest guests without a spare host; among those, one that leaves some
   // host empty, since that is a spare for everybody; among those, the one that best keeps tenants
@@ -36,6 +36,7 @@ class SmallCluster {
   template <class Places>
   Set set_of(const Places& places) const;
   Set reach_of(const std::vector<Place>& places) const;
+  std::vector<Triple> blueprint() const;
 
   const Fleet& fleet_;
   std::vector<Place> members_;  // By id, so that every controller has the same blueprint.

@@ -50,7 +50,7 @@ std::optional<Relief> choose_relief(const Observation& seen, const ReplacementBu
     const Guest* guest = heat_of(seen, from) >= kHot ? guest_to_move(seen, host) : nullptr;
     if (!guest || !budget.has_all_draws(guest->tenant(), seen.now)) continue;
     const auto to = find_host(seen, *guest, seen.replacing(*guest, host.id), false);
-    if (to && heat_of(seen, *to) < kCool) {
+    if (to && heat_of(seen, *to) < kCool && keeps_zones(seen.fleet, {guest->id(), from}, *to)) {
       return Relief{guest->id(), host.id, seen.fleet.host(*to).id};
     }
   }

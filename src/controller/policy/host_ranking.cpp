@@ -41,7 +41,12 @@ placement::Penalty rank_host(const Observation& seen, const Guest& guest,
   // Not in a calm, or a tenant could herd others' replicas by straining hosts.
   const bool is_strained =
       seen.health.is_stormy() && seen.health.lacks_headroom(seen.fleet.host(place).id, seen.now);
-  return static_cast<unsigned>(suspicion) * kDrawbacks +
+  // A zone that vanishes closes no link, so its hosts are open for a while yet.
+  const bool may_be_lost_too = replacement.leaving &&
+                               seen.fleet.share_zone(*replacement.leaving, place) &&
+                               seen.health.is_overdue(seen.fleet.host(place).id);
+  const bool is_grave = suspicion >= Suspicion::kPresent || may_be_lost_too;
+  return (is_grave ? placement::kGravePenalty : 0) + static_cast<unsigned>(suspicion) * kDrawbacks +
          (is_strained ? kStrained : drawback_of(seen.fleet, replacement, place));
 }
 

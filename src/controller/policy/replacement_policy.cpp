@@ -134,12 +134,17 @@ bool has_vacated_a_host_that_is_back(const Observation& seen, const Guest& guest
 
 std::optional<AddLearner> place_learner(const Observation& seen, const Guest& guest,
                                         const SeatNeed& wanted) {
-  if (const auto standby = find_sound_standby(seen, guest)) return AddLearner{*standby, wanted};
+  const auto will_do = [&](placement::Place place) {
+    return wanted.need > Need::kLate ||
+           keeps_zones(seen.fleet, seen.replacing(guest, wanted.seat), place);
+  };
+  const auto standby = find_sound_standby(seen, guest);
+  if (standby && will_do(*seen.fleet.find(*standby))) return AddLearner{*standby, wanted};
   auto place = find_host(seen, guest, seen.replacing(guest, wanted.seat), wanted.is_urgent());
   const bool vacates =
       !place && wanted.need == Need::kDown && !may_be_the_last_copy(seen, guest, wanted.seat);
   if (vacates) place = find_host(seen, guest, last_resort(seen, guest, wanted), true);
-  if (!place) return std::nullopt;
+  if (!place || !will_do(*place)) return std::nullopt;
   return AddLearner{seen.fleet.host(*place).id, wanted, vacates};
 }
 

@@ -38,7 +38,13 @@ Result<> agree_with_certificate(NodeOptions& options, Role role) {
   const Result<NodeIdentity> certified = Credentials{options.credentials}.identity();
   TERCET_TRY(certified);
   if (options.machine.empty()) options.machine = certified->machine;
-  if (*certified == NodeIdentity{role, options.id, options.machine, certified->most}) return {};
+  if (!options.zone.empty() && options.zone != certified->zone) {
+    return fail("{} is not for the zone {}. Make new ones with `tercet credentials --zone`",
+                options.credentials, options.zone);
+  }
+  options.zone = certified->zone;
+  if (*certified == NodeIdentity{role, options.id, options.machine, certified->most, options.zone})
+    return {};
   return fail("{} is for the {} {} on {}. Make this node its own with `tercet credentials`",
               options.credentials, name_of(certified->role), certified->id, certified->machine);
 }
@@ -68,6 +74,7 @@ Result<std::unique_ptr<Node>> Node::open(NodeOptions options, const Settings& se
   TERCET_TRY(listen);
   if (!options.credentials.empty()) TERCET_TRY(agree_with_certificate(options, settings.role));
   if (options.machine.empty()) options.machine = this_machine();
+  if (!options.zone.empty()) TERCET_TRY(cluster::check_name("zone", options.zone));
   if (options.admin.empty()) {
     if (listen->port != 0) ++listen->port;
     options.admin = listen->address();
@@ -210,7 +217,11 @@ Address Node::advertised(const Address& listening) const {
 }
 
 void Node::describe(cluster::NodeRecord& record) const {
-  record = {.id = options_.id, .machine = options_.machine, .pid = ::getpid(), .admin = admin_url_};
+  record = {.id = options_.id,
+            .machine = options_.machine,
+            .pid = ::getpid(),
+            .admin = admin_url_,
+            .zone = options_.zone};
 }
 
 cluster::Context Node::context() {

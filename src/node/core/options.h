@@ -11,6 +11,7 @@ namespace tercet::node {
 struct NodeOptions {
   std::string id;
   std::string machine;  // Empty for what its certificate says, or else this machine's name.
+  std::string zone;     // Empty for what its certificate says, if anything.
   Address listen;
   Address admin;          // Empty for the port after `listen`'s.
   std::string advertise;  // The name by which others reach it. Empty for the one listened on.

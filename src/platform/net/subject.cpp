@@ -33,6 +33,7 @@ bool set_subject(X509* certificate, const NodeIdentity& node) {
   return set_subject(certificate, node.id) &&
          add_field(certificate, NID_title, std::string(name_of(node.role))) &&
          add_field(certificate, NID_localityName, node.machine) &&
+         (node.zone.empty() || add_field(certificate, NID_stateOrProvinceName, node.zone)) &&
          add_field(certificate, NID_description,
                    fmt::format("{} {} {} {}", slots, memory_mib, mips, cores));
 }
@@ -42,6 +43,7 @@ std::optional<NodeIdentity> identity_in(const X509* certificate) {
   if (!role) return std::nullopt;
   NodeIdentity node{*role, field_of(certificate, NID_organizationalUnitName),
                     field_of(certificate, NID_localityName)};
+  node.zone = field_of(certificate, NID_stateOrProvinceName);
   auto& [slots, memory_mib, mips, cores] = node.most;
   std::istringstream(field_of(certificate, NID_description)) >> slots >> memory_mib >> mips >>
       cores;

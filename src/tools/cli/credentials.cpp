@@ -15,12 +15,13 @@ struct CredentialsArguments {
   std::string folder;
   std::vector<std::string> nodes;
   HostOffer most{.slots = cluster::HostRecord{}.slots};
+  std::string zone;
   std::vector<std::string> controllers;
   bool json = false;
 };
 
 Result<> issue_one(const node::ClusterCredentials& credentials, const std::string& description,
-                   const HostOffer& most) {
+                   const HostOffer& most, const std::string& zone) {
   const std::pair<std::string, std::string> head =
       absl::StrSplit(description, absl::MaxSplits('@', 1));
   const std::pair<std::string, std::string> who =
@@ -33,14 +34,16 @@ Result<> issue_one(const node::ClusterCredentials& credentials, const std::strin
   }
   TERCET_TRY(cluster::check_name("machine", addresses.front()));
   return credentials.issue(
-      {*role, who.second, addresses.front(), *role == Role::kHost ? most : HostOffer{}}, addresses);
+      {*role, who.second, addresses.front(), *role == Role::kHost ? most : HostOffer{}, zone},
+      addresses);
 }
 
 Result<> issue(const CredentialsArguments& options) {
   for (const std::string& url : options.controllers) TERCET_TRY(net::parse_origin(url));
+  if (!options.zone.empty()) TERCET_TRY(cluster::check_name("zone", options.zone));
   const node::ClusterCredentials credentials{options.folder};
   for (const std::string& node : options.nodes)
-    TERCET_TRY(issue_one(credentials, node, options.most));
+    TERCET_TRY(issue_one(credentials, node, options.most, options.zone));
   std::string summary = fmt::format(
       "Copy each folder in {}/nodes to its node's machine alone, and give it as --credentials.",
       options.folder);
@@ -69,6 +72,7 @@ void add_credentials(Command root) {
               "A host, gateway, controller or etcd member, with any other names of its machine")
       .value_name("ROLE:ID@MACHINE[,ADDRESS...]")
       .required();
+  command.option("--zone", &options.zone, "The zone that these nodes stand in");
   command
       .option("--slots", &options.most.slots, "The most slots that each of these hosts may offer")
       .between(1, 1000);

@@ -13,6 +13,8 @@ void add_node_options(Command command, node::NodeOptions& options, const std::st
   command.option(
       "--machine", &options.machine,
       "Nodes with one label fail together; by default its certificate's, or this machine's name");
+  command.option("--zone", &options.zone,
+                 "Machines of one zone may be lost together; by default its certificate's");
   command
       .option("--credentials", &options.credentials, "This node's folder from `tercet credentials`")
       .value_name("DIR");

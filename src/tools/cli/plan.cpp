@@ -51,6 +51,17 @@ void print(const plan::Scenario& scenario, const plan::Findings& found) {
       "spare room  at the end, {:.0f}% of the hosts could be lost, one at a time, with no "
       "guest left paused\n",
       100 * found.survivable);
+  fmt::print("            there is room to lose {}, or {}\n",
+             counted(found.spare_machines, "machine", "machines"),
+             counted(found.spare_zones, "zone", "zones"));
+  if (found.guests_without_spare > 0 ||
+      (scenario.zones >= kSeats + scenario.lose_zones && found.spare_zones == 0)) {
+    fmt::print("            that is too little: a cluster would raise an alert\n");
+  }
+  if (scenario.zones > 1) {
+    fmt::print("zones       at the end, {} guests had two seats in one\n",
+               found.guests_sharing_a_zone);
+  }
   fmt::print("decisions   p50 {:.1f} us, p99 {:.1f} us, longest {:.0f} us\n", found.decision_p50_us,
              found.decision_p99_us, found.decision_max_us);
   fmt::print("the rule    held after each of {} steps\n", found.steps_checked);
@@ -75,6 +86,7 @@ void add_plan(Command root) {
   auto& json = command.keep<bool>();
   command.option("--hosts", &scenario.hosts, "How many hosts").between(1, 100'000);
   command.option("--machines", &scenario.machines, "How many machines they are on; 0 for one each");
+  command.option("--zones", &scenario.zones, "How many zones those are in").between(1, 100);
   command.option("--gateways", &scenario.gateways, "How many gateways; 0 to leave them out")
       .between(0, 10'000);
   command.option("--slots", &scenario.capacity.slots, "Replicas a host can take").between(1, 1000);
@@ -98,6 +110,8 @@ void add_plan(Command root) {
       .between(0, 1e6);
   command.option("--outage", &scenario.outage, "How long such a host is away");
   command.option("--lose", &scenario.lose, "Hosts lost at once and for good, halfway through");
+  command.option("--lose-machines", &scenario.lose_machines, "Likewise, whole machines");
+  command.option("--lose-zones", &scenario.lose_zones, "Likewise, whole zones");
   command.option("--seed", &scenario.seed, "The same seed gives the same run");
   add_json_flag(command, json);
 

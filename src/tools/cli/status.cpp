@@ -39,8 +39,9 @@ std::string describe_replicas(const api::GuestView& guest) {
 void print_nodes(const api::ClusterView& status) {
   Table table = {{"NODE", "ROLE", "MACHINE", "PID", "STATE", "WORK"}};
   const auto add = [&](const api::NodeView& node, const char* role, std::string work) {
-    table.push_back(
-        {node.id, role, node.machine, std::to_string(node.pid), node.state, std::move(work)});
+    table.push_back({node.id, role,
+                     node.zone.empty() ? node.machine : node.zone + "/" + node.machine,
+                     std::to_string(node.pid), node.state, std::move(work)});
   };
   for (const auto& node : status.controllers) {
     add(node, "controller", node.leader ? "leader" : "standby");
@@ -134,9 +135,24 @@ void print_guests(const api::ClusterView& status) {
     }
   }
   if (status.guests.empty()) fmt::print("No guests. `tercet deploy NAME FILE.wasm` starts one.\n");
+}
+
+void print_spare_room(const api::ClusterView& status) {
   if (status.guests_without_spare > 0) {
-    fmt::print("{} would pause if the wrong host failed: add hosts to make spare room.\n",
-               counted(status.guests_without_spare, "guest", "guests"));
+    fmt::print(
+        "{} would pause if the wrong host or machine failed: add hosts to make spare room.\n",
+        counted(status.guests_without_spare, "guest", "guests"));
+  } else if (status.spare_machines > 0) {
+    fmt::print(
+        "There is room to lose {}{}.\n", counted(status.spare_machines, "machine", "machines"),
+        status.spare_zones > 0 ? ", or " + counted(status.spare_zones, "zone", "zones") : "");
+  }
+  if (status.zones >= kSeats && status.spare_zones == 0) {
+    fmt::print("Guests would stay paused if a zone were lost: add hosts to make spare room.\n");
+  }
+  if (status.guests_sharing_a_zone > 0) {
+    fmt::print("{} two seats in one zone, until a third zone has room.\n",
+               counted(status.guests_sharing_a_zone, "guest has", "guests have"));
   }
 }
 
@@ -215,6 +231,7 @@ void add_status(Command root) {
     if (!json) {
       print_nodes(*status);
       print_guests(*status);
+      print_spare_room(*status);
       print_yields(*status);
       print_upgrade_under_way(*status);
       print_kept_replicas(*status);

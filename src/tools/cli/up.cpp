@@ -46,6 +46,9 @@ Result<> attend(const launch::LocalCluster& cluster, const sigset_t& stop_signal
 }
 
 Result<> up(const UpArguments& options, const launch::WasGiven& was_given) {
+  if (options.settings.machines > 1 && options.settings.machines < options.settings.zones) {
+    return fail("each zone needs a machine: give at least as many --machines as --zones");
+  }
   // Held back, so that an early Ctrl-C does not leave half a cluster behind.
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
@@ -100,6 +103,8 @@ void add_up(Command root) {
   once.option("--etcd-members", &settings.etcd_members, "With 3, one may fail").between(1, 7);
   once.option("--machines", &settings.machines, "Label the nodes as if on this many machines")
       .between(1, 5000);
+  once.option("--zones", &settings.zones, "Deal those machines out to this many zones")
+      .between(1, 100);
   once.option("--transfer-mib", &settings.transfer_mib,
               "MiB a second for the snapshots of each such machine; 0 for no limit");
   once.option("--bind", &settings.bind, "The address that nodes listen on").value_name("HOST");

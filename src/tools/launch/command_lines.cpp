@@ -128,10 +128,15 @@ node::ClusterCredentials local_credentials(const fs::path& folder) {
 
 NodeIdentity identity_of(const ClusterSettings& settings, const Place& place) {
   const Role role = role_named(place.role).value_or(Role::kHost);
-  const std::string machine = settings.machines > 1
-                                  ? fmt::format("m{}", (place.number - 1) % settings.machines + 1)
-                                  : node::this_machine();
-  return {role, place.id(), machine, {.slots = role == Role::kHost ? settings.slots : 0}};
+  NodeIdentity identity{
+      role, place.id(), node::this_machine(), {.slots = role == Role::kHost ? settings.slots : 0}};
+  if (settings.machines == 1 && settings.zones == 1) return identity;
+  // With zones alone, each host has a machine of its own.
+  const uint32_t machine =
+      settings.machines > 1 ? (place.number - 1) % settings.machines : place.number - 1;
+  identity.machine = fmt::format("m{}", machine + 1);
+  if (settings.zones > 1) identity.zone = fmt::format("z{}", machine % settings.zones + 1);
+  return identity;
 }
 
 std::string admin_url(const ClusterSettings& settings, const Place& place) {

@@ -21,6 +21,7 @@ Result<bool> ClusterSettings::amend(const ClusterSettings& asked, const WasGiven
   TERCET_TRY(keep("--port", &ClusterSettings::port));
   TERCET_TRY(keep("--etcd-members", &ClusterSettings::etcd_members));
   TERCET_TRY(keep("--machines", &ClusterSettings::machines));
+  TERCET_TRY(keep("--zones", &ClusterSettings::zones));
   TERCET_TRY(keep("--transfer-mib", &ClusterSettings::transfer_mib));
   TERCET_TRY(keep("--bind", &ClusterSettings::bind));
   TERCET_TRY(keep("--no-tls", &ClusterSettings::no_tls));

@@ -23,6 +23,7 @@ struct ClusterSettings {
   uint32_t port = 8080;  // Of the first gateway; the others follow. 0 for any free ports.
   uint32_t etcd_members = 1;
   uint32_t machines = 1;  // How many machines the nodes claim to be spread over.
+  uint32_t zones = 1;     // The machines are dealt out to these in turn.
   // A limit keeps snapshots from crowding out other traffic, and makes a copy take 5 ms a MiB where
   // it took 3. It is off because there is no network to protect. Set it to see what real machines
   // would do. See journal/a-fourth-replica.md.
@@ -45,7 +46,7 @@ struct ClusterSettings {
   // Fails if it would change one of the others.
   Result<bool> amend(const ClusterSettings& asked, const WasGiven& was_given);
 
-  TERCET_FIELDS(slots, port, etcd_members, machines, transfer_mib, bind, no_tls, client_tls,
+  TERCET_FIELDS(slots, port, etcd_members, machines, zones, transfer_mib, bind, no_tls, client_tls,
                 insecure, tenant_calls, tenant_domains, pacing)
 };
 

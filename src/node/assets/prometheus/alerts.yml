@@ -81,6 +81,21 @@ groups:
         annotations:
           summary: "{{ $value }} guests have a seat that no other host could take over. Add hosts."
 
+      - alert: TercetNoRoomForAZone
+        expr: max by (job) (tercet_spare_zones) == 0 and max by (job) (tercet_zones) >= 3
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "If a zone were lost now, some guests would stay paused. Add hosts."
+
+      # After a zone's return, the fleet's seats take some minutes to spread again.
+      - alert: TercetSeatsShareAZone
+        expr: max by (job) (tercet_guests_sharing_a_zone) > 0 and max by (job) (tercet_zones) >= 3
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} guests have two seats in one zone, and could lose inputs with it."
+
       - alert: TercetNoStandby
         expr: max by (job) (tercet_guests_without_standby) > 0
         for: 5m

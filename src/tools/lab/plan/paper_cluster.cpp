@@ -33,13 +33,14 @@ class ScopedTiming {
 }  // namespace
 
 PaperCluster::PaperCluster(size_t hosts, size_t machines, size_t gateways, Capacity capacity,
-                           Demand demand)
+                           Demand demand, size_t zones)
     : start_{demand}, gateways_(gateways) {
   for (size_t number = 0; number < hosts; ++number) {
     const HostId host{fmt::format("h{}", number + 1)};
     capacity.machine = fmt::format("m{}", number % machines + 1);
+    if (zones > 1) capacity.zone = fmt::format("z{}", number % machines % zones + 1);
     fleet_.set_host(fleet_.place_of(host), capacity, true);
-    referee_.add_host(host.value, capacity.machine, capacity.slots);
+    referee_.add_host(host.value, capacity.machine, capacity.slots, capacity.zone);
   }
 }
 
@@ -121,8 +122,8 @@ bool PaperCluster::serves(GuestId guest) const {
 
 void PaperCluster::separate() {
   const auto permit = [this](const Move& move) { return serves(move.guest); };
-  for (int search = 0, moves = 0;
-       search < kSeparationSearches && moves < kMostSeparations && tenant_referee_.faults() > 0;
+  for (int search = 0, moves = 0; search < kSeparationSearches && moves < kMostSeparations &&
+                                  tenant_referee_.faults() + referee_.count_sharing_a_zone() > 0;
        ++search) {
     const std::optional<Move> move = separator_.next_move(fleet_, permit);
     if (!move) continue;

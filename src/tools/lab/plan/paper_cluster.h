@@ -34,9 +34,10 @@ class PaperCluster {
     uint64_t most_covered = 0;
   };
 
-  // Hosts are dealt out to the machines in turn. `capacity.machine` is ignored.
+  // Hosts are dealt out to the machines in turn, and those to the zones.
+  // `capacity.machine` is ignored.
   PaperCluster(size_t hosts, size_t machines, size_t gateways, placement::Capacity capacity,
-               placement::Demand demand);
+               placement::Demand demand, size_t zones = 1);
 
   // The time that each decision takes is appended to `times`. Tenants are numbered from 1,
   // and 0 is the operator. A cluster has guests of tenants or of the operator, and not both.
@@ -55,6 +56,7 @@ class PaperCluster {
   size_t paused() const { return list_paused().size(); }
   const placement::Fleet& fleet() const { return fleet_; }
   const TenantReferee& tenant_referee() const { return tenant_referee_; }
+  const Referee& referee() const { return referee_; }
   const Tally& tally() const { return tally_; }
 
  private:

@@ -7,6 +7,7 @@
 #include "tools/lab/plan/paper_cluster.h"
 
 #include "common/base/replication.h"
+#include "controller/placement/spare_room.h"
 
 namespace tercet::plan {
 namespace {
@@ -21,7 +22,7 @@ class PlanRun {
       : scenario_(scenario),
         random_(scenario.seed),
         cluster_(scenario.hosts, scenario.machines ? scenario.machines : scenario.hosts,
-                 scenario.gateways, scenario.capacity, scenario.demand),
+                 scenario.gateways, scenario.capacity, scenario.demand, scenario.zones),
         guests_by_tenant_(scenario.tenants + 1) {}
 
   Result<Findings> play() {
@@ -31,6 +32,7 @@ class PlanRun {
     double guest_seconds = cluster_.guests();
     for (int64_t second = 1; second <= seconds; ++second) {
       cluster_.separate();
+      if (second == (seconds + 1) / 2) lose_machines_and_zones();
       fail_and_repair(second, second == (seconds + 1) / 2 ? scenario_.lose : 0);
       for (size_t stops = draw(scenario_.churn / 60); stops > 0 && cluster_.guests() > 0; --stops) {
         --guests_by_tenant_[cluster_.stop(random_())];
@@ -92,6 +94,16 @@ class PlanRun {
     ++findings_.hosts_failed;
   }
 
+  void lose_machines_and_zones() {
+    for (Place host = 0; host < scenario_.hosts; ++host) {
+      const uint32_t machine = scenario_.machines ? host % scenario_.machines : host;
+      if (machine >= scenario_.lose_machines && machine % scenario_.zones >= scenario_.lose_zones)
+        continue;
+      findings_.hosts_failed += back_at_.insert_or_assign(host, INT64_MAX).second;
+      cluster_.set_up(host, false);
+    }
+  }
+
   void fail_and_repair(int64_t second, size_t lost_for_good) {
     std::erase_if(back_at_, [&](const auto& entry) {
       if (entry.second <= second) cluster_.set_up(entry.first, true);
@@ -138,6 +150,11 @@ class PlanRun {
     findings_.replacements = cluster_.tally().replacements;
     findings_.steps_checked = cluster_.tally().steps;
     findings_.survivable = survey();
+    const placement::SpareRoom spare = measure_spare_room(cluster_.fleet());
+    findings_.spare_machines = spare.machines;
+    findings_.spare_zones = spare.zones;
+    findings_.guests_without_spare = spare.guests_without_spare;
+    findings_.guests_sharing_a_zone = cluster_.referee().count_sharing_a_zone();
     std::ranges::sort(times_);
     const auto microseconds = [&](double quantile) {
       return times_.empty() ? 0 : times_[quantile * (times_.size() - 1)].count() / 1e3;

@@ -15,6 +15,7 @@ namespace tercet::plan {
 struct Scenario {
   uint32_t hosts = 600;
   uint32_t machines = 0;  // Zero for one a host.
+  uint32_t zones = 1;     // The machines are dealt out to these in turn.
   uint32_t gateways = 0;  // Zero to leave them out.
   placement::Capacity capacity{.slots = 12};
   placement::Demand demand{.memory_mib = 128, .mips = kMipsPerCore};
@@ -27,7 +28,9 @@ struct Scenario {
   double churn = 200;  // Guests that stop each minute, at random. Others start in their place.
   double failures_per_hour = 0;  // Of single hosts, each back after `outage`.
   Duration outage = 10min;
-  uint32_t lose = 0;  // Hosts that are lost at once and for good, halfway through.
+  uint32_t lose = 0;           // Hosts that are lost at once and for good, halfway through.
+  uint32_t lose_machines = 0;  // Likewise.
+  uint32_t lose_zones = 0;
   uint64_t seed = 1;
 };
 
@@ -73,6 +76,11 @@ struct Findings {
   uint64_t most_paused = 0;  // Guests for which no host could be found.
   // At the end: the share of hosts, of at most 100 tried, whose loss would leave no guest paused.
   double survivable = 0;
+  // At the end, as a cluster's status would give them: see placement::SpareRoom.
+  uint32_t spare_machines = 0;
+  uint32_t spare_zones = 0;
+  uint32_t guests_without_spare = 0;
+  uint64_t guests_sharing_a_zone = 0;
 
   TenantFindings tenants;
 
@@ -82,7 +90,8 @@ struct Findings {
   double decision_max_us = 0;
 
   TERCET_FIELDS(filled, fewest_guests, mean_guests, utilisation, starts, refusals, last_refusal,
-                moves, hosts_failed, replacements, most_waves, most_paused, survivable, tenants,
+                moves, hosts_failed, replacements, most_waves, most_paused, survivable,
+                spare_machines, spare_zones, guests_without_spare, guests_sharing_a_zone, tenants,
                 steps_checked, decision_p50_us, decision_p99_us, decision_max_us)
 };
 

@@ -4,7 +4,9 @@
 
 namespace tercet::plan {
 
-void Referee::add_host(const std::string& host, const std::string& machine, size_t slots) {
+void Referee::add_host(const std::string& host, const std::string& machine, size_t slots,
+                       const std::string& zone) {
+  hosts_[host].zone = zone;
   hosts_[host].machine = machine;
   hosts_[host].slots = slots;
   machines_.insert(machine);
@@ -32,10 +34,16 @@ Result<> Referee::place(uint64_t guest, const std::vector<std::string>& seats,
   if (machines_.size() >= kSeats && machines.size() < seats.size()) {
     return fail("guest {} has two seats on one machine", guest);
   }
+  std::set<std::string> zones;
+  for (const std::string& seat : seats) {
+    const std::string& zone = hosts_.at(seat).zone;
+    if (!zone.empty() && !zones.insert(zone).second) sharing_a_zone_.insert(guest);
+  }
   return {};
 }
 
 void Referee::remove(uint64_t guest) {
+  sharing_a_zone_.erase(guest);
   if (const auto entry = guests_.extract(guest)) {
     for (const std::string& name : entry.mapped()) hosts_.at(name).guests.erase(guest);
   }

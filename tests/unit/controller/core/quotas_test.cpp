@@ -6,6 +6,7 @@
 #include "cluster/membership/keys.h"
 #include "controller/core/held_names.h"
 #include "controller/placement/room.h"
+#include "controller/placement/spare_room.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {

@@ -27,7 +27,7 @@ void Stage::start_cluster(int host_count, int gateway_count, int controller_coun
 void Stage::start_host(const std::string& id, uint32_t slots, const std::string& port) {
   Host& host = hosts.try_emplace(id, world, id).first->second;
   const std::string machine = machine_of.try_emplace(id, id).first->second;
-  HostRecord self{{.id = id, .machine = machine}, id + ":" + port};
+  HostRecord self{{.id = id, .machine = machine, .zone = zone_of[id]}, id + ":" + port};
   self.slots = slots;
   self.mips = mips_of_hosts;
   self.memory_mib = memory_of_hosts;

@@ -122,6 +122,7 @@ class Stage : public testing::Test {
   std::map<GuestId, Duration> slip_debts;  // At first, what it was born with and its start.
   std::map<GuestId, Duration> straggler_debts;
   std::map<std::string, std::string> machine_of;  // A node that is not here has its own.
+  std::map<std::string, std::string> zone_of;
   std::map<GuestId, UpgradeOutcome> upgrade_outcomes;
   std::map<GuestId, uint16_t> snapshot_mib;
   std::map<GuestId, Bytes> key_seeds;

@@ -1,0 +1,136 @@
+// Seats in three zones, and the room that is kept for a lost machine or zone.
+#include "unit/controller/core/stage.h"
+
+namespace tercet::controller {
+namespace {
+
+class Zones : public Stage {
+ protected:
+  // Hosts are dealt out to the machines in turn, and those to the zones.
+  void start_fleet(int host_count, int machines, int zones, uint32_t slots) {
+    for (int number = 0; number < host_count; ++number) {
+      const std::string id = fmt::format("h{}", number + 1);
+      machine_of[id] = fmt::format("m{}", number % machines + 1);
+      if (zones > 0) zone_of[id] = fmt::format("z{}", number % machines % zones + 1);
+    }
+    start_cluster(host_count, 2, 1, slots);
+  }
+
+  void deploy_guests(int count) {
+    for (int number = 0; number < count; ++number) ASSERT_TRUE(deploy(fmt::format("g{}", number)));
+  }
+
+  int let_tenants_fill_it() {
+    for (int guests = 0;; ++guests) {
+      const std::string name = fmt::format("g{}", guests);
+      const Deployment deployment{
+          .spec = {.name = name, .tenant = name}, .wasm = "module", .by = {.tenant = name}};
+      if (!ask<GuestStatus>([&](auto done) { leader().deploy(deployment, done); })) return guests;
+    }
+  }
+
+  std::vector<std::string> lose(const std::map<std::string, std::string>& labels,
+                                const std::string& lost) {
+    std::vector<std::string> ids;
+    for (const auto& [id, label] : labels) {
+      if (label == lost) kill(ids.emplace_back(id));
+    }
+    wait(100ms);
+    return ids;
+  }
+
+  bool all_serve() {
+    wait(200ms);
+    return std::ranges::all_of(leader().status()->guests, [](const GuestStatus& guest) {
+      return guest.state == GuestState::kServing;
+    });
+  }
+
+  bool holds_within(int tries, const std::function<bool()>& condition) {
+    for (; tries > 0 && !condition(); --tries) wait(200ms);
+    return tries > 0;
+  }
+};
+
+TEST_F(Zones, TwoSeatsShareAZoneOnlyWhileAnotherIsAway) {
+  start_fleet(66, 12, 3, 6);
+  deploy_guests(60);
+  EXPECT_EQ(leader().status()->guests_sharing_a_zone, 0u);
+  EXPECT_EQ(leader().status()->spare_zones, 1u);
+
+  const std::vector<std::string> lost = lose(zone_of, "z1");
+  ASSERT_TRUE(holds_within(10, [&] { return all_serve(); }));
+  EXPECT_EQ(learners_added, 60u);
+  ASSERT_TRUE(deploy("meanwhile"));
+  EXPECT_EQ(leader().status()->guests_sharing_a_zone, 61u);
+  EXPECT_EQ(leader().status()->spare_zones, 0u);
+
+  for (const std::string& id : lost) start_host(id, 6);
+  EXPECT_TRUE(holds_within(300, [&] { return leader().status()->guests_sharing_a_zone == 0; }));
+  EXPECT_EQ(learners_added, 121u);
+}
+
+TEST_F(Zones, ALostMachineIsReplacedWithinItsZone) {
+  start_fleet(27, 9, 3, 12);
+  deploy_guests(20);
+  lose(machine_of, "m1");
+  ASSERT_TRUE(holds_within(10, [&] { return all_serve(); }));
+  EXPECT_EQ(leader().status()->guests_sharing_a_zone, 0u);
+}
+
+TEST_F(Zones, NineHostsHoldNineGuestsAndTheNextIsToldOfTheZones) {
+  start_fleet(9, 9, 3, 12);
+  deploy_guests(9);
+  EXPECT_THAT(deploy("more").error().message, testing::HasSubstr("different zones"));
+}
+
+TEST_F(Zones, TheOperatorCannotNameTwoHostsOfOneZone) {
+  start_fleet(9, 9, 3, 12);
+  EXPECT_THAT(deploy("shop", {{"h1"}, {"h2"}, {"h4"}}).error().message,
+              testing::HasSubstr("h1 and h4 are in one zone"));
+}
+
+TEST_F(Zones, OfTwoZonesBothAreUsed) {
+  start_fleet(12, 12, 2, 12);
+  deploy_guests(10);
+  for (const GuestStatus& guest : Status(*leader().status()).guests) {
+    std::set<std::string> zones;
+    for (const Member& seat : guest.assignment.seats) zones.insert(zone_of[seat.host.value]);
+    EXPECT_EQ(zones.size(), 2u);
+  }
+}
+
+TEST_F(Zones, TheOperatorIsWarnedOnceItHasTakenTheRoomForAMachine) {
+  start_fleet(60, 10, 0, 6);
+  deploy_guests(111);
+  EXPECT_GE(leader().status()->guests_without_spare, 9u);
+  EXPECT_EQ(leader().status()->spare_machines, 0u);
+}
+
+struct FleetShape {
+  int hosts, machines, zones;
+  uint32_t slots;
+  int fewest_guests;
+};
+
+class AFleetThatTenantsFilled : public Zones, public testing::WithParamInterface<FleetShape> {};
+
+TEST_P(AFleetThatTenantsFilled, HasRoomToLoseAMachineOrAZone) {
+  const auto [host_count, machines, zones, slots, fewest_guests] = GetParam();
+  start_fleet(host_count, machines, zones, slots);
+  EXPECT_GE(let_tenants_fill_it(), fewest_guests);
+  EXPECT_EQ(leader().status()->guests_without_spare, 0u);
+  EXPECT_GE(leader().status()->spare_machines, 1u);
+  EXPECT_EQ(leader().status()->spare_zones, zones > 0 ? 1u : 0u);
+  zones > 0 ? lose(zone_of, "z2") : lose(machine_of, "m2");
+  EXPECT_TRUE(holds_within(50, [&] { return all_serve(); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, AFleetThatTenantsFilled,
+                         testing::Values(FleetShape{60, 10, 0, 6, 100}, FleetShape{12, 4, 0, 12, 6},
+                                         FleetShape{20, 5, 0, 4, 18}, FleetShape{80, 4, 0, 3, 55},
+                                         FleetShape{18, 18, 3, 12, 10},
+                                         FleetShape{72, 12, 3, 4, 58}));
+
+}  // namespace
+}  // namespace tercet::controller
