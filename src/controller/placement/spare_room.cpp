@@ -44,18 +44,21 @@ Fleet with_seats_only(const Fleet& fleet) {
 
 // Returns how many seats on the lost hosts find no other.
 size_t replace_on_paper(Fleet fleet, const std::vector<Place>& lost) {
-  std::set<std::pair<GuestId, Place>> seats;
+  std::vector<std::pair<GuestId, Place>> seats;
   for (const Place place : lost) {
     fleet.set_host(place, fleet.host(place).capacity, false);
-    for (const GuestId guest : fleet.host(place).guests) seats.emplace(guest, place);
+    for (const GuestId guest : fleet.host(place).guests) seats.emplace_back(guest, place);
   }
-  const auto replace = [&](const std::pair<GuestId, Place>& seat) {
-    const std::optional<Place> to = choose_learner(fleet, {seat.first, seat.second, true});
-    if (to) apply(fleet, {seat.first, seat.second, *to});
-    return to.has_value();
-  };
-  std::erase_if(seats, replace);
-  return seats.size();
+  // A guest that has no id yet comes last, as it will once it has one.
+  std::ranges::sort(seats, {},
+                    [](const auto& seat) { return std::pair(seat.first == GuestId{}, seat); });
+  size_t stranded = 0;
+  for (const auto& [guest, from] : seats) {
+    const std::optional<Place> to = choose_learner(fleet, {guest, from, true});
+    if (to) apply(fleet, {guest, from, *to});
+    stranded += !to;
+  }
+  return stranded;
 }
 
 // What the loss of machines or zones would do to a fleet, which must not change while this lives.
