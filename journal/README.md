@@ -55,6 +55,7 @@ before any code.
 ## Placement and control
 
 - [Small clusters](placement-in-small-clusters.md): filled after a Steiner system, looking one failure ahead.
+- [Zones and spare room](zones-and-spare-room.md): a start needs three zones, a replacement prefers them, and one count of room serves admission, alerts and plans.
 - [Keeping tenants apart](keeping-tenants-apart.md): greedy choice is enough up to 25 guests on 600 hosts; yielding least made failovers slower.
 - [Vacating a dead seat](vacating-a-dead-seat.md): it is cut off, not deleted, when the rule leaves no other way.
 - [Neighbours on one gateway](neighbours-on-one-gateway.md): together or apart, both measured.
