@@ -31,8 +31,8 @@ std::string name_of(ReplicaState state) {
 }
 
 api::NodeView view_node(const cluster::NodeRecord& record, bool up) {
-  return {record.id,          record.machine, record.pid,
-          up ? "up" : "down", record.admin,   record.formats.newest};
+  return {record.id,    record.machine,        record.pid, up ? "up" : "down",
+          record.admin, record.formats.newest, record.zone};
 }
 
 std::vector<std::string> names_of(const std::vector<HostId>& hosts) {
@@ -212,6 +212,10 @@ api::ClusterView view(const Status& status, const Timing& usual) {
           bounds,
           to_milliseconds(status.etcd_silence),
           number_of(status.format),
+          status.spare_machines,
+          status.spare_zones,
+          status.zones,
+          status.guests_sharing_a_zone,
           std::move(damaged)};
 }
 
