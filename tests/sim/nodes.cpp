@@ -48,7 +48,8 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
       context_, std::move(self), std::bind_front(&host::Host::set_replica_configs, host_.get()),
       cluster::HostAgent::DiskReader{std::bind_front(&host::Host::holdings, host_.get()),
                                      std::bind_front(&host::ModuleShelf::hashes, &host_->modules()),
-                                     std::bind_front(&host::ModuleShelf::read, &host_->modules())},
+                                     std::bind_front(&host::ModuleShelf::read, &host_->modules()),
+                                     host_->env_keys()},
       std::bind_front(&host::TransferBudget::set_others_weight, &host_->transfers()));
   return {};
 }

@@ -47,7 +47,10 @@ void check_files(Simulation& run, const Machine& host, GuestId guest) {
       run.narration.violation("{} has not mended {}", host.name, name);
     }
   }
-  const auto reader = storage::SnapshotFile::open(copy, guest).value()->read();
+  const auto reader =
+      storage::SnapshotFile::open(copy, guest, storage::ReplicaKey::read_all(copy)->keys[guest])
+          .value()
+          ->read();
   auto piece = reader->next();
   while (piece && *piece) piece = reader->next();
   if (!piece || reader->checkpoint().is_genesis()) {
@@ -60,7 +63,10 @@ void check_hash(Simulation& run, const Machine& host, GuestId guest) {
   FakeDisk copy;
   copy.restore(host.disk.image());
   const GuestSpec& spec = run.census.find(guest)->spec;
-  const auto reader = storage::SnapshotFile::open(copy, guest).value()->read();
+  const auto reader =
+      storage::SnapshotFile::open(copy, guest, storage::ReplicaKey::read_all(copy)->keys[guest])
+          .value()
+          ->read();
   replica::Restorer restorer(spec);
   while (const auto piece = reader->next().value()) TERCET_CHECK(restorer.apply(*piece));
   const auto program = replica::load_program(copy.image().at("module-" + spec.module)).value();

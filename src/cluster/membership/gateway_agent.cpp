@@ -34,13 +34,19 @@ GatewayAgent::GatewayAgent(Context context, GatewayRecord self, Handler handler)
     : context_(std::move(context)),
       id_{self.id},
       handler_(std::move(handler)),
+      env_keys_(context_.loop, [this](const EnvKeys& keys) { uplink_.send(keys); }),
       mirror_(context_, keys::kRoutes,
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       uplink_(context_, Uplink::identify(context_, Role::kGateway, keys::kGateways, self), mirror_,
               {.on_accept = [this] { report_all(); },
                .on_quiesce = [this](const Quiesce& order) { quiesce(order); },
                .on_let_go = [this](const LetGo& let_go) { hear(let_go); },
-               .on_reach = [this](const PingHosts& question) { hear(question); }}),
+               .on_reach = [this](const PingHosts& question) { hear(question); },
+               .on_env_keys =
+                   [this](const EnvKeys& keys) {
+                     if (const auto readable = env_keys_.on_message(keys); !readable.empty())
+                       follow(readable);
+                   }}),
       report_timer_(context_.loop.make_timer([this] { report_all(); })),
       marks_timer_(context_.loop.make_timer([this] { send_marks(); })),
       leave_timer_(context_.loop.make_timer([this] {
@@ -144,14 +150,24 @@ void GatewayAgent::follow_guest(const std::string& name) {
   if (record && !drop_unsound_extras(record->assignment).empty()) {
     context_.log(fmt::format("{}: its learner or standby makes no sense, and is ignored", name));
   }
+  if (!record) env_keys_.stop_asking(keys::kGuests + name);
+  const bool has_env = record && env_keys_.decrypt(record->spec, keys::kGuests + name);
+  if (const auto owned = record ? owned_.find(record->spec.id) : owned_.end();
+      !has_env && owned != owned_.end() &&
+      owned->second.assignment.epoch == record->assignment.epoch) {
+    return;  // An epoch that has been let go cannot be taken up again.
+  }
   if (record && postpones(*record)) return;
   postponed_.erase(name);
-  const bool ours = record && record->assignment.gateway == id_ &&
+  const bool ours = has_env && record->assignment.gateway == id_ &&
                     record->assignment.gateway_incarnation == uplink_.incarnation();
   if (const auto old = guests_.extract(name)) {
     const GuestId guest = old.mapped().spec.id;
     by_id_.erase(guest);
-    if (!record || record->spec.id != guest) let_go_.erase(guest);
+    if (!record || record->spec.id != guest) {
+      let_go_.erase(guest);
+      env_keys_.forget(guest);
+    }
     note_former_gateway(old.mapped(), record && record->spec.id == guest ? &*record : nullptr);
     if (!(ours && record->spec.id == guest) && owned_.erase(guest)) handler_.release(guest);
   }

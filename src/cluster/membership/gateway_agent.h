@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "cluster/membership/context.h"
+#include "cluster/membership/env_key_ring.h"
 #include "cluster/membership/mirror.h"
 #include "cluster/membership/uplink.h"
 #include "common/runtime/lifetime.h"
@@ -111,6 +112,7 @@ class GatewayAgent {
   std::map<std::string, Postponed> postponed_;
   std::map<GuestId, Epoch> let_go_;  // It may come before its record.
   std::vector<GuestReport> unsent_;
+  EnvKeyRing env_keys_;
   Mirror mirror_;
   Uplink uplink_;
   std::unique_ptr<Timer> report_timer_;

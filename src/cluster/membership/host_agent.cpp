@@ -12,6 +12,9 @@ HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_rep
       disk_(std::move(disk)),
       disk_id_key_(keys::disk_id({self.id})),
       vouched_key_(keys::vouched({self.id})),
+      env_keys_(
+          context_.loop, [this](const EnvKeys& keys) { uplink_.send(keys); },
+          std::exchange(disk_.env_keys, {})),
       mirror_(context_, keys::replica_configs({self.id}),
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       publisher_(context_, {self.id}, mirror_),
@@ -19,9 +22,13 @@ HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_rep
       uplink_(context_, Uplink::identify(context_, Role::kHost, keys::kHosts, self), mirror_,
               {.on_want_holdings = std::bind_front(&HostAgent::answer, this),
                .on_want_chunk = std::bind_front(&HostAgent::send_chunk, this),
-               .on_transfers = [tell = std::move(on_transfers)](const TransferWeight& others) {
-                 tell(others.weight);
-               }}) {}
+               .on_transfers = [tell = std::move(on_transfers)](
+                                   const TransferWeight& others) { tell(others.weight); },
+               .on_env_keys =
+                   [this](const EnvKeys& keys) {
+                     if (const auto readable = env_keys_.on_message(keys); !readable.empty())
+                       follow(readable);
+                   }}) {}
 
 bool HostAgent::ready() const { return mirror_.revision() != 0 && uplink_.accepted(); }
 
@@ -52,7 +59,13 @@ void HostAgent::follow_placement(const std::string& key) {
     if (const Result<> sound = check_runnable(*spec); !sound) {
       return context_.log(fmt::format("{} in etcd is ignored: {}", key, sound.error().message));
     }
+    if (!env_keys_.decrypt(*spec, key)) return;
     record->config->spec = std::move(*spec);
+    record->config->format =
+        std::max(record->config->spec.format, Format{record->config->log_format});
+  } else {
+    env_keys_.stop_asking(key);
+    if (record && record->tombstone) env_keys_.forget(record->tombstone->guest);
   }
   placements_.erase(key);
   if (record) placements_.emplace(key, std::move(*record));

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/membership/context.h"
+#include "cluster/membership/env_key_ring.h"
 #include "cluster/membership/inventory_publisher.h"
 #include "cluster/membership/mirror.h"
 #include "cluster/membership/module_fetcher.h"
@@ -31,6 +32,7 @@ class HostAgent {
     std::function<void(const std::string& hash, uint64_t offset, size_t size,
                        std::function<void(Bytes)> done)>
         read_module;
+    std::map<GuestId, Bytes> env_keys;  // As of the host's start.
   };
 
   // Destroy the agent if the host's disk fails: the controller then knows at once that it is gone.
@@ -68,10 +70,11 @@ class HostAgent {
 
   const Context context_;
   const SetReplicaConfigs set_replica_configs_;
-  const DiskReader disk_;
+  DiskReader disk_;
   const std::string disk_id_key_;
   const std::string vouched_key_;
   std::map<std::string, PlacementRecord> placements_;  // By key.
+  EnvKeyRing env_keys_;
   Mirror mirror_;
   InventoryPublisher publisher_;
   ModuleFetcher modules_;

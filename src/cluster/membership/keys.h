@@ -62,6 +62,9 @@ inline std::optional<HostId> host_of_replica_config(const std::string& key) {
 inline std::string replica_config(const HostId& host, GuestId guest) {
   return fmt::format("{}{}", replica_configs(host), guest);
 }
+inline GuestId guest_of_replica_config(const std::string& key) {
+  return {std::strtoull(&key[key.rfind('/') + 1], nullptr, 10)};
+}
 inline bool is_replica_config(const std::string& key) { return std::isdigit(key.back()) != 0; }
 // After the key of a replica config, it makes that of the config's spec.
 inline const std::string kSpecSuffix = ".spec";

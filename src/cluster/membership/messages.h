@@ -174,9 +174,25 @@ struct Chunk {
   TERCET_FIELDS(module, number, bytes)
 };
 
+// From format 4 on, between the leader and a host or a gateway, either way: see env_encryption.h.
+struct EnvKeys {
+  static constexpr Duration kRetry = 250ms;
+
+  struct Given {
+    GuestId guest;
+    Bytes key;
+
+    TERCET_FIELDS(guest, key)
+  };
+  std::vector<Given> given;
+  std::vector<GuestId> wanted;
+
+  TERCET_FIELDS(given, wanted)
+};
+
 using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello,
-                                  TransferWeight, LetGo, SavedMarks, Deaf, PingHosts>;
-using FromController =
-    std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight, LetGo, PingHosts>;
+                                  TransferWeight, LetGo, SavedMarks, Deaf, PingHosts, EnvKeys>;
+using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight,
+                                    LetGo, PingHosts, EnvKeys>;
 
 }  // namespace tercet::cluster

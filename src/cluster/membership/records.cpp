@@ -20,9 +20,9 @@ struct Stamp {
 
 template <class Struct>
 constexpr size_t kFieldCount = std::tuple_size_v<decltype(std::declval<Struct>().fields())>;
-static_assert(
-    kFieldCount<ConfigRecord> == kFieldCount<ReplicaConfig>,
-    "a ConfigRecord must list every field of a ReplicaConfig, with a checksum for the spec");
+static_assert(kFieldCount<ConfigRecord> == kFieldCount<ReplicaConfig> + 1,
+              "a ConfigRecord must list every field of a ReplicaConfig, with a checksum for the "
+              "spec, and the format");
 
 }  // namespace
 

@@ -124,8 +124,10 @@ struct GuestRecord {
 
 struct ConfigRecord : ReplicaConfig {
   uint64_t spec_checksum = 0;  // See spec_named().
+  uint8_t log_format = 0;      // ReplicaConfig::format, from format 4 on.
 
-  TERCET_FIELDS(spec_checksum, epoch, version, epoch_nonce, lineage, seats, suspended, seal)
+  TERCET_FIELDS(spec_checksum, epoch, version, epoch_nonce, lineage, seats, suspended, seal,
+                log_format)
 };
 
 // Of one guest on one host: one or the other. They share a key, so each replaces the other.

@@ -34,6 +34,7 @@ class Uplink {
     std::function<void(const TransferWeight&)> on_transfers = [](const TransferWeight&) {};
     std::function<void(const LetGo&)> on_let_go = [](const LetGo&) {};
     std::function<void(const PingHosts&)> on_reach = [](const PingHosts&) {};
+    std::function<void(const EnvKeys&)> on_env_keys = [](const EnvKeys&) {};
   };
 
   // Gives `record` its incarnation.

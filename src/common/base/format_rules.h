@@ -16,4 +16,7 @@ struct Rule {
 // A request that a gateway passes on to another names the callers' token that was checked.
 constexpr Rule relays_checked_token{Format::kThird};
 
+// Hosts encrypt a replica's log and snapshots, and etcd has a new guest's environment encrypted.
+constexpr Rule encrypts_at_rest{Format::kFourth};
+
 }  // namespace tercet::format_rules

@@ -48,6 +48,7 @@ struct ReplicaConfig {
   std::vector<HostId> seats;  // So that the disks alone say where a guest lives.
   bool suspended = false;     // Some host has a later replica than etcd knows of: serve nothing.
   std::string seal;           // See controller/core/seal.h.
+  Format format = Format::kFirst;  // The assignment's. It is neither sealed nor written to a disk.
 
   // So it was written in format 3 or later: see controller/core/seal.h.
   bool has_two_half_seals() const { return seal.size() > kDigitsInAHalfSeal; }

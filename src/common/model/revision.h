@@ -30,11 +30,12 @@ struct Revision {
   std::string caller_token_hash;
   bool restart_on_crash = false;
   bool listen = false;
+  Since<Format::kFourth, Bytes> encrypted_env;
 
   bool operator==(const Revision&) const = default;
   TERCET_FIELDS(format, number, module, program_size, env, mips, memory_mib, data_mib, rate_limit,
                 bandwidth_mib, key_limit, key_history, key_lifetime, allowed_calls,
-                caller_token_hash, restart_on_crash, listen)
+                caller_token_hash, restart_on_crash, listen, encrypted_env)
 };
 
 // A replica obeys each number once, so a new gateway may log the same order again.

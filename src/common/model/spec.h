@@ -152,13 +152,18 @@ struct GuestSpec {
   Since<Format::kThird, std::vector<FormerOrigin>> former_calls;  // Newest first.
   // Secret, in hex. A restored guest goes on hashing keys under its backup's: see CheckedKey.
   Since<Format::kThird, std::string> inherited_key_seed;
+  // See cluster/membership/env_encryption.h. In etcd the first stands in for `env`, and the key,
+  // which is secret, is left out.
+  Since<Format::kFourth, Bytes> encrypted_env;
+  Since<Format::kFourth, Bytes> env_key;
+  Since<Format::kFourth, Bytes> env_key_hash;
 
   TERCET_FIELDS(format, id, name, tenant, module, program_size, env, seed, born, timing, slip_debt,
                 straggler_debt, mips, memory_mib, rate_limit, key_limit, key_history, key_lifetime,
                 allowed_calls, caller_token_hash, credential_headers, ignored_headers,
                 bandwidth_mib, data_mib, data_path, host_name, restart_on_crash, revision,
                 first_revision, upgrade, retired, protect, origin, listen, former_calls,
-                inherited_key_seed)
+                inherited_key_seed, encrypted_env, env_key, env_key_hash)
 };
 
 // The number of the last upgrade that is over: it took over, was undone, or was given up.

@@ -4,9 +4,11 @@
 #include <cmath>
 #include "common/base/codec.h"
 
+#include "cluster/membership/env_encryption.h"
 #include "cluster/membership/keys.h"
 #include "cluster/membership/record_checks.h"
 #include "common/base/check.h"
+#include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "common/base/probe.h"
 #include "controller/core/seal.h"
@@ -77,7 +79,9 @@ ConfigRecord replica_config_of(const GuestRecord& record, const HostId& host, By
                        record.suspended};
   config.seal =
       seal_of(seal_key, host, config, spec_hash, assignment.format, assignment.known_tokens);
-  return {std::move(config), record.spec_checksum};
+  const bool names_format = format_rules::encrypts_at_rest(assignment.format);
+  return {std::move(config), record.spec_checksum,
+          names_format ? number_of(assignment.format) : uint8_t{0}};
 }
 
 }  // namespace
@@ -142,7 +146,7 @@ void ClusterState::reserve_hosts(const QuarantinedGuest& guest, bool is_reserved
 void ClusterState::write_again(GuestId id) {
   const GuestRecord& record = guests_.at(id).record;
   chain_.append({{keys::kGuests + record.spec.name, print_record(record)},
-                 {keys::kSpecs + record.spec.name, encode(record.spec)}});
+                 {keys::kSpecs + record.spec.name, stored_spec(record.spec)}});
 }
 
 void ClusterState::load_sound(GuestRecord record) {
@@ -200,6 +204,9 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
   TERCET_CHECK(!quarantined_.contains(spec.name));
   spec.id = chain_.take_guest_id();
   spec.format = assignment.format = format_;
+  set_env_key(spec, format_rules::encrypts_at_rest(format_)
+                        ? context_.loop.random_bytes(kEnvKeySize)
+                        : Bytes());
   assignment.version = 1;
   Guest& guest = admit({.spec = std::move(spec),
                         .assignment = std::move(assignment),
@@ -219,6 +226,12 @@ void ClusterState::revive(GuestRecord record) {
   Guest& guest = admit(std::move(record));
   displace_reserves(guest);
   write(nullptr, &guest.record);
+}
+
+bool ClusterState::take_env_key(GuestId id, ByteView key) {
+  const auto guest = guests_.find(id);
+  return guest != guests_.end() && lacks_env_key(guest->second.record.spec) &&
+         decrypt_env(guest->second.record.spec, key);
 }
 
 void ClusterState::choose_gateway(GuestId id, const GatewayId& gateway) {
@@ -248,6 +261,14 @@ void ClusterState::hand_over(GuestId id, const GatewayId& gateway, const Takeove
 
 void ClusterState::revise(GuestRecord record, Assignment assignment, ByteView token) {
   Guest& guest = guests_.at(record.spec.id);
+  // A key that was lost while there was nothing to encrypt cannot be used for the first variables.
+  if (const auto& upgrade = record.spec.upgrade; upgrade && !upgrade->to.env.empty() &&
+                                                 lacks_env_key(record.spec) &&
+                                                 !is_env_encrypted(record.spec)) {
+    context_.log(fmt::format("{}: no node has its key, so etcd holds its environment unencrypted",
+                             guest.name()));
+    set_env_key(record.spec, {});
+  }
   // Or its hosts would take this etcd for an old one.
   note_ended_upgrade(record.spec, last_ended_upgrade(guest.record.spec));
   if (assignment.format >= Format::kThird) {
@@ -500,14 +521,14 @@ void ClusterState::rewrite(Guest& guest, GuestRecord record) {
 // A spec is written only where it is new: see spec_named().
 void ClusterState::write(const GuestRecord* before, GuestRecord* after) {
   const GuestSpec& spec = (after ? after : before)->spec;
-  const std::optional<Bytes> stored_spec = after ? std::optional(encode(spec)) : std::nullopt;
-  const bool is_revised = !before || encode(before->spec) != stored_spec;
-  if (after) after->spec_checksum = checksum(*stored_spec);
+  const std::optional<Bytes> stored = after ? std::optional(stored_spec(spec)) : std::nullopt;
+  const bool is_revised = !before || stored_spec(before->spec) != stored;
+  if (after) after->spec_checksum = checksum(*stored);
   const std::set<HostId> old_hosts = hosts_of(before);
   const std::set<HostId> new_hosts = hosts_of(after);
   std::vector<Store::Write> writes{
       {keys::kGuests + spec.name, after ? std::optional(print_record(*after)) : std::nullopt}};
-  if (is_revised) writes.push_back({keys::kSpecs + spec.name, stored_spec});
+  if (is_revised) writes.push_back({keys::kSpecs + spec.name, stored});
   const Tombstone tombstone =
       after ? Tombstone{spec.id, false, after->assignment.version, after->lineage}
             : Tombstone{.guest = spec.id, .stopped = true};
@@ -531,11 +552,11 @@ void ClusterState::write(const GuestRecord* before, GuestRecord* after) {
         !drops_learner(before->assignment, after->assignment)) {
       continue;
     }
-    if (spec_hash.empty()) spec_hash = sha256(*stored_spec);
+    if (spec_hash.empty()) spec_hash = sha256(*stored);
     const std::string key = keys::replica_config(host, spec.id);
     const ConfigRecord config = replica_config_of(*after, host, context_.seal_key, spec_hash);
     writes.push_back({key, print_record(PlacementRecord{.config = config})});
-    if (!has_spec) writes.push_back({key + keys::kSpecSuffix, stored_spec});
+    if (!has_spec) writes.push_back({key + keys::kSpecSuffix, stored});
   }
   chain_.append(std::move(writes));
 }

@@ -53,6 +53,8 @@ class ClusterState {
                    bool chosen_hosts);
   // A guest that an earlier etcd knew, or that is quarantined.
   void revive(cluster::GuestRecord record);
+  // True if that is the key of the guest's environment, and it lacked it.
+  bool take_env_key(GuestId id, ByteView key);
   void choose_gateway(GuestId id, const GatewayId& gateway);
   // Gives `assignment` the next version. A learner takes the place of any standby, and if it is on
   // the same host as that or the reserve it keeps that replica. With neither a learner nor a

@@ -191,6 +191,7 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
   }
   if (const auto* marks = std::get_if<SavedMarks>(&*decoded)) return hear(from, *marks);
   if (!member || term_ == 0) return;
+  if (const auto* keys = std::get_if<EnvKeys>(&*decoded)) handler_.on_env_keys(from, *keys);
   if (from.role == Role::kHost) {
     if (const auto* held = std::get_if<Holdings>(&*decoded)) handler_.on_holdings({from.id}, *held);
     if (const auto* chunk = std::get_if<Chunk>(&*decoded)) handler_.on_chunk({from.id}, *chunk);

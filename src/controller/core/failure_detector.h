@@ -32,6 +32,7 @@ class FailureDetector {
     std::function<void(const HostId&, const cluster::TransferWeight&)> on_transfers;
     std::function<void(const cluster::LetGo&)> on_let_go;
     std::function<void(const GatewayId& from, const cluster::PingHosts&)> on_reach;
+    std::function<void(const cluster::Hello& from, const cluster::EnvKeys&)> on_env_keys;
   };
 
   // Links that are not for heartbeats go to `proxy`.

@@ -36,6 +36,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       damaged_(mirror),
       shares_(context, mirror, chain_, state_, quotas_),
       stopper_(context, {detector, chain_, state_, gateways_, names_, shares_, actions_}),
+      env_keys_(context, {detector, state_, health_, stopper_}),
       deadlines_(context, mirror, chain_, state_),
       kept_specs_(context, mirror, detector, state_, modules_),
       deployer_(context, detector, state_, modules_,
@@ -60,7 +61,8 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
                        .on_chunk = std::bind_front(&Leader::take_chunk, this),
                        .on_transfers = std::bind_front(&TransferTally::hear, &transfers_),
                        .on_let_go = std::bind_front(&Leader::pass_on, this),
-                       .on_reach = std::bind_front(&GatewayReconciler::on_reach, &gateways_)});
+                       .on_reach = std::bind_front(&GatewayReconciler::on_reach, &gateways_),
+                       .on_env_keys = std::bind_front(&EnvKeyKeeper::on_message, &env_keys_)});
   for (const Store::Item& item : mirror.under(keys::kHosts)) {
     follow_node(Role::kHost, item.key.substr(keys::kHosts.size()));
   }
@@ -127,6 +129,7 @@ void Leader::tick() {
   if (decides()) {
     seats_.assess();
     quarantine_.tick();
+    env_keys_.tick();
     formats_.tick();
     kept_specs_.tick();
     kept_.tick();
@@ -235,6 +238,7 @@ void Leader::take_chunk(const HostId& from, const Chunk& chunk) {
 // Hosts first: a gateway that is told of a learner calls it at once.
 void Leader::tell_followers(const std::vector<Store::Write>& writes, Store::Revision revision) {
   detector_.note_commit(revision, chain_.led_at());
+  env_keys_.on_commit(writes);
   std::map<HostId, News> for_hosts;
   std::optional<News> for_gateways;
   for (const auto& [key, value] : writes) {

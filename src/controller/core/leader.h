@@ -7,6 +7,7 @@
 #include "controller/core/command_handler.h"
 #include "controller/core/deadline_keeper.h"
 #include "controller/core/deployer.h"
+#include "controller/core/env_key_keeper.h"
 #include "controller/core/format_raiser.h"
 #include "controller/core/gateway_reconciler.h"
 #include "controller/core/kept_replicas.h"
@@ -93,6 +94,7 @@ class Leader {
   DamagedRecords damaged_;
   SlipShares shares_;
   Stopper stopper_;
+  EnvKeyKeeper env_keys_;
   DeadlineKeeper deadlines_;
   KeptSpecs kept_specs_;
   Deployer deployer_;

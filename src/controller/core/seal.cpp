@@ -1,5 +1,6 @@
 #include "controller/core/seal.h"
 
+#include "cluster/membership/env_encryption.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
 
@@ -46,8 +47,8 @@ bool is_sealed(ByteView key, const HostId& host, const KeptReplica& replica) {
 
 SealCovers how_sealed(ByteView key, const HostId& host, const ReplicaConfig& config) {
   if (config.seal == seal_of(key, host, config, {}, Format::kFirst)) return SealCovers::kPlaceOnly;
-  const Bytes whole =
-      seal_of(key, host, config, sha256(encode(config.spec)), Format::kThird, tokens_in(config));
+  const Bytes whole = seal_of(key, host, config, sha256(cluster::stored_spec(config.spec)),
+                              Format::kThird, tokens_in(config));
   return config.seal == whole ? SealCovers::kWhole : SealCovers::kNothing;
 }
 

@@ -35,7 +35,7 @@ void GuestVerbs::stop(const node::Exchange& exchange, bool even_if_protected) {
 }
 
 void GuestVerbs::back_up(const node::Exchange& exchange) {
-  const Outcome<GuestStatus> guest = api_.find_sound_guest(exchange);
+  const Outcome<GuestStatus> guest = api_.find_guest_with_env(exchange);
   if (!guest) return api_.refuse(exchange, guest.error());
   if (!backups_.has_room(exchange.tenant))
     return exchange.refuse_for_now("too many backups at once: try again");
@@ -109,7 +109,7 @@ void GuestVerbs::check_and_deploy(const node::Exchange& exchange,
 }
 
 void GuestVerbs::upgrade(const node::Exchange& exchange) {
-  Outcome<GuestStatus> guest = api_.find_sound_guest(exchange);
+  Outcome<GuestStatus> guest = api_.find_guest_with_env(exchange);
   if (!guest) return api_.refuse(exchange, guest.error());
   if (!lets_in(exchange)) return;
   admissions_.add(

@@ -1,5 +1,7 @@
 #include "controller/main/management_api.h"
 
+#include "cluster/membership/env_encryption.h"
+
 #include "platform/http/headers.h"
 
 namespace tercet::controller {
@@ -27,6 +29,14 @@ void ManagementApi::add(const api::AdminRoute& route, node::Router::Handler hand
 
 TokenBucket& ManagementApi::allowance_of(const std::string& tenant) {
   return allowances_.try_emplace(tenant, kTenantRequestsPerSecond).first->second;
+}
+
+Outcome<GuestStatus> ManagementApi::find_guest_with_env(const node::Exchange& exchange) const {
+  Outcome<GuestStatus> guest = find_sound_guest(exchange);
+  if (!guest || !cluster::is_env_encrypted(guest->spec)) return guest;
+  return controller::refuse(
+      Refusal::Kind::kNotYet,
+      "the leader has yet to be given the key of the environment of {}: try again", exchange.name);
 }
 
 Outcome<GuestStatus> ManagementApi::find_sound_guest(const node::Exchange& exchange) const {

@@ -71,6 +71,8 @@ class ManagementApi {
   Outcome<GuestStatus> find_guest(const node::Exchange& exchange) const;
   // The same, but a quarantined guest is refused.
   Outcome<GuestStatus> find_sound_guest(const node::Exchange& exchange) const;
+  // And one whose environment cannot be read yet.
+  Outcome<GuestStatus> find_guest_with_env(const node::Exchange& exchange) const;
 
   node::Node& node() { return node_; }
   Controller& controller() { return controller_; }

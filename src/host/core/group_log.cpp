@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <sodium.h>
+
 #include "common/base/codec.h"
 #include "common/runtime/offload.h"
 
@@ -13,12 +15,12 @@ constexpr size_t kMaxKeptBuffer = 1 << 20;
 // Only whole segments are discarded, and a quiet host would take hours to fill one.
 constexpr Duration kMaxSegmentAge = 20s;
 
-// Each record is its guest, one of these, and what that says.
-enum class Kind : uint8_t { kOfFollower, kConfig, kErasure, kNotice, kPeers };
+// Each record is its guest, one of these, and what that says. An encrypted one holds another,
+// without the guest.
+enum class Kind : uint8_t { kOfFollower, kConfig, kErasure, kNotice, kPeers, kEncrypted };
 
-bool replay(std::map<GuestId, GroupLog::Records>& guests, Decoder& decoder,
-            protocol::Ticket ticket) {
-  const auto guest = decoder.take<GuestId>();
+bool replay(std::map<GuestId, GroupLog::Records>& guests, GuestId guest,
+            const storage::ReplicaKey* key, Decoder& decoder, protocol::Ticket ticket) {
   switch (decoder.take<Kind>()) {
     case Kind::kOfFollower: {
       auto record = decoder.take<protocol::LogRecord>();
@@ -33,6 +35,18 @@ bool replay(std::map<GuestId, GroupLog::Records>& guests, Decoder& decoder,
     case Kind::kPeers:
       guests[guest].peers = decoder.take<std::vector<Member>>();
       return decoder.ok();
+    case Kind::kEncrypted: {
+      const auto encrypted = decoder.take<SharedBytes>();
+      std::optional<Bytes> record = key ? key->decrypt_record(encrypted.view()) : std::nullopt;
+      if (!record) {
+        // Its key is destroyed or lost. What came before must not pass for the whole log.
+        guests.erase(guest);
+        return decoder.ok();
+      }
+      const SharedBytes plain(std::move(*record));
+      Decoder inner(plain);
+      return replay(guests, guest, nullptr, inner, ticket);
+    }
     case Kind::kErasure:
       guests.erase(guest);
       return decoder.ok();
@@ -44,42 +58,74 @@ bool replay(std::map<GuestId, GroupLog::Records>& guests, Decoder& decoder,
 
 Result<std::map<GuestId, GroupLog::Records>> GroupLog::open(Disk& disk) {
   std::map<GuestId, Records> guests;
+  disk_ = &disk;
+  TERCET_TRY(
+      storage::ReplicaKey::read_all(disk).map([&](auto found) { keys_ = std::move(found); }));
   bool understood = true;
   auto log = storage::WriteAheadLog::open(
       disk, {.segment_size = segment_size_}, [&](storage::Segment segment, SharedBytes block) {
         note_segment(segment, ticket_);
         for (Decoder decoder(block); understood && !decoder.at_end();) {
-          understood = replay(guests, decoder, ticket_);
+          const auto guest = decoder.take<GuestId>();
+          understood = replay(guests, guest, key_of(guest).get(), decoder, ticket_);
         }
         ++ticket_;
       });
   TERCET_TRY(log);
   if (!understood) return fail("the log was written by another release: run that one, or wipe it");
   log_ = std::move(*log);
+  for (const auto& [guest, key] : keys_.keys) guests.try_emplace(guest);
   return guests;
 }
 
-GroupLog::Ticket GroupLog::write(GuestId guest, const protocol::LogRecord& record) {
-  encode_to(block_, guest, Kind::kOfFollower, record);
+storage::SharedKey GroupLog::encrypt(GuestId guest) {
+  storage::SharedKey& key = keys_.keys[guest];
+  if (key) return key;
+  key = std::make_shared<storage::ReplicaKey>(*disk_, ++keys_.last_serial, guest,
+                                              loop_.random_bytes(storage::ReplicaKey::kSecretSize));
+  return unstored_keys_.emplace_back(key);
+}
+
+storage::SharedKey GroupLog::key_of(GuestId guest) const {
+  const auto found = keys_.keys.find(guest);
+  return found == keys_.keys.end() ? nullptr : found->second;
+}
+
+template <class RecordKind, class Record>
+GroupLog::Ticket GroupLog::append(GuestId guest, RecordKind kind, const Record& record) {
+  const auto key = keys_.keys.find(guest);
+  if (key == keys_.keys.end()) {
+    encode_to(block_, guest, kind, record);
+    return ticket_;
+  }
+  if (nonce_.empty()) nonce_ = loop_.random_bytes(storage::ReplicaKey::kNonceSize);
+  sodium_increment(reinterpret_cast<uint8_t*>(nonce_.data()), nonce_.size());
+  record_.clear();
+  encode_to(record_, kind, record);
+  key->second->encrypt_record(record_, nonce_);
+  encode_to(block_, guest, Kind::kEncrypted, record_);
+  if (record_.capacity() > kMaxKeptBuffer) Bytes().swap(record_);
   return ticket_;
+}
+
+GroupLog::Ticket GroupLog::write(GuestId guest, const protocol::LogRecord& record) {
+  return append(guest, Kind::kOfFollower, record);
 }
 
 GroupLog::Ticket GroupLog::write_config(const ReplicaConfig& config) {
-  encode_to(block_, config.spec.id, Kind::kConfig, config);
-  return ticket_;
+  return append(config.spec.id, Kind::kConfig, config);
 }
 
 GroupLog::Ticket GroupLog::write_notice(GuestId guest, const SwapNotice& notice) {
-  encode_to(block_, guest, Kind::kNotice, notice);
-  return ticket_;
+  return append(guest, Kind::kNotice, notice);
 }
 
 GroupLog::Ticket GroupLog::write_peers(GuestId guest, const std::vector<Member>& peers) {
-  encode_to(block_, guest, Kind::kPeers, peers);
-  return ticket_;
+  return append(guest, Kind::kPeers, peers);
 }
 
 GroupLog::Ticket GroupLog::write_erasure(GuestId guest) {
+  keys_.keys.erase(guest);
   encode_to(block_, guest, Kind::kErasure);
   return ticket_;
 }
@@ -108,7 +154,9 @@ void GroupLog::commit(Ticket oldest_needed) {
 
   offload(
       loop_, Lane::kLog,
-      [log = log_, block = committed_, aged] {
+      [log = log_, block = committed_, aged,
+       keys = std::exchange(unstored_keys_, {})]() -> Result<storage::Segment> {
+        for (const storage::SharedKey& key : keys) TERCET_TRY(key->store());
         if (aged) log->end_segment();
         return log->commit(*block);
       },
@@ -160,6 +208,17 @@ std::vector<DiskScrubber::Step> GroupLog::scrubs(const Task& on_damage) {
           lifetime_.guard([opened, done](Scrub scrub) {
             *opened = std::move(scrub);
             done(0, !*opened);
+          }));
+    });
+  }
+  for (const auto& [guest, key] : keys_.keys) {
+    steps.emplace_back([this, on_damage, scrubbed = key](const DiskScrubber::Done& done) {
+      offload(
+          loop_, Lane::kBulk, [scrubbed] { return scrubbed->scrub(); },
+          lifetime_.guard([this, on_damage, done](const Result<bool>& was_damaged) {
+            if (!was_damaged) return handler_.on_failure(was_damaged.error());
+            if (*was_damaged) on_damage();
+            done(0, true);
           }));
     });
   }

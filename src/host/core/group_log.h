@@ -11,6 +11,7 @@
 #include "common/runtime/lifetime.h"
 #include "common/runtime/loop.h"
 #include "host/core/disk_scrubber.h"
+#include "host/storage/replica_key.h"
 #include "host/storage/write_ahead_log.h"
 #include "protocol/follower/log_record.h"
 
@@ -39,11 +40,16 @@ class GroupLog {
   // Blocks.
   Result<std::map<GuestId, Records>> open(Disk& disk);
 
+  // From now on the guest's records are encrypted. Its key is drawn if it has none, and is stored
+  // by the next commit.
+  storage::SharedKey encrypt(GuestId guest);
+  storage::SharedKey key_of(GuestId guest) const;
+
   Ticket write(GuestId guest, const protocol::LogRecord& record);
   Ticket write_config(const ReplicaConfig& config);
   Ticket write_notice(GuestId guest, const SwapNotice& notice);
   Ticket write_peers(GuestId guest, const std::vector<Member>& peers);
-  // Voids all that was written of this guest.
+  // Voids all that was written of this guest. The caller destroys its key.
   Ticket write_erasure(GuestId guest);
   // Of the last write so far.
   Ticket latest_ticket() const { return block_.empty() ? ticket_ - 1 : ticket_; }
@@ -78,6 +84,8 @@ class GroupLog {
     Ticket first;
   };
 
+  template <class RecordKind, class Record>
+  Ticket append(GuestId guest, RecordKind kind, const Record& record);
   void discard_before(storage::Segment first_needed);
   void scrub(const std::shared_ptr<storage::SegmentScrub>& scrub, const Task& on_damage,
              const DiskScrubber::Done& done);
@@ -90,6 +98,12 @@ class GroupLog {
   std::deque<SegmentStart> segments_;
   RealTime segment_since_;
   storage::Segment damaged_ = 0;  // The newest that was found so.
+
+  Disk* disk_ = nullptr;
+  storage::ReplicaKey::OnDisk keys_;
+  std::vector<storage::SharedKey> unstored_keys_;
+  Bytes nonce_;   // Drawn when first needed, and then counted up.
+  Bytes record_;  // The last that was encrypted.
 
   Bytes block_;
   std::shared_ptr<Bytes> committed_ = std::make_shared<Bytes>();

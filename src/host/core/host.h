@@ -72,6 +72,7 @@ class Host {
 
   // For a rebuild. Empty until etcd has spoken.
   std::optional<std::vector<Holding>> holdings() const;
+  std::map<GuestId, Bytes> env_keys() const { return inventory_.env_keys(); }
   ModuleShelf& modules() { return modules_; }
 
   TransferBudget& transfers() { return transfers_; }

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/base/codec.h"
+#include "common/base/format_rules.h"
 #include "common/base/probe.h"
 
 namespace tercet::host {
@@ -15,9 +16,10 @@ Result<> Inventory::read_disk() {
   TERCET_TRY(guests);
   TERCET_TRY(storage::SnapshotWriter::discard_all(disk_));
   for (const GuestId guest : *guests) {
-    auto file = storage::SnapshotFile::open(disk_, guest);
+    auto file = storage::SnapshotFile::open(disk_, guest, log_.key_of(guest));
     TERCET_TRY(file);
-    const auto snapshots = std::make_shared<SnapshotStore>(loop_, disk_, guest, std::move(*file));
+    const auto snapshots =
+        std::make_shared<SnapshotStore>(loop_, disk_, guest, std::move(*file), log_.key_of(guest));
     snapshot_stores_[guest] = snapshots;
     find_or_add(guest);
   }
@@ -40,7 +42,7 @@ Inventory::Replica& Inventory::find_or_add(GuestId guest) {
   replica.snapshots = snapshot_stores_[guest].lock();
   if (!replica.snapshots) {
     snapshot_stores_[guest] = replica.snapshots =
-        std::make_shared<SnapshotStore>(loop_, disk_, guest, nullptr);
+        std::make_shared<SnapshotStore>(loop_, disk_, guest, nullptr, log_.key_of(guest));
   }
   return replica;
 }
@@ -88,6 +90,9 @@ bool Inventory::accept(const ReplicaConfig& config) {
   if (replica.config && !config.follows(*replica.config)) {
     TERCET_PROBE("host: etcd is older than a replica");
     return false;
+  }
+  if (format_rules::encrypts_at_rest(config.format) && !std::exchange(replica.is_encrypted, true)) {
+    replica.snapshots->encrypt(log_.encrypt(config.spec.id));
   }
   if (!replica.config || encode(*replica.config) != encode(config)) {
     replica.config = config;
@@ -210,6 +215,15 @@ InventoryReport Inventory::report() const {
     report.settled.push_back(erasure.tombstone);
   }
   return report;
+}
+
+std::map<GuestId, Bytes> Inventory::env_keys() const {
+  std::map<GuestId, Bytes> keys;
+  for (const auto& [guest, replica] : replicas_) {
+    if (replica.config && !replica.config->spec.env_key.value.empty())
+      keys[guest] = replica.config->spec.env_key.value;
+  }
+  return keys;
 }
 
 std::vector<Holding> Inventory::holdings() const {

@@ -66,6 +66,8 @@ class Inventory {
   InventoryReport report() const;
   // Of the kept replicas whose replica config is known.
   std::vector<Holding> holdings() const;
+  // See GuestSpec::env_key.
+  std::map<GuestId, Bytes> env_keys() const;
 
  private:
   struct Replica {
@@ -77,6 +79,7 @@ class Inventory {
     protocol::Ticket peers_written = 0;
     std::shared_ptr<SnapshotStore> snapshots;
     bool accepted = false;
+    bool is_encrypted = false;  // This process has told `snapshots` so.
 
     std::optional<protocol::FollowerLog> log;  // Empty while its follower has it.
     protocol::Ticket log_from = 0;             // No older write is needed,

@@ -60,12 +60,12 @@ class SnapshotStore::Import {
  public:
   Import(GuestSpec spec, size_t track) : spec_(std::move(spec)), track_(track) {}
 
-  Imported<> add(Disk& disk, const SharedBytes& part) {
+  Imported<> add(Disk& disk, const storage::SharedKey& key, const SharedBytes& part) {
     if (error_) return tl::unexpected(*error_);
     const std::optional<SharedBytes> piece = joiner_.add(part);
     if (!piece) return {};
     if (!writer_) {
-      auto writer = storage::SnapshotWriter::create(disk, spec_.id, track_);
+      auto writer = storage::SnapshotWriter::create(disk, spec_.id, track_, key);
       if (!writer) return abort(ImportFault::kDisk, writer.error());
       writer_ = std::move(*writer);
       restorer_.emplace(spec_);
@@ -126,12 +126,13 @@ class SnapshotStore::Import {
 };
 
 SnapshotStore::SnapshotStore(Loop& loop, Disk& disk, GuestId guest,
-                             std::unique_ptr<storage::SnapshotFile> file)
+                             std::unique_ptr<storage::SnapshotFile> file, storage::SharedKey key)
     : cpu_(loop.make_cpu_meter()),
       reader_(reader_of(file.get())),
       disk_(disk),
       guest_(guest),
-      file_(std::move(file)) {}
+      file_(std::move(file)),
+      key_(std::move(key)) {}
 
 template <class Work, class Done>
 void SnapshotStore::enqueue(Work work, Done done) {
@@ -155,8 +156,9 @@ Result<> SnapshotStore::change_file(const std::function<Result<>(storage::Snapsh
   if (broken_) return tl::unexpected(*broken_);
   Result<> changed;
   if (!file_) {
-    changed =
-        storage::SnapshotFile::open(disk_, guest_).map([&](auto file) { file_ = std::move(file); });
+    changed = storage::SnapshotFile::open(disk_, guest_, key_).map([&](auto file) {
+      file_ = std::move(file);
+    });
   }
   if (changed) changed = change(*file_);
   if (!changed) broken_ = changed.error();
@@ -246,13 +248,29 @@ void SnapshotStore::mend_from(HostId giver, std::function<void(Result<>)> done) 
       std::move(done));
 }
 
+void SnapshotStore::encrypt(storage::SharedKey key) {
+  enqueue(
+      [this, key = std::move(key)] {
+        key_ = key;
+        encrypt_file();
+        return true;
+      },
+      [](bool) {});
+}
+
+void SnapshotStore::encrypt_file() {
+  // The next write reports a failure.
+  if (file_ && key_) std::ignore = change_file([this](auto& file) { return file.encrypt(key_); });
+}
+
 void SnapshotStore::erase(std::function<void(Result<>)> done) {
   reader_.reset();
   ++erasures_;
   enqueue(
-      [this] {
+      [this]() -> Result<> {
         file_.reset();
         broken_.reset();
+        if (key_) TERCET_TRY(std::exchange(key_, nullptr)->destroy());
         return storage::SnapshotFile::remove(disk_, guest_);
       },
       [this, done = std::move(done)](Result<> erased) {
@@ -268,7 +286,7 @@ std::shared_ptr<SnapshotStore::Import> SnapshotStore::begin_import(const GuestSp
 
 void SnapshotStore::import_part(std::shared_ptr<Import> import, SharedBytes part,
                                 std::function<void(Imported<>)> done) {
-  enqueue([this, import, part] { return import->add(disk_, part); }, std::move(done));
+  enqueue([this, import, part] { return import->add(disk_, key_, part); }, std::move(done));
 }
 
 void SnapshotStore::abandon_import(std::shared_ptr<Import> import) {
@@ -288,6 +306,7 @@ void SnapshotStore::finish_import(
         auto replica = import->finish(program, checkpoint, file_);
         if (replica) broken_.reset();
         if (replica) has_refused_a_sum_ = false;
+        if (replica) encrypt_file();  // The key may have come since the import began.
         return replica;
       },
       std::move(done));

@@ -33,7 +33,8 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   using Imported = tl::expected<T, ImportError>;
 
   // `file` is null if there is none.
-  SnapshotStore(Loop& loop, Disk& disk, GuestId guest, std::unique_ptr<storage::SnapshotFile> file);
+  SnapshotStore(Loop& loop, Disk& disk, GuestId guest, std::unique_ptr<storage::SnapshotFile> file,
+                storage::SharedKey key = nullptr);
 
   Checkpoint checkpoint() const { return reader_ ? reader_->checkpoint() : Checkpoint{}; }
   // Reads checkpoint(). Empty for genesis.
@@ -64,6 +65,9 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   void offer(HostId giver, SharedBytes pages, std::function<void(Result<>)> done);
   // Only if that gives the snapshot its agreed hash, and that is of the cryptographic kind.
   void mend_from(HostId giver, std::function<void(Result<>)> done);
+  // From now on, and the present snapshot too.
+  void encrypt(storage::SharedKey key);
+  // Destroys the key as well.
   void erase(std::function<void(Result<>)> done);
 
   // The snapshot is written and restored as it comes, and replaces the old one only if it hashes
@@ -82,6 +86,7 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   void enqueue(Work work, Done done);
   void start_next();
   // For jobs.
+  void encrypt_file();
   Result<> change_file(const std::function<Result<>(storage::SnapshotFile&)>& change);
 
   const std::unique_ptr<CpuMeter> cpu_;
@@ -95,6 +100,7 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   Disk& disk_;
   const GuestId guest_;
   std::unique_ptr<storage::SnapshotFile> file_;
+  storage::SharedKey key_;
   std::optional<Error> broken_;  // A delta was missed, so no later one can be applied.
   bool has_refused_a_sum_ = false;
 };

@@ -63,12 +63,12 @@ class HostRole final : public node::NodeRole {
                               .testify = std::bind_front(&HostRole::testify, this),
                               .is_heard_by_leader = [this] { return agent_->ready(); },
                               .is_vouched_for = [this] { return agent_->is_vouched_for(); }});
-    agent_.emplace(
-        context, self(), std::bind_front(&HostRole::adopt_when_safe, this),
-        cluster::HostAgent::DiskReader{std::bind_front(&Host::holdings, host_.get()),
-                                       std::bind_front(&ModuleShelf::hashes, &host_->modules()),
-                                       std::bind_front(&ModuleShelf::read, &host_->modules())},
-        std::bind_front(&TransferBudget::set_others_weight, &host_->transfers()));
+    agent_.emplace(context, self(), std::bind_front(&HostRole::adopt_when_safe, this),
+                   cluster::HostAgent::DiskReader{
+                       std::bind_front(&Host::holdings, host_.get()),
+                       std::bind_front(&ModuleShelf::hashes, &host_->modules()),
+                       std::bind_front(&ModuleShelf::read, &host_->modules()), host_->env_keys()},
+                   std::bind_front(&TransferBudget::set_others_weight, &host_->transfers()));
     node_.router().add("POST", "/v1/hosted/*/export",
                        std::bind_front(&HostRole::export_state, this));
     node_.router().add("GET", "/v1/exports/*",

@@ -14,7 +14,8 @@ constexpr size_t kPagesPerRead = 32;
 
 constexpr std::string_view kCurrent = "snapshot";
 constexpr std::array<std::string_view, SnapshotWriter::kTracks> kIncoming = {"incoming", "rival"};
-constexpr std::array kPrefixes = {kCurrent, kIncoming[0], kIncoming[1]};
+constexpr std::string_view kEncrypting = "encrypting";
+constexpr std::array kPrefixes = {kCurrent, kIncoming[0], kIncoming[1], kEncrypting};
 
 constexpr uint32_t kSlotsPerScrub = 64;
 
@@ -136,8 +137,8 @@ Result<> SnapshotFile::remove(Disk& disk, GuestId guest) {
   return disk.sync_names();
 }
 
-Result<std::unique_ptr<SnapshotFile>> SnapshotFile::open(Disk& disk, GuestId guest) {
-  auto layout = SnapshotLayout::open(disk, file_name(kCurrent, guest.value), guest);
+Result<std::unique_ptr<SnapshotFile>> SnapshotFile::open(Disk& disk, GuestId guest, SharedKey key) {
+  auto layout = SnapshotLayout::open(disk, file_name(kCurrent, guest.value), guest, std::move(key));
   TERCET_TRY(layout);
   return std::unique_ptr<SnapshotFile>(new SnapshotFile(disk, std::move(*layout)));
 }
@@ -189,12 +190,14 @@ bool SnapshotFile::is_content_of(const StoredPage& page, ByteView content) const
 Result<SnapshotFile::Scrubbed> SnapshotFile::scrub(uint32_t first_slot, Look look) {
   Scrubbed scrubbed;
   if (checkpoint().is_genesis()) return scrubbed;
-  auto own = disk_.open(file_name(kCurrent, layout_->guest.value));
+  auto own = open_pages(disk_, file_name(kCurrent, layout_->guest.value), layout_->key);
   // A lack of descriptors passes.
   if (!own) return scrubbed;
   const Result<uint64_t> named = (*own)->identity(), written = layout_->file->identity();
   if (named && written && *named != *written) {
-    TERCET_TRY(copy_to(std::move(*own)));
+    // Something has deleted, moved or replaced the file, which is still open here.
+    TERCET_TRY(copy_to(**own));
+    TERCET_TRY(go_on_in(std::move(*own), layout_->key));
     return Scrubbed{.next_slot = 0, .found_damage = true};
   }
 
@@ -332,22 +335,38 @@ Result<bool> SnapshotFile::put_back(const StoredPage& page, ByteView content) {
   return true;
 }
 
-// Something has deleted, moved or replaced the file, which is still open here. What cannot be read
-// of it is left for the next scrub() to find.
-Result<> SnapshotFile::copy_to(std::shared_ptr<File> named) {
+Result<> SnapshotFile::encrypt(const SharedKey& key) {
+  if (layout_->key) return {};
+  const std::string name = file_name(kEncrypting, layout_->guest.value);
+  auto copy = open_pages(disk_, name, key);
+  if (!copy || !copy_to(**copy)) {
+    std::ignore = disk_.remove(name);
+    return {};
+  }
+  TERCET_TRY(disk_.rename(name, file_name(kCurrent, layout_->guest.value)));
+  return go_on_in(std::move(*copy), key);
+}
+
+// What cannot be read is left for the next scrub() to find.
+Result<> SnapshotFile::copy_to(File& copy) const {
   const auto size = layout_->file->size();
   TERCET_TRY(size);
-  TERCET_TRY(named->truncate(0));
+  TERCET_TRY(copy.truncate(0));
   for (uint64_t slot = kRootSlots; slot < *size / kPageSize; ++slot) {
-    TERCET_TRY(named->trickle(slot * kPageSize, look_at(*layout_->file, Look::kAtCache, slot)));
+    TERCET_TRY(copy.trickle(slot * kPageSize, look_at(*layout_->file, Look::kAtCache, slot)));
   }
-  TERCET_TRY(named->sync());
-  TERCET_TRY(named->write(layout_->root_slot() * kPageSize, layout_->root_page()));
-  TERCET_TRY(named->sync());
+  TERCET_TRY(copy.sync());
+  if (checkpoint().is_genesis()) return {};
+  TERCET_TRY(copy.write(layout_->root_slot() * kPageSize, layout_->root_page()));
+  return copy.sync();
+}
+
+Result<> SnapshotFile::go_on_in(std::shared_ptr<File> copy, SharedKey key) {
   TERCET_TRY(disk_.sync_names());
-  SnapshotLayout copy = *layout_;
-  copy.file = std::move(named);
-  layout_ = std::make_shared<SnapshotLayout>(std::move(copy));
+  SnapshotLayout layout = *layout_;
+  layout.file = std::move(copy);
+  layout.key = std::move(key);
+  layout_ = std::make_shared<SnapshotLayout>(std::move(layout));
   earlier_.clear();
   if (draft_) draft_->rebase(layout_);
   return {};
@@ -358,18 +377,18 @@ std::unique_ptr<SnapshotReader> SnapshotFile::read() const {
 }
 
 Result<std::unique_ptr<SnapshotWriter>> SnapshotWriter::create(Disk& disk, GuestId guest,
-                                                               size_t track) {
+                                                               size_t track, const SharedKey& key) {
   const std::string name = file_name(kIncoming.at(track), guest.value);
-  auto file = disk.open(name);
+  auto file = open_pages(disk, name, key);
   TERCET_TRY(file);
   TERCET_TRY((*file)->truncate(0));
   return std::unique_ptr<SnapshotWriter>(
-      new SnapshotWriter(disk, name, {.file = std::move(*file), .guest = guest}));
+      new SnapshotWriter(disk, name, {.file = std::move(*file), .guest = guest, .key = key}));
 }
 
 // No sync: a name that comes back is removed again.
 Result<> SnapshotWriter::discard_all(Disk& disk) {
-  for (const std::string_view prefix : kIncoming) {
+  for (const std::string_view prefix : std::span(kPrefixes).subspan(1)) {
     const auto numbers = list_numbers(disk, prefix);
     TERCET_TRY(numbers);
     for (const uint64_t number : *numbers) std::ignore = disk.remove(file_name(prefix, number));

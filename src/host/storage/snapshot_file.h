@@ -56,7 +56,11 @@ class SnapshotFile {
 
   // Finds the last checkpoint that is whole: genesis if there is none. Reads only the index.
   // No reader from an earlier opening of the same file may be left.
-  static Result<std::unique_ptr<SnapshotFile>> open(Disk& disk, GuestId guest);
+  static Result<std::unique_ptr<SnapshotFile>> open(Disk& disk, GuestId guest,
+                                                    SharedKey key = nullptr);
+  // Replaces a file that has no key by an encrypted copy. If the copy cannot be written, as on a
+  // full disk, the file stays as it is.
+  Result<> encrypt(const SharedKey& key);
 
   const Checkpoint& checkpoint() const { return layout_->root.checkpoint; }
 
@@ -126,7 +130,8 @@ class SnapshotFile {
   bool is_content_of(const StoredPage& page, ByteView content) const;
   void forget_needless_offers();
   void keep_spare(const StoredPage& page);
-  Result<> copy_to(std::shared_ptr<File> named);
+  Result<> copy_to(File& copy) const;
+  Result<> go_on_in(std::shared_ptr<File> copy, SharedKey key);
   Result<bool> put_back(const StoredPage& page, ByteView content);
 
   Disk& disk_;
@@ -148,8 +153,8 @@ class SnapshotWriter {
   // So many can be on their way at once.
   static constexpr size_t kTracks = 2;
 
-  static Result<std::unique_ptr<SnapshotWriter>> create(Disk& disk, GuestId guest,
-                                                        size_t track = 0);
+  static Result<std::unique_ptr<SnapshotWriter>> create(Disk& disk, GuestId guest, size_t track = 0,
+                                                        const SharedKey& key = nullptr);
   // What a crash has left of any guest's. Only while there is no writer.
   static Result<> discard_all(Disk& disk);
 

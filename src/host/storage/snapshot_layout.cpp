@@ -110,19 +110,44 @@ Result<std::vector<StoredPages>> read_index(File& file, const SnapshotRoot& root
   return disorder == pages.end() ? levels : none;
 }
 
-}  // namespace
-
-Result<SnapshotLayout> SnapshotLayout::open(Disk& disk, const std::string& name, GuestId guest) {
-  auto file = disk.open(name);
-  TERCET_TRY(file);
-  SnapshotLayout layout{.file = std::move(*file), .guest = guest};
-  const auto size = layout.file->size();
+Result<Bytes> read_roots(File& file) {
+  const auto size = file.size();
   TERCET_TRY(size);
   Bytes roots(std::min(*size, offset_of(kRootSlots)), '\0');
-  TERCET_TRY(layout.file->read(0, roots));
+  TERCET_TRY(file.read(0, roots));
   roots.resize(offset_of(kRootSlots));
+  return roots;
+}
+
+Result<bool> has_a_plain_root(Disk& disk, const std::string& name) {
+  return disk.open(name)
+      .and_then([](auto file) { return read_roots(*file); })
+      .map([](const Bytes& roots) { return roots.find(kSnapshotFormat.magic) != Bytes::npos; });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<File>> open_pages(Disk& disk, const std::string& name,
+                                         const SharedKey& key) {
+  if (!key) return disk.open(name);
+  TERCET_TRY(key->store());
+  return disk.open(name).map([&](auto file) { return key->encrypt_pages_of(std::move(file)); });
+}
+
+Result<SnapshotLayout> SnapshotLayout::open(Disk& disk, const std::string& name, GuestId guest,
+                                            SharedKey key) {
+  const Result<bool> is_plain = key ? has_a_plain_root(disk, name) : true;
+  TERCET_TRY(is_plain);
+  if (*is_plain) key.reset();
+  auto file = open_pages(disk, name, key);
+  TERCET_TRY(file);
+  SnapshotLayout layout{.file = std::move(*file), .guest = guest, .key = std::move(key)};
+  const auto size = layout.file->size();
+  TERCET_TRY(size);
+  const Result<Bytes> roots = read_roots(*layout.file);
+  TERCET_TRY(roots);
   for (uint32_t slot = 0; slot < kRootSlots; ++slot) {
-    auto root = parse_root(ByteView(roots).substr(offset_of(slot), kPageSize), name, guest);
+    auto root = parse_root(ByteView(*roots).substr(offset_of(slot), kPageSize), name, guest);
     TERCET_TRY(root);
     const bool is_in_place = *root && (*root)->number % kRootSlots == slot;
     if (is_in_place && (*root)->number > layout.root.number) layout.root = std::move(**root);
@@ -282,6 +307,7 @@ Result<StoredPages> SnapshotDraft::write_level(const StoredPages& level, size_t 
 Result<SnapshotLayout> SnapshotDraft::seal(const Checkpoint& checkpoint) {
   SnapshotLayout next{.file = base_->file,
                       .guest = base_->guest,
+                      .key = base_->key,
                       .spare_core = spare_core_,
                       .secret_checksums = base_->secret_checksums};
   StoredPages& all = next.levels[0] = merge_pages();

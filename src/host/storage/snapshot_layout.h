@@ -32,6 +32,7 @@
 #include "common/model/snapshot.h"
 #include "common/runtime/disk.h"
 #include "host/storage/block.h"
+#include "host/storage/replica_key.h"
 #include "host/storage/secret_checksums.h"
 
 namespace tercet::storage {
@@ -59,9 +60,14 @@ struct SnapshotRoot {
   TERCET_FIELDS(number, checkpoint, core_size, pages, top)
 };
 
+// Opens a snapshot's file. If there is a key, that is stored first.
+Result<std::unique_ptr<File>> open_pages(Disk& disk, const std::string& name, const SharedKey& key);
+
 struct SnapshotLayout {
   // Finds the file's newest root and makes it durable. Without a whole one, it stands for genesis.
-  static Result<SnapshotLayout> open(Disk& disk, const std::string& name, GuestId guest);
+  // A file that was written without a key is opened without it.
+  static Result<SnapshotLayout> open(Disk& disk, const std::string& name, GuestId guest,
+                                     SharedKey key);
 
   // In order of their ids. A page of zeros is left out.
   std::span<const StoredPage> pages() const { return std::span(levels[0]).first(root.pages); }
@@ -77,6 +83,7 @@ struct SnapshotLayout {
 
   std::shared_ptr<File> file;
   GuestId guest;
+  SharedKey key;  // Under which `file` encrypts.
   SnapshotRoot root;
   // The first lists pages() and then core(). Each further one lists the pages of the one before.
   std::vector<StoredPages> levels{1};

@@ -310,7 +310,10 @@ TEST_P(Promises, AQuietGuestIsComparedOftenAndStoredSeldom) {
   const auto stored = [&] {
     sim::FakeDisk copy;
     copy.restore(machines[0].disk.image());
-    return storage::SnapshotFile::open(copy, spec.id).value()->checkpoint();
+    return storage::SnapshotFile::open(copy, spec.id,
+                                       storage::ReplicaKey::read_all(copy)->keys[spec.id])
+        .value()
+        ->checkpoint();
   };
   const Checkpoint first = stored();
   ASSERT_FALSE(first.is_genesis());
