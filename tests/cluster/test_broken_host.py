@@ -12,6 +12,7 @@ import time
 
 import faults
 import links
+import host_files
 from harness import ClusterTest, fresh_key, request, wait_until
 from links import Etcd, Link, Proxy
 
@@ -76,7 +77,8 @@ class AnothersGuest(Intrusion):
             files = [*(path for folder in folders for path in folder.iterdir()),
                      self.cluster.folder / f"logs/{host}.log",
                      pathlib.Path(f"/proc/{self.cluster.pid(host)}/cmdline")]
-            return b"\n".join(path.read_bytes() for path in files)
+            return b"\n".join([*(path.read_bytes() for path in files), host_files.plain_log(folders[1]),
+                               *map(host_files.plain_snapshot, folders[1].glob("snapshot-*"))])
 
     def stolen_tokens(self):
         """Whatever looks like one in its folder, those that it is sent, and what those lead to."""

@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import faults
+import host_files
 from harness import ClusterTest, fresh_key, request, tercet, wait_until
 from marks import on_disk
 
@@ -138,9 +139,9 @@ class Rot(ClusterTest):
     @staticmethod
     def filling(path):
         """Where the pages of random bytes are, which the guest never changes."""
-        contents = path.read_bytes()
+        contents = host_files.plain_snapshot(path)
         is_stored = b"TercetSn" in contents[:2 * 4096]
-        return [at for at in range(0, len(contents), 4096)
+        return [at for at in range(2 * 4096, len(contents), 4096)
                 if is_stored and len(set(contents[at:at + 4096])) == 256]
 
     @staticmethod
@@ -171,8 +172,7 @@ class Rot(ClusterTest):
         folder = self.cluster.data_dir("h2")
         places = json.loads((self.cluster.folder / "layout.json").read_text())["places"]
         ports = [f":{place['port']}".encode() for place in places if place["role"] == "host"]
-        wait_until("h2 knows where h3 is", lambda: any(
-            ports[2] in path.read_bytes() for path in folder.glob("log-*")))
+        wait_until("h2 knows where h3 is", lambda: ports[2] in host_files.plain_log(folder))
         export = f"{self.cluster.nodes['h2']['admin_url']}/v1/hosted/{self.cluster.guest('shop')['id']}/export"
         self.cluster.insist("shop", "POST", "/transfer", TRANSFER)
         self.cluster.kill(*(node for node in self.cluster.nodes if node.startswith("g")))

@@ -5,6 +5,7 @@ import hashlib
 import json
 import shutil
 
+import host_files
 from harness import ClusterTest, fresh_key, request, tercet, wait_until, wasm
 
 TRANSFER = json.dumps({"from": 0, "to": 1, "amount": 5})
@@ -179,8 +180,7 @@ class TokensWithoutAGateway(ClusterTest):
         check = self.answer_and_turn_the_check_on_without_a_gateway(["second"])
         cluster = self.cluster
         written = hashlib.sha256(b"second").hexdigest().encode()
-        wait_until("a host has the new token", lambda: any(
-            written in log.read_bytes() for log in cluster.data_dir("h1").glob("log-*")))
+        wait_until("a host has the new token", lambda: written in host_files.plain_log(cluster.data_dir("h1")))
         cluster.kill("e1")
         shutil.rmtree(cluster.folder / "etcd")
         (cluster.folder / "etcd").mkdir(mode=0o700)

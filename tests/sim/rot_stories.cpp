@@ -58,6 +58,16 @@ void check_files(Simulation& run, const Machine& host, GuestId guest) {
   }
 }
 
+Bytes decrypted(const Machine& host, const std::string& name, GuestId guest) {
+  FakeDisk copy;
+  copy.restore(host.disk.image());
+  const auto file =
+      storage::open_pages(copy, name, storage::ReplicaKey::read_all(copy)->keys[guest]).value();
+  Bytes content(file->size().value(), '\0');
+  TERCET_CHECK(file->read(0, content));
+  return content;
+}
+
 // As a restart would.
 void check_hash(Simulation& run, const Machine& host, GuestId guest) {
   FakeDisk copy;
@@ -418,7 +428,8 @@ uint64_t forged_state(uint64_t seed, bool tracing) {
   for (Machine* host : run.fleet.with_role(Role::kHost)) {
     for (const auto& [name, content] : host->disk.image()) {
       const ByteView planted(reinterpret_cast<const char*>(&kPlanted), sizeof kPlanted);
-      if (name.starts_with("snapshot-") && content.find(planted) != Bytes::npos) {
+      if (name.starts_with("snapshot-") &&
+          decrypted(*host, name, spec.id).find(planted) != Bytes::npos) {
         run.narration.violation("{} has taken the forged state", host->name);
       }
     }

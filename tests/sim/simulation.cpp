@@ -279,7 +279,11 @@ bool Simulation::disks_are_tidy() {
   }
   if (!retention.is_settled()) return false;
   for (Machine* host : fleet.with_role(Role::kHost)) {
-    const std::vector<GuestId> guests = storage::SnapshotFile::list(host->disk).value();
+    std::vector<GuestId> guests = storage::SnapshotFile::list(host->disk).value();
+    FakeDisk copy;
+    copy.restore(host->disk.image());
+    const auto keys = storage::ReplicaKey::read_all(copy).value().keys;
+    for (const auto& [guest, key] : keys) guests.push_back(guest);
     for (const GuestId guest : guests) {
       const cluster::GuestRecord* record = census.find(guest);
       if (!record || std::ranges::count(members_of(record->assignment), HostId{host->name}) == 0) {

@@ -1,0 +1,70 @@
+"""A guest's requests, memory and environment are on disks only under keys that its stop destroys."""
+import contextlib
+import json
+import shutil
+import unittest
+
+import host_files
+from harness import ClusterTest, wait_until
+
+CARD, FIRST, SECOND = b"card-4242424242424242", b"first-bank-key", b"second-bank-key"
+PAYMENT = json.dumps({"from": 1, "to": 2, "amount": 1, "memo": CARD.decode()})
+
+
+class DataAtRest(ClusterTest):
+    def setUp(self):
+        self.start(hosts=4)
+        self.cluster.deploy("shop", "payments", f"--env=BANK_KEY={FIRST.decode()}", "--on=h1,h2,h3")
+        self.assertEqual(self.pay(), 1)
+
+    def pay(self):
+        return self.cluster.insist("shop", "POST", "/transfer", PAYMENT).json["seq"]
+
+    def holders(self, *texts):
+        found = []
+        for path in self.cluster.folder.rglob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                contents = path.read_bytes() if path.is_file() else b""
+                found += [(path, text) for text in texts if text in contents]
+        return found
+
+    def test_no_file_has_them_in_the_clear_and_a_stop_leaves_no_key(self):
+        cluster, folder = self.cluster, self.cluster.data_dir("h1")
+        cluster.run("upgrade", "shop", f"--env=BANK_KEY={SECOND.decode()}", "--force")
+        wait_until("h1 has a snapshot", lambda: any(
+            b"TercetSn" in host_files.plain_snapshot(path) for path in folder.glob("snapshot-*")))
+        wait_until("h1 has logged it all", lambda: SECOND in host_files.plain_log(folder))
+        self.assertIn(CARD, host_files.plain_log(folder))
+        self.assertEqual(self.holders(CARD, FIRST, SECOND), [])
+        self.assertNotIn(b"TercetSn", next(folder.glob("snapshot-*")).read_bytes())
+
+        [key] = host_files.secrets(folder).values()
+        with next(folder.glob("key-*")).open("rb") as key_file:
+            cluster.run("stop", "shop", "--yes")
+            wait_until("the key is gone", lambda: not list(folder.glob("key-*")))
+            self.assertEqual(set(key_file.read()), {0})
+        self.assertEqual(self.holders(key, CARD, FIRST, SECOND), [])
+
+    def assert_a_new_seat_gets_the_environment(self):
+        self.cluster.await_whole()
+        self.cluster.run("drain", "h1")
+        self.assertIn(FIRST, host_files.plain_log(self.cluster.data_dir("h4")))
+        self.assertEqual(self.pay(), 2)
+        self.assertEqual(self.holders(FIRST), [])
+
+    def test_the_environment_outlives_every_process(self):
+        self.cluster.kill(*self.cluster.ids(""))
+        self.cluster.up()
+        self.assert_a_new_seat_gets_the_environment()
+
+    def test_the_environment_outlives_etcd(self):
+        cluster = self.cluster
+        cluster.kill(*cluster.ids(""))
+        shutil.rmtree(cluster.folder / "etcd")
+        (cluster.folder / "etcd").mkdir(mode=0o700)
+        cluster.run("rebuild", "--dir", cluster.folder)
+        self.assert_a_new_seat_gets_the_environment()
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,80 @@
+// A guest's environment is in etcd only under a key that etcd never has.
+#include "cluster/membership/env_encryption.h"
+#include "cluster/membership/keys.h"
+#include "common/base/codec.h"
+#include "unit/controller/core/stage.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace cluster;
+
+class EnvKeysOfGuests : public Stage {
+ protected:
+  void deploy_with_env(Done<GuestStatus> done) {
+    leader().deploy(
+        {.spec = {.name = "shop", .env = env}, .wasm = "module", .on = {{"h1"}, {"h2"}, {"h3"}}},
+        std::move(done));
+  }
+  bool has_env(const std::string& host) {
+    return !hosts.at(host).configs.empty() && hosts.at(host).configs[0].spec.env == env;
+  }
+
+  const std::vector<std::string> env{"BANK_KEY=very secret"};
+};
+
+TEST_F(EnvKeysOfGuests, EtcdHasNeitherTheEnvironmentNorItsKey) {
+  start_cluster(3, 1, 1);
+  const GuestSpec spec = ask<GuestStatus>([&](auto done) { deploy_with_env(done); }).value().spec;
+  ASSERT_EQ(spec.env_key.value.size(), kEnvKeySize);
+  EXPECT_TRUE(has_env("h1"));
+  for (const Store::Item& item : world.etcd.list("/").items) {
+    EXPECT_EQ(item.value->find("very secret"), Bytes::npos) << item.key;
+    EXPECT_EQ(item.value->find(spec.env_key.value), Bytes::npos) << item.key;
+  }
+}
+
+TEST_F(EnvKeysOfGuests, OneSeatIsEnoughToGiveItToANewLeaderGatewayAndSeat) {
+  start_cluster(5, 1, 1);
+  ASSERT_TRUE(ask<GuestStatus>([&](auto done) { deploy_with_env(done); }));
+  for (const char* node : {"c1", "g1", "h1", "h2"}) kill(node);
+  start_controller("c1");
+  start_gateway("g1");
+  start_host("h2");
+  EXPECT_TRUE(eventually([&] { return has_env("h2") && (has_env("h4") || has_env("h5")); }));
+  EXPECT_EQ(status("shop").spec.env, env);
+}
+
+TEST_F(EnvKeysOfGuests, ADeploymentWhoseKeyDiedWithItsLeaderIsGivenUpOnceAllSeatsAreUp) {
+  start_cluster(3, 1, 1);
+  deploy_with_env([](const auto&) {});
+  ASSERT_TRUE(eventually([&] { return count_keys(keys::kGuests) == 1; }));
+  for (const char* node : {"c1", "g1", "h1", "h2", "h3"}) kill(node);
+  start_controller("c1");
+  start_gateway("g1");
+  start_host("h1");
+  start_host("h2");
+  wait(20s);
+  EXPECT_TRUE(hosts.at("h1").configs.empty() && gateways.at("g1").guests.empty());
+  EXPECT_EQ(count_keys(keys::kGuests), 1);
+  start_host("h3");
+  ASSERT_TRUE(eventually([&] { return count_keys(keys::kGuests) == 0; }));
+  EXPECT_TRUE(ask<GuestStatus>([&](auto done) { deploy_with_env(done); }));
+}
+
+TEST_F(EnvKeysOfGuests, AnUpgradeCanEndWhileTheLeaderLacksTheKey) {
+  GuestSpec spec{.format = Format::kFourth, .env = {"OLD=1"}};
+  const Bytes key(kEnvKeySize, 'k');
+  set_env_key(spec, key);
+  spec.upgrade = {revision_of(spec)};
+  spec.upgrade->to.env = env;
+  const GuestSpec stored = decode<GuestSpec>(ByteView(stored_spec(spec))).value();
+  EXPECT_EQ(stored_spec(stored), stored_spec(spec));
+  GuestSpec after = upgraded(stored, stored.upgrade->to, {});
+  EXPECT_FALSE(decrypt_env(after, Bytes(kEnvKeySize, 'x')));
+  ASSERT_TRUE(decrypt_env(after, key));
+  EXPECT_EQ(after.env, env);
+}
+
+}  // namespace
+}  // namespace tercet::controller
