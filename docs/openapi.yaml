@@ -904,6 +904,8 @@ components:
         format: {type: integer, description: "Of its log, and of its snapshots from the next on."}
         clock_format: {type: integer, description: "The format whose costs its clock has."}
         crashes: {type: integer, description: "Those that cost only their request, in all epochs."}
+        data_used_percent: {type: integer, description: "How much of its data_mib its files and its store take."}
+        store_full: {type: boolean, description: "Only the store's reserve is left, so calls that may write are refused."}
         late_medians: {type: integer, description: "Decisions later than their anchor."}
         missed_ticks: {type: integer, description: "Outputs whose second copy missed its tick, or its deadline."}
         slips: {type: integer, description: "Times that the guest's schedule could not be kept."}

@@ -155,6 +155,7 @@ before any code.
 - [Taken when first read](taken-when-first-read.md): which request a concurrent server's crash is blamed on, and what held guests showed in the simulator.
 - [Going back](going-back.md): one savepoint for crashes and upgrades, and why it is in the replicated state.
 - [One store for four languages](one-store-for-four-languages.md): a panic in a timer lost a ledger. A tree in the host needs no journal, since a guest cannot crash inside a call.
+- [A full store](a-full-store.md): merging pages, and why a reserve must stop calls and not commits.
 - [A backup is a deployment](a-backup-is-a-deployment.md): how a state gets to three hosts, what a backup must not tell, and a restore that was confirmed too early.
 - [Calls after a restore](calls-after-a-restore.md): the same keys for unfinished work, and new ones for new work.
 - [Limits at their maximum](limits-at-their-maximum.md): one rule too many for etcd, copies that nobody had counted, and a stall that was blamed on the wrong command.

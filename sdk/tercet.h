@@ -56,6 +56,7 @@ typedef enum {
   TERCET_BAD_CALL = -5,         // The method, URL or timeout.
   TERCET_TOO_MANY_CALLS = -6,   // 256 calls, or 4 MiB of them, are still unanswered.
   TERCET_NO_EVENT = -7,         // The last wait timed out, or its event was already read.
+  TERCET_NO_ROOM = -8,          // The store is full, so the call's outcome could not be recorded.
 } tercet_error;
 
 // The host's functions. Most guests need only the wrappers that follow them.

@@ -47,6 +47,8 @@ pub enum Error {
     BadCall,
     /// 256 calls, or 4 MiB of them, are still unanswered.
     TooManyCalls,
+    /// The store is full, so the call's outcome could not be recorded.
+    NoRoom,
 }
 
 pub struct Headers(String);
@@ -202,6 +204,7 @@ fn check(code: i64) -> Result<u64, Error> {
         -3 => Error::BadHeaders,
         -4 => Error::TooLarge,
         -5 => Error::BadCall,
+        -8 => Error::NoRoom,
         _ => Error::TooManyCalls,
     })
 }

@@ -25,7 +25,7 @@ class Replica {
   template <class Call>
   std::pair<Outcome<Bytes>, uint64_t> transact(ByteView writes, Call call) {
     files_->take_cost();
-    Transaction transaction(*files_, writes);
+    Transaction transaction(*files_, writes, Format::kFourth);
     return {call(transaction), files_->take_cost()};
   }
 

@@ -140,6 +140,18 @@ tests:
           - {labels: '{alertname="TercetKeptReplicas"}', value: 1}
           - {labels: '{alertname="TercetSlowReplies"}', value: 1}
 
+  - name: a full store raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'tercet_guest_store_full{guest="shop"}', values: 0 1}
+    alert_rule_test:
+      - {alertname: TercetStoreFull, eval_time: 0m}
+      - alertname: TercetStoreFull
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {guest: shop, severity: warning}
+            exp_annotations: {summary: "shop has a full store, so its calls are refused. Its tenant must delete keys or raise --data-mib."}
+
   - name: a guest that runs out of slips is warned of first, then said to be on the ladder, and then suspended
     interval: 1m
     input_series:

@@ -24,6 +24,7 @@ const REFUSALS = {
   "-4": "it has over 1 MiB of body or 16 KiB of headers",
   "-5": "its method or URL is not valid",
   "-6": "256 calls, or 4 MiB of them, are still unanswered",
+  "-8": "the store is full. Delete some keys, or raise --data-mib",
 };
 
 export const BAD_HEADERS = -3;

@@ -116,6 +116,8 @@ pub enum Error {
     TooLarge,
     /// 256 calls, or 4 MiB of them, are still unanswered.
     TooManyCalls,
+    /// The store is full, so the call's outcome could not be recorded.
+    NoRoom,
     /// With the reason, such as a timeout or an origin that is not allowed.
     NoResponse(String),
 }
@@ -125,6 +127,7 @@ impl From<raw::Error> for Error {
         match error {
             raw::Error::TooLarge => Error::TooLarge,
             raw::Error::TooManyCalls => Error::TooManyCalls,
+            raw::Error::NoRoom => Error::NoRoom,
             _ => Error::BadRequest,
         }
     }
@@ -136,6 +139,7 @@ impl fmt::Display for Error {
             Error::BadRequest => "the call's method, URL, headers or timeout are not allowed",
             Error::TooLarge => "a call may have 1 MiB of body and 16 KiB of headers at most",
             Error::TooManyCalls => "too many calls are still unanswered",
+            Error::NoRoom => "the store is full: delete some keys, or raise --data-mib",
             Error::NoResponse(reason) => reason,
         })
     }

@@ -139,9 +139,11 @@ struct GuestView : TenantGuestView {
   std::vector<uint64_t> latencies;  // Replies in each bucket of ClusterView::latency_bounds_ms.
   double counted_for_ms = 0;
   YieldsView yields;
-  uint8_t format = 0;        // Of its log, and of its snapshots from the next on.
-  uint8_t clock_format = 0;  // Whose costs its clock has.
-  uint64_t crashes = 0;      // Those that cost only their request, in all epochs.
+  uint8_t format = 0;             // Of its log, and of its snapshots from the next on.
+  uint8_t clock_format = 0;       // Whose costs its clock has.
+  uint64_t crashes = 0;           // Those that cost only their request, in all epochs.
+  uint8_t data_used_percent = 0;  // Of its --data-mib.
+  bool store_full = false;        // Only the reserve is left.
 
   TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, module, revision,
                 upgrading, slowed, gateway, displaced, epoch, replicas, standby, standby_state,
@@ -149,7 +151,7 @@ struct GuestView : TenantGuestView {
                 late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget, debt_s,
                 deadline_ms, rung, slowdown, suspended, leak_bound, divergences, last_diverged,
                 rebuilds, longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format,
-                crashes)
+                crashes, data_used_percent, store_full)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.

@@ -16,4 +16,8 @@ struct Rule {
 // A request that a gateway passes on to another names the callers' token that was checked.
 constexpr Rule relays_checked_token{Format::kThird};
 
+// A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
+// commits cost, so it goes by the format of the guest's settings.
+constexpr Rule manages_store_space{Format::kFourth};
+
 }  // namespace tercet::format_rules

@@ -9,6 +9,7 @@
 #include "common/base/format.h"
 #include "common/base/ids.h"
 #include "common/base/time.h"
+#include "common/model/data_fill.h"
 #include "common/model/known_token.h"
 #include "common/model/latency.h"
 #include "common/model/lifecycle.h"
@@ -217,6 +218,7 @@ struct GuestReport {
   bool is_restoring = false;   // It came from a backup, and takes no input yet.
   bool has_snapshots = false;  // Every seat has stored one, so no replica will start from genesis.
   Since<Format::kSecond, uint64_t> crashes;
+  Since<Format::kFourth, DataFill> data_fill;
   Since<Format::kThird, SavedMark> saved;
   // The gateway seals no more, since the guest is to move. Its whole log is saved, and all vote.
   Since<Format::kThird, bool> is_handed_over;
@@ -236,8 +238,8 @@ struct GuestReport {
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby,
                 snapshot_mib, wants_swap, slips, slip_debt, deadline, rung, slowdown, slowed_for,
                 straggler_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
-                settled_upgrade, crashes, saved, is_handed_over, upgraded_at, has_acknowledged,
-                reserve, is_slow_to_repeat, is_stranded, key_seed)
+                settled_upgrade, crashes, data_fill, saved, is_handed_over, upgraded_at,
+                has_acknowledged, reserve, is_slow_to_repeat, is_stranded, key_seed)
 };
 
 }  // namespace tercet

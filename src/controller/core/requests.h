@@ -166,6 +166,7 @@ struct GuestStatus {
   GuestYields yields;
   Format format = Format::kFirst;  // Of its log.
   uint64_t crashes = 0;
+  DataFill data_fill;
 };
 
 struct QuotaStatus {

@@ -56,6 +56,7 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
   if (guest.record.suspended) status.reason = kept_.explain_suspension(guest);
   status.format = report.format;
   status.crashes = report.crashes.value;
+  status.data_fill = report.data_fill.value;
   status.counters = report.counters;
   status.counters.rebuilds = guest.record.rebuilds;
   if (guest.ladder && status.spec.timing.is_scheduled()) {

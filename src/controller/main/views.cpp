@@ -188,6 +188,8 @@ api::GuestView view(const GuestStatus& guest) {
   status.format = number_of(guest.format);
   status.clock_format = number_of(guest.spec.format);
   status.crashes = guest.crashes;
+  status.data_used_percent = guest.data_fill.used_percent;
+  status.store_full = guest.data_fill.store_is_full;
   status.yields = {names_of(guest.yields.meets_own_on), guest.yields.covered_by,
                    names_of(guest.yields.shares_gateway_on)};
   return status;

@@ -47,6 +47,11 @@ void measure_guest(node::Metrics& metrics, const std::string& name, const GuestR
                 to_seconds(counters.longest_pause), {{"guest", name}});
   metrics.gauge("tercet_guest_state", "1 for the state that the guest is in.", 1,
                 {{"guest", name}, {"state", api::name_of(report.state)}});
+  const DataFill fill = report.data_fill.value;
+  metrics.gauge("tercet_guest_data_used_percent", "How much of its --data-mib it uses.",
+                fill.used_percent, {{"guest", name}});
+  metrics.gauge("tercet_guest_store_full", "1 if only its store's reserve is left.",
+                fill.store_is_full ? 1 : 0, {{"guest", name}});
   for (const ReplicaReport& replica : report.replicas) {
     metrics.gauge("tercet_replica_lag_seconds", "How far the replica is behind.",
                   to_seconds(replica.lag), {{"guest", name}, {"host", replica.host.value}});

@@ -29,6 +29,8 @@ class NodeTable {
   Inode get(NodeId id) const;
   void put(NodeId id, const Inode& node);
 
+  size_t quota_blocks() const { return slots_; }
+  size_t used_blocks() const { return blocks_counted_; }
   // Whether there is room for one more node, of this size.
   bool has_room(uint64_t size) const;
   NodeId create(NodeType type, Timestamp now);

@@ -6,7 +6,8 @@
 
 namespace tercet::files {
 
-StorePages::StorePages(FileSystem& files) : files_(files) {
+StorePages::StorePages(FileSystem& files, bool counts_free_pages)
+    : files_(files), counts_free_pages_(counts_free_pages) {
   const Outcome<NodeId> file = files_.find({kRoot, kFileName}, /*follow_link=*/false);
   if (!file) return;
   const Inode node = files_.nodes().get(*file);
@@ -19,6 +20,19 @@ StorePages::StorePages(FileSystem& files) : files_(files) {
   end_ = pages_in_file_ = node.size / kBlockSize;
   header_ = load_at<Header>(files_.nodes().block(*file_, 0), 0);
   if (header_.magic != kMagic) set_error(kDamaged);
+  if (counts_free_pages_ && header_.counted_free == 0) header_.first_uncounted = header_.first_free;
+}
+
+std::optional<size_t> StorePages::free_pages() const {
+  if (error_ || pages_in_file_ == 0 || header_.first_uncounted != 0) return std::nullopt;
+  return std::min(header_.counted_free, pages_in_file_);
+}
+
+void StorePages::count_more_free_pages() {
+  for (size_t count = 0; count < kMostCountedAtOnce && header_.first_uncounted != 0; ++count) {
+    header_.first_uncounted = load_at<PageId>(read(header_.first_uncounted), 0);
+    ++header_.counted_free;
+  }
 }
 
 ByteView StorePages::read(PageId page) {
@@ -46,12 +60,19 @@ PageId StorePages::allocate() {
   const PageId page = header_.first_free;
   if (page == 0) return end_++;
   header_.first_free = load_at<PageId>(read(page), 0);
+  if (!counts_free_pages_) return page;
+  if (page == header_.first_uncounted) {
+    header_.first_uncounted = header_.first_free;
+  } else {
+    --header_.counted_free;
+  }
   return page;
 }
 
-void StorePages::free(PageId first, PageId last) {
-  std::ranges::copy(bytes_of(header_.first_free), change(last));
-  header_.first_free = first;
+void StorePages::free(Chain chain) {
+  std::ranges::copy(bytes_of(header_.first_free), change(chain.last));
+  header_.first_free = chain.first;
+  if (counts_free_pages_) header_.counted_free += (chain.size + kChainedBytes - 1) / kChainedBytes;
 }
 
 StorePages::Chain StorePages::write_chain(ByteView bytes) {
@@ -77,6 +98,7 @@ Bytes StorePages::read_chain(Chain chain) {
 }
 
 Outcome<> StorePages::flush(Timestamp now) {
+  if (counts_free_pages_ && !changed_.empty()) count_more_free_pages();
   TERCET_TRY(check());
   if (changed_.empty()) return {};
   const Outcome<NodeId> file =

@@ -46,7 +46,7 @@ class StorePages {
   };
 
   // Nothing else may change `files` while this object lives.
-  explicit StorePages(FileSystem& files);
+  StorePages(FileSystem& files, bool counts_free_pages);
 
   // The root of the tree, or 0 if there is none yet.
   PageId& root() { return header_.root; }
@@ -56,9 +56,14 @@ class StorePages {
   char* change(PageId page);
 
   PageId allocate();
-  void free(PageId first, PageId last);
+  void free(PageId page) { free(Chain{1, page, page}); }
+  void free(Chain chain);
   Chain write_chain(ByteView bytes);
   Bytes read_chain(Chain chain);
+
+  size_t changed_pages() const { return changed_.size(); }
+  // Empty if there is no sound store, or its free pages have yet to be counted.
+  std::optional<size_t> free_pages() const;
 
   // The last use of this object, if there is one.
   Outcome<> flush(Timestamp now);
@@ -73,13 +78,22 @@ class StorePages {
     std::array<char, 8> magic;
     PageId root;
     PageId first_free;
+    // Format 3 kept no count, and left these zero. Its free pages lie at the end of the list, and
+    // each commit counts some more of them.
+    uint32_t counted_free;
+    PageId first_uncounted;
   };
   static constexpr std::array<char, 8> kMagic = {'T', 'e', 'r', 'c', 'e', 't', 'K', 'V'};
   static constexpr size_t kChainedBytes = kBlockSize - sizeof(PageId);
 
+  static constexpr size_t kMostCountedAtOnce = 1024;
+
+  void count_more_free_pages();
+
   FileSystem& files_;
+  const bool counts_free_pages_;
   std::optional<NodeId> file_;
-  Header header_{kMagic, 0, 0};  // It is page 0.
+  Header header_{.magic = kMagic};  // It is page 0.
   PageId pages_in_file_ = 0;
   PageId end_ = 1;
   std::map<PageId, Page> changed_;

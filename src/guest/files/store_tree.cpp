@@ -26,15 +26,22 @@ constexpr uint16_t kMaxHeight = 16;
 // A smaller cell counts as this large. A commit rewrites nodes cell by cell and cannot be
 // interrupted, so nodes of a thousand empty cells would let it keep other guests waiting.
 constexpr size_t kLeastCell = 32;
+// The gap to a full node keeps one key that comes and goes from splitting and merging it each time.
+constexpr size_t kMostMerged = kRoomForCells * 7 / 8;
 
 size_t size_of(const auto& cell) {
   return std::max(kLeastCell, sizeof(Ends) + cell.key.size() + cell.value.size());
 }
 
-// How many cells stay in a node. It is all that fit, or else those that divide it most evenly.
-size_t count_to_keep(const auto& cells) {
+size_t total_size_of(const auto& cells) {
   size_t total = 0;
   for (const auto& cell : cells) total += size_of(cell);
+  return total;
+}
+
+// How many cells stay in a node. It is all that fit, or else those that divide it most evenly.
+size_t count_to_keep(const auto& cells) {
+  const size_t total = total_size_of(cells);
   if (total <= kRoomForCells) return cells.size();
   size_t count = 0;
   for (size_t kept = 0; 2 * kept + size_of(cells[count]) < total; ++count) {
@@ -134,10 +141,7 @@ void StoreTree::set(ByteView key, std::optional<ByteView> value) {
   const Step leaf = descent.back();
   const std::optional<ByteView> old = value_in(leaf, key);
   if (!old && !value) return;
-  if (old && old->starts_with(kChained)) {
-    const auto chain = load_at<StorePages::Chain>(*old, 1);
-    pages_.free(chain.first, chain.last);
-  }
+  if (old && old->starts_with(kChained)) pages_.free(load_at<StorePages::Chain>(*old, 1));
 
   Bytes stored;
   if (value && value->size() <= kMaxInline) {
@@ -156,11 +160,12 @@ void StoreTree::set(ByteView key, std::optional<ByteView> value) {
   if (!pages_.check()) return;
   if (old) cells.erase(cells.begin() + leaf.at);
   if (value) cells.insert(cells.begin() + leaf.at, {key, stored});
-  rewrite(std::move(descent), std::move(cells));
+  rewrite(std::move(descent), std::move(cells), /*has_shrunk=*/old && stored.size() < old->size());
 }
 
-// Gives the last node of `descent` these cells. If that splits or empties it, its parent is next.
-void StoreTree::rewrite(Descent descent, std::vector<Cell> cells) {
+// Gives the last node of `descent` these cells. If it is split, merged or emptied, its parent is
+// next.
+void StoreTree::rewrite(Descent descent, std::vector<Cell> cells, bool has_shrunk) {
   const Step node = descent.back();
   descent.pop_back();
   const uint16_t height = node.header.height;
@@ -168,7 +173,15 @@ void StoreTree::rewrite(Descent descent, std::vector<Cell> cells) {
 
   if (descent.empty() && height > 0 && cells.size() == 1) {
     pages_.root() = load_at<PageId>(cells.front().value, 0);
-    return pages_.free(node.page, node.page);
+    return pages_.free(node.page);
+  }
+  // A commit must never become too large by its merges.
+  if (merges_nodes_ && has_shrunk && !descent.empty() && !cells.empty() &&
+      total_size_of(cells) < kRoomForCells / 2 &&
+      pages_.changed_pages() < StorePages::kMostChanged / 2) {
+    const Step& parent = descent.back();
+    if (parent.at > 0 && merge(descent, node, cells, parent.at - 1)) return;
+    if (parent.at + 1 < parent.header.count && merge(descent, node, cells, parent.at + 1)) return;
   }
   if (kept == cells.size() && (descent.empty() || !cells.empty())) {
     return write_node(node.page, cells.empty() ? 0 : height, cells);
@@ -177,7 +190,7 @@ void StoreTree::rewrite(Descent descent, std::vector<Cell> cells) {
   Bytes separator;
   PageId sibling = 0;
   if (cells.empty()) {
-    pages_.free(node.page, node.page);
+    pages_.free(node.page);
   } else {
     separator = cells[kept].key;
     sibling = pages_.allocate();
@@ -195,7 +208,37 @@ void StoreTree::rewrite(Descent descent, std::vector<Cell> cells) {
   if (!pages_.check()) return;
   const auto followed = parents.begin() + descent.back().at;
   cells.empty() ? parents.erase(followed) : parents.insert(followed + 1, link);
-  rewrite(std::move(descent), std::move(parents));
+  rewrite(std::move(descent), std::move(parents), /*has_shrunk=*/cells.empty());
+}
+
+// Joins `node`, which is to have `cells`, with the child that its parent has at `neighbour_at`.
+// False if they do not fit, and then nothing has changed.
+bool StoreTree::merge(const Descent& ancestors, const Step& node, const std::vector<Cell>& cells,
+                      size_t neighbour_at) {
+  const Step& parent = ancestors.back();
+  const auto page = load_at<PageId>(cell_of(parent, neighbour_at).value, 0);
+  const ByteView bytes = pages_.read(page);
+  const Step neighbour{page, bytes, load_at<NodeHeader>(bytes, 0), 0};
+  if (neighbour.header.height != node.header.height || page == node.page)
+    pages_.set_error(kDamaged);
+  const std::vector<Cell> others = cells_of(neighbour);
+
+  const bool is_left = parent.at < neighbour_at;
+  const size_t right_at = std::max(parent.at, neighbour_at);
+  const std::vector<Cell>& right = is_left ? others : cells;
+  std::vector<Cell> joined = is_left ? cells : others;
+  const auto seam = joined.insert(joined.end(), right.begin(), right.end());
+  // The key of a branch's first cell may be stale. Its parent knows where its keys begin.
+  if (node.header.height > 0 && !right.empty()) seam->key = cell_of(parent, right_at).key;
+  if (!pages_.check() || total_size_of(joined) > kMostMerged) return false;
+
+  write_node(is_left ? node.page : page, node.header.height, joined);
+  pages_.free(is_left ? page : node.page);
+  std::vector<Cell> parents = cells_of(parent);
+  if (!pages_.check()) return true;
+  parents.erase(parents.begin() + right_at);
+  rewrite(ancestors, std::move(parents), /*has_shrunk=*/true);
+  return true;
 }
 
 void StoreTree::write_node(PageId page, uint16_t height, std::span<const Cell> cells) {

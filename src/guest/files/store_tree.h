@@ -4,7 +4,8 @@
 // names the chain of pages that holds it. A branch's value is the number of a child, which has the
 // keys from that cell's up to the next cell's. The key of a branch's first cell is not looked at.
 //
-// A node that overflows is split in two. Nodes are never merged, but one that is empty is freed.
+// A node that overflows is split in two. One that shrinks to under half of its page is merged
+// with a neighbour if both fit with room to spare, and one that is empty is freed.
 // docs/formats.md has the bytes. Errors are left in the pages, for the caller to check.
 #pragma once
 
@@ -22,7 +23,7 @@ class StoreTree {
   static constexpr size_t kMaxValue = 1 << 20;
 
   // `pages` must outlive it.
-  explicit StoreTree(StorePages& pages) : pages_(pages) {}
+  StoreTree(StorePages& pages, bool merges_nodes) : pages_(pages), merges_nodes_(merges_nodes) {}
 
   std::optional<Bytes> get(ByteView key);
   // The first key that is not before `from`. The view is good until the next change.
@@ -53,10 +54,13 @@ class StoreTree {
   Cell cell_of(const Step& node, size_t index);
   std::vector<Cell> cells_of(const Step& node);
   std::optional<ByteView> value_in(const Step& leaf, ByteView key);
-  void rewrite(Descent descent, std::vector<Cell> cells);
+  void rewrite(Descent descent, std::vector<Cell> cells, bool has_shrunk);
+  bool merge(const Descent& ancestors, const Step& node, const std::vector<Cell>& cells,
+             size_t neighbour_at);
   void write_node(PageId page, uint16_t height, std::span<const Cell> cells);
 
   StorePages& pages_;
+  const bool merges_nodes_;
 };
 
 }  // namespace tercet::files

@@ -1,10 +1,13 @@
 #include "guest/files/transaction.h"
 
+#include "common/base/format_rules.h"
 #include "guest/files/costs.h"
 
 namespace tercet::files {
 
-Transaction::Transaction(FileSystem& files, ByteView writes) : pages_(files) {
+Transaction::Transaction(FileSystem& files, ByteView writes, Format format)
+    : pages_(files, format_rules::manages_store_space(format)),
+      tree_(pages_, format_rules::manages_store_space(format)) {
   for (size_t count = 1, total = 0; !writes.empty(); ++count) {
     const auto [key_size, marked_size] = load_at<WriteHeader>(writes, 0);
     const size_t value_size = marked_size == kDeletion ? 0 : marked_size;

@@ -9,6 +9,7 @@
 #include <map>
 #include <optional>
 
+#include "common/base/format.h"
 #include "guest/files/store_tree.h"
 
 namespace tercet::files {
@@ -27,8 +28,8 @@ class Transaction {
   };
   static constexpr uint32_t kDeletion = UINT32_MAX;  // As the size of a value.
 
-  // Both must outlive it.
-  Transaction(FileSystem& files, ByteView writes);
+  // `files` and `writes` must outlive it.
+  Transaction(FileSystem& files, ByteView writes, Format format);
 
   // These two see the store as it would be after a commit, and fail with kNoEntry.
   Outcome<Bytes> get(ByteView key);
@@ -41,7 +42,7 @@ class Transaction {
   Outcome<Bytes> outcome_of(std::optional<ByteView> found) const;
 
   StorePages pages_;
-  StoreTree tree_{pages_};
+  StoreTree tree_;
   std::map<ByteView, std::optional<ByteView>> writes_;  // The last to each key.
 };
 

@@ -22,6 +22,7 @@ enum class MessageVerdict : int32_t {
   kBadCall = -5,
   kTooManyCalls = -6,
   kNoEvent = -7,
+  kNoRoom = -8,
 };
 
 // Whether a message is small enough to be looked at, and so to be charged for.

@@ -35,6 +35,8 @@ class Process {
   std::string name_of(uint32_t function) const { return executable_.module.name_of(function); }
   bool has_waited() const { return context_.state.has_waited; }
   size_t file_count() const { return context_.files->names().size(); }
+  bool is_store_full() const { return context_.is_store_full(); }
+  DataFill data_fill() const { return files::measure_fill(*context_.files); }
   bool has_mounted_files() const { return context_.files.is_mounted(); }
   bool is_server() const { return context_.server.has_value(); }
   bool saves() const { return context_.state.saves; }

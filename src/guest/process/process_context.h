@@ -7,8 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "common/base/format_rules.h"
 #include "common/model/secret.h"
 #include "guest/files/descriptor_table.h"
+#include "guest/files/store_reserve.h"
 #include "guest/memory/paged_memory.h"
 #include "guest/process/clock.h"
 #include "guest/process/costs.h"
@@ -71,6 +73,9 @@ struct ProcessContext {
   // By WASI's number for it.
   uint64_t read_clock(uint32_t clock) const { return clock == 0 ? calendar_time() : uptime(); }
 
+  bool is_store_full() const {
+    return format_rules::manages_store_space(format) && files::is_store_full(*files);
+  }
   bool is_socket(const files::OpenFile& open) const { return server && open.is_socket(); }
 
   void block(Phase phase, VirtualTime deadline) {

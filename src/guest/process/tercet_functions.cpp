@@ -110,12 +110,26 @@ Value reply(ProcessContext& context, Arguments arguments) {
   return as_i32(verdict);
 }
 
+// The log says why, since a program may hide the error, or predate it.
+Value refuse_for_full_store(ProcessContext& context) {
+  const Bytes line = context.state.log_limiter.admit(
+      "[tercet: a call was refused, since the store is full. Delete some keys, or raise "
+      "--data-mib.]\n",
+      context.now());
+  if (!line.empty()) context.outside.log(line);
+  return as_i64(MessageVerdict::kNoRoom);
+}
+
 Value call(ProcessContext& context, Arguments arguments) {
   const auto text = [&](size_t first) {
     return context.view(arguments[first], arguments[first + 1]);
   };
   const Call call{Duration(arguments[8]), {text(0), text(2), text(4), text(6)}};
   Value result = as_i64(check_call(call));
+  if (result == as_i64(MessageVerdict::kAccepted) && files::needs_reserve(call.request.method) &&
+      context.is_store_full()) {
+    result = refuse_for_full_store(context);
+  }
   if (result == as_i64(MessageVerdict::kAccepted)) {
     result = context.outside.call(call).value_or(as_i64(MessageVerdict::kTooManyCalls));
   }
@@ -154,7 +168,7 @@ Value store_read(ProcessContext& context, Arguments arguments) {
   const ByteView key =
       context.view(arguments[2], arguments[3]).substr(0, files::StoreTree::kMaxKey + 1);
   context.view(arguments[4], arguments[5]);
-  files::Transaction transaction(*context.files, writes);
+  files::Transaction transaction(*context.files, writes, context.format);
   return store_result(context, (transaction.*find)(key).map([&](const Bytes& found) {
     if (found.size() <= arguments[5]) {
       std::ranges::copy(found, context.writable(arguments[4], found.size()));
@@ -164,7 +178,8 @@ Value store_read(ProcessContext& context, Arguments arguments) {
 }
 
 Value store_commit(ProcessContext& context, Arguments arguments) {
-  files::Transaction transaction(*context.files, context.view(arguments[0], arguments[1]));
+  files::Transaction transaction(*context.files, context.view(arguments[0], arguments[1]),
+                                 context.format);
   return store_result(context,
                       transaction.commit(context.calendar_time()).map([] { return size_t{0}; }));
 }

@@ -216,8 +216,23 @@ bool Engine::has_input_in_time() const {
          inbox_.next_time() <= std::max(process().deadline(), plain_.resumed_at);
 }
 
+std::optional<DataFill> Engine::data_fill() const {
+  return supervisor_.is_busy() ? std::nullopt : std::optional(process().data_fill());
+}
+
+// See guest/files/store_reserve.h.
+bool Engine::keeps_reserve_for_open_calls() const {
+  const std::vector<Output>& calls = plain_.calls.outputs();
+  return !calls.empty() && !supervisor_.is_busy() && !is_halted() && process().is_store_full() &&
+         std::ranges::any_of(calls, [](const Output& open) {
+           const auto call = decode<Call>(open.payload.view());
+           return !call || files::needs_reserve(call->request.method);
+         });
+}
+
 // A halted guest draws no bytes, and must have a request in hand when its dismissal comes.
 bool Engine::takes_requests() const {
+  if (keeps_reserve_for_open_calls()) return false;
   if (streams_.timers_come_first() && keys_timers() && process().deadline() <= process().now())
     return false;
   return process().takes_requests() &&

@@ -44,6 +44,7 @@ class Engine final : private Supervisor::Effects {
   Lifecycle lifecycle() const;
   Format format() const override { return format_; }
   uint64_t crashes() const { return plain_.crashes.value; }
+  std::optional<DataFill> data_fill() const;
   const Bytes& inherited_key_seed() const { return keys_.table().inherited_seed(); }
   const Supervisor& supervisor() const { return supervisor_; }
 
@@ -95,6 +96,7 @@ class Engine final : private Supervisor::Effects {
   bool withholds_replies() const;
   bool has_withheld_due() const;
   bool has_input_in_time() const;
+  bool keeps_reserve_for_open_calls() const;
   bool takes_requests() const;
   bool takes_input_next() const;
   bool takes_up_aside() const;

@@ -509,6 +509,9 @@ void Sequencer::hear_demand(const Progress& progress, RealTime now) {
   const uint64_t crashes = progress.demand.crashes.value;
   const auto has_seen = [&](const GuestDemand& demand) { return demand.crashes.value >= crashes; };
   if (crashes > crashes_ && tracker_.seats_agree(has_seen)) crashes_ = crashes;
+  const std::optional<DataFill> fill = progress.demand.data_fill.value;
+  const auto is_as_full = [&](const GuestDemand& demand) { return demand.data_fill.value == fill; };
+  if (fill && fill != data_fill_ && tracker_.seats_agree(is_as_full)) data_fill_ = *fill;
   const Bytes& seed = progress.demand.key_seed.value;
   const auto has_it = [&](const GuestDemand& demand) { return demand.key_seed.value == seed; };
   if (key_seed_.empty() && !seed.empty() && tracker_.seats_agree(has_it)) key_seed_ = seed;
@@ -790,6 +793,7 @@ GuestReport Sequencer::report(RealTime now) const {
                      .counters = counters_,
                      .settled_upgrade = upgrades_.settled()};
   report.crashes = {crashes_};
+  report.data_fill = {data_fill_};
   report.key_seed = {key_seed_};
   if (!recovery_ && !assignment_.fresh && commit_index_ >= epoch_start_) {
     report.saved = {{assignment_.epoch, commit_index_}};

@@ -222,6 +222,7 @@ class Sequencer {
 
   Lifecycle lifecycle_ = Lifecycle::kStartingUp;
   uint64_t crashes_ = 0;
+  DataFill data_fill_;
   Bytes key_seed_;
   std::optional<RealTime> slow_to_repeat_until_;
   std::optional<RealTime> paused_since_;

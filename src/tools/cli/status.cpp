@@ -124,6 +124,10 @@ void print_guests(const api::ClusterView& status) {
           "{0}`.\n",
           guest.name);
     }
+    if (guest.store_full || guest.data_used_percent >= 70) {
+      fmt::print("{} uses {}% of its --data-mib{}: delete some data, or raise that.\n", guest.name,
+                 guest.data_used_percent, guest.store_full ? ", and its store is full" : "");
+    }
     warn_if_without_standby(guest, stdout);
     if (guest.displaced) {
       fmt::print("{} shares gateway {} with other tenants, though {} has one of its own.\n",

@@ -51,6 +51,12 @@ groups:
         annotations:
           summary: "{{ $labels.guest }} is out of slips, and stays on rung {{ $value }}. Its hosts are too slow for its deadline, or somebody is signalling."
 
+      - alert: TercetStoreFull
+        expr: tercet_guest_store_full == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.guest }} has a full store, so its calls are refused. Its tenant must delete keys or raise --data-mib."
+
       - alert: TercetGuestSuspended
         expr: tercet_guest_suspended == 1
         labels: {severity: warning}

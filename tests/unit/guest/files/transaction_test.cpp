@@ -5,6 +5,8 @@
 
 #include <random>
 
+#include "guest/files/store_reserve.h"
+
 namespace tercet::files {
 namespace {
 
@@ -27,12 +29,12 @@ class KeyValues : public testing::Test {
   static constexpr uint32_t kLargestQuotaMib = 64;
 
   void mount(uint32_t quota_mib) { files_ = FileSystem::mount(*memory_, quota_mib, {}).value(); }
-  Outcome<> commit(ByteView writes) { return Transaction(*files_, writes).commit(0); }
+  Outcome<> commit(ByteView writes) { return Transaction(*files_, writes, format_).commit(0); }
   Outcome<Bytes> get(ByteView key, ByteView writes = "") {
-    return Transaction(*files_, writes).get(key);
+    return Transaction(*files_, writes, format_).get(key);
   }
   Outcome<Bytes> seek(ByteView from, ByteView writes = "") {
-    return Transaction(*files_, writes).seek(from);
+    return Transaction(*files_, writes, format_).seek(from);
   }
   Model contents() {
     Model found;
@@ -77,6 +79,24 @@ class KeyValues : public testing::Test {
     return writes;
   }
 
+  // Returns the keys that fitted.
+  std::vector<Bytes> fill_with_payments(ByteView prefix) {
+    for (std::vector<Bytes> keys;;) {
+      const Bytes key = fmt::format("{}/{:08x}{}", prefix, random_(), keys.size());
+      if (!commit(put(key, Bytes(300, 'v')))) return keys;
+      keys.push_back(key);
+    }
+  }
+  std::optional<size_t> counted_free_pages() { return StorePages(*files_, true).free_pages(); }
+  size_t length_of_free_list() {
+    size_t length = 0;
+    for (auto page = load_at<PageId>(files_->nodes().block(file(), 0), 12); page != 0; ++length) {
+      page = load_at<PageId>(files_->nodes().block(file(), page), 0);
+    }
+    return length;
+  }
+
+  Format format_ = Format::kFourth;
   std::mt19937 random_{static_cast<uint32_t>(testing::UnitTest::GetInstance()->random_seed())};
   std::unique_ptr<memory::PagedMemory> memory_ =
       memory::PagedMemory::reserve(Volume::memory_for(kLargestQuotaMib), 0, memory::PageHasher(""))
@@ -108,7 +128,57 @@ TEST_F(KeyValues, AreThoseOfAMapAsItGrowsAndShrinksToNothing) {
     }
     mount(kLargestQuotaMib);
     ASSERT_TRUE(contents() == model);
+    ASSERT_EQ(counted_free_pages(), length_of_free_list());
   }
+}
+
+TEST_F(KeyValues, ThatArePurgedOrShortenedMakeRoomForOthersElsewhere) {
+  mount(8);
+  for (const ByteView way : {"ascending", "descending", "scattered", "shortened"}) {
+    ASSERT_TRUE(files_->nodes().resize(file(), 0, 0));
+    std::vector<Bytes> purged = fill_with_payments("2026");
+    EXPECT_EQ(measure_fill(*files_).store_is_full, true);
+    purged.resize(purged.size() * 3 / 4);
+    if (way == "ascending") std::ranges::sort(purged);
+    if (way == "descending") std::ranges::sort(purged, std::greater());
+    for (const Bytes& key : purged)
+      ASSERT_TRUE(commit(way == "shortened" ? put(key, "") : erase(key)));
+    EXPECT_LT(measure_fill(*files_).used_percent, 50) << way;
+    EXPECT_GT(fill_with_payments("2027").size(), purged.size() * 3 / 4) << way;
+  }
+}
+
+TEST_F(KeyValues, OfTheThirdFormatAreKeptAndTheirFreePagesAreCountedOverSomeCommits) {
+  format_ = Format::kThird;
+  Model model;
+  for (int round = 0; round < 200; ++round) ASSERT_TRUE(commit(random_writes(model, round / 30)));
+  for (char key = 'a'; key < 'k'; ++key) ASSERT_TRUE(commit(put({&key, 1}, Bytes(kMebibyte, 'v'))));
+  for (char key = 'a'; key < 'k'; ++key) ASSERT_TRUE(commit(erase({&key, 1})));
+  mount(file_size() / kMebibyte + 1);
+  EXPECT_EQ(counted_free_pages(), std::nullopt);
+
+  format_ = Format::kFourth;
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_FALSE(is_store_full(*files_));
+    ASSERT_TRUE(commit(random_writes(model, 7)));
+  }
+  EXPECT_EQ(counted_free_pages(), length_of_free_list());
+  EXPECT_TRUE(contents() == model);
+}
+
+// The two numbers are what the release of that format gives.
+TEST_F(KeyValues, OfTheThirdFormatKeepTheirCostsAndBytes) {
+  format_ = Format::kThird;
+  random_.seed(1);
+  files_->take_cost();
+  for (uint32_t step = 0; step < 20'000; ++step) {
+    const Bytes key = std::to_string(below(3000));
+    ASSERT_TRUE(commit(below(20'000) < step ? erase(key) : put(key, Bytes(step % 1700, 'v'))));
+  }
+  EXPECT_EQ(files_->take_cost(), 201496195);
+  Bytes bytes(file_size(), '\0');
+  files_->nodes().read(file(), 0, bytes);
+  EXPECT_EQ(memory::PageHasher("").bytes(bytes).low, 17307816740000081392U);
 }
 
 TEST_F(KeyValues, ThatPassThroughAQueueLeaveNoPageBehind) {

@@ -1,10 +1,11 @@
 tercet_unit_test(replica tercet::cluster::api tercet::guest::replica wasm_kit nlohmann_json::nlohmann_json)
 tercet_guest(puppet puppet.c)
+tercet_guest(bookkeeper bookkeeper.c)
 tercet_guest(cashier cashier.c)
 tercet_guest(planner planner.c)
 tercet_guest(server server.c)
 tercet_guest(storekeeper storekeeper.c)
-add_dependencies(replica_test guests example_guests cashier_wasm planner_wasm puppet_wasm
+add_dependencies(replica_test guests example_guests bookkeeper_wasm cashier_wasm planner_wasm puppet_wasm
                  server_wasm storekeeper_wasm)
 target_compile_definitions(replica_test PRIVATE BUILD_FOLDER="${PROJECT_BINARY_DIR}"
                            KEPT_BACKUP="${PROJECT_SOURCE_DIR}/tests/golden/probe.backup")

@@ -23,7 +23,7 @@ std::shared_ptr<const Program> program_named(const std::string& name) {
   static std::map<std::string, std::shared_ptr<const Program>> programs;
   if (!programs.contains(name)) {
     const char* folder = name == "cashier" || name == "planner" || name == "puppet" ||
-                                 name == "server" || name == "storekeeper"
+                                 name == "server" || name == "storekeeper" || name == "bookkeeper"
                              ? "tests/unit/guest/replica"
                              : "guests";
     const Bytes binary = or_throw(read_file(fmt::format(BUILD_FOLDER "/{}/{}.wasm", folder, name)));
