@@ -4,7 +4,7 @@ find_program(TERCET_WASM_CLANG NAMES clang-14 clang REQUIRED)
 # tercet_guest(NAME [ALL] SOURCE...) builds NAME.wasm in the current build folder, from C or C++,
 # as the target NAME_wasm.
 function(tercet_guest name)
-  cmake_parse_arguments(guest "ALL" "" "" ${ARGN})
+  cmake_parse_arguments(guest "ALL" "" "FLAGS" ${ARGN})
   set(sources ${guest_UNPARSED_ARGUMENTS})
   file(GLOB_RECURSE headers ${PROJECT_SOURCE_DIR}/sdk/*.h ${PROJECT_SOURCE_DIR}/guests/*.h)
   if(sources MATCHES "\\.cpp")
@@ -17,7 +17,8 @@ function(tercet_guest name)
     COMMAND ${TERCET_WASM_CLANG} ${language} --target=wasm32-wasi -Xclang -O2 -flto
             -Wall -Wextra $<IF:$<BOOL:${TERCET_WERROR}>,-Werror,-Wno-error>
             -mbulk-memory -msign-ext -ftls-model=local-exec -funsigned-char -Wl,--strip-debug
-            -I${PROJECT_SOURCE_DIR}/sdk -I${PROJECT_SOURCE_DIR}/guests ${sources} -o ${module}
+            -I${PROJECT_SOURCE_DIR}/sdk -I${PROJECT_SOURCE_DIR}/guests ${guest_FLAGS} ${sources}
+            -o ${module}
     DEPENDS ${sources} ${headers}
     WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
     COMMENT "Building guest ${name}.wasm"

@@ -82,10 +82,35 @@ int64_t tercet_host_call(const char* method, size_t method_size, const char* url
 TERCET_IMPORT(now) int64_t tercet_now(void);
 
 // From now on, an upgrade begins with a TERCET_SAVE event. No request is open then. Write what must
-// last to /data and close the files. Then wait for the next event, or exit with status 0: the new
+// last to /data and close the files. Then call tercet_saved(), or exit with status 0: the new
 // program starts there. To refuse the upgrade, exit with another status. If it fails, this program
 // goes on as if the event had never come.
+//
+// The event comes when the program blocks for input, so a job that only polls is not cut short.
 TERCET_IMPORT(ask_to_save) void tercet_ask_to_save(void);
+
+// The same, for a program that ends its own jobs: the event also comes at a poll. Until it has
+// saved, it still gets the results of calls that had left. New calls are held.
+TERCET_IMPORT(ask_to_stop) void tercet_ask_to_stop(void);
+
+// Ends a save, and does not return. At any other time it does nothing. A program that uses neither
+// this nor tercet_ask_to_stop() has also saved when it next blocks in tercet_next().
+TERCET_IMPORT(saved) void tercet_saved(void);
+
+// Says that the program has started. An upgrade to it stands from here on, and its calls leave.
+// Until then a crash, or an exit, brings the old program back. A program that has no call of this
+// anywhere has started when it first blocks for input.
+TERCET_IMPORT(ready) void tercet_ready(void);
+
+typedef enum {
+  TERCET_HAS_BLOCKED = 0,  // For input, since the last check. So none is being kept out.
+  TERCET_NOTHING_DUE = 1,
+  TERCET_INPUT_DUE = 2,  // Poll now. That poll gets an input as a wait would.
+} tercet_input_state;
+
+// For the runtime of a server with --listen, if it polls only when it has nothing to run. While a
+// crash could still be undone, no input counts as due until it has waited for 2 s.
+TERCET_IMPORT(check_input) tercet_input_state tercet_check_input(void);
 
 #undef TERCET_IMPORT
 

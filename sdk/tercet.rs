@@ -96,7 +96,7 @@ pub enum Waking {
     Event(Event),
     Timeout,
     /// An upgrade is under way, and no request is open. Write what must last to `/data` and close
-    /// the files. Then wait again, or return from `main`: the new program starts there. To refuse
+    /// the files. Then call [`saved`], or return from `main`: the new program starts there. To refuse
     /// the upgrade, panic. If it fails, this program goes on as if it had never been told.
     Save,
 }
@@ -106,6 +106,24 @@ pub enum Waking {
 pub fn next_or_save(timeout: Option<Duration>) -> Waking {
     unsafe { host::ask_to_save() };
     wake(timeout.map_or(-1, nanoseconds))
+}
+
+/// Has [`Waking::Save`] come even to a wait with a timeout of zero. Otherwise it comes only to one
+/// that blocks. The save then ends only with [`saved`], or when `main` returns.
+pub fn ask_to_stop() {
+    unsafe { host::ask_to_stop() }
+}
+
+/// Ends a save, and does not return. At any other time it does nothing. A program that uses neither
+/// this nor [`ask_to_stop`] has also saved when it next blocks for an event.
+pub fn saved() {
+    unsafe { host::saved() }
+}
+
+/// Says that the program has started. An upgrade to it stands from here on, and its calls leave. A
+/// program that has no call of this anywhere has started when it first blocks for an event.
+pub fn ready() {
+    unsafe { host::ready() }
 }
 
 /// Starts an HTTP request to an origin that was allowed at deploy, with a timeout of at most one
@@ -223,6 +241,9 @@ mod host {
     #[link(wasm_import_module = "tercet")]
     extern "C" {
         pub fn ask_to_save();
+        pub fn ask_to_stop();
+        pub fn saved();
+        pub fn ready();
         pub fn wait(timeout_ns: i64) -> usize;
         pub fn read(event: *mut Event, buffer: *mut u8, capacity: usize) -> i32;
         pub fn reply(

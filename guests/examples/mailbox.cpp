@@ -64,6 +64,7 @@ class Mailboxes {
 
 int main() {
   Mailboxes mailboxes;
+  tercet_ready();
   for (tercet_event event;;) {
     if (!tercet_next(&event, mailboxes.expire())) continue;
     if (tercet_equals(event.method, "POST")) {

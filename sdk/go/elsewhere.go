@@ -27,3 +27,7 @@ func serve(handler http.Handler) error {
 func newTransport() http.RoundTripper { return http.DefaultTransport }
 
 func onUpgrade(func() error) {}
+
+func onStop(func() error) {}
+
+func ready() {}

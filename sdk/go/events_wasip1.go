@@ -3,10 +3,7 @@ package tercet
 import (
 	"fmt"
 	"os"
-	"runtime"
 	"sync"
-	"sync/atomic"
-	"time"
 )
 
 // Who is waiting for which event. One goroutine reads them all, and is parked meanwhile in the
@@ -14,54 +11,12 @@ import (
 var waiting struct {
 	sync.Mutex
 	calls map[uint64]chan<- event
+	stop  func() error
 	save  func() error
-	// Whether lookForResults is running.
-	isLooking bool
 }
 
-// No result comes once this is closed.
+// Once this is closed no call leaves, and no deadline waits for the gateway.
 var saveBegan = make(chan struct{})
-
-const lookPeriod = 100 * time.Millisecond
-
-// The socket of the request that Serve read last, until that is answered or a call is made. While it
-// is zero, no handler's crash can be undone.
-var suspect atomic.Int64
-
-// Without Serve, the requests are not seen here.
-var isServing atomic.Bool
-
-func mayUndoACrash() bool { return suspect.Load() != 0 || !isServing.Load() }
-
-// A handler that has only yielded, as it does for a garbage collection, must get to its end before
-// a look: once a result has come, its crash can no longer be undone. Among sleepers each of these
-// turns is long in coming.
-func letOthersFinish() {
-	const fewest, most, patience = 8, 256, 2 * time.Second
-	began := time.Now()
-	for turn := 0; mayUndoACrash() && (turn < fewest || turn < most && time.Since(began) < patience); turn++ {
-		runtime.Gosched()
-	}
-}
-
-// Go's runtime asks its poller only when no goroutine can run. Enough goroutines that sleep in a
-// loop until a call has ended would so keep its result out for ever.
-func lookForResults() {
-	for {
-		time.Sleep(lookPeriod)
-		letOthersFinish()
-		for next, ok := nextEvent(); ok; next, ok = nextEvent() {
-			dispatch(next)
-		}
-		waiting.Lock()
-		waiting.isLooking = len(waiting.calls) > 0
-		goesOn := waiting.isLooking
-		waiting.Unlock()
-		if !goesOn {
-			return
-		}
-	}
-}
 
 var watchEvents = sync.OnceValue(func() error {
 	file, err := preopened("EVENTS_FD")
@@ -77,6 +32,7 @@ var watchEvents = sync.OnceValue(func() error {
 	isReadable := false
 	go events.Read(func(uintptr) (done bool) {
 		if isReadable {
+			noteInput()
 			if next, ok := nextEvent(); ok {
 				dispatch(next)
 			}
@@ -92,23 +48,38 @@ var watchEvents = sync.OnceValue(func() error {
 		return false
 	})
 	<-isWaiting
+	startWatchdog()
 	return nil
 })
 
 func dispatch(next event) {
 	waiting.Lock()
-	result, save := waiting.calls[next.id], waiting.save
+	result, stop, save := waiting.calls[next.id], waiting.stop, waiting.save
 	delete(waiting.calls, next.id)
 	waiting.Unlock()
 
 	if next.kind == kindSave {
 		close(saveBegan)
-		exitWith(save())
+		isSaving.Store(true)
+		// This goroutine must go on, for a job that is stopping may await a result.
+		go stopAndSave(stop, save)
 	}
 	// The last program may have left a call open.
 	if result != nil {
 		result <- next
 	}
+}
+
+func stopAndSave(steps ...func() error) {
+	for _, step := range steps {
+		if step == nil {
+			continue
+		}
+		if err := step(); err != nil {
+			exitWith(err)
+		}
+	}
+	exitWith(nil)
 }
 
 func exitWith(err error) {
@@ -132,22 +103,28 @@ func call(method, url, headers string, body []byte, timeout int64) (<-chan event
 	if err != nil {
 		return nil, err
 	}
-	suspect.Store(0)
 	result := make(chan event, 1)
 	waiting.calls[id] = result
-	if !waiting.isLooking {
-		waiting.isLooking = true
-		go lookForResults()
-	}
 	return result, nil
 }
 
-func onUpgrade(save func() error) {
+func setHook(hook *func() error, to func() error) {
 	if err := watchEvents(); err != nil {
 		exitWith(err)
 	}
 	waiting.Lock()
 	defer waiting.Unlock()
-	waiting.save = save
+	*hook = to
+}
+
+func onUpgrade(save func() error) {
+	setHook(&waiting.save, save)
 	hostAskToSave()
 }
+
+func onStop(stop func() error) {
+	setHook(&waiting.stop, stop)
+	hostAskToStop()
+}
+
+func ready() { hostReady() }

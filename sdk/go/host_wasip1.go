@@ -5,7 +5,6 @@ import (
 	"net"
 	"os"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 )
@@ -28,6 +27,17 @@ func hostCall(method unsafe.Pointer, methodSize uint32, url unsafe.Pointer, urlS
 //go:wasmimport tercet ask_to_save
 func hostAskToSave()
 
+//go:wasmimport tercet ask_to_stop
+func hostAskToStop()
+
+// The linker leaves this import out of a program that never calls Ready, and the host goes by that.
+//
+//go:wasmimport tercet ready
+func hostReady()
+
+//go:wasmimport tercet check_input
+func hostCheckInput() uint32
+
 //go:wasmimport tercet store_get
 //go:noescape
 func hostStoreGet(writes unsafe.Pointer, writesSize uint32, key unsafe.Pointer, keySize uint32,
@@ -47,6 +57,12 @@ const (
 	maxBody  = 1 << 20
 )
 
+// What hostCheckInput says.
+const (
+	hasBlocked = 0
+	inputDue   = 2
+)
+
 var refusals = map[int64]error{
 	-3: errors.New("tercet: a header is malformed, or there is an empty or second Idempotency-Key"),
 	-4: errors.New("tercet: a call may have 1 MiB of body and 16 KiB of headers at most"),
@@ -60,19 +76,11 @@ type event struct {
 	headers, body []byte
 }
 
-// Making a buffer may let another goroutine run, whose hostWait would drop the unread event.
-var reading sync.Mutex
-
-// From the word to save on. The host would take another look for events to mean that it has saved.
+// From the word to save on.
 var isSaving atomic.Bool
 
-// nextEvent does not wait, as that would stop every goroutine.
+// nextEvent does not wait, as that would stop every goroutine. Only one goroutine may call it.
 func nextEvent() (event, bool) {
-	reading.Lock()
-	defer reading.Unlock()
-	if isSaving.Load() {
-		return event{}, false
-	}
 	size := hostWait(0)
 	if size == 0 {
 		return event{}, false
@@ -84,7 +92,6 @@ func nextEvent() (event, bool) {
 	}
 	buffer := make([]byte, size)
 	hostRead(unsafe.Pointer(&raw), unsafe.Pointer(&buffer[0]), size)
-	isSaving.Store(raw.kind == kindSave)
 	text := func(index int) []byte {
 		return buffer[raw.texts[index].address-raw.texts[0].address:][:raw.texts[index].size]
 	}
@@ -129,5 +136,6 @@ func openListener() (net.Listener, error) {
 		return nil, err
 	}
 	defer file.Close()
+	startWatchdog()
 	return net.FileListener(file)
 }

@@ -28,6 +28,14 @@ func (own listener) Accept() (net.Conn, error) {
 // done, as it would after any long pause of the cluster.
 type connection struct{ *net.TCPConn }
 
+func (own connection) Read(buffer []byte) (int, error) {
+	size, err := own.TCPConn.Read(buffer)
+	if size > 0 {
+		noteInput()
+	}
+	return size, err
+}
+
 func (connection) SetWriteDeadline(time.Time) error { return nil }
 
 func (own connection) SetDeadline(deadline time.Time) error { return own.SetReadDeadline(deadline) }

@@ -17,7 +17,6 @@ func serve(handler http.Handler) error {
 	if err != nil {
 		return err
 	}
-	isServing.Store(true)
 	for {
 		accepted, err := listener.Accept()
 		if err != nil {
@@ -60,8 +59,7 @@ func serveConnection(accepted *net.TCPConn, handler http.Handler) {
 }
 
 func exchange(peer socket, first []byte, handler http.Handler) error {
-	suspect.Store(int64(peer))
-	defer suspect.CompareAndSwap(int64(peer), 0)
+	noteInput()
 	request, err := readRequest(first, peer)
 	var response responseWriter
 	if err == errBadTarget {

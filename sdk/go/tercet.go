@@ -50,6 +50,26 @@ var Transport http.RoundTripper = newTransport()
 // write what is to last to /data. If it returns an error, or the new program fails to start, this
 // program goes on as if save had never been called.
 //
-// Call it after loading what the last program saved: from here on, a program that waits for
-// anything counts as having started. A second call replaces the first.
+// Call it after loading what the last program saved: from here on, a program without Ready that
+// waits for anything counts as having started. A second call replaces the first.
 func OnUpgrade(save func() error) { onUpgrade(save) }
+
+// OnStop is for a program with jobs in the background. Without it an upgrade waits until every
+// goroutine rests, and is refused if they never do.
+//
+// It has stop called as soon as no request is open, before any function of OnUpgrade. That must
+// have the jobs end, and wait for them:
+//
+//	tercet.OnStop(func() error { close(quit); jobs.Wait(); return nil })
+//
+// A call that has left still gets its response meanwhile. A new one does not, so a job must begin
+// none. If stop returns an error, or the new program fails to start, this program and its jobs go on
+// as if stop had never been called. A second call replaces the first.
+func OnStop(stop func() error) { onStop(stop) }
+
+// Ready says that the program has started. An upgrade to it stands from here on. Until then a crash
+// brings the old program back, no request comes, and no call leaves. So call it after a migration,
+// and before a warm-up or a first call.
+//
+// A program that has no call of Ready anywhere has started when all of its goroutines first rest.
+func Ready() { ready() }

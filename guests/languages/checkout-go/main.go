@@ -73,5 +73,6 @@ func main() {
 		}
 		send(writer, http.StatusOK, map[string]any{"approved": sum})
 	})
+	tercet.Ready()
 	log.Fatal(tercet.Serve(nil))
 }

@@ -35,5 +35,6 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	tercet.Ready()
 	log.Fatal(serve(routes(first)))
 }

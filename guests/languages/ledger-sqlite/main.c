@@ -81,6 +81,7 @@ static Outcome handle(const tercet_event* request, Reply* reply) {
 int main(void) {
   store_open(setting("ACCOUNTS", 1000, 1, 10000000), setting("BALANCE", 1000000, 0, 100000000000),
              setting("STATE_MIB", 1, 1, 2048) * kPaymentsPerMib);
+  tercet_ready();
   for (tercet_event request; tercet_next(&request, TERCET_FOREVER);) {
     char text[160];
     const uint64_t seq = store_begin();

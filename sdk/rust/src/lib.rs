@@ -28,6 +28,9 @@ pub use store::{transact, StoreError, Transaction};
 
 /// Gives each request to `handler`, and runs the futures concurrently.
 ///
+/// An upgrade to this program stands once it is called, and the tasks spawned so far have each run
+/// until they wait. So do before it whatever may fail, such as a migration.
+///
 /// It returns when an upgrade begins, with no request open. The new program starts once `main` has
 /// returned. To refuse the upgrade, panic or exit with an error: this program then goes on as if
 /// `serve` had never returned.
@@ -35,6 +38,9 @@ pub use store::{transact, StoreError, Transaction};
 /// If a handler panics before it first awaits a call or a sleep, its request is undone and gets 500.
 pub fn serve<Answer: Future<Output = Response>>(mut handler: impl FnMut(Request) -> Answer) {
     let mut executor = executor::Executor::default();
+    executor.run_until_stalled();
+    raw::ask_to_stop();
+    raw::ready();
     loop {
         executor.run_until_stalled();
         match reactor::wait() {

@@ -24,6 +24,8 @@ static void handle(const tercet_event* request) {
 }
 
 int main(void) {
+  // If a new program fails before this, its upgrade is undone.
+  tercet_ready();
   tercet_event event;
   while (tercet_next(&event, TERCET_FOREVER)) {
     if (event.kind == TERCET_REQUEST) handle(&event);

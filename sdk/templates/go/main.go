@@ -30,5 +30,7 @@ func issue(reply http.ResponseWriter, _ *http.Request) {
 
 func main() {
 	http.HandleFunc("/", issue)
+	// If a new program fails before this, its upgrade is undone.
+	tercet.Ready()
 	log.Fatal(tercet.Serve(nil))
 }

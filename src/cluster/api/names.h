@@ -9,6 +9,7 @@ namespace tercet::api {
 // In the order of TimingRule and ReleaseRule.
 inline const std::vector<std::string> kTimingRules = {"anchored", "paper", "none"};
 inline const std::vector<std::string> kReleaseRules = {"at-once", "scheduled"};
+inline const std::vector<std::string> kDoneAt = {"block", "look", "exit"};
 inline const std::string kOldNameOfAtOnce = "second-copy";
 
 }  // namespace tercet::api

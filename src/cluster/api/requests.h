@@ -80,10 +80,13 @@ struct UpgradeRequest {
   std::optional<bool> restart_on_crash;
   std::optional<bool> listen;
   bool force = false;
+  bool discard_memory = false;
+  std::string done_at = "block";  // One of kDoneAt.
+  std::optional<double> time_limit_s;
 
   TERCET_FIELDS(id, env, unset_env, mips, memory_mib, data_mib, rate_limit, bandwidth_mib,
                 key_limit, key_history, key_lifetime_s, allowed_calls, caller_token,
-                restart_on_crash, listen, force)
+                restart_on_crash, listen, force, discard_memory, done_at, time_limit_s)
 };
 
 // Beside the members of a DeployRequest or an UpgradeRequest, in the same object.

@@ -30,6 +30,12 @@ concept HasFields = requires(T value) {
 template <class T>
 concept Enumeration = std::is_enum_v<T>;
 
+// For a struct whose Format is within its first field, and applies to its other fields too.
+template <class T>
+void adopt_format(const T& record, std::optional<Format>& format) {
+  if constexpr (requires { record.format_of_fields(); }) format = record.format_of_fields();
+}
+
 class Encoder {
  public:
   explicit Encoder(Bytes& out) : out_(out) {}
@@ -91,7 +97,8 @@ class Encoder {
   template <HasFields T>
   void put(const T& record) {
     const std::optional<Format> outer = format_;
-    std::apply([&](const auto&... field) { (put(field), ...); }, record.fields());
+    std::apply([&](const auto&... field) { ((adopt_format(record, format_), put(field)), ...); },
+               record.fields());
     format_ = outer;
   }
 
@@ -179,7 +186,8 @@ class Decoder {
   template <HasFields T>
   void get(T& record) {
     const std::optional<Format> outer = format_;
-    std::apply([&](auto&... field) { (get(field), ...); }, record.fields());
+    std::apply([&](auto&... field) { ((adopt_format(record, format_), get(field)), ...); },
+               record.fields());
     format_ = outer;
   }
 

@@ -13,6 +13,11 @@ struct Rule {
   constexpr bool operator()(Format format) const { return format >= first; }
 };
 
+// No poll ends a step of an upgrade, and an upgrade has UpgradeTerms.
+constexpr Rule upgrades_by_stated_steps{Format::kFourth};
+// A crash is undone though the guest has taken results since the request, and it gets those again.
+constexpr Rule redelivers_results{Format::kFourth};
+
 // A request that a gateway passes on to another names the callers' token that was checked.
 constexpr Rule relays_checked_token{Format::kThird};
 

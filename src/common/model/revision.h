@@ -37,20 +37,45 @@ struct Revision {
                 caller_token_hash, restart_on_crash, listen)
 };
 
+// Whether a program that runs under `from` must be replaced for `to` to take effect.
+bool needs_restart(const Revision& from, const Revision& to);
+
+// What ends the steps of an upgrade for a program that does not say so itself.
+enum class DoneAt : uint8_t {
+  kBlock,  // A wait for input that blocks.
+  kLook,   // Any wait for input, even a poll.
+  kExit,   // As kBlock, but a save ends only with an exit.
+};
+
+// How an upgrade is to be carried out.
+struct UpgradeTerms {
+  static constexpr Duration kLongestTimeLimit = 120s;
+
+  bool keeps_running = false;    // Only settings change, unless one of them needs a restart.
+  bool discards_memory = false;  // The tenant lets the memory go though nothing is in the files.
+  DoneAt done_at = DoneAt::kBlock;
+  Duration time_limit{};  // To finish, and again to save and start. Zero for the usual limits.
+
+  bool operator==(const UpgradeTerms&) const = default;
+  TERCET_FIELDS(keeps_running, discards_memory, done_at, time_limit)
+};
+
 // A replica obeys each number once, so a new gateway may log the same order again.
 struct Upgrade {
   Revision to;
   bool force = false;  // The old program is given no time to finish or to save.
   // An etcd that was restored or rebuilt may give a number out for a second time.
   uint64_t nonce = 0;
+  Since<Format::kFourth, UpgradeTerms> terms;
 
+  Format format_of_fields() const { return to.format; }
   // Its callers' token may have been changed since.
   bool is_same_order_as(const Upgrade& other) const {
     return to.number == other.to.number && nonce == other.nonce;
   }
 
   bool operator==(const Upgrade&) const = default;
-  TERCET_FIELDS(to, force, nonce)
+  TERCET_FIELDS(to, force, nonce, terms)
 };
 
 // A module that the guest no longer runs, but that a replica may need on its way from a snapshot.

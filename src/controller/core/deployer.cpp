@@ -387,8 +387,9 @@ void Deployer::seat(const std::string& name) {
   if (deployment.least_format > state_.format()) {
     return finish(name,
                   refuse(Kind::kConflict,
-                         "the backup is of format {}, and this cluster still uses {}: finish "
+                         "the {} format {}, and this cluster still uses {}: finish "
                          "its upgrade first. `tercet status` names the nodes that it waits for",
+                         deployment.spec.origin.empty() ? "module needs" : "backup is of",
                          number_of(deployment.least_format), number_of(state_.format())));
   }
   if (!spec.origin.empty() && state_.format() >= Format::kThird)

@@ -40,10 +40,11 @@ using Done = std::function<void(Outcome<T>)>;
 struct Deployment {
   GuestSpec spec;  // The controller fills in `id`, `born`, the module and, if empty, `seed`.
   Bytes wasm;      // The caller has checked that it loads.
-  std::vector<HostId> on;                // Empty to let the controller choose,
-  std::optional<GatewayId> gateway;      // and likewise.
-  std::shared_ptr<const Bytes> origin;   // For a restore, the backup's state. It is checked too.
-  Format least_format = Format::kFirst;  // That the cluster must have for that state.
+  std::vector<HostId> on;               // Empty to let the controller choose,
+  std::optional<GatewayId> gateway;     // and likewise.
+  std::shared_ptr<const Bytes> origin;  // For a restore, the backup's state. It is checked too.
+  Format least_format =
+      Format::kFirst;        // That the cluster must have for that state and the module.
   Actor by;                  // The operator is held to no quota but a tenant's number of guests.
   std::string caller_token;  // The text of a new one. It is not stored.
 };
@@ -55,7 +56,8 @@ struct UpgradeOrder {
   Upgrade upgrade;  // The controller fills in its number and, with `wasm`, its module.
   Bytes wasm;       // Empty to keep the module. The caller has checked that it loads.
   Actor by;
-  std::string caller_token;  // The text of a new one. It is not stored.
+  std::string caller_token;              // The text of a new one. It is not stored.
+  Format least_format = Format::kFirst;  // That the cluster must have for the module.
 };
 
 // To the token of a tenant, or of a guest's callers. At most two work at a time.

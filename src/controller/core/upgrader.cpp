@@ -1,5 +1,6 @@
 #include "controller/core/upgrader.h"
 
+#include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "common/runtime/offload.h"
 #include "controller/core/spec_check.h"
@@ -43,6 +44,29 @@ bool is_behind(const Guest& guest) {
   if (last.failure.empty()) return last.number > spec.revision;
   // The last was undone, but one before it that etcd does not know of may have taken over.
   return last.number > std::max(last_ended_upgrade(spec), guest.record.upgraded.number) + 1;
+}
+
+// `upgrade` has the cluster's format. The guest's replicas take that a little later.
+Outcome<> fit_to_format(Upgrade& upgrade, Format least_format, const Guest& guest) {
+  using format_rules::upgrades_by_stated_steps;
+  const UpgradeTerms terms = upgrade.terms.value;
+  const bool has_terms = upgrades_by_stated_steps(upgrade.to.format);
+  const bool needs_terms = terms.done_at != DoneAt::kBlock || terms.time_limit > 0ns;
+  if (least_format > upgrade.to.format || (needs_terms && !has_terms)) {
+    return refuse(Kind::kUndone,
+                  "{} a later format than this cluster's {}: the operator must first finish moving "
+                  "it to the new release",
+                  needs_terms ? "--done-at and --time-limit need" : "the module needs",
+                  number_of(upgrade.to.format));
+  }
+  if (!has_terms) upgrade.terms = {};
+  const Format in_force =
+      std::max(guest.record.spec.format, guest.report ? guest.report->format : Format::kFirst);
+  const bool is_held = guest.report && has_halted(guest.report->lifecycle);
+  if (has_terms && !upgrades_by_stated_steps(in_force) && !upgrade.force && !is_held)
+    return refuse(Kind::kNotYet, "{} has yet to take the cluster's format: try again",
+                  guest.name());
+  return {};
 }
 
 tl::unexpected<Refusal> was_stopped(const UpgradeOrder& order) {
@@ -116,6 +140,7 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
       std::max({record.upgraded.number, last_ended_upgrade(spec), reported}) + 1;
   spec.upgrade->to.format = std::max(
       {state_.format(), spec.format, guest->report ? guest->report->format : Format::kFirst});
+  TERCET_TRY(fit_to_format(*spec.upgrade, order.least_format, *guest));
   spec.upgrade->nonce = nonce_of(order);
   if (!spec.first_revision) spec.first_revision = revision_of(spec);
   record.upgrade_id = order.id;

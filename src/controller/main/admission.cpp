@@ -172,6 +172,28 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
   return next;
 }
 
+// An upgrade that names nothing is a wish for a restart.
+bool names_a_setting(const api::UpgradeRequest& asked) {
+  const api::UpgradeRequest bare{.id = asked.id,
+                                 .force = asked.force,
+                                 .discard_memory = asked.discard_memory,
+                                 .done_at = asked.done_at,
+                                 .time_limit_s = asked.time_limit_s};
+  return asked.fields() != bare.fields();
+}
+
+Result<UpgradeTerms> make_terms(const api::UpgradeRequest& asked, bool has_module) {
+  UpgradeTerms terms{.keeps_running = !has_module && names_a_setting(asked),
+                     .discards_memory = asked.discard_memory};
+  TERCET_TRY(choose(terms.done_at, asked.done_at, api::kDoneAt));
+  if (!asked.time_limit_s) return terms;
+  constexpr int kMostSeconds = UpgradeTerms::kLongestTimeLimit / 1s;
+  if (*asked.time_limit_s < 1 || *asked.time_limit_s > kMostSeconds)
+    return fail("an upgrade's time limit must be from 1 to {} s", kMostSeconds);
+  terms.time_limit = from_milliseconds(*asked.time_limit_s * 1000);
+  return terms;
+}
+
 }  // namespace
 
 Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual) {
@@ -257,6 +279,7 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
       check_module(deployment->wasm, deployment->spec, origin ? ByteView(*origin) : "");
   TERCET_TRY(checked);
   deployment->spec.program_size = checked->program_size;
+  deployment->least_format = std::max(deployment->least_format, checked->least_format);
   deployment->spec.inherited_key_seed = {to_hex(checked->key_seed)};
   deployment->caller_token = asked.caller_token;
   return std::move(*deployment);
@@ -279,8 +302,11 @@ Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
     }
   }
 
+  const Result<UpgradeTerms> terms = make_terms(asked, !module.wasm.empty());
+  if (!terms) return refuse(Kind::kInvalid, "{}", terms.error().message);
   UpgradeOrder order{asked.id.empty() ? node::draw_token() : asked.id, guest, {*next, asked.force}};
   order.caller_token = asked.caller_token.value_or("");
+  order.upgrade.terms = {*terms};
   Result<Bytes> wasm = module_in(module);
   if (!wasm) return refuse(Kind::kInvalid, "{}", wasm.error().message);
   order.wasm = std::move(*wasm);
@@ -292,6 +318,7 @@ Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
   const Outcome<CheckedModule> checked = check_module(order.wasm, alone);
   TERCET_TRY(checked);
   order.upgrade.to.program_size = checked->program_size;
+  order.least_format = checked->least_format;
   return order;
 }
 

@@ -93,7 +93,8 @@ Result<CheckedModule> try_module(const CheckRequest& request, ByteView origin) {
   if (!program) return fail("the module is refused: {}", program.error().message);
   net::allow_more_memory(kReplicasInACheck * replica::address_space_for(request.spec));
   TERCET_TRY(replica::check_fits(**program, request.spec, origin));
-  return CheckedModule{replica::size_in_memory(**program), replica::key_seed_of_export(origin)};
+  return CheckedModule{replica::size_in_memory(**program), replica::key_seed_of_export(origin),
+                       replica::least_format_for(**program)};
 }
 
 // As by an operator, or by the kernel when the machine is out of memory.

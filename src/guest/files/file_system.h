@@ -24,6 +24,7 @@ class FileSystem {
   // For the attributes and bytes of a node that has a name or is held.
   NodeTable& nodes() { return nodes_; }
   const NameTable& names() const { return names_; }
+  uint64_t writes() const { return volume_.writes(); }
   void charge(uint64_t instructions) { volume_.charge(instructions); }
   uint64_t take_cost() { return volume_.take_cost(); }
 

@@ -84,6 +84,7 @@ class Volume {
   void put(uint32_t slot, const Record& record) {
     static_assert(std::has_unique_object_representations_v<Record>);
     cover(slot);
+    ++writes_;
     std::memcpy(memory_.write(offset_of<Record>(slot), sizeof record), &record, sizeof record);
   }
 
@@ -95,6 +96,7 @@ class Volume {
   ByteView block(uint32_t slot) const { return memory_.read(block_offset(slot), kBlockSize); }
   char* writable_block(uint32_t slot) {
     cover(slot);
+    ++writes_;
     return memory_.write(block_offset(slot), kBlockSize);
   }
   // False for a block that is free, whatever a deleted file has left in it.
@@ -104,6 +106,9 @@ class Volume {
     const size_t first_slot = page * kPageSize / kGroupSize * kSlotsPerGroup;
     return get<BlockOwner>(first_slot + (offset - kBlocksOffset) / kBlockSize).node != kRoot;
   }
+
+  // Since this object was made, which differs between replicas: only a change in it means anything.
+  uint64_t writes() const { return writes_; }
 
   // The instructions that work on it has cost since they were last taken.
   void charge(uint64_t instructions) const { cost_ += instructions; }
@@ -129,6 +134,7 @@ class Volume {
 
   memory::PagedMemory& memory_;
   mutable uint64_t cost_ = 0;
+  uint64_t writes_ = 0;
 };
 
 }  // namespace tercet::files

@@ -50,6 +50,10 @@ Result<Executable> Executable::load(ByteView binary) {
     const auto function = bind(*module, import);
     TERCET_TRY(function);
     executable.imports.push_back(*function);
+    executable.least_format = std::max(executable.least_format, (*function)->since);
+    executable.imports_ready |= import.name == "ready";
+    executable.imports_saved |= import.name == "saved";
+    executable.imports_check_input |= import.name == "check_input";
   }
   const auto main = module->find_export("_start", wasm::ExternalKind::kFunction);
   if (!main || module->signature(*main) != wasm::Signature{}) {

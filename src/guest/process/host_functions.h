@@ -4,6 +4,7 @@
 #include <span>
 #include <string_view>
 
+#include "common/base/format.h"
 #include "guest/wasm/types.h"
 
 namespace tercet::guest {
@@ -19,6 +20,8 @@ struct HostFunction {
   std::string_view parameters;
   std::string_view results;
   wasm::Value (*call)(ProcessContext&, Arguments);
+  Format since =
+      Format::kFirst;  // Hosts of an earlier release cannot load a module that imports it.
 };
 
 // Of the module "tercet": see sdk/tercet.h.

@@ -25,6 +25,8 @@ class Outside {
   // The call's number, or empty if too many are unanswered.
   virtual std::optional<uint64_t> call(const Call& call) = 0;
   virtual void log(ByteView text) = 0;
+  // Whether a server that is busy should poll for input now.
+  virtual bool is_input_due() { return false; }
   // If not, the process stops in its call of `random_get`, and asks again when it is next run.
   virtual bool is_ready_to_draw(size_t /*bytes*/) { return true; }
   virtual Draw draw() = 0;

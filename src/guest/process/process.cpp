@@ -81,6 +81,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                              .files = std::move(mounted),
                                              .data_path = spec.data_path,
                                              .server = std::move(past->server)}));
+  process->context_.checks_input = executable.imports_check_input;
   if (!fresh) return process;
   if (spec.listen) process->listen();
   if (const auto start = executable.module.start_function()) {
@@ -206,7 +207,7 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
   ProcessState& state = past->state;
   if (state.phase > Phase::kHalted || state.deadline < VirtualTime{} ||
       (state.phase == Phase::kHalted && state.deadline != kNever) ||
-      state.halt_reason.size() > kMaxReasonSize ||
+      state.halt_reason.size() > kMaxReasonSize || state.saves > SaveWish::kEvenAtAPoll ||
       state.descriptors.size() > files::DescriptorTable::kMaxOpen ||
       (state.unread && state.unread->input.size() > kMaxEventSize) ||
       (past->server && !past->server->sockets.is_within_limits())) {

@@ -37,7 +37,14 @@ class Process {
   size_t file_count() const { return context_.files->names().size(); }
   bool has_mounted_files() const { return context_.files.is_mounted(); }
   bool is_server() const { return context_.server.has_value(); }
-  bool saves() const { return context_.state.saves; }
+  const Executable& executable() const { return executable_; }
+  SaveWish save_wish() const { return context_.state.saves; }
+  // As the FileSystem's.
+  uint64_t file_writes() const { return context_.files->writes(); }
+  // Of the last call to the host that gave one.
+  Signal take_signal() { return std::exchange(context_.signal, Signal::kNone); }
+  // For format3_upgrade.h.
+  const ProcessContext& context() const { return context_; }
   // While waiting or halted. A listening guest may be able to take only the results of its calls.
   bool takes_requests() const {
     return phase() == Phase::kHalted || !blocked() || (blocked()->taker && !overtaken_request());
@@ -55,22 +62,12 @@ class Process {
   }
   // This is `crashed`, taken back to before it took the request `culprit`. As the SocketTable's.
   Result<> recover_sockets_from(const Process& crashed, uint64_t culprit);
-  // Whether it waits for an event because it has nothing else to do.
-  bool is_idle() const {
-    return phase() == Phase::kWaiting && (!context_.server || context_.server->is_idle());
-  }
   // While waiting or sleeping: whether it has stopped only to be given what has already come.
   bool looks_in_passing() const {
     return blocked() && (blocked()->first_read || (blocked()->is_in_wait && !blocked()->waits));
   }
   // While waiting or sleeping: whether it is a server whose call returns at once.
   bool only_glances() const { return blocked() && !blocked()->waits; }
-  // While waiting: whether it neither blocks nor asks for a request.
-  bool looks_for_events_alone() const { return only_glances() && !blocked()->taker; }
-  // Whether it is a server that has ever blocked until a request came, or a time.
-  bool can_wait() const { return context_.server && context_.server->can_wait; }
-  // Go's runtime, which does, begins by making stdin, stdout and stderr non-blocking.
-  bool may_run_threads() const { return context_.state.descriptors.has_non_blocking_streams(); }
   // While waiting. If so, an event would not end the call that it is in.
   bool waits_on_sockets() const { return blocked() && !blocked()->is_in_wait; }
 

@@ -28,6 +28,17 @@ enum class Phase : uint8_t {
   kHalted,
 };
 
+// When a program has asked to be given the word to save, in an upgrade.
+enum class SaveWish : uint8_t { kNever, kWhenItBlocks, kEvenAtAPoll };
+
+// What a call to the host says of the program's progress.
+enum class Signal : uint8_t {
+  kNone,
+  kReady,
+  kSaved,
+  kPoll,  // tercet.wait with a timeout of zero, and no event at hand.
+};
+
 // The part of a process that changes, beside the machine and its memory.
 struct ProcessState {
   Clock clock;
@@ -36,7 +47,7 @@ struct ProcessState {
   Phase phase = Phase::kRunning;
   bool in_main = false;     // The module's start section is behind it.
   bool has_waited = false;  // For an event, ever.
-  bool saves = false;       // It has asked to be told of an upgrade.
+  SaveWish saves = SaveWish::kNever;
   VirtualTime deadline;
   std::optional<GuestEvent> unread;
   LogLimiter log_limiter;
@@ -57,6 +68,8 @@ struct ProcessContext {
   ProcessState state;
   MountedFiles files;
   std::string data_path;
+  bool checks_input = false;      // It imports tercet.check_input, so its polls are never idleness.
+  Signal signal = Signal::kNone;  // Until it is taken, which is in the same step if at all.
   std::optional<ServerState> server;
   bool is_put_off = false;  // The call to the host has done nothing, and is to be made again.
 

@@ -33,13 +33,18 @@ struct ServerState {
   std::optional<Blocked> blocked;
   // How often it has looked for input without waiting, since it last had something to do.
   uint32_t glances = 0;
-  // It has really waited for a request at least once. Only a spec of the third format has this, and
-  // it is saved apart from the rest.
+  // It has blocked for a request, since it last called tercet.check_input. This is saved apart from
+  // the rest.
   bool can_wait = false;
 
   // Whether it has nothing to do but wait. A runtime may also glance at its sockets in passing.
   bool is_idle() const { return glances >= kGlancesOfIdleness; }
-  void note_look(bool waits) { glances = waits || is_idle() ? kGlancesOfIdleness : glances + 1; }
+  // A program that `checks_input` says itself when a poll is to count as waiting.
+  void note_look(bool waits, bool checks_input) {
+    glances = waits || is_idle()
+                  ? kGlancesOfIdleness
+                  : std::min(glances + 1, kGlancesOfIdleness - (checks_input ? 1 : 0));
+  }
 
   TERCET_FIELDS(sockets, blocked, glances)
 };

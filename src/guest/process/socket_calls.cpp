@@ -21,7 +21,8 @@ void block(ProcessContext& context, Phase phase, VirtualTime deadline,
   blocked.since = present ? present->since : context.uptime();
   blocked.waits = deadline > context.now();
   present = blocked;
-  context.server->can_wait |= blocked.waits && blocked.taker && context.format >= Format::kThird;
+  context.server->can_wait |=
+      blocked.waits && (blocked.taker || context.checks_input) && context.format >= Format::kThird;
   context.state.has_waited |= phase == Phase::kWaiting;
   context.block(phase, deadline);
 }
@@ -59,7 +60,7 @@ bool block_for(ProcessContext& context, const Interest& interest, VirtualTime de
       return false;
     }
   }
-  server.note_look(waits);
+  server.note_look(waits, context.checks_input);
   if (!waits && !(takes_input && is_worth_a_glance(server, interest, census.unanswered))) {
     return false;
   }
@@ -71,7 +72,7 @@ bool block_for(ProcessContext& context, const Interest& interest, VirtualTime de
 void block_for_event(ProcessContext& context, VirtualTime deadline) {
   const bool waits = deadline > context.now();
   if (!waits && context.server->blocked) return;
-  context.server->note_look(waits);
+  context.server->note_look(waits, context.checks_input);
   block(context, Phase::kWaiting, deadline, {.is_in_wait = true});
 }
 

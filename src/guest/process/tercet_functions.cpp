@@ -59,6 +59,7 @@ Value wait_while_listening(ProcessContext& context, uint64_t timeout) {
   context.instance.charge(cost::of_socket_call(0));
   context.state.unread = sockets.take_event();
   if (context.state.unread) return buffer_size_for(*context.state.unread);
+  if (timeout == 0) context.signal = Signal::kPoll;
   block_for_event(context, deadline_of_call(context, timeout));
   return 0;
 }
@@ -67,6 +68,7 @@ Value wait(ProcessContext& context, Arguments arguments) {
   if (context.server) return wait_while_listening(context, arguments[0]);
   context.state.unread.reset();
   context.state.has_waited = true;
+  if (arguments[0] == 0) context.signal = Signal::kPoll;
   context.block(Phase::kWaiting, deadline_after(context.now(), arguments[0]));
   return 0;
 }
@@ -126,8 +128,36 @@ Value call(ProcessContext& context, Arguments arguments) {
 Value now(ProcessContext& context, Arguments) { return context.uptime(); }
 
 Value ask_to_save(ProcessContext& context, Arguments) {
-  context.state.saves = true;
+  context.state.saves = std::max(context.state.saves, SaveWish::kWhenItBlocks);
   return 0;
+}
+
+Value ask_to_stop(ProcessContext& context, Arguments) {
+  context.state.saves = SaveWish::kEvenAtAPoll;
+  return 0;
+}
+
+Value saved(ProcessContext& context, Arguments) {
+  context.signal = Signal::kSaved;
+  return 0;
+}
+
+Value ready(ProcessContext& context, Arguments) {
+  context.state.has_waited = true;
+  context.signal = Signal::kReady;
+  return 0;
+}
+
+Value check_input(ProcessContext& context, Arguments) {
+  enum : Value { kHasBlocked, kNothingDue, kInputDue };
+  if (!context.server || std::exchange(context.server->can_wait, false)) return kHasBlocked;
+  ServerState& server = *context.server;
+  if (!server.sockets.is_readable(SocketTable::kEvents) && !server.sockets.overtaken_request() &&
+      !context.outside.is_input_due()) {
+    return kNothingDue;
+  }
+  server.glances = ServerState::kGlancesOfIdleness;
+  return kInputDue;
 }
 
 // A size, or else a tercet_store_error. It also charges for the file system's work.
@@ -176,6 +206,10 @@ constexpr HostFunction kTercetFunctions[] = {
     {"call", "iiiiiiiiI", "I", call},
     {"now", "", "I", now},
     {"ask_to_save", "", "", ask_to_save},
+    {"ask_to_stop", "", "", ask_to_stop, Format::kFourth},
+    {"saved", "", "", saved, Format::kFourth},
+    {"ready", "", "", ready, Format::kFourth},
+    {"check_input", "", "i", check_input, Format::kFourth},
     {"store_get", "iiiiii", "i", store_read<&files::Transaction::get>},
     {"store_seek", "iiiiii", "i", store_read<&files::Transaction::seek>},
     {"store_commit", "ii", "i", store_commit},

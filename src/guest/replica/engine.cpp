@@ -185,11 +185,12 @@ void Engine::add_to(memory::GuestLines& lines) {
 }
 
 VirtualTime Engine::next_step() const {
+  if (has_answers_due()) return process().now();
+  return supervisor_.is_busy() ? next_step_while_busy() : next_step_of_serving();
+}
+
+VirtualTime Engine::next_step_of_serving() const {
   const VirtualTime now = process().now();
-  if (has_answers_due()) return now;
-  if (supervisor_.is_busy()) [[unlikely]] {
-    return supervisor_.is_serving() ? next_step_to_finish() : supervisor_.next_step();
-  }
   if (process().phase() == Phase::kRunning || takes_up_kept() || takes_up_aside()) return now;
   const VirtualTime event = takes_input_next() ? inbox_.next_time() : process().deadline();
   return std::max(now, std::min(event, streams_.inherits_until()));
@@ -200,8 +201,10 @@ bool Engine::has_answers_due() const {
          plain_.crashed != 0 || plain_.has_orphans || has_withheld_due();
 }
 
+// A forced upgrade may take the program away, and its replies must be out by then.
 bool Engine::withholds_replies() const {
-  return withheld_.is_in_turn() && supervisor_.plain().suspect != 0 && !supervisor_.is_busy() &&
+  return withheld_.is_in_turn() && supervisor_.plain().suspect != 0 && supervisor_.is_serving() &&
+         !finishes_as_format3() && !(is_closed() && supervisor_.plain().order->upgrade.force) &&
          !process().request_about_to_be_read();
 }
 
@@ -218,6 +221,7 @@ bool Engine::has_input_in_time() const {
 
 // A halted guest draws no bytes, and must have a request in hand when its dismissal comes.
 bool Engine::takes_requests() const {
+  if (is_closed()) return false;
   if (streams_.timers_come_first() && keys_timers() && process().deadline() <= process().now())
     return false;
   return process().takes_requests() &&
@@ -235,7 +239,7 @@ bool Engine::takes_up_aside() const {
 
 // One that came with a backup is inherited work itself, and need not wait for the rest of that.
 bool Engine::takes_up_kept() const {
-  return !kept_.empty() && process().phase() == Phase::kWaiting &&
+  return !kept_.empty() && !is_closed() && process().phase() == Phase::kWaiting &&
          (kept_.first().stream.seed ? process().takes_requests() : takes_requests());
 }
 
@@ -247,9 +251,15 @@ bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   if (has_answers_due()) {
     give_due_answer(time);
   } else if (supervisor_.is_busy()) [[unlikely]] {
-    if (!supervisor_.is_serving()) return supervisor_.step(time, horizon, limit);
-    step_to_finish(time, horizon, limit);
-  } else if (process().phase() == Phase::kRunning) {
+    return step_while_busy(time, horizon, limit);
+  } else {
+    serve(time, horizon, limit);
+  }
+  return true;
+}
+
+void Engine::serve(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+  if (process().phase() == Phase::kRunning) {
     run_guest(horizon, limit);
   } else if (takes_up_kept()) [[unlikely]] {
     take_kept(time);
@@ -260,7 +270,6 @@ bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   } else {
     wake(time);
   }
-  return true;
 }
 
 void Engine::wake(VirtualTime time) {
@@ -269,6 +278,7 @@ void Engine::wake(VirtualTime time) {
   if (time >= streams_.inherits_until()) return streams_.expire(time);
   if (takes_input_next())
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
+  if (finishes_as_format3()) return supervisor_.time_out();
   // A timer that was overdue at a restore is inherited work, and so is a pause in a request.
   if (has_waited && requests_.size() == 0) streams_.begin_new_work();
   if (keys_timers() && !process().looks_in_passing())
@@ -279,7 +289,7 @@ void Engine::wake(VirtualTime time) {
 
 void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
   supervisor_.run(withheld_.empty() ? horizon : std::min(horizon, withheld_.until()), limit);
-  if (process().phase() == Phase::kRunning) return;
+  if (process().phase() == Phase::kRunning || finishes_as_format3()) return;
   const VirtualTime deadline = process().deadline();
   if (deadline > process().now() || supervisor_.plain().suspect == 0) withheld_.end_turn();
   if (keys_timers() && deadline != kNever && deadline > process().now())
@@ -414,51 +424,79 @@ void Engine::upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits) {
   plain_.refusal = fits ? "" : fits.error().message;
 }
 
-// Or else there is nothing to wait for.
+VirtualTime Engine::next_step_while_busy() const {
+  const VirtualTime now = process().now();
+  if (has_input_for_save()) return std::clamp(inbox_.next_time(), now, supervisor_.next_step());
+  if (!supervisor_.is_serving()) return supervisor_.next_step();
+  const bool gives_result = supervisor_.owes_results() && process().phase() == Phase::kWaiting;
+  const VirtualTime next = gives_result ? now : next_step_of_serving();
+  if (!is_closed()) return next;
+  const Supervisor::Order& order = *supervisor_.plain().order;
+  const VirtualTime limit = now < order.until ? order.until : end_of_finishing();
+  return std::max({now, order.from, has_finished() ? now : std::min(next, limit)});
+}
+
+bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+  if (has_input_for_save() && inbox_.next_time() <= time) {
+    process().jump_to(time);
+    take_result_or_set_aside(time);
+    return true;
+  }
+  if (!supervisor_.is_serving()) return supervisor_.step(time, horizon, limit);
+  if (is_closed()) {
+    process().jump_to(time);
+    const bool is_in_time = has_finished();
+    if (is_in_time || time >= end_of_finishing()) {
+      conclude_finishing(is_in_time, time);
+      return true;
+    }
+  }
+  if (supervisor_.owes_results() && process().phase() == Phase::kWaiting) {
+    supervisor_.give_owed_result();
+  } else if (next_step_of_serving() <= time) {
+    serve(time, is_closed() ? std::min(horizon, end_of_finishing()) : horizon, limit);
+  }
+  return true;
+}
+
+// A job that is told to stop may have a call open, and must book its result first.
+bool Engine::has_input_for_save() const {
+  return supervisor_.takes_result_in_save() && awaits_calls() && has_input_in_time();
+}
+
+// Or else there is nothing to wait for. A call that is still open at the limit is left to the new
+// program.
 bool Engine::has_finished() const {
-  if (supervisor_.plain().order->upgrade.force || is_halted() || !plain_.refusal.empty())
+  const Supervisor::Order& order = *supervisor_.plain().order;
+  if (order.upgrade.force || order.terms().keeps_running || is_halted() || !plain_.refusal.empty())
     return true;
   return supervisor_.is_at_rest() && requests_.size() == 0 &&
-         !plain_.calls.has_any_through(plain_.calls_before_upgrade);
+         (!awaits_calls() || process().now() >= order.until);
 }
 
-// The old program is given no new request, but may need the result that is queued behind one.
-bool Engine::looks_for_results() const {
-  return !plain_.calls.outputs().empty() && has_input_in_time();
+// A program that was kept only by its calls is not refused for a timer that fires just at the
+// limit.
+VirtualTime Engine::end_of_finishing() const {
+  constexpr Duration kTimeToComeToRest = 1s;
+  const bool has_only_calls = requests_.size() == 0 && awaits_calls() && !finishes_as_format3();
+  return supervisor_.plain().order->until + (has_only_calls ? kTimeToComeToRest : 0s);
 }
 
-VirtualTime Engine::next_step_to_finish() const {
-  const Supervisor::Order& order = *supervisor_.plain().order;
-  const VirtualTime now = std::max(process().now(), order.from);
-  if (has_finished() || process().phase() == Phase::kRunning) return now;
-  const VirtualTime event = looks_for_results() ? inbox_.next_time() : process().deadline();
-  return std::max(now, std::min(event, order.until));
-}
-
-void Engine::step_to_finish(VirtualTime time, VirtualTime horizon, uint64_t limit) {
-  const VirtualTime until = supervisor_.plain().order->until;
-  process().jump_to(time);
-  if (has_finished() || time >= until) return conclude_finishing(time);
-  if (process().phase() == Phase::kRunning) return supervisor_.run(std::min(horizon, until), limit);
-  looks_for_results() ? take_result_or_set_aside(time) : supervisor_.time_out();
-}
-
-// A call that is still open at the limit is left to the new program.
-void Engine::conclude_finishing(VirtualTime time) {
+void Engine::conclude_finishing(bool is_in_time, VirtualTime time) {
   inbox_.put_back();
   look_ahead();
-  const bool force = supervisor_.plain().order->upgrade.force;
+  const Supervisor::Order& order = *supervisor_.plain().order;
   std::string refusal = std::exchange(plain_.refusal, {});
-  if (refusal.empty() && !force && is_halted()) {
+  if (refusal.empty() && !order.upgrade.force && is_halted()) {
     refusal = "the old program has halted, so it cannot save. --force gives up its memory";
-  } else if (refusal.empty() && !force && (!supervisor_.is_at_rest() || requests_.size() > 0)) {
-    refusal = fmt::format(
-        "the old program did not finish what it had taken within {} s. --force gives up its memory",
-        Supervisor::kFinishLimit / 1s);
+  } else if (!is_in_time && order.is_of_format3()) {
+    refusal = Format3Upgrade::kLateFinish;
+  } else if (!is_in_time) {
+    refusal = explain_late_finish(requests_.size() > 0, order.limit_or(Supervisor::kFinishLimit));
   }
   plain_.calls_before_upgrade = plain_.calls.last_number();
-  refusal.empty() ? supervisor_.begin_upgrade()
-                  : supervisor_.refuse_upgrade(std::move(refusal), time);
+  if (!refusal.empty()) return supervisor_.refuse_upgrade(std::move(refusal), time);
+  order.terms().keeps_running ? supervisor_.change_settings(time) : supervisor_.begin_upgrade(time);
 }
 
 void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
@@ -714,6 +752,24 @@ std::optional<uint64_t> Engine::call(const Call& call) {
 void Engine::log(ByteView text) {
   tell_tenant(text, process().stopped_at());
   supervisor_.note_result(0);
+}
+
+// What a server does with an input may be an output, after which a crash of the request in hand
+// could not be undone. So that request has the server to itself for a while.
+bool Engine::is_input_due() {
+  constexpr Duration kPatienceWithASuspect = 2s;
+  std::optional<VirtualTime> oldest;
+  if (!is_closed()) {
+    oldest = oldest_waiting();
+  } else if (!inbox_.empty() && (is_trial() ? awaits_calls() : !plain_.calls.outputs().empty())) {
+    oldest = std::max(inbox_.next_time(), plain_.resumed_at);
+  }
+  const Duration patience = supervisor_.plain().suspect != 0 ? kPatienceWithASuspect : 0s;
+  const bool may_finish = supervisor_.is_finishing() && requests_.size() == 0;
+  const bool is_due = (oldest && *oldest + patience <= process().stopped_at()) || may_finish ||
+                      supervisor_.owes_results() || (!is_closed() && !kept_.empty());
+  supervisor_.note_answer(is_due ? 1 : 0);
+  return is_due;
 }
 
 bool Engine::is_ready_to_draw(size_t bytes) {

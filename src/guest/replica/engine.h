@@ -74,6 +74,7 @@ class Engine final : private Supervisor::Effects {
   bool reply(uint64_t request, const Response& response) override;
   std::optional<uint64_t> call(const Call& call) override;
   void log(ByteView text) override;
+  bool is_input_due() override;
   bool is_ready_to_draw(size_t bytes) override;
   guest::Draw draw() override;
   void tell_tenant(ByteView text, VirtualTime at) override;
@@ -105,12 +106,22 @@ class Engine final : private Supervisor::Effects {
   void give_due_answer(VirtualTime now);
   bool withhold(uint64_t request, const Response& response);
   void release_withheld(VirtualTime now);
-  // While an upgrade waits for the old program to finish.
-  [[gnu::cold]] VirtualTime next_step_to_finish() const;
-  [[gnu::cold]] void step_to_finish(VirtualTime time, VirtualTime horizon, uint64_t limit);
+  // The serving loop. While an upgrade waits for the old program, it is closed to requests.
+  VirtualTime next_step_of_serving() const;
+  void serve(VirtualTime time, VirtualTime horizon, uint64_t limit);
+  // While the supervisor is busy.
+  [[gnu::cold]] VirtualTime next_step_while_busy() const;
+  [[gnu::cold]] bool step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t limit);
+  bool is_closed() const { return supervisor_.plain().order.has_value(); }
+  // The loop did less for such an order, and its log must replay as it ran.
+  bool finishes_as_format3() const {
+    return is_closed() && supervisor_.plain().order->is_of_format3();
+  }
+  bool awaits_calls() const { return plain_.calls.has_any_through(plain_.calls_before_upgrade); }
+  bool has_input_for_save() const;
   bool has_finished() const;
-  bool looks_for_results() const;
-  void conclude_finishing(VirtualTime time);
+  VirtualTime end_of_finishing() const;
+  void conclude_finishing(bool is_in_time, VirtualTime time);
   void wake(VirtualTime time);
   void run_guest(VirtualTime horizon, uint64_t limit);
   [[gnu::cold]] void rehearse(uint64_t budget);

@@ -99,6 +99,8 @@ Result<std::shared_ptr<const Program>> load_program(ByteView wasm) {
 
 size_t size_in_memory(const Program& program) { return program.executable.module.size_in_memory(); }
 
+Format least_format_for(const Program& program) { return program.executable.least_format; }
+
 Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView origin) {
   const std::shared_ptr<const Program> borrowed(std::shared_ptr<void>(), &program);
   const auto replica = Replica::start(borrowed, spec, origin);

@@ -52,6 +52,7 @@ class Savepoint::Player final : public guest::Outside {
     return number == 0 ? std::nullopt : std::optional(number);
   }
   void log(ByteView) override { result(); }
+  bool is_input_due() override { return result() != 0; }
   guest::Draw draw() override {
     ByteView key;
     const std::optional<Record> record = next(key);

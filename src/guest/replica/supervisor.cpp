@@ -1,5 +1,6 @@
 #include "guest/replica/supervisor.h"
 
+#include "common/base/format_rules.h"
 #include "common/base/probe.h"
 #include "common/model/ladder.h"
 
@@ -10,17 +11,9 @@ using guest::Phase;
 namespace cost = guest::cost;
 
 constexpr size_t kBytesClearedAtOnce = 16 * kPageSize;
-// A server that looks for events this often without a rest spins. One that is still saving may look
-// now and then.
-constexpr uint32_t kLooksOfOneThatHasSaved = 256;
-// There the polls of a garbage collector count too.
-constexpr uint32_t kLooksOfOneThatHasStarted = 100'000;
-// A server spins if it does no more than this between any two looks, for that long. A garbage
-// collector may look thousands of times in quick succession, but works for longer in each cycle.
-constexpr uint64_t kInstructionsOfASpin = 32'000;
-constexpr Duration kSpinning = 250ms;
-// Of its time to finish. Before that, the spin of a server that can wait may be a job in slices.
-constexpr Duration kLastPart = 1s;
+constexpr const char* kMemoryWouldGo =
+    "it has served, and has neither saved nor stored anything, so a restart would lose all that it "
+    "knows. If its memory may go, give --discard-memory";
 
 }  // namespace
 
@@ -43,6 +36,8 @@ Result<> Supervisor::open(State state) {
       (plain_.is_trial && (!plain_.order || plain_.stage < Stage::kClearing))) {
     return fail("the guest's saved state is malformed");
   }
+  if (state.process.empty())
+    plain_.is_unused = {format_rules::upgrades_by_stated_steps(effects_.format())};
   TERCET_TRY(savepoint_.restore(std::move(state.savepoint)));
   auto process = open_process(spec_of_process(), effects_, state.process);
   TERCET_TRY(process);
@@ -69,6 +64,13 @@ GuestSpec Supervisor::spec_of_process() const {
   roomy.memory_mib = std::max(spec_.memory_mib, next.memory_mib);
   roomy.data_mib = std::max(spec_.data_mib, next.data_mib);
   return roomy;
+}
+
+GuestSpec Supervisor::spec_of_savepoint() const {
+  GuestSpec spec = spec_;
+  if (const auto& settings = plain_.replay_settings.value)
+    std::tie(spec.memory_mib, spec.data_mib, spec.format) = settings->fields();
+  return spec;
 }
 
 Result<std::unique_ptr<guest::Process>> Supervisor::open_process(const GuestSpec& spec,
@@ -98,6 +100,9 @@ void Supervisor::set_speed() {
 void Supervisor::make_suspect(uint64_t request) {
   savepoint_.before_request(*process_, spec_.mips);
   plain_.suspect = request;
+  plain_.results.value.confirm();
+  plain_.replay_settings.value.reset();
+  plain_.is_unused = {false};
 }
 
 // A server takes a request when it first reads it: see time_out(). It may answer others before
@@ -111,7 +116,11 @@ void Supervisor::give_request(guest::GuestEvent request) {
 
 void Supervisor::give_result(guest::GuestEvent result) {
   savepoint_.note_waking(*process_, &result);
-  plain_.suspect = 0;
+  TakenResults& results = plain_.results.value;
+  const bool may_be_undone = (plain_.suspect != 0 || plain_.is_trial) && results.has_room() &&
+                             format_rules::redelivers_results(effects_.format());
+  may_be_undone ? results.keep(result) : clear_suspect();
+  plain_.is_unused = {false};
   process_->wake(std::move(result));
 }
 
@@ -121,7 +130,8 @@ void Supervisor::time_out() {
     TERCET_PROBE("replica: a server read a request after other work");
     make_suspect(*read);
   }
-  if (plain_.order) note_pace();
+  if (plain_.order && plain_.order->is_of_format3())
+    plain_.order->pace.value.on_timeout(*process_, effects_.format());
   savepoint_.note_waking(*process_, nullptr);
   // A guest that lives on its timers must not keep a copy of all that it writes.
   if (plain_.suspect == 0 && !savepoint_.has_journal()) savepoint_.drop();
@@ -135,7 +145,9 @@ void Supervisor::run(VirtualTime horizon, uint64_t limit) {
 
 void Supervisor::note_result(uint64_t result) {
   savepoint_.note_result(*process_, result);
-  if (result != 0) plain_.suspect = 0;
+  if (result == 0) return;
+  if (!plain_.is_trial) return clear_suspect();
+  if (auto& step = plain_.order->step.value) step->on_outbound_call();
 }
 
 std::unique_ptr<Rehearsal> Supervisor::rehearse(const Rehearsal::StandIns& stand_ins) {
@@ -175,6 +187,7 @@ void Supervisor::on_halt() {
     return;
   }
   plain_.suspect = 0;
+  plain_.results = {};
   savepoint_.drop();
   if (has_crashed && spec_.restart_on_crash && process_->has_waited()) {
     report_halt("It starts again on its files.");
@@ -187,6 +200,8 @@ void Supervisor::on_halt() {
 void Supervisor::restart() {
   TERCET_PROBE("replica: restarted a guest on its files");
   effects_.on_memory_lost();
+  plain_.results = {};
+  plain_.is_unused = {format_rules::upgrades_by_stated_steps(effects_.format())};
   process_->charge(cost::kRestart);
   plain_.stage = Stage::kClearing;
 }
@@ -200,13 +215,14 @@ void Supervisor::report_halt(ByteView consequence) {
 // For a server that hoards unread requests, or a replica that has gone wrong and will be outvoted.
 void Supervisor::halt(ByteView reason, VirtualTime at) {
   plain_.stage = Stage::kServing;
+  plain_.results = {};
   process_->halt(fmt::format("could not go on: {}", reason));
   effects_.on_halted(process_->halt_reason(), at);
 }
 
 void Supervisor::go_back(VirtualTime at) {
   const Result<Bytes> saved =
-      savepoint_.replay(std::bind_front(&Supervisor::open_process, this, spec_));
+      savepoint_.replay(std::bind_front(&Supervisor::open_process, this, spec_of_savepoint()));
   const uint64_t suspect = std::exchange(plain_.suspect, 0);
   if (!saved && effects_.format() >= Format::kThird) {
     return give_up_going_back(saved.error().message, at);
@@ -235,6 +251,9 @@ void Supervisor::go_back(VirtualTime at) {
   }
   memories_.discard_beyond_guest();
   plain_.suspect = savepoint_.unnest();
+  // With a suspect left, this was a forced upgrade, and the results were taken before that began.
+  if (plain_.suspect == 0) plain_.results.value.undo();
+  if (owes_results()) TERCET_PROBE("replica: undid the taking of a result");
 }
 
 // It becomes a crash that cannot be undone, and leaves the files as any such crash does.
@@ -248,35 +267,66 @@ void Supervisor::give_up_going_back(ByteView reason, VirtualTime at) {
 
 bool Supervisor::order(Upgrade upgrade, VirtualTime at) {
   if (plain_.order || upgrade.to.number <= plain_.outcome.number) return false;
-  plain_.order = {std::move(upgrade), at, at + kFinishLimit};
+  Order& order = plain_.order.emplace(Order{std::move(upgrade), at});
+  UpgradeTerms& terms = order.upgrade.terms.value;
+  if (format_rules::upgrades_by_stated_steps(effects_.format())) {
+    order.step.value.emplace();
+  } else {
+    terms = {};
+  }
+  terms.keeps_running &=
+      !order.upgrade.force && !needs_restart(revision_of(spec_), order.upgrade.to);
+  order.until = at + order.limit_or(kFinishLimit);
   return true;
 }
 
-// As a call that has blocked times out.
-void Supervisor::note_pace() {
-  if (effects_.format() < Format::kThird || !process_->is_server()) return;
-  ServerPace& pace = plain_.order->pace.value;
-  const uint64_t count = process_->instructions();
-  if (count - std::exchange(pace.last_look, count) > kInstructionsOfASpin) pace.spins_since = count;
-  pace.has_slept |= process_->phase() == Phase::kSleeping && !process_->only_glances();
-}
-
-// A server that waits when it has nothing to do, as Go's runtime does, looks without waiting only
-// in the midst of work. One that sleeps between its looks has no better way to wait.
-bool Supervisor::may_glance_at_work() const {
-  return effects_.format() >= Format::kThird && process_->only_glances() &&
-         (process_->can_wait() || process_->may_run_threads()) &&
-         !plain_.order->pace.value.has_slept;
+Format3Upgrade Supervisor::as_format3() const {
+  return {.process = *process_,
+          .format = effects_.format(),
+          .mips = spec_.mips,
+          .until = plain_.order->until,
+          .is_saving = plain_.stage == Stage::kSaving,
+          .pace = plain_.order->pace.value,
+          .looks = plain_.looks.value};
 }
 
 bool Supervisor::is_at_rest() const {
-  if (!process_->is_idle()) return false;
-  if (!may_glance_at_work()) return true;
-  const ServerPace& pace = plain_.order->pace.value;
-  const uint64_t count = process_->instructions();
-  const bool spins = count - pace.last_look <= kInstructionsOfASpin &&
-                     count - pace.spins_since >= guest::Clock(spec_.mips).worth(kSpinning);
-  return spins && (!process_->can_wait() || process_->now() >= plain_.order->until - kLastPart);
+  if (owes_results()) return false;
+  if (plain_.order->is_of_format3()) return as_format3().has_finished();
+  return is_ready_for_upgrade(*process_, plain_.order->terms().done_at);
+}
+
+bool Supervisor::takes_result_in_save() const {
+  return plain_.stage == Stage::kSaving && !plain_.order->is_of_format3() &&
+         process_->save_wish() == guest::SaveWish::kEvenAtAPoll &&
+         process_->phase() == Phase::kWaiting && plain_.results.value.has_room();
+}
+
+// To have asked to save proves nothing: an SDK may do that for every program.
+bool Supervisor::would_lose_memory() const {
+  const Order& order = *plain_.order;
+  return !order.is_of_format3() && !order.upgrade.force && !order.terms().discards_memory &&
+         !plain_.is_unused.value && process_->file_count() == 0;
+}
+
+// The process may be in the midst of anything. It is opened again, as from a snapshot.
+void Supervisor::change_settings(VirtualTime at) {
+  TERCET_CHECK(is_finishing() && process_->phase() != Phase::kHalted);
+  const GuestSpec next = revised(spec_, plain_.order->upgrade.to);
+  const Bytes saved = process_->save();
+  if (const Result<> reopened = replace_process(next, saved); !reopened) {
+    // Only on a host that has no memory left, whose replica will be outvoted.
+    halt(reopened.error().message, at);
+    return refuse_upgrade(reopened.error().message, at);
+  }
+  TERCET_PROBE("replica: changed a guest's settings as it ran");
+  if (!plain_.replay_settings.value)
+    plain_.replay_settings.value = {spec_.memory_mib, spec_.data_mib, spec_.format};
+  plain_.revision = plain_.order->upgrade.to;
+  spec_ = next;
+  set_speed();
+  note_interruption();
+  end_upgrade(at);
 }
 
 void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
@@ -286,48 +336,37 @@ void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
   end_upgrade(at);
 }
 
-void Supervisor::begin_upgrade() {
+void Supervisor::begin_upgrade(VirtualTime at) {
+  TERCET_CHECK(is_finishing());
+  const bool force = plain_.order->upgrade.force;
+  const bool saves = process_->save_wish() != guest::SaveWish::kNever && !force;
+  if (!saves && would_lose_memory()) return refuse_upgrade(kMemoryWouldGo, at);
+  if (!force && !plain_.order->is_of_format3()) clear_suspect();
   plain_.was_ready = was_ready();
   const uint64_t suspect = std::exchange(plain_.suspect, 0);
   plain_.is_trial = true;
   plain_.pages_charged = 0;
   plain_.looks = {};
   plain_.order->from = process_->now();
-  plain_.order->until = process_->now() + kTrialLimit;
+  plain_.order->until = process_->now() + plain_.order->limit_or(kTrialLimit);
   // If a forced upgrade is undone, the request in hand may still crash the old program.
   if (suspect != 0 && effects_.format() >= Format::kThird) {
     savepoint_.nest(*process_, suspect);
   } else {
     savepoint_.set(*process_);
   }
-  const bool saves = process_->saves() && !plain_.order->upgrade.force;
   plain_.stage = saves ? Stage::kSaving : Stage::kClearing;
   if (!saves) return;
   const Result<> reopened = replace_process(spec_of_process(), process_->save());
   reopened ? process_->wake({}) : abort("the old program cannot save: " + reopened.error().message);
 }
 
-// Whether a server only glances at its events, as a runtime may in the midst of its work. Without
-// threads it has done its part, and after a save would go on with work that is then done again.
-bool Supervisor::is_looking() const {
-  if (effects_.format() < Format::kThird || !process_->may_run_threads()) return false;
-  if (plain_.stage == Stage::kSaving) return process_->looks_in_passing();
-  // One that sleeps or works between its looks would never have made enough of them.
-  const bool has_had_time = process_->deadline() >= plain_.order->until - kTrialLimit / 2;
-  if (process_->looks_for_events_alone())
-    return !(has_had_time && plain_.order->pace.value.has_slept);
-  return may_glance_at_work() && !has_had_time;
-}
-
-// A server that waits on its sockets may have yet to read the word to save.
+// kWaiting only once the program has done its part.
 Phase Supervisor::phase_in_trial() const {
-  if (process_->phase() != Phase::kWaiting) return process_->phase();
-  const bool saves = plain_.stage == Stage::kSaving;
-  const bool only_looks = is_looking() && plain_.looks.value < (saves ? kLooksOfOneThatHasSaved
-                                                                      : kLooksOfOneThatHasStarted);
-  const bool is_done =
-      process_->is_idle() && !only_looks && !(saves && process_->waits_on_sockets());
-  return is_done ? Phase::kWaiting : Phase::kSleeping;
+  const Order& order = *plain_.order;
+  if (order.is_of_format3() ? as_format3().is_done() : order.step.value->is_done())
+    return Phase::kWaiting;
+  return process_->phase() == Phase::kWaiting ? Phase::kSleeping : process_->phase();
 }
 
 VirtualTime Supervisor::next_step() const {
@@ -345,12 +384,12 @@ bool Supervisor::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   return true;
 }
 
-// Either program has done its part once it waits for an event.
 void Supervisor::step_trial(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   const bool saves = plain_.stage == Stage::kSaving;
   const Phase phase = phase_in_trial();
   process_->jump_to(time);
   if (saves && (phase == Phase::kWaiting || process_->halt_reason() == kCleanExit)) {
+    if (would_lose_memory()) return abort(kMemoryWouldGo);
     plain_.stage = Stage::kClearing;
   } else if (phase == Phase::kWaiting) {
     commit(time);
@@ -359,19 +398,39 @@ void Supervisor::step_trial(VirtualTime time, VirtualTime horizon, uint64_t limi
                       process_->halt_reason(), saves ? "saved" : "started",
                       process_->stack_trace()));
   } else if (time >= plain_.order->until) {
-    abort(fmt::format("the {} within {} s",
-                      saves ? "old program did not save" : "new program did not wait for an event",
-                      kTrialLimit / 1s));
+    abort(why_trial_is_late());
   } else if (phase == Phase::kSleeping) {
-    if (is_looking()) ++plain_.looks.value;
-    // One that rests between its looks may be saving still, or be back at its usual work.
-    if (saves && !process_->only_glances()) plain_.looks = {};
-    note_pace();
+    if (plain_.order->is_of_format3()) {
+      plain_.looks = {as_format3().looks_after_timeout()};
+      plain_.order->pace.value.on_timeout(*process_, effects_.format());
+    }
     process_->time_out();
-  } else if (process_->run(std::min(horizon, plain_.order->until), limit)) {
-    // Only where the guest has stopped by itself, or the slicing would show on its clock.
-    charge_for_kept_pages();
+  } else {
+    run_in_trial(std::min(horizon, plain_.order->until), limit);
   }
+}
+
+void Supervisor::run_in_trial(VirtualTime horizon, uint64_t limit) {
+  const uint64_t writes = process_->file_writes();
+  if (!process_->run(horizon, limit)) return;
+  // Only where the guest has stopped by itself, or the slicing would show on its clock.
+  charge_for_kept_pages();
+  std::optional<UpgradeStep>& step = plain_.order->step.value;
+  if (!step) return;
+  const UpgradeStep::HostCall call{process_->take_signal(), process_->file_writes() != writes};
+  const DoneAt done_at = plain_.order->terms().done_at;
+  const Result<> goes_on = plain_.stage == Stage::kSaving
+                               ? step->follow_save(*process_, done_at, call)
+                               : step->follow_start(*process_, done_at, call);
+  if (!goes_on) abort(goes_on.error().message);
+}
+
+std::string Supervisor::why_trial_is_late() const {
+  const bool saves = plain_.stage == Stage::kSaving;
+  if (plain_.order->is_of_format3())
+    return saves ? Format3Upgrade::kLateSave : Format3Upgrade::kLateStart;
+  const Duration limit = plain_.order->limit_or(kTrialLimit);
+  return saves ? explain_late_save(*process_, limit) : explain_late_start(*process_, limit);
 }
 
 void Supervisor::charge_for_kept_pages() {
@@ -400,6 +459,7 @@ void Supervisor::start_afresh(VirtualTime at) {
   if (!started && !plain_.is_trial) return halt(started.error().message, at);
   if (!started) return abort("the new program cannot start: " + started.error().message);
   if (plain_.is_trial) plain_.order->pace = {};
+  if (plain_.is_trial && plain_.order->step.value) plain_.order->step.value.emplace();
   plain_.runs_successor = plain_.is_trial;
   plain_.stage = plain_.is_trial ? Stage::kStarting : Stage::kServing;
   set_speed();
@@ -413,6 +473,8 @@ void Supervisor::commit(VirtualTime at) {
   spec_ = revised(spec_, plain_.revision.emplace(plain_.order->upgrade.to));
   plain_.stage = Stage::kServing;
   plain_.runs_successor = false;
+  plain_.results = {};
+  plain_.is_unused = {!plain_.order->is_of_format3()};
   if (plain_.order->upgrade.force) effects_.on_memory_lost();
   end_upgrade(at);
 }

@@ -9,26 +9,21 @@
 #include <memory>
 
 #include "common/model/clock_setting.h"
+#include "guest/replica/format3_upgrade.h"
 #include "guest/replica/rehearsal.h"
 #include "guest/replica/savepoint.h"
+#include "guest/replica/taken_results.h"
+#include "guest/replica/upgrade_steps.h"
 
 namespace tercet::replica {
 
 // By the hashes of their modules.
 using Executables = std::map<std::string, std::shared_ptr<const guest::Executable>>;
 
-// What a server does between its looks for input, while an upgrade waits for it to come to rest.
-struct ServerPace {
-  uint64_t last_look = 0;    // In instructions.
-  uint64_t spins_since = 0;  // The same. It has done next to nothing between its looks since then.
-  bool has_slept = false;
-
-  TERCET_FIELDS(last_look, spins_since, has_slept)
-};
-
 class Supervisor {
  public:
-  // In virtual time: for the old program to finish what it has taken,
+  // In virtual time, unless the order has its own limit: for the old program to finish what it has
+  // taken,
   static constexpr Duration kFinishLimit = 5s;
   // and then for it to save and the new one to start.
   static constexpr Duration kTrialLimit = 10s;
@@ -59,28 +54,50 @@ class Supervisor {
     VirtualTime from;
     VirtualTime until;  // For what it is doing now.
     std::string failure;
-    Since<Format::kThird, ServerPace> pace;
+    Since<Format::kThird, Format3Pace> pace;
+    // The save, and then the start. Empty if the order came before format 4.
+    Since<Format::kFourth, std::optional<UpgradeStep>> step;
 
-    TERCET_FIELDS(upgrade, from, until, failure, pace)
+    const UpgradeTerms& terms() const { return upgrade.terms.value; }
+    bool is_of_format3() const { return !step.value; }
+    Duration limit_or(Duration usual) const {
+      return terms().time_limit > 0ns
+                 ? std::min(terms().time_limit, UpgradeTerms::kLongestTimeLimit)
+                 : usual;
+    }
+
+    TERCET_FIELDS(upgrade, from, until, failure, pace, step)
+  };
+  // The settings that can change under a running process, and that a replay must find as they were.
+  struct ReplaySettings {
+    uint32_t memory_mib = 0;
+    uint32_t data_mib = 0;
+    Format format = Format::kFirst;
+
+    TERCET_FIELDS(memory_mib, data_mib, format)
   };
   struct Plain {
     Stage stage = Stage::kServing;
-    // The request that was taken last, until the guest emits a reply or a call, or takes a result.
+    // The request that was taken last, until the guest emits a reply or a call.
     uint64_t suspect = 0;
     std::optional<Order> order;
     bool is_trial = false;  // From the word to save until the upgrade stands or is undone.
     bool runs_successor = false;
     bool was_ready = false;  // Some earlier process has waited for an event.
     uint32_t slowdown = 0;
-    uint64_t cleared = 0;              // Bytes.
-    uint64_t pages_charged = 0;        // Of those that the trial has kept.
-    std::optional<Revision> revision;  // Empty until the first upgrade.
-    UpgradeOutcome outcome;            // Of the last upgrade.
-    // How often a server has looked for an event without waiting, in this trial.
-    Since<Format::kThird, uint32_t> looks;
+    uint64_t cleared = 0;                   // Bytes.
+    uint64_t pages_charged = 0;             // Of those that the trial has kept.
+    std::optional<Revision> revision;       // Empty until the first upgrade.
+    UpgradeOutcome outcome;                 // Of the last upgrade.
+    Since<Format::kThird, uint32_t> looks;  // See Format3Upgrade.
+    Since<Format::kFourth, TakenResults> results;
+    // The program is known to have taken no input, so its memory holds nothing that a start lacks.
+    Since<Format::kFourth, bool> is_unused;
+    // Of the savepoint, if they have been changed since.
+    Since<Format::kFourth, std::optional<ReplaySettings>> replay_settings;
 
     TERCET_FIELDS(stage, suspect, order, is_trial, runs_successor, was_ready, slowdown, cleared,
-                  pages_charged, revision, outcome, looks)
+                  pages_charged, revision, outcome, looks, results, is_unused, replay_settings)
   };
   struct State {
     Plain plain;    // First, so that it can be read alone.
@@ -114,20 +131,32 @@ class Supervisor {
 
   // Only while it serves is the process the engine's to wake and run.
   bool is_serving() const { return plain_.stage == Stage::kServing; }
-  // Whether next_step() is its own, or an upgrade waits for the old program to finish.
-  bool is_busy() const { return !is_serving() || plain_.order; }
+  // Whether a crash or an upgrade has yet to be dealt with.
+  bool is_busy() const { return !is_serving() || plain_.order || owes_results(); }
+  // Whether an upgrade waits for the old program to finish.
+  bool is_finishing() const { return plain_.order && is_serving(); }
+  // Whether undoing has made the process forget results, which it is to be given again.
+  bool owes_results() const { return plain_.results.value.has_due(); }
+  // Whether a program that is ending its jobs, in its save, waits and may be given a result.
+  bool takes_result_in_save() const;
 
   // While it serves, whatever reaches the process goes through these.
   void give_request(guest::GuestEvent request);
   void give_result(guest::GuestEvent result);
+  void give_owed_result() { give_result(plain_.results.value.take_due()); }
   void time_out();
   void run(VirtualTime horizon, uint64_t limit);
   // At the end of each call to the outside. For a reply or a call, zero says that it was refused.
   void note_result(uint64_t result);
+  // The same for a question, whose answer is no output.
+  void note_answer(uint64_t answer) { savepoint_.note_result(*process_, answer); }
   void note_draw(const guest::Draw& draw) { savepoint_.note_draw(*process_, draw); }
   std::unique_ptr<Rehearsal> rehearse(const Rehearsal::StandIns& stand_ins);
   // The engine has sent a reply that the process wrote earlier.
-  void clear_suspect() { plain_.suspect = 0; }
+  void clear_suspect() {
+    plain_.suspect = 0;
+    plain_.results.value.confirm();
+  }
   // The engine has moved the clock of a process that may be running.
   void note_interruption() { savepoint_.end_journal(); }
 
@@ -136,10 +165,11 @@ class Supervisor {
 
   // False if it has heard of that upgrade before.
   bool order(Upgrade upgrade, VirtualTime at);
-  // Until one of the next two: whether the old program has no work of its own in hand.
+  // While it is finishing: whether the old program has no work of its own in hand.
   bool is_at_rest() const;
-  // One of these must follow.
-  void begin_upgrade();
+  // One of these ends the finishing.
+  void change_settings(VirtualTime at);
+  void begin_upgrade(VirtualTime at);
   void refuse_upgrade(std::string why, VirtualTime at);
 
   // While it does not serve. Undoing takes no virtual time, so that no snapshot can hold half of
@@ -149,6 +179,7 @@ class Supervisor {
 
  private:
   GuestSpec spec_of_process() const;
+  GuestSpec spec_of_savepoint() const;
   Result<std::unique_ptr<guest::Process>> open_process(const GuestSpec& spec,
                                                        guest::Outside& outside, ByteView saved);
   // `culprit` is the request that crashed it, if `saved` is from before that.
@@ -164,11 +195,12 @@ class Supervisor {
   void go_back(VirtualTime at);
   void give_up_going_back(ByteView reason, VirtualTime at);
 
-  void note_pace();
-  bool may_glance_at_work() const;
-  bool is_looking() const;
+  Format3Upgrade as_format3() const;
+  bool would_lose_memory() const;
   guest::Phase phase_in_trial() const;
   void step_trial(VirtualTime time, VirtualTime horizon, uint64_t limit);
+  void run_in_trial(VirtualTime horizon, uint64_t limit);
+  std::string why_trial_is_late() const;
   void charge_for_kept_pages();
   void clear_some(VirtualTime at);
   void start_afresh(VirtualTime at);

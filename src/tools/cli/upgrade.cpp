@@ -1,3 +1,4 @@
+#include "cluster/api/names.h"
 #include "common/base/files.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/common.h"
@@ -11,6 +12,7 @@ struct UpgradeArguments {
   std::string file;
   SecretFiles secrets;
   api::UpgradeRequest request;
+  std::optional<double> time_limit_ms;
   std::optional<double> key_lifetime_ms;
   std::vector<std::string> allowed_calls;
   bool no_calls = false;
@@ -33,6 +35,7 @@ Result<api::UpgradeRequest> request_of(UpgradeArguments options) {
     return fail("two of the options say the opposite of each other: see --help");
   }
   api::UpgradeRequest request = options.request;
+  if (options.time_limit_ms) request.time_limit_s = *options.time_limit_ms / 1000;
   if (options.key_lifetime_ms) request.key_lifetime_s = *options.key_lifetime_ms / 1000;
   if (options.no_calls || !options.allowed_calls.empty())
     request.allowed_calls = options.allowed_calls;
@@ -77,9 +80,19 @@ void add_upgrade(Command root) {
   command.option("--unset-env", &request.unset_env, "Removes one").value_name("K");
   command.flag("--force", request.force,
                "Do not let the old program finish or save. What is only in its memory is lost");
+  command.flag("--discard-memory", request.discard_memory,
+               "Restart it though it has served, and has neither saved nor stored anything");
+  command
+      .option("--done-at", &request.done_at,
+              "What ends a step for a program that does not say: a wait that blocks, even a look "
+              "for input, or for a save only an exit")
+      .one_of(api::kDoneAt);
+  command.option("--time-limit", Command::Milliseconds{&options.time_limit_ms},
+                 "To finish, and again to save and start. Usually 5s and 10s");
   add_json_flag(command, options.json);
 
-  Command settings = command.group("Settings, which stay as they are unless given");
+  Command settings = command.group(
+      "Settings, which stay unless given. Only --listen, less memory or less data restart it");
   settings.option("--mips", &request.mips, "Million instructions per virtual second");
   settings.option("--memory-mib", &request.memory_mib, "The most memory that it may have");
   settings.option("--data-mib", &request.data_mib, "The quota of its files");

@@ -166,7 +166,8 @@ Result<api::GuestView> Cluster::upgrade(const std::string& name, api::UpgradeReq
   std::get<json::Object>(choices.held).emplace_back("wasm", upload_of(wasm));
   const Bytes body = json::print_value(choices, false);
 
-  const RealTime deadline = real_now() + kLeaderTimeout;
+  const RealTime deadline =
+      real_now() + kLeaderTimeout + 2 * from_milliseconds(1000 * upgrade.time_limit_s.value_or(0));
   Conversation conversation = messenger_.converse();
   bool may_be_ordered = false;
   for (bool may_be_done = false;; may_be_done = true) {

@@ -8,3 +8,5 @@ add_dependencies(replica_test guests example_guests cashier_wasm planner_wasm pu
                  server_wasm storekeeper_wasm)
 target_compile_definitions(replica_test PRIVATE BUILD_FOLDER="${PROJECT_BINARY_DIR}"
                            KEPT_BACKUP="${PROJECT_SOURCE_DIR}/tests/golden/probe.backup")
+tercet_guest(signaller server.c FLAGS -DSIGNALS)
+add_dependencies(replica_test signaller_wasm)

@@ -23,7 +23,7 @@ std::shared_ptr<const Program> program_named(const std::string& name) {
   static std::map<std::string, std::shared_ptr<const Program>> programs;
   if (!programs.contains(name)) {
     const char* folder = name == "cashier" || name == "planner" || name == "puppet" ||
-                                 name == "server" || name == "storekeeper"
+                                 name == "server" || name == "signaller" || name == "storekeeper"
                              ? "tests/unit/guest/replica"
                              : "guests";
     const Bytes binary = or_throw(read_file(fmt::format(BUILD_FOLDER "/{}/{}.wasm", folder, name)));
@@ -66,6 +66,7 @@ InputId Driver::park(const Sent& request) {
 void Driver::order_upgrade(const GuestSpec& next, VirtualTime at, bool force) {
   Upgrade order{revision_of(next), force};
   order.to.number = ++last_upgrade_;
+  order.terms = {terms_};
   replica_->upgrade(order, at);
   provide_modules(*replica_);
 }

@@ -11,7 +11,7 @@
 
 namespace tercet::replica {
 
-// One of guests/, or "cashier", "planner", "puppet", "server" or "storekeeper".
+// One of guests/, or "cashier", "planner", "puppet", "server", "signaller" or "storekeeper".
 std::shared_ptr<const Program> program_named(const std::string& name);
 
 GuestSpec usual_spec(std::vector<std::string> env = {});
@@ -55,6 +55,8 @@ class Driver {
   InputId park(const Sent& request);
   // Without running. `next.module` is the name of a guest, or empty to keep it.
   void order_upgrade(const GuestSpec& next, VirtualTime at, bool force = false);
+  // For later upgrades to a spec of format 4.
+  void set_terms(const UpgradeTerms& terms) { terms_ = terms; }
   // Orders it, and runs until it has ended. Returns why it failed, or nothing.
   std::string upgrade(const GuestSpec& next, bool force = false);
   void run_for(Duration span);
@@ -87,6 +89,7 @@ class Driver {
   VirtualTime now_;
   Index last_batch_ = 0;
   uint64_t last_upgrade_ = 0;
+  UpgradeTerms terms_;
   std::vector<Output> outputs_;
   std::vector<Delta> deltas_;
 };

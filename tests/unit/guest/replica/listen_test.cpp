@@ -1,5 +1,5 @@
-// A guest with --listen: docs/listening.md.
-#include <gtest/gtest-spi.h>
+// A guest with --listen: docs/listening.md. Its upgrades here are those of earlier formats, whose
+// logs must replay as they ran. upgrade_steps_test.cpp has today's.
 #include <gtest/gtest.h>
 
 #include "guest/process/socket_table.h"
@@ -210,22 +210,6 @@ TEST(Listening, ABackupHasTheRepliesThatAreWithheldUnlessTheyAreToBeTakenBack) {
   EXPECT_EQ(repeat.number(), 1);
 }
 
-// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST(Listening, OpenBugLetsAnUpgradeReleaseTheRepliesOfABadRequestsTurn) {
-  const auto status_of_bad = [](bool upgrades) {
-    Driver server = withholding_server("ar1ar2s1c1s2");
-    server.send(kGood);
-    const InputId bad = server.send(kBad);
-    server.run_for(10ms);
-    if (upgrades) server.order_upgrade(listening("close"), server.now());
-    server.run_for(1s);
-    return server.reply_to(bad).value().status;
-  };
-  EXPECT_EQ(status_of_bad(false), 500);
-  const int with_an_upgrade = status_of_bad(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(with_an_upgrade, 500), "502");
-}
-
 TEST(Listening, CrashesDoNotLetAServerHoardRequests) {
   const Sent large{"/count", std::string(kMaxBody, 'x')};
   for (const bool restarts : {false, true}) {
@@ -372,29 +356,6 @@ TEST(Listening, ALookDoesNotEndTheSaveOfARuntimeThatHasNoFileOpen) {
   EXPECT_THAT(upgrade_and_count("poll", env), Pair("", 2));
 }
 
-// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST(Listening, OpenBugLetsALookEndTheSaveOfAServerWithoutThreads) {
-  for (const char* how :
-       {"LOOKS_BEFORE_IT_SAVES=1", "LOOKS_AS_IT_SAVES=1", "SPINS_AS_IT_SAVES=1"}) {
-    const int count = upgrade_and_count("poll", {how}).second;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, 2), "Which is: 1");
-  }
-}
-
-// An open bug, as above.
-TEST(Listening, OpenBugLetsHundredsOfLooksEndTheSaveOfAServerWithThreads) {
-  const int count =
-      upgrade_and_count("poll", {"SPINS_AS_IT_SAVES=1", "STDIN_NEVER_BLOCKS=1"}).second;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, 2), "Which is: 1");
-}
-
-// An open bug, as above.
-TEST(Listening, OpenBugLetsALookEndTheStartOfAServerWithoutThreads) {
-  Server server(slow_server("poll"));
-  const std::string refusal = server.upgrade(slow_server("poll", {"LOOKS_AS_IT_STARTS=1000"}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(refusal, HasSubstr("as it started")), "as it started");
-}
-
 TEST(Listening, AServerThatHasClosedStdinCanBeUpgraded) {
   EXPECT_THAT(upgrade_and_count("poll", {"CLOSES_STDIN=1", "SLEEPS_AFTER_SAVING=1"}), Pair("", 2));
   EXPECT_THAT(upgrade_and_count("spin", {"CLOSES_STDIN=1", "CHORE=5000"}), Pair("", 1));
@@ -409,24 +370,6 @@ TEST(Listening, ANewProgramThatWorksBetweenItsLooksForAResultTakesOverSoon) {
   server.run_for(10s);
   server.deliver(CallResult{1, {.status = 200}});
   EXPECT_EQ(server.ask({"/count"}).number(), 1);
-}
-
-// An open bug, as above.
-TEST(Listening, OpenBugLetsBusyWorkersBarAnUpgrade) {
-  const GuestSpec spec = slow_server("close", {"STDIN_NEVER_BLOCKS=1"});
-  Server server(spec);
-  server.ask({"/collect/1000000"});
-  const std::string refusal = server.upgrade(spec);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, ""), "did not finish");
-}
-
-// An open bug, as above.
-TEST(Listening, OpenBugKeepsAProgramThatWarmsUpFromTakingOver) {
-  Server server(slow_server("close"));
-  EXPECT_EQ(server.upgrade(slow_server("close", {"STDIN_NEVER_BLOCKS=1", "WARMS_UP=7000"})), "");
-  const std::string refusal =
-      server.upgrade(slow_server("close", {"STDIN_NEVER_BLOCKS=1", "WARMS_UP=12000"}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, ""), "did not wait for an event");
 }
 
 TEST(Listening, AnUpgradeWaitsForAJobThatLooksAtItsSockets) {

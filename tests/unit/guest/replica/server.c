@@ -9,6 +9,13 @@
 
 #include "tercet.h"
 
+#ifndef SIGNALS
+#define tercet_ready() ((void)0)
+#define tercet_saved() ((void)0)
+#define tercet_ask_to_stop() ((void)0)
+#define tercet_check_input() TERCET_INPUT_DUE
+#endif
+
 enum { kMaxRequest = 2 << 20, kMaxPolled = 1024 };
 
 static char request[kMaxRequest];
@@ -49,11 +56,15 @@ static void compute(int64_t nanoseconds) {
   for (const int64_t end = tercet_now() + nanoseconds; tercet_now() < end;) continue;
 }
 
+static void save(void);
+
 // As a garbage collector: some work, and then many looks in quick succession.
 static void collect(int milliseconds) {
   for (const int64_t end = tercet_now() + milliseconds * 1000000LL; tercet_now() < end;) {
     if (!getenv("FINE_SLICES")) compute(5000000);
     for (int i = 0; i < 10; ++i) poll(&(struct pollfd){listener, POLLIN, 0}, 1, 0);
+    tercet_event event;
+    if (getenv("STOPS") && tercet_next(&event, 0) && event.kind == TERCET_SAVE) save();
   }
 }
 
@@ -68,6 +79,15 @@ static bool act(int connection, const char* path, int number, const char* body, 
 #define IS(name) (strncmp(path, name, strlen(name)) == 0)
   ++count;
   if (IS("/crash")) abort();
+  if (IS("/take-and-crash")) {
+    for (int taken = 0; taken < number; taken += count_events()) compute(100000);
+    abort();
+  }
+  if (IS("/check")) {
+    const int64_t began = tercet_now();
+    while (tercet_check_input() != TERCET_INPUT_DUE) collect(1);
+    reply_number(connection, (tercet_now() - began) / 1000000);
+  }
   if (IS("/write") || IS("/last")) write_all(connection, body, size, number ? number : size);
   if (IS("/flood")) {
     dprintf(connection, "HTTP/1.1 200 OK\r\n\r\n");
@@ -131,6 +151,8 @@ static void sleep_and_look(void) {
 }
 
 static void save(void) {
+  for (tercet_event result; getenv("BOOKS_AS_IT_SAVES") && count < 100;)
+    count += tercet_next(&result, 1000000) ? result.status : 0;
   if (getenv("LOOKS_BEFORE_IT_SAVES")) sleep_and_look();
   FILE* file = fopen("/data/count", "w");
   // A runtime may wait on its sockets before it is done.
@@ -140,6 +162,7 @@ static void save(void) {
   for (int look = 0; getenv("SPINS_AS_IT_SAVES") && look < 1000; ++look) tercet_next(&event, 0);
   fprintf(file, "%d", count);
   const int status = getenv("LEAVES_IT_OPEN") ? fflush(file) : fclose(file);
+  tercet_saved();
   if (getenv("PAYS_AFTER_SAVING")) {
     FILE* receipts = fopen("/data/receipts", "a");
     for (int order = 0; order < 10; ++order, call_and_wait(false)) sleep_and_look();
@@ -210,6 +233,8 @@ int main(void) {
   if (getenv("STDIN_NEVER_BLOCKS")) fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
   if (getenv("STDOUT_NEVER_BLOCKS")) fcntl(STDOUT_FILENO, F_SETFL, O_NONBLOCK);
   if (getenv("CLOSES_STDIN")) close(STDIN_FILENO);
+  if (getenv("STOPS")) tercet_ask_to_stop();
+  if (getenv("READY_AT_ONCE")) tercet_ready();
 
   // As Go's runtime does at each garbage collection, once a call has been made.
   for (int look = getenv("LOOKS_AS_IT_STARTS") ? atoi(getenv("LOOKS_AS_IT_STARTS")) : -1; look >= 0;
@@ -232,6 +257,8 @@ int main(void) {
     exit(1);
   }
   if (getenv("WAITS_ONCE")) poll(&(struct pollfd){listener, POLLIN, 0}, 1, 1);
+  if (getenv("THEN_FAILS")) exit(1);
+  tercet_ready();
   const int rest = getenv("REST") ? atoi(getenv("REST")) : 0;
   const int chore = getenv("CHORE") ? atoi(getenv("CHORE")) : 0;
 
