@@ -3,7 +3,7 @@ ROOT := $(abspath ../..)
 OUT ?= $(ROOT)/build/languages
 TESTS := $(ROOT)/tests/languages
 
-GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock sdk-go stock-go
+GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock jobs-go sdk-go stock-go
 GUESTS += checkout-rust ledger-rust sdk-rust stock-rust
 GUESTS += ledger-sqlite
 GUESTS += ledger-hono javascript
@@ -23,6 +23,8 @@ $(OUT)/ledger-go-%.wasm: always | $(OUT)
 	cd ledger-go && $(GO_BUILD) -tags $* -o $@ .
 $(OUT)/sdk-go.wasm $(OUT)/stock-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
 	cd $(TESTS)/servers && $(GO_BUILD) -tags $* -o $@ .
+$(OUT)/jobs-go.wasm: always | $(OUT)
+	cd $(TESTS)/servers && $(GO_BUILD) -o $@ ./jobs
 
 # Debian's compiler and Debian's crates, so nothing is fetched.
 CARGO := RUSTC=/usr/bin/rustc /usr/bin/cargo --offline \

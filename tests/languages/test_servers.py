@@ -6,7 +6,6 @@ import re
 import time
 
 from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
-from open_bugs import demand, open_bug
 
 # The words with which load is shed, and the slips that can account for them. A guest whose clock
 # has been slowed may fall behind by itself.
@@ -66,7 +65,7 @@ class StockRust(ClusterTest):
 
     def test_an_upgrade_starts_it_afresh(self):
         self.get("/count")
-        self.cluster.run("upgrade", "server", "--env=RELEASE=2")
+        self.cluster.run("upgrade", "server", "--env=RELEASE=2", "--discard-memory")
         self.assertEqual(self.get("/count").body, b"1")
 
 
@@ -76,7 +75,7 @@ class RustSdk(StockRust):
 
     def test_only_a_server_on_the_sdk_is_told_of_an_upgrade_and_saves(self):
         self.assertNotEqual(self.get("/saved").body, b"yes")
-        self.cluster.run("upgrade", "server", "--env=RELEASE=2")
+        self.cluster.run("upgrade", "server", "--env=RELEASE=2", "--discard-memory")
         self.assertEqual(self.get("/saved").body == b"yes", self.GUEST.startswith("sdk"))
 
     def test_its_timers_fire_between_requests(self):
@@ -217,7 +216,6 @@ class Corners(ClusterTest):
         self.assertEqual(self.cluster.insist("server", "GET", "/work-and-exit").status, 500)
         self.assertEqual(self.cluster.insist("server", "GET", "/saved").body, b"")
 
-    @open_bug
     def test_go_undoes_a_crash_though_a_result_came_while_its_handler_yielded_often(self):
         partner = self.enterContext(Outside(is_held=lambda *_: True))
         get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=100", "--restart-on-crash", "--allow-call", partner.origin)
@@ -227,8 +225,8 @@ class Corners(ClusterTest):
             wait_until("it has begun", lambda: "yielding" in self.cluster.run("logs", "server").stdout)
             partner.answering.set()
             status = crashing.result().status
-        self.assertIn(status, (500, 502))
-        demand(status == 500, "a result was let in beside the handler, so its crash was not undone")
+        self.assertEqual(status, 500)
+        wait_until("the result has come again", lambda: get("/results").body == b"1")
 
     def test_go_loses_no_result_however_long_a_goroutine_keeps_its_turn(self):
         partner = self.enterContext(Outside(is_held=None))
@@ -246,9 +244,8 @@ class Corners(ClusterTest):
     def test_go_holds_no_result_back_beside_a_job_after_a_call(self):
         self.assertTrue(self.has_a_prompt_result_beside_a_job())
 
-    @open_bug
     def test_go_holds_no_result_back_beside_a_job_in_a_server_on_listen(self):
-        demand(self.has_a_prompt_result_beside_a_job("--env=OWN_SERVER=1"), "each of five results took over 1.5 s")
+        self.assertTrue(self.has_a_prompt_result_beside_a_job("--env=OWN_SERVER=1"))
 
     def test_go_holds_no_result_back_beside_a_job_after_a_reply(self):
         partner = self.enterContext(Outside(is_held=lambda *_: True))
@@ -309,12 +306,10 @@ class Corners(ClusterTest):
         self.assertIn("as it started", self.cluster.run("upgrade", "server", "--env=FAILS=1", check=False).stderr)
         self.assertEqual(get("/count").body, b"2")
 
-    @open_bug
     def test_go_takes_requests_while_a_sleep_is_always_due(self):
-        get = self.serve("sdk-go", "--listen")
+        get = self.serve_on_full_cores("sdk-go", "--listen", "--mips=100", "--env=GOGC=off")
         self.assertEqual(get("/churn").status, 200)
-        demand(all(get("/peek").status == 200 for _ in range(3)),
-               "two goroutines that work and sleep by turns keep every request out")
+        self.assertEqual([get("/count").body for _ in range(3)], [b"1", b"2", b"3"])
 
     def test_a_panic_after_an_early_reply_does_not_cost_the_next_request(self):
         get = self.serve("stock-go", "--listen")

@@ -28,7 +28,7 @@ endfunction()
 add_test(NAME sim.seeds COMMAND simulate --seeds 2220 --probes)
 foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               wrong-calendar all-calendars-wrong etcd-restored etcd-lost many-tenants
-              upgrades upgrade-outlives upgrades-unheard restores
+              upgrades new-settings upgrade-outlives upgrades-unheard restores
               new-format hostile-host hostile-host-in-recovery damaged-log
               upgrade-old-disk held forced
               one-slow-host slow-replicas same-slips same-slips-with-a-straggler same-refusals
@@ -145,6 +145,7 @@ foreach(story two-gateways-cut-from-the-hosts start-on-a-cut-gateway gateway-cut
 endforeach()
 tercet_open_bug(gateway-cut-from-its-hosts "a gateway that reaches the hosts"
                 --story gateway-cut-from-its-hosts --seeds 1)
+add_test(NAME sim.listen-new-settings COMMAND simulate --listen --story new-settings --seeds 50)
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)

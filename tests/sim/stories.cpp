@@ -625,6 +625,7 @@ constexpr std::array kStories = {
     Story{"all-calendars-wrong", 0, all_calendars_wrong},
     Story{"upgrades", 0, upgrades_among_faults},
     Story{"new-format", 0, new_format_among_faults},
+    Story{"new-settings", 0, new_settings_among_faults},
     Story{"upgrade-outlives", 0, upgrade_outlives_gateway},
     Story{"upgrades-unheard", 0, upgrades_unheard},
     Story{"upgrade-old-disk", 0, upgrade_and_old_disk},

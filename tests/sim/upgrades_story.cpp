@@ -39,7 +39,50 @@ void crash_upgrade_and_strike(Simulation& run, Nemesis& nemesis, Random& random)
   run.pass(random.percent(5) ? 90s : random.spread(10ms, 3s));
 }
 
+// A restart would show in the guest's history, as an upgrade that nobody ordered.
+void change_settings(Simulation& run, GuestId guest, Random& random) {
+  Machine* leader = run.fleet.leader();
+  if (!leader) return;
+  const GuestSpec& spec = run.census.find(guest)->spec;
+  controller::UpgradeOrder order{to_hex(random.bytes(4)), spec, {revision_of(spec)}};
+  order.upgrade.terms.value.keeps_running = true;
+  order.upgrade.to.memory_mib += random.below(2);
+  order.upgrade.to.data_mib += random.below(20);
+  order.upgrade.to.key_limit += random.below(100);
+  run.narration.say("new settings for guest {} are asked for", guest);
+  const auto hear = [&run](const controller::Outcome<controller::GuestStatus>& outcome) {
+    if (!outcome && outcome.error().kind == controller::Refusal::Kind::kUndone)
+      run.narration.violation("new settings were refused: {}", outcome.error().message);
+  };
+  leader->node->process.loop.defer(
+      [leader, order, hear] { leader->controller()->controller().upgrade(order, hear); });
+}
+
 }  // namespace
+
+uint64_t new_settings_among_faults(uint64_t seed, bool tracing) {
+  Random random(seed * 41);
+  Simulation run(seed, tracing, draw_setup_for_upgrades(seed, random));
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  const uint32_t manner_of_crash = Simulation::guests_listen ? TALLY_DROPS_RESULTS : 0;
+
+  warm_up(run);
+  for (uint64_t rounds = random.between(1, 5); rounds > 0; --rounds) {
+    change_settings(run, guest, random);
+    // They take effect after about half a second.
+    run.pass(random.between(400ms, 520ms));
+    run.clients.send(guest, kTallyCall, 0, {});
+    run.pass(random.between(0ms, 10ms));
+    run.clients.send(guest, kTallyCrash, manner_of_crash + random.below(100'000), {});
+    send_burst(run, 8, 100ms);
+    run.pass(random.spread(1ms, 200ms));
+    if (random.percent(80)) strike(run, nemesis);
+    if (random.percent(30)) run.upgrade(guest, random);
+    run.pass(random.spread(10ms, 3s));
+  }
+  return conclude(run, nemesis);
+}
 
 uint64_t upgrades_among_faults(uint64_t seed, bool tracing) {
   Random random(seed * 31);

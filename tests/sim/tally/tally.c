@@ -203,7 +203,10 @@ static void take_request(const tercet_event* event) {
   } else if (order.action == kTallyCrash) {
     spoil_everything();
     write(STDOUT_FILENO, "crash\n", 6);
-    trap_after(period);
+    if (order.amount < TALLY_DROPS_RESULTS) trap_after(period);
+    const int64_t patience = (order.amount - TALLY_DROPS_RESULTS) * (int64_t)1000;
+    for (tercet_event dropped; next_of_tercets_events(&dropped, patience);) continue;
+    __builtin_trap();
   } else if (order.action == kTallyKeep) {
     keeps = true;
   } else if (order.action == kTallyDie) {

@@ -51,6 +51,9 @@ typedef struct {
   uint32_t cause;
 } TallyEntry;
 
+// In the amount of kTallyCrash: a server takes results, and drops them, in place of the sleep.
+#define TALLY_DROPS_RESULTS (1u << 31)
+
 #define TALLY_URL "http://outside/"
 #define TALLY_FAST_URL TALLY_URL "fast"
 #define TALLY_SLOW_URL TALLY_URL "slow"

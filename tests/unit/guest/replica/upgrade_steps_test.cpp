@@ -155,8 +155,7 @@ TEST(UpgradeSteps, ToListenIsNotToBeReadyForAProgramThatSaysSo) {
 }
 
 TEST(UpgradeSteps, AProgramThatWarmsUpTakesOverWhenItSaysSoOrIsGivenTheTime) {
-  const GuestSpec next =
-      server_with("close", {"STDIN_NEVER_BLOCKS=1", "WARMS_UP=12000", "READY_AT_ONCE=1"});
+  const GuestSpec next = server_with("close", {"WARMS_UP=12000", "READY_AT_ONCE=1"});
   EXPECT_EQ(counting("signaller", server_with("close")).upgrade(next), "");
   Driver silent = counting("server", server_with("close"));
   EXPECT_THAT(silent.upgrade(next), HasSubstr("--time-limit"));
@@ -165,7 +164,7 @@ TEST(UpgradeSteps, AProgramThatWarmsUpTakesOverWhenItSaysSoOrIsGivenTheTime) {
 }
 
 TEST(UpgradeSteps, AJobThatPollsIsNeverCutShort) {
-  for (const char* how : {"UNUSED=", "FINE_SLICES=1", "STDIN_NEVER_BLOCKS=1"}) {
+  for (const char* how : {"UNUSED=", "FINE_SLICES=1"}) {
     const GuestSpec spec = server_with("close", {how});
     Driver server = counting("server", spec);
     server.ask({"/collect/7000"});
