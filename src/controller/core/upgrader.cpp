@@ -61,10 +61,8 @@ Outcome<> fit_to_format(Upgrade& upgrade, Format least_format, const Guest& gues
                   number_of(upgrade.to.format));
   }
   if (!has_terms) upgrade.terms = {};
-  const Format in_force =
-      std::max(guest.record.spec.format, guest.report ? guest.report->format : Format::kFirst);
-  const bool is_held = guest.report && has_halted(guest.report->lifecycle);
-  if (has_terms && !upgrades_by_stated_steps(in_force) && !upgrade.force && !is_held)
+  if (has_terms &&
+      !upgrades_by_stated_steps(std::max(guest.assignment().format, guest.record.spec.format)))
     return refuse(Kind::kNotYet, "{} has yet to take the cluster's format: try again",
                   guest.name());
   return {};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
+#include "common/base/format_rules.h"
 #include "common/model/problems.h"
 #include "guest/replica/core_export.h"
 
@@ -417,11 +418,15 @@ Result<> Engine::finish_import() {
 // Upgrades.
 
 void Engine::upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits) {
+  using format_rules::upgrades_by_stated_steps;
+  const bool is_early = upgrades_by_stated_steps(upgrade.to.format) &&
+                        !upgrades_by_stated_steps(format_) && !upgrade.force;
   if (!supervisor_.order(std::move(upgrade), at)) return;
   streams_.timers().end();
   streams_.stop_inheriting();  // A new program may seed a generator of its own.
   plain_.calls_before_upgrade = plain_.calls.last_number();
   plain_.refusal = fits ? "" : fits.error().message;
+  if (is_early) plain_.refusal = "it has yet to take the cluster's format: try again";
 }
 
 VirtualTime Engine::next_step_while_busy() const {
