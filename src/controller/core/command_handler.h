@@ -7,6 +7,7 @@
 #include "controller/core/deployer.h"
 #include "controller/core/gateway_reconciler.h"
 #include "controller/core/kept_replicas.h"
+#include "controller/core/quarantine.h"
 #include "controller/core/seat_reconciler.h"
 #include "controller/core/serving_waiters.h"
 #include "controller/core/stopper.h"
@@ -30,6 +31,7 @@ class CommandHandler {
     Quotas& quotas;
     ServingWaiters& waiters;
     ActionLog& actions;
+    Quarantine& quarantine;
   };
 
   CommandHandler(const cluster::Context& context, const Parts& parts)
@@ -42,7 +44,7 @@ class CommandHandler {
             const Actor& by);
   void force_recovery(const std::string& name, Done<> done, const Actor& by);
   void drain(const HostId& host, bool draining, Done<> done, const Actor& by);
-  void forget(const std::string& node, Done<> done, const Actor& by);
+  void forget(const std::string& node, Done<> done, const Actor& by, bool is_forced);
   void discard(GuestId guest, Done<> done, const Actor& by);
   void set_token(const std::string& tenant, const cluster::TenantRecord& tokens,
                  const std::string& change, Done<> done, const Actor& by);
@@ -53,6 +55,9 @@ class CommandHandler {
   void set_quota(const std::string& tenant, const Quota& changes, Done<> done, const Actor& by);
 
  private:
+  tl::unexpected<Refusal> why_not_found(const std::string& name, const Actor& by) const;
+  Outcome<> check_majorities_outlast(const HostId& host) const;
+
   const cluster::Context& context_;
   const Parts parts_;
 };

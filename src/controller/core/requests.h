@@ -40,10 +40,11 @@ using Done = std::function<void(Outcome<T>)>;
 struct Deployment {
   GuestSpec spec;  // The controller fills in `id`, `born`, the module and, if empty, `seed`.
   Bytes wasm;      // The caller has checked that it loads.
-  std::vector<HostId> on;                // Empty to let the controller choose,
-  std::optional<GatewayId> gateway;      // and likewise.
-  std::shared_ptr<const Bytes> origin;   // For a restore, the backup's state. It is checked too.
-  Format least_format = Format::kFirst;  // That the cluster must have for that state.
+  std::vector<HostId> on;               // Empty to let the controller choose,
+  std::optional<GatewayId> gateway;     // and likewise.
+  std::shared_ptr<const Bytes> origin;  // For a restore, the backup's state. It is checked too.
+  Format least_format =
+      Format::kFirst;        // That the cluster must have for that state and the module.
   Actor by;                  // The operator is held to no quota but a tenant's number of guests.
   std::string caller_token;  // The text of a new one. It is not stored.
 };
@@ -55,7 +56,8 @@ struct UpgradeOrder {
   Upgrade upgrade;  // The controller fills in its number and, with `wasm`, its module.
   Bytes wasm;       // Empty to keep the module. The caller has checked that it loads.
   Actor by;
-  std::string caller_token;  // The text of a new one. It is not stored.
+  std::string caller_token;              // The text of a new one. It is not stored.
+  Format least_format = Format::kFirst;  // That the cluster must have for the module.
 };
 
 // To the token of a tenant, or of a guest's callers. At most two work at a time.
@@ -81,6 +83,7 @@ struct RebuildOrder {
   std::set<HostId> lost;     // Their disks are gone for good.
   std::set<GuestId> forced;  // These are to be rebuilt even without a proof.
   Actor by;
+  std::string guest;  // If not empty, only this quarantined guest is repaired.
 };
 
 // Of one guest that hosts keep and etcd did not list.
@@ -167,6 +170,7 @@ struct GuestStatus {
   Format format = Format::kFirst;  // Of its log.
   uint64_t crashes = 0;
   DataFill data_fill;
+  bool is_quarantined = false;  // Then only `spec` and `reason` say anything.
 };
 
 struct QuotaStatus {
@@ -180,6 +184,12 @@ struct QuotaUse {
   const QuotaKind* kind = nullptr;
   uint64_t most = 0;
   std::optional<uint64_t> used;  // By all guests, or by the one that has most. Empty for a rate.
+};
+
+struct DamagedRecord {
+  std::string key;
+  std::string damage;
+  std::string remedy;
 };
 
 struct Status {
@@ -196,6 +206,7 @@ struct Status {
   uint32_t spare_zones = 0;
   uint32_t zones = 0;
   uint32_t guests_sharing_a_zone = 0;
+  std::vector<DamagedRecord> damaged_records;
 };
 
 template <class... Arguments>
@@ -212,6 +223,12 @@ template <class... Arguments>
 
 inline tl::unexpected<Refusal> is_being_stopped(const std::string& name) {
   return refuse(Refusal::Kind::kNotYet, "{} is being stopped: try again", name);
+}
+
+inline tl::unexpected<Refusal> is_quarantined(const std::string& name) {
+  return refuse(Refusal::Kind::kConflict,
+                "the record of {0} is damaged: the operator must run `tercet rebuild {0}` first",
+                name);
 }
 
 inline tl::unexpected<Refusal> room_is_spare() {

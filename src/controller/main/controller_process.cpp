@@ -96,6 +96,8 @@ class ControllerRole final : public node::NodeRole {
       if (host.state == "up") free_slots += host.slots - std::min(host.slots, host.replicas);
     }
     metrics.gauge("tercet_free_slots", "Empty slots on hosts that are up.", free_slots);
+    metrics.gauge("tercet_damaged_records", "Records in etcd that cannot be used.",
+                  status->damaged_records.size());
     metrics.gauge("tercet_guests_without_spare",
                   "Guests that the loss of the wrong host or machine would leave paused.",
                   status->guests_without_spare);
