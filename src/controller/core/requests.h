@@ -169,6 +169,7 @@ struct GuestStatus {
   GuestYields yields;
   Format format = Format::kFirst;  // Of its log.
   uint64_t crashes = 0;
+  DataFill data_fill;
   bool is_quarantined = false;  // Then only `spec` and `reason` say anything.
 };
 
