@@ -13,10 +13,18 @@ struct Rule {
   constexpr bool operator()(Format format) const { return format >= first; }
 };
 
+// No poll ends a step of an upgrade, and an upgrade has UpgradeTerms.
+constexpr Rule upgrades_by_stated_steps{Format::kFourth};
+// A crash is undone though the guest has taken results since the request, and it gets those again.
+constexpr Rule redelivers_results{Format::kFourth};
+
 // A request that a gateway passes on to another names the callers' token that was checked.
 constexpr Rule relays_checked_token{Format::kThird};
 
 // Hosts encrypt a replica's log and snapshots, and etcd has a new guest's environment encrypted.
 constexpr Rule encrypts_at_rest{Format::kFourth};
+// A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
+// commits cost, so it goes by the format of the guest's settings.
+constexpr Rule manages_store_space{Format::kFourth};
 
 }  // namespace tercet::format_rules

@@ -99,6 +99,8 @@ Result<std::shared_ptr<const Program>> load_program(ByteView wasm) {
 
 size_t size_in_memory(const Program& program) { return program.executable.module.size_in_memory(); }
 
+Format least_format_for(const Program& program) { return program.executable.least_format; }
+
 Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView origin) {
   const std::shared_ptr<const Program> borrowed(std::shared_ptr<void>(), &program);
   const auto replica = Replica::start(borrowed, spec, origin);
@@ -258,6 +260,8 @@ void Replica::change_idly(const std::function<void()>& change) {
 Lifecycle Replica::lifecycle() const { return parts_->engine->lifecycle(); }
 
 uint64_t Replica::crashes() const { return parts_->engine->crashes(); }
+
+std::optional<DataFill> Replica::data_fill() const { return parts_->engine->data_fill(); }
 
 Bytes Replica::unlisted_key_seed() const {
   return spec().inherited_key_seed.value.empty() ? parts_->engine->inherited_key_seed() : Bytes();

@@ -14,6 +14,7 @@
 
 #include "common/base/result.h"
 #include "common/model/clock_setting.h"
+#include "common/model/data_fill.h"
 #include "common/model/exchange.h"
 #include "common/model/lifecycle.h"
 #include "common/model/page_sum.h"
@@ -27,6 +28,8 @@ namespace tercet::replica {
 class Program;
 Result<std::shared_ptr<const Program>> load_program(ByteView wasm);
 size_t size_in_memory(const Program& program);
+// That a cluster must have, for all of its hosts to know the program's imports.
+Format least_format_for(const Program& program);
 // Whether a guest of this spec could start. It does once whatever a host does: it starts a replica,
 // runs its first instructions, takes a snapshot and restores that. The guest itself may halt.
 Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView origin = {});
@@ -85,6 +88,8 @@ class Replica {
   Lifecycle lifecycle() const;
   // Those that cost only their request, since its format began to count them.
   uint64_t crashes() const;
+  // Empty during an upgrade or the undoing of a crash, when its files may be taken back.
+  std::optional<DataFill> data_fill() const;
   // The secret of a restored guest's keys, if its settings lack that. Otherwise it is empty.
   Bytes unlisted_key_seed() const;
   // When it next has something to do, given no more deliveries. Empty if never.
