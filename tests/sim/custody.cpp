@@ -108,7 +108,7 @@ void Custody::observe(const Machine& machine, GuestId guest, const trace::Event&
 bool Custody::holds(GuestId guest, const HostId& host, const Errand& errand) const {
   const ByteView token(reinterpret_cast<const char*>(&errand.order.token), sizeof(uint64_t));
   const Machine& machine = fleet_.named(host.value);
-  if (host == liar || machine.disk.holds_durably(token)) return true;
+  if (host == liar || disks_.holds_durably(machine.disk, guest, token)) return true;
   if (before_rot_.contains({host.value, errand.order.token})) return true;
   const auto found = damages_.find({guest, host.value});
   if (found == damages_.end() || found->second.mended) return false;

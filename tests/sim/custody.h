@@ -9,6 +9,7 @@
 
 #include "sim/census.h"
 #include "sim/clients.h"
+#include "sim/decrypting_reader.h"
 
 namespace tercet::sim {
 
@@ -53,6 +54,7 @@ class Custody {
   Fleet& fleet_;
   const Census& census_;
   Clients& clients_;
+  mutable DecryptingReader disks_;
   std::map<Seat, Damage> damages_;
   std::set<std::string> ever_damaged_;
   std::set<std::pair<std::string, uint64_t>> before_rot_;  // Hosts, and requests' tokens.

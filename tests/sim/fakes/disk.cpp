@@ -153,6 +153,12 @@ FakeDisk::Image FakeDisk::image() const {
 }
 
 // A snapshot's pages lie in any order, so the bytes may end one page and go on in any other.
+std::vector<std::pair<ByteView, ByteView>> FakeDisk::durable_files() const {
+  std::vector<std::pair<ByteView, ByteView>> files;
+  for (const auto& [name, inode] : durable_) files.emplace_back(name, inode->durable);
+  return files;
+}
+
 bool FakeDisk::holds_durably(ByteView bytes) const {
   constexpr size_t kPage = 4096;
   const auto holds = [&](ByteView file) {

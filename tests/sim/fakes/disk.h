@@ -34,6 +34,8 @@ class FakeDisk final : public Disk {
 
   // Whether a loss of power is sure to leave these bytes in some file.
   bool holds_durably(ByteView bytes) const;
+  // Those files' names and contents, until the next change.
+  std::vector<std::pair<ByteView, ByteView>> durable_files() const;
   // What a reader would see.
   Image image() const;
   // An empty image wipes the disk.

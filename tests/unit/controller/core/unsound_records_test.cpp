@@ -1,4 +1,5 @@
 // A guest's record that breaks the rules costs at most that guest, whoever wrote it.
+#include "cluster/membership/env_encryption.h"
 #include "cluster/membership/keys.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
@@ -88,7 +89,7 @@ TEST_F(UnsoundRecords, NodesGoOnAsTheyWereIfTheSeatsOrSettingsMakeNoSense) {
   for (const Damage damage : damages) {
     write(damage);
     ASSERT_EQ(at_gateway(), sound.assignment) << "damage " << writes;
-    EXPECT_EQ(encode(hosts.at("h1").configs.at(0).spec), encode(sound.spec));
+    EXPECT_EQ(stored_spec(hosts.at("h1").configs.at(0).spec), encode(sound.spec));
     start_controller("c1");
     EXPECT_TRUE(status("shop").is_quarantined);
     EXPECT_TRUE(leader().guest_status("other"));

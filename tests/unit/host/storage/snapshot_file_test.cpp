@@ -66,7 +66,8 @@ class AForgedRoot : public SnapshotFileTest {
  protected:
   void forge(const std::function<void(SnapshotRoot&)>& change) {
     advance(make_delta('a', 0, 4));
-    auto layout = SnapshotLayout::open(disk, file_name("snapshot", kGuest.value), kGuest, nullptr).value();
+    auto layout =
+        SnapshotLayout::open(disk, file_name("snapshot", kGuest.value), kGuest, nullptr).value();
     change(layout.root);
     ASSERT_TRUE(layout.file->write(layout.root_slot() * kPageSize, layout.root_page()));
     reopen();
