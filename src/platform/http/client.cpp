@@ -114,9 +114,10 @@ Client::Client(net::EventLoop& loop, Options options)
 
 Client::~Client() = default;
 
-void Client::send(const Request& request, Duration timeout, Done done, OnLarge on_large) {
+void Client::send(const Request& request, Duration timeout, Done done, OnLarge on_large,
+                  Reuse reuse) {
   parts_->pool_for(net::split_url(request.target).origin)
-      .send(request, timeout, std::move(done), std::move(on_large));
+      .send(request, timeout, std::move(done), std::move(on_large), reuse);
 }
 
 void Client::open_ahead(ByteView origin, size_t count) {

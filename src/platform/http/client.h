@@ -9,6 +9,7 @@
 
 #include "common/base/result.h"
 #include "common/model/exchange.h"
+#include "common/runtime/running_clock.h"
 #include "platform/net/event_loop.h"
 #include "platform/net/faults.h"
 #include "platform/net/priority.h"
@@ -40,6 +41,9 @@ class Client {
     bool excuses_waiting = false;
     size_t body = 64 << 20;  // A longer response fails.
     Duration idle = 30s;     // An unused connection is closed after this long.
+    // For servers that are not ours: responses are taken as tidy_head() describes.
+    bool is_lenient = false;
+    RunningClock* clock = nullptr;  // If not null, timeouts of HTTP/1.1 run on this.
     // By prior knowledge, for send() alone. The server then says how many requests share a
     // connection.
     // It saves about a seventh of the CPU for busy guests, and nothing for quiet ones
@@ -64,6 +68,17 @@ class Client {
   using OnLarge = std::function<void(Task read_on)>;
   static constexpr size_t kLargeResponse = 16 << 10;
 
+  // The error if a connection that had served before ended with no byte of the response. Most
+  // likely the server closed it just as the request left, but it may also have acted.
+  static constexpr ByteView kClosedOnReuse =
+      "the server closed a kept connection without answering";
+
+  enum class Reuse {
+    kAnyConnection,
+    // For a request that must not be repeated. It gets no connection that may be about to close.
+    kCautious,
+  };
+
   // Destroying a download ends it, also from inside its own callbacks.
   class Download {
    public:
@@ -81,8 +96,9 @@ class Client {
 
   // Copies `request`, whose target is a whole URL, and adds Host and Content-Length to it.
   // Calls `done` exactly once, within `timeout` unless the options excuse waiting.
-  // `on_large` is not for HTTP/2.
-  void send(const Request& request, Duration timeout, Done done, OnLarge on_large = {});
+  // `on_large` and `reuse` are not for HTTP/2.
+  void send(const Request& request, Duration timeout, Done done, OnLarge on_large = {},
+            Reuse reuse = Reuse::kAnyConnection);
 
   // The next `count` requests to this origin each open a connection, even if another is free.
   // HTTP/2 ignores it.

@@ -21,8 +21,11 @@ void append_request_head(Bytes& out, const Request& request) {
   append_all(out, request.headers, "\r\n");
 }
 
-ClientConnection::ClientConnection(std::unique_ptr<net::Stream> stream, size_t body_limit)
-    : stream_(std::move(stream)), parser_(Parser::Side::kResponses, kHeadLimit, body_limit) {
+ClientConnection::ClientConnection(std::unique_ptr<net::Stream> stream, size_t body_limit,
+                                   bool is_lenient)
+    : stream_(std::move(stream)),
+      parser_(is_lenient ? Parser::Side::kLaxResponses : Parser::Side::kResponses, kHeadLimit,
+              body_limit) {
   stream_->start(*this);
 }
 

@@ -17,8 +17,13 @@ void append_request_head(Bytes& out, const Request& request);
 // Reads responses off a stream. Destroying it is allowed inside its callbacks.
 class ClientConnection : private net::Stream::Reader {
  public:
-  ClientConnection(std::unique_ptr<net::Stream> stream, size_t body_limit);
+  ClientConnection(std::unique_ptr<net::Stream> stream, size_t body_limit, bool is_lenient = false);
   virtual ~ClientConnection() = default;
+
+  // Whether the server has sent anything, or closed, since its last response.
+  bool has_unread() const {
+    return !stream_ || stream_->has_unread() || !parser_.is_between_messages();
+  }
 
  protected:
   // What had to wait, for the connection to open or for room, has now been written.

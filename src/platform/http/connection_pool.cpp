@@ -1,8 +1,10 @@
 #include "platform/http/connection_pool.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "platform/http/client_connection.h"
+#include "platform/http/headers.h"
 
 namespace tercet::http {
 namespace {
@@ -10,6 +12,22 @@ namespace {
 constexpr size_t kKeptCapacity = 16 << 10;
 // Between two turns' worth the loop reads, and may find that the server is answering again.
 constexpr int kTimeoutsPerTurn = 64;
+// Some servers close a connection right after a response, without saying so. That shows by then.
+constexpr Duration kToSettle = 10ms;
+constexpr Duration kIdleLimitMemory = 10min;
+
+// From "Keep-Alive: timeout=5, max=100".
+std::optional<Duration> announced_idle_limit(ByteView headers) {
+  constexpr ByteView kName = "timeout=";
+  const ByteView value = find_header(headers, "keep-alive").value_or("");
+  const size_t at = value.find(kName);
+  uint16_t seconds = 0;
+  if (at == ByteView::npos ||
+      std::from_chars(value.begin() + at + kName.size(), value.end(), seconds).ec != std::errc{}) {
+    return std::nullopt;
+  }
+  return std::chrono::seconds(seconds);
+}
 
 }  // namespace
 
@@ -19,6 +37,7 @@ struct ConnectionPool::Call {
   Duration timeout;
   Client::OnLarge on_large;  // Null once it has been called.
   RealTime asked_at;
+  Client::Reuse reuse;
   std::unique_ptr<CallTimer> deadline;  // Null while it waits, if that is excused.
   Bytes request;                        // While it waits.
   Connection* connection = nullptr;     // Once it is sent.
@@ -27,7 +46,7 @@ struct ConnectionPool::Call {
 class ConnectionPool::Connection final : public ClientConnection {
  public:
   explicit Connection(ConnectionPool& pool)
-      : ClientConnection(pool.dial_(), pool.options_.body),
+      : ClientConnection(pool.dial_(), pool.options_.body, pool.options_.is_lenient),
         pool_(pool),
         list_(&pool.idle_),
         in_handshake_(pool.is_secure_) {
@@ -80,7 +99,7 @@ class ConnectionPool::Connection final : public ClientConnection {
       list_->erase(place);
       return;
     }
-    if (calls_.empty()) idle_since = pool_.loop_.now();
+    if (calls_.empty()) idle_since = pool_.loop_.received_at();
     parser().expect_no_body(!calls_.empty() && calls_.front().head_only);
     const bool full = retired_ || calls_.size() >= pool_.options_.pipeline;
     Connections* list = calls_.empty() ? &pool_.idle_ : full ? &pool_.full_ : &pool_.busy_;
@@ -116,10 +135,14 @@ class ConnectionPool::Connection final : public ClientConnection {
     if (calls_.empty()) return on_failure("a response came unasked");
     pause(false);  // The layer of TLS may have had the rest already.
     const Client::Done done = std::move(calls_.front().done);
+    const bool is_cautious = calls_.front().reuse == Client::Reuse::kCautious;
     calls_.pop_front();
     pool_.last_response_ = pool_.loop_.now();
     const Response response{parser().status(), parser().headers(), parser().body()};
+    has_served_ = true;
     if (parser().keeps_alive() && !retired_) {
+      if (const auto limit = is_cautious ? announced_idle_limit(response.headers) : std::nullopt)
+        pool_.learn_idle_limit(*limit);
       refile();
       pool_.serve_waiting();
       if (done) done(response);
@@ -138,7 +161,12 @@ class ConnectionPool::Connection final : public ClientConnection {
   }
 
   void on_failure(ByteView reason) override {
-    const Result<Response> failure = fail("{}", reason);
+    const bool was_kept = has_served_ && parser().keeps_alive() && parser().is_between_messages();
+    const Result<Response> failure = fail("{}", was_kept ? Client::kClosedOnReuse : reason);
+    // A close right after the response says nothing of the server's limit.
+    if (const Duration idle = pool_.loop_.now() - idle_since;
+        was_kept && calls_.empty() && idle > 2 * kToSettle)
+      pool_.learn_idle_limit(idle);
     const Calls lost = std::move(calls_);
     ConnectionPool& pool = pool_;
     list_->erase(place);
@@ -156,6 +184,7 @@ class ConnectionPool::Connection final : public ClientConnection {
   Calls calls_;
   Bytes outbox_;
   bool has_written_ = false;
+  bool has_served_ = false;
   bool flushing_soon_ = false;
   bool retired_ = false;
   bool paused_ = false;
@@ -172,16 +201,17 @@ ConnectionPool::ConnectionPool(Loop& loop, const Client::Options& options, Dial 
 ConnectionPool::~ConnectionPool() = default;
 
 void ConnectionPool::send(const Request& request, Duration timeout, Client::Done done,
-                          Client::OnLarge on_large) {
-  Connection* connection = waiting_.empty() ? find_connection() : nullptr;
+                          Client::OnLarge on_large, Client::Reuse reuse) {
+  Connection* connection = waiting_.empty() ? find_connection(reuse) : nullptr;
   if (!connection && waiting_.size() >= options_.waiting) {
     return loop_.defer(lifetime_.guard([done = std::move(done)] {
       done(fail("too many requests are waiting for a connection"));
     }));
   }
 
-  const auto call = waiting_.insert(waiting_.end(), {std::move(done), request.method == "HEAD",
-                                                     timeout, std::move(on_large), loop_.now()});
+  const auto call =
+      waiting_.insert(waiting_.end(), {std::move(done), request.method == "HEAD", timeout,
+                                       std::move(on_large), loop_.now(), reuse});
   if (connection || !options_.excuses_waiting) {
     start_timeout(call);
   } else if (waiting_.size() == 1 || timeout < shortest_timeout_) {
@@ -196,27 +226,53 @@ void ConnectionPool::send(const Request& request, Duration timeout, Client::Done
 
 bool ConnectionPool::tidy(RealTime now) {
   while (!idle_.empty() && now - idle_.front().idle_since >= options_.idle) idle_.pop_front();
-  return idle_.empty() && busy_.empty() && full_.empty() && waiting_.empty();
+  return idle_.empty() && busy_.empty() && full_.empty() && waiting_.empty() &&
+         now >= servers_idle_expires_;
 }
 
-ConnectionPool::Connection* ConnectionPool::find_connection() {
+void ConnectionPool::learn_idle_limit(Duration closed_after) {
+  const RealTime now = loop_.now();
+  if (closed_after > servers_idle_ && now < servers_idle_expires_) return;
+  servers_idle_ = closed_after;
+  servers_idle_expires_ = now + kIdleLimitMemory;
+}
+
+ConnectionPool::Connection* ConnectionPool::find_idle(Client::Reuse reuse) {
+  if (reuse == Client::Reuse::kAnyConnection) return idle_.empty() ? nullptr : &idle_.back();
+  const RealTime now = loop_.now();
+  // The floor keeps one early close, as at the server's restart, from ending all reuse.
+  const Duration limit = now < servers_idle_expires_
+                             ? std::min(options_.idle, std::max(servers_idle_ / 2, 3 * kToSettle))
+                             : options_.idle;
+  for (auto each = idle_.end(); each != idle_.begin();) {
+    if (now - (--each)->idle_since < kToSettle) continue;
+    if (now - each->idle_since < limit && !each->has_unread()) return &*each;
+    each = idle_.erase(each);
+  }
+  return nullptr;
+}
+
+ConnectionPool::Connection* ConnectionPool::find_connection(Client::Reuse reuse) {
+  Connection* const idle = find_idle(reuse);
   const bool has_room = idle_.size() + busy_.size() + full_.size() < options_.connections;
-  if (has_room && (idle_.empty() || to_open_ > 0)) {
+  if (has_room && (!idle || to_open_ > 0)) {
     if (handshakes_ < options_.handshakes) {
       if (to_open_ > 0) --to_open_;
       const auto opened = idle_.emplace(idle_.end(), *this);
       opened->place = opened;
+      return &*opened;
     } else if (to_open_ > 0) {
       return nullptr;
     }
   }
+  if (idle) return idle;
   if (!idle_.empty()) return &idle_.back();
   return busy_.empty() ? nullptr : &busy_.front();
 }
 
 void ConnectionPool::serve_waiting() {
   while (!waiting_.empty()) {
-    Connection* connection = find_connection();
+    Connection* connection = find_connection(waiting_.front().reuse);
     if (!connection) return;
     Call& call = waiting_.front();
     if (!call.deadline) start_timeout(waiting_.begin());
@@ -226,8 +282,8 @@ void ConnectionPool::serve_waiting() {
 }
 
 void ConnectionPool::start_timeout(Calls::iterator call) {
-  call->deadline = std::make_unique<CallTimer>(loop_, options_.excuses_waiting,
-                                               [this, call] { time_out(call); });
+  call->deadline = std::make_unique<CallTimer>(
+      loop_, options_.excuses_waiting, [this, call] { time_out(call); }, options_.clock);
   call->deadline->set(loop_.now() + call->timeout);
 }
 

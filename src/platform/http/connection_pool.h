@@ -19,7 +19,7 @@ class OriginPool {
 
   virtual ~OriginPool() = default;
   virtual void send(const Request& request, Duration timeout, Client::Done done,
-                    Client::OnLarge on_large) = 0;
+                    Client::OnLarge on_large, Client::Reuse reuse) = 0;
   virtual void open_ahead(size_t /*count*/) {}
   // Closes the connections that have been unused for too long. True if nothing is left.
   virtual bool tidy(RealTime now) = 0;
@@ -31,8 +31,8 @@ class ConnectionPool final : public OriginPool {
   ConnectionPool(Loop& loop, const Client::Options& options, Dial dial, bool is_secure);
   ~ConnectionPool() override;
 
-  void send(const Request& request, Duration timeout, Client::Done done,
-            Client::OnLarge on_large) override;
+  void send(const Request& request, Duration timeout, Client::Done done, Client::OnLarge on_large,
+            Client::Reuse reuse) override;
   void open_ahead(size_t count) override { to_open_ = count; }
   bool tidy(RealTime now) override;
 
@@ -43,7 +43,9 @@ class ConnectionPool final : public OriginPool {
   using Calls = std::list<Call>;
 
   // Null if all are full and no more may be opened now.
-  Connection* find_connection();
+  Connection* find_connection(Client::Reuse reuse);
+  Connection* find_idle(Client::Reuse reuse);
+  void learn_idle_limit(Duration closed_after);
   void serve_waiting();
   void start_timeout(Calls::iterator call);
   void time_out(Calls::iterator call);
@@ -60,6 +62,9 @@ class ConnectionPool final : public OriginPool {
   Calls waiting_;
   size_t to_open_ = 0;  // Before any that is free is used again.
   RealTime last_response_;
+  // For how long the server keeps an unused connection, if it has lately said or shown that.
+  Duration servers_idle_ = Duration::max();
+  RealTime servers_idle_expires_;
   // If waiting is excused, those who wait share this timer. With one each, putting them all off
   // again and again could take all of the loop's time.
   CallTimer waiting_timer_;

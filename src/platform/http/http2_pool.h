@@ -16,8 +16,8 @@ class Http2Pool final : public OriginPool {
   Http2Pool(Loop& loop, const Client::Options& options, Dial dial);
   ~Http2Pool() override;
 
-  void send(const Request& request, Duration timeout, Client::Done done,
-            Client::OnLarge on_large) override;
+  void send(const Request& request, Duration timeout, Client::Done done, Client::OnLarge on_large,
+            Client::Reuse) override;
   bool tidy(RealTime now) override;
 
  private:

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "platform/http/headers.h"
+#include "platform/http/lax_response.h"
 #include "platform/http/text.h"
 #include "platform/net/shared_buffer.h"
 
@@ -73,11 +74,61 @@ const llhttp_settings_t* Parser::settings() {
 }
 
 Parser::Step Parser::advance(ByteView& input) {
+  return side_ == Side::kLaxResponses ? advance_leniently(input) : execute(input);
+}
+
+// llhttp counts a chunk's length down, so it knows whether the body's own bytes come next.
+Parser::Step Parser::advance_leniently(ByteView& input) {
+  for (;;) {
+    ByteView tidied = tidied_;
+    Step step = execute(tidied);
+    tidied_.erase(0, tidied_.size() - tidied.size());
+    if (step != Step::kNeedsMore || input.empty()) return step;
+
+    const bool is_chunked = state_.flags & F_CHUNKED;
+    if (inside_body_ && (!is_chunked || state_.content_length > 0)) {
+      ByteView data = is_chunked ? input.substr(0, state_.content_length) : input;
+      const size_t offered = data.size();
+      step = execute(data);
+      input.remove_prefix(offered - data.size());
+      if (step != Step::kNeedsMore) return step;
+    } else if (!tidy_a_line(input)) {
+      fault_ = {431, "The headers are too long"};
+      return Step::kError;
+    }
+  }
+}
+
+// A head is tidied once it is whole. False if too much has gathered.
+bool Parser::tidy_a_line(ByteView& input) {
+  const ByteView piece = input.substr(0, std::min(input.find('\n'), input.size() - 1) + 1);
+  input.remove_prefix(piece.size());
+  untidy_.append(piece);
+  if (untidy_.size() > head_limit_) return false;
+  const bool is_blank = untidy_ == "\n" || untidy_ == "\r\n";
+  if (!inside_body_) {
+    if (!is_blank && !untidy_.ends_with("\n\n") && !untidy_.ends_with("\n\r\n")) return true;
+    if (!is_blank) tidied_ = tidy_head(untidy_);
+    is_after_last_chunk_ = false;
+  } else if (!untidy_.ends_with('\n')) {
+    return true;
+  } else if (is_blank) {
+    tidied_ = "\r\n";
+  } else if (!is_after_last_chunk_) {
+    tidied_ = tidy_chunk_size(untidy_);
+    is_after_last_chunk_ = tidied_ == "0\r\n";
+  }
+  padding_ += std::ssize(untidy_) - std::ssize(tidied_);
+  untidy_.clear();
+  return true;
+}
+
+Parser::Step Parser::execute(ByteView& input) {
   const char* start = input.empty() ? "" : input.data();
   const llhttp_errno_t outcome = llhttp_execute(&state_, start, input.size());
   const size_t taken = outcome == HPE_PAUSED ? llhttp_get_error_pos(&state_) - start : input.size();
   input.remove_prefix(taken);
-  if (side_ == Side::kResponses) {
+  if (side_ != Side::kRequests) {
     padding_ += static_cast<int64_t>(taken);
     if (padding_ > kMostPadding && fault_.status == 0) {
       fault_ = {400, "Too much was sent that is neither head nor body"};
@@ -90,6 +141,7 @@ Parser::Step Parser::advance(ByteView& input) {
 }
 
 Parser::Step Parser::finish() {
+  if (side_ != Side::kRequests && !inside_message_) return Step::kNeedsMore;
   reached_ = Step::kNeedsMore;
   const llhttp_errno_t outcome = llhttp_finish(&state_);
   return reached_ == Step::kMessage ? reached_ : conclude(outcome);
@@ -169,7 +221,8 @@ int Parser::add_to_body(ByteView bytes) {
 int Parser::end_head() {
   if (state_.http_major != 1) return refuse(505, "Only HTTP/1.1 and HTTP/1.0 are spoken here");
   state_.upgrade = 0;  // An offer to change protocol is ignored.
-  const bool is_response = side_ == Side::kResponses;
+  const bool is_response = side_ != Side::kRequests;
+  if (is_response && status() < 100) return refuse(400, "It has no status");
   // Some servers send the body all the same, and it must not be taken for the next response.
   const bool announces_body = (state_.flags & F_TRANSFER_ENCODING) || state_.content_length > 0;
   const bool has_no_body = is_response && !can_have_body(status());

@@ -11,7 +11,11 @@ namespace tercet::http {
 
 class Parser {
  public:
-  enum class Side { kRequests, kResponses };
+  enum class Side {
+    kRequests,
+    kResponses,
+    kLaxResponses,  // Their heads and chunk sizes are tidied first: see lax_response.h.
+  };
   enum class Step {
     kNeedsMore,  // All of the input was taken.
     kHead,       // A message's head is complete.
@@ -46,6 +50,9 @@ class Parser {
   void drop_body();
 
   bool is_inside_message() const { return inside_message_; }
+  bool is_between_messages() const {
+    return !inside_message_ && untidy_.empty() && fault_.status == 0;
+  }
   bool is_inside_body() const { return inside_body_; }
   // From kHead on: the least that the message's size will be once `in_hand` more bytes are parsed,
   // if they all belong to it.
@@ -57,6 +64,9 @@ class Parser {
 
  private:
   static const llhttp_settings_t* settings();
+  Step execute(ByteView& input);
+  Step advance_leniently(ByteView& input);
+  bool tidy_a_line(ByteView& input);
   int refuse(uint16_t status, ByteView reason);
   void append_to_head(ByteView bytes);
   int add_to_target(ByteView bytes);
@@ -79,6 +89,10 @@ class Parser {
   // Since the last final response: the bytes taken, less its head, its body and that body's
   // framing.
   int64_t padding_ = 0;
+
+  Bytes untidy_;  // The part of a lax head, or of a line between chunks, that has come.
+  Bytes tidied_;  // For llhttp, ahead of any more input.
+  bool is_after_last_chunk_ = false;
 
   Step reached_ = Step::kNeedsMore;
   Fault fault_;

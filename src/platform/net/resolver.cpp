@@ -2,10 +2,13 @@
 
 #include <netdb.h>
 
+#include <algorithm>
 #include <cstring>
 
 namespace tercet::net {
 namespace {
+
+constexpr size_t kMaxPreferred = 4096;
 
 Endpoints look_up(const HostPort& where, int flags) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
@@ -25,10 +28,21 @@ Endpoints look_up(const HostPort& where, int flags) {
   return endpoints;
 }
 
+void put_first(const Endpoint& wanted, std::vector<Endpoint>& all) {
+  std::ranges::stable_partition(all, [&](const Endpoint& each) {
+    return each.size == wanted.size && std::memcmp(each.get(), wanted.get(), each.size) == 0;
+  });
+}
+
 }  // namespace
 
 Endpoints resolve_numbers(const HostPort& where) { return look_up(where, AI_NUMERICHOST); }
 Endpoints resolve_name(const HostPort& where) { return look_up(where, 0); }
+
+void Resolver::prefer(const Address& name, const Endpoint& endpoint) {
+  if (preferred_.size() == kMaxPreferred) preferred_.clear();
+  preferred_[name] = endpoint;
+}
 
 void Resolver::resolve(const HostPort& where, Done done) {
   std::vector<Done>& waiters = waiting_[where.address()];
@@ -38,6 +52,9 @@ void Resolver::resolve(const HostPort& where, Done done) {
   auto endpoints = std::make_shared<Endpoints>();
   pool_.submit([where, endpoints] { *endpoints = resolve_name(where); },
                [this, where, endpoints] {
+                 const auto preferred = preferred_.find(where.address());
+                 if (*endpoints && preferred != preferred_.end())
+                   put_first(preferred->second, **endpoints);
                  const auto answered = waiting_.extract(where.address());
                  for (const Done& waiter : answered.mapped()) waiter(*endpoints);
                });

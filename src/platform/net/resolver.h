@@ -36,11 +36,14 @@ class Resolver {
   explicit Resolver(WorkerPool& pool) : pool_(pool) {}
 
   void resolve(const HostPort& where, Done done);
+  // That address has answered, so it comes first from now on, while the name still has it.
+  void prefer(const Address& name, const Endpoint& endpoint);
   void abandon() { waiting_.clear(); }
 
  private:
   WorkerPool& pool_;
   std::map<Address, std::vector<Done>> waiting_;
+  std::map<Address, Endpoint> preferred_;
 };
 
 }  // namespace tercet::net

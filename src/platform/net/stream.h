@@ -50,6 +50,8 @@ class Stream {
   virtual size_t backlog() const = 0;
   // The memory that it takes for what has come and cannot be delivered yet.
   virtual size_t held() const { return 0; }
+  // Asks the kernel whether bytes, an end or an error have come that the loop has yet to deliver.
+  virtual bool has_unread() const { return false; }
   virtual void set_reading(bool reading) = 0;
   // Hints, which a layer may ignore.
   virtual void join(Party) {}

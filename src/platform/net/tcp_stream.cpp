@@ -13,6 +13,7 @@
 #include <optional>
 
 #include "common/runtime/lifetime.h"
+#include "platform/net/address_race.h"
 #include "platform/net/poller.h"
 #include "platform/net/resolver.h"
 
@@ -100,6 +101,11 @@ class TcpStream final : public Stream, private Poller::Watcher {
 
   size_t backlog() const override { return unsent_.size() - sent_; }
 
+  bool has_unread() const override {
+    char byte;
+    return connected_ && (::recv(socket_.get(), &byte, 1, MSG_PEEK) >= 0 || !must_wait(errno));
+  }
+
   void set_reading(bool reading) override {
     reading_ = reading;
     update_watch();
@@ -120,23 +126,18 @@ class TcpStream final : public Stream, private Poller::Watcher {
  private:
   void try_endpoints(const Endpoints& endpoints) {
     if (!endpoints) return fail_soon(endpoints.error());
-    untried_.assign(endpoints->rbegin(), endpoints->rend());
-    try_next_endpoint(0);
-  }
-
-  void try_next_endpoint(int last_error) {
-    watch_.reset();
-    while (!untried_.empty()) {
-      const Endpoint endpoint = untried_.back();
-      untried_.pop_back();
-      Descriptor socket = open_socket(endpoint.storage.ss_family);
-      if (socket &&
-          (::connect(socket.get(), endpoint.get(), endpoint.size) == 0 || errno == EINPROGRESS)) {
-        return adopt(std::move(socket), false);
-      }
-      last_error = errno;
-    }
-    fail_soon({fmt::format("cannot connect to {}: {}", server_, error_text(last_error))});
+    const auto on_connected = [this, has_choice = endpoints->size() > 1](Descriptor socket,
+                                                                         const Endpoint& winner) {
+      if (has_choice) loop_.resolver().prefer(server_, winner);
+      race_.reset();
+      adopt(std::move(socket), false);
+      on_ready(false, true);
+    };
+    const auto on_failure = [this](int error) {
+      fail_now(fmt::format("cannot connect to {}: {}", server_, error_text(error)));
+    };
+    race_ = std::make_unique<AddressRace>(loop_, *endpoints, party_,
+                                          AddressRace::Handler{on_connected, on_failure});
   }
 
   void prefetch() const override {
@@ -146,12 +147,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
 
   void on_ready(bool readable, bool writable) override {
     if (!connected_) {
-      int error = 0;
-      socklen_t size = sizeof error;
-      ::getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
-      if (error != 0) return try_next_endpoint(error);
       connected_ = true;
-      untried_ = {};
       if (finishing_) finish();
       update_watch();
     }
@@ -254,7 +250,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
   Reader* reader_ = nullptr;
 
   Address server_;
-  std::vector<Endpoint> untried_;
+  std::unique_ptr<AddressRace> race_;
 
   size_t unidentified_read_ = kUnidentifiedFirstRead;
   RealTime emptied_at_;  // Nothing that is unread came before this.

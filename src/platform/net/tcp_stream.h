@@ -11,7 +11,7 @@
 
 namespace tercet::net {
 
-// Tries each of the host's addresses in turn.
+// Races the host's addresses: see AddressRace.
 std::unique_ptr<Stream> dial(EventLoop& loop, const HostPort& server,
                              Priority priority = Priority::kOrdinary);
 // A stream that fails at once, for callers that report errors only through callbacks.

@@ -163,6 +163,7 @@ class TlsStream final : public Stream, private Stream::Reader {
   size_t backlog() const override { return early_.size() + below_->backlog(); }
 
   size_t held() const override { return held_; }
+  bool has_unread() const override { return below_->has_unread(); }
 
   void set_reading(bool reading) override {
     reading_ = reading;
