@@ -786,6 +786,7 @@ components:
         wasm: {type: string, description: "The module, in base64. It may first be compressed, as one Zstandard frame that states its size."}
         env: {type: array, items: {type: string}, description: "Each is KEY=VALUE."}
         allowed_calls: {type: array, items: {type: string}, description: "The origins that the guest may call."}
+        idempotent_origins: {type: array, items: {type: string}, description: "Each is ORIGIN or ORIGIN=HEADER: an allowed origin that acts once for each key, so that a call to it may be sent again."}
         caller_token: {type: string, description: "Callers must then present it."}
         credential_headers: {type: array, items: {type: string}, description: "Further headers that a repeated key must bring unchanged."}
         protect: {type: boolean, default: false, description: "Stopping it then gets 403."}
@@ -834,6 +835,7 @@ components:
         key_history: {type: [integer, "null"]}
         key_lifetime_s: {type: [number, "null"]}
         allowed_calls: {type: [array, "null"], items: {type: string}}
+        idempotent_origins: {type: [array, "null"], items: {type: string}}
         caller_token: {type: [string, "null"], description: Empty to let anyone call it.}
         restart_on_crash: {type: [boolean, "null"]}
         listen: {type: [boolean, "null"]}

@@ -16,6 +16,8 @@ before any code.
 - [Following the gateway's clock](following-the-gateways-clock.md): by bounds, since a neighbour could move an average.
 - [No calendar may age a key](three-clocks.md): one machine with two votes charged a payment twice, so a guest now has three times.
 - [Calls across restarts](calls-across-restarts.md): a result can be in four places, and each needs its rule.
+- [Calls at most once](calls-at-most-once.md): a new gateway asks what was sent, and no longer guesses what a partner does with keys.
+- [A clock that stands in a pause, and a brake for its backlog](a-clock-that-stands-in-a-pause.md): where entries cut a span must not show.
 - [Signing the log](signing-the-log.md): one flipped bit turned a payment of 100 into 900, and a MAC alone did not mend it.
 - [The log on disk](log-on-disk.md): zeroed, reused segments and plain `fdatasync`; `O_DIRECT` did not pay.
 
@@ -199,7 +201,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A damaged secret in etcd gave a true repeat 422](a-damaged-secret-gave-422.md)
 - [A token that had replies was pushed out](a-token-with-replies-was-pushed-out.md): a replica now drops first those that have none. It cannot always tell.
 - [Four ways to forget a callers' token](known-tokens.md): by a rebuild, by many changes, and twice for replies of format 2. Narrower cases stand.
-- [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the SDKs now leave the timing to the gateway. A guest's own timer still counts the pause.
+- [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the SDKs now leave the timing to the gateway. A guest's own timer now [counts only a rung](a-clock-that-stands-in-a-pause.md).
 - [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.
 - [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. The core thread now takes guests in turn, but with almost no CPU they still wait.
 - [A bad request held a concurrent server](a-bad-request-held-a-go-server.md): other replies now wait for its handler. It still does if that handler waits before it crashes.

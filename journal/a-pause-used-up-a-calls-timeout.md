@@ -25,7 +25,9 @@ A failure past the deadline is the language's usual timeout. To cancel or abort 
 **Tried first, and undone.** A guest's monotonic clock stood a little short of each open call's timeout until the result had come, and then caught up. A tester found four new wrong answers, and none needed a fault.
 The jump passed other calls' timeouts (`hung-call-times-out-another`), and ended sleeps early (`sleep-ends-early-and-bills-twice`). And the SDKs gave the wrong kind of error (`go-timeout-is-no-deadline-error`, `javascript-timeout-is-a-typeerror`). All four scripts pass now.
 
-## Still open
+## What that left open
+
+All of this but the wait on a rung has [since been mended](a-clock-that-stands-in-a-pause.md).
 
 The pause counts against any limit that the gateway is not told of:
 

@@ -54,7 +54,7 @@ typedef enum {
   TERCET_BAD_HEADERS = -3,      // Malformed, reserved, or an empty or second key.
   TERCET_TOO_LARGE = -4,        // Over 1 MiB of body or 16 KiB of headers, or a buffer too small.
   TERCET_BAD_CALL = -5,         // The method, URL or timeout.
-  TERCET_TOO_MANY_CALLS = -6,   // 256 calls, or 4 MiB of them, are still unanswered.
+  TERCET_TOO_MANY_CALLS = -6,   // 1,024 calls, or 16 MiB of them, are still unanswered.
   TERCET_NO_EVENT = -7,         // The last wait timed out, or its event was already read.
   TERCET_NO_ROOM = -8,          // The store is full, so the call's outcome could not be recorded.
 } tercet_error;
@@ -166,12 +166,11 @@ static inline int tercet_reply(uint64_t request, int status, tercet_text headers
 }
 
 // Starts an HTTP request to an origin that was allowed at deploy, with a timeout of at most one
-// minute. Returns the call's id, or a tercet_error. Exactly one TERCET_CALL_RESULT follows. The
-// server may get the request more than once, always with the same Idempotency-Key.
+// minute. Returns the call's id, or a tercet_error. Exactly one TERCET_CALL_RESULT follows.
 //
-// That key is new for each call, unless `headers` has one, which is then sent as written. After a
-// result with status 0 the server may or may not have acted. To retry safely, give every attempt
-// the same random key of your own.
+// A POST or PATCH is sent at most once, unless it has an Idempotency-Key of your own or goes to an
+// --idempotent-origin. After a result with status 0 the server may or may not have acted. If it
+// honours keys, retry with the same random key of your own on every attempt.
 static inline int64_t tercet_call(tercet_text method, tercet_text url, tercet_text headers,
                                   tercet_text body, int64_t timeout_ns) {
   return tercet_host_call(method.data, method.size, url.data, url.size, headers.data, headers.size,

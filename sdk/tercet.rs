@@ -45,7 +45,7 @@ pub enum Error {
     TooLarge,
     /// The method, URL or timeout.
     BadCall,
-    /// 256 calls, or 4 MiB of them, are still unanswered.
+    /// 1,024 calls, or 16 MiB of them, are still unanswered.
     TooManyCalls,
     /// The store is full, so the call's outcome could not be recorded.
     NoRoom,
@@ -129,12 +129,11 @@ pub fn ready() {
 }
 
 /// Starts an HTTP request to an origin that was allowed at deploy, with a timeout of at most one
-/// minute. Exactly one [`Event::CallResult`] follows. The server may get the request more than
-/// once, always with the same Idempotency-Key.
+/// minute. Exactly one [`Event::CallResult`] follows.
 ///
-/// That key is new for each call, unless the headers have one, which is then sent as written. After
-/// a result with status 0 the server may or may not have acted. To retry safely, give every attempt
-/// the same random key of your own.
+/// A POST or PATCH is sent at most once, unless it has an Idempotency-Key of your own or goes to an
+/// --idempotent-origin. After a result with status 0 the server may or may not have acted. If it
+/// honours keys, retry with the same random key of your own on every attempt.
 pub fn call(
     method: &str,
     url: &str,

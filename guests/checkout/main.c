@@ -37,6 +37,7 @@ static void refuse(uint64_t request, int status, const char* error) {
 
 // Tercet gives each call a key of its own, so the issuer would take a retry for a second charge.
 // One key for all attempts tells it otherwise. It is random, so no other guest can have it.
+// A key also lets a gateway send the call again, so ATTEMPTS is only for an issuer that honours it.
 static void write_headers(Charge* charge) {
   char* end = stpcpy(charge->headers, "Content-Type: application/json\r\n");
   if (max_attempts == 1) return;
@@ -80,19 +81,23 @@ static void take_charge(const tercet_event* request) {
   free(charge);
 }
 
+static bool is_replay(const tercet_event* result) {
+  return tercet_equals(tercet_header(result, "Idempotent-Replayed"), "true");
+}
+
 static void hear_issuer(const tercet_event* result) {
   Charge** link = &awaiting;
   while ((*link)->call != result->id) link = &(*link)->next;
   Charge* const charge = *link;
   *link = charge->next;
 
-  // An earlier attempt may have been carried out. A refusal, such as 409 for a key in use, says
-  // nothing of that.
-  const bool is_refusal = result->status == 408 || result->status == 409 || result->status == 425 ||
-                          result->status == 429;
-  const bool unsettled =
-      result->status == 0 || result->status >= 500 || (is_refusal && charge->attempts > 1);
-  if (unsettled && charge->attempts < max_attempts && ask_issuer(charge)) return;
+  // An earlier attempt may have been carried out. A refusal of a later one, such as 409 or 422 for
+  // a key in use, says nothing of that unless it is a replay.
+  const bool is_in_doubt = charge->attempts > 1 && result->status >= 400 && !is_replay(result);
+  const bool unsettled = result->status == 0 || result->status >= 500 || is_in_doubt;
+  // A card that has been declined is not tried again and again.
+  const bool may_retry = unsettled && result->status != 402 && charge->attempts < max_attempts;
+  if (may_retry && ask_issuer(charge)) return;
 
   const int status = result->status == 200                     ? 200
                      : !unsettled && result->status / 100 == 4 ? 402

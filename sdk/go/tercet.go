@@ -36,12 +36,13 @@ func Listen() (net.Listener, error) { return listen() }
 // Other requests are served while one waits for its response. A request has 30 seconds unless its
 // context has a deadline, and a minute at most. Bodies are limited to 1 MiB.
 //
-// The time that is left until a deadline counts from when the request really leaves. So after a
-// pause of the cluster a response can come past the deadline, and is returned all the same. To cancel
-// ends the wait at once. Do not limit a request by a timer of your own, which would count the pause.
+// The time that is left until a deadline counts from when the request really leaves. So a response
+// can come past the deadline, and is returned all the same. To cancel ends the wait at once. A
+// compressed response is decoded, unless the request has an Accept-Encoding header.
 //
-// The server may get a request more than once, always with the same Idempotency-Key. After an error
-// it may or may not have acted. To retry safely, give every attempt the same random key of your own.
+// A POST or PATCH is sent at most once, unless it has an Idempotency-Key or goes to an
+// --idempotent-origin. After an error the server may or may not have acted. If it honours keys,
+// retry with the same random key of your own on every attempt.
 var Transport http.RoundTripper = newTransport()
 
 // OnUpgrade is for state that is not in the store, and that a crash may lose.

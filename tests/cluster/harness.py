@@ -114,7 +114,7 @@ class Outside(http.server.ThreadingHTTPServer):
     """A service for guests to call, which serves inside a `with`. It answers each POST with an
     empty 200, but those that `is_held` only once `answering` is set."""
 
-    request_queue_size = 256
+    request_queue_size = 1024
 
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"

@@ -1,8 +1,10 @@
 """A guest's calls to the outside, across a restart and when the guest retries."""
 
 import collections
+import signal
+import time
 
-from harness import ClusterTest, Outside, fresh_key, wait_until
+from harness import ClusterTest, Outside, fresh_key, wait_until, wasm
 
 
 class Calls(ClusterTest):
@@ -25,7 +27,7 @@ class Calls(ClusterTest):
     def test_after_a_power_cut_only_the_open_call_is_sent_again(self):
         origin, fast = self.outside.origin, 4500
         self.cluster.deploy("shop", "dialler", f"--env=ORIGIN={origin}", f"--env=CALLS={fast}",
-                            "--allow-call", origin)
+                            "--allow-call", origin, "--idempotent-origin", origin)
         self.cluster.insist("shop", "POST", "/dial")
         self.await_answers(fast)
         self.cluster.kill("g1", "h1", "h2", "h3")
@@ -64,7 +66,7 @@ class CallsThatChangeGateway(ClusterTest):
 
         bank.RequestHandlerClass = Handler
         self.cluster.deploy("shop", "checkout", f"--env=ISSUER_URL={bank.origin}/", "--gateway=g1",
-                            "--env=TIMEOUT_MS=60000", "--allow-call", bank.origin)
+                            "--env=TIMEOUT_MS=60000", "--allow-call", bank.origin, "--idempotent-origin", bank.origin)
         key = fresh_key()
 
         def charge(headers):
@@ -72,14 +74,14 @@ class CallsThatChangeGateway(ClusterTest):
 
         self.assertEqual(charge({**key, "Prefer": "respond-async"}).status, 202)
         wait_until("the bank is at work", lambda: self.keys)
-        self.cluster.run("move", "shop", "g2")
+        self.cluster.kill("g1")
         wait_until("the bank has answered 409", lambda: len(self.keys) > 1)
         bank.answering.set()
         wait_until("the charge has ended", lambda: charge(key).status != 409)
         self.assertEqual(charge(key).status, 200)
         self.assertEqual(len(set(self.keys)), 1)
 
-    def start_charge_at_a_bank_that_says(self, status, timeout_ms):
+    def start_charge_at_a_bank_that_says(self, status, timeout_ms, honours_keys=True):
         """The bank holds the first sending. Returns a function that gives the call's status."""
         bank, key = self.outside, fresh_key()
 
@@ -100,18 +102,39 @@ class CallsThatChangeGateway(ClusterTest):
 
         bank.RequestHandlerClass, bank.is_held = Handler, is_first
         self.cluster.deploy("shop", "checkout", f"--env=ISSUER_URL={bank.origin}/", "--gateway=g1",
-                            f"--env=TIMEOUT_MS={timeout_ms}", "--allow-call", bank.origin)
+                            f"--env=TIMEOUT_MS={timeout_ms}", "--allow-call", bank.origin,
+                            *(["--idempotent-origin", bank.origin] if honours_keys else []))
         self.assertEqual(charge(key | {"Prefer": "respond-async"}).status, 202)
         wait_until("the bank is at work", lambda: self.keys)
         return outcome
 
-    def test_a_call_that_is_open_at_a_move_gets_its_true_409_and_is_sent_once_by_each_gateway(self):
+    def test_a_call_that_is_open_at_a_move_gets_its_true_409_and_is_sent_once(self):
         outcome = self.start_charge_at_a_bank_that_says(409, 60000)
-        self.cluster.run("move", "shop", "g2")
-        wait_until("the bank has answered 409", lambda: len(self.keys) > 1)
+        for gateway in ("g2", "g1", "g2"):
+            self.cluster.run("move", "shop", gateway)
         self.outside.answering.set()
         self.assertEqual(outcome(), {"outcome": "declined", "issuer_status": 409})
-        self.assertEqual(len(self.keys), 2)
+        self.assertEqual(len(self.keys), 1)
+
+    def test_a_gateway_that_is_stopped_stays_until_it_has_handed_its_results_over(self):
+        outcome = self.start_charge_at_a_bank_that_says(200, 60000, honours_keys=False)
+        self.cluster.send(signal.SIGTERM, "g1")
+        wait_until("the guest has moved", lambda: self.cluster.guest("shop")["gateway"] == "g2")
+        time.sleep(3)  # Longer than a gateway with no calls takes to stop.
+        self.outside.answering.set()
+        self.cluster.await_exit("g1")
+        self.assertEqual(outcome()["outcome"], "approved")
+        self.assertEqual(len(self.keys), 1)
+
+    def test_by_default_a_call_that_is_open_when_its_gateway_dies_is_not_sent_again(self):
+        outcome = self.start_charge_at_a_bank_that_says(200, 60000, honours_keys=False)
+        self.cluster.kill("g1")
+        self.assertEqual(outcome(), {"outcome": "issuer_failed", "issuer_status": 0})
+        self.assertEqual(len(self.keys), 1)
+
+    def test_an_idempotent_origin_must_be_an_allowed_one(self):
+        flags = "--allow-call", self.outside.origin, "--idempotent-origin", "http://127.0.0.1:9"
+        self.assertRefused(self.cluster.run("deploy", "shop", wasm("dialler"), *flags, check=False), "--allow-call")
 
     def test_a_call_that_is_open_when_its_gateway_dies_has_no_known_outcome_if_each_repeat_is_refused(self):
         outcome = self.start_charge_at_a_bank_that_says(409, 15000)

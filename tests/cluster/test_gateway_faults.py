@@ -67,7 +67,7 @@ class OutboundCalls(ClusterTest):
                             "--env=TIMEOUT_MS=50000", "--gateway=g1", *flags)
 
     def test_a_call_is_repeated_with_its_key_after_a_failover_and_counts_once(self):
-        self.deploy_checkout("--allow-call", self.issuer.origin)
+        self.deploy_checkout("--allow-call", self.issuer.origin, "--idempotent-origin", self.issuer.origin)
         key = fresh_key()
         self.cluster.insist("till", "POST", "/charge", self.CHARGE, key | {"Prefer": "respond-async"})
         wait_until("the issuer is called", lambda: self.calls)

@@ -14,7 +14,7 @@ from limits import MIB, LimitTest, get
 class Partner(http.server.ThreadingHTTPServer):
     """Answers POST /N with N bytes."""
 
-    request_queue_size = 256
+    request_queue_size = 1024
 
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
@@ -78,10 +78,10 @@ class OfOneGuest(LimitTest):
         self.addCleanup(partner.shutdown)
         origin = f"http://127.0.0.1:{partner.server_port}"
         self.deploy("caller", "hoarder", "--allow-call", origin)
-        self.assertEqual(self.ask("caller", "/calls/0", origin + "/0"), 256)
-        wait_until("all have their results", lambda: self.ask("caller", "/results") == 256)
-        self.assertEqual(self.ask("caller", f"/calls/{MIB}", f"{origin}/{MIB}"), 4)
-        wait_until("those have too", lambda: self.ask("caller", "/received") == 4 * MIB)
+        self.assertEqual(self.ask("caller", "/calls/0", origin + "/0"), 1024)
+        wait_until("all have their results", lambda: self.ask("caller", "/results") == 1024)
+        self.assertEqual(self.ask("caller", f"/calls/{MIB}", f"{origin}/{MIB}"), 16)
+        wait_until("those have too", lambda: self.ask("caller", "/received") == 16 * MIB)
 
     def test_8192_requests_may_be_unanswered_and_one_more_pushes_out_the_oldest(self):
         url = self.deploy("slow", "hoarder", "--rate-limit=100000")

@@ -3,7 +3,6 @@
 import time
 
 from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
-from open_bugs import demand, open_bug
 
 TIMEOUT_MS = 2000
 
@@ -103,14 +102,11 @@ class Go(JavaScript):
         self.cluster.run("upgrade", "shop", "--env=RELEASE=2")
         self.assertEqual(self.cluster.insist("shop", "GET", "/saved").body, b"yes")
 
-    @open_bug
     def test_a_pause_does_not_count_against_a_timer_that_cancels_a_call(self):
         self.serve()
         [outcome] = self.outcomes_of_a_pause([self.order("timer", "/charge", 500)])
-        self.assertIn(outcome, ("200", "cancelled"))
-        demand(outcome == "200", "the guest gave up a call that was answered at once")
+        self.assertEqual(outcome, "200", "the guest gave up a call that was answered at once")
 
-    @open_bug
     def test_a_pause_does_not_count_against_a_deadline_that_two_calls_share(self):
         self.serve()
         self.assertEqual(self.outcome(self.order("twice", "/charge", 60_000)), "200")
@@ -118,5 +114,4 @@ class Go(JavaScript):
         self.asked.clear()
         [outcome] = self.outcomes_of_a_pause([self.order("twice", "/charge")])
         self.assertIn("/charge", self.asked)
-        self.assertIn(outcome, ("200", "timed out"))
-        demand(outcome == "200", "the guest had no time for a second call, though the first was answered at once")
+        self.assertEqual(outcome, "200", "the guest had no time for a second call, though the first was answered at once")

@@ -129,8 +129,8 @@ class OfOneGuest(LimitTest):
     def test_calls_may_take_nearly_a_minute(self):
         with Outside(lambda *_: time.sleep(55)) as partner:
             self.start(hosts=3).deploy("caller", "hoarder", "--allow-call", partner.origin)
-            self.assertEqual(self.ask("caller", "/calls/0", partner.origin + "/"), 256)
-            wait_until("all have their results", lambda: self.ask("caller", "/results") == 256, 2 * PATIENCE)
+            self.assertEqual(self.ask("caller", "/calls/0", partner.origin + "/"), 1024)
+            wait_until("all have their results", lambda: self.ask("caller", "/results") == 1024, 2 * PATIENCE)
 
     def test_a_gateway_serves_as_many_connections_as_it_may_have(self):
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -48,9 +48,9 @@ def churn(cluster, random, writer, stop):
 def issuer(writer):
     """The server that the checkout guests call. It declines odd amounts.
 
-    At /flaky it fails the first time that it sees a card.
+    At /flaky it fails the first time that it sees a card. It marks its answer to a key that it has seen.
     """
-    seen = set()
+    seen, keys = set(), set()
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
@@ -61,6 +61,9 @@ def issuer(writer):
             fails = self.path == "/flaky" and charge["card"] not in seen
             seen.add(charge["card"])
             self.send_response(500 if fails else 402 if charge["amount"] % 2 else 200)
+            if self.headers["Idempotency-Key"] in keys:
+                self.send_header("Idempotent-Replayed", "true")
+            keys.add(self.headers["Idempotency-Key"])
             self.send_header("Content-Length", "0")
             self.end_headers()
 

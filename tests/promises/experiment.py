@@ -58,7 +58,7 @@ def run(build, folder, seed, names, rate, cluster_options):
     try:
         cluster.create(*cluster_options)
         for guest in guests:
-            cluster.deploy(guest, "--allow-call", origin)
+            cluster.deploy(guest, "--allow-call", origin, "--idempotent-origin", origin)
             writer.write("guest", asdict(guest))
         urls = [each["url"] for each in wait_for(cluster.status, 60)["gateways"]]
         for worker in [

@@ -7,7 +7,7 @@ tercet_guest(late_spy tally/late_spy.c)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(simulate EXCLUDE_FROM_ALL ${sources})
 target_link_libraries(simulate PRIVATE tercet::fakes tercet::tools::lab::audit tercet::controller::core
-                                       tercet::gateway::core tercet::host::core tercet::tools::lab::key
+                                       tercet::gateway::front tercet::host::core tercet::tools::lab::key
                                        CLI11::CLI11)
 set_property(SOURCE simulation.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_TALLY_FOLDER="${CMAKE_CURRENT_BINARY_DIR}")
@@ -41,6 +41,9 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               upgrade-old-disk held forced
               one-slow-host slow-replicas same-slips same-slips-with-a-straggler same-refusals
               passing-queue ladder-outlives noisy-standby large-guest-fails-over)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
+endforeach()
+foreach(story keyless-partner same-slips-with-calls)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
 add_test(NAME sim.etcd-older-than-upgrade

@@ -22,6 +22,8 @@ void CallAttempts::observe(const std::string& gateway, GuestId guest, const trac
 uint16_t CallAttempts::note_attempt(const std::string& gateway, GuestId guest, uint64_t number) {
   std::vector<Epoch>& attempts = attempts_[{guest, number}];
   if (!attempts.empty()) TERCET_PROBE("outside: a call came again");
+  if (!attempts.empty() && forbids_repeats)
+    narration_.violation("call {} of guest {} reached a keyless partner twice", number, guest);
   attempts.push_back(epochs_.at({gateway, guest}));
   return kFirstStatus + attempts.size() - 1;
 }
@@ -39,6 +41,7 @@ void CallAttempts::check_report(GuestId guest, ByteView report) {
     if (outcome.results != 1 || outcome.lost) {
       narration_.violation("call {} of guest {} got {} results", number, guest, outcome.results);
     }
+    if (outcome.status == 0 && allows_unknown) continue;
     const std::vector<Epoch>& attempts = attempts_[{guest, number}];
     const size_t heard = outcome.status - kFirstStatus;
     if (outcome.status < kFirstStatus || heard >= attempts.size()) {

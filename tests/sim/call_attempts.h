@@ -24,6 +24,10 @@ class CallAttempts {
   void check_report(GuestId guest, ByteView report);
   bool has_reported(GuestId guest) const { return reported_.contains(guest); }
 
+  // For gateways that have a RealCaller.
+  bool forbids_repeats = false;
+  bool allows_unknown = false;  // A result may have status 0.
+
  private:
   const Narration& narration_;
   std::map<std::pair<std::string, GuestId>, Epoch> epochs_;  // Of each gateway, for each guest.

@@ -22,11 +22,11 @@ std::string short_name(const std::type_info& type) {
 // Whatever common/base/codec.h can encode.
 template <class T>
 std::string show(const T& value) {
-  if constexpr (
+  if constexpr (requires { T::kFormat; }) {
+    return show(value.value);
+  } else if constexpr (
       requires { value.value.size(); } || requires { value.value + 1; }) {
     return fmt::format("{}", value.value);
-  } else if constexpr (requires { T::kFormat; }) {
-    return show(value.value);
   } else if constexpr (std::is_enum_v<T>) {
     return std::to_string(static_cast<int>(value));
   } else if constexpr (std::is_integral_v<T>) {

@@ -5,6 +5,7 @@
 #include "common/base/codec.h"
 #include "common/base/probe.h"
 #include "sim/describe.h"
+#include "sim/real_caller.h"
 
 namespace tercet::sim {
 namespace {
@@ -141,6 +142,13 @@ void Fleet::start_gateway(Machine& machine, Source& source) {
                                         gateway::CallHandler handler) {
     on_call(machine, spec, number, call, std::move(handler.on_end));
   };
+  if (plan_.has_real_callers) {
+    options.place_call = [this, &machine,
+                          caller = std::shared_ptr<RealCaller>()](auto&&... call) mutable {
+      if (!caller) caller = std::make_shared<RealCaller>(*this, machine);
+      caller->place(std::forward<decltype(call)>(call)...);
+    };
+  }
   install<GatewayNode>(*this, machine, world_, narration_)
       .open(record_of<cluster::GatewayRecord>(machine), options, source);
 }

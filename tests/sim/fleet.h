@@ -36,6 +36,7 @@ class Fleet {
     FakeLoop::Pace pace;
     host::Host::Options host;
     gateway::GatewayOptions gateway;
+    bool has_real_callers = false;          // See RealCaller.
     FormatRange formats = known_formats();  // That nodes say they know.
   };
   static constexpr uint32_t kSlots = 3;

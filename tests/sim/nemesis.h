@@ -40,6 +40,7 @@ class Nemesis {
   void hang_disk(Machine& host, Duration lasts);
   void slow_network(Machine& machine, Duration lasts);
   void retire(Machine& gateway, Duration lasts);
+  void move_guest(Machine&, Duration);
   void black_out(Machine&, Duration lasts);
   void drain(Machine& host, Duration lasts);
   void flip_bit(Machine& host, GuestId guest);
@@ -89,7 +90,6 @@ class Nemesis {
   void corrupt(Machine& host, Duration);
   void damage(protocol::Entry& entry);
   void damage_frames(Machine& host, Duration lasts);
-  void move_guest(Machine&, Duration);
   void churn(Machine&, Duration);
   void upgrade(Machine&, Duration);
 

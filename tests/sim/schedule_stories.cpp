@@ -195,9 +195,18 @@ void take_a_seat_down(Telling& telling, Random& variant) {
   telling.run.pass(usual - until_down);
 }
 
+// Some end in the midst of the trouble, and some outlast it.
+void keep_calls_open(Telling& telling) {
+  Clients& clients = telling.run.clients;
+  clients.call_ends_at = [](const Errand& errand) {
+    return errand.first_sent + static_cast<int64_t>(errand.order.token % 4000) * 1ms;
+  };
+  for (int call = 0; call < 2; ++call) clients.send(telling.guest, kTallyCall, 0, {});
+}
+
 enum class Trouble { kDelays, kStraggler, kSeatDown };
 
-uint64_t compare_slips(uint64_t seed, bool tracing, Trouble trouble) {
+uint64_t compare_slips(uint64_t seed, bool tracing, Trouble trouble, bool keeps_calling = false) {
   Comparison comparison(seed, tracing);
   const auto observe = [&](Random variant) {
     comparison.narration.say("ONE WAY OF DELAYING HOSTS");
@@ -213,6 +222,7 @@ uint64_t compare_slips(uint64_t seed, bool tracing, Trouble trouble) {
     for (int round = 0; round < 4; ++round) {
       const Duration span = telling.run.random.spread(100ms, 3s);
       keep_guest_busy(telling, setup.spec.mips);
+      if (keeps_calling) keep_calls_open(telling);
       telling.observer.start_closed_loop(10);
       telling.send_traffic(span);
       telling.run.pass(telling.run.random.between(0ms, 50ms));
@@ -349,6 +359,11 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
 
 uint64_t same_slips(uint64_t seed, bool tracing) {
   return compare_slips(seed, tracing, Trouble::kDelays);
+}
+
+uint64_t same_slips_with_calls(uint64_t seed, bool tracing) {
+  return compare_slips(seed, tracing, seed % 3 == 0 ? Trouble::kSeatDown : Trouble::kDelays,
+                       /*keeps_calling=*/true);
 }
 
 uint64_t same_slips_with_a_straggler(uint64_t seed, bool tracing) {

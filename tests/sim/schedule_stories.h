@@ -14,6 +14,8 @@ uint64_t slow_replicas(uint64_t seed, bool tracing);
 // Any hosts are delayed, in two slightly different ways, under a small budget. The runs look alike
 // for as long as their slips are alike, neither has more than the budget allows, and both recover.
 uint64_t same_slips(uint64_t seed, bool tracing);
+// Likewise, for a guest that always has a call open, and so can measure each held span.
+uint64_t same_slips_with_calls(uint64_t seed, bool tracing);
 // The guest is sent more than its hosts can run, at two slightly different paces, or more than its
 // own clock can. The same requests are refused for as long as the slips are alike.
 uint64_t same_refusals(uint64_t seed, bool tracing);

@@ -621,6 +621,8 @@ constexpr std::array kStories = {
     Story{"slips-in-a-heavy-start", 0, slips_in_a_heavy_start},
     Story{"overruns-on-uneven-hosts", 0, overruns_on_uneven_hosts},
     Story{"calls", 100, calls_across_restarts},
+    Story{"keyless-partner", 0, keyless_partner},
+    Story{"same-slips-with-calls", 0, same_slips_with_calls},
     Story{"wrong-calendar", 0, one_wrong_calendar},
     Story{"all-calendars-wrong", 0, all_calendars_wrong},
     Story{"upgrades", 0, upgrades_among_faults},

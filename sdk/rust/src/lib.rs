@@ -57,9 +57,10 @@ pub fn serve<Answer: Future<Output = Response>>(mut handler: impl FnMut(Request)
 /// Sends a request to an origin that was allowed at deploy. Its target is a whole URL. It leaves at
 /// once, so several can be started before any is awaited.
 ///
-/// The server may get it more than once, always with the same `Idempotency-Key`. After
-/// [`Error::NoResponse`] it may or may not have acted. To retry safely, give every attempt the same
-/// random key of your own. `timeout` is a minute at most.
+/// A POST or PATCH is sent at most once, unless it has an `Idempotency-Key` or goes to an
+/// `--idempotent-origin`. After [`Error::NoResponse`] the server may or may not have acted. If it
+/// honours keys, retry with the same random key of your own on every attempt. `timeout` is a minute
+/// at most.
 pub fn fetch(request: &Request, timeout: Duration) -> impl Future<Output = Result<Response, Error>> {
     store::assert_no_transaction();
     let headers: Vec<_> = request.headers.iter().collect();

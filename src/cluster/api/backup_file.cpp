@@ -57,6 +57,7 @@ BackupFile BackupFile::of(const GuestSpec& spec, Bytes wasm, Bytes state) {
   settings.key_history = spec.key_history;
   settings.key_lifetime_s = to_seconds(spec.key_lifetime);
   settings.allowed_calls = spec.allowed_calls;
+  settings.idempotent_origins = spec.idempotent_origins.value;
   settings.credential_headers = spec.credential_headers;
   settings.ignored_headers = spec.ignored_headers;
   settings.host_name = spec.host_name;

@@ -47,6 +47,7 @@ struct DeployRequest : Pacing {
   uint32_t key_history = GuestSpec{}.key_history;
   double key_lifetime_s = to_seconds(GuestSpec{}.key_lifetime);
   std::vector<std::string> allowed_calls;
+  std::vector<std::string> idempotent_origins;
   std::string caller_token;  // Callers must present it as a bearer token. Only its hash is kept.
   std::vector<std::string> credential_headers;
   std::vector<std::string> ignored_headers;
@@ -57,9 +58,9 @@ struct DeployRequest : Pacing {
 
   TERCET_FIELDS(name, tenant, restart_on_crash, listen, env, on, gateway, timing, release, tick_ms,
                 delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib,
-                rate_limit, key_limit, key_history, key_lifetime_s, allowed_calls, caller_token,
-                credential_headers, ignored_headers, bandwidth_mib, data_mib, data_path, host_name,
-                protect)
+                rate_limit, key_limit, key_history, key_lifetime_s, allowed_calls,
+                idempotent_origins, caller_token, credential_headers, ignored_headers,
+                bandwidth_mib, data_mib, data_path, host_name, protect)
 };
 
 // What is left out stays as it is.
@@ -76,6 +77,7 @@ struct UpgradeRequest {
   std::optional<uint32_t> key_history;
   std::optional<double> key_lifetime_s;
   std::optional<std::vector<std::string>> allowed_calls;
+  std::optional<std::vector<std::string>> idempotent_origins;
   std::optional<std::string> caller_token;  // Empty to let anyone call it.
   std::optional<bool> restart_on_crash;
   std::optional<bool> listen;
@@ -85,8 +87,9 @@ struct UpgradeRequest {
   std::optional<double> time_limit_s;
 
   TERCET_FIELDS(id, env, unset_env, mips, memory_mib, data_mib, rate_limit, bandwidth_mib,
-                key_limit, key_history, key_lifetime_s, allowed_calls, caller_token,
-                restart_on_crash, listen, force, discard_memory, done_at, time_limit_s)
+                key_limit, key_history, key_lifetime_s, allowed_calls, idempotent_origins,
+                caller_token, restart_on_crash, listen, force, discard_memory, done_at,
+                time_limit_s)
 };
 
 // Beside the members of a DeployRequest or an UpgradeRequest, in the same object.

@@ -13,6 +13,14 @@ struct Rule {
   constexpr bool operator()(Format format) const { return format >= first; }
 };
 
+// Entries say when outputs were held, and a guest with an open call does not count that time.
+constexpr Rule marks_held_spans{Format::kFourth};
+// Requests wait while a guest is near its limit of open calls or of open requests.
+constexpr Rule holds_requests_near_limits{Format::kFourth};
+// A guest's settings can name origins that honour idempotency keys.
+constexpr Rule has_idempotent_origins{Format::kFourth};
+// A former gateway lists the epochs in which it did not send a call.
+constexpr Rule lists_unsent_epochs{Format::kFourth};
 // No poll ends a step of an upgrade, and an upgrade has UpgradeTerms.
 constexpr Rule upgrades_by_stated_steps{Format::kFourth};
 // A crash is undone though the guest has taken results since the request, and it gets those again.

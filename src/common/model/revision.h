@@ -30,11 +30,12 @@ struct Revision {
   std::string caller_token_hash;
   bool restart_on_crash = false;
   bool listen = false;
+  Since<Format::kFourth, std::vector<std::string>> idempotent_origins;
 
   bool operator==(const Revision&) const = default;
   TERCET_FIELDS(format, number, module, program_size, env, mips, memory_mib, data_mib, rate_limit,
                 bandwidth_mib, key_limit, key_history, key_lifetime, allowed_calls,
-                caller_token_hash, restart_on_crash, listen)
+                caller_token_hash, restart_on_crash, listen, idempotent_origins)
 };
 
 // Whether a program that runs under `from` must be replaced for `to` to take effect.

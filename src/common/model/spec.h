@@ -152,13 +152,18 @@ struct GuestSpec {
   Since<Format::kThird, std::vector<FormerOrigin>> former_calls;  // Newest first.
   // Secret, in hex. A restored guest goes on hashing keys under its backup's: see CheckedKey.
   Since<Format::kThird, std::string> inherited_key_seed;
+  // "ORIGIN" or "ORIGIN=HEADER": servers that act once for each key, so that a call to them may be
+  // sent again. There are none by default, since a server that ignores keys would charge twice.
+  // List each whose manual promises it: the calls that are open when a gateway dies then get their
+  // answers, and not "unknown". See journal/calls-at-most-once.md.
+  Since<Format::kFourth, std::vector<std::string>> idempotent_origins;
 
   TERCET_FIELDS(format, id, name, tenant, module, program_size, env, seed, born, timing, slip_debt,
                 straggler_debt, mips, memory_mib, rate_limit, key_limit, key_history, key_lifetime,
                 allowed_calls, caller_token_hash, credential_headers, ignored_headers,
                 bandwidth_mib, data_mib, data_path, host_name, restart_on_crash, revision,
                 first_revision, upgrade, retired, protect, origin, listen, former_calls,
-                inherited_key_seed)
+                inherited_key_seed, idempotent_origins)
 };
 
 // The number of the last upgrade that is over: it took over, was undone, or was given up.

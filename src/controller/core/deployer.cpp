@@ -391,6 +391,8 @@ void Deployer::seat(const std::string& name) {
   if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));
   assignment = state_.handed_to(*gateway, std::move(assignment));
   tenancy_.formats.raise_now();
+  if (const Result<> fits = check_fits_format(spec, state_.format()); !fits)
+    return finish(name, refuse(Kind::kConflict, "{}", fits.error().message));
   if (deployment.least_format > state_.format()) {
     return finish(name,
                   refuse(Kind::kConflict,

@@ -2,6 +2,7 @@
 
 #include "cluster/membership/record_checks.h"
 #include "common/base/codec.h"
+#include "common/base/format_rules.h"
 #include "controller/core/host_name.h"
 
 namespace tercet::controller {
@@ -27,6 +28,15 @@ Result<> check_spec(const GuestSpec& spec) {
     return fail("its settings take more than {} KiB: shorten --env", kMaxSpecSize >> 10);
   }
   return {};
+}
+
+Result<> check_fits_format(const GuestSpec& spec, Format format) {
+  if (spec.idempotent_origins.value.empty() || format_rules::has_idempotent_origins(format))
+    return {};
+  return fail(
+      "--idempotent-origin needs format {}, and this cluster still uses {}: finish its upgrade "
+      "first",
+      number_of(format_rules::has_idempotent_origins.first), number_of(format));
 }
 
 }  // namespace tercet::controller

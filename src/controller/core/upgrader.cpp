@@ -151,6 +151,8 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   if (const Result<> valid = check_spec(next); !valid) {
     return refuse(Kind::kInvalid, "{}", valid.error().message);
   }
+  if (const Result<> fits = check_fits_format(next, next.format); !fits)
+    return refuse(Kind::kConflict, "{}", fits.error().message);
   const bool by_tenant = !order.by.tenant.empty();
   if (by_tenant) TERCET_TRY(quotas_.check(spec));
   TERCET_TRY(check_room(*guest, spec, by_tenant));

@@ -14,6 +14,7 @@
 #include "controller/main/module_check.h"
 #include "guest/replica/state_export.h"
 #include "node/core/credentials.h"
+#include "platform/http/idempotent_origin.h"
 #include "platform/net/address.h"
 
 namespace tercet::controller {
@@ -169,6 +170,10 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
     next.caller_token_hash = token->empty() ? "" : node::hash_token(*token);
   }
   for (const std::string& origin : next.allowed_calls) TERCET_TRY(net::parse_origin(origin));
+  std::vector<std::string>& idempotent = next.idempotent_origins.value;
+  idempotent =
+      asked.idempotent_origins.value_or(http::still_allowed(idempotent, next.allowed_calls));
+  TERCET_TRY(http::check_idempotent_origins(idempotent, next.allowed_calls));
   return next;
 }
 
@@ -224,6 +229,8 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                     api::kReleaseRules));
   TERCET_TRY(convert(spec.key_lifetime, "the keys' lifetime", asked.key_lifetime_s * 1000));
   for (const std::string& origin : asked.allowed_calls) TERCET_TRY(net::parse_origin(origin));
+  TERCET_TRY(http::check_idempotent_origins(asked.idempotent_origins, asked.allowed_calls));
+  spec.idempotent_origins = {asked.idempotent_origins};
   if (!asked.caller_token.empty()) spec.caller_token_hash = node::hash_token(asked.caller_token);
   return spec;
 }

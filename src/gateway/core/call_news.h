@@ -1,12 +1,12 @@
 // What a guest's gateway asks the gateways that had the guest before, and what they say.
 //
-// A call that is open when its guest moves is sent again. If the server answers that with 409, it
-// may mean "sold out" or "still at work on your first sending". The former gateway still has the
-// first sending's connection, so it gets the answer that the guest would have had with no move.
+// A call that is open when its guest moves stays with the former gateway, which has its connection.
+// The new gateway asks for the result, so the guest gets what it would have got with no move.
 #pragma once
 
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "common/base/fields.h"
 #include "common/base/ids.h"
@@ -24,13 +24,23 @@ struct CallId {
   TERCET_FIELDS(guest, number, checksum)
 };
 
+// One in which a gateway had the guest, and has not sent the call.
+struct UnsentEpoch {
+  Epoch epoch;
+  bool has_ended = false;       // If not, it may send it yet.
+  VirtualTime inherited_until;  // No earlier epoch can have sent a call that was made after this.
+
+  TERCET_FIELDS(epoch, has_ended, inherited_until)
+};
+
 // Of a gateway's own sending of a call. Its views last only for the call that passes it.
 struct CallNews {
   bool is_under_way = false;
   std::optional<Response> result;
-  // To the end of this epoch, the result's was the call's only sending. Zero if it was a repeat.
-  // With no result: to the end of this epoch, nobody sent the call at all.
+  // To the end of this epoch, the result accounts for every sending. With no result, as only a
+  // gateway of format 3 says it: to the end of this epoch, nobody sent the call at all.
   Epoch alone_through;
+  std::vector<UnsentEpoch> unsent_in;  // It travels beside the rest: see FullInquiryAnswer.
 
   TERCET_FIELDS(is_under_way, result, alone_through)
 };

@@ -107,7 +107,28 @@ void Gateway::unassign(GuestId guest) {
   unassigned_[guest] = node.mapped().frontend->epoch();
   unassigned_late_inputs_ += node.mapped().frontend->late_inputs();
   unassigned_latencies_.add(node.mapped().frontend->latencies());
-  node.mapped().frontend->close("the guest has stopped or moved");
+  GuestFrontend& frontend = *node.mapped().frontend;
+  frontend.close("the guest has stopped or moved");
+  if (frontend.may_have_calls()) former_epochs_.keep(guest, frontend.call_record(), loop_.now());
+}
+
+CallNews Gateway::news_of(const CallId& call) const {
+  CallNews news;
+  former_epochs_.add_news(call, news);
+  if (const GuestFrontend* frontend = frontend_of(call.guest))
+    frontend->call_record()->add_news(call, news);
+  return news;
+}
+
+bool Gateway::may_have_call_news() const {
+  return !former_epochs_.empty() || std::ranges::any_of(guests_, [](const auto& each) {
+    return each.second.frontend->may_have_calls();
+  });
+}
+
+bool Gateway::has_open_calls() const {
+  return std::ranges::any_of(
+      guests_, [](const auto& each) { return each.second.frontend->has_open_calls(); });
 }
 
 void Gateway::set_cluster_deadline(Duration deadline) {
@@ -235,6 +256,7 @@ void Gateway::on_tick() {
     return set_timer(*later);
   }
   read_by_.reset();
+  former_epochs_.prune(now);
   while (!ticks_.empty() && ticks_.begin()->first <= now) {
     const GuestId id = ticks_.begin()->second;
     Guest& guest = guests_.at(id);

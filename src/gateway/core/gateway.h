@@ -50,6 +50,15 @@ class Gateway {
   // Pings these hosts. True if each has answered since it was last pinged in this way.
   bool reaches(const std::vector<Member>& hosts);
 
+  // Of every epoch that the call's guest has had here. Its views last until the loop runs on.
+  CallNews news_of(const CallId& call) const;
+  // Whether a guest's next gateway may need such news.
+  bool may_have_call_news() const;
+  bool has_unclaimed_calls(RealTime since) const {
+    return former_epochs_.any_awaits_a_successor(since);
+  }
+  bool has_open_calls() const;
+
   std::vector<GuestReport> reports() const;
   // The guest's newest voted log output, oldest first.
   std::vector<Output> log_of(GuestId guest) const;
@@ -98,6 +107,7 @@ class Gateway {
   std::map<GuestId, Guest> guests_;
   // A sequencer's memory is part of its epoch, so one that is gone must not be made again.
   std::map<GuestId, Epoch> unassigned_;
+  FormerEpochs former_epochs_;
   Latencies unassigned_latencies_;
   uint64_t unassigned_late_inputs_ = 0;
   trace::Sink* sink_ = nullptr;

@@ -21,6 +21,10 @@ constexpr Duration kFreeze = 200ms;
 // Well under the time that it takes to give a silent gateway's guests to another.
 constexpr Duration kConfirmedFor = 250ms;
 constexpr size_t kMostUnlogged = 2 * KnownToken::kMost;
+// While a call is open, the gateway ticks this often, so that it knows when a freeze of its own
+// began. And it seals an entry that often, so that its successor knows about when it was lost.
+constexpr Duration kTickBesideCalls = 16ms;
+constexpr Duration kEntryBesideCalls = 1s;
 constexpr size_t kBulkBytes = 64 << 10;
 constexpr size_t kMaxLogBytes = 256 << 10;
 
@@ -66,7 +70,7 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
             request_poll_();
             return note_arrival(loop_.received_at());
           },
-          [this] { return is_current(); }, [this] { return confirm(); }),
+          [this] { return is_current(); }, [this] { return confirm(); }, epoch_),
       egress_(Egress::choose(
           spec, loop, sequencer_, pending_,
           {std::bind_front(&GuestFrontend::release, this),
@@ -282,6 +286,7 @@ void GuestFrontend::seal(RealTime now) {
   const protocol::Entry& entry = sequencer_.seal(std::move(batch), now);
   if (had_token_news) tokens_logged_at_ = entry.index;
   pending_.sealed_as(entry, now);
+  calls_.on_sealed(entry.index);
 }
 
 void GuestFrontend::quiesce(Task drained) {
@@ -315,6 +320,7 @@ bool GuestFrontend::conclude_backup(Index snapshot) {
 }
 
 void GuestFrontend::close(ByteView reason) {
+  calls_.record()->end(sequencer_.inherited_until());
   if (options_.pass_on)
     pending_.give_up_unsealed(std::bind_front(options_.pass_on, spec_.id, epoch_));
   pending_.refuse_unsealed(RealTime::max(), reason);
@@ -331,9 +337,22 @@ void GuestFrontend::acknowledge_before(VirtualTime anchor, RealTime leave_at) {
   }
 }
 
+// Results that came in a freeze are read by the tick after it.
+void GuestFrontend::watch_for_pauses(std::optional<RealTime> due, RealTime now) {
+  if (due && now - *due > protocol::HeldSpans::kLeastDelay && sequencer_.can_seal()) {
+    const protocol::EpochClock& clock = sequencer_.clock();
+    sequencer_.held_spans().add({clock.anchor(*due), clock.anchor(now) + 2 * spec_.timing.tick});
+  }
+  if (calls_.has_open() && now - saved_at_ > kEntryBesideCalls && sequencer_.can_seal() &&
+      !sequencer_.has_unsaved_entries()) {
+    sequencer_.want_entry();
+  }
+}
+
 void GuestFrontend::tick(RealTime now) {
   const RealTime tick = round_down(now, spec_.timing.tick);
   if (std::exchange(last_tick_, tick) == tick) return;
+  watch_for_pauses(tick_due_, now);
   const bool was_frozen = now - std::exchange(tick_due_, std::nullopt).value_or(now) > kFreeze;
   if (protocol::Schedule* schedule = sequencer_.schedule(); schedule && was_frozen) {
     schedule->on_thawed(sequencer_.clock().anchor(now));
@@ -355,6 +374,7 @@ std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
   sequencer_.poll(now);
   if (saved_ != sequencer_.commit_index()) saved_at_ = now.real;
   saved_ = sequencer_.commit_index();
+  calls_.on_saved(saved_);
   if (sequencer_.deposed()) close("the guest has moved");
   if (const auto mark = sequencer_.take_mark(now.real); mark && options_.on_barely_saved) {
     options_.on_barely_saved(spec_.id, *mark);
@@ -383,6 +403,7 @@ std::optional<RealTime> GuestFrontend::next_tick(std::optional<RealTime> for_egr
   const auto by = [&](RealTime time) { next = std::min(next, time); };
   if (pending_.has_unsealed() || calls_.has_results() || has_dismissals() || has_token_news())
     by(now);
+  if (calls_.has_open() && !sequencer_.deposed()) by(now + kTickBesideCalls);
   if (for_egress) by(*for_egress);
   if (drained_) by(drain_until_);
   if (const auto sealed = pending_.oldest_sealed()) by(*sealed + options_.reply_timeout);
@@ -422,6 +443,7 @@ void GuestFrontend::on_voted(Output output) {
       break;
     case OutputKind::kCall:
       calls_.note_voted(output.id);
+      tick_due_ = std::min(tick_due_.value_or(RealTime::max()), loop_.now() + kTickBesideCalls);
       break;
     case OutputKind::kLog:
       voted_log_lines_.insert(output.id);
@@ -448,7 +470,7 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
     case OutputKind::kCall:
       return calls_.place(
           output.id, output.payload.view(),
-          sequencer_.is_inherited(output.at) ? std::optional(output.at) : std::nullopt, epoch_);
+          sequencer_.is_inherited(output.at) ? std::optional(output.at) : std::nullopt);
     case OutputKind::kLog:
       return keep_log_line(output);
     case OutputKind::kUpgrade:

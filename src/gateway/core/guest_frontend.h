@@ -43,6 +43,12 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   // Passes on the requests that no host has seen, and answers everybody else who still waits.
   void close(ByteView reason);
 
+  const std::shared_ptr<CallRecord>& call_record() const { return calls_.record(); }
+  bool may_have_calls() const {
+    return !spec_.allowed_calls.empty() || call_record()->has_sent_any();
+  }
+  bool has_open_calls() const { return calls_.has_open(); }
+
   Duration tick_length() const { return spec_.timing.tick; }
   // Whether its next sealing is long enough to hold up another guest's.
   bool has_bulk_waiting() const;
@@ -87,6 +93,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   size_t take_tokens(Bytes& inputs);
   bool has_inputs_for(RealTime tick) const;
   void seal(RealTime now);
+  void watch_for_pauses(std::optional<RealTime> due, RealTime now);
   void notice_halt();
   void release(const Output& output, RealTime leave_at);
   // These two are CallHandler's is_current and is_confirmed.

@@ -8,25 +8,26 @@
 #include "common/model/spec.h"
 #include "common/runtime/loop.h"
 #include "gateway/core/answer.h"
+#include "gateway/core/call_record.h"
 #include "protocol/sequencer/checkpointer.h"
 
 namespace tercet::gateway {
 
 struct CallHandler {
-  // Called once. That may be while `read_on` is still awaited, if the call times out.
+  // Called once, unless the epoch ends while no sending is under way. That may be while `read_on`
+  // is still awaited, if the call times out.
   std::function<void(const Response&)> on_end;
   // Optional. The response is large, and no more of it is read until `read_on` is called.
   std::function<void(Task read_on)> on_large;
-  bool may_have_been_sent = false;  // By an earlier epoch.
+  // When the guest made it, if an earlier epoch may have sent it.
+  std::optional<VirtualTime> inherited;
   // Optional. Asked before a call is sent late or again. While it is false, another gateway may
   // have the guest, and have given it the result: the call could then undo one of its later ones.
   std::function<bool()> is_current;
   // Optional, and stricter: two seats have only just said so. If they have not, they are asked. A
   // gateway that is cut off takes seconds to notice, and must not repeat a call all that while.
   std::function<bool()> is_confirmed;
-  Epoch epoch;
-  // Optional. That epoch has ended here for good, and will place no more calls.
-  std::function<bool()> has_ended;
+  std::shared_ptr<CallRecord> record;  // Of its epoch. Optional, unless it is inherited.
 };
 
 struct GatewayOptions {

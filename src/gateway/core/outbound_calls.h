@@ -5,14 +5,12 @@
 // The seats offer only calls whose result their replicas have not been given. That leaves the
 // results that are logged but not yet delivered, which are read from the adopted log.
 //
-// A guest chooses how much it fetches: 256 calls of a few bytes each can bring in 256 MiB. So
-// results are sealed no faster than its allowance of bytes, and large responses are read only while
-// there is room for them here. The rest wait in their servers' sockets.
+// A guest chooses how much it fetches, so results are sealed no faster than its allowance of bytes.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
-#include <set>
 
 #include "common/base/byte_allowance.h"
 #include "common/runtime/lifetime.h"
@@ -33,29 +31,44 @@ class OutboundCalls {
   // says when that arrived. The other two are for CallHandler.
   OutboundCalls(const GuestSpec& spec, const GatewayOptions& options,
                 std::function<RealTime()> on_result, std::function<bool()> is_current,
-                const std::function<bool()>& is_confirmed = nullptr);
+                const std::function<bool()>& is_confirmed = nullptr, Epoch epoch = {});
+  ~OutboundCalls() { record_->end(kNever); }
+
+  const std::shared_ptr<CallRecord>& record() const { return record_; }
 
   // A batch that an earlier epoch sealed.
   void note_logged(ByteView inputs);
   // Whether copies of this call are still to be voted on.
   bool awaits(uint64_t number) const { return !settled_.contains(number); }
-  void note_voted(uint64_t number) { settled_.insert(number); }
+  void note_voted(uint64_t number) { settled_.insert(number), ++voted_; }
   // When a voted call is due to leave. If an earlier epoch may have sent it, `inherited` is when
   // the guest made it.
-  void place(uint64_t number, ByteView encoded_call, std::optional<VirtualTime> inherited = {},
-             Epoch epoch = {});
+  void place(uint64_t number, ByteView encoded_call, std::optional<VirtualTime> inherited = {});
+  // Whether any has been voted whose result is not sealed.
+  bool has_open() const { return voted_ > sealed_; }
 
   bool has_results() const { return !results_.empty(); }
-  size_t waiting_bytes() const { return waiting_bytes_; }
+  size_t waiting_bytes() const { return record_->room().used(); }
   // Whether any arrived before this tick, and is within the allowance.
   bool has_results_for(RealTime tick) const;
   // The oldest of those, and no more than one batch should carry.
   Results take_results(RealTime tick);
+  // All that have been taken are in the log, up to this entry.
+  void on_sealed(Index entry);
+  void on_saved(Index commit_index);
 
  private:
-  void add_result(uint64_t number, const Response& response);
-  void await_room(uint64_t number, Task read_on);
-  void read_on_while_there_is_room();
+  struct Waiting {
+    uint64_t call;
+    SharedBytes input;
+  };
+  struct Unsaved {
+    uint64_t call;
+    Index entry = 0;  // Zero until it is sealed.
+  };
+
+  CallHandler handler_for(uint64_t number, std::optional<VirtualTime> inherited);
+  void add_result(Waiting result, bool has_wasted_reading);
 
   const GuestSpec& spec_;
   const GatewayOptions& options_;
@@ -66,12 +79,12 @@ class OutboundCalls {
   // Voted in this epoch, or answered in the log. Calls are numbered in order, and every gap borders
   // on a call that is open, or was when the adopted log begins. A replica bounds those.
   NumberSet settled_;
-  std::multimap<RealTime, Bytes> results_;  // By arrival. At most one for each open call.
-  size_t waiting_bytes_ = 0;
+  std::multimap<RealTime, Waiting> results_;  // By arrival. At most one for each open call.
+  std::deque<Unsaved> unsaved_;
+  uint64_t voted_ = 0;
+  uint64_t sealed_ = 0;
   ByteAllowance<RealTime> allowance_;
-  // Calls with a large response, by their numbers. Each that is being read counts as kMaxBody.
-  std::map<uint64_t, Task> awaiting_room_;
-  std::set<uint64_t> being_read_;
+  const std::shared_ptr<CallRecord> record_;
   Lifetime lifetime_;
 };
 

@@ -12,8 +12,9 @@ constexpr size_t kReserveShares = 64;
 
 }  // namespace
 
-CallTurns::CallTurns(Loop& loop, size_t places, std::function<bool()> has_time)
+CallTurns::CallTurns(Loop& loop, size_t places, std::function<bool()> has_time, RunningClock* clock)
     : loop_(loop),
+      clock_(clock),
       reserve_(places / 4),
       free_places_(places),
       has_time_(std::move(has_time)),
@@ -46,12 +47,13 @@ void CallTurns::await(GuestId guest, Request request) {
   if (queue_.empty()) timer_->set(loop_.now() + kRest);
   if (waiting.empty()) queue_.push_back(guest);
   const auto call = waiting.insert(waiting.end(), {std::move(request)});
-  call->deadline = loop_.make_timer([this, guest, &waiting, call] {
+  const auto time_out = [this, guest, &waiting, call] {
     const Task give_up = std::move(call->request.give_up);
     if (waiting.size() == 1) queue_.remove(guest);
     waiting.erase(call);
     give_up();
-  });
+  };
+  call->deadline = std::make_unique<http::CallTimer>(loop_, false, time_out, clock_);
   call->deadline->set(loop_.now() + call->request.timeout);
 }
 

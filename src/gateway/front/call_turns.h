@@ -18,7 +18,7 @@
 
 #include "common/base/ids.h"
 #include "common/base/token_bucket.h"
-#include "common/runtime/loop.h"
+#include "platform/http/call_timer.h"
 
 namespace tercet::front {
 
@@ -33,8 +33,10 @@ class CallTurns {
     Duration timeout{};
   };
 
-  // At most `places` are under way. `has_time` says whether the loop has any to spare.
-  CallTurns(Loop& loop, size_t places, std::function<bool()> has_time);
+  // At most `places` are under way. `has_time` says whether the loop has any to spare. Timeouts
+  // run on `clock`, if there is one.
+  CallTurns(Loop& loop, size_t places, std::function<bool()> has_time,
+            RunningClock* clock = nullptr);
 
   // True if a call may begin at once. Otherwise it must await().
   bool take(GuestId guest);
@@ -44,7 +46,7 @@ class CallTurns {
  private:
   struct Waiting {
     Request request;
-    std::unique_ptr<Timer> deadline;
+    std::unique_ptr<http::CallTimer> deadline;
   };
   struct Line {
     TokenBucket usual{Duration(1s) / kUsualRate, kUsualBurst};
@@ -56,6 +58,7 @@ class CallTurns {
   void serve();
 
   Loop& loop_;
+  RunningClock* const clock_;
   const size_t reserve_;
   size_t free_places_;
   const std::function<bool()> has_time_;

@@ -1,23 +1,29 @@
 #include "gateway/front/outbound_caller.h"
 
 #include <algorithm>
-#include <charconv>
 
 #include "common/base/codec.h"
 #include "common/base/hash.h"
+#include "common/base/probe.h"
+#include "common/runtime/lifetime.h"
+#include "gateway/front/call_history.h"
+#include "gateway/front/call_repeats.h"
+#include "platform/http/content_coding.h"
 #include "platform/http/headers.h"
-#include "platform/http/server.h"
 #include "platform/net/address.h"
 
 namespace tercet::front {
 namespace {
 
-// A loop that has been pressed for half a tick has no time to spare. One tenant's responses do not
-// press it, or they would ration every other's calls.
-constexpr Duration kBusy = 4ms;
-// About as many as a machine has ports for, to one origin.
-constexpr size_t kMostConnections = 20'000;
-constexpr size_t kGuestsRemembered = 1 << 14;
+// Between two sendings, or two rounds of questions.
+constexpr Duration kFirstPause = 100ms;
+constexpr Duration kLongestPause = 1s;
+// For the former gateways to answer one round.
+constexpr Duration kInquiryPatience = 750ms;
+// A link to a former gateway that has broken by chance is back by then.
+constexpr Duration kLeastInquiry = 250ms;
+// A sending with less time than this would turn a refusal into a timeout.
+constexpr Duration kLeastTime = 250ms;
 
 // With its origin spelt as at deployment. Each spelling would get connections of its own, so a
 // guest could use up the gateway's descriptors.
@@ -41,299 +47,275 @@ Result<std::string> allowed_url(const GuestSpec& spec, const Request& request) {
 // A guest's own Host could reach another site behind an allowed address.
 bool is_ours_to_say(const http::Header& header) { return header.is("host"); }
 
-Bytes outbound_headers(const Call& call) {
-  Bytes headers;
-  http::append_end_to_end(headers, call.request.headers, is_ours_to_say);
-  // A gateway that takes over repeats the call with the same key.
-  if (!http::find_header(headers, "idempotency-key")) {
-    http::append_header(headers, "Idempotency-Key",
-                        fmt::format("\"tercet-{:016x}{:016x}\"", call.key.high, call.key.low));
-  }
-  return headers;
-}
-
-// A replay is the stored outcome, whatever its status.
-bool is_refusal(const Response& response) {
-  if (http::find_header(response.headers, "idempotent-replayed") == "true") return false;
-  const uint16_t status = response.status;
-  return status == 408 || status == 409 || status == 425 || status == 429 || status == 503;
-}
-
-bool is_outcome(const Response& result) { return result.status != 0 && !is_refusal(result); }
-
-// A proxy may say 503 after its server has acted, and a server that keeps no keys would act on each
-// repeat. A guest that chooses its own key knows that its server keeps them.
-bool is_safe_to_repeat(const Response& refusal, bool has_own_key) {
-  return refusal.status != 503 || has_own_key || http::find_header(refusal.headers, "retry-after");
-}
-
-// A server's 503 may mean "not saved", where a proxy's leaves that open.
-bool say_the_same(const Response& one, const Response& other) {
-  return one.status == other.status && one.body == other.body &&
-         http::find_header(one.headers, "retry-after").has_value() ==
-             http::find_header(other.headers, "retry-after").has_value();
-}
-
-bool comes_next(Epoch earlier, Epoch later) {
-  return earlier != Epoch{} && later.value == earlier.value + 1;
-}
-
-Response as_result(const Result<Response>& response) {
-  return response ? *response : Response{.body = response.error().message};
-}
-
-// Zero unless it is given in seconds.
-Duration retry_after(const Response& response) {
-  const ByteView text = http::find_header(response.headers, "retry-after").value_or("");
-  uint32_t seconds = 0;
-  std::from_chars(text.begin(), text.end(), seconds);
-  return std::chrono::seconds(seconds);
-}
-
 // The guest did not repeat the call, and must not get another response because its gateway did.
 bool tells_of_a_repeat(const http::Header& header) { return header.is("idempotent-replayed"); }
 
-void report(const Result<Response>& response, const std::function<void(const Response&)>& done,
-            bool is_repeat = false) {
-  if (!response) return done({.body = response.error().message});
-  Bytes headers;
-  http::append_end_to_end(headers, response->headers, is_repeat ? tells_of_a_repeat : nullptr);
-  if (headers.size() > kMaxHeaders) return done({.body = "the response's headers are too long"});
-  done({response->status, headers, response->body});
-}
+bool names_a_coding(const http::Header& header) { return header.is("content-encoding"); }
 
 }  // namespace
 
-OutboundCaller::OutboundCaller(net::EventLoop& loop, std::shared_ptr<net::Tls> tls, Inquire inquire)
-    : loop_(loop),
-      tls_(tls ? std::move(tls) : net::Tls::for_client({}).value_or(nullptr)),
-      inquire_(std::move(inquire)),
-      most_connections_(std::min(http::descriptors_for_calls(), kMostConnections)),
-      // The rest is for unused connections, so that closing them all is rare.
-      turns_(loop, most_connections_ / 4 * 3,
-             [&loop] { return loop.poller().pressed_for(loop.now()) < kBusy; }) {}
+// One call in one epoch. It always awaits exactly one thing: its timer, its turn, or a response.
+// It destroys itself in end() or drop(), so nothing may follow those.
+class OutboundCaller::PlacedCall {
+ public:
+  PlacedCall(OutboundCaller& caller, const GuestSpec& spec, uint64_t number, const Call& call,
+             gateway::CallHandler handler)
+      : caller_(caller),
+        clock_(caller.transport_->clock()),
+        id_{spec.id, number, checksum(encode(call))},
+        tenant_(spec.tenant),
+        handler_(std::move(handler)),
+        timeout_(std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout)),
+        may_repeat_(may_send_again(spec, call.request)) {}
 
-http::Client& OutboundCaller::client_of(const std::string& tenant) {
-  // The core thread has no guests' clients, so their parties are free for tenants.
-  const http::Client::Options options{.tls = tls_,
-                                      .body = kMaxBody,
-                                      .idle = kIdle,
-                                      .party = net::party_of(GuestId{clients_.size()}),
-                                      .connection_count = &connections_};
-  return clients_.try_emplace(tenant, loop_, options).first->second;
-}
+  void start(std::list<PlacedCall>::iterator place, const GuestSpec& spec, const Call& call) {
+    place_ = place;
+    const Result<std::string> url = allowed_url(spec, call.request);
+    if (!url) {
+      const ByteView doubt =
+          handler_.inherited && spec.revision > 0
+              ? "the outcome is unknown: the call may have been sent before an upgrade, but now "
+              : "";
+      return after(0ns, [this, why = Bytes(doubt) + url.error().message] { end({.body = why}); });
+    }
+    Bytes headers;
+    http::append_end_to_end(headers, call.request.headers, is_ours_to_say);
+    add_call_keys(spec, call, headers);
+    encoded_ = encode(Request{call.request.method, *url, headers, call.request.body});
+    request_ = decode<Request>(encoded_).value();
 
-void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& call,
-                           gateway::CallHandler handler) {
-  const bool may_have_been_sent = handler.may_have_been_sent;
-  Result<std::string> url = allowed_url(spec, call.request);
-  if (!url && may_have_been_sent && spec.revision > 0) {
-    url = fail("the outcome is unknown: the call may have been sent before an upgrade, but now {}",
-               url.error().message);
+    if (has_epoch_ended()) return drop();
+    if (handler_.inherited) return inquire();
+    caller_.turns_.take(id_.guest) ? send() : send_in_turn();
   }
-  if (!url) {
-    return loop_.defer(lifetime_.guard([error = url.error(), done = std::move(handler.on_end)] {
-      report(tl::unexpected(error), done);
+
+ private:
+  // One round of questions.
+  struct Inquiry {
+    CallHistory history;
+    size_t unanswered = 0;
+  };
+
+  bool has_epoch_ended() const { return handler_.record && handler_.record->has_ended(); }
+  Duration elapsed() const { return clock_.now() - began_; }
+  Duration time_left() const { return timeout_ - elapsed(); }
+
+  void after(Duration wait, Task task) {
+    timer_ = std::make_unique<http::CallTimer>(caller_.loop_, false, std::move(task), &clock_);
+    timer_->set(caller_.loop_.now() + wait);
+  }
+
+  // Asking the former gateways.
+
+  void inquire() {
+    TERCET_CHECK(handler_.record && sendings_ == 0);
+    if (has_epoch_ended()) return drop();
+    inquiry_ =
+        std::make_shared<Inquiry>(Inquiry{{handler_.record->epoch(), handler_.inherited.value()}});
+    const auto hear = [this, asked = std::weak_ptr(inquiry_)](const gateway::CallNews& news) {
+      const std::shared_ptr<Inquiry> inquiry = asked.lock();
+      if (!inquiry) return;
+      inquiry->history.add(news);
+      // A gateway that had the guest long ago, and is silent, need not be waited for.
+      if (--inquiry->unanswered == 0 || inquiry->history.result() ||
+          inquiry->history.was_never_sent())
+        conclude_inquiry();
+    };
+    inquiry_->unanswered = caller_.inquire_ ? caller_.inquire_(id_, hear) : 0;
+    after(inquiry_->unanswered > 0 ? kInquiryPatience : 0ns, [this] { conclude_inquiry(); });
+  }
+
+  void conclude_inquiry() {
+    const std::shared_ptr<Inquiry> inquiry = std::move(inquiry_);
+    const CallHistory& history = inquiry->history;
+    timer_.reset();
+    if (has_epoch_ended()) return drop();
+    if (const std::optional<Response> result = history.result()) {
+      TERCET_PROBE("calls: a former gateway handed a result over");
+      return take_outcome(*result, /*has_room=*/true);
+    }
+    if (history.was_never_sent()) {
+      TERCET_PROBE("calls: no former gateway had sent one");
+      return send_anew();
+    }
+    const bool may_learn_more = inquiry->unanswered > 0 || history.may_yet_be_sent();
+    const bool is_worth_asking = may_repeat_ ? may_learn_more && elapsed() < kInquiryPatience
+                                             : may_learn_more || elapsed() < kLeastInquiry;
+    if ((history.is_under_way() || is_worth_asking) && time_left() > 0ns)
+      return after(std::clamp<Duration>(elapsed(), kFirstPause / 10, kFirstPause),
+                   [this] { inquire(); });
+    if (history.is_under_way()) return end({.body = "no response in time"});
+    if (!may_repeat_) {
+      TERCET_PROBE("calls: one was not sent again, and its outcome is unknown");
+      return end({.body = "the outcome is unknown: a gateway that was lost may have sent the call, "
+                          "and it is not known to be safe to repeat"});
+    }
+    is_repeat_ = true;
+    send_anew();
+  }
+
+  // Sending.
+
+  void send_anew() {
+    began_ = clock_.now();
+    send_in_turn();
+  }
+
+  void send_in_turn() {
+    if (caller_.turns_.take(id_.guest)) return send_if_current();
+    const auto give_up = [this] {
+      has_epoch_ended() ? drop() : end({.body = "the gateway had no room for the call in time"});
+    };
+    caller_.turns_.await(id_.guest, {[this] { send_if_current(); }, give_up, time_left()});
+  }
+
+  // Requires a turn, as send() does.
+  void send_if_current() {
+    const auto& may_send = refusal_ != 0 ? handler_.is_confirmed : handler_.is_current;
+    if (!has_epoch_ended() && (!may_send || may_send())) return send();
+    caller_.turns_.end(id_.guest);
+    if (has_epoch_ended()) return drop();
+    // The timeout is for the server, so it does not run while a first sending waits for the hosts.
+    if (sendings_ == 0) return after(kFirstPause, [this] { send_anew(); });
+    if (time_left() > kFirstPause + kLeastTime)
+      return after(kFirstPause, [this] { send_in_turn(); });
+    end_in_doubt();
+  }
+
+  void send() {
+    TERCET_CHECK(is_repeat_ ? may_repeat_ : sendings_ == 0);
+    if (is_repeat_) TERCET_PROBE("calls: one was sent again");
+    ++sendings_;
+    has_room_ = false;
+    if (handler_.record) handler_.record->on_sending(id_);
+    using enum http::Client::Reuse;
+    caller_.transport_->send(
+        tenant_, request_, time_left(), [this](const auto& response) { take_response(response); },
+        [this](Task read_on) { ask_for_room(std::move(read_on)); },
+        request_.method == "GET" && sendings_ == 1 ? kAnyConnection : kCautious);
+  }
+
+  void ask_for_room(Task read_on) {
+    has_room_ = true;
+    handler_.on_large ? handler_.on_large(std::move(read_on)) : read_on();
+  }
+
+  void take_response(const Result<Response>& response) {
+    caller_.turns_.end(id_.guest);
+    if (!response) {
+      const ByteView why = response.error().message;
+      if (why != http::Client::kClosedOnReuse || !may_repeat_) return end({.body = why});
+      // At once the first time, but a server that drops every request must not be flooded.
+      return std::exchange(is_repeat_, true) ? repeat_later(0ns) : send_in_turn();
+    }
+    const RepeatVerdict verdict =
+        is_repeat_ ? judge_repeat(request_.method, *response) : RepeatVerdict::kOutcome;
+    if (verdict == RepeatVerdict::kOutcome) return take_outcome(*response, has_room_);
+    refusal_ = response->status;
+    if (verdict == RepeatVerdict::kUnknown) return end_in_doubt();
+    repeat_later(retry_after(response->headers, caller_.loop_.wall_time()));
+  }
+
+  void repeat_later(Duration at_least) {
+    const Duration pause =
+        std::max(std::exchange(pause_, std::min(2 * pause_, kLongestPause)), at_least);
+    const Duration spare = time_left() - kLeastTime - kFirstPause;
+    if (spare < std::max(kFirstPause, at_least)) return end_in_doubt();
+    after(std::min(pause, spare), [this] { send_in_turn(); });
+  }
+
+  // Ending.
+
+  // A guest that asks for a coding by Accept-Encoding undoes it by itself.
+  void take_outcome(const Response& response, bool has_room) {
+    Bytes headers;
+    http::append_end_to_end(headers, response.headers, is_repeat_ ? tells_of_a_repeat : nullptr);
+    if (headers.size() > kMaxHeaders) return end({.body = "the response's headers are too long"});
+    const Response outcome{response.status, headers, response.body};
+    const bool is_coded = !outcome.body.empty() && http::find_header(headers, "content-encoding") &&
+                          !http::find_header(request_.headers, "accept-encoding");
+    is_coded ? decompress(outcome, has_room) : end(outcome);
+  }
+
+  void decompress(const Response& coded, bool has_room) {
+    const auto body = http::decode_content(coded.headers, coded.body,
+                                           has_room ? kMaxBody : http::Client::kLargeResponse);
+    if (body) {
+      Bytes headers;
+      http::append_end_to_end(headers, coded.headers, names_a_coding);
+      return end({coded.status, headers, *body});
+    }
+    if (body.error() == http::CodingFault::kUnknown) return end(coded);
+    if (body.error() == http::CodingFault::kDamaged)
+      return end({.body = "bad response: Its compressed body is damaged"});
+    if (has_room) return end({.body = "bad response: The body is too long"});
+    // A kilobyte may unpack to a mebibyte, so it waits for room as a large response does.
+    ask_for_room(lifetime_.guard([this, kept = encode(coded)] {
+      caller_.loop_.defer(
+          lifetime_.guard([this, kept] { decompress(decode<Response>(kept).value(), true); }));
     }));
   }
 
-  if (!may_have_been_sent) note_new_call(spec.id, number, handler);
-  const CallId id{spec.id, number, checksum(encode(call))};
-  const auto [entry, is_new] = under_way_.try_emplace(id);
-  // In an epoch between, another gateway may have sent it.
-  const bool is_alone =
-      !may_have_been_sent || (!is_new && comes_next(entry->second.alone_through, handler.epoch));
-  entry->second.alone_through = is_alone ? handler.epoch : Epoch{};
-  entry->second.handler = std::move(handler);
-  const Duration timeout = std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout);
-  if (std::optional<Kept>& kept = entry->second.kept) {
-    kept->is_repeat |= may_have_been_sent;
-    kept->deadline = loop_.now() + timeout;
+  void end_in_doubt() {
+    if (refusal_ == 0) return end({.body = http::Client::kClosedOnReuse});
+    end({.body = fmt::format(
+             "the outcome is unknown: the call may have been sent before, and its repeat got {}",
+             refusal_)});
   }
-  if (!is_new && (is_alone || entry->second.kept)) return ask_for_room(entry->second);
-  vigil_.emplace(loop_.poller());
-  const Bytes headers = outbound_headers(call);
-  const Request request{call.request.method, *url, headers, call.request.body};
-  if (!may_have_been_sent && turns_.take(spec.id)) return send(id, spec.tenant, request, timeout);
-  entry->second.kept = Kept{spec.tenant, encode(request), loop_.now() + timeout, may_have_been_sent,
-                            http::find_header(call.request.headers, "idempotency-key").has_value()};
-  is_new ? send_in_turn(id) : ask_for_room(entry->second);
-}
 
-void OutboundCaller::note_new_call(GuestId guest, uint64_t number,
-                                   const gateway::CallHandler& handler) {
-  if (newest_.size() >= kGuestsRemembered && !newest_.contains(guest)) {
-    std::erase_if(newest_, [](const auto& each) {
-      return !each.second.has_ended || each.second.has_ended();
-    });
+  void end(const Response& result) {
+    handler_.on_end(result);
+    caller_.calls_.erase(place_);
   }
-  Newest& newest = newest_[guest];
-  if (newest.epoch != handler.epoch) newest = {handler.epoch, number, handler.has_ended};
-  newest.number = std::max(newest.number, number);
-}
 
-gateway::CallNews OutboundCaller::past_of(const CallId& id) const {
-  for (const LeftResults* results : {&left_, &refusals_}) {
-    if (const gateway::CallNews news = results->find(id); news.result) return news;
+  // The guest's next gateway goes on with it.
+  void drop() {
+    TERCET_CHECK(has_epoch_ended());
+    if (sendings_ > 0) handler_.record->forget(id_.number);
+    caller_.calls_.erase(place_);
   }
-  const auto found = newest_.find(id.guest);
-  if (found == newest_.end()) return {};
-  const auto& [epoch, number, has_ended] = found->second;
-  return {.alone_through = id.number > number && has_ended && has_ended() ? epoch : Epoch{}};
-}
 
-gateway::CallNews OutboundCaller::news_of(const CallId& id) const {
-  gateway::CallNews news = past_of(id);
-  const auto call = under_way_.find(id);
-  // Nobody reads on in a large response once its guest has left.
-  news.is_under_way = call != under_way_.end() && call->second.is_sent && !call->second.read_on;
-  return news;
-}
+  OutboundCaller& caller_;
+  RunningClock& clock_;
+  const RunningClock::User clock_user_{clock_};
+  const gateway::CallId id_;
+  const std::string tenant_;
+  const gateway::CallHandler handler_;
+  const Duration timeout_;
+  const bool may_repeat_;
+  std::list<PlacedCall>::iterator place_;
+  Bytes encoded_;
+  Request request_;  // As it is sent. Its views are into `encoded_`.
 
-void OutboundCaller::send_in_turn(const CallId& id) {
-  const Kept& kept = under_way_.at(id).kept.value();
-  const auto begin = [this, id, &kept] {
-    const gateway::CallHandler& handler = under_way_.at(id).handler;
-    const auto& may_send = kept.refusal ? handler.is_confirmed : handler.is_current;
-    if (!may_send || may_send()) {
-      return send(id, kept.tenant, decode<Request>(kept.request).value(),
-                  kept.deadline - loop_.now());
-    }
-    turns_.end(id.guest);
-    if (loop_.now() + kFirstPause + kLeastTime < kept.deadline) {
-      return after(id, kFirstPause, [this, id] { send_in_turn(id); });
-    }
-    after(id, 0ns, [this, id, &kept] {
-      kept.refusal ? end_in_doubt(id)
-                   : end(id, fail("the guest's gateway lost touch with its hosts for too long"));
-    });
-  };
-  if (turns_.take(id.guest)) return begin();
-  const auto give_up = [this, id] {
-    end(id, fail("the gateway had no room for the call in time"));
-  };
-  turns_.await(id.guest, {begin, give_up, kept.deadline - loop_.now()});
-}
+  RealTime began_ = clock_.now();
+  unsigned sendings_ = 0;   // In this epoch.
+  bool is_repeat_ = false;  // An earlier sending may have been carried out.
+  bool has_room_ = false;   // For a large response to this sending.
+  uint16_t refusal_ = 0;    // The status that the last repeat got.
+  Duration pause_ = kFirstPause;
+  std::shared_ptr<Inquiry> inquiry_;
+  std::unique_ptr<http::CallTimer> timer_;
+  Lifetime lifetime_;
+};
 
-void OutboundCaller::after(const CallId& id, Duration wait, Task task) {
-  std::unique_ptr<Timer>& timer = under_way_.at(id).kept.value().timer;
-  timer = loop_.make_timer(std::move(task));
-  timer->set(loop_.now() + wait);
-}
+OutboundCaller::OutboundCaller(Loop& loop, std::unique_ptr<CallTransport> transport,
+                               Inquire inquire)
+    : loop_(loop),
+      transport_(std::move(transport)),
+      inquire_(std::move(inquire)),
+      turns_(
+          loop, transport_->places(), [this] { return transport_->has_time_to_spare(); },
+          &transport_->clock()) {}
 
-void OutboundCaller::take_response(const CallId& id, const Result<Response>& response) {
-  turns_.end(id.guest);
-  UnderWay& call = under_way_.at(id);
-  call.is_sent = false;
-  const bool was_large = std::exchange(call.read_on, nullptr) != nullptr;
-  if (call.kept && call.kept->is_repeat && response && is_refusal(*response)) {
-    call.kept->refusal = encode(*response);
-    return call.kept->has_inquired ? repeat_later(id) : inquire(id);
-  }
-  if (call.handler.is_current && !call.handler.is_current() && !was_large) {
-    left_.keep(id, as_result(response), call.alone_through, loop_.now());
-  } else if (response && is_refusal(*response) && !was_large) {
-    refusals_.keep(id, *response, call.alone_through, loop_.now());
-  }
-  end(id, response);
-}
+OutboundCaller::OutboundCaller(net::EventLoop& loop, std::shared_ptr<net::Tls> tls)
+    : OutboundCaller(loop, CallTransport::over_http(loop, std::move(tls)), nullptr) {}
 
-void OutboundCaller::inquire(const CallId& id) {
-  Kept& kept = under_way_.at(id).kept.value();
-  kept.inquiry = std::make_shared<Inquiry>();
-  // This gateway may have had the guest before, too.
-  note_news(id, past_of(id));
-  const auto hear = [this, id, asked = std::weak_ptr(kept.inquiry)](const gateway::CallNews& news) {
-    const std::shared_ptr<Inquiry> inquiry = asked.lock();
-    if (!inquiry) return;
-    note_news(id, news);
-    if (--inquiry->unanswered == 0) after(id, 0ns, [this, id] { conclude_inquiry(id); });
-  };
-  kept.inquiry->unanswered = inquire_ ? inquire_(id, hear) : 0;
-  after(id, kept.inquiry->unanswered > 0 ? kInquiryPatience : 0ns,
-        [this, id] { conclude_inquiry(id); });
-}
+OutboundCaller::~OutboundCaller() = default;
 
-void OutboundCaller::note_news(const CallId& id, const gateway::CallNews& news) {
-  const UnderWay& call = under_way_.at(id);
-  const Kept& kept = call.kept.value();
-  Inquiry& inquiry = *kept.inquiry;
-  inquiry.is_under_way |= news.is_under_way;
-  if (!news.result) {
-    // This gateway's sending may have been the first after all.
-    if (!inquiry.result && comes_next(news.alone_through, call.handler.epoch))
-      inquiry.result = kept.refusal;
-    return;
-  }
-  // A later sending may have been carried out where the first was not: that of a gateway between,
-  // which may be dead by now, or this gateway's own, if a proxy gave it 503.
-  if (is_refusal(*news.result)) {
-    const Response own = decode<Response>(kept.refusal.value()).value();
-    if (!comes_next(news.alone_through, call.handler.epoch)) return;
-    if (own.status == 503 && !say_the_same(own, *news.result)) return;
-  }
-  if (!inquiry.result || is_outcome(*news.result)) inquiry.result = encode(*news.result);
-}
-
-void OutboundCaller::conclude_inquiry(const CallId& id) {
-  Kept& kept = under_way_.at(id).kept.value();
-  const std::shared_ptr<Inquiry> inquiry = std::move(kept.inquiry);
-  if (inquiry->result) {
-    const Response result = decode<Response>(*inquiry->result).value();
-    if (is_outcome(result) || !inquiry->is_under_way) return end(id, result);
-  }
-  if (!inquiry->is_under_way) {
-    kept.has_inquired = true;
-    return repeat_later(id);
-  }
-  if (loop_.now() >= kept.deadline) return end(id, fail("no response in time"));
-  after(id, kFirstPause, [this, id] { inquire(id); });
-}
-
-void OutboundCaller::repeat_later(const CallId& id) {
-  Kept& kept = under_way_.at(id).kept.value();
-  const Response refusal = decode<Response>(kept.refusal.value()).value();
-  const Duration pause = std::max(kept.pause, retry_after(refusal));
-  kept.pause = std::min(2 * kept.pause, kLongestPause);
-  const Duration left = kept.deadline - kLeastTime - kFirstPause - loop_.now();
-  if (left < std::max(kFirstPause, retry_after(refusal)) ||
-      !is_safe_to_repeat(refusal, kept.has_own_key)) {
-    return end_in_doubt(id);
-  }
-  after(id, std::min(pause, left), [this, id] { send_in_turn(id); });
-}
-
-void OutboundCaller::end_in_doubt(const CallId& id) {
-  const uint16_t status =
-      decode<Response>(under_way_.at(id).kept.value().refusal.value()).value().status;
-  end(id, fail("the outcome is unknown: the call may have been sent before, and its repeat got {}",
-               status));
-}
-
-void OutboundCaller::send(const CallId& id, const std::string& tenant, const Request& request,
-                          Duration timeout) {
-  if (connections_ >= most_connections_) {
-    for (auto& [name, client] : clients_) client.close_unused_connections();
-  }
-  under_way_.at(id).is_sent = true;
-  client_of(tenant).send(request, timeout,
-                         std::bind_front(&OutboundCaller::take_response, this, id),
-                         [this, id](Task read_on) {
-                           UnderWay& large = under_way_.at(id);
-                           large.read_on = std::move(read_on);
-                           ask_for_room(large);
-                         });
-}
-
-void OutboundCaller::end(const CallId& id, const Result<Response>& response) {
-  const UnderWay call = std::move(under_way_.extract(id).mapped());
-  report(response, call.handler.on_end, call.kept && call.kept->is_repeat);
-  if (under_way_.empty()) vigil_.reset();
-}
-
-void OutboundCaller::ask_for_room(const UnderWay& call) {
-  if (!call.read_on) return;
-  call.handler.on_large ? call.handler.on_large(call.read_on) : call.read_on();
+void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& call,
+                           gateway::CallHandler handler) {
+  const auto placed = calls_.emplace(calls_.end(), *this, spec, number, call, std::move(handler));
+  placed->start(placed, spec, call);
 }
 
 }  // namespace tercet::front

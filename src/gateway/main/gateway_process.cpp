@@ -25,6 +25,12 @@ namespace {
 
 // How long clients get to take their last replies when the gateway stops.
 constexpr Duration kLastReplies = 2s;
+// A gateway that stops stays until nobody has asked it about calls for this long. Those that have
+// its guests ask ten times a second while a call is under way.
+constexpr Duration kLastInquiries = 2s;
+constexpr Duration kSlowTakeover = 8s;  // Until the first question about a call that it has sent.
+// The last gateway has nobody to hand calls to, so it waits this long for a moment with none open.
+constexpr Duration kLastCalls = 5s;
 constexpr Duration kLongestHop = 500ms;
 constexpr uint32_t kMaxThreads = 64;
 // The most clients that a server takes, and the links and files beside them.
@@ -138,10 +144,17 @@ class GatewayRole final : public node::NodeRole {
 
   void leave(Task done) override {
     routes_.is_leaving = true;
-    agent_->leave([this, done] {
-      last_replies_ = node_.loop().make_timer(done);
-      last_replies_->set(node_.loop().now() + kLastReplies);
-      relay_->drain([this, done] { clients_->drain(done); });
+    const auto may_go = [this] {
+      return agent_->knows_other_gateways() || !gateway_.has_open_calls();
+    };
+    wait_for(may_go, node_.loop().now() + kLastCalls, [this, done] {
+      agent_->leave([this, done] {
+        const Task linger = [this, done] { answer_last_inquiries(done); };
+        asked_of_calls_at_ = node_.loop().now();
+        last_replies_ = node_.loop().make_timer(linger);
+        last_replies_->set(node_.loop().now() + kLastReplies);
+        relay_->drain([this, linger] { clients_->drain(linger); });
+      });
     });
   }
 
@@ -203,6 +216,25 @@ class GatewayRole final : public node::NodeRole {
   }
 
  private:
+  void answer_last_inquiries(const Task& done) {
+    const auto is_over = [this] {
+      const RealTime now = node_.loop().now();
+      return !gateway_.may_have_call_news() || !agent_->knows_other_gateways() ||
+             (now - asked_of_calls_at_ > kLastInquiries &&
+              !gateway_.has_unclaimed_calls(now - kSlowTakeover));
+    };
+    wait_for(is_over, node_.loop().now() + front::OutboundCaller::kLongestTimeout + kLastInquiries,
+             done);
+  }
+
+  // Only one wait is under way at a time.
+  void wait_for(const std::function<bool()>& condition, RealTime limit, const Task& then) {
+    if (condition() || node_.loop().now() >= limit) return then();
+    leaving_timer_ = node_.loop().make_timer(
+        [=, this] { node_.loop().defer([=, this] { wait_for(condition, limit, then); }); });
+    leaving_timer_->set(node_.loop().now() + 10ms);
+  }
+
   void publish_routes(const std::vector<std::string>& names) {
     for (const std::string& name : names) {
       const cluster::GatewayAgent::Route found = agent_->find(name);
@@ -249,14 +281,19 @@ class GatewayRole final : public node::NodeRole {
             set_watchful,
             std::bind_front(&Gateway::withdraw, &gateway_),
             accepts,
-            [this](const CallId& call) { return caller_->news_of(call); }};
+            [this](const CallId& call) {
+              asked_of_calls_at_ = node_.loop().now();
+              return gateway_.news_of(call);
+            }};
   }
 
   size_t inquire(const CallId& call, const HearCallNews& hear) {
-    if (agent_->find(call.guest).format < Format::kThird) return 0;
-    return std::ranges::count_if(agent_->former_relays(call.guest), [&](const Address& relay) {
-      return relay_->inquire(relay, call, hear);
-    });
+    // This gateway may have had the guest before, too.
+    node_.loop().defer([this, call, hear] { hear(gateway_.news_of(call)); });
+    if (agent_->find(call.guest).format < Format::kThird) return 1;
+    return 1 + std::ranges::count_if(agent_->former_relays(call.guest), [&](const Address& relay) {
+             return relay_->inquire(relay, call, hear);
+           });
   }
 
   Result<> listen_for_gateways() {
@@ -330,7 +367,8 @@ class GatewayRole final : public node::NodeRole {
       tls = net::Tls::for_client({.authority = options_.call_authority});
     }
     TERCET_TRY(tls);
-    caller_.emplace(node_.loop(), *tls, std::bind_front(&GatewayRole::inquire, this));
+    caller_.emplace(node_.loop(), front::CallTransport::over_http(node_.loop(), *tls),
+                    std::bind_front(&GatewayRole::inquire, this));
     return {};
   }
 
@@ -423,6 +461,8 @@ class GatewayRole final : public node::NodeRole {
   cluster::StoreProxy proxy_{node_.context()};
   std::unique_ptr<Listener> proxy_listener_;
   std::unique_ptr<Timer> last_replies_;
+  std::unique_ptr<Timer> leaving_timer_;
+  RealTime asked_of_calls_at_;
 };
 
 }  // namespace

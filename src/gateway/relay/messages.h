@@ -101,7 +101,16 @@ struct InquiryAnswer {
   TERCET_FIELDS(number, news)
 };
 
-using RelayMessage = std::variant<PassedRequest, PassedAnswer, RelaySlice, Withdrawal,
-                                  RequestWithToken, CallInquiry, InquiryAnswer, SharedAnswer>;
+// From format 4 on, in its place.
+struct FullInquiryAnswer {
+  InquiryAnswer answer;
+  std::vector<UnsentEpoch> unsent_in;
+
+  TERCET_FIELDS(answer, unsent_in)
+};
+
+using RelayMessage =
+    std::variant<PassedRequest, PassedAnswer, RelaySlice, Withdrawal, RequestWithToken, CallInquiry,
+                 InquiryAnswer, SharedAnswer, FullInquiryAnswer>;
 
 }  // namespace tercet::gateway

@@ -1,5 +1,7 @@
 #include "gateway/relay/relay_listener.h"
 
+#include "common/base/format_rules.h"
+
 namespace tercet::gateway {
 namespace {
 
@@ -103,8 +105,12 @@ void RelayListener::send_gathered(Caller& to) {
 
 void RelayListener::answer(RelayLink& link, const CallInquiry& inquiry) {
   CallNews news = news_of_ ? news_of_(inquiry.call) : CallNews{};
-  if (news.result && !link.has_room(inquiry.call.guest, news.result->body.size())) news = {};
-  link.send(inquiry.call.guest, InquiryAnswer{inquiry.number, news});
+  if (news.result && !link.has_room(inquiry.call.guest, news.result->body.size()))
+    news = {.is_under_way = true};  // So it is asked again.
+  const InquiryAnswer answer{inquiry.number, news};
+  if (!format_rules::lists_unsent_epochs(terms_of_(inquiry.call.guest).format))
+    return link.send(inquiry.call.guest, answer);
+  link.send(inquiry.call.guest, FullInquiryAnswer{answer, news.unsent_in});
 }
 
 }  // namespace tercet::gateway

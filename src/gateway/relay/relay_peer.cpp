@@ -44,6 +44,11 @@ bool RelayPeer::prepare() {
     if (const auto* answer = std::get_if<InquiryAnswer>(&message)) {
       if (const auto hear = inquiries_.extract(answer->number)) hear.mapped()(answer->news);
     }
+    if (const auto* full = std::get_if<FullInquiryAnswer>(&message)) {
+      CallNews news = full->answer.news;
+      news.unsent_in = full->unsent_in;
+      if (const auto hear = inquiries_.extract(full->answer.number)) hear.mapped()(news);
+    }
   };
   link_ = std::make_unique<RelayLink>(
       loop_, network_.connect(address_, any_node(Role::kGateway)), allowance_,

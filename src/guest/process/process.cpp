@@ -1,6 +1,7 @@
 #include "guest/process/process.h"
 
 #include "common/base/codec.h"
+#include "common/base/format_rules.h"
 
 namespace tercet::guest {
 namespace {
@@ -9,20 +10,24 @@ struct SavedProcess {
   ByteView machine;
   ProcessState state;
   std::optional<ServerState> server;  // The settings say whether it is there, so no flag does.
+  std::optional<VirtualTime> uptime_stopped_at;  // It comes last, if at all.
 
   static std::optional<SavedProcess> parse(ByteView bytes, const GuestSpec& spec) {
     Decoder decoder(bytes);
     SavedProcess saved{decoder.take<ByteView>(), decoder.take<ProcessState>()};
     if (spec.listen) saved.server = decoder.take<ServerState>();
-    if (spec.listen && spec.format >= Format::kThird && !decoder.at_end())
-      saved.server->can_wait = decoder.take<bool>();
+    if (spec.listen && !decoder.at_end()) saved.server->can_wait = decoder.take<bool>();
+    if (!decoder.at_end()) saved.uptime_stopped_at = decoder.take<VirtualTime>();
     return decoder.ok() && decoder.at_end() ? std::optional(std::move(saved)) : std::nullopt;
   }
   static Bytes print(ByteView machine, const ProcessState& state,
-                     const std::optional<ServerState>& server) {
-    if (!server) return encode(machine, state);
-    return server->can_wait ? encode(machine, state, *server, true)
-                            : encode(machine, state, *server);
+                     const std::optional<ServerState>& server,
+                     std::optional<VirtualTime> uptime_stopped_at = {}) {
+    Bytes bytes = encode(machine, state);
+    if (server) encode_to(bytes, *server);
+    if (server && (server->can_wait || uptime_stopped_at)) encode_to(bytes, server->can_wait);
+    if (uptime_stopped_at) encode_to(bytes, *uptime_stopped_at);
+    return bytes;
   }
 };
 
@@ -80,7 +85,8 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                              .state = std::move(past->state),
                                              .files = std::move(mounted),
                                              .data_path = spec.data_path,
-                                             .server = std::move(past->server)}));
+                                             .server = std::move(past->server),
+                                             .uptime_stopped_at = past->uptime_stopped_at}));
   process->context_.checks_input = executable.imports_check_input;
   if (!fresh) return process;
   if (spec.listen) process->listen();
@@ -128,7 +134,12 @@ void Process::give_to_sockets(GuestEvent event) {
   if (event.input.empty() && overtaken_request() == event.id && event.id != 0) {
     return server.sockets.give_overtaken_request(*blocked()->taker);
   }
-  if (!client) return server.sockets.give_event(std::move(event));
+  if (!client) {
+    const bool has_reserve = format_rules::holds_requests_near_limits(context_.format);
+    return server.sockets.give_event(std::move(event), has_reserve
+                                                           ? SocketTable::kMaxEventsWithReserve
+                                                           : SocketTable::kMaxEvents);
+  }
   server.sockets.give_request(*blocked()->taker, event.id, client->request,
                               context_.arguments.front());
 }
@@ -150,7 +161,7 @@ Result<> Process::recover_sockets_from(const Process& crashed, uint64_t culprit)
   if (!context_.server->sockets.recover_from(crashed.context_.server->sockets, culprit)) {
     return fail("it had left too many requests unread when it crashed");
   }
-  if (overtaken_request()) context_.state.deadline = now();
+  if (overtaken_request()) context_.block(phase(), now());
   return {};
 }
 
@@ -162,12 +173,33 @@ std::string Process::stack_trace() const {
   return trace;
 }
 
+void Process::stop_uptime(VirtualTime at) {
+  TERCET_CHECK(!is_uptime_stopped());
+  context_.uptime_stopped_at = std::max(at, now());
+}
+
+void Process::resume_uptime(VirtualTime at) {
+  context_.state.deadline = deadline_if_resumed(at);
+  const VirtualTime since = std::exchange(context_.uptime_stopped_at, std::nullopt).value();
+  context_.state.earlier_uptime -= std::max(0ns, at - since).count();
+}
+
+VirtualTime Process::deadline_if_resumed(VirtualTime at) const {
+  const Duration stood = std::max(0ns, at - context_.uptime_stopped_at.value());
+  return deadline_after(context_.state.deadline, stood.count());
+}
+
 void Process::carry_on_from(const Process& last) {
   const ProcessState& state = last.context_.state;
   context_.state.clock = state.clock;
   set_moment(last.moment());
   context_.state.calendar_origin = state.calendar_origin;
+  // A wait that began before the uptime stood must not end early by that.
+  const auto stood = static_cast<int64_t>(context_.state.earlier_uptime - state.earlier_uptime);
+  if (stood > 0 && phase() != Phase::kRunning)
+    context_.state.deadline = deadline_after(context_.state.deadline, stood);
   context_.state.earlier_uptime = state.earlier_uptime;
+  context_.uptime_stopped_at = last.context_.uptime_stopped_at;
   context_.state.log_limiter = state.log_limiter;
 }
 
@@ -181,7 +213,7 @@ void Process::add_to(memory::GuestLines& lines) {
 
 Bytes Process::save() const {
   const Bytes machine = context_.instance.save();
-  return SavedProcess::print(machine, context_.state, context_.server);
+  return SavedProcess::print(machine, context_.state, context_.server, context_.uptime_stopped_at);
 }
 
 Bytes Process::export_state() {
@@ -189,7 +221,9 @@ Bytes Process::export_state() {
   state.clock = {};
   state.calendar_origin = WallTime(Duration(context_.calendar_time()));
   state.earlier_uptime = context_.uptime();
-  if (state.deadline != kNever) state.deadline = VirtualTime(std::max(0ns, state.deadline - now()));
+  if (state.deadline != kNever)
+    state.deadline =
+        VirtualTime(std::max(0ns, state.deadline - context_.uptime_stopped_at.value_or(now())));
   state.log_limiter = {};
 
   const uint64_t count = instructions();
@@ -205,7 +239,7 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
   auto past = SavedProcess::parse(exported, spec);
   if (!past) return fail("its process is malformed");
   ProcessState& state = past->state;
-  if (state.phase > Phase::kHalted || state.deadline < VirtualTime{} ||
+  if (state.phase > Phase::kHalted || past->uptime_stopped_at || state.deadline < VirtualTime{} ||
       (state.phase == Phase::kHalted && state.deadline != kNever) ||
       state.halt_reason.size() > kMaxReasonSize || state.saves > SaveWish::kEvenAtAPoll ||
       state.descriptors.size() > files::DescriptorTable::kMaxOpen ||

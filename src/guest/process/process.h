@@ -24,7 +24,11 @@ class Process {
   VirtualTime now() const { return context_.now(); }
   uint64_t instructions() const { return context_.instance.instructions(); }
   // When a process that is not running will wake by itself, or kNever.
-  VirtualTime deadline() const { return context_.state.deadline; }
+  VirtualTime deadline() const {
+    if (is_uptime_stopped()) [[unlikely]]
+      return context_.state.deadline > *context_.uptime_stopped_at ? kNever : now();
+    return context_.state.deadline;
+  }
   const std::string& halt_reason() const { return context_.state.halt_reason; }
 
   // Of a process that has halted: one line for each of its innermost calls.
@@ -94,6 +98,12 @@ class Process {
   void set_speed(uint32_t mips) { context_.state.clock.set_speed(instructions(), mips); }
   WallTime calendar_origin() const { return context_.state.calendar_origin; }
   void set_calendar_origin(WallTime origin) { context_.state.calendar_origin = origin; }
+  // The guest's monotonic clock stands in between, and so does the timeout of any wait.
+  void stop_uptime(VirtualTime at);
+  void resume_uptime(VirtualTime at);
+  bool is_uptime_stopped() const { return context_.uptime_stopped_at.has_value(); }
+  // While it stands: what deadline() would be after resume_uptime(at).
+  VirtualTime deadline_if_resumed(VirtualTime at) const;
   // All that jumps and charges change.
   struct Moment {
     uint64_t instructions;

@@ -44,8 +44,10 @@ enum class Signal : uint8_t {
 // The part of a process that changes, beside the machine and its memory.
 struct ProcessState {
   Clock clock;
-  WallTime calendar_origin;     // The calendar time of virtual time zero.
-  uint64_t earlier_uptime = 0;  // Of the guest that it was restored from, in nanoseconds.
+  WallTime calendar_origin;  // The calendar time of virtual time zero.
+  // Of the guest that it was restored from, less the time for which its own has stood. In
+  // nanoseconds, modulo 2^64.
+  uint64_t earlier_uptime = 0;
   Phase phase = Phase::kRunning;
   bool in_main = false;     // The module's start section is behind it.
   bool has_waited = false;  // For an event, ever.
@@ -74,10 +76,14 @@ struct ProcessContext {
   Signal signal = Signal::kNone;  // Until it is taken, which is in the same step if at all.
   std::optional<ServerState> server;
   bool is_put_off = false;  // The call to the host has done nothing, and is to be made again.
+  // While the uptime stands. The state's deadline is then counted as if it were still this time.
+  std::optional<VirtualTime> uptime_stopped_at;
 
   VirtualTime now() const { return state.clock.at(instance.instructions()); }
   // The clock that never goes back, as the guest reads it.
-  uint64_t uptime() const { return state.earlier_uptime + now().time_since_epoch().count(); }
+  uint64_t uptime() const {
+    return state.earlier_uptime + uptime_stopped_at.value_or(now()).time_since_epoch().count();
+  }
   // In nanoseconds since 1970.
   uint64_t calendar_time() const {
     return static_cast<uint64_t>(state.calendar_origin.time_since_epoch().count()) +
@@ -94,6 +100,8 @@ struct ProcessContext {
   void block(Phase phase, VirtualTime deadline) {
     state.phase = phase;
     state.deadline = deadline;
+    if (uptime_stopped_at && deadline != kNever) [[unlikely]]
+      state.deadline = *uptime_stopped_at + (deadline - now());
   }
   void halt(std::string reason) {
     block(Phase::kHalted, kNever);

@@ -76,7 +76,7 @@ bool SocketTable::is_within_limits() const {
   // The guest has seen nothing of such a request, so it has written nothing to it.
   const auto has_reply = [](const Delivery& each) { return each.exchange.reply.size() > 0; };
   return size() <= 2 * kMaxConnections && std::ranges::none_of(overtaken_, has_reply) &&
-         events_.size() <= kMaxEvents && now.request_bytes <= kMaxBytes + 2 * kMaxBody &&
+         events_.size() <= kMaxEventsWithReserve && now.request_bytes <= kMaxBytes + 2 * kMaxBody &&
          now.reply_bytes <= kMaxBytes && event_bytes() <= kMaxBytes;
 }
 
@@ -157,10 +157,10 @@ bool SocketTable::recover_from(const SocketTable& crashed, uint64_t culprit) {
   return false;
 }
 
-void SocketTable::give_event(GuestEvent event) {
+void SocketTable::give_event(GuestEvent event, size_t most) {
   // A slice would keep its whole batch alive.
   events_.push_back({event.id, SharedBytes(Bytes(event.input.view()))});
-  while (events_.size() > kMaxEvents || event_bytes() > kMaxBytes) take_event();
+  while (events_.size() > most || event_bytes() > kMaxBytes) take_event();
 }
 
 std::optional<GuestEvent> SocketTable::take_event() {

@@ -24,6 +24,7 @@ class SocketTable {
   static constexpr size_t kMaxConnections = 512;
   static constexpr size_t kMaxIdle = 64;  // A server polls each of them for every request.
   static constexpr size_t kMaxEvents = 256;
+  static constexpr size_t kMaxEventsWithReserve = 1024;  // One for each call that may be open.
   static constexpr size_t kMaxBytes = 4
                                       << 20;  // Of unread requests, half replies, and events, each.
 
@@ -78,7 +79,7 @@ class SocketTable {
   [[nodiscard]] bool recover_from(const SocketTable& crashed, uint64_t culprit);
 
   // Beyond the limits the oldest are dropped, as the guest is not looking for them.
-  void give_event(GuestEvent event);
+  void give_event(GuestEvent event, size_t most = kMaxEvents);
   std::optional<GuestEvent> take_event();
 
   // Whether the next request could go there.

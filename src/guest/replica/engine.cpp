@@ -88,6 +88,7 @@ void Engine::raise_format(Format format) {
     supervisor_.note_interruption();
     streams_.timers() = {};  // No snapshot has held it.
   }
+  if (!format_rules::holds_requests_near_limits(format_)) plain_.brake = {};  // Nor this.
   format_ = std::max(format_, format);
   look_ahead();
 }
@@ -111,6 +112,7 @@ void Engine::park(Index batch, VirtualTime now, SharedBytes inputs) {
 size_t Engine::recall(VirtualTime time) {
   if (has_parked()) streams_.extend_inheritance(time - parked_.front().time);
   streams_.put_off_expiry(false);
+  plain_.brake.value.on_recall(time);
   size_t bytes = 0;
   for (Inbox::Batch& batch : std::exchange(parked_, {})) {
     bytes += batch.rest.size();
@@ -142,6 +144,13 @@ void Engine::skip_to(VirtualTime time) {
   streams_.extend_inheritance(std::max(0ns, time - process().now()));
   supervisor_.skip_to(time);
   plain_.resumed_at = std::max(plain_.resumed_at, time);
+}
+
+void Engine::hold(const HeldSpan& span) {
+  if (format_rules::marks_held_spans(format_) &&
+      plain_.held_clock.value.hold(process(), span, has_call_outside())) {
+    supervisor_.note_interruption();
+  }
 }
 
 std::optional<VirtualTime> Engine::oldest_waiting() const {
@@ -186,6 +195,13 @@ void Engine::add_to(memory::GuestLines& lines) {
 }
 
 VirtualTime Engine::next_step() const {
+  if (!process().is_uptime_stopped()) [[likely]]
+    return next_plain_step();
+  return std::min(next_plain_step(),
+                  std::max(process().now(), plain_.held_clock.value.deadline_of(process())));
+}
+
+VirtualTime Engine::next_plain_step() const {
   if (has_answers_due()) return process().now();
   return supervisor_.is_busy() ? next_step_while_busy() : next_step_of_serving();
 }
@@ -193,7 +209,8 @@ VirtualTime Engine::next_step() const {
 VirtualTime Engine::next_step_of_serving() const {
   const VirtualTime now = process().now();
   if (process().phase() == Phase::kRunning || takes_up_kept() || takes_up_aside()) return now;
-  const VirtualTime event = takes_input_next() ? inbox_.next_time() : process().deadline();
+  VirtualTime event = takes_input_next() ? inbox_.next_time() : process().deadline();
+  if (const VirtualTime until = braked_until(); until > now) event = std::min(event, until);
   return std::max(now, std::min(event, streams_.inherits_until()));
 }
 
@@ -220,6 +237,18 @@ bool Engine::has_input_in_time() const {
          inbox_.next_time() <= std::max(process().deadline(), plain_.resumed_at);
 }
 
+VirtualTime Engine::braked_until() const {
+  if (!RequestBrake::is_near_a_limit(plain_.calls, requests_.size())) [[likely]]
+    return RequestBrake::kNoWait;
+  if (!format_rules::holds_requests_near_limits(format_) || is_halted())
+    return RequestBrake::kNoWait;
+  // What a held guest has kept is a backlog too.
+  const VirtualTime oldest =
+      kept_.empty() ? inbox_.oldest_time().value_or(VirtualTime{}) : VirtualTime{};
+  return plain_.brake.value.until({plain_.calls, requests_.size(), process().deadline() != kNever,
+                                   oldest, plain_.held_clock.value.held_until()});
+}
+
 std::optional<DataFill> Engine::data_fill() const {
   return supervisor_.is_busy() ? std::nullopt : std::optional(process().data_fill());
 }
@@ -239,7 +268,7 @@ bool Engine::takes_requests() const {
   if (is_closed() || keeps_reserve_for_open_calls()) return false;
   if (streams_.timers_come_first() && keys_timers() && process().deadline() <= process().now())
     return false;
-  return process().takes_requests() &&
+  return process().takes_requests() && !is_braked() &&
          (!streams_.holds_requests_back() || (is_halted() && format_ >= Format::kThird));
 }
 
@@ -258,7 +287,21 @@ bool Engine::takes_up_kept() const {
          (kept_.first().stream.seed ? process().takes_requests() : takes_requests());
 }
 
+// A replay must see one state of the clock from its savepoint on, so each change ends the journal.
 bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+  const HeldClock& clock = plain_.held_clock.value;
+  if (!clock.concerns(process(), time)) [[likely]]
+    return plain_step(time, horizon, limit);
+  if (clock.start_if_over(process(), time)) {
+    supervisor_.note_interruption();
+    return true;
+  }
+  const bool goes_on = plain_step(time, std::min(horizon, clock.held_until()), limit);
+  if (clock.follow(process(), time, has_call_outside())) supervisor_.note_interruption();
+  return goes_on;
+}
+
+bool Engine::plain_step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   if (rehearsal_) [[unlikely]] {
     rehearse(limit - instructions());
     return !rehearsal_;
@@ -293,6 +336,7 @@ void Engine::wake(VirtualTime time) {
   if (time >= streams_.inherits_until()) return streams_.expire(time);
   if (takes_input_next())
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
+  if (time < process().deadline()) return;  // The brake has let go.
   if (finishes_as_format3()) return supervisor_.time_out();
   // A timer that was overdue at a restore is inherited work, and so is a pause in a request.
   if (has_waited && requests_.size() == 0) streams_.begin_new_work();
@@ -652,6 +696,7 @@ void Engine::take_result(const CallResult& result, InputId id, SharedBytes encod
                              response.body == kUnknownAfterRestore.body;
   streams_.begin_result(call, keys_.hasher().fingerprint({encode(response.status), response.body}),
                         is_of_restore, now);
+  plain_.brake.value.on_result();
   supervisor_.give_result({call, std::move(encoded)});
 }
 
@@ -666,6 +711,7 @@ void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes
   if (is_halted() && format_ < Format::kThird) return send(id, problem::kHalted, now);
   if (is_halted()) return kept_.add({id, key, stream, std::move(encoded)});
   streams_.begin(stream, now);
+  plain_.brake.value.on_request();
   supervisor_.give_request({requests_.open(id, key), std::move(encoded)});
 }
 
@@ -677,6 +723,7 @@ void Engine::take_kept(VirtualTime now) {
   process().charge(cost::kInput + cost::of_bytes(request.encoded.size()));
   if (was_tried) return settle_tried(request.id, *request.key, request.encoded.view(), now);
   streams_.begin(request.stream, now);
+  plain_.brake.value.on_request();
   supervisor_.give_request({requests_.open(request.id, request.key), std::move(request.encoded)});
 }
 
@@ -749,7 +796,8 @@ bool Engine::reply(uint64_t request, const Response& response) {
 }
 
 std::optional<uint64_t> Engine::call(const Call& call) {
-  if (plain_.calls.is_full()) {
+  const bool has_reserve = format_rules::holds_requests_near_limits(supervisor_.spec().format);
+  if (plain_.calls.reaches(has_reserve ? OpenCalls::kMost : OpenCalls::kMany)) {
     supervisor_.note_result(0);
     return std::nullopt;
   }
@@ -761,6 +809,7 @@ std::optional<uint64_t> Engine::call(const Call& call) {
       streams_.needs_likeness() ? likeness_of(request, keys_.hasher()) : RandomStreams::Likeness{},
       now);
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
+  plain_.brake.value.on_call(output.id);
   if (!is_trial()) emit(output);
   streams_.timers().note_output();
   process().charge(cost::kCall);

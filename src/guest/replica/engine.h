@@ -35,6 +35,7 @@ class Engine final : private Supervisor::Effects {
   size_t recall(VirtualTime time);
   bool run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs);
   void skip_to(VirtualTime time);
+  void hold(const HeldSpan& span);
   std::optional<VirtualTime> oldest_waiting() const;
   void set_clocks(const ClockSetting& clocks);
   void raise_format(Format format);
@@ -98,6 +99,11 @@ class Engine final : private Supervisor::Effects {
   bool has_withheld_due() const;
   bool has_input_in_time() const;
   bool keeps_reserve_for_open_calls() const;
+  VirtualTime braked_until() const;
+  bool is_braked() const {
+    const VirtualTime until = braked_until();
+    return until != RequestBrake::kNoWait && until > process().now();
+  }
   bool takes_requests() const;
   bool takes_input_next() const;
   bool takes_up_aside() const;
@@ -105,6 +111,10 @@ class Engine final : private Supervisor::Effects {
 
   // False if others should have the thread now, whatever is left of the budget.
   bool step(VirtualTime time, VirtualTime horizon, uint64_t limit);
+  // These two are step() and next_step(), but for what the HeldClock does.
+  bool plain_step(VirtualTime time, VirtualTime horizon, uint64_t limit);
+  VirtualTime next_plain_step() const;
+  bool has_call_outside() const { return !plain_.calls.outputs().empty() && !is_trial(); }
   void give_due_answer(VirtualTime now);
   bool withhold(uint64_t request, const Response& response);
   void release_withheld(VirtualTime now);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/base/byte_allowance.h"
+#include "guest/replica/held_clock.h"
 #include "guest/replica/inbox.h"
 #include "guest/replica/kept_requests.h"
 #include "guest/replica/key_table.h"
@@ -12,6 +13,7 @@
 #include "guest/replica/open_calls.h"
 #include "guest/replica/open_requests.h"
 #include "guest/replica/random_streams.h"
+#include "guest/replica/request_brake.h"
 #include "guest/replica/supervisor.h"
 #include "guest/replica/withheld_replies.h"
 
@@ -46,9 +48,12 @@ struct EngineState {
     Digest deliveries;
     Digest outputs;
     Since<Format::kSecond, uint64_t> crashes;
+    Since<Format::kFourth, HeldClock> held_clock;
+    Since<Format::kFourth, RequestBrake> brake;
 
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
-                  resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes)
+                  resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes,
+                  held_clock, brake)
   };
 
   Format format = Format::kFirst;

@@ -10,8 +10,16 @@ namespace tercet::replica {
 
 class OpenCalls {
  public:
-  static constexpr size_t kMaxCalls = 256;
-  static constexpr size_t kMaxBytes = 4 << 20;
+  struct Limit {
+    size_t calls;
+    size_t bytes;
+  };
+  // Here requests begin to wait: see RequestBrake. A guest whose settings are of a format without
+  // that can make no more calls.
+  static constexpr Limit kMany{256, 4 << 20};
+  // The rest is for the requests that have been taken, each of which may need several calls.
+  static constexpr Limit kMost{1024, 16 << 20};
+  static constexpr size_t kMaxCalls = kMost.calls;
 
   OpenCalls() = default;
   // Of a restored guest. These are never placed: their results must be waiting already.
@@ -20,7 +28,10 @@ class OpenCalls {
   }
 
   const std::vector<Output>& outputs() const { return calls_; }
-  bool is_full() const { return calls_.size() >= kMaxCalls || bytes_ >= kMaxBytes; }
+  bool reaches(Limit limit) const { return calls_.size() >= limit.calls || bytes_ >= limit.bytes; }
+  bool is_open(uint64_t number) const {
+    return std::ranges::binary_search(calls_, number, {}, &Output::id);
+  }
 
   uint64_t last_number() const { return last_number_; }
   bool has_any_through(uint64_t number) const {

@@ -246,6 +246,10 @@ void Replica::skip_to(VirtualTime time) {
   change_idly([&] { parts_->engine->skip_to(time); });
 }
 
+void Replica::hold(const HeldSpan& span) {
+  change_idly([&] { parts_->engine->hold(span); });
+}
+
 bool Replica::is_core_unchanged() const {
   return parts_->idle_core == parts_->memories.hasher.bytes(parts_->engine->save());
 }

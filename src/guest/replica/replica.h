@@ -16,6 +16,7 @@
 #include "common/model/clock_setting.h"
 #include "common/model/data_fill.h"
 #include "common/model/exchange.h"
+#include "common/model/held_span.h"
 #include "common/model/lifecycle.h"
 #include "common/model/page_sum.h"
 #include "common/model/snapshot.h"
@@ -62,6 +63,9 @@ class Replica {
   // Moves the clock forward without running, as after a suspension. Only at a reached horizon.
   // Inputs that are due by `time` all seem to have come then, and ahead of any timeout.
   void skip_to(VirtualTime time);
+  // Its outputs are held in this span: see HeldClock. It must have run to the span's start, or be
+  // about to skip there.
+  void hold(const HeldSpan& span);
   // Corrects its calendar and the age of its keys. Only at a reached horizon.
   void set_clocks(const ClockSetting& clocks);
   // For its state and its hash, from now on. An earlier one than it has changes nothing.

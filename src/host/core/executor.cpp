@@ -97,6 +97,12 @@ bool Executor::take(const protocol::Skip& skip, Slice& slice) {
   return true;
 }
 
+bool Executor::take(const protocol::HoldOutputs& hold, Slice& slice) {
+  if (!run_to(hold.time, slice)) return false;
+  replica_->hold(hold.span);
+  return true;
+}
+
 bool Executor::take(const protocol::SetClocks& order, Slice& slice) {
   if (!run_to(order.time, slice)) return false;
   replica_->set_clocks(order.setting);

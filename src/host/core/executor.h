@@ -58,6 +58,7 @@ class Executor {
   // Each is false if the slice ran out first.
   bool play(Slice& slice);
   bool take(const protocol::Skip& skip, Slice& slice);
+  bool take(const protocol::HoldOutputs& hold, Slice& slice);
   bool take(const protocol::SetClocks& order, Slice& slice);
   bool take(const protocol::Mark& mark, Slice& slice);
   bool take(const protocol::BeginUpgrade& upgrade, Slice& slice);

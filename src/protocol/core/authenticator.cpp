@@ -104,6 +104,7 @@ Digest LogAuthenticator::conceal(const Digest& tag, ByteView header) const {
 // No checksum covers the fields that an entry's format lacks.
 bool is_damaged(const Entry& entry) {
   if (entry.format < Format::kThird && (entry.parked.value > 0 || entry.recalls.value)) return true;
+  if (entry.format < entry.held.kFormat && !entry.held.value.empty()) return true;
   return entry.checksum != checksum_of(entry);
 }
 

@@ -9,6 +9,7 @@
 #include "common/base/ids.h"
 #include "common/base/time.h"
 #include "common/model/clock_setting.h"
+#include "common/model/held_span.h"
 #include "common/model/ladder.h"
 #include "common/model/snapshot.h"
 #include "common/model/trace.h"
@@ -52,6 +53,8 @@ struct Entry {
   Since<Format::kThird, uint32_t> parked;
   // It is a batch even with no inputs, and all that is parked is delivered with it.
   Since<Format::kThird, bool> recalls;
+  // In order, and within the time that this entry adds to the horizon. Usually empty.
+  Since<Format::kFourth, std::vector<HeldSpan>> held;
   std::optional<Checkpoint> agreed;    // Two replicas gave an earlier checkpoint this hash.
   std::optional<ClockSetting> clocks;  // It holds from the anchor on.
   LadderState ladder;
@@ -69,8 +72,8 @@ struct Entry {
   size_t weight() const { return sizeof(Entry) + inputs.size() + upgrade.size(); }
 
   TERCET_FIELDS(format, index, epoch, anchor, inputs, decisions, skips, withholds, checkpoint,
-                compares_only, agreed, clocks, ladder, upgrade, parked, recalls, previous, mac,
-                checksum)
+                compares_only, agreed, clocks, ladder, upgrade, parked, recalls, held, previous,
+                mac, checksum)
 };
 
 }  // namespace tercet::protocol

@@ -14,6 +14,10 @@ void ApplyCursor::gather_decisions(const Entry& entry) {
 bool ApplyCursor::play(const Entry& entry, ApplyPlan& plan) {
   if (begun_ < entry.index) {
     begun_ = entry.index;
+    for (const HeldSpan& span : entry.held.value) {
+      plan.actions.push_back(
+          HoldOutputs{entry.skips ? horizon_ : std::min(span.from, entry.anchor), span});
+    }
     if (entry.skips || entry.withholds) {
       plan.actions.push_back(Skip{entry.skips ? horizon_ : entry.anchor,
                                   entry.anchor + (entry.withholds ? tick_ : 0ns)});

@@ -15,6 +15,12 @@ struct Skip {
   VirtualTime to;
 };
 
+// Run to `time`, then tell the replica of this span, which begins no earlier.
+struct HoldOutputs {
+  VirtualTime time;
+  HeldSpan span;
+};
+
 // Run to `time`, then set the clocks.
 struct SetClocks {
   VirtualTime time;
@@ -51,7 +57,7 @@ struct Park {
   trace::EntryId parked_in;
 };
 
-using Action = std::variant<Skip, SetClocks, Mark, BeginUpgrade, Delivery, Park>;
+using Action = std::variant<Skip, SetClocks, Mark, BeginUpgrade, Delivery, Park, HoldOutputs>;
 
 // Take the actions in order, then run to the horizon.
 struct ApplyPlan {

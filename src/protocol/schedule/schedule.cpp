@@ -66,6 +66,7 @@ void Schedule::begin_epoch(Entry& first, bool is_excused) {
   first.withholds = freezes_guest(first.anchor);
   first.skips |= frontier_.is_frozen();
   first.ladder = state(first.anchor);
+  mark_service(first.anchor, first.anchor);
   note(first);
 }
 
@@ -82,7 +83,18 @@ void Schedule::stamp(Entry& entry) {
   entry.skips |= frontier_.is_frozen();
   entry.ladder = state(entry.anchor);
   make_time_for_inputs(entry);
+  mark_service(entry.anchor, entry.anchor + timing_.tick);
   note(entry);
+}
+
+// Call it wherever service may have stopped or resumed. The results that have waited are sealed on
+// the tick of a resumption, so that tick is still held.
+void Schedule::mark_service(VirtualTime now, VirtualTime from) {
+  if (can_seal_ && !congested_ && !budget_.is_suspended(now)) {
+    held_.end(HoldCause::kNoService, now + timing_.tick);
+  } else {
+    held_.begin(HoldCause::kNoService, from);
+  }
 }
 
 // A seat takes its grace from the entry's rung. With less than its step is given, a late median
@@ -233,9 +245,10 @@ void Schedule::on_tick(const Hosts& hosts, VirtualTime now) {
   if (stopped_until_ && now < *stopped_until_) return;
   stopped_until_.reset();
   for (const Notice& notice : kNotices) {
-    if (budget_.is_suspended(now)) return;
+    if (budget_.is_suspended(now)) break;
     if (notice.due(*this, hosts, now) <= now) (this->*notice.take)(hosts, now);
   }
+  mark_service(now, now);
 }
 
 std::optional<VirtualTime> Schedule::next_tick(const Hosts& hosts, VirtualTime now) const {
@@ -254,7 +267,10 @@ void Schedule::notice_quorum(const Hosts& hosts, VirtualTime now) {
     budget_.count(can_seal_ ? SlipKind::kResumption : SlipKind::kQuorumLost, now, is_excused_);
   }
   is_starting_ = is_excused_ = false;
-  if (can_seal_) return outputs_.resume_at(now);
+  if (can_seal_) {
+    held_.begin(HoldCause::kLateStep, now);
+    return outputs_.resume_at(now);
+  }
   const Duration stop = std::min(budget_.owed(now) * kStopPerSlipOwed, kLongestStop);
   stopped_until_ = round_up(now + stop, timing_.tick);
 }
@@ -347,6 +363,12 @@ VirtualTime Schedule::judge(VirtualTime anchor, std::invocable auto judging) {
   const bool was_frozen = freezes_guest(anchor);
   const VirtualTime due = judging();
   if (!was_frozen && freezes_guest(anchor)) suspended_in_ = anchor;
+  if (outputs_.is_slipping()) {
+    held_.begin(HoldCause::kLateStep, anchor + held_.least_delay());
+  } else {
+    held_.end(HoldCause::kLateStep, anchor + timing_.tick);
+  }
+  mark_service(anchor, anchor + timing_.tick);
   return due;
 }
 

@@ -38,6 +38,7 @@
 #include "protocol/core/messages.h"
 #include "protocol/schedule/congestion.h"
 #include "protocol/schedule/frontier.h"
+#include "protocol/schedule/held_spans.h"
 #include "protocol/schedule/release_gate.h"
 #include "protocol/schedule/slow_logger.h"
 #include "protocol/schedule/speed_governor.h"
@@ -151,6 +152,8 @@ class Schedule {
   Rung rung(VirtualTime now) const { return outputs_.rung(now); }
   unsigned slowdown(VirtualTime now) const { return governor_.slowdown(now); }
 
+  HeldSpans& held_spans() { return held_; }
+
   LadderState state(VirtualTime now) const;
   const SlipBudget& budget() const { return budget_; }
 
@@ -177,6 +180,7 @@ class Schedule {
   void note(const Entry& entry);
   void make_time_for_inputs(Entry& entry);
   void suspect_large_entries(VirtualTime late_step, VirtualTime now);
+  void mark_service(VirtualTime now, VirtualTime from);
   void begin_parking(const Entry& entry);
   void notice_quorum(const Hosts& hosts, VirtualTime now);
   void notice_congestion(const Hosts& hosts, VirtualTime now);
@@ -197,6 +201,7 @@ class Schedule {
   ReleaseGate outputs_{timing_, budget_, SlipKind::kLateStep};
   ReleaseGate acknowledgements_{timing_, budget_, SlipKind::kLateSave};
   Frontier frontier_{timing_.tick};
+  HeldSpans held_{timing_.tick};
   Timetable timetable_{timing_};
   SlowLogger slow_logger_;
   SpeedGovernor governor_{timing_};

@@ -9,10 +9,31 @@ namespace {
 class AtOncePolicy final : public ReleasePolicy {
  public:
   AtOncePolicy(const Timing& timing, const Dependencies& parts)
-      : timing_(timing), backpressure_(parts.log, parts.tracker) {}
+      : timing_(timing), clock_(parts.clock), backpressure_(parts.log, parts.tracker) {}
+
+  HeldSpans& held_spans() override { return held_; }
 
   void begin_epoch(Entry& first, const Takeover&) override {
     backpressure_.begin_epoch(first.index);
+    held_.begin(HoldCause::kNoService, first.anchor);
+    has_begun_ = true;
+  }
+  void on_tick(const Position& position) override {
+    if (!has_begun_) return;
+    const VirtualTime now = clock_.anchor(position.now);
+    position.can_seal ? held_.end(HoldCause::kNoService, now + timing_.tick)
+                      : held_.begin(HoldCause::kNoService, now);
+    position.waits_since <= now - held_.least_delay()
+        ? held_.begin(HoldCause::kLateStep, now)
+        : held_.end(HoldCause::kLateStep, now + timing_.tick);
+    waits_ = position.waits_since != kNever || !position.can_seal;
+  }
+  // A wait must be noticed when it has grown long, and when it is over.
+  std::optional<RealTime> next_tick(const Position& position) const override {
+    if (!position.can_seal) return waits_ ? std::nullopt : std::optional(position.now);
+    if (position.waits_since == kNever) return waits_ ? std::optional(position.now) : std::nullopt;
+    const RealTime is_long = clock_.tick_for(position.waits_since + held_.least_delay());
+    return is_long > position.now ? std::optional(is_long) : std::nullopt;
   }
   void on_progress(Slot, const Progress&, Index saved, RealTime now) override {
     backpressure_.observe(saved, now);
@@ -31,7 +52,11 @@ class AtOncePolicy final : public ReleasePolicy {
 
  private:
   const Timing timing_;
+  const EpochClock& clock_;
   Backpressure backpressure_;
+  HeldSpans held_{timing_.tick};
+  bool has_begun_ = false;  // Until then the guest's clock is not known.
+  bool waits_ = true;       // On the last tick.
 };
 
 // Tells a Schedule what the followers do, and measures how close to its deadline they come.
@@ -50,6 +75,7 @@ class ScheduledPolicy final : public ReleasePolicy {
   }
 
   Schedule* schedule() override { return &schedule_; }
+  HeldSpans& held_spans() override { return schedule_.held_spans(); }
 
   void adopt(const Entry& entry) override { schedule_.adopt(entry); }
   void begin_epoch(Entry& first, const Takeover& takeover) override {

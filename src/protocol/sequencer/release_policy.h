@@ -28,6 +28,8 @@ class ReleasePolicy {
     RealTime now;
     bool can_seal = false;  // But for stops_sealing().
     bool has_long_been_paused = false;
+    // The anchor of the oldest entry that is not both saved and decided.
+    VirtualTime waits_since = kNever;
   };
 
   static std::unique_ptr<ReleasePolicy> choose(const GuestSpec& spec, const Dependencies& parts);
@@ -35,6 +37,7 @@ class ReleasePolicy {
 
   // Null if outputs leave at once.
   virtual Schedule* schedule() { return nullptr; }
+  virtual HeldSpans& held_spans() = 0;
 
   // The entries of the adopted log, the epoch's first, and each later one just before it is sealed.
   // `next_activity` is when the guest is expected to need time.

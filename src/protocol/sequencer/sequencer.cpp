@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "common/base/codec.h"
+#include "common/base/format_rules.h"
 #include "common/base/overloaded.h"
 #include "common/base/probe.h"
 #include "common/model/secret.h"
@@ -273,7 +274,12 @@ void Sequencer::begin_epoch(Now now) {
     first.anchor = clock_.anchor(now.real);
     first.skips = first.anchor - horizon > kMaxGap;
     first.parked = {parked()};
-    inherited_until_ = std::max(first.anchor, horizon);
+    // No two replicas have run past the adopted log, unless a forced recovery has lost its end.
+    const Decider::Batch* undecided = decider_.first_undecided();
+    inherited_until_ = undecided ? undecided->anchor : horizon;
+    if (assignment_.forced) inherited_until_ = std::max(first.anchor, horizon);
+    // Rounded, since the tick of the last entry may follow the hosts' pace.
+    held_spans().add({round_up(horizon, held_spans().least_delay()), first.anchor});
     timekeeper_.set_clocks(first, vote, clock_.offset(), release_->slowdown(now.real));
   }
   release_->begin_epoch(first, assignment_.takeover);
@@ -293,7 +299,10 @@ bool Sequencer::has_quorum() const {
 ReleasePolicy::Position Sequencer::position(RealTime now) const {
   const Decider::Batch* undecided = decider_.first_undecided();
   const bool has_waited_long = undecided && clock_.virtual_time(now) - undecided->anchor > kMaxGap;
-  return {now, has_quorum(), has_waited_long && now < parks_from().value_or(RealTime::max())};
+  const VirtualTime unsaved =
+      log_.contains(commit_index_ + 1) ? log_[commit_index_ + 1].anchor : kNever;
+  return {now, has_quorum(), has_waited_long && now < parks_from().value_or(RealTime::max()),
+          undecided ? std::min(undecided->anchor, unsaved) : unsaved};
 }
 
 std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
@@ -422,6 +431,8 @@ Entry Sequencer::next_entry(VirtualTime anchor) const {
 }
 
 const Entry& Sequencer::append(Entry entry, Sealing sealing) {
+  std::vector<HeldSpan> held = held_spans().take(entry.anchor + timing_.tick);
+  if (format_rules::marks_held_spans(entry.format)) entry.held = {std::move(held)};
   if (entry.agreed) authenticator_.sign(*entry.agreed);
   authenticator_.sign(entry, log_.empty() ? Digest{} : log_[log_.last()].mac);
   decider_.note(entry);

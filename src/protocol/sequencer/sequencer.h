@@ -106,6 +106,7 @@ class Sequencer {
   std::optional<SavedMark> take_mark(RealTime now);
   // Whether an earlier epoch may have released an output that the guest made then.
   bool is_inherited(VirtualTime made) const { return made <= inherited_until_; }
+  VirtualTime inherited_until() const { return recovery_ ? kNever : inherited_until_; }
   bool has_parked() const { return parked() > 0; }
   bool deposed() const { return deposed_; }
   const EpochClock& clock() const { return clock_; }
@@ -113,6 +114,8 @@ class Sequencer {
   WallTime voted_calendar(RealTime now) const;
   // Null unless the guest's releases are scheduled.
   Schedule* schedule() { return release_->schedule(); }
+  // Use it only once the epoch has begun, since the clock is not known before.
+  HeldSpans& held_spans() { return release_->held_spans(); }
 
   GuestState state() const;
   // A learner, or a standby that has yet to catch up.

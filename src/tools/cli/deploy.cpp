@@ -63,6 +63,10 @@ void add_deploy(Command root) {
   add_limit_options(command, guest);
   command.option("--allow-call", &guest.allowed_calls, "An origin that it may call")
       .value_name("ORIGIN");
+  command
+      .option("--idempotent-origin", &guest.idempotent_origins,
+              "One of those that acts once for each key, so that calls to it may be sent again")
+      .value_name("ORIGIN[=HEADER]");
   command.option("--caller-token", &guest.caller_token, "A bearer token that callers must show")
       .from_environment("TERCET_CALLER_TOKEN");
   options.secrets.add_caller_token_option(command);

@@ -5,6 +5,7 @@
 #include "common/base/files.h"
 #include "controller/main/admission.h"
 #include "controller/main/module_check.h"
+#include "platform/http/idempotent_origin.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/common.h"
 #include "tools/cli/secrets.h"
@@ -32,6 +33,7 @@ Result<GuestSpec> spec_from(const api::BackupFile& backup, const GuestSpec& chos
   spec->seed = chosen.seed;
   spec->born = chosen.born;
   spec->allowed_calls = chosen.allowed_calls;
+  spec->idempotent_origins = chosen.idempotent_origins;
   spec->caller_token_hash.clear();
   spec->host_name.clear();
   return spec;
@@ -48,6 +50,7 @@ Result<std::unique_ptr<replica::Replica>> start_replica(ByteView wasm, const Gue
 
 // A backup brings its own settings.
 Result<std::unique_ptr<replica::Replica>> start_replica(const std::string& path, GuestSpec& spec) {
+  TERCET_TRY(http::check_idempotent_origins(spec.idempotent_origins.value, spec.allowed_calls));
   const Result<Bytes> file = read_file(path);
   TERCET_TRY(file);
   if (!api::BackupFile::is_one(*file)) return start_replica(*file, spec, {});
@@ -140,6 +143,8 @@ void add_run(Command root) {
   command.option("--key-history", &spec.key_history, "How many older keys still get 410");
   command.option("--key-lifetime", &spec.key_lifetime, "For how long keys are remembered");
   add_credential_options(command, spec.credential_headers, spec.ignored_headers);
+  command.option("--idempotent-origin", &spec.idempotent_origins.value, "As for `tercet deploy`")
+      .value_name("ORIGIN[=HEADER]");
   command.option("--allow-call", &spec.allowed_calls, "Where it may send requests")
       .value_name("ORIGIN");
   command.flag("--listen", spec.listen, "As for `tercet deploy`");

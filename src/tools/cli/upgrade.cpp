@@ -16,6 +16,8 @@ struct UpgradeArguments {
   std::optional<double> key_lifetime_ms;
   std::vector<std::string> allowed_calls;
   bool no_calls = false;
+  std::vector<std::string> idempotent_origins;
+  bool no_idempotent_origins = false;
   std::string caller_token;
   bool no_caller_token = false;
   bool restart_on_crash = false;
@@ -29,6 +31,7 @@ Result<api::UpgradeRequest> request_of(UpgradeArguments options) {
   TERCET_TRY(options.secrets.read_env(options.request.env));
   TERCET_TRY(options.secrets.read_caller_token(options.caller_token));
   if ((options.no_calls && !options.allowed_calls.empty()) ||
+      (options.no_idempotent_origins && !options.idempotent_origins.empty()) ||
       (options.no_caller_token && !options.caller_token.empty()) ||
       (options.restart_on_crash && options.hold_on_crash) ||
       (options.listen && options.no_listen)) {
@@ -39,6 +42,8 @@ Result<api::UpgradeRequest> request_of(UpgradeArguments options) {
   if (options.key_lifetime_ms) request.key_lifetime_s = *options.key_lifetime_ms / 1000;
   if (options.no_calls || !options.allowed_calls.empty())
     request.allowed_calls = options.allowed_calls;
+  if (options.no_idempotent_origins || !options.idempotent_origins.empty())
+    request.idempotent_origins = options.idempotent_origins;
   if (options.no_caller_token || !options.caller_token.empty())
     request.caller_token = options.caller_token;
   if (options.restart_on_crash || options.hold_on_crash)
@@ -106,6 +111,11 @@ void add_upgrade(Command root) {
   settings.option("--allow-call", &options.allowed_calls, "All the origins that it may call")
       .value_name("ORIGIN");
   settings.flag("--no-calls", options.no_calls, "It may call none");
+  settings
+      .option("--idempotent-origin", &options.idempotent_origins,
+              "All those that act once for each key, so that calls may be sent again")
+      .value_name("ORIGIN[=HEADER]");
+  settings.flag("--no-idempotent-origins", options.no_idempotent_origins, "None does");
   settings.option("--caller-token", &options.caller_token, "A bearer token that callers must show");
   options.secrets.add_caller_token_option(settings);
   settings.flag("--no-caller-token", options.no_caller_token, "Anyone may call it");

@@ -132,6 +132,31 @@ TEST_F(OutboundCallsTest, ACallMayLeaveOnlyWhileItsEpochLastsAndHasAQuorum) {
   EXPECT_FALSE(is_current());
 }
 
+TEST_F(OutboundCallsTest, AResultIsKeptForTheNextGatewayUntilItIsSaved) {
+  const std::shared_ptr<CallRecord> record = calls->record();
+  const auto news_of = [&](uint64_t number, uint64_t checksum = 0) {
+    CallNews news;
+    record->add_news({{}, number, checksum}, news);
+    return news;
+  };
+  for (const uint64_t number : {1, 2, 3, 4}) {
+    place(number);
+    record->on_sending({{}, number});
+    if (number < 4) under_way[number]({200});
+    if (number < 3) calls->take_results(tick), calls->on_sealed(number);
+  }
+  calls->on_saved(1);
+  calls.reset();
+  EXPECT_FALSE(news_of(1).result);
+  EXPECT_TRUE(news_of(1).unsent_in.empty());
+  EXPECT_TRUE(news_of(2).result && news_of(3).result && news_of(4).is_under_way);
+  EXPECT_FALSE(news_of(3, 77).result) << "another call with the same number";
+  EXPECT_TRUE(news_of(5).unsent_in.at(0).has_ended);
+
+  on_large[4]([&] { under_way[4]({200, "", Bytes(kMaxBody, 'x')}); });
+  EXPECT_EQ(news_of(4).result.value().body.size(), kMaxBody);
+}
+
 TEST_F(OutboundCallsTest, AResultThatOutlivesItsEpochIsDropped) {
   place(1);
   calls.reset();

@@ -1,5 +1,5 @@
 // While a replica is down and inputs wait, the guest runs on. See protocol::ParkingWatch.
-#include <gtest/gtest-spi.h>
+#include "protocol/schedule/held_spans.h"
 
 #include "stage.h"
 
@@ -61,10 +61,30 @@ class ParkingOfACallingGuest : public Parking {
   }
 };
 
+class PausesOfACallingGuest : public ParkingOfACallingGuest {
+ protected:
+  PausesOfACallingGuest() { spec.format = assignment.format = Format::kFourth; }
+
+  // By the guest's clock, of a call that is open through `pause`, and answered by its end.
+  Duration time_a_call_across(const std::function<void()>& pause) {
+    world.scheduler.run_for(1s);
+    send("caller", Await::kSaved);
+    EXPECT_TRUE(world.scheduler.run_until([&] { return calls_placed == 1; }, 1s));
+    pause();
+    world.scheduler.run_for(15s);
+    return Duration(call("caller").field("call_ns"));
+  }
+  // Its way out, and the most that a pause may add.
+  Duration longest_call() const {
+    return 2 * (spec.timing.deadline + spec.timing.tick) + protocol::HeldSpans::kLeastDelay;
+  }
+};
+
 const auto kReleaseRules = testing::Values(ReleaseRule::kScheduled, ReleaseRule::kAtOnce);
 INSTANTIATE_TEST_SUITE_P(, Parking, kReleaseRules);
 INSTANTIATE_TEST_SUITE_P(, ParkingOfABusyGuest, kReleaseRules);
 INSTANTIATE_TEST_SUITE_P(, ParkingOfACallingGuest, kReleaseRules);
+INSTANTIATE_TEST_SUITE_P(, PausesOfACallingGuest, kReleaseRules);
 
 TEST_P(ParkingOfACallingGuest, DoesNotBeginWhileAResultWaits) {
   EXPECT_LT(answer_a_call_in_a_long_pause([] {}), 100ms);
@@ -97,8 +117,7 @@ TEST_P(ParkingOfACallingGuest, TakesAResultButNoMoreRequestsOnceItIsFull) {
   EXPECT_FALSE(saves_one_more());
 }
 
-// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST_P(ParkingOfACallingGuest, OpenBugLetsThePauseCountAgainstACallThatIsMadeBehindAResult) {
+TEST_P(PausesOfACallingGuest, DoNotCountAgainstACallThatIsMadeBehindAResult) {
   send("", Await::kSaved);
   ASSERT_TRUE(world.scheduler.run_until([&] { return calls_placed == 1; }, 1s));
   lose_a_seat();
@@ -110,7 +129,55 @@ TEST_P(ParkingOfACallingGuest, OpenBugLetsThePauseCountAgainstACallThatIsMadeBeh
   last_call.on_end({.status = 200});
   ASSERT_TRUE(is_answered(behind, 5s));
   const Duration took(behind.field("call_ns"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, 2s), "took");
+  EXPECT_LT(took, 2s);
+}
+
+TEST_P(PausesOfACallingGuest, DoNotCountTheStallOfTwoHosts) {
+  const auto pause = [&] {
+    for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(4s);
+    last_call.on_end({.status = 200});
+  };
+  EXPECT_LE(time_a_call_across(pause), longest_call());
+}
+
+TEST_P(PausesOfACallingGuest, DoNotCountTheLossOfItsQuorum) {
+  const auto pause = [&] {
+    for (const size_t host : {0, 1}) kill_host(host);
+    world.scheduler.run_for(2s);
+    last_call.on_end({.status = 200});
+    world.scheduler.run_for(2s);
+    for (const size_t host : {0, 1}) start_host(host);
+  };
+  EXPECT_LE(time_a_call_across(pause), longest_call());
+}
+
+TEST_P(PausesOfACallingGuest, DoNotCountAFreezeOfItsGateway) {
+  const auto pause = [&] {
+    gateway_process->loop.pause_for(1500ms);
+    gateway_process->loop.after(300ms, [&] { last_call.on_end({.status = 200}); });
+  };
+  EXPECT_LE(time_a_call_across(pause), longest_call());
+}
+
+TEST_P(PausesOfACallingGuest, DoNotCountAChangeOfGateway) {
+  const auto pause = [&] {
+    gateway_process->loop.stop();
+    world.scheduler.run_for(4s);
+    start_gateway();
+    ASSERT_TRUE(world.scheduler.run_until([&] { return calls_placed == 2; }, 5s));
+    last_call.on_end({.status = 200});
+  };
+  EXPECT_LE(time_a_call_across(pause), longest_call());
+}
+
+TEST_P(PausesOfACallingGuest, DoNotHideTheTimeThatAPartnerTookBeforeThat) {
+  const auto pause = [&] {
+    world.scheduler.run_for(9s);
+    start_gateway();
+    ASSERT_TRUE(world.scheduler.run_until([&] { return calls_placed == 2; }, 5s));
+    last_call.on_end({.status = 200});
+  };
+  EXPECT_GT(time_a_call_across(pause), 7900ms);
 }
 
 TEST_P(ParkingOfABusyGuest, LetsItAnswerWhatItHasTaken) {

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "common/base/codec.h"
-#include "common/base/hash.h"
+#include "common/base/compression.h"
 #include "platform/http/headers.h"
 #include "platform/http/server.h"
 #include "support/loop_test.h"
@@ -15,6 +15,12 @@ namespace tercet::front {
 namespace {
 
 using testing::HasSubstr;
+
+constexpr VirtualTime kMade{5s};
+
+std::shared_ptr<gateway::CallRecord> record_of(Epoch epoch) {
+  return std::make_shared<gateway::CallRecord>(epoch);
+}
 
 bool is_in_doubt(const http::OwnedResponse& result, uint16_t refusal) {
   return result.status == 0 && result.body.ends_with(fmt::format("its repeat got {}", refusal));
@@ -31,6 +37,9 @@ class OutboundCallerTest : public test::LoopTest {
     if (request.target == "/again") return responder.send({200, "Idempotent-Replayed: true\r\n"});
     if (request.target == "/busy" && heard.size() <= busy_for)
       return responder.send({busy_status, busy_headers});
+    if (request.target == "/packed")
+      return responder.send({200, "Content-Encoding: zstd\r\n",
+                             compress(Bytes(std::stoul(Bytes(request.body)), 'x'))});
     if (request.target == "/largest") return responder.send({200, "", Bytes(kMaxBody, 'x')});
     responder.send(
         {201, "X-Code: 7\r\n", request.target == "/big" ? Bytes(kMaxBody + 1, 'x') : "approved"});
@@ -42,7 +51,8 @@ class OutboundCallerTest : public test::LoopTest {
                  {[&](const Response& response) {
                     outcome = {response.status, Bytes(response.headers), Bytes(response.body)};
                   },
-                  nullptr, may_have_been_sent, nullptr, nullptr, epoch});
+                  nullptr, may_have_been_sent ? std::optional(kMade) : std::nullopt, nullptr,
+                  nullptr, record_of(epoch)});
     EXPECT_TRUE(eventually([&] { return outcome.has_value(); }));
     return outcome.value();
   }
@@ -70,9 +80,9 @@ class OutboundCallerTest : public test::LoopTest {
   std::unique_ptr<http::Server> issuer = *http::Server::listen(
       loop, test::kAnyPort, {}, std::bind_front(&OutboundCallerTest::serve, this));
   const std::string url = "http://" + issuer->address();
-  GuestSpec spec{.id = {42}, .allowed_calls = {url}};
+  GuestSpec spec{.id = {42}, .allowed_calls = {url}, .idempotent_origins = {{url}}};
   Digest key;  // Of the next call.
-  OutboundCaller caller{loop, nullptr,
+  OutboundCaller caller{loop, CallTransport::over_http(loop, nullptr),
                         [this](const gateway::CallId&, const gateway::HearCallNews& hear) {
                           ++inquiries;
                           for (const gateway::CallNews& news : formers)
@@ -95,7 +105,7 @@ TEST_F(OutboundCallerTest, ARepeatedCallHasTheSameKeyAndNoOtherHas) {
 }
 
 TEST_F(OutboundCallerTest, ACallThatMayHaveBeenSentIsRepeatedUntilItsServerSaysHowItEnded) {
-  for (const uint16_t status : {409, 429, 503}) {
+  for (const uint16_t status : {409, 422, 429, 500, 503}) {
     busy_status = status;
     busy_headers = status == 503 ? "Retry-After: 0\r\n" : "";
     busy_for = 3;
@@ -110,7 +120,7 @@ TEST_F(OutboundCallerTest, ACallThatMayHaveBeenSentIsRepeatedUntilItsServerSaysH
 
 TEST_F(OutboundCallerTest, IfItNeverDoesTheOutcomeIsUnknown) {
   may_have_been_sent = true;
-  for (const uint16_t status : {408, 409, 425, 429, 503}) {
+  for (const uint16_t status : {400, 402, 404, 408, 409, 412, 422, 425, 429, 500, 503}) {
     busy_status = status;
     EXPECT_TRUE(is_in_doubt(place({"POST", url + "/busy"}, 1, 700ms), status)) << status;
   }
@@ -127,16 +137,18 @@ TEST_F(OutboundCallerTest, ACallIsNotSentAgainSoonerThanItsServerAsks) {
   EXPECT_EQ(heard.size(), 1u);
 }
 
-TEST_F(OutboundCallerTest, A503AfterWhichTheServerMayHaveActedIsRepeatedOnlyUnderTheGuestsOwnKey) {
+TEST_F(OutboundCallerTest, ACallThatMayHaveBeenSentIsNotSentAgainUnlessThatIsSafe) {
   may_have_been_sent = true;
-  busy_status = 503;
-  busy_for = 3;
-  EXPECT_TRUE(is_in_doubt(place({"POST", url + "/busy"}), 503));
-  EXPECT_EQ(heard.size(), 1u);
-  EXPECT_EQ(place({"POST", url + "/busy", "Idempotency-Key: own\r\n"}).status, 201);
+  spec.idempotent_origins = {};
+  const http::OwnedResponse result = place({"POST", url});
+  EXPECT_EQ(result.status, 0);
+  EXPECT_THAT(result.body, HasSubstr("the outcome is unknown"));
+  EXPECT_EQ(heard.size(), 0u);
+  EXPECT_EQ(place({"POST", url, "Idempotency-Key: own\r\n"}).status, 201);
+  EXPECT_EQ(place({"GET", url}).status, 201);
 }
 
-TEST_F(OutboundCallerTest, AfterARefusalTheFirstSendingsResultIsAwaitedAndNothingMoreIsSent) {
+TEST_F(OutboundCallerTest, TheFirstSendingsResultIsAwaitedAndNothingMoreIsSent) {
   for (const uint16_t status : {200, 409, 0}) {
     heard.clear();
     inquiries = 0;
@@ -146,19 +158,20 @@ TEST_F(OutboundCallerTest, AfterARefusalTheFirstSendingsResultIsAwaitedAndNothin
       result = {given.status, Bytes(given.headers), Bytes(given.body)};
     };
     caller.place(spec, 1, {60s, {"POST", url + "/busy"}},
-                 {.on_end = on_end, .may_have_been_sent = true, .epoch = {2}});
+                 {.on_end = on_end, .inherited = kMade, .record = record_of({2})});
     ASSERT_TRUE(eventually([&] { return inquiries > 3; }));
     formers[1] = {.result = Response{status, "", "first"}, .alone_through = {1}};
     ASSERT_TRUE(eventually([&] { return result.has_value(); }));
     EXPECT_EQ(std::tie(result->status, result->headers, result->body),
               std::tuple(status, "", "first"));
-    EXPECT_EQ(heard.size(), 1u);
+    EXPECT_EQ(heard.size(), 0u);
   }
 }
 
 TEST_F(OutboundCallerTest, ASendingThatWasCarriedOutCountsBeforeOneThatWasRefused) {
   may_have_been_sent = true;
-  formers = {{.result = Response{429}}, {.result = Response{200}}, {.result = Response{409}}};
+  epoch = {5};
+  formers = {{false, Response{429}, {1}}, {false, Response{200}, {2}}, {false, Response{409}, {3}}};
   EXPECT_EQ(place({"POST", url + "/busy"}).status, 200);
 }
 
@@ -170,70 +183,61 @@ TEST_F(OutboundCallerTest, AFirstSendingsRefusalIsNotTheResultIfAGatewayBetweenM
   EXPECT_EQ(place({"POST", url + "/busy"}).status, 201);
 }
 
-TEST_F(OutboundCallerTest, NorIsItIfTheServerMayHaveActedOnThisGatewaysSending) {
+TEST_F(OutboundCallerTest, ButItIsIfEachEpochBetweenHasEndedWithoutSendingIt) {
   may_have_been_sent = true;
-  epoch = {2};
-  busy_status = 503;
-  formers = {{.result = Response{429}, .alone_through = {1}}};
-  EXPECT_TRUE(is_in_doubt(place({"POST", url + "/busy"}), 503));
+  epoch = {3};
+  formers = {{false, Response{429}, {1}}, {.unsent_in = {{{2}, true, kNever}}}};
+  EXPECT_EQ(place({"POST", url}).status, 429);
+  EXPECT_EQ(heard.size(), 0u);
 }
 
-TEST_F(OutboundCallerTest, NorIsItIfBothGot503ButWereToldDifferentThings) {
+TEST_F(OutboundCallerTest, ACallThatNoEarlierEpochHasSentIsSentAsAFirstOne) {
   may_have_been_sent = true;
-  epoch = {2};
-  busy_status = 503;
-  for (const Response& first : {Response{503, "Retry-After: 1\r\n"}, {503, "", "not saved"}}) {
-    formers = {{.result = first, .alone_through = {1}}};
-    EXPECT_TRUE(is_in_doubt(place({"POST", url + "/busy"}), 503));
-  }
-  formers = {{.result = Response{503}, .alone_through = {1}}};
-  EXPECT_EQ(place({"POST", url + "/busy"}).status, 503);
-}
-
-TEST_F(OutboundCallerTest, NorIsItIfTheGuestHasBeenElsewhereWhileThatSendingWasUnderWay) {
-  for (const uint64_t returns_in : {2, 3}) {
-    busy_for = heard.size() + 1;
-    caller.place(spec, returns_in, {30s, {"POST", url + "/busy"}},
-                 {.on_end = [](const Response&) {}, .epoch = {1}});
-    may_have_been_sent = true;
-    epoch = {returns_in};
-    EXPECT_EQ(place({"POST", url + "/busy"}, returns_in).status, returns_in == 2 ? 409 : 201);
-  }
-}
-
-TEST_F(OutboundCallerTest, ARefusalIsFinalIfTheEpochBeforeHasEndedWithoutSendingTheCall) {
-  bool has_ended = false;
-  const auto result_of = [&](uint64_t number, uint64_t in_epoch) {
-    may_have_been_sent = true;
-    epoch = {in_epoch};
-    return place({"POST", url + "/full"}, number);
+  spec.idempotent_origins = {};
+  epoch = {3};
+  const auto status_after = [&](std::vector<gateway::UnsentEpoch> epochs) {
+    formers = {{.unsent_in = std::move(epochs)}};
+    return place({"POST", url + "/full"}).status;
   };
-  caller.place(
-      spec, 5, {30s, {"POST", url + "/never"}},
-      {.on_end = [](const Response&) {}, .epoch = {1}, .has_ended = [&] { return has_ended; }});
-  EXPECT_TRUE(is_in_doubt(result_of(6, 2), 429));
-  has_ended = true;
-  EXPECT_EQ(result_of(6, 2).status, 429);
-  EXPECT_TRUE(is_in_doubt(result_of(4, 2), 429));
-  EXPECT_TRUE(is_in_doubt(result_of(7, 3), 429));
-}
-
-TEST_F(OutboundCallerTest, ARefusalThatCameJustBeforeItsGuestLeftIsKeptForTheNextGateway) {
-  EXPECT_EQ(place({"POST", url + "/busy"}).status, 409);
-  may_have_been_sent = true;
-  epoch = {2};
-  EXPECT_EQ(place({"POST", url + "/busy"}, 1, 30s).status, 409);
+  const VirtualTime before = kMade - 1s, after = kMade + 1s;
+  EXPECT_EQ(status_after({{{2}, true, before}}), 429);
+  EXPECT_EQ(status_after({{{1}, true, before}, {{2}, true, after}}), 429);
+  EXPECT_EQ(status_after({{{2}, true, after}}), 0) << "the first epoch may have sent it";
+  EXPECT_EQ(status_after({{{1}, true, before}}), 0) << "the second may have";
+  formers = {{.unsent_in = {{{2}, /*has_ended=*/false}}}};
+  EXPECT_EQ(place({"POST", url}, 1, 300ms).status, 0);
   EXPECT_EQ(heard.size(), 2u);
 }
 
-TEST_F(OutboundCallerTest, AResultThatComesAfterItsGuestHasLeftIsKeptForTheNextGateway) {
-  const Call call{60s, {"POST", url}};
-  const gateway::CallId id{spec.id, 1, checksum(encode(call))};
-  caller.place(spec, 1, call,
-               {.on_end = [](const Response&) {}, .is_current = [] { return false; }});
-  EXPECT_TRUE(caller.news_of(id).is_under_way);
-  ASSERT_TRUE(eventually([&] { return caller.news_of(id).result.has_value(); }));
-  EXPECT_EQ(caller.news_of(id).result.value().body, "approved");
+TEST_F(OutboundCallerTest, ADeclaredHeaderCarriesTheKeyUnlessTheGuestHasSetIt) {
+  spec.idempotent_origins = {{url + "=Request-Id"}};
+  for (const char* headers : {"", "Idempotency-Key: own\r\n", "request-id: mine\r\n"})
+    place({"POST", url, headers});
+  EXPECT_EQ(http::find_header(heard.at(0), "request-id"), "00000000-0000-4000-8000-000000000000");
+  EXPECT_EQ(http::find_header(heard.at(1), "request-id"), "own");
+  EXPECT_EQ(http::find_header(heard.at(2), "request-id"), "mine");
+  EXPECT_THAT(heard[2], testing::Not(HasSubstr("Request-Id")));
+}
+
+TEST_F(OutboundCallerTest, ACompressedBodyIsDecodedUnlessTheGuestAskedForIt) {
+  const http::OwnedResponse plain = place({"POST", url + "/packed", "", "3"});
+  EXPECT_EQ(plain.body, "xxx");
+  EXPECT_FALSE(http::find_header(plain.headers, "content-encoding"));
+  EXPECT_TRUE(
+      is_compressed(place({"POST", url + "/packed", "Accept-Encoding: zstd\r\n", "3"}).body));
+  EXPECT_THAT(place({"POST", url + "/packed", "", "1048577"}).body, HasSubstr("too long"));
+}
+
+TEST_F(OutboundCallerTest, ASmallBodyThatUnpacksToALargeOneWaitsForRoom) {
+  Task read_on;
+  size_t size = 0;
+  caller.place(spec, 1, {30s, {"POST", url + "/packed", "", "1048576"}},
+               {[&](const Response& response) { size = response.body.size(); },
+                [&](Task task) { read_on = std::move(task); }});
+  ASSERT_TRUE(eventually([&] { return read_on != nullptr; }));
+  EXPECT_EQ(size, 0u);
+  read_on();
+  EXPECT_TRUE(eventually([&] { return size == kMaxBody; }));
 }
 
 TEST_F(OutboundCallerTest, AReplayIsTheOutcomeWhateverItsStatus) {
@@ -243,14 +247,15 @@ TEST_F(OutboundCallerTest, AReplayIsTheOutcomeWhateverItsStatus) {
 }
 
 TEST_F(OutboundCallerTest, NothingIsSentAgainWhileTheGuestMayHaveAnotherGateway) {
-  bool is_current = true;
+  bool is_current = false;
+  const auto may_send = [&] { return is_current || heard.empty(); };
   std::optional<uint16_t> status;
   caller.place(spec, 1, {60s, {"PUT", url + "/busy"}},
                {.on_end = [&](const Response& response) { status = response.status; },
-                .may_have_been_sent = true,
-                .is_current = [&] { return is_current; },
-                .is_confirmed = [&] { return is_current; }});
-  is_current = false;
+                .inherited = kMade,
+                .is_current = may_send,
+                .is_confirmed = may_send,
+                .record = record_of({2})});
   ASSERT_TRUE(eventually([&] { return !heard.empty(); }));
   run_for(500ms);
   EXPECT_EQ(heard.size(), 1u);
@@ -311,16 +316,13 @@ TEST_F(OutboundCallerTest, ALateOrOversizedResponseEndsTheCallWithTheReason) {
   EXPECT_THAT(big.body, HasSubstr("too long"));
 }
 
-TEST_F(OutboundCallerTest, ALargeResponseWaitsUnreadUntilTheLatestEpochHasRoomForIt) {
+TEST_F(OutboundCallerTest, ALargeResponseWaitsUnreadUntilThereIsRoomForIt) {
   Task read_on;
   std::optional<size_t> size;
   const gateway::CallHandler handler{[&](const Response& response) { size = response.body.size(); },
                                      [&](Task task) { read_on = std::move(task); }};
-  for (int epoch = 1; epoch <= 2; ++epoch) {
-    read_on = nullptr;
-    caller.place(spec, 1, {30s, {"GET", url + "/largest"}}, handler);
-    ASSERT_TRUE(eventually([&] { return read_on != nullptr; }));
-  }
+  caller.place(spec, 1, {30s, {"GET", url + "/largest"}}, handler);
+  ASSERT_TRUE(eventually([&] { return read_on != nullptr; }));
   for (uint64_t other = 2; other < 50; ++other) EXPECT_EQ(place({"GET", url}, other).status, 201);
   EXPECT_EQ(size, std::nullopt);
   read_on();
@@ -396,13 +398,6 @@ TEST_F(OutboundCallerTest, AnothersResponsesThatLeaveTheLoopNoBreakRationNoCalls
 TEST_F(OutboundCallerTest, CallsThatAnEarlierEpochLeftUnderWayFailNoNewOne) {
   place_stuck_calls();
   EXPECT_EQ(place({"GET", url}, 1000).status, 201);
-}
-
-TEST_F(OutboundCallerTest, ANewEpochTakesOverACallThatIsUnderWay) {
-  caller.place(spec, 1, {30s, {"POST", url}}, {[](const Response&) {}});
-  EXPECT_EQ(place({"POST", url}, 1).status, 201);
-  place({"POST", url}, 2);
-  EXPECT_EQ(heard.size(), 2);
 }
 
 }  // namespace

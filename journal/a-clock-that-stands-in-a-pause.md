@@ -1,0 +1,42 @@
+# A clock that stands in a pause, and a brake for its backlog
+
+Scripts: `pause-fails-orders-for-too-many-calls`, `long-pause-fails-charged-orders`
+
+## The problem
+
+After a pause, a guest runs through the missed time before any call can leave. Its own timers [gave up calls that then succeeded](a-pause-used-up-a-calls-timeout.md). And it took its whole backlog before any result:
+after 0.8 s, 535 of 9,000 orders failed at the limit of 256 calls, and after 18 s, 806 were charged and then pushed out by the limit of 8,192 open requests.
+
+## The clock
+
+Entries carry held spans (`HeldSpans`), and within one the monotonic clock of a guest with an open call stands (`HeldClock`). Four things had to be added to that idea.
+
+- **Where entries cut a span depends on the hosts, and must not show.** The first model moved the clock's offset to the end of each piece. A guest whose charges carried it past a cut would have lost those nanoseconds, and one whose last call ended in a piece would have stood to that piece's end.
+  So the clock is simply stopped, and is started by the first step after the span, or when the last call ends. `HeldClock.DoesNotShowWhereASpanWasCut` compares the states' hashes for pieces from 3 µs to 21 ms.
+- **A late step is not the only hold.** An idle guest has no step until its timer is due, while its result may have waited for a quorum all along. So the loss of a quorum, a congestion and a suspension are held too. Each is a counted slip already.
+- **A frozen gateway does not know since when.** It now ticks every 16 ms while a call is open.
+- **A new gateway knows only the last entry.** That of an idle guest may be as old as its call, whose timer would then begin anew. So an empty entry is sealed each second while a call is open.
+
+Letting the clock count instructions in a span, and leave out only waits, was dropped on paper: a guest with a busy worker would count the whole pause.
+
+## The brake
+
+Requests are set aside near a limit, and results pass them (`RequestBrake`). These were weighed on paper:
+
+| another way | why not |
+| --- | --- |
+| Hold requests at 256 calls, and keep that as the limit. | A request that makes two calls, or a result that leads to two, still fails. |
+| Hold them at 128. | It halves what a guest with a slow partner can serve today. So requests wait at 256, and the limit is 1,024. |
+| Hold them whenever that many calls are open. | A guest whose own jobs keep 256 open would never take a request, and one hung partner would stop every path of a guest for a minute at a time. |
+| Hold them only inside a held span. | The clients' retries come after it, and the guest is then on a high rung. |
+| Never push an open request out. | A guest with 8,192 open, no call and no timer can be woken only by another request. There, and only there, the oldest still gets 502. |
+
+A guest that puts each call off to a timer escapes the brake, since none is open while it takes the backlog. It has 1,024 calls, and beyond those must queue by itself.
+
+## What went wrong
+
+Both scripts passed while the brake on calls was not yet connected, on the higher limit alone. `RequestBrake.*` found that, with backlogs of 1,500 and 5,000 calls.
+
+## Tests
+
+`HeldSpans.*`, `HeldClock.*`, `RequestBrake.*`, `PausesOfACallingGuest.*`, which prove the bound for each kind of pause and both rules of release, `tests/languages/test_timeouts.py`, and the story `same-slips-with-calls`.

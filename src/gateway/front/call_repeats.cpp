@@ -1,0 +1,98 @@
+#include "gateway/front/call_repeats.h"
+
+#include <algorithm>
+#include <charconv>
+#include <ctime>
+
+#include "platform/http/headers.h"
+#include "platform/http/idempotent_origin.h"
+
+namespace tercet::front {
+namespace {
+
+using http::IdempotentOrigin;
+
+// RFC 9110, 9.2.1.
+bool is_safe_method(ByteView method) {
+  return method == "GET" || method == "HEAD" || method == "OPTIONS" || method == "TRACE";
+}
+
+// Empty unless the call's origin is declared to honour keys.
+std::optional<ByteView> declared_key_header(const GuestSpec& spec, const Request& call) {
+  if (spec.idempotent_origins.value.empty()) return std::nullopt;
+  const Result<net::Origin> origin = net::parse_origin(net::split_url(call.target).origin);
+  for (const std::string& text : spec.idempotent_origins.value) {
+    const Result<IdempotentOrigin> declared = IdempotentOrigin::parse(text);
+    if (declared && origin == declared->origin) return declared->header;
+  }
+  return std::nullopt;
+}
+
+// Servers that have a header of their own often take nothing but a UUID.
+Bytes as_uuid(const Digest& key) {
+  return fmt::format("{:08x}-{:04x}-4{:03x}-8{:03x}-{:012x}", key.high >> 32,
+                     key.high >> 16 & 0xffff, key.high & 0xfff, key.low >> 48 & 0xfff,
+                     key.low & 0xffff'ffff'ffff);
+}
+
+// The three forms of RFC 9110, 5.6.7.
+std::optional<std::time_t> parse_http_date(ByteView text) {
+  const std::string terminated(text);
+  for (const char* form : {"%a, %d %b %Y %T", "%a, %d-%b-%y %T", "%a %b %d %T %Y"}) {
+    std::tm parts{};
+    if (strptime(terminated.c_str(), form, &parts)) return timegm(&parts);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool may_send_again(const GuestSpec& spec, const Request& call) {
+  return is_safe_method(call.method) || call.method == "PUT" || call.method == "DELETE" ||
+         http::find_header(call.headers, IdempotentOrigin::kUsualHeader) ||
+         declared_key_header(spec, call);
+}
+
+void add_call_keys(const GuestSpec& spec, const Call& call, Bytes& headers) {
+  const auto own = http::find_header(call.request.headers, IdempotentOrigin::kUsualHeader);
+  if (!http::find_header(headers, IdempotentOrigin::kUsualHeader)) {
+    http::append_header(headers, IdempotentOrigin::kUsualHeader,
+                        fmt::format("\"tercet-{:016x}{:016x}\"", call.key.high, call.key.low));
+  }
+  const std::optional<ByteView> declared = declared_key_header(spec, call.request);
+  if (declared && !http::find_header(headers, *declared))
+    http::append_header(headers, *declared, own ? Bytes(*own) : as_uuid(call.key));
+}
+
+RepeatVerdict judge_repeat(ByteView method, const Response& answer) {
+  const uint16_t status = answer.status;
+  if (status == 0) return RepeatVerdict::kUnknown;
+  if (status < 400 ||
+      http::lists_token(http::find_header(answer.headers, "idempotent-replayed").value_or(""),
+                        "true"))
+    return RepeatVerdict::kOutcome;
+  constexpr uint16_t kNotNow[] = {408, 409, 422, 423, 425, 429, 503};
+  if (std::ranges::count(kNotNow, status) > 0) return RepeatVerdict::kAskAgain;
+  // No sending has changed anything, so this answer is as true as the first one's.
+  if (is_safe_method(method)) return RepeatVerdict::kOutcome;
+  return status >= 500 || http::find_header(answer.headers, "retry-after")
+             ? RepeatVerdict::kAskAgain
+             : RepeatVerdict::kUnknown;
+}
+
+Duration retry_after(ByteView headers, WallTime now) {
+  constexpr int64_t kDay = 24 * 3600;
+  const ByteView text = http::find_header(headers, "retry-after").value_or("");
+  int64_t seconds = 0;
+  if (const auto date = parse_http_date(text)) {
+    // By the server's own calendar, if it gives that.
+    const auto sent = parse_http_date(http::find_header(headers, "date").value_or(""));
+    seconds = *date - sent.value_or(now.time_since_epoch() / 1s);
+  } else if (std::from_chars(text.begin(), text.end(), seconds).ec ==
+             std::errc::result_out_of_range) {
+    seconds = kDay;
+  }
+  return std::chrono::seconds(std::clamp<int64_t>(seconds, 0, kDay));
+}
+
+}  // namespace tercet::front

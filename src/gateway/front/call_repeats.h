@@ -1,0 +1,30 @@
+// The rules for sending a guest's call more than once. All are pure functions.
+#pragma once
+
+#include "common/model/exchange.h"
+#include "common/model/spec.h"
+
+namespace tercet::front {
+
+// Whether a second sending can do no harm: the method is idempotent, the guest gave the call its
+// own Idempotency-Key, or the tenant has declared that the origin honours keys. `call` is as the
+// guest made it.
+bool may_send_again(const GuestSpec& spec, const Request& call);
+
+// Adds the call's key to `headers`, wherever the guest has not put its own. Every sending of a call
+// has the same.
+void add_call_keys(const GuestSpec& spec, const Call& call, Bytes& headers);
+
+// A failing answer to a repeat may be true of that sending alone. A bank says 409 or 422 while it
+// works on the first sending, and then charges the card.
+enum class RepeatVerdict {
+  kOutcome,
+  kAskAgain,  // A later sending may be told the outcome.
+  kUnknown,
+};
+RepeatVerdict judge_repeat(ByteView method, const Response& answer);
+
+// How long Retry-After asks for, in seconds or by a date. Zero if it is absent or malformed.
+Duration retry_after(ByteView headers, WallTime now);
+
+}  // namespace tercet::front

@@ -1,0 +1,69 @@
+// Has requests wait while their guest is near a limit, so that a backlog fails none of them.
+//
+// The problem: 800 orders gather in a pause of 0.8 s. The guest would take them all before the
+// first result, and have no room for their calls. With the brake it takes 256. The rest are set
+// aside, results pass them, and each result makes room for another.
+//
+// The brake must not starve a guest whose calls have nothing to do with its requests, nor make all
+// of a guest wait for one partner that hangs. So near the limit on calls, a request waits only
+// - while the call that the last request led to is open, and
+// - if it is no part of a pause's backlog, only until many of the calls have been out for long.
+//
+// At the limit on open requests it waits for as long as anything else can wake the guest.
+#pragma once
+
+#include <algorithm>
+
+#include "guest/replica/open_calls.h"
+#include "guest/replica/open_requests.h"
+
+namespace tercet::replica {
+
+class RequestBrake {
+ public:
+  // Longer than the top rung keeps a call at the gateway.
+  static constexpr Duration kPatience = 3s;
+  static constexpr VirtualTime kNoWait = VirtualTime::min();
+
+  struct Situation {
+    const OpenCalls& calls;
+    size_t open_requests;
+    bool has_timer;
+    VirtualTime oldest_input;
+    VirtualTime held_until;  // See HeldClock.
+  };
+
+  // If not, until() is kNoWait.
+  static bool is_near_a_limit(const OpenCalls& calls, size_t open_requests) {
+    return calls.reaches(OpenCalls::kMany) || open_requests >= OpenRequests::kMaxRequests;
+  }
+
+  void on_request() { is_on_request_ = true, call_of_request_ = 0; }
+  void on_result() { is_on_request_ = false; }
+  void on_call(uint64_t number) {
+    if (is_on_request_) call_of_request_ = number;
+  }
+  // Parked inputs are delivered at this time.
+  void on_recall(VirtualTime time) { recalled_at_ = time; }
+
+  // When the next request may be taken, if nothing else happens first.
+  VirtualTime until(const Situation& now) const {
+    const std::vector<Output>& calls = now.calls.outputs();
+    if (now.open_requests >= OpenRequests::kMaxRequests && (now.has_timer || !calls.empty()))
+      return kNever;
+    if (!now.calls.reaches(OpenCalls::kMany) || !now.calls.is_open(call_of_request_))
+      return kNoWait;
+    if (now.oldest_input <= std::max(now.held_until, recalled_at_)) return kNever;
+    const Output& typical = calls[std::min(calls.size(), OpenCalls::kMany.calls) / 2];
+    return std::max(typical.at, now.held_until) + kPatience;
+  }
+
+  TERCET_FIELDS(is_on_request_, call_of_request_, recalled_at_)
+
+ private:
+  bool is_on_request_ = false;  // The guest's last event was a request.
+  uint64_t call_of_request_ = 0;
+  VirtualTime recalled_at_;
+};
+
+}  // namespace tercet::replica

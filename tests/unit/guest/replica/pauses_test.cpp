@@ -1,0 +1,149 @@
+// A pause of the cluster uses up no timer of a calling guest, and its backlog fails nothing.
+#include "guest/replica/open_calls.h"
+#include "guest/replica/open_requests.h"
+#include "unit/guest/replica/driver.h"
+
+namespace tercet::replica {
+namespace {
+
+GuestSpec spec_for_pauses(std::vector<std::string> env = {}) {
+  GuestSpec spec = usual_spec(std::move(env));
+  spec.format = Format::kFourth;
+  return spec;
+}
+
+void run_held(Driver& driver, Duration span) {
+  driver.replica().hold({driver.now(), driver.now() + span});
+  driver.run_for(span);
+}
+
+// How far its monotonic clock is behind virtual time, in whole milliseconds.
+int64_t milliseconds_stood(Driver& driver) {
+  const Received reply = driver.ask({"/now"});
+  return (reply.at.time_since_epoch() - Duration(reply.number()) + 500us) / 1ms;
+}
+
+TEST(HeldClock, StandsOnlyWhileACallIsOpenAndNeverCatchesUp) {
+  Driver driver("puppet", spec_for_pauses());
+  run_held(driver, 1s);
+  EXPECT_EQ(milliseconds_stood(driver), 0);
+  driver.send({"/call", "http://a/"});
+  driver.replica().hold({driver.now(), driver.now() + 5s});
+  driver.run_for(2s);
+  driver.deliver(CallResult{1, {200}});
+  driver.run_for(1min);
+  EXPECT_EQ(milliseconds_stood(driver), 2000);
+  const Received calendar = driver.ask({"/calendar"});
+  EXPECT_LT(abs(WallTime(Duration(calendar.number())) - usual_spec().born -
+                calendar.at.time_since_epoch()),
+            1ms);
+}
+
+TEST(HeldClock, PutsATimeoutOffByTheSpanEvenAcrossASnapshot) {
+  Driver driver("puppet", spec_for_pauses({"TIMEOUT_NS=500000000"}));
+  driver.ask({"/call", "http://a/"});
+  driver.run_for(100ms);
+  run_held(driver, 5min);
+  driver.restore();
+  run_held(driver, 5min);
+  driver.run_for(390ms);
+  EXPECT_EQ(driver.log(), "");
+  driver.run_for(20ms);
+  EXPECT_EQ(driver.log(), "timed out\n");
+}
+
+TEST(HeldClock, DoesNotShowWhereASpanWasCut) {
+  const auto state_after = [](Duration piece) {
+    Driver driver("puppet", spec_for_pauses({"TIMEOUT_NS=3000000"}));
+    for (const Sent& request : std::vector<Sent>{{"/call", "http://a/"},
+                                                 {"/stamp/200000"},
+                                                 {"/large/99999"},
+                                                 {"/now"},
+                                                 {"/trap"},
+                                                 {"/sleep/5"},
+                                                 {"/now"}})
+      driver.send(request);
+    while (driver.now() < VirtualTime(21ms)) run_held(driver, piece);
+    driver.run_for(20ms);
+    EXPECT_EQ(driver.outputs_of(OutputKind::kReply).size(), 7u);
+    return driver.snapshot();
+  };
+  const Digest whole = state_after(21ms);
+  for (const Duration piece : {7000us, 100us, 3us}) EXPECT_EQ(state_after(piece), whole);
+}
+
+TEST(HeldClock, LetsACrashBeUndoneBeforeInAndAfterASpan) {
+  Driver driver("puppet", spec_for_pauses());
+  driver.ask({"/call", "http://a/"});
+  for (int round = 0; round < 12; ++round) {
+    const int64_t stamp = driver.ask({"/stamp/10"}).number();
+    if (round % 3 == 1) driver.replica().hold({driver.now(), driver.now() + round * 1ms});
+    EXPECT_EQ(driver.ask({"/trap"}).status, 500);
+    EXPECT_EQ(driver.ask({"/count"}).number(), stamp + 1);
+  }
+}
+
+TEST(HeldClock, IsIgnoredInTheThirdFormat) {
+  GuestSpec spec = usual_spec();
+  spec.format = Format::kThird;
+  Driver driver("puppet", spec);
+  driver.ask({"/call", "http://a/"});
+  run_held(driver, 1s);
+  EXPECT_EQ(milliseconds_stood(driver), 0);
+}
+
+// Answers each call `latency` after it sees it, until no more come.
+void serve_all_calls(Driver& driver, Duration latency) {
+  for (size_t answered = 0;;) {
+    driver.run_for(latency);
+    const size_t made = driver.outputs_of(OutputKind::kCall).size();
+    if (made == answered) return;
+    while (answered < made) driver.deliver(CallResult{++answered, {200}});
+  }
+}
+
+TEST(RequestBrake, LetsAParkedBacklogThroughHoweverSlowThePartnerIs) {
+  Driver driver("checkout", spec_for_pauses({"ISSUER_URL=http://a/"}));
+  std::vector<InputId> orders(1500);
+  for (InputId& order : orders) order = driver.park({"/charge", R"({"card":1,"amount":5})"});
+  driver.run_for(10s);
+  driver.replica().recall(driver.now());
+  driver.run_for(1s);
+  driver.restore();
+  serve_all_calls(driver, 20s);
+  for (const InputId order : orders) ASSERT_EQ(driver.reply_to(order).value().status, 200);
+}
+
+TEST(RequestBrake, LeavesRoomForRequestsThatMakeManyCalls) {
+  Driver driver("puppet", spec_for_pauses());
+  for (int order = 0; order < 50; ++order) driver.send({"/call/100", "http://a/"});
+  serve_all_calls(driver, 100ms);
+  EXPECT_EQ(driver.outputs_of(OutputKind::kCall).size(), 5000u);
+}
+
+TEST(RequestBrake, DoesNotLetAHungPartnerStopTheWholeGuest) {
+  Driver driver("puppet", spec_for_pauses());
+  EXPECT_LT(driver.ask({"/call/2000", "http://a/"}).number(), 0);
+  EXPECT_EQ(driver.outputs_of(OutputKind::kCall).size(), OpenCalls::kMost.calls);
+  EXPECT_LT(driver.ask({"/count"}).at, VirtualTime(4s));
+  const VirtualTime sent = driver.now();
+  EXPECT_LT(driver.ask({"/count"}).at - sent, 1ms);
+  EXPECT_EQ(driver.log(), "");
+}
+
+TEST(RequestBrake, GivesNoOpenRequestUpWhileAResultMayAnswerIt) {
+  Driver driver("puppet", spec_for_pauses());
+  driver.ask({"/call/2", "http://a/"});
+  const InputId oldest = driver.send({"/hold"});
+  for (size_t more = 0; more < OpenRequests::kMaxRequests + 99; ++more) driver.send({"/hold"});
+  driver.run_for(30s);
+  EXPECT_FALSE(driver.reply_to(oldest));
+  for (const uint64_t call : {1, 2}) {
+    driver.deliver(CallResult{call, {200, "", "release"}});
+    driver.run_for(1s);
+  }
+  EXPECT_EQ(driver.ask({"/count"}).number(), OpenRequests::kMaxRequests + 101);
+}
+
+}  // namespace
+}  // namespace tercet::replica

@@ -1,0 +1,27 @@
+#include "protocol/schedule/held_spans.h"
+
+#include <gmock/gmock.h>
+
+namespace tercet::protocol {
+namespace {
+
+TEST(HeldSpans, GiveEachEntryItsOwnPartOfAllCauses) {
+  const auto span = [](Duration from, Duration until) {
+    return HeldSpan{VirtualTime(from), VirtualTime(until)};
+  };
+  HeldSpans held(8ms);
+  held.add(span(8ms, 16ms));
+  held.begin(HoldCause::kLateStep, VirtualTime(32ms));
+  held.begin(HoldCause::kLateStep, VirtualTime(40ms));
+  held.begin(HoldCause::kNoService, VirtualTime(48ms));
+  EXPECT_THAT(held.take(VirtualTime(64ms)),
+              testing::ElementsAre(span(8ms, 16ms), span(32ms, 64ms)));
+  held.end(HoldCause::kLateStep, VirtualTime(72ms));
+  held.end(HoldCause::kNoService, VirtualTime(96ms));
+  EXPECT_THAT(held.take(VirtualTime(80ms)), testing::ElementsAre(span(64ms, 80ms)));
+  EXPECT_THAT(held.take(VirtualTime(800ms)), testing::ElementsAre(span(80ms, 96ms)));
+  EXPECT_TRUE(held.take(VirtualTime(808ms)).empty());
+}
+
+}  // namespace
+}  // namespace tercet::protocol
