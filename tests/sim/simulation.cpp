@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/membership/env_encryption.h"
 #include "common/base/codec.h"
 #include "common/base/files.h"
 #include "common/base/hash.h"
@@ -140,10 +141,20 @@ void Simulation::start(controller::Deployment deployment) {
   });
 }
 
+GuestSpec Simulation::spec_with_env(GuestId guest) {
+  GuestSpec spec = census.find(guest)->spec;
+  for (Machine* machine : fleet.with_role(Role::kHost)) {
+    if (machine->node && cluster::decrypt_env(spec, machine->host()->host().env_keys()[guest]))
+      break;
+  }
+  return spec;
+}
+
 uint64_t Simulation::upgrade(GuestId guest, Random& choices, bool force) {
   Machine* leader = fleet.leader();
   if (!leader) return 0;
-  const GuestSpec& spec = census.find(guest)->spec;
+  const GuestSpec spec = spec_with_env(guest);
+  if (cluster::is_env_encrypted(spec)) return 0;
   controller::UpgradeOrder order{to_hex(choices.bytes(4)), spec, {revision_of(spec)}};
   const bool is_bad = choices.percent(25);
   if (is_bad) order.id[0] = TALLY_BAD_UPGRADE;
@@ -172,9 +183,7 @@ uint64_t Simulation::upgrade(GuestId guest, Random& choices, bool force) {
   return token;
 }
 
-uint64_t Simulation::revision_in_etcd(GuestId guest) const {
-  return token_of(census.find(guest)->spec.env);
-}
+uint64_t Simulation::revision_in_etcd(GuestId guest) { return token_of(spec_with_env(guest).env); }
 
 bool Simulation::upgrades_have_ended() {
   return std::ranges::none_of(

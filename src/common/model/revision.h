@@ -30,12 +30,13 @@ struct Revision {
   std::string caller_token_hash;
   bool restart_on_crash = false;
   bool listen = false;
+  Since<Format::kFourth, std::vector<std::string>> idempotent_origins;
   Since<Format::kFourth, Bytes> encrypted_env;
 
   bool operator==(const Revision&) const = default;
   TERCET_FIELDS(format, number, module, program_size, env, mips, memory_mib, data_mib, rate_limit,
                 bandwidth_mib, key_limit, key_history, key_lifetime, allowed_calls,
-                caller_token_hash, restart_on_crash, listen, encrypted_env)
+                caller_token_hash, restart_on_crash, listen, idempotent_origins, encrypted_env)
 };
 
 // Whether a program that runs under `from` must be replaced for `to` to take effect.

@@ -152,6 +152,11 @@ struct GuestSpec {
   Since<Format::kThird, std::vector<FormerOrigin>> former_calls;  // Newest first.
   // Secret, in hex. A restored guest goes on hashing keys under its backup's: see CheckedKey.
   Since<Format::kThird, std::string> inherited_key_seed;
+  // "ORIGIN" or "ORIGIN=HEADER": servers that act once for each key, so that a call to them may be
+  // sent again. There are none by default, since a server that ignores keys would charge twice.
+  // List each whose manual promises it: the calls that are open when a gateway dies then get their
+  // answers, and not "unknown". See journal/calls-at-most-once.md.
+  Since<Format::kFourth, std::vector<std::string>> idempotent_origins;
   // See cluster/membership/env_encryption.h. In etcd the first stands in for `env`, and the key,
   // which is secret, is left out.
   Since<Format::kFourth, Bytes> encrypted_env;
@@ -163,7 +168,7 @@ struct GuestSpec {
                 allowed_calls, caller_token_hash, credential_headers, ignored_headers,
                 bandwidth_mib, data_mib, data_path, host_name, restart_on_crash, revision,
                 first_revision, upgrade, retired, protect, origin, listen, former_calls,
-                inherited_key_seed, encrypted_env, env_key, env_key_hash)
+                inherited_key_seed, idempotent_origins, encrypted_env, env_key, env_key_hash)
 };
 
 // The number of the last upgrade that is over: it took over, was undone, or was given up.
