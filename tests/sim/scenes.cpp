@@ -30,7 +30,7 @@ Simulation::Setup draw_setup(uint64_t seed) {
   setup.spec.key_limit = 10'000;
   setup.spec.allowed_calls = {"http://outside"};
   // Such a guest runs only where its key has come.
-  if (seed % 2 == 1) setup.spec.env = {"BANK_KEY=secret"};
+  if (seed % 2 == 1) setup.spec.env = {"KEY=abc"};  // Too short to pass for an upgrade.
   return setup;
 }
 

@@ -30,7 +30,7 @@ const Bytes& tally_module() {
 // Of the upgrade that gave a guest this environment.
 uint64_t token_of(const std::vector<std::string>& env) {
   uint64_t token = 0;
-  if (!env.empty()) std::memcpy(&token, env[0].data() + std::strlen(TALLY_UPGRADE), sizeof token);
+  if (!env.empty() && env[0].starts_with(TALLY_UPGRADE)) std::memcpy(&token, env[0].data() + std::strlen(TALLY_UPGRADE), sizeof token);
   return token;
 }
 
