@@ -327,6 +327,32 @@ paths:
         "409": {$ref: "#/components/responses/Problem", description: They may be the newest replicas of a guest that waits.}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/archive/guests/{guest}/restore:
+    parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
+    post:
+      summary: Fence the guest that last had this name, and continue it from the archive.
+      description: It answers once the guest serves. See archive.md.
+      operationId: restoreFromArchive
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ArchiveRestore"}}}}
+      responses:
+        "200":
+          description: The continuation.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Guest"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/archive/site:
+    post:
+      summary: Put back the tenants and quotas of the cluster that the archivers served before.
+      operationId: restoreSite
+      tags: [controller]
+      responses:
+        "200":
+          description: That cluster's guests which are yet to be restored here.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/ArchivedGuest"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/rebuild:
     post:
       summary: One round of putting back the guests that hosts keep and etcd does not list.
@@ -790,6 +816,7 @@ components:
         caller_token: {type: string, description: "Callers must then present it."}
         credential_headers: {type: array, items: {type: string}, description: "Further headers that a repeated key must bring unchanged."}
         protect: {type: boolean, default: false, description: "Stopping it then gets 403."}
+        archive: {enum: [calls, all], default: calls, description: "What waits for the archive."}
         former_tenant: {type: string, description: "For a restore by the operator that names no tenant."}
         caller_token_hash: {type: string, description: "For a restore that gives no token. SHA-256, in hex."}
         restart_on_crash: {type: boolean, default: false, description: "After a crash that cannot be undone, it starts again on its files."}
@@ -919,6 +946,12 @@ components:
         crashes: {type: integer, description: "Those that cost only their request, in all epochs."}
         data_used_percent: {type: integer, description: "How much of its data_mib its files and its store take."}
         store_full: {type: boolean, description: "Only the store's reserve is left, so calls that may write are refused."}
+        archive:
+          type: object
+          properties:
+            archivers: {type: array, items: {type: string}, description: "None if it is not archived."}
+            behind: {type: array, items: {type: string}, description: "Those that are down or have yet to catch up."}
+            lag_ms: {type: number, description: "The age of the oldest saved entry that most of them cannot replay."}
         late_medians: {type: integer, description: "Decisions later than their anchor."}
         missed_ticks: {type: integer, description: "Outputs whose second copy missed its tick, or its deadline."}
         slips: {type: integer, description: "Times that the guest's schedule could not be kept."}
@@ -953,7 +986,7 @@ components:
       type: object
       properties:
         kind:
-          enum: [late-step, late-save, resumption, late-median, congestion, long-end, quorum-lost, new-gateway, clock-jump,
+          enum: [late-step, late-save, late-archive, resumption, late-median, congestion, long-end, quorum-lost, new-gateway, clock-jump,
                  overflow, upgrade, overrun, straggler, new-deadline, overload]
         slips: {type: integer}
 
@@ -1121,6 +1154,34 @@ components:
         guests: {type: integer}
         tenant: {type: string, description: "If not empty, it serves only this tenant's guests."}
 
+    ArchiveRestore:
+      type: object
+      properties:
+        succession: {type: integer, default: 0, description: "From an ArchivedGuest. 0 for the last guest of the name."}
+        replace: {type: boolean, default: false, description: "Even if this cluster lists the guest."}
+        force: {type: boolean, default: false, description: "For the operator: one archiver will do."}
+
+    ArchivedGuest:
+      type: object
+      properties:
+        name: {type: string}
+        succession: {type: integer, description: "Names a guest together with its continuations."}
+
+    Archiver:
+      type: object
+      properties:
+        id: {type: string}
+        machine: {type: string}
+        zone: {type: string, description: "Empty if it has none."}
+        pid: {type: integer}
+        admin_url: {type: string}
+        newest_format: {type: integer, description: "That its release knows."}
+        state: {enum: [up, down]}
+        set: {type: string}
+        tenant: {type: string, description: "To which its set is dedicated, if any."}
+        guests: {type: integer, description: "In its archive, stopped ones included."}
+        bytes: {type: integer}
+
     Controller:
       type: object
       properties:
@@ -1138,6 +1199,7 @@ components:
       properties:
         hosts: {type: array, items: {$ref: "#/components/schemas/Host"}}
         gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
+        archivers: {type: array, items: {$ref: "#/components/schemas/Archiver"}}
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
         guests: {type: array, items: {$ref: "#/components/schemas/Guest"}}
         quotas: {type: array, items: {$ref: "#/components/schemas/Quota"}, description: "Of the tenants that have guests, debts or a quota of their own."}
@@ -1250,7 +1312,7 @@ components:
       properties:
         scheme: {enum: [http, https]}
         path: {type: string, description: "Of its metrics, with a viewer's token that only this node takes."}
-        role: {enum: [controller, gateway, host]}
+        role: {enum: [controller, gateway, host, archiver]}
         node: {type: string}
         machine: {type: string}
 
@@ -1259,7 +1321,7 @@ components:
       description: What does not apply to the node's role is zero.
       properties:
         id: {type: string}
-        role: {enum: [controller, gateway, host, etcd]}
+        role: {enum: [controller, gateway, host, archiver, etcd]}
         incarnation: {type: integer, description: "Differs after a restart."}
         cpu_seconds: {type: number}
         resident_bytes: {type: integer}

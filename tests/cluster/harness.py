@@ -168,8 +168,8 @@ class Cluster:
         status = json.loads(tercet("up", "--dir", self.folder, "--detach", "--json", *words,
                                    nodes_build=nodes_build).stdout)
         # Their addresses never change, so these serve while no controller does.
-        self.nodes = {node["id"]: node for role in ("hosts", "gateways", "controllers")
-                      for node in status[role]}
+        self.nodes = {node["id"]: node for role in ("hosts", "gateways", "controllers", "archivers")
+                      for node in status.get(role, [])}
 
     def down(self):
         try:

@@ -62,9 +62,9 @@ def in_several_files(pattern, suffixes):
 
 
 class TopLevel(unittest.TestCase):
-    def test_src_has_at_most_ten_folders(self):
+    def test_src_has_at_most_eleven_folders(self):
         folders = sorted(path.name for path in SOURCE.iterdir() if path.is_dir())
-        self.assertLessEqual(len(folders), 10, folders)
+        self.assertLessEqual(len(folders), 11, folders)
 
     def test_their_includes_form_no_cycle(self):
         try:

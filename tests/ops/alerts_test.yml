@@ -80,6 +80,18 @@ tests:
           - exp_labels: {job: tercet, severity: warning}
             exp_annotations: {summary: 4 guests have a seat that no other host could take over. Add hosts.}
 
+  - name: the archive falls behind a guest
+    interval: 1m
+    input_series:
+      - {series: 'tercet_guest_archive_lag_seconds{guest="shop"}', values: 0.2 0.2 0.2 20 80 140}
+    alert_rule_test:
+      - {alertname: TercetArchiveLags, eval_time: 2m}
+      - alertname: TercetArchiveLags
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {guest: shop, severity: critical}
+            exp_annotations: {summary: "The archive is 2m 20s behind shop, whose calls wait."}
+
   - name: a zone stays away
     interval: 1m
     input_series:

@@ -32,7 +32,7 @@ def validate(value, schema):
 
 
 class Description(ClusterTest):
-    SHARED = {"hosts": 7, "gateways": 2}
+    SHARED = {"hosts": 7, "gateways": 2, "archivers": 1}
 
     @classmethod
     def setUpClass(cls):
@@ -162,6 +162,8 @@ class Description(ClusterTest):
         self.call("getRecord", 200, offset=0)
         self.call("discardKept", 404, id="7")
         self.call("rebuild", 200, {"dry_run": True, "lost": [], "force": [], "guest": ""})
+        self.call("restoreSite", 404)
+        self.call("restoreFromArchive", 404, {"succession": 0, "replace": False, "force": False}, guest="unknown")
         self.call("drainHost", 204, host="h7")
         self.call("undrainHost", 204, host="h7")
         self.call("forgetNode", 409, id="h7")

@@ -62,7 +62,7 @@ class Package(unittest.TestCase):
         for unit in units.glob("*.service"):
             unit.write_text(unit.read_text().replace("ExecStart=", f"ExecStart={self.root}/usr/bin/"))
         environment = {**os.environ, "SYSTEMD_UNIT_PATH": f"{units}:"}
-        for role in ("host", "gateway", "controller"):
+        for role in ("host", "gateway", "controller", "archiver"):
             unit = f"tercet-{role}@one.service"
             self.assertEqual(run("systemd-analyze", "verify", unit, env=environment), "")
             # An unconfined service scores 96, so this shows that the common settings apply.
@@ -95,7 +95,7 @@ class Package(unittest.TestCase):
         return process
 
     def test_systemd_never_gives_up_on_a_node(self):
-        for role in ("host", "gateway", "controller"):
+        for role in ("host", "gateway", "controller", "archiver"):
             unit = self.unit(role, "one")
             self.assertEqual(unit["Service.Restart"], ["on-failure"])
             self.assertEqual(unit.get("Unit.StartLimitIntervalSec"), ["0"])

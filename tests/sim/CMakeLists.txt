@@ -8,6 +8,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(simulate EXCLUDE_FROM_ALL ${sources})
 target_link_libraries(simulate PRIVATE tercet::fakes tercet::tools::lab::audit tercet::controller::core
                                        tercet::gateway::front tercet::host::core tercet::tools::lab::key
+                                       tercet::archiver::core
                                        CLI11::CLI11)
 set_property(SOURCE simulation.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_TALLY_FOLDER="${CMAKE_CURRENT_BINARY_DIR}")
@@ -156,6 +157,10 @@ foreach(story two-gateways-cut-from-the-hosts start-on-a-cut-gateway gateway-cut
 endforeach()
 tercet_open_bug(gateway-cut-from-its-hosts "a gateway that reaches the hosts"
                 --story gateway-cut-from-its-hosts --seeds 1)
+foreach(story site-lost original-cut-off restores-race one-archiver-lost archive-rots)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 50)
+endforeach()
+add_test(NAME sim.archived COMMAND simulate --archived --seeds 100)
 add_test(NAME sim.listen-new-settings COMMAND simulate --listen --story new-settings --seeds 50)
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)

@@ -83,12 +83,14 @@ Fleet::Fleet(World& world, Narration& narration, Plan plan)
   add(Role::kHost, 'h', plan_.hosts);
   add(Role::kGateway, 'g', plan_.gateways);
   add(Role::kController, 'c', plan_.controllers);
+  add(Role::kArchiver, 'a', plan_.archivers);
 
   if (!narration.tracing()) return;
   world.fabric.tap = [this](const std::string& from, const std::string& to, ByteView message) {
     const Role sender = named(from).role;
     const Role receiver = named(to).role;
     if (sender == receiver || sender == Role::kController || receiver == Role::kController) return;
+    if (sender == Role::kArchiver || receiver == Role::kArchiver) return;
     for (const std::string& line : describe_frame(message, sender == Role::kGateway)) {
       narration_.say("{} > {} {}", from, to, line);
     }
@@ -109,8 +111,17 @@ void Fleet::start(Machine& machine) {
     return install<ControllerNode>(*this, machine, world_, narration_)
         .open(machine.disk, record_of<cluster::ControllerRecord>(machine));
   }
+  if (machine.role == Role::kArchiver) return start_archiver(machine);
   Source& source = swear_in(machine);
   machine.role == Role::kHost ? start_host(machine, source) : start_gateway(machine, source);
+}
+
+void Fleet::give_up(Machine& machine, const Error& error) {
+  if (!machine.disk.failing()) {
+    narration_.violation("{} gave up on a working disk: {}", machine.name, error.message);
+  }
+  narration_.say("{} gives up: {}", machine.name, error.message);
+  machine.node->process.loop.after(0ns, [this, &machine] { kill(machine); });
 }
 
 void Fleet::start_host(Machine& machine, Source& source) {
@@ -119,19 +130,12 @@ void Fleet::start_host(Machine& machine, Source& source) {
   if (machine.name != "h1" && machine.name != "h2" && machine.name != "h3") {
     self.memory_mib = plan_.spare_memory_mib;
   }
-  const auto give_up = [this, &machine](const Error& error) {
-    if (!machine.disk.failing()) {
-      narration_.violation("{} gave up on a working disk: {}", machine.name, error.message);
-    }
-    narration_.say("{} gives up: {}", machine.name, error.message);
-    machine.node->process.loop.after(0ns, [this, &machine] { kill(machine); });
-  };
   host::Host::Options options = plan_.host;
-  options.on_failure = give_up;
+  options.on_failure = std::bind_front(&Fleet::give_up, this, std::ref(machine));
   const Result<> opened = install<HostNode>(*this, machine, world_, narration_)
                               .open(machine.disk, self, options, source);
   if (opened) return;
-  give_up(opened.error());
+  give_up(machine, opened.error());
   kill(machine);
 }
 
@@ -151,6 +155,19 @@ void Fleet::start_gateway(Machine& machine, Source& source) {
   }
   install<GatewayNode>(*this, machine, world_, narration_)
       .open(record_of<cluster::GatewayRecord>(machine), options, source);
+}
+
+void Fleet::start_archiver(Machine& machine) {
+  auto self = record_of<cluster::ArchiverRecord>(machine);
+  self.set = "main";
+  self.set_size = plan_.archivers;
+  archive::Archiver::Options options = plan_.archiver;
+  options.store.on_failure = std::bind_front(&Fleet::give_up, this, std::ref(machine));
+  const Result<> opened =
+      install<ArchiverNode>(*this, machine, world_, narration_).open(machine.disk, self, options);
+  if (opened) return;
+  give_up(machine, opened.error());
+  kill(machine);
 }
 
 void Fleet::kill(Machine& machine) {

@@ -38,6 +38,8 @@ class Fleet {
     gateway::GatewayOptions gateway;
     bool has_real_callers = false;          // See RealCaller.
     FormatRange formats = known_formats();  // That nodes say they know.
+    size_t archivers = 0;
+    archive::Archiver::Options archiver;
   };
   static constexpr uint32_t kSlots = 3;
 
@@ -82,6 +84,8 @@ class Fleet {
   Source& swear_in(Machine& machine);
   void start_host(Machine& machine, Source& source);
   void start_gateway(Machine& machine, Source& source);
+  void start_archiver(Machine& machine);
+  void give_up(Machine& machine, const Error& error);
 
   World& world_;
   Narration& narration_;

@@ -139,6 +139,7 @@ int main(int argc, char** argv) {
   app.add_flag("--listen", Simulation::guests_listen, "The guests take their requests on sockets");
   app.add_flag("--large", Simulation::guests_are_large, "Every guest needs a standby");
   app.add_flag("--huge", Simulation::guests_are_huge, "Every guest needs a reserve too");
+  app.add_flag("--archived", Simulation::guests_are_archived, "The cluster has three archivers");
   app.add_flag("--trace", options.tracing, "Print all that happens");
   app.add_flag("--probes", options.probes, "Print how many seeds reached each rare path");
   CLI11_PARSE(app, argc, argv);

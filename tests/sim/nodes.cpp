@@ -85,4 +85,12 @@ void ControllerNode::open(Disk& disk, cluster::ControllerRecord self) {
   controller_ = controller::Controller::open(context_, std::move(self), lent).value();
 }
 
+Result<> ArchiverNode::open(Disk& disk, cluster::ArchiverRecord self,
+                            archive::Archiver::Options options) {
+  auto archiver = archive::Archiver::open(context_, std::move(self), disk, std::move(options));
+  TERCET_TRY(archiver);
+  archiver_ = std::move(*archiver);
+  return {};
+}
+
 }  // namespace tercet::sim

@@ -1,4 +1,4 @@
-// The three kinds of process: the real objects, joined as src/node/core joins them, on a fake
+// The four kinds of process: the real objects, joined as src/node/core joins them, on a fake
 // runtime.
 #pragma once
 
@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "archiver/core/archiver.h"
 #include "cluster/membership/gateway_agent.h"
 #include "cluster/membership/host_agent.h"
 #include "cluster/membership/remote_store.h"
@@ -84,6 +85,17 @@ class ControllerNode final : public Node {
 
  private:
   std::unique_ptr<controller::Controller> controller_;
+};
+
+class ArchiverNode final : public Node {
+ public:
+  using Node::Node;
+
+  Result<> open(Disk& disk, cluster::ArchiverRecord self, archive::Archiver::Options options);
+  bool ready() const override { return archiver_->ready(); }
+
+ private:
+  std::unique_ptr<archive::Archiver> archiver_;
 };
 
 }  // namespace tercet::sim

@@ -7,6 +7,7 @@
 #include "common/base/hash.h"
 #include "controller/policy/standby_policy.h"
 #include "host/storage/snapshot_file.h"
+#include "sim/archive_stories.h"
 #include "sim/describe.h"
 #include "tools/lab/audit/audit.h"
 
@@ -33,13 +34,21 @@ uint64_t token_of(const std::vector<std::string>& env) {
   return token;
 }
 
+Fleet::Plan with_archivers(Fleet::Plan plan, uint64_t seed) {
+  Random random(seed);
+  plan.archivers = 3;
+  plan.archiver = draw_archiver_options(random);
+  return plan;
+}
+
 }  // namespace
 
 Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
     : world(seed),
       narration(world.scheduler, seed, tracing),
       random(world.random.fork()),
-      fleet(world, narration, setup.fleet),
+      fleet(world, narration,
+            guests_are_archived ? with_archivers(setup.fleet, seed) : setup.fleet),
       census(world, narration, fleet),
       clients(world, narration, fleet, census),
       custody(world, narration, fleet, census, clients),

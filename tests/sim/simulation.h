@@ -27,6 +27,7 @@ class Simulation {
   // Likewise: as Setup::large_guests.
   static inline bool guests_are_large = false;
   static inline bool guests_are_huge = false;
+  static inline bool guests_are_archived = false;
 
   // Returns when every guest serves.
   Simulation(uint64_t seed, bool tracing, const Setup& setup);

@@ -7,6 +7,7 @@
 
 #include "common/base/probe.h"
 #include "controller/policy/standby_policy.h"
+#include "sim/archive_stories.h"
 #include "sim/calls_story.h"
 #include "sim/cut_gateway_stories.h"
 #include "sim/dawdler_story.h"
@@ -634,6 +635,11 @@ constexpr std::array kStories = {
     Story{"held", 0, held_and_revived},
     Story{"forced", 0, forced_at_any_moment},
     Story{"restores", 0, restores_among_faults},
+    Story{"site-lost", 0, site_is_lost},
+    Story{"original-cut-off", 0, original_is_cut_off},
+    Story{"restores-race", 0, restores_race},
+    Story{"one-archiver-lost", 0, one_archiver_is_lost},
+    Story{"archive-rots", 0, archive_rots},
     Story{"many-tenants", 0, many_tenants},
     Story{"hostile-host", 0, hostile_host},
     Story{"hostile-host-in-recovery", 0, hostile_host_in_recovery},

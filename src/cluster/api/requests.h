@@ -55,12 +55,13 @@ struct DeployRequest : Pacing {
   bool listen = false;
   std::string host_name;
   bool protect = false;
+  std::string archive = "calls";  // Or "all".
 
   TERCET_FIELDS(name, tenant, restart_on_crash, listen, env, on, gateway, timing, release, tick_ms,
                 delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib,
                 rate_limit, key_limit, key_history, key_lifetime_s, allowed_calls,
                 idempotent_origins, caller_token, credential_headers, ignored_headers,
-                bandwidth_mib, data_mib, data_path, host_name, protect)
+                bandwidth_mib, data_mib, data_path, host_name, protect, archive)
 };
 
 // What is left out stays as it is.

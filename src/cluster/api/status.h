@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/api/archive.h"
 #include "common/base/fields.h"
 #include "common/model/slips.h"
 
@@ -47,6 +48,15 @@ struct GatewayView : NodeView {
   std::string tenant;  // To which it is dedicated, if any.
 
   TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, url, guests, tenant)
+};
+
+struct ArchiverView : NodeView {
+  std::string set;
+  std::string tenant;  // To which its set is dedicated, if any.
+  uint64_t guests = 0;
+  uint64_t bytes = 0;
+
+  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, set, tenant, guests, bytes)
 };
 
 struct ControllerView : NodeView {
@@ -145,6 +155,7 @@ struct GuestView : TenantGuestView {
   uint64_t crashes = 0;           // Those that cost only their request, in all epochs.
   uint8_t data_used_percent = 0;  // Of its --data-mib.
   bool store_full = false;        // Only the reserve is left.
+  GuestArchiveView archive;
 
   TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, module, revision,
                 upgrading, slowed, gateway, displaced, epoch, replicas, standby, standby_state,
@@ -152,7 +163,7 @@ struct GuestView : TenantGuestView {
                 late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget, debt_s,
                 deadline_ms, rung, slowdown, suspended, leak_bound, divergences, last_diverged,
                 rebuilds, longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format,
-                crashes, data_used_percent, store_full)
+                crashes, data_used_percent, store_full, archive)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.
@@ -193,12 +204,14 @@ struct ClusterView {
   uint32_t guests_sharing_a_zone = 0;  // With two seats in one.
   std::vector<DamagedRecordView> damaged_records;
 
+  std::vector<ArchiverView> archivers;
+
   // It was read from a TenantView.
   bool is_for_tenant() const { return controllers.empty(); }
 
   TERCET_FIELDS(hosts, gateways, controllers, guests, quotas, guests_without_spare,
                 latency_bounds_ms, etcd_silence_ms, format, spare_machines, spare_zones, zones,
-                guests_sharing_a_zone, damaged_records)
+                guests_sharing_a_zone, damaged_records, archivers)
 };
 
 struct TenantView {

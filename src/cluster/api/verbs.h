@@ -59,6 +59,11 @@ constexpr ApiVerb<Bytes> kUploadPiece{{"PUT", "/v1/uploads/*", kTenantsToo, kUpl
 constexpr ApiVerb<Bytes, GuestView> kRestore{
     {"POST", "/v1/uploads/*/restore", kTenantsToo, kUpload}};
 
+// The archive
+constexpr ApiVerb<ArchiveRestoreRequest, GuestView> kRestoreFromArchive{
+    {"POST", "/v1/archive/guests/*/restore", kTenantsToo}};
+constexpr ApiVerb<NoBody, List<ArchivedGuestView>> kRestoreSite{{"POST", "/v1/archive/site"}};
+
 // Operating
 constexpr ApiVerb<MoveRequest, GuestView> kMove{{"POST", "/v1/guests/*/move"}};
 constexpr ApiVerb<NoBody> kForceRecovery{{"POST", "/v1/guests/*/recover"}};

@@ -60,6 +60,16 @@ struct ControllerRecord : NodeRecord {
   TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, address)
 };
 
+struct ArchiverRecord : NodeRecord {
+  Address address;  // Of its link listener.
+  std::string set;
+  uint32_t set_size = 1;
+  std::string tenant;  // If not empty, its set is dedicated to this tenant's guests.
+
+  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, address, set,
+                set_size, tenant)
+};
+
 // Written by a host while it keeps replicas that it does not serve, and by a controller while it
 // remembers later lineages than etcd has.
 struct KeptRecord {

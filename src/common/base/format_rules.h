@@ -29,6 +29,8 @@ constexpr Rule redelivers_results{Format::kFourth};
 // A request that a gateway passes on to another names the callers' token that was checked.
 constexpr Rule relays_checked_token{Format::kThird};
 
+// An assignment may name archivers, and a spec has ArchiveSettings.
+constexpr Rule has_archive{Format::kFourth};
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
 // commits cost, so it goes by the format of the guest's settings.
 constexpr Rule manages_store_space{Format::kFourth};

@@ -10,9 +10,10 @@
 
 namespace tercet {
 
-enum class Role : uint8_t { kHost, kGateway, kController, kEtcd };
+enum class Role : uint8_t { kHost, kGateway, kController, kEtcd, kArchiver };
 
-constexpr std::array<std::string_view, 4> kRoleNames = {"host", "gateway", "controller", "etcd"};
+constexpr std::array<std::string_view, 5> kRoleNames = {"host", "gateway", "controller", "etcd",
+                                                        "archiver"};
 
 constexpr std::string_view name_of(Role role) { return kRoleNames.at(static_cast<size_t>(role)); }
 

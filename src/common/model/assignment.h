@@ -9,6 +9,7 @@
 #include "common/base/format.h"
 #include "common/base/ids.h"
 #include "common/base/time.h"
+#include "common/model/archive_settings.h"
 #include "common/model/data_fill.h"
 #include "common/model/known_token.h"
 #include "common/model/latency.h"
@@ -36,7 +37,8 @@ struct Learner {
   Member member;
   HostId replaces;
   // The assignment's version that named it. Its host may have had the guest before, and not yet
-  // have heard that it lost it. That replica must not be built on, for the host will yet delete it.
+  // have heard that it lost it. That replica must not be built on, for the host will yet delete
+  // it.
   uint64_t named_in = 0;
 
   bool operator==(const Learner&) const = default;
@@ -66,7 +68,8 @@ struct Takeover {
   Duration third_seat_wait{};
   // The move was planned, so the last gateway may finish its requests first. See cluster::LetGo.
   bool awaits_last_gateway = false;
-  // As they were last reported. The last gateway may have had no time or no quorum to log them all.
+  // As they were last reported. The last gateway may have had no time or no quorum to log them
+  // all.
   uint64_t slips = 0;
   Duration slip_debt{};
   Duration straggler_debt{};
@@ -90,8 +93,8 @@ struct Assignment {
   std::vector<Member> seats;
   // The controller may set, change or clear this at any time.
   std::optional<Learner> learner;
-  // A fourth replica that runs along and counts for nothing, so that it can become the learner with
-  // no state to fetch. It `replaces` nobody yet. A guest never has both.
+  // A fourth replica that runs along and counts for nothing, so that it can become the learner
+  // with no state to fetch. It `replaces` nobody yet. A guest never has both.
   std::optional<Learner> standby;
 
   // No input was ever accepted, so empty disks are no loss. The gateway accepts none until it
@@ -99,8 +102,8 @@ struct Assignment {
   bool fresh = true;
   // An operator allowed this epoch to recover from whichever seats answer. Data may be lost.
   bool forced = false;
-  // Seats on hosts that an operator has declared gone for good. They hold no replica config, and a
-  // recovery takes them for empty disks.
+  // Seats on hosts that an operator has declared gone for good. They hold no replica config, and
+  // a recovery takes them for empty disks.
   std::vector<HostId> forgotten;
   // Every node knows it, so the log and the state may use it.
   Format format = Format::kFirst;
@@ -110,7 +113,8 @@ struct Assignment {
   uint64_t hurried_learner = 0;
   // A second standby, beside the first or the learner. It is set from format 3.
   std::optional<Learner> reserve;
-  std::vector<KnownToken> known_tokens;  // It is set from format 3.
+  std::vector<KnownToken> known_tokens;    // It is set from format 3.
+  std::vector<ArchiverAddress> archivers;  // None if the guest is not archived. From format 4.
 
   std::vector<HostId> seat_hosts() const {
     std::vector<HostId> hosts;
@@ -128,9 +132,10 @@ struct Assignment {
   }
 
   bool operator==(const Assignment&) const = default;
+
   TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, gateway_machine, seats, learner,
                 standby, fresh, forced, forgotten, format, takeover, hurried_learner, reserve,
-                known_tokens)
+                known_tokens, archivers)
 };
 
 enum class ReplicaState : uint8_t {
@@ -228,18 +233,19 @@ struct GuestReport {
   Since<Format::kThird, ReplicaState> reserve;  // If the assignment has one.
   // A new replica would lately have had much work to repeat, since snapshots take long to write.
   Since<Format::kThird, bool> is_slow_to_repeat;
-  // The gateway can build no replica, and the seat that is left has all that it can be given. So a
-  // recovery that is forced loses nothing that this gateway could have kept.
+  // The gateway can build no replica, and the seat that is left has all that it can be given. So
+  // a recovery that is forced loses nothing that this gateway could have kept.
   Since<Format::kThird, bool> is_stranded;
-  // The secret of its keys, by the word of two seats, if it was restored in a format whose settings
-  // had no place for that. See KnownToken::print.
+  // The secret of its keys, by the word of two seats, if it was restored in a format whose
+  // settings had no place for that. See KnownToken::print.
   Since<Format::kThird, Bytes> key_seed;
+  Since<Format::kFourth, ArchiveReport> archive;
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby,
                 snapshot_mib, wants_swap, slips, slip_debt, deadline, rung, slowdown, slowed_for,
                 straggler_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
                 settled_upgrade, crashes, data_fill, saved, is_handed_over, upgraded_at,
-                has_acknowledged, reserve, is_slow_to_repeat, is_stranded, key_seed)
+                has_acknowledged, reserve, is_slow_to_repeat, is_stranded, key_seed, archive)
 };
 
 }  // namespace tercet

@@ -19,7 +19,7 @@ enum class SlipKind : uint8_t {
   kResumption,   // Sealing begins or resumes, and outputs wait. Or a pause's hold is cut short.
   kLateMedian,   // An input is delivered after its anchor.
   kCongestion,   // Inputs are refused, or the guest is frozen, or both.
-  kLongEnd,      // One of those five has outlasted its sizes, and ends on this tick.
+  kLongEnd,      // One of those five, or a late archive, outlasted its sizes and ends now.
   kQuorumLost,   // Sealing stops.
   kNewGateway,   // Another gateway has the log.
   kClockJump,    // The guest's clock skips time in which it had work.
@@ -29,6 +29,7 @@ enum class SlipKind : uint8_t {
   kStraggler,    // A step was late in which its computation kept one seat behind the others.
   kNewDeadline,  // The guest takes up the deadline that its cluster has measured.
   kOverload,     // A limit on its requests is cut to what its hosts can run, or lifted.
+  kLateArchive,  // Calls wait for the archive, and so do replies if the guest asks for that.
 };
 
 // A congestion is looked at again after each stride.
@@ -63,7 +64,7 @@ constexpr std::array kSlipTypes = {
     SlipType{SlipKind::kLateMedian, "late-median", sizes_of_a_late_median},
     SlipType{SlipKind::kCongestion, "congestion",
              fixed_sizes<kCongestionCauses * kCongestionLengths>},
-    SlipType{SlipKind::kLongEnd, "long-end", fixed_sizes<5>},  // The kind that ends.
+    SlipType{SlipKind::kLongEnd, "long-end", fixed_sizes<6>},  // The kind that ends.
     SlipType{SlipKind::kQuorumLost, "quorum-lost", fixed_sizes<1>},
     SlipType{SlipKind::kNewGateway, "new-gateway", fixed_sizes<1>},
     SlipType{SlipKind::kClockJump, "clock-jump", fixed_sizes<1>},
@@ -73,6 +74,7 @@ constexpr std::array kSlipTypes = {
     SlipType{SlipKind::kStraggler, "straggler", fixed_sizes<2>},
     SlipType{SlipKind::kNewDeadline, "new-deadline", fixed_sizes<kDeadlines.size()>},
     SlipType{SlipKind::kOverload, "overload", fixed_sizes<kLifted + 1>},
+    SlipType{SlipKind::kLateArchive, "late-archive", sizes_of_a_wait},
 };
 constexpr size_t kSlipKinds = kSlipTypes.size();
 

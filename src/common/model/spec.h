@@ -11,6 +11,7 @@
 #include "common/base/ids.h"
 #include "common/base/replication.h"
 #include "common/base/time.h"
+#include "common/model/archive_settings.h"
 #include "common/model/revision.h"
 
 namespace tercet {
@@ -157,13 +158,14 @@ struct GuestSpec {
   // List each whose manual promises it: the calls that are open when a gateway dies then get their
   // answers, and not "unknown". See journal/calls-at-most-once.md.
   Since<Format::kFourth, std::vector<std::string>> idempotent_origins;
+  Since<Format::kFourth, ArchiveSettings> archive;
 
   TERCET_FIELDS(format, id, name, tenant, module, program_size, env, seed, born, timing, slip_debt,
                 straggler_debt, mips, memory_mib, rate_limit, key_limit, key_history, key_lifetime,
                 allowed_calls, caller_token_hash, credential_headers, ignored_headers,
                 bandwidth_mib, data_mib, data_path, host_name, restart_on_crash, revision,
                 first_revision, upgrade, retired, protect, origin, listen, former_calls,
-                inherited_key_seed, idempotent_origins)
+                inherited_key_seed, idempotent_origins, archive)
 };
 
 // The number of the last upgrade that is over: it took over, was undone, or was given up.
@@ -173,6 +175,11 @@ uint64_t last_ended_upgrade(const GuestSpec& spec);
 void note_ended_upgrade(GuestSpec& spec, uint64_t number);
 // Whether `spec` tells of every upgrade that `other` does, be it over or only ordered.
 bool knows_upgrades_of(const GuestSpec& spec, const GuestSpec& other);
+// See ArchiveSettings::succession.
+inline GuestId succession_of(const GuestSpec& spec) {
+  return spec.archive.value.generation == 0 ? spec.id : spec.archive.value.succession;
+}
+
 // All that a replica may have to load.
 std::vector<std::string> modules_of(const GuestSpec& spec);
 // The SHA-256, in hex, of each token that callers may show: none if anyone may call, and two while

@@ -155,6 +155,12 @@ struct Released {
   TERCET_FIELDS(output)
 };
 
+// By a gateway: this output has its two copies, and must also wait for the archive.
+struct HeldForArchive {
+  Produced output;
+  TERCET_FIELDS(output)
+};
+
 // By a gateway: this replica disagreed with the others, and is to be rebuilt.
 struct Diverged {
   HostId host;
@@ -180,7 +186,7 @@ struct SlipEnded {
 
 using Event = std::variant<Proposed, Delivered, Produced, Restarted, Truncated, Seated, Voting,
                            Sealed, Decided, Acknowledged, CopyArrived, Released, Diverged, Logged,
-                           Offered, Saved, Slipped, SlipEnded, Adopted>;
+                           Offered, Saved, Slipped, SlipEnded, Adopted, HeldForArchive>;
 
 // One node's trace. It is called on the loop, and stamps the time itself.
 class Sink {

@@ -201,6 +201,7 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
   spec.id = chain_.take_guest_id();
   spec.format = assignment.format = format_;
   assignment.version = 1;
+  amend_new_guest_(spec, assignment);
   Guest& guest = admit({.spec = std::move(spec),
                         .assignment = std::move(assignment),
                         .chosen_gateway = std::move(chosen_gateway),
@@ -216,6 +217,7 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
 
 void ClusterState::revive(GuestRecord record) {
   record.epoch_nonce = draw_nonce();
+  amend_new_guest_(record.spec, record.assignment);
   Guest& guest = admit(std::move(record));
   displace_reserves(guest);
   write(nullptr, &guest.record);

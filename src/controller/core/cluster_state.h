@@ -53,6 +53,10 @@ class ClusterState {
                    bool chosen_hosts);
   // A guest that an earlier etcd knew, or that is quarantined.
   void revive(cluster::GuestRecord record);
+  // `amend` is given each guest that those two are about to list.
+  void on_new_guest(std::function<void(GuestSpec&, Assignment&)> amend) {
+    amend_new_guest_ = std::move(amend);
+  }
   void choose_gateway(GuestId id, const GatewayId& gateway);
   // Gives `assignment` the next version. A learner takes the place of any standby, and if it is on
   // the same host as that or the reserve it keeps that replica. With neither a learner nor a
@@ -130,6 +134,7 @@ class ClusterState {
   const cluster::Context& context_;
   CommitChain& chain_;
   Format format_;
+  std::function<void(GuestSpec&, Assignment&)> amend_new_guest_ = [](auto&, auto&) {};
   std::map<GuestId, Guest> guests_;
   std::map<std::string, GuestId> names_;
   std::map<std::string, QuarantinedGuest> quarantined_;

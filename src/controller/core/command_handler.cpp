@@ -144,6 +144,11 @@ void CommandHandler::forget(const std::string& node, Done<> done, const Actor& b
     return note({.verb = "forget", .subject = node, .detail = is_forced ? "by force" : ""},
                 std::move(done), by);
   }
+  // One that is alive registers again.
+  if (parts_.mirror.get(keys::kArchivers + node).value) {
+    parts_.chain.append({{keys::kArchivers + node, std::nullopt}});
+    return note({"forget", node}, std::move(done), by);
+  }
   done(refuse(Kind::kNotFound, "there is no node {}: see `tercet status`", node));
 }
 

@@ -171,7 +171,11 @@ bool Controller::takes_command(const Done<T>& done) const {
 }
 
 Outcome<Status> Controller::status() const {
-  return check_leads().map([this] { return leader_->reporter().status(self_); });
+  return check_leads().map([this] {
+    Status status = leader_->reporter().status(self_);
+    status.archivers = leader_->archivers().status();
+    return status;
+  });
 }
 
 Outcome<GuestStatus> Controller::guest_status(const std::string& name) const {
@@ -196,7 +200,19 @@ void Controller::deploy(Deployment deployment, Done<GuestStatus> done) {
     return done(refuse(Refusal::Kind::kNotYet,
                        "the cluster is being rebuilt: try again once `tercet rebuild` has ended"));
   }
+  if (deployment.spec.archive.value.holds_replies &&
+      !leader_->archivers().can_archive(deployment.spec))
+    return done(refuse(Refusal::Kind::kInvalid,
+                       "--archive all needs archivers, and this cluster has none for it"));
   leader_->commands().deploy(std::move(deployment), std::move(done));
+}
+
+void Controller::restore_from_archive(ArchiveRestore order, Done<GuestStatus> done) {
+  if (takes_command(done)) leader_->archive_restorer().start(std::move(order), std::move(done));
+}
+
+void Controller::restore_site(Done<std::vector<ArchivedGuest>> done) {
+  if (takes_command(done)) leader_->site_restorer().start(std::move(done));
 }
 
 void Controller::upgrade(UpgradeOrder order, Done<GuestStatus> done) {

@@ -54,6 +54,9 @@ class Controller {
 
   // Done once the guest serves, or has halted.
   void deploy(Deployment deployment, Done<GuestStatus> done);
+  // Likewise. See ArchiveRestorer and SiteRestorer.
+  void restore_from_archive(ArchiveRestore order, Done<GuestStatus> done);
+  void restore_site(Done<std::vector<ArchivedGuest>> done);
   // Done once the new program has taken over, or the old one goes on.
   void upgrade(UpgradeOrder order, Done<GuestStatus> done);
   // Done once the guest can confirm nothing more, and is deleted. It is refused if the guest may

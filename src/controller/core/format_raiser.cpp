@@ -56,6 +56,10 @@ Format FormatRaiser::newest_known_to_all() const {
       newest = std::min(newest, node.value_or(NodeRecord{}).formats.newest);
     }
   }
+  for (const Store::Item& item : mirror_.under(keys::kArchivers)) {
+    const auto node = parse_record<NodeRecord>(item.value.value_or(""));
+    newest = std::min(newest, node.value_or(NodeRecord{}).formats.newest);
+  }
   return Format{newest};
 }
 

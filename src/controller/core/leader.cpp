@@ -88,6 +88,10 @@ bool Leader::is_out_of_touch() const {
 }
 
 void Leader::end() {
+  archive_restorer_.cancel_all(
+      {Refusal::Kind::kUnavailable,
+       "the leader changed meanwhile: see `tercet status` for the outcome"});
+  site_restorer_.cancel({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
   deployer_.cancel_all({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
   stopper_.fail_all({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
   upgrader_.fail_all({Refusal::Kind::kUnavailable,
@@ -142,6 +146,7 @@ void Leader::tick() {
     shares_.tick();
     deadlines_.tick();
     sweeper_.tick();
+    archivers_.tick();
   } else if (chain_.stuck()) {
     deployer_.cancel_all(check_writable().error());
     stopper_.withdraw_all(check_writable().error());

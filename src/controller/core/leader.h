@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "controller/core/archive_restorer.h"
 #include "controller/core/command_handler.h"
 #include "controller/core/deadline_keeper.h"
 #include "controller/core/deployer.h"
@@ -13,6 +14,7 @@
 #include "controller/core/kept_specs.h"
 #include "controller/core/rebuilder.h"
 #include "controller/core/seat_reconciler.h"
+#include "controller/core/site_restorer.h"
 #include "controller/core/standby_keeper.h"
 #include "controller/core/stopper.h"
 #include "controller/core/tombstone_sweeper.h"
@@ -53,6 +55,9 @@ class Leader {
   Upgrader& upgrader() { return upgrader_; }
   Rebuilder& rebuilder() { return rebuilder_; }
   Quarantine& quarantine() { return quarantine_; }
+  const ArchiverSets& archivers() const { return archivers_; }
+  ArchiveRestorer& archive_restorer() { return archive_restorer_; }
+  SiteRestorer& site_restorer() { return site_restorer_; }
 
  private:
   void follow_node(Role role, const std::string& id);
@@ -104,6 +109,9 @@ class Leader {
   ServingWaiters waiters_;
   Upgrader upgrader_;
   CommandHandler commands_;
+  ArchiverSets archivers_{context_, mirror_, state_};
+  ArchiveRestorer archive_restorer_{context_, archivers_, state_, commands_};
+  SiteRestorer site_restorer_{context_, {mirror_, chain_, state_, archivers_, quotas_}};
 };
 
 }  // namespace tercet::controller

@@ -49,6 +49,20 @@ struct Deployment {
   std::string caller_token;  // The text of a new one. It is not stored.
 };
 
+struct ArchiveRestore {
+  std::string name;
+  std::optional<GuestId> succession;  // Empty for the last that had the name.
+  bool replace = false;               // The original may still be listed here.
+  bool force = false;                 // One archiver will do.
+  Actor by;
+};
+
+// Of a cluster that was lost.
+struct ArchivedGuest {
+  std::string name;
+  GuestId succession;
+};
+
 struct UpgradeOrder {
   // A caller that has lost the answer may send the same order again, and it is carried out once.
   std::string id;
@@ -122,6 +136,13 @@ struct GatewayStatus {
   uint32_t guests = 0;
 };
 
+struct ArchiverStatus {
+  cluster::ArchiverRecord record;
+  bool up = false;
+  uint64_t guests = 0;
+  uint64_t bytes = 0;
+};
+
 struct ControllerStatus {
   cluster::ControllerRecord record;
   bool up = false;
@@ -171,6 +192,7 @@ struct GuestStatus {
   uint64_t crashes = 0;
   DataFill data_fill;
   bool is_quarantined = false;  // Then only `spec` and `reason` say anything.
+  ArchiveReport archive;
 };
 
 struct QuotaStatus {
@@ -196,6 +218,7 @@ struct Status {
   std::vector<HostStatus> hosts;
   std::vector<GatewayStatus> gateways;
   std::vector<ControllerStatus> controllers;
+  std::vector<ArchiverStatus> archivers;
   std::vector<GuestStatus> guests;  // By name.
   std::vector<QuotaStatus> quotas;
   // Guests with a seat that no host could take over now. Above zero, the cluster lacks spare room.

@@ -65,6 +65,7 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
   status.format = report.format;
   status.crashes = report.crashes.value;
   status.data_fill = report.data_fill.value;
+  status.archive = report.archive.value;
   status.counters = report.counters;
   status.counters.rebuilds = guest.record.rebuilds;
   if (guest.ladder && status.spec.timing.is_scheduled()) {

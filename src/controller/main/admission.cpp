@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "cluster/api/archive.h"
 #include "cluster/api/names.h"
 #include "cluster/membership/record_checks.h"
 #include "common/base/compression.h"
@@ -223,6 +224,7 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                  .restart_on_crash = asked.restart_on_crash,
                  .listen = asked.listen,
                  .protect = asked.protect};
+  TERCET_TRY(choose(spec.archive.value.holds_replies, asked.archive, api::kArchiveModes));
   TERCET_TRY(choose(spec.timing.rule, asked.timing, api::kTimingRules));
   TERCET_TRY(choose(spec.timing.release,
                     asked.release == api::kOldNameOfAtOnce ? api::kReleaseRules[0] : asked.release,

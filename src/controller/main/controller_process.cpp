@@ -6,6 +6,7 @@
 #include "cluster/membership/module_fetcher.h"
 #include "controller/core/controller.h"
 #include "controller/core/host_name.h"
+#include "controller/main/archive_verbs.h"
 #include "controller/main/credential_verbs.h"
 #include "controller/main/etcd_certificates.h"
 #include "controller/main/etcd_usage.h"
@@ -74,6 +75,7 @@ class ControllerRole final : public node::NodeRole {
     query_verbs_.emplace(*api_, *timing);
     guest_verbs_.emplace(*api_,
                          HouseRules{options_.tenant_calls, options_.tenant_domains, *timing});
+    serve_archive_verbs(*api_, *guest_verbs_);
     return {};
   }
 

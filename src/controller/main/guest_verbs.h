@@ -15,9 +15,12 @@ class GuestVerbs {
  public:
   GuestVerbs(ManagementApi& api, HouseRules rules);
 
- private:
   // Whether a module may be checked now. If not, this has answered.
   bool lets_in(const node::Exchange& exchange);
+  // Answers a tenant only at one of the pacer's times.
+  Done<GuestStatus> when_deployed(const node::Exchange& exchange, const std::string& name);
+
+ private:
   void deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin = nullptr);
   // For a restore, `origin` is the upload that the exchange names.
   void check_and_deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin);
@@ -25,8 +28,6 @@ class GuestVerbs {
   void back_up(const node::Exchange& exchange);
   void upgrade(const node::Exchange& exchange);
   void check_and_upgrade(const node::Exchange& exchange, const GuestSpec& guest);
-  // Answers a tenant only at one of the pacer's times.
-  Done<GuestStatus> when_deployed(const node::Exchange& exchange, const std::string& name);
 
   ManagementApi& api_;
   node::Node& node_ = api_.node();

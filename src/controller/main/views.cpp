@@ -122,6 +122,11 @@ api::GatewayView view(const GatewayStatus& gateway) {
           gateway.record.tenant};
 }
 
+api::ArchiverView view(const ArchiverStatus& archiver) {
+  return {view_node(archiver.record, archiver.up), archiver.record.set, archiver.record.tenant,
+          archiver.guests, archiver.bytes};
+}
+
 api::ControllerView view(const ControllerStatus& controller) {
   return {view_node(controller.record, controller.up), controller.leader};
 }
@@ -193,6 +198,9 @@ api::GuestView view(const GuestStatus& guest) {
   status.crashes = guest.crashes;
   status.data_used_percent = guest.data_fill.used_percent;
   status.store_full = guest.data_fill.store_is_full;
+  status.archive = {{}, guest.archive.behind, to_milliseconds(guest.archive.lag)};
+  for (const ArchiverAddress& each : guest.assignment.archivers)
+    status.archive.archivers.push_back(each.id);
   status.yields = {names_of(guest.yields.meets_own_on), guest.yields.covered_by,
                    names_of(guest.yields.shares_gateway_on)};
   return status;
@@ -218,7 +226,8 @@ api::ClusterView view(const Status& status, const Timing& usual) {
           status.spare_zones,
           status.zones,
           status.guests_sharing_a_zone,
-          std::move(damaged)};
+          std::move(damaged),
+          in_natural_order(view_all(status.archivers))};
 }
 
 // Nodes that are down are listed too, so that Prometheus misses them.
@@ -237,6 +246,7 @@ std::vector<api::ScrapeTarget> scrape_targets(
   add("controller", status.controllers);
   add("gateway", status.gateways);
   add("host", status.hosts);
+  add("archiver", status.archivers);
   return targets;
 }
 

@@ -14,6 +14,7 @@ namespace tercet::controller {
 
 api::HostView view(const HostStatus& host);
 api::GatewayView view(const GatewayStatus& gateway);
+api::ArchiverView view(const ArchiverStatus& archiver);
 api::ControllerView view(const ControllerStatus& controller);
 api::GuestView view(const GuestStatus& guest);
 // `usual` is the timing that a tenant's new guests get.

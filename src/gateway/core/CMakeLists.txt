@@ -1,1 +1,2 @@
-tercet_library(tercet::common::runtime tercet::protocol::sequencer)
+tercet_library(tercet::common::runtime tercet::protocol::archive tercet::protocol::follower
+               tercet::protocol::sequencer)

@@ -13,23 +13,34 @@ class DirectEgress final : public Egress {
                const PendingRequests& pending, Handler handler)
       : tick_(tick), loop_(loop), clock_(clock), pending_(pending), handler_(std::move(handler)) {}
 
-  void take(Output output) override { handler_.release(output, loop_.now()); }
+  void take(Output output) override {
+    if (unarchived_.holds(output.kind)) return unarchived_.add(next_turn(), std::move(output));
+    handler_.release(output, loop_.now());
+  }
   void on_tick(RealTime now) override {
-    handler_.acknowledge_before(round_down(clock_.virtual_time(now), tick_), now);
+    const VirtualTime anchor = round_down(clock_.virtual_time(now), tick_);
+    handler_.acknowledge_before(unarchived_.filter_acknowledgements(next_turn(), anchor), now);
   }
   std::optional<RealTime> poll() override {
+    for (const Output& output : unarchived_.take_before(unarchived_.watermarks().settled))
+      handler_.release(output, loop_.now());
     const auto anchor = pending_.first_to_acknowledge_after(0);
     return anchor ? std::optional(clock_.real_time(*anchor + tick_)) : std::nullopt;
   }
-  bool is_empty() const override { return true; }
+  bool is_empty() const override { return unarchived_.empty(); }
   bool needs_prompt_reads() const override { return true; }
 
  private:
+  // No step is due here. So each item gets a time of its own, and waits for no later one.
+  VirtualTime next_turn() { return last_turn_ += 1ns; }
+
   const Duration tick_;
   Loop& loop_;
   const protocol::EpochClock& clock_;
   const PendingRequests& pending_;
   const Handler handler_;
+  ArchiveQueue unarchived_{handler_.archive, pending_};
+  VirtualTime last_turn_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/runtime/loop.h"
+#include "gateway/core/archive_queue.h"
 #include "gateway/core/pending_requests.h"
 #include "protocol/sequencer/sequencer.h"
 
@@ -18,6 +19,7 @@ class Egress {
     // Acknowledges the batches that have an anchor before this.
     std::function<void(VirtualTime, RealTime leave_at)> acknowledge_before;
     Task on_done;
+    ArchiveFeed* archive = nullptr;
   };
 
   // On the guest's schedule if it has one, and otherwise at once.

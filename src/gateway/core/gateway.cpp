@@ -19,7 +19,10 @@ constexpr size_t kCopiesPerLook = 32 << 20;
 }  // namespace
 
 Gateway::Gateway(Loop& loop, Network& network, GatewayOptions options)
-    : loop_(loop), options_(std::move(options)), timer_(loop.make_timer([this] { on_tick(); })) {
+    : loop_(loop),
+      options_(std::move(options)),
+      archive_links_(loop, network),
+      timer_(loop.make_timer([this] { on_tick(); })) {
   HostLinks::Handler handler;
   handler.on_message = [this](const HostId& from, auto addressed, RealTime now) {
     GuestFrontend* frontend = frontend_of(addressed.guest);
@@ -91,7 +94,7 @@ void Gateway::assign(const GuestSpec& spec, const Assignment& assignment) {
     unassigned_.erase(old);
   }
   auto frontend = std::make_unique<GuestFrontend>(spec, assignment, options_, loop_, *links_,
-                                                  [this, id] { request_poll(id); });
+                                                  archive_links_, [this, id] { request_poll(id); });
   frontend->sequencer().set_trace_sink(sink_);
   if (cluster_deadline_) frontend->on_cluster_deadline(*cluster_deadline_);
   guests_[id].frontend = std::move(frontend);

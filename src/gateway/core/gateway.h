@@ -12,6 +12,7 @@
 #include "common/runtime/loop.h"
 #include "common/runtime/network.h"
 #include "gateway/core/answer.h"
+#include "gateway/core/archive_links.h"
 #include "gateway/core/counters.h"
 #include "gateway/core/options.h"
 
@@ -104,6 +105,7 @@ class Gateway {
   Loop& loop_;
   const GatewayOptions options_;
   std::unique_ptr<HostLinks> links_;
+  ArchiveLinks archive_links_;
   std::map<GuestId, Guest> guests_;
   // A sequencer's memory is part of its epoch, so one that is gone must not be made again.
   std::map<GuestId, Epoch> unassigned_;

@@ -30,6 +30,7 @@ constexpr size_t kMaxLogBytes = 256 << 10;
 
 // Whatever the hosts have to do with a refusal, its words are the same.
 constexpr ByteView kNotNow = "the guest cannot take requests just now";
+constexpr ByteView kContinuedElsewhere = "it has been restored from the archive, and goes on there";
 
 ByteView tell_client(protocol::Congestion why) {
   using enum protocol::Congestion;
@@ -55,7 +56,7 @@ Bytes checked_key_for(const GuestSpec& spec, const ClientInput& input, uint64_t 
 
 GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment,
                              const GatewayOptions& options, Loop& loop, HostLinks& links,
-                             Task request_poll)
+                             ArchiveLinks& archive_links, Task request_poll)
     : spec_(spec),
       epoch_(assignment.epoch),
       options_(options),
@@ -63,6 +64,11 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
       links_(links),
       request_poll_(std::move(request_poll)),
       sequencer_(spec, assignment, options.log_key, options.checkpoint_ages, *this),
+      archive_(spec_, assignment, loop, archive_links, sequencer_,
+               {[this](const Member& seat, const std::string& archiver) {
+                  links_.send(seat, spec_.id, {}, protocol::Supply{HostId{archiver}});
+                },
+                request_poll_}),
       rate_limit_(spec.rate_limit),
       calls_(
           spec_, options,
@@ -74,7 +80,7 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
       egress_(Egress::choose(
           spec, loop, sequencer_, pending_,
           {std::bind_front(&GuestFrontend::release, this),
-           std::bind_front(&GuestFrontend::acknowledge_before, this), request_poll_})),
+           std::bind_front(&GuestFrontend::acknowledge_before, this), request_poll_, &archive_})),
       unlogged_tokens_(caller_token_hashes(spec)),
       // The gateway before may never have heard of them. A new guest has no replies yet.
       has_token_changed_(!unlogged_tokens_.empty() && !(assignment.fresh && spec.origin.empty())) {
@@ -119,6 +125,7 @@ void GuestFrontend::reassign(const GuestSpec& spec, const Assignment& assignment
   sequencer_.order_upgrade(spec_.upgrade);
   set_members(assignment.members());
   sequencer_.reassign(assignment, loop_.now());
+  archive_.reassign(assignment);
 }
 
 void GuestFrontend::on_cluster_deadline(Duration deadline) {
@@ -167,6 +174,8 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
     TERCET_PROBE("gateway: a retry joined its original");
     return;
   }
+  if (archive_.is_fenced()) return refuse(Verdict::kUnavailable, kContinuedElsewhere);
+  if (archive_.blocks_replies(now)) return refuse(Verdict::kUnavailable, kNotNow);
   if (pending_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
   if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
   // What a held guest keeps is a backlog that no wait would end. A request adds nothing to it, as
@@ -372,6 +381,7 @@ void GuestFrontend::on_frames_sent(RealTime now) {
 
 std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
   sequencer_.poll(now);
+  archive_.poll();
   if (saved_ != sequencer_.commit_index()) saved_at_ = now.real;
   saved_ = sequencer_.commit_index();
   calls_.on_saved(saved_);
@@ -456,6 +466,7 @@ void GuestFrontend::on_voted(Output output) {
       voted_upgrade_ = output.id;
       break;
   }
+  archive_.on_voted(output);
   egress_->take(std::move(output));
 }
 
@@ -481,7 +492,7 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
 }
 
 bool GuestFrontend::is_current() const {
-  return sequencer_.can_seal() && !sequencer_.is_handing_over();
+  return sequencer_.can_seal() && !sequencer_.is_handing_over() && !archive_.is_fenced();
 }
 
 bool GuestFrontend::confirm() {
@@ -549,6 +560,11 @@ GuestReport GuestFrontend::report(RealTime now) const {
   if (halt_reason_ && report.state == GuestState::kServing) {
     report.state = GuestState::kHalted;
     report.reason = *halt_reason_;
+  }
+  report.archive = {archive_.report(now)};
+  if (archive_.is_fenced() && report.state == GuestState::kServing) {
+    report.state = GuestState::kHalted;
+    report.reason = kContinuedElsewhere;
   }
   report.counters.requests = requests_;
   report.counters.replies = replies_;

@@ -22,7 +22,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
  public:
   // `request_poll` asks for a call of poll() soon.
   GuestFrontend(const GuestSpec& spec, const Assignment& assignment, const GatewayOptions& options,
-                Loop& loop, HostLinks& links, Task request_poll);
+                Loop& loop, HostLinks& links, ArchiveLinks& archive_links, Task request_poll);
   ~GuestFrontend();
 
   Epoch epoch() const { return epoch_; }
@@ -115,6 +115,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   std::vector<Member> members_;
 
   protocol::Sequencer sequencer_;
+  ArchiveFeed archive_;
   TokenBucket rate_limit_;
   UsageMeter usage_{loop_};
   PendingRequests pending_{spec_, usage_};

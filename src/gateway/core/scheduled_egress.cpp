@@ -101,8 +101,9 @@ std::optional<RealTime> ScheduledEgress::poll() {
   const auto saves = acknowledgements();
   const VirtualTime oldest = std::min(oldest_held(), saves.oldest_held);
   const VirtualTime next =
-      std::min(schedule_.next_release(now, oldest).value_or(kNever),
-               schedule_.acknowledgements().next_try(now, saves).value_or(kNever));
+      std::min({schedule_.next_release(now, oldest).value_or(kNever),
+                schedule_.acknowledgements().next_try(now, saves).value_or(kNever),
+                schedule_.archive_gate().next_try(now, unarchived_.watermarks()).value_or(kNever)});
   // What is overdue waits for a tick too, or its release would show when it came.
   const VirtualTime step = std::max(next, now + timing_.tick);
   if (step < timer_set_for_.value_or(kNever)) set_timer(step);
@@ -133,20 +134,28 @@ void ScheduledEgress::on_timer() {
   const VirtualTime anchor = sequencer_.clock().anchor(real_now);
   const VirtualTime due =
       schedule_.release_outputs(now, anchor, oldest_held(), acknowledgements().settled);
+  const VirtualTime archived = schedule_.release_archived(now, anchor, unarchived_.watermarks());
+  for (Output& output : unarchived_.take_before(archived)) let_out(std::move(output), leave_at);
   while (oldest_held() < due) {
     Output output = std::move(held_.front());
     held_.pop_front();
     held_bytes_ -= weight_of(output);
-    if (output.kind == OutputKind::kCall) {
-      calls_.emplace_back(leave_at, std::move(output));
+    if (unarchived_.holds(output.kind)) {
+      unarchived_.add(now + timing_.tick, std::move(output));
     } else {
-      handler_.release(output, leave_at);
+      let_out(std::move(output), leave_at);
     }
   }
   if (!calls_.empty()) call_timer_->set(calls_.front().first);
   const VirtualTime overdue = schedule_.release_acknowledgements(now, anchor, acknowledgements());
-  handler_.acknowledge_before(std::max(due, overdue), leave_at);
+  handler_.acknowledge_before(
+      unarchived_.filter_acknowledgements(now + timing_.tick, std::max(due, overdue)), leave_at);
   handler_.on_done();
+}
+
+void ScheduledEgress::let_out(Output output, RealTime leave_at) {
+  if (output.kind != OutputKind::kCall) return handler_.release(output, leave_at);
+  calls_.emplace_back(leave_at, std::move(output));
 }
 
 void ScheduledEgress::release_calls() {

@@ -22,7 +22,7 @@ class ScheduledEgress final : public Egress {
   void take(Output output) override;
   void on_sent(RealTime tick, RealTime now) override;
   std::optional<RealTime> poll() override;
-  bool is_empty() const override { return held_.empty() && calls_.empty(); }
+  bool is_empty() const override { return held_.empty() && unarchived_.empty() && calls_.empty(); }
   bool needs_prompt_reads() const override { return false; }
 
  private:
@@ -44,6 +44,7 @@ class ScheduledEgress final : public Egress {
   // None, while it waits.
   std::optional<VirtualTime> step_to_judge(RealTime now);
   void on_timer();
+  void let_out(Output output, RealTime leave_at);
   void release_calls();
 
   const Timing timing_;
@@ -56,6 +57,7 @@ class ScheduledEgress final : public Egress {
 
   std::deque<Output> held_;  // In the order in which they were made.
   size_t held_bytes_ = 0;
+  ArchiveQueue unarchived_{handler_.archive, pending_};
   VirtualTime overflows_until_;
   const std::unique_ptr<Timer> timer_;
   std::optional<VirtualTime> timer_set_for_;  // A step.

@@ -58,6 +58,11 @@ void measure_guest(node::Metrics& metrics, const std::string& name, const GuestR
                 fill.used_percent, {{"guest", name}});
   metrics.gauge("tercet_guest_store_full", "1 if only its store's reserve is left.",
                 fill.store_is_full ? 1 : 0, {{"guest", name}});
+  metrics.gauge("tercet_guest_archive_lag_seconds",
+                "The age of the oldest saved entry that its archive cannot replay.",
+                to_seconds(report.archive.value.lag), {{"guest", name}});
+  metrics.gauge("tercet_guest_archivers_behind", "Its archivers that are down or far behind.",
+                report.archive.value.behind.size(), {{"guest", name}});
   for (const ReplicaReport& replica : report.replicas) {
     metrics.gauge("tercet_replica_lag_seconds", "How far the replica is behind.",
                   to_seconds(replica.lag), {{"guest", name}, {"host", replica.host.value}});

@@ -140,8 +140,18 @@ ExportedCore core_for_backup(ExportSource source, std::optional<TimerWork::Forec
   return core;
 }
 
+ContinuedCalls continuation_of(const std::vector<Output>& open_outputs, VirtualTime resends_from) {
+  ContinuedCalls continued;
+  for (const Output& output : open_outputs) {
+    if (output.kind == OutputKind::kCall && output.at >= resends_from)
+      continued.calls.push_back({output.kind, output.id, {}, output.payload});
+  }
+  return continued;
+}
+
 Bytes import_core(ExportedCore exported, KeyTable::State keys, Format format) {
   const std::vector<uint64_t> open_calls = exported.streams.call_numbers();
+  const RandomStreams::State fresh_streams{.calls = exported.streams.open_calls};
   // The release that knew two formats began every restored guest in the first.
   EngineState core{.format = format >= Format::kThird ? format : Format::kFirst,
                    .supervisor = {.plain = {.was_ready = exported.was_ready},
@@ -156,14 +166,19 @@ Bytes import_core(ExportedCore exported, KeyTable::State keys, Format format) {
                              .has_orphans = exported.has_orphans,
                              .orphaned_calls = exported.orphaned_calls}};
   core.checked_tokens.value = std::move(exported.checked_tokens);
+  const std::vector<Output> continued = exported.continuation.value_or(ContinuedCalls{}).calls;
+  if (exported.continuation) core.streams = fresh_streams;
+  for (const Output& call : continued) core.plain.calls.restore(call);
   if (exported.halt_reason) {
     core.plain.halt = {.kind = OutputKind::kHalt, .payload = SharedBytes(*exported.halt_reason)};
   }
   core.requests.forget_clients();
   // These come last, so a real result that was waiting is the one that counts.
   Bytes results;
-  for (const uint64_t call : open_calls)
-    encode_to(results, Input(CallResult{call, kUnknownAfterRestore}));
+  for (const uint64_t call : open_calls) {
+    if (std::ranges::count(continued, call, &Output::id) == 0)
+      encode_to(results, Input(CallResult{call, kUnknownAfterRestore}));
+  }
   exported.batches.emplace_back(std::move(results));
   for (const SharedBytes& batch : exported.batches) {
     core.inbox.batches.push_back({.next = input_id(kImportedBatch, 0), .rest = batch});

@@ -28,6 +28,9 @@ struct ExportSource {
 
 // Requires: the supervisor is not busy, and no reply is withheld.
 ExportedCore core_for_backup(ExportSource source, std::optional<TimerWork::Forecast> forecast);
+// The calls among `open_outputs` that were made from that time on, dated at time zero.
+ContinuedCalls continuation_of(const std::vector<Output>& open_outputs, VirtualTime resends_from);
+
 // Returns what Engine::open() takes. Requires: `exported` has been checked, and its process
 // imported.
 Bytes import_core(ExportedCore exported, KeyTable::State keys, Format format);

@@ -21,6 +21,13 @@ constexpr size_t kMaxInterrupted = 512;
 // The hashes of callers' tokens that a replica remembers: see CheckedKey.
 constexpr size_t kMaxCheckedTokens = 64;
 
+// The open calls that a continuation takes over whole, as a new gateway would. It knows every call
+// of its predecessor, and so needs none of that guest's seeds.
+struct ContinuedCalls {
+  std::vector<Output> calls;
+  TERCET_FIELDS(calls)
+};
+
 struct ExportedCore {
   Bytes process;  // From Process::export_state().
   bool was_ready = false;
@@ -41,6 +48,7 @@ struct ExportedCore {
   std::vector<RandomStreams::Interrupted> interrupted;
   std::vector<Bytes> checked_tokens;
   std::optional<TimerWork> timers;
+  std::optional<ContinuedCalls> continuation;  // Only from an archive.
 
   TERCET_FIELDS(process, was_ready, halt_reason, key_seed, forgotten, requests, crashed,
                 has_orphans, batches, last_call, orphaned_calls, streams)

@@ -24,6 +24,7 @@ KeyTable::KeyTable(const GuestSpec& spec, const Memories& memories, State state)
       index_(count_),
       inherited_seed_(std::move(state.inherited_seed)),
       restored_at_(state.restored_at.value),
+      is_continuation_(spec.archive.value.generation > 0),
       arrivals_(state.arrivals.value.begin(), state.arrivals.value.end()) {
   std::memcpy(&index_secret_, derive_secret(spec.seed, "key index").data(), sizeof index_secret_);
   static_assert(KeyIndex::kBytesPerKey <= ReplicaMemory::kIndexBytesPerKey);
@@ -64,7 +65,7 @@ KeyTable::Finding KeyTable::judge_age(const Key& key, VirtualTime now) const {
 // the restore stay shut out too. That ends in time: a calendar that was a year ahead at the restore
 // must not shut fresh keys out a year later.
 bool KeyTable::predates_restore(Stamp stamp, VirtualTime now) const {
-  if (inherited_seed_.empty()) return false;
+  if (inherited_seed_.empty() || is_continuation_) return false;
   return stamp <= stamp_at({}) ||
          (restored_at_ && stamp <= *restored_at_ && stamp >= *restored_at_ - lifetime_ / 1ms &&
           clocks_.measured(now) < 2 * lifetime_);

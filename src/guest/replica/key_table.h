@@ -105,6 +105,8 @@ class KeyTable {
     history_.import_run(run, fingerprints, forgotten_.stamps());
   }
   const Bytes& inherited_seed() const { return inherited_seed_; }
+  // If it was restored as a fork, and so refuses every older key.
+  std::optional<Stamp> forked_at() const { return is_continuation_ ? std::nullopt : restored_at_; }
   void inherit(Bytes seed, const ForgottenKeys::State& forgotten);
 
  private:
@@ -143,6 +145,7 @@ class KeyTable {
   Digest index_secret_;
   Bytes inherited_seed_;
   std::optional<Stamp> restored_at_;
+  bool is_continuation_;  // Then no key that it lacks has led to a call.
   std::deque<Arrival> arrivals_;
 };
 

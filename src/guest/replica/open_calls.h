@@ -44,6 +44,14 @@ class OpenCalls {
     return calls_.back();
   }
 
+  // Gives one that came with a restore its payload again, so that it is placed after all.
+  void restore(const Output& call) {
+    const auto found = std::ranges::find(calls_, call.id, &Output::id);
+    if (found == calls_.end()) return;
+    *found = call;
+    bytes_ += call.payload.size();
+  }
+
   // False if it is not open: each gateway that placed it brings a result.
   bool close(uint64_t number) {
     const auto found = std::ranges::find(calls_, number, &Output::id);

@@ -2,6 +2,7 @@
 
 #include "common/base/codec.h"
 #include "common/model/replica_memory.h"
+#include "guest/replica/core_export.h"
 #include "guest/replica/engine.h"
 #include "guest/replica/state_export.h"
 
@@ -351,7 +352,17 @@ bool Replica::is_settled() const {
 
 std::optional<Bytes> Replica::export_state(bool consuming, ByteView forecast) {
   TERCET_CHECK(is_settled());
-  return write_export(*parts_->engine, parts_->memories, consuming, forecast);
+  return write_export(*parts_->engine, parts_->memories, consuming,
+                      parts_->engine->export_core(decode<TimerWork::Forecast>(forecast)));
+}
+
+std::optional<Bytes> Replica::export_continuation(VirtualTime resends_from) {
+  TERCET_CHECK(is_settled());
+  Engine& engine = *parts_->engine;
+  ExportedCore core = engine.export_core(std::nullopt);
+  core.continuation = continuation_of(engine.open_outputs(), resends_from);
+  if (const auto stamp = engine.keys().forked_at()) core.forgotten.stamps.add(*stamp);
+  return write_export(engine, parts_->memories, /*consuming=*/true, std::move(core));
 }
 
 bool Replica::is_about_to_crash() {
@@ -423,6 +434,10 @@ Result<> Restorer::apply(const Delta& delta) {
   TERCET_TRY(parts_);
   if (!delta.core.empty()) core_ = delta.core;
   return (*parts_)->memories.apply(delta);
+}
+
+bool Restorer::has_hash(const Digest& expected) {
+  return parts_ && !core_.empty() && (*parts_)->memories.hash(core_, Format::kThird) == expected;
 }
 
 Result<std::unique_ptr<Replica>> Restorer::finish(std::shared_ptr<const Program> program,

@@ -138,6 +138,9 @@ class Replica {
   // `consuming` frees the replica's memory as the export grows, and leaves it of no further use.
   // `forecast` is that of another replica in the same state.
   std::optional<Bytes> export_state(bool consuming = false, ByteView forecast = {});
+  // The same for a continuation, which keeps the open calls that were made from that time on. The
+  // replica is of no further use.
+  std::optional<Bytes> export_continuation(VirtualTime resends_from);
   // An export has no way back to before the request that the guest took last. This runs on for a
   // while, to see whether that request crashes it. The replica is of no further use.
   bool is_about_to_crash();
@@ -195,6 +198,9 @@ class Restorer {
   ~Restorer();
 
   Result<> apply(const Delta& delta);
+  // In place of finish(), for one who only keeps the snapshot. A hash that can be forged never
+  // does.
+  bool has_hash(const Digest& expected);
   // Fails unless the state hashes to `expected`.
   Result<std::unique_ptr<Replica>> finish(std::shared_ptr<const Program> program,
                                           const Digest& expected);

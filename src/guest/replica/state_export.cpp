@@ -56,9 +56,9 @@ struct ExportedRun {
 
 // The core comes last, so a state that is cut off has none. Runs and then keys come oldest first.
 // From the third format on, the Format comes first. An earlier release does not know that part.
-using ExportedPart =
-    std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
-                 std::vector<RandomStreams::Interrupted>, std::vector<Bytes>, TimerWork, Format>;
+using ExportedPart = std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore,
+                                  ExportedRun, std::vector<RandomStreams::Interrupted>,
+                                  std::vector<Bytes>, TimerWork, Format, ContinuedCalls>;
 
 class ExportWriter {
  public:
@@ -261,6 +261,13 @@ class ExportReader {
     return {};
   }
 
+  Result<> add(ContinuedCalls calls) {
+    // A file could have the gateway send a call that no guest had made.
+    if (spec_.archive.value.generation == 0) return fail("only an archive continues calls");
+    continuation_ = std::move(calls);
+    return {};
+  }
+
   // `size` is that of its part.
   Result<Bytes> finish(ExportedCore core, size_t size) {
     TERCET_TRY(check(core));
@@ -269,6 +276,7 @@ class ExportReader {
     core.interrupted = std::move(interrupted_);
     core.checked_tokens = std::move(checked_tokens_);
     core.timers = std::move(timers_);
+    core.continuation = std::move(continuation_);
     auto process = guest::Process::import_state(core.process, spec_);
     TERCET_TRY(process);
     core.process = std::move(*process);
@@ -307,6 +315,7 @@ class ExportReader {
   std::vector<RandomStreams::Interrupted> interrupted_;
   std::vector<Bytes> checked_tokens_;
   std::optional<TimerWork> timers_;
+  std::optional<ContinuedCalls> continuation_;
   size_t file_pages_ = 0;
   size_t runs_ = 0;
   bool has_keys_ = false;
@@ -315,8 +324,7 @@ class ExportReader {
 }  // namespace
 
 std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
-                                  ByteView forecast) {
-  ExportedCore core = engine.export_core(decode<TimerWork::Forecast>(forecast));
+                                  ExportedCore core) {
   ExportWriter writer(consuming);
   if (engine.format() >= Format::kThird) writer.add(engine.format());
   writer.add_pages(*memories.guest, false, [](size_t) { return true; });
@@ -326,6 +334,7 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool
   if (!core.interrupted.empty()) writer.add(core.interrupted);
   if (!core.checked_tokens.empty()) writer.add(core.checked_tokens);
   if (core.timers) writer.add(*core.timers);
+  if (core.continuation) writer.add(*core.continuation);
   writer.add(std::move(core));
   return std::move(writer).finish();
 }
@@ -357,8 +366,9 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
     TERCET_TRY(encoded);
     auto part = decode<ExportedPart>(std::exchange(*encoded, {}));
     if (!part) return fail("a part is malformed");
-    const bool is_list =
-        !std::holds_alternative<ExportedCore>(*part) && !std::holds_alternative<ExportedRun>(*part);
+    const bool is_list = !std::holds_alternative<ExportedCore>(*part) &&
+                         !std::holds_alternative<ExportedRun>(*part) &&
+                         !std::holds_alternative<ContinuedCalls>(*part);
     if (is_list && size > kMaxListSize) return fail("a part is too large");
     if (const auto* pages = std::get_if<ExportedPages>(&*part)) {
       TERCET_TRY(reader.add(*pages));
@@ -372,6 +382,8 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(std::move(*tokens)));
     } else if (auto* timers = std::get_if<TimerWork>(&*part)) {
       TERCET_TRY(reader.add(std::move(*timers)));
+    } else if (auto* continued = std::get_if<ContinuedCalls>(&*part)) {
+      TERCET_TRY(reader.add(std::move(*continued)));
     } else if (const auto* format = std::get_if<Format>(&*part)) {
       if (*format > spec.format) return fail("it needs format {}", number_of(*format));
     } else if (frames.at_end()) {

@@ -1,4 +1,5 @@
 tercet_library(
+  tercet::cluster::archive
   tercet::common::runtime
   tercet::guest::replica
   tercet::host::storage

@@ -242,7 +242,8 @@ bool Host::supply_snapshot(Connections::iterator connection) {
     return false;
   }
   const auto is_named = [&](const NodeIdentity& peer) {
-    return peer.role == Role::kHost && hosted->may_supply(HostId{peer.id});
+    return (peer.role == Role::kHost || peer.role == Role::kArchiver) &&
+           hosted->may_supply(HostId{peer.id});
   };
   if (!connection->link->peer_may_be(is_named)) return true;
   connection->wanted.reset();

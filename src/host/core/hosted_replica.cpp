@@ -228,6 +228,7 @@ bool HostedReplica::corrupt(uint64_t entropy) {
 
 void HostedReplica::discard_replica() {
   replica_lifetime_.renew();
+  origin_download_.reset();
   // One that is running is disposed of when its slice ends.
   if (executor_ && !running_) dispose_of(executor_, context_.loop);
   executor_.reset();
@@ -274,6 +275,12 @@ void HostedReplica::restore_replica() {
     TERCET_PROBE("host: started a replica from a backup");
     loading_module_ = spec_.origin;
     const auto start = [this](SharedBytes origin) { restore_from(std::move(origin)); };
+    if (const auto& archiver = spec_.archive.value.origin_source) {
+      origin_download_ = std::make_unique<archive::BlobDownload>(
+          context_.loop, context_.network, *archiver, spec_.origin, start,
+          [this](size_t bytes) { downloaded_ += bytes; });
+      return;
+    }
     context_.fetch_origin(spec_.origin, replica_lifetime_.guard(start),
                           replica_lifetime_.observe());
   }));

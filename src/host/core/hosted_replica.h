@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "cluster/archive/blob_download.h"
 #include "host/core/executor.h"
 #include "host/core/gateway_link.h"
 #include "host/core/group_log.h"
@@ -120,6 +121,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   std::map<HostId, RealTime> receivers_;  // Until when each may ask for its snapshot.
   bool installing_ = false;
   std::unique_ptr<Download> download_;
+  std::unique_ptr<archive::BlobDownload> origin_download_;
   Download::Leniency leniency_;
   Download::Hints hints_;
   // Until it has a replica again, from its own snapshot or from another host's.

@@ -10,7 +10,6 @@
 namespace tercet::host {
 namespace {
 
-constexpr size_t kPartsInFlight = 32;
 constexpr Duration kPatience = 600ms;
 // The supplier reads and checks the whole core before it sends any of it.
 constexpr Duration kPatiencePerCoreByte = 20ns;
@@ -31,20 +30,12 @@ constexpr uint64_t kSizeMayGrowBy = 4 << 20;
 constexpr Duration kRaceTrial = 120ms;
 constexpr double kLeastGainOfARace = 1.3;
 
-struct TransferHeader {
-  Checkpoint checkpoint;
-  uint32_t core_size = 0;
+}  // namespace
 
-  TERCET_FIELDS(checkpoint, core_size)
-};
-
-// Its pages, and the inputs that can wait in its core.
-uint64_t room_for(const GuestSpec& spec) {
+uint64_t room_for_snapshot(const GuestSpec& spec) {
   const ReplicaMemory memory(spec);
   return memory.checkpoint() + memory.undo() + protocol::kMaxTailBytes + ReplicaMemory::kBuffers;
 }
-
-}  // namespace
 
 Upload::Upload(Loop& loop, Link& link, TransferBudget& budget, storage::SnapshotReader reader,
                uint64_t& bytes_sent, OnUnreadable on_unreadable)
@@ -299,7 +290,7 @@ Download::Download(Loop& loop, Network& network, TransferBudget& budget, Snapsho
       order_(std::move(order)),
       handler_(std::move(handler)),
       leniency_(leniency),
-      room_(room_for(spec) << leniency.of_size),
+      room_(room_for_snapshot(spec) << leniency.of_size),
       doubted_beyond_(hints.size ? *hints.size + *hints.size / 4 + kSizeMayGrowBy : room_),
       races_from_(loop.now() + 1s * ((1 << std::min(hints.fruitless, kMostDoublings)) - 1)),
       share_(budget),

@@ -20,6 +20,18 @@
 
 namespace tercet::host {
 
+constexpr size_t kPartsInFlight = 32;
+
+struct TransferHeader {
+  Checkpoint checkpoint;
+  uint32_t core_size = 0;
+
+  TERCET_FIELDS(checkpoint, core_size)
+};
+
+// Its pages, and the inputs that can wait in its core.
+uint64_t room_for_snapshot(const GuestSpec& spec);
+
 class Upload {
  public:
   // The snapshot proved to be damaged. It may destroy the upload.

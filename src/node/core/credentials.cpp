@@ -23,6 +23,7 @@ constexpr const char* kViewersFile = "viewer.hashes";
 constexpr const char* kKeyToNodesFile = "nodes.key";
 constexpr const char* kSealKeyFile = "seal.key";
 constexpr const char* kLogKeyFile = "log.key";
+constexpr const char* kArchiveKeyFile = "archive.key";
 constexpr const char* kRevokedFile = "revoked";
 
 Result<std::string> read_secret(const fs::path& file) {
@@ -94,6 +95,10 @@ Result<std::string> Credentials::key_to_nodes() const {
 Result<std::string> Credentials::seal_key() const { return read_secret(folder / kSealKeyFile); }
 
 Result<std::string> Credentials::log_key() const { return read_secret(folder / kLogKeyFile); }
+
+Result<std::string> Credentials::archive_key() const {
+  return read_secret(folder / kArchiveKeyFile);
+}
 
 std::string Credentials::digest() const {
   const net::TlsFiles files = tls_files();
@@ -188,9 +193,11 @@ Result<> ClusterCredentials::issue(const NodeIdentity& node,
   const auto tokens = operator_tokens();
   TERCET_TRY(tokens);
   TERCET_TRY(credentials.admit(node, *tokens));
-  // What these two keys have signed is on hosts' disks, so no rotation replaces them.
-  if (node.role == Role::kController || node.role == Role::kGateway) {
-    const char* key = node.role == Role::kController ? kSealKeyFile : kLogKeyFile;
+  // What these keys have signed or encrypted is on disks, so no rotation replaces them.
+  if (node.role != Role::kHost && node.role != Role::kEtcd) {
+    const char* key = node.role == Role::kController ? kSealKeyFile
+                      : node.role == Role::kGateway  ? kLogKeyFile
+                                                     : kArchiveKeyFile;
     TERCET_TRY(draw_once(folder, key));
     TERCET_TRY(copy_secret(folder / key, credentials.folder / key));
   }

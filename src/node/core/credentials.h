@@ -1,13 +1,14 @@
 // A cluster's secrets, each readable by its owner only:
 //
 //   ca.crt, ca.key, operator.token,   stay with the operator
-//   seal.key, log.key
+//   seal.key, log.key, archive.key
 //   nodes/ID/                         goes to that node's machine, for its --credentials:
 //     ca.crt, node.crt, node.key      the certificate says who it is
 //     operator.hashes, viewer.hashes  of the tokens that its admin port takes, one on each line
 //     nodes.key, seal.key             only a controller's: see cluster/api/tokens.h and
 //                                     controller/core/seal.h
 //     log.key                         only a gateway's: see protocol/core/authenticator.h
+//     archive.key                     only an archiver's: see archiver/store/sealed_file.h
 //     revoked                         is there once `tercet revoke` has been run
 #pragma once
 
@@ -45,6 +46,7 @@ struct Credentials {
   Result<std::string> key_to_nodes() const;
   Result<std::string> seal_key() const;
   Result<std::string> log_key() const;
+  Result<std::string> archive_key() const;
   // It changes with any step of a rotation.
   std::string digest() const;
 

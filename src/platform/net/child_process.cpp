@@ -82,14 +82,14 @@ Result<pid_t> spawn(const char* program, std::vector<std::string> arguments, int
   return pid;
 }
 
-Result<Bytes> read_to_end(const Descriptor& pipe, Duration timeout) {
+Result<Bytes> read_to_end(const Descriptor& pipe, Duration timeout, size_t max_output) {
   const RealTime deadline = real_now() + timeout;
   Bytes output;
-  while (output.size() <= ChildExit::kMaxOutput) {
+  while (output.size() <= max_output) {
     pollfd readable{.fd = pipe.get(), .events = POLLIN};
     const int ready = poll(&readable, 1, std::max<Duration>(deadline - real_now(), 0ns) / 1ms);
     if (ready == 0) return fail("the child process did not end within {} s", to_seconds(timeout));
-    char piece[4096];
+    char piece[64 << 10];
     const ssize_t count = ready < 0 ? -1 : read(pipe.get(), piece, sizeof piece);
     if (count == 0) return output;
     if (count > 0) {
@@ -104,7 +104,8 @@ Result<Bytes> read_to_end(const Descriptor& pipe, Duration timeout) {
 }  // namespace
 
 Result<ChildExit> run_child(const char* program, std::vector<std::string> arguments,
-                            std::initializer_list<ByteView> input, Duration timeout) {
+                            std::initializer_list<ByteView> input, Duration timeout,
+                            size_t max_output) {
   const Result<Descriptor> input_file = file_in_memory(input);
   TERCET_TRY(input_file);
   const Result<Descriptor> error_file = file_in_memory({});
@@ -116,7 +117,7 @@ Result<ChildExit> run_child(const char* program, std::vector<std::string> argume
                                   Descriptor(ends[1]).get(), error_file->get());
   TERCET_TRY(pid);
 
-  Result<Bytes> output = read_to_end(read_end, timeout);
+  Result<Bytes> output = read_to_end(read_end, timeout, max_output);
   // One that is already on its way out keeps its status. One that only closed stdout must not stay.
   kill(*pid, SIGKILL);
   int status = 0;

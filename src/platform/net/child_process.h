@@ -25,9 +25,10 @@ struct ChildExit {
 // The child has a file with the parts of `input` on stdin, and of our descriptors and environment
 // only what the dynamic linker and the sanitizers need. `arguments` begin with its name. The call
 // blocks. It fails if the child cannot be started, or has to be killed because it outlasts
-// `timeout` or writes more than kMaxOutput.
+// `timeout` or writes more than `max_output`.
 Result<ChildExit> run_child(const char* program, std::vector<std::string> arguments,
-                            std::initializer_list<ByteView> input, Duration timeout);
+                            std::initializer_list<ByteView> input, Duration timeout,
+                            size_t max_output = ChildExit::kMaxOutput);
 
 // The child's side: all of its input, mapped for as long as the process lives.
 Result<ByteView> map_own_input();

@@ -368,6 +368,11 @@ VirtualTime Schedule::judge(VirtualTime anchor, std::invocable auto judging) {
   } else {
     held_.end(HoldCause::kLateStep, anchor + timing_.tick);
   }
+  if (archive_gate_.is_slipping()) {
+    held_.begin(HoldCause::kArchive, anchor + held_.least_delay());
+  } else {
+    held_.end(HoldCause::kArchive, anchor + timing_.tick);
+  }
   mark_service(anchor, anchor + timing_.tick);
   return due;
 }
@@ -380,6 +385,11 @@ VirtualTime Schedule::release_outputs(VirtualTime now, VirtualTime anchor, Virtu
 VirtualTime Schedule::release_acknowledgements(VirtualTime now, VirtualTime anchor,
                                                const ReleaseGate::Watermarks& watermarks) {
   return judge(anchor, [&] { return acknowledgements_.advance(now, watermarks); });
+}
+
+VirtualTime Schedule::release_archived(VirtualTime now, VirtualTime anchor,
+                                       const ReleaseGate::Watermarks& watermarks) {
+  return judge(anchor, [&] { return archive_gate_.advance(now, watermarks); });
 }
 
 VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held, VirtualTime unsaved) {

@@ -134,6 +134,10 @@ class Schedule {
   VirtualTime release_acknowledgements(VirtualTime now, VirtualTime anchor,
                                        const ReleaseGate::Watermarks& watermarks);
   const ReleaseGate& acknowledgements() const { return acknowledgements_; }
+  // What has passed those gates and waits for the archive is judged once more, a tick later.
+  VirtualTime release_archived(VirtualTime now, VirtualTime anchor,
+                               const ReleaseGate::Watermarks& watermarks);
+  const ReleaseGate& archive_gate() const { return archive_gate_; }
   Timetable& timetable() { return timetable_; }
   Duration deadline() const { return timetable_.deadline(); }
 
@@ -200,6 +204,7 @@ class Schedule {
   SlipBudget budget_;
   ReleaseGate outputs_{timing_, budget_, SlipKind::kLateStep};
   ReleaseGate acknowledgements_{timing_, budget_, SlipKind::kLateSave};
+  ReleaseGate archive_gate_{timing_, budget_, SlipKind::kLateArchive};
   Frontier frontier_{timing_.tick};
   HeldSpans held_{timing_.tick};
   Timetable timetable_{timing_};

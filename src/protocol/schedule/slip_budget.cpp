@@ -28,7 +28,7 @@ void SlipBudget::note_size(SlipKind kind, VirtualTime at, uint32_t size) const {
 
 void SlipBudget::charge_long_end(SlipKind kind, VirtualTime now, VirtualTime at) {
   charge(SlipKind::kLongEnd, now);
-  note_size(SlipKind::kLongEnd, at, static_cast<uint32_t>(kind));
+  note_size(SlipKind::kLongEnd, at, static_cast<uint32_t>(std::min(kind, SlipKind::kLongEnd)));
 }
 
 }  // namespace tercet::protocol

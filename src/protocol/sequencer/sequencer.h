@@ -128,6 +128,7 @@ class Sequencer {
   // stands for the next entry's, whose snapshot has every input so far. Empty if it cannot seal.
   std::optional<Index> order_snapshot(Index at_least);
   Index epoch_start() const { return epoch_start_; }
+  const SequencerLog& log() const { return log_; }
 
   GuestReport report(RealTime now) const;
   std::vector<trace::Decided> recent_decisions() const;

@@ -1,5 +1,6 @@
 tercet_library(
   CLI11::CLI11
+  tercet::archiver::main
   tercet::gateway::main
   tercet::host::main
   tercet::node::assets

@@ -11,6 +11,7 @@ void add_down(Command root);
 void add_host(Command root);
 void add_gateway(Command root);
 void add_controller(Command root);
+void add_archiver(Command root);
 void add_credentials(Command root);
 void add_rotate(Command root);
 void add_revoke(Command root);

@@ -29,8 +29,9 @@ Result<> issue_one(const node::ClusterCredentials& credentials, const std::strin
   const std::vector<std::string> addresses = absl::StrSplit(head.second, ',');
   const std::optional<Role> role = role_named(who.first);
   if (!role || head.second.empty()) {
-    return fail("'{}' is not ROLE:ID@MACHINE, where ROLE is host, gateway, controller or etcd",
-                description);
+    return fail(
+        "'{}' is not ROLE:ID@MACHINE, where ROLE is host, gateway, controller, archiver or etcd",
+        description);
   }
   TERCET_TRY(cluster::check_name("machine", addresses.front()));
   return credentials.issue(
@@ -69,7 +70,7 @@ void add_credentials(Command root) {
       .required();
   command
       .option("--node", &options.nodes,
-              "A host, gateway, controller or etcd member, with any other names of its machine")
+              "A host, gateway, controller, archiver or etcd member, with its machine's names")
       .value_name("ROLE:ID@MACHINE[,ADDRESS...]")
       .required();
   command.option("--zone", &options.zone, "The zone that these nodes stand in");

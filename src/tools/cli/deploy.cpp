@@ -74,6 +74,9 @@ void add_deploy(Command root) {
       "--restart-on-crash", guest.restart_on_crash,
       "After a crash that cannot be undone, start it again on its files, and lose its memory");
   add_credential_options(command, guest.credential_headers, guest.ignored_headers);
+  command
+      .option("--archive", &guest.archive, "What waits for the archive: calls, or all replies too")
+      .value_name("calls|all");
   command.flag("--protect", guest.protect, "Have `tercet stop` refuse it");
   add_json_flag(command, options.json);
   add_operator_options(command, guest);

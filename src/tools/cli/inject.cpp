@@ -26,6 +26,7 @@ struct InjectArguments {
 Result<api::NodeView> find_node(const api::ClusterView& status, const std::string& id) {
   std::vector<api::NodeView> nodes(status.hosts.begin(), status.hosts.end());
   nodes.insert(nodes.end(), status.gateways.begin(), status.gateways.end());
+  nodes.insert(nodes.end(), status.archivers.begin(), status.archivers.end());
   nodes.insert(nodes.end(), status.controllers.begin(), status.controllers.end());
   if (nodes.empty()) return fail("only the cluster's operator may do that");
   const auto found = std::ranges::find(nodes, id, &api::NodeView::id);

@@ -1,6 +1,7 @@
 #include <csignal>
 #include <string_view>
 
+#include "archiver/main/replay_process.h"
 #include "controller/main/module_check.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/memory_setup.h"
@@ -15,6 +16,7 @@ void add_commands(Command root) {
   add_host(root);
   add_gateway(root);
   add_controller(root);
+  add_archiver(root);
   add_credentials(root);
   add_rotate(root);
   add_revoke(root);
@@ -62,6 +64,7 @@ int main(int argc, char** argv) {
   if (argc == 2 && command == tercet::controller::kModuleCheckCommand) {
     tercet::controller::run_module_check();
   }
+  if (argc == 2 && command == tercet::archive::kReplayCommand) tercet::archive::run_replay_child();
   if (command == "gateway") tercet::cli::restart_with_mimalloc(argv);
   if (command == "gateway" || command == "host") tercet::cli::map_code_in_huge_pages();
   std::signal(SIGPIPE, SIG_IGN);

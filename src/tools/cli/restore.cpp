@@ -2,6 +2,7 @@
 #include "common/base/files.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/common.h"
+#include "tools/cli/restore_archive.h"
 #include "tools/cli/secrets.h"
 
 namespace tercet::cli {
@@ -15,6 +16,9 @@ struct RestoreArguments {
   std::optional<uint32_t> data_mib;
   std::string file;
   SecretFiles secrets;
+  bool from_archive = false;
+  bool site = false;
+  api::ArchiveRestoreRequest archived;
   bool json = false;
 };
 
@@ -33,10 +37,24 @@ api::DeployRequest settings_for(const RestoreArguments& options, api::DeployRequ
   settings.gateway = chosen.gateway;
   settings.timing = chosen.timing;
   settings.release = chosen.release;
+  settings.archive = chosen.archive;
   static_cast<api::Pacing&>(settings) = chosen;
   settings.caller_token = chosen.caller_token;
   settings.protect = settings.protect || chosen.protect;
   return settings;
+}
+
+Result<> announce_restored(const api::GuestView& guest, bool json) {
+  warn_if_without_standby(guest, stderr);
+  if (json) {
+    print_json(guest);
+  } else if (guest.state == "halted") {
+    fmt::print("{} is restored, and is halted as it was: it {}\n", guest.name,
+               harmless(guest.reason));
+  } else {
+    fmt::print("{} is serving at {}\n", guest.name, guest.url);
+  }
+  return {};
 }
 
 Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
@@ -55,27 +73,44 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
     return fail("{}. The backup is of format {}, which every node of the cluster must know", why,
                 number_of(backup->format));
   }
-  warn_if_without_standby(*guest, stderr);
-  if (options.json) {
-    print_json(*guest);
-  } else if (guest->state == "halted") {
-    fmt::print("{} is restored, and is halted as it was: it {}\n", guest->name,
-               harmless(guest->reason));
-  } else {
-    fmt::print("{} is serving at {}\n", guest->name, guest->url);
+  return announce_restored(*guest, options.json);
+}
+
+Result<> run_restore(const std::function<Result<client::Cluster>()>& open, const Command& command,
+                     const RestoreArguments& options) {
+  const int ways = !options.file.empty() + options.from_archive + options.site;
+  if (ways != 1 || options.chosen.name.empty() != options.site)
+    return fail("give NAME and FILE, or NAME and --from-archive, or --site");
+  if (options.archived.replace && !options.from_archive)
+    return fail("--replace goes with --from-archive");
+  if (!options.file.empty()) {
+    if (options.archived.force) return fail("--force goes with --from-archive or --site");
+    return open().and_then(
+        [&](const client::Cluster& cluster) { return restore(cluster, options); });
   }
-  return {};
+
+  const api::DeployRequest unchanged{.name = options.chosen.name};
+  if (json::print(options.chosen) != json::print(unchanged) || options.mips || options.memory_mib ||
+      options.data_mib || command.was_given("--caller-token-file")) {
+    return fail("a guest from the archive keeps its settings: change them with `tercet upgrade`");
+  }
+  if (options.site) return restore_site(open, options.archived.force, options.json);
+  const Result<api::GuestView> guest = open().and_then([&](const client::Cluster& cluster) {
+    return restore_from_archive(cluster, options.chosen.name, options.archived);
+  });
+  TERCET_TRY(guest);
+  return announce_restored(*guest, options.json);
 }
 
 }  // namespace
 
 void add_restore(Command root) {
-  Command command =
-      root.subcommand("restore", "Start a new guest from a backup, and return once it serves");
+  Command command = root.subcommand(
+      "restore", "Start a new guest from a backup or the archive, and return once it serves");
   auto& options = command.keep<RestoreArguments>();
   api::DeployRequest& guest = options.chosen;
-  command.option("NAME", &guest.name, "No guest may have it yet").required();
-  command.option("FILE", &options.file, "From `tercet backup`, on any cluster").required();
+  command.option("NAME", &guest.name, "No guest may have it yet");
+  command.option("FILE", &options.file, "From `tercet backup`, on any cluster");
   command.option("--host-name", &guest.host_name, "A host name at which it has the whole path")
       .value_name("NAME");
   command.option("--caller-token", &guest.caller_token,
@@ -84,11 +119,24 @@ void add_restore(Command root) {
   command.option("--mips", &options.mips, "Its speed, in place of the one that it had");
   command.option("--memory-mib", &options.memory_mib, "Likewise. What it has used must fit");
   command.option("--data-mib", &options.data_mib, "Likewise");
+  command
+      .option("--archive", &guest.archive, "What waits for the archive: calls, or all replies too")
+      .value_name("calls|all");
   command.flag("--protect", guest.protect, "Have `tercet stop` refuse it");
   add_json_flag(command, options.json);
   add_operator_options(command, guest);
-  cluster_action(command,
-                 [&](const client::Cluster& cluster) { return restore(cluster, options); });
+  Command archive = command.group("Instead of FILE");
+  archive.flag("--from-archive", options.from_archive,
+               "Fence the guest that last had NAME, and go on exactly where it was");
+  archive.flag("--replace", options.archived.replace,
+               "Even if this cluster still lists that guest");
+  archive.flag("--site", options.site,
+               "With no NAME: the tenants and all guests of the cluster that was lost");
+  archive.flag("--force", options.archived.force,
+               "Go on from a single archiver. A call may then be made twice");
+  command.action([&options, command, open = add_cluster_option(command)] {
+    return run_restore(open, command, options);
+  });
 }
 
 }  // namespace tercet::cli

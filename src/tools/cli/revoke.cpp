@@ -20,7 +20,8 @@ Result<std::string> revoke(const client::Cluster& cluster, const RevokeArguments
     return std::ranges::count(nodes, id, &api::NodeView::id) > 0;
   };
   const bool is_host = is_among(status->hosts);
-  if (!is_host && !is_among(status->gateways) && !is_among(status->controllers) && !options.force) {
+  if (!is_host && !is_among(status->gateways) && !is_among(status->controllers) &&
+      !is_among(status->archivers) && !options.force) {
     return fail(
         "the cluster knows no node {}. If it has not joined yet, or was forgotten, give --force",
         id);

@@ -51,6 +51,11 @@ void print_nodes(const api::ClusterView& status) {
         fmt::format("{} at {}{}", counted(node.guests, "guest", "guests"), node.url,
                     node.tenant.empty() ? "" : ", only for " + node.tenant));
   }
+  for (const auto& node : status.archivers) {
+    add(node, "archiver",
+        fmt::format("{} in {} MiB, of set {}", counted(node.guests, "guest", "guests"),
+                    node.bytes >> 20, node.set));
+  }
   for (const auto& node : status.hosts) {
     add(node, "host", fmt::format("{} of {} slots", node.replicas, node.slots));
   }
@@ -196,10 +201,19 @@ void print_upgrade_under_way(const api::ClusterView& status) {
   };
   sort(status.controllers);
   sort(status.gateways);
+  sort(status.archivers);
   sort(status.hosts);
   if (ahead == 0 || behind.empty()) return;
   fmt::print("The cluster keeps format {} until these run the new release, or are forgotten: {}.\n",
              status.format, fmt::join(behind, " "));
+}
+
+void print_archive_lags(const api::ClusterView& status) {
+  for (const api::GuestView& guest : status.guests) {
+    if (guest.archive.lag_ms < 2000) continue;
+    fmt::print("The archive is {:.0f} s behind {}, whose calls wait. See the archivers {}.\n",
+               guest.archive.lag_ms / 1000, guest.name, fmt::join(guest.archive.behind, ", "));
+  }
 }
 
 void print_kept_replicas(const api::ClusterView& status) {
@@ -246,6 +260,7 @@ void add_status(Command root) {
       print_upgrade_under_way(*status);
       print_kept_replicas(*status);
       print_damaged_records(*status);
+      print_archive_lags(*status);
     } else if (status->is_for_tenant()) {
       print_json(api::TenantView{{status->guests.begin(), status->guests.end()}});
     } else {

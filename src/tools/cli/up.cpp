@@ -89,6 +89,11 @@ void add_up(Command root) {
   count("gateways", options.size.gateways, launch::kDefaultSize.gateways);
   count("controllers", options.size.controllers, launch::kDefaultSize.controllers);
   command
+      .option(
+          "--archivers", &options.size.archivers,
+          fmt::format("0, 1, or sets of three: {} if not given", *launch::kDefaultSize.archivers))
+      .between(0, 300);
+  command
       .option("--gateway-for", &options.size.dedicated_to,
               "Add a gateway that serves only this tenant")
       .value_name("TENANT");

@@ -99,6 +99,12 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
     line.add_milliseconds("slip-refill", settings.pacing.slip_refill_ms);
     return line;
   }
+  if (place.role == "archiver") {
+    line.add("data-dir", (folder / "archive" / place.id()).string());
+    line.add("set", fmt::format("set{}", (place.number + 2) / 3));
+    line.add("set-size", std::min<size_t>(3, layout.all("archiver").size()));
+    return line;
+  }
   line.add("record-dir", (folder / "records").string());
   if (!place.tenant.empty()) line.add("tenant", place.tenant);
   if (place.role == "host") {

@@ -81,6 +81,10 @@ Result<> Layout::grow_to(const Size& size, const std::filesystem::path& folder) 
     TERCET_TRY(grow("gateway", 1, 1, tenant));
   }
   TERCET_TRY(grow("host", size.hosts, kDefaultSize.hosts));
+  const uint32_t archivers = size.archivers.value_or(places.empty() ? *kDefaultSize.archivers : 0);
+  if (archivers > 1 && (archivers % 3 != 0 || all("archiver").size() == 1))
+    return fail("a cluster has one archiver for good, or sets of three");
+  TERCET_TRY(grow("archiver", archivers, 0));
   if (added.empty()) return {};
 
   std::set<uint16_t> ours;

@@ -56,11 +56,12 @@ struct Size {
   uint32_t gateways = 0;
   uint32_t controllers = 0;
   std::vector<std::string> dedicated_to;  // Beside `gateways`, each of these tenants has one.
+  std::optional<uint32_t> archivers;      // None, one, or sets of three. Empty for what 0 is above.
 };
-inline const Size kDefaultSize = {.hosts = 9, .gateways = 1, .controllers = 1};
+inline const Size kDefaultSize = {.hosts = 9, .gateways = 1, .controllers = 1, .archivers = 0};
 
 struct Place {
-  std::string role;  // "etcd", "controller", "gateway" or "host".
+  std::string role;  // "etcd", "controller", "gateway", "host" or "archiver".
   uint32_t number = 0;
   uint16_t port = 0;
   uint16_t admin_port = 0;  // For etcd, the one for its peers.

@@ -67,6 +67,7 @@ std::set<int64_t> joined(const api::ClusterView& status) {
   add(status.hosts);
   add(status.gateways);
   add(status.controllers);
+  add(status.archivers);
   return pids;
 }
 
@@ -261,7 +262,7 @@ Result<size_t> LocalCluster::stop() const {
 // Controllers go first, so that they do not set about replacing the others.
 Result<size_t> LocalCluster::stop(const std::vector<Member>& members) {
   size_t stopped = 0;
-  for (const char* role : {"controller", "gateway", "host", "etcd"}) {
+  for (const char* role : {"controller", "gateway", "host", "archiver", "etcd"}) {
     std::vector<DetachedProcess> left;
     const auto is_gone = [](const DetachedProcess& process) {
       return process.state() == State::kGone;

@@ -50,6 +50,7 @@ Result<std::vector<Laggard>> find_laggards(const client::Cluster& cluster,
   std::vector<api::NodeView> nodes(status->hosts.begin(), status->hosts.end());
   nodes.insert(nodes.end(), status->gateways.begin(), status->gateways.end());
   nodes.insert(nodes.end(), status->controllers.begin(), status->controllers.end());
+  nodes.insert(nodes.end(), status->archivers.begin(), status->archivers.end());
   std::erase_if(nodes,
                 [&](const api::NodeView& node) { return credentials.of(node.id).is_revoked(); });
 

@@ -163,6 +163,20 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot use the files in its credentials' folder, and would not start again."
 
+      - alert: TercetArchiveLags
+        expr: tercet_guest_archive_lag_seconds > 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive is {{ $value | humanizeDuration }} behind {{ $labels.guest }}, whose calls wait."
+
+      - alert: TercetArchiverBehind
+        expr: count(tercet_guest_archivers_behind > 0) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} guests have an archiver that is down or has not caught up."
+
       - alert: TercetDamagedRecords
         expr: max by (job) (tercet_damaged_records) > 0
         for: 1m

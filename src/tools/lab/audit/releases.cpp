@@ -29,6 +29,9 @@ class ReleaseChecker {
                        withdraw([&](const HostId& host) { return host == diverged.host; });
                      },
                      [&](const CopyArrived& arrived) { note(arrived); },
+                     [&](const HeldForArchive& held) {
+                       ballots_[output_copy(held.output)].awaits_archive = true;
+                     },
                      [&](const Released& released) { check_release(released.output); },
                      [](const auto&) {},
                  },
@@ -41,6 +44,7 @@ class ReleaseChecker {
     std::vector<const HostId*> hosts;
     std::optional<WallTime> carried;  // When the copy that made a majority arrived,
     uint64_t seals_by_then = 0;       // and how many batches had been sealed.
+    bool awaits_archive = false;
   };
 
   void note(const Sealed& sealed) {
@@ -166,6 +170,7 @@ class ReleaseChecker {
       return tally_.violated(kPromise, "{} left {:.1f} ms before its schedule", name_of(output),
                              to_milliseconds(due - now_.time));
     }
+    if (ballot.awaits_archive) return tally_.unchecked(kPromise, "it waited for the archive");
     // A gateway may lose the CPU at any point, so a wait shows only if it ticked on meanwhile.
     const Duration waited = now_.time - *ballot.carried;
     if (seals_ == ballot.seals_by_then || waited < tolerance) return tally_.held(kPromise);

@@ -38,16 +38,16 @@ TEST(SlipBudgetDeathTest, StopsAtASizeThatTheBoundDoesNotCount) {
   }
 }
 
-// By hand: three waits of 15 sizes, 24 late medians, 20 congestions, 5 long ends, 16 deadlines,
-// 10 overloads, 2 stragglers and six kinds of one size are 128. A refill has 2,500 ticks, and 76
+// By hand: four waits of 15 sizes, 24 late medians, 20 congestions, 6 long ends, 16 deadlines,
+// 10 overloads, 2 stragglers and six kinds of one size are 144. A refill has 2,500 ticks, and 76
 // slips can come at once.
 TEST(LeakBound, IsWhatTheDocumentsPublish) {
-  const double bits = std::log2(M_E * 2501 * 128);
+  const double bits = std::log2(M_E * 2501 * 144);
   const LeakBound bound = leak_bound({});
   EXPECT_DOUBLE_EQ(bound.burst_bits, 76 * bits);
   EXPECT_DOUBLE_EQ(bound.bits_per_second, bits / 20);
-  EXPECT_NEAR(bound.burst_bits, 1499.6, 0.1);
-  EXPECT_NEAR(bound.bits_per_second, 0.986, 0.001);
+  EXPECT_NEAR(bound.burst_bits, 1512.5, 0.1);
+  EXPECT_NEAR(bound.bits_per_second, 0.995, 0.001);
 }
 
 // Up to n slips of K sizes in T ticks make at most C((T + n) K, n) lists. The tangent must lie
@@ -57,7 +57,7 @@ TEST(LeakBound, LiesJustAboveTheCountOfAllListsOfSlips) {
   double closest = 0;
   for (int doublings = 0; doublings < 27; ++doublings) {
     const double seconds = std::ldexp(1, doublings);
-    const double slips = 76 + std::floor(seconds / 20), choices = (seconds * 125 + slips) * 128;
+    const double slips = 76 + std::floor(seconds / 20), choices = (seconds * 125 + slips) * 144;
     const double bits =
         (std::lgamma(choices + 1) - std::lgamma(slips + 1) - std::lgamma(choices - slips + 1)) /
         M_LN2;

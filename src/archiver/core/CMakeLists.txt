@@ -1,0 +1,1 @@
+tercet_library(tercet::archiver::store tercet::cluster::membership tercet::host::core)

@@ -1,0 +1,167 @@
+#include "archiver/core/archiver.h"
+
+#include "common/base/codec.h"
+#include "common/base/overloaded.h"
+
+namespace tercet::archive {
+namespace {
+
+constexpr size_t kMaxArchiverConnections = 4096;
+constexpr Duration kSilentAskerLimit = 30s;
+
+}  // namespace
+
+Archiver::Archiver(cluster::Context context, std::string id, std::unique_ptr<ArchiveStore> store,
+                   Options options)
+    : context_(std::move(context)),
+      id_(std::move(id)),
+      options_(std::move(options)),
+      store_(std::move(store)),
+      modules_(context_.loop, *store_, std::bind_front(&cluster::ModuleFetcher::fetch, &fetcher_)),
+      feeds_({context_.loop, *store_, modules_, options_.snapshots}, context_.network,
+             context_.log),
+      replays_(context_.loop, *store_, options_.replay, options_.replays_at_once) {}
+
+Result<std::unique_ptr<Archiver>> Archiver::open(cluster::Context context,
+                                                 cluster::ArchiverRecord self, Disk& disk,
+                                                 Options options) {
+  auto store = ArchiveStore::open(context.loop, disk, options.store);
+  if (!store) {
+    return fail(
+        "cannot open the archive: {}. With an empty --data-dir it fills again from the "
+        "guests that run",
+        store.error().message);
+  }
+  std::unique_ptr<Archiver> archiver(
+      new Archiver(std::move(context), self.id, std::move(*store), std::move(options)));
+  auto listener = archiver->context_.network.listen(
+      self.address, std::bind_front(&Archiver::accept, archiver.get()));
+  TERCET_TRY(listener);
+  archiver->listener_ = std::move(*listener);
+  self.address = archiver->options_.advertise(archiver->listener_->address());
+  archiver->site_.emplace(archiver->context_, std::move(self), *archiver->store_,
+                          std::bind_front(&FeedServer::seal, &archiver->feeds_));
+  return archiver;
+}
+
+void Archiver::accept(std::unique_ptr<Link> link) {
+  if (connections_.size() == kMaxArchiverConnections) {
+    const auto idle = std::ranges::find(connections_, false, &Connection::has_asked);
+    if (idle == connections_.end()) return;
+    connections_.erase(idle);
+  }
+  const auto connection = connections_.emplace(connections_.end());
+  const auto close = [this, connection] { connections_.erase(connection); };
+  connection->link = std::move(link);
+  connection->patience = context_.loop.make_timer(close);
+  connection->patience->set(context_.loop.now() + kSilentAskerLimit);
+  connection->link->start(
+      {[this, connection](const SharedBytes& message) { on_message(connection, message); }, close});
+}
+
+void Archiver::on_message(Connections::iterator connection, const SharedBytes& message) {
+  connection->patience->set(context_.loop.now() + kSilentAskerLimit);
+  if (connection->upload) return connection->upload->on_acknowledgement();
+  const auto hello = decode<ArchiverHello>(message);
+  const bool stays = !std::exchange(connection->has_asked, true) && hello && hello->to == id_ &&
+                     greet(connection, *hello);
+  if (!stays) connections_.erase(connection);
+}
+
+bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hello) {
+  if (const auto* asked = std::get_if<ReadBlob>(&hello.purpose))
+    return send_blob(connection, *asked);
+  if (std::holds_alternative<FeedLink>(hello.purpose)) {
+    if (connection->link->peer_may_be(any_node(Role::kGateway)))
+      feeds_.adopt(std::move(connection->link));
+    return false;
+  }
+  if (!connection->link->peer_may_be(any_node(Role::kController)) || !ready()) return false;
+
+  std::visit(Overloaded{
+                 [&](const AskHealth&) { answer(*connection, encode(health())); },
+                 [&](const AskSuccessions& asked) {
+                   answer(*connection, encode(find_successions(asked.name)));
+                 },
+                 [&](const AskSeal& asked) { answer(*connection, encode(seal(asked))); },
+                 [&](const AskFormerSites&) { answer(*connection, encode(site_->former_sites())); },
+                 [&](const AskReplay& asked) {
+                   keep_alive(*connection);
+                   const auto send = [this, connection](const AskReplay::Answer& replayed) {
+                     connection->patience->set(context_.loop.now() + kSilentAskerLimit);
+                     connection->heartbeat.reset();
+                     connection->link->send(encode(replayed));
+                   };
+                   replays_.add(asked, connection->lifetime.observe(),
+                                connection->lifetime.guard(send));
+                 },
+                 [](const auto&) {},
+             },
+             hello.purpose);
+  return true;
+}
+
+void Archiver::keep_alive(Connection& connection) {
+  connection.patience->cancel();
+  connection.heartbeat = context_.loop.make_timer([this, &connection] {
+    connection.link->send({});
+    connection.heartbeat->set(context_.loop.now() + 1s);
+  });
+  connection.heartbeat->set(context_.loop.now() + 1s);
+}
+
+void Archiver::answer(Connection& connection, Bytes encoded) {
+  store_->when_durable(connection.lifetime.guard(
+      [&connection, encoded = std::move(encoded)] { connection.link->send(encoded); }));
+}
+
+// A host gets only the state that one of its own replicas is to start from.
+bool Archiver::send_blob(Connections::iterator connection, const ReadBlob& asked) {
+  const auto may_read = [&](const NodeIdentity& peer) {
+    return peer.role == Role::kController ||
+           (peer.role == Role::kHost && site_->starts_from(HostId{peer.id}, asked.hash));
+  };
+  const StoredBlob* blob = store_->catalog().find_blob(asked.hash);
+  if (!blob || !connection->link->peer_may_be(may_read)) return false;
+  connection->upload.emplace(context_.loop, *store_, *blob, *connection->link,
+                             [this, connection](const Error& error) {
+                               context_.log(error.message);
+                               connections_.erase(connection);
+                             });
+  return true;
+}
+
+AskHealth::Answer Archiver::health() const {
+  AskHealth::Answer health;
+  for (const auto& [id, succession] : store_->catalog().successions())
+    health.guests += !succession.runs.empty();
+  health.bytes = store_->bytes();
+  return health;
+}
+
+SuccessionSummary Archiver::summarize(const Succession& succession) const {
+  SuccessionSummary summary{.succession = succession.id, .generation = succession.generation};
+  if (succession.runs.empty()) return summary;
+  summary.tenant = succession.runs.back().spec.tenant;
+  summary.born = succession.runs.back().spec.born;
+  if (const auto range = store_->catalog().best_range(succession)) summary.replayable = range->end;
+  return summary;
+}
+
+AskSuccessions::Answer Archiver::find_successions(const std::string& name) const {
+  AskSuccessions::Answer found;
+  for (const auto& [id, succession] : store_->catalog().successions()) {
+    if (!succession.runs.empty() && succession.runs.back().spec.name == name)
+      found.push_back(summarize(succession));
+  }
+  return found;
+}
+
+AskSeal::Answer Archiver::seal(const AskSeal& asked) {
+  const Succession* known = store_->catalog().find(asked.succession);
+  if (asked.generation <= (known ? known->generation : 0)) return std::nullopt;
+  feeds_.seal(asked.succession, asked.generation);
+  return summarize(*store_->catalog().find(asked.succession));
+}
+
+}  // namespace tercet::archive

@@ -1,0 +1,81 @@
+// An archiver: it follows guests' logs as a seat does, but runs no guest until one is restored.
+// docs/archive.md says what that promises, and journal/an-archive.md why it is built so.
+//
+// Invariants:
+//
+//   1. It confirms an entry only when it could replay the guest up to there from its own disk.
+//   2. Once it has granted a seal, it stores nothing more of an earlier generation.
+//   3. Nothing that a host sends is kept unless it has a hash that a gateway has logged as agreed.
+
+#pragma once
+
+#include "archiver/core/feed_server.h"
+#include "archiver/core/replay_queue.h"
+#include "archiver/core/site_watcher.h"
+#include "cluster/membership/module_fetcher.h"
+
+namespace tercet::archive {
+
+class Archiver {
+ public:
+  struct Options {
+    ArchiveStore::Options store;
+    SnapshotPolicy snapshots;
+    ReplayQueue::Replay replay = archive::replay;
+    size_t replays_at_once = 2;
+    // Turns the address that was bound into the one at which other nodes reach it.
+    std::function<Address(const Address& bound)> advertise = std::identity();
+  };
+
+  // Reads the disk, listens at `self.address`, and registers in etcd.
+  static Result<std::unique_ptr<Archiver>> open(cluster::Context context,
+                                                cluster::ArchiverRecord self, Disk& disk,
+                                                Options options);
+
+  bool ready() const { return site_->is_registered(); }
+  AskHealth::Answer health() const;
+  size_t count_followed() const { return feeds_.count_followed(); }
+  ArchiveStore& store() { return *store_; }
+
+ private:
+  // Any but a gateway's, which the FeedServer takes over.
+  struct Connection {
+    std::unique_ptr<Link> link;
+    bool has_asked = false;
+    std::optional<BlobUpload> upload;
+    std::unique_ptr<Timer> patience;
+    std::unique_ptr<Timer> heartbeat;  // While a replay is awaited.
+    Lifetime lifetime;
+  };
+  using Connections = std::list<Connection>;
+
+  Archiver(cluster::Context context, std::string id, std::unique_ptr<ArchiveStore> store,
+           Options options);
+
+  void accept(std::unique_ptr<Link> link);
+  void on_message(Connections::iterator connection, const SharedBytes& message);
+  // These two are false if the connection is done with.
+  bool greet(Connections::iterator connection, const ArchiverHello& hello);
+  bool send_blob(Connections::iterator connection, const ReadBlob& asked);
+  void keep_alive(Connection& connection);
+  // Once all that the answer rests on is durable.
+  void answer(Connection& connection, Bytes encoded);
+
+  SuccessionSummary summarize(const Succession& succession) const;
+  AskSuccessions::Answer find_successions(const std::string& name) const;
+  AskSeal::Answer seal(const AskSeal& asked);
+
+  const cluster::Context context_;
+  const std::string id_;
+  const Options options_;
+  const std::unique_ptr<ArchiveStore> store_;
+  cluster::ModuleFetcher fetcher_{context_};
+  ModuleKeeper modules_;
+  FeedServer feeds_;
+  ReplayQueue replays_;
+  std::optional<SiteWatcher> site_;
+  std::unique_ptr<Listener> listener_;
+  Connections connections_;
+};
+
+}  // namespace tercet::archive

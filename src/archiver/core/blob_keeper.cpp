@@ -1,0 +1,76 @@
+#include "archiver/core/blob_keeper.h"
+
+#include "common/runtime/offload.h"
+
+namespace tercet::archive {
+namespace {
+
+constexpr size_t kBlobPiece = 512 << 10;
+constexpr size_t kBlobPiecesInFlight = 8;
+
+}  // namespace
+
+Result<> write_blob(Disk& disk, const Secret& key, const std::string& file, ByteView content) {
+  auto writer = SealedFileWriter::create(disk, key, file);
+  TERCET_TRY(writer);
+  while (!content.empty()) TERCET_TRY(writer->add(take_prefix(content, kBlobPiece)));
+  return writer->finish();
+}
+
+Result<Bytes> read_blob(Disk& disk, const Secret& key, const StoredBlob& blob) {
+  Bytes content;
+  content.reserve(blob.size);
+  TERCET_TRY(read_sealed_file(disk, key, blob.file, [&](ByteView piece) { content += piece; }));
+  return content;
+}
+
+void ModuleKeeper::want(const std::string& hash, const Lifetime& asker, Task on_stored) {
+  if (store_.catalog().find_blob(hash)) return;
+  const auto take = [this, hash,
+                     then = Task(asker.guard(std::move(on_stored)))](const SharedBytes& wasm) {
+    if (store_.catalog().find_blob(hash)) return then();
+    std::vector<Task>& waiting = being_written_[hash];
+    waiting.push_back(then);
+    if (waiting.size() == 1) write(hash, wasm);
+  };
+  fetch_(hash, lifetime_.guard(take), asker.observe());
+}
+
+void ModuleKeeper::write(const std::string& hash, const SharedBytes& wasm) {
+  const StoredBlob blob{hash, store_.draw_name("blob"), wasm.size(), loop_.wall_time()};
+  offload(
+      loop_, Lane::kBulk,
+      [&disk = store_.disk(), key = store_.key(), blob, wasm] {
+        return write_blob(disk, key, blob.file, wasm.view());
+      },
+      lifetime_.guard([this, blob](const Result<>& written) {
+        if (!written) return store_.give_up(written.error());
+        store_.record(blob);
+        const auto waiting = being_written_.extract(blob.hash);
+        for (const Task& task : waiting.mapped()) task();
+      }));
+}
+
+BlobUpload::BlobUpload(Loop& loop, const ArchiveStore& store, const StoredBlob& blob, Link& link,
+                       std::function<void(const Error&)> on_unreadable)
+    : link_(link) {
+  offload(
+      loop, Lane::kBulk,
+      [&disk = store.disk(), key = store.key(), blob] { return read_blob(disk, key, blob); },
+      lifetime_.guard([this, pin = store.pin_files(),
+                       on_unreadable = std::move(on_unreadable)](Result<Bytes> content) {
+        if (!content) return on_unreadable(content.error());
+        content_ = std::move(*content);
+        for (size_t piece = 0; piece < kBlobPiecesInFlight; ++piece) on_acknowledgement();
+      }));
+}
+
+void BlobUpload::on_acknowledgement() {
+  if (!content_) return;
+  Bytes piece = content_->substr(sent_, kBlobPiece);
+  sent_ += piece.size();
+  if (piece.empty()) content_.reset();
+  link_.send(std::move(piece));
+}
+
+}  // namespace tercet::archive

@@ -1,0 +1,190 @@
+#include "archiver/core/feed_server.h"
+
+#include "common/base/codec.h"
+#include "common/base/probe.h"
+
+namespace tercet::archive {
+namespace {
+
+// Each holds a whole state in memory. A renewal leaves room for the guests whose calls wait.
+constexpr size_t kFetchesAtOnce = 8;
+constexpr size_t kRenewalsAtOnce = 2;
+constexpr Duration kAgreementPatience = 1s;
+
+Bytes fenced_frame(const GuestSpec& spec, Epoch epoch) {
+  return encode(ForGuest<ToGateway>{succession_of(spec), spec.id, epoch, Fenced{}});
+}
+
+}  // namespace
+
+void FeedServer::adopt(std::unique_ptr<Link> link) {
+  GatewayFeeds& gateway = gateways_.emplace_back();
+  gateway.link = std::move(link);
+  gateway.link->start({[this, &gateway](const SharedBytes& frame) {
+                         if (!on_frame(gateway, frame)) close(gateway);
+                       },
+                       [this, &gateway] { close(gateway); }});
+}
+
+void FeedServer::close(const GatewayFeeds& gateway) {
+  std::erase_if(sessions_, [&](const auto& each) { return each.second.gateway == &gateway; });
+  gateways_.remove_if([&](const GatewayFeeds& each) { return &each == &gateway; });
+}
+
+bool FeedServer::on_frame(GatewayFeeds& gateway, const SharedBytes& frame) {
+  if (frame.empty()) gateway.link->send({});
+  for (Decoder decoder(frame); !decoder.at_end();) {
+    auto addressed = decoder.take<ForGuest<FromGateway>>();
+    if (!decoder.ok() || !on_message(gateway, std::move(addressed))) return false;
+  }
+  return true;
+}
+
+bool FeedServer::on_message(GatewayFeeds& gateway, ForGuest<FromGateway> addressed) {
+  if (auto* opened = std::get_if<OpenFeed>(&addressed.message)) {
+    if (succession_of(opened->spec) != addressed.succession) return false;
+    open(gateway, addressed.epoch, std::move(*opened));
+    return true;
+  }
+  const auto found = sessions_.find(addressed.succession);
+  if (found == sessions_.end()) return true;
+  Session& session = found->second;
+  LogFollower& follower = *session.follower;
+  if (session.gateway != &gateway || follower.spec().id != addressed.guest ||
+      follower.epoch() != addressed.epoch) {
+    return true;
+  }
+
+  if (auto* saved = std::get_if<SavedEntries>(&addressed.message)) {
+    if (!follower.append(std::move(*saved))) return false;
+  } else if (auto* revised = std::get_if<ReviseSpec>(&addressed.message)) {
+    follower.revise(std::move(revised->spec));
+  } else if (std::holds_alternative<CloseFeed>(addressed.message)) {
+    sessions_.erase(found);
+    return true;
+  }
+  confirm_snapshot(addressed.succession);
+  if (const auto* suppliers = std::get_if<SnapshotSuppliers>(&addressed.message)) {
+    fetch_snapshot(addressed.succession, session, suppliers->hosts);
+  } else {
+    report_soon(addressed.succession);
+  }
+  return true;
+}
+
+void FeedServer::open(GatewayFeeds& gateway, Epoch epoch, OpenFeed opened) {
+  const GuestId guest = opened.spec.id;
+  const GuestId id = succession_of(opened.spec);
+  const uint64_t generation = opened.spec.archive.value.generation;
+  seal(id, generation);
+  const Succession* known = parts_.store.catalog().find(id);
+  if (known && generation < known->generation)
+    return gateway.link->send(fenced_frame(opened.spec, epoch));
+
+  // A deposed gateway gets no answer.
+  const LogRun* run = known && !known->runs.empty() ? &known->runs.back() : nullptr;
+  if (run && run->spec.id == guest && epoch < run->last_epoch) return;
+  if (sessions_.contains(id) && epoch < sessions_.at(id).follower->epoch()) return;
+
+  sessions_[id] = {&gateway,
+                   std::make_unique<LogFollower>(parts_, epoch, std::move(opened),
+                                                 [this, id] { report_soon(id); }),
+                   checksum(parts_.loop.random_bytes(8)) % 64};
+  report_soon(id);
+}
+
+void FeedServer::seal(GuestId succession, uint64_t generation) {
+  const Succession* known = parts_.store.catalog().find(succession);
+  if (generation <= (known ? known->generation : 0)) return;
+  parts_.store.record(AskSeal{succession, generation});
+  if (const auto session = sessions_.extract(succession)) {
+    TERCET_PROBE("archiver: fenced a guest that it followed");
+    const LogFollower& follower = *session.mapped().follower;
+    session.mapped().gateway->link->send(fenced_frame(follower.spec(), follower.epoch()));
+  }
+}
+
+// Snapshots.
+
+// The gateway names the suppliers several times a second, and each try asks the next of them.
+void FeedServer::fetch_snapshot(GuestId succession, Session& session,
+                                const std::vector<Member>& suppliers) {
+  const LogFollower& follower = *session.follower;
+  const StoredLog status = follower.status();
+  if (status.wants_snapshot == 0 || suppliers.empty() || fetches_.contains(succession) ||
+      unconfirmed_.contains(succession) ||
+      fetches_.size() >= (status.replayable < status.last ? kFetchesAtOnce : kRenewalsAtOnce)) {
+    return;
+  }
+  const auto take = [this, succession, run = follower.run()->number](Result<ReplayBase> base) {
+    fetches_.erase(succession);
+    if (!base) {
+      TERCET_PROBE("archiver: got no sound snapshot from a host");
+      return;
+    }
+    unconfirmed_[succession] = {{run, std::move(*base)}, parts_.loop.now() + kAgreementPatience};
+    confirm_snapshot(succession);
+  };
+  fetches_[succession] = std::make_unique<SnapshotFetch>(
+      parts_.loop, network_, parts_.store, follower.spec(),
+      suppliers[session.supplier_turn++ % suppliers.size()], status.wants_snapshot, take);
+}
+
+void FeedServer::confirm_snapshot(GuestId succession) {
+  const auto found = unconfirmed_.find(succession);
+  if (found == unconfirmed_.end()) return;
+  AddBase& added = found->second.added;
+  const auto session = sessions_.find(succession);
+  const LogRun* run = session == sessions_.end() ? nullptr : session->second.follower->run();
+  const bool is_of_run = run && run->number == added.run;
+
+  if (is_of_run && std::ranges::count(run->agreed, added.base.checkpoint) > 0) {
+    TERCET_PROBE("archiver: stored a snapshot");
+    // An upgrade may have been ordered while the host was being asked.
+    for (const LoggedUpgrade& upgrade : run->upgrades) {
+      if (upgrade.number > last_ended_upgrade(added.base.spec) &&
+          upgrade.index < added.base.checkpoint.index) {
+        added.base.modules.push_back(upgrade.module);
+      }
+    }
+    parts_.store.record(std::move(added));
+    report_soon(succession);
+  } else if (is_of_run && parts_.loop.now() < found->second.until) {
+    return;
+  } else {
+    if (is_of_run)
+      warn_(added.base.spec.name + ": a host gave a snapshot that the log does not know");
+    parts_.loop.offload(
+        Lane::kBulk,
+        [&disk = parts_.store.disk(), file = added.base.file] { (void)disk.remove(file); }, [] {});
+  }
+  unconfirmed_.erase(found);
+}
+
+// Answers.
+
+void FeedServer::report_soon(GuestId succession) {
+  if (to_report_.empty()) parts_.store.before_commit(lifetime_.guard([this] { report(); }));
+  to_report_.insert(succession);
+}
+
+// A status from before a seal may be sent after it. It tells only of entries that the seal's own
+// answer covers too.
+void FeedServer::report() {
+  for (GatewayFeeds& gateway : gateways_) {
+    Bytes frame;
+    for (const GuestId succession : to_report_) {
+      const auto session = sessions_.find(succession);
+      if (session == sessions_.end() || session->second.gateway != &gateway) continue;
+      const LogFollower& follower = *session->second.follower;
+      encode_to(frame, ForGuest<ToGateway>{succession, follower.spec().id, follower.epoch(),
+                                           follower.status()});
+    }
+    if (frame.empty()) continue;
+    parts_.store.when_durable(gateway.lifetime.guard(
+        [&gateway, frame = std::move(frame)]() mutable { gateway.link->send(std::move(frame)); }));
+  }
+  to_report_.clear();
+}
+
+}  // namespace tercet::archive

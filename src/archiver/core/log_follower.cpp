@@ -1,0 +1,97 @@
+#include "archiver/core/log_follower.h"
+
+#include "common/base/codec.h"
+#include "protocol/core/authenticator.h"
+
+namespace tercet::archive {
+
+LogFollower::LogFollower(const Dependencies& parts, Epoch epoch, OpenFeed open, Task on_progress)
+    : parts_(parts),
+      epoch_(epoch),
+      saved_at_open_(open.saved),
+      on_progress_(std::move(on_progress)) {
+  revise(std::move(open.spec));
+}
+
+const LogRun* LogFollower::run() const {
+  const Succession* succession = parts_.store.catalog().find(succession_of(spec_));
+  if (!succession || succession->runs.empty()) return nullptr;
+  return succession->runs.back().spec.id == spec_.id ? &succession->runs.back() : nullptr;
+}
+
+void LogFollower::revise(GuestSpec spec) {
+  spec_ = std::move(spec);
+  if (run() && encode(run()->spec) != encode(spec_)) parts_.store.record(ReviseSpec{spec_});
+  want_modules();
+}
+
+void LogFollower::want_modules() {
+  std::set<std::string> wanted;
+  for (const std::string& module : modules_of(spec_)) wanted.insert(module);
+  if (run()) {
+    for (const LoggedUpgrade& upgrade : run()->upgrades) wanted.insert(upgrade.module);
+    for (const ReplayBase& base : run()->bases)
+      wanted.insert(base.modules.begin(), base.modules.end());
+  }
+  for (const std::string& module : wanted) {
+    if (!wanted_modules_.contains(module)) parts_.modules.want(module, lifetime_, on_progress_);
+  }
+  wanted_modules_ = std::move(wanted);
+}
+
+bool LogFollower::append(SavedEntries saved) {
+  const auto is_break = [](const protocol::Entry& one, const protocol::Entry& next) {
+    return next.index != one.index + 1 || next.previous != one.mac;
+  };
+  const std::vector<protocol::Entry>& entries = saved.entries;
+  if (entries.empty() || entries.front().index == 0 ||
+      std::ranges::adjacent_find(entries, is_break) != entries.end() ||
+      std::ranges::any_of(entries, protocol::is_damaged)) {
+    return false;
+  }
+
+  const protocol::Entry& first = entries.front();
+  if (!run() || first.index != run()->last + 1 || first.previous != run()->last_mac) {
+    const Succession* known = parts_.store.catalog().find(succession_of(spec_));
+    const uint64_t number = known && !known->runs.empty() ? known->runs.back().number + 1 : 1;
+    parts_.store.record(BeginRun{number, spec_, first.index, saved_at_open_});
+  }
+  const size_t upgrades = run()->upgrades.size();
+  parts_.store.record(AppendEntries{succession_of(spec_), std::move(saved)});
+  if (run()->upgrades.size() != upgrades) want_modules();
+  return true;
+}
+
+StoredLog LogFollower::status() const {
+  const LogRun* own = run();
+  if (!own) return {};
+  const std::optional<ReplayRange> range = parts_.store.catalog().best_range(*own);
+  return {own->last, own->last_mac, range ? range->end.index : 0, wanted_snapshot(*own, range)};
+}
+
+Index LogFollower::wanted_snapshot(const LogRun& run,
+                                   const std::optional<ReplayRange>& range) const {
+  if (run.bases.empty()) return std::max(run.first, Checkpoint{}.index + 1);
+  const ReplayBase& newest = run.bases.back();
+
+  // A module that the guest has done with may be gone from the cluster. A later state needs none.
+  if (!range || range->end.index < run.last) {
+    const auto is_lost = [&, in_use = modules_of(spec_)](const std::string& module) {
+      return !parts_.store.catalog().find_blob(module) && std::ranges::count(in_use, module) == 0;
+    };
+    Index wanted = std::ranges::any_of(newest.modules, is_lost) ? newest.checkpoint.index + 1 : 0;
+    for (const LoggedUpgrade& upgrade : run.upgrades) {
+      if (upgrade.index >= newest.checkpoint.index && is_lost(upgrade.module))
+        wanted = upgrade.index + 1;
+    }
+    return wanted;
+  }
+
+  const SnapshotPolicy& policy = parts_.snapshots;
+  const bool is_due = run.log_size_from(newest.checkpoint.index) >
+                          std::max(policy.least_log, policy.log_per_snapshot_byte * newest.size) ||
+                      run.ends_at() - newest.taken > policy.longest_replay;
+  return is_due ? newest.checkpoint.index + 1 : 0;
+}
+
+}  // namespace tercet::archive

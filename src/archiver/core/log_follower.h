@@ -1,0 +1,56 @@
+// An archiver's side of one gateway's feed of one guest: it records the entries, gets the modules
+// and snapshots that make them replayable, and says how far that has come.
+
+#pragma once
+
+#include "archiver/core/blob_keeper.h"
+#include "archiver/core/snapshot_fetch.h"
+
+namespace tercet::archive {
+
+// When a run gets a new snapshot. Fetching one costs about as much CPU as following a log of its
+// size, and a restore must replay all the log since.
+struct SnapshotPolicy {
+  uint64_t least_log = 32 << 20;
+  uint64_t log_per_snapshot_byte = 4;
+  Duration longest_replay = 10min;  // Of the guest's time.
+};
+
+class LogFollower {
+ public:
+  struct Dependencies {
+    Loop& loop;
+    ArchiveStore& store;
+    ModuleKeeper& modules;
+    const SnapshotPolicy& snapshots;
+  };
+
+  // `on_progress` is called when status() may have changed without a message from the gateway.
+  LogFollower(const Dependencies& parts, Epoch epoch, OpenFeed open, Task on_progress);
+
+  const GuestSpec& spec() const { return spec_; }
+  Epoch epoch() const { return epoch_; }
+
+  void revise(GuestSpec spec);
+  // False if the entries are damaged, or do not follow each other.
+  [[nodiscard]] bool append(SavedEntries saved);
+
+  // It may be sent once all that has been recorded so far is durable.
+  StoredLog status() const;
+  // The one that this guest's entries go to. Null if there is none yet.
+  const LogRun* run() const;
+
+ private:
+  void want_modules();
+  Index wanted_snapshot(const LogRun& run, const std::optional<ReplayRange>& range) const;
+
+  const Dependencies parts_;
+  const Epoch epoch_;
+  GuestSpec spec_;
+  const Index saved_at_open_;
+  const Task on_progress_;
+  std::set<std::string> wanted_modules_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::archive

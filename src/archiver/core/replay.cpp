@@ -1,0 +1,173 @@
+#include "archiver/core/replay.h"
+
+#include "archiver/core/blob_keeper.h"
+#include "common/base/codec.h"
+#include "guest/replica/state_export.h"
+#include "host/core/executor.h"
+
+namespace tercet::archive {
+namespace {
+
+// In this order. A module is its hash and then its bytes.
+enum class InputPart : uint8_t { kModule, kSnapshotPiece, kEntries };
+
+// Ends a slice after a fixed amount of work, so that outputs do not pile up.
+class CountingStopwatch final : public Stopwatch {
+ public:
+  void restart() override { readings_ = 0; }
+  Duration elapsed() override { return ++readings_ * 1us; }
+  Duration computed() override { return 0ns; }
+
+ private:
+  int64_t readings_ = 0;
+};
+
+class Replayer {
+ public:
+  explicit Replayer(ReplayOrder order)
+      : order_(std::move(order)),
+        restorer_(order_.spec),
+        cursor_(order_.checkpoint.index, order_.spec.timing.tick) {
+    log_.restart_at(order_.checkpoint.index);
+  }
+
+  Result<> add(InputPart part, Decoder& input) {
+    const auto content = input.take<ByteView>();
+    if (part == InputPart::kModule) {
+      modules_[Bytes(content)] = input.take<ByteView>();
+      return {};
+    }
+    if (part == InputPart::kEntries) return play(content);
+    const auto delta = decode<Delta>(content);
+    return delta ? restorer_.apply(*delta) : fail("its snapshot is malformed");
+  }
+
+  Result<ReplayedGuest> finish() {
+    TERCET_TRY(start());
+    if (!order_.until && log_.last() != order_.through) return fail("its log is cut short");
+    // These were saved, and may have had their 202.
+    for (Index index = cursor_.next_to_play(); index <= log_.last(); ++index)
+      replica_->park(index, horizon_, log_[index].inputs);
+    TERCET_TRY(settle());
+
+    const Revision revision = revision_of(replica_->spec());
+    std::optional<Bytes> state = order_.until ? replica_->export_state(/*consuming=*/true)
+                                              : replica_->export_continuation(order_.resends_from);
+    if (!state) return fail("its state takes more than {} MiB", kMaxExportedState >> 20);
+    Bytes key_seed = replica::key_seed_of_export(*state);
+    return ReplayedGuest{revision, std::move(key_seed), SharedBytes(std::move(*state))};
+  }
+
+ private:
+  Result<host::SharedProgram> load(const std::string& module) const {
+    const auto found = modules_.find(module);
+    if (found == modules_.end()) return fail("its module {} is missing", module);
+    return replica::load_program(found->second);
+  }
+
+  Result<> start() {
+    if (executor_) return {};
+    const auto program = load(order_.spec.module);
+    TERCET_TRY(program);
+    auto replica = order_.checkpoint.is_genesis()
+                       ? replica::Replica::start(*program, order_.spec)
+                       : restorer_.finish(*program, order_.checkpoint.hash);
+    TERCET_TRY(replica);
+    replica_ = replica->get();
+    while (const auto module = replica_->missing_module()) {
+      TERCET_TRY(load(*module).and_then(
+          [&](const auto& other) { return replica_->provide(*module, other); }));
+    }
+    executor_.emplace(std::move(*replica), std::make_unique<CountingStopwatch>());
+    return {};
+  }
+
+  Result<> play(ByteView entries) {
+    TERCET_TRY(start());
+    for (Decoder decoder(entries); !decoder.at_end();) {
+      auto entry = decoder.take<protocol::Entry>();
+      if (!decoder.ok()) return fail("its log is malformed");
+      if (entry.index < order_.checkpoint.index || entry.index > order_.through ||
+          entry.anchor >= order_.until.value_or(kNever)) {
+        continue;
+      }
+      if (entry.index != log_.last() + 1) return fail("its log lacks entry {}", log_.last() + 1);
+      if (entry.agreed) TERCET_TRY(compare(*entry.agreed));
+      entry.compares_only = entry.checkpoint;
+      log_.append(std::move(entry));
+    }
+    if (log_.last() == cursor_.read()) return {};
+
+    host::Executor::Order order{.plan = cursor_.read_to(log_.last(), log_)};
+    horizon_ = order.plan->horizon;
+    log_.drop_before(cursor_.next_to_play());
+    while (true) {
+      const host::Executor::Slice slice = executor_->run(std::exchange(order, {}));
+      for (const Checkpoint& hash : slice.outcome.hashes) TERCET_TRY(compare(hash));
+      if (slice.missing_module) {
+        const auto program = load(*slice.missing_module);
+        TERCET_TRY(program);
+        order.program = *program;
+      }
+      if (!slice.unfinished && !slice.checkpointing) return {};
+    }
+  }
+
+  // Each checkpoint has its own hash and perhaps an agreed one, in either order.
+  Result<> compare(const Checkpoint& checkpoint) {
+    const Digest& first = hashes_.try_emplace(checkpoint.index, checkpoint.hash).first->second;
+    if (first == checkpoint.hash) return {};
+    return fail("at entry {} the replay differs from what the replicas agreed on",
+                checkpoint.index);
+  }
+
+  // A state cannot be exported in the middle of an upgrade, or of undoing a crash. Both end within
+  // a limit of the guest's time, and no call that it makes meanwhile has left.
+  Result<> settle() {
+    const VirtualTime limit = horizon_ + 1h;
+    for (std::vector<Output> ignored; !replica_->is_settled(); ignored.clear()) {
+      if (horizon_ > limit) return fail("its upgrade does not end");
+      horizon_ += order_.spec.timing.tick;
+      while (!replica_->run(horizon_, UINT64_MAX, ignored)) continue;
+    }
+    return {};
+  }
+
+  const ReplayOrder order_;
+  std::map<std::string, ByteView> modules_;
+  replica::Restorer restorer_;
+  std::optional<host::Executor> executor_;
+  replica::Replica* replica_ = nullptr;  // The executor's.
+  protocol::EntryLog<std::monostate> log_;
+  protocol::ApplyCursor cursor_;
+  VirtualTime horizon_;
+  std::map<Index, Digest> hashes_;
+};
+
+}  // namespace
+
+Result<Bytes> read_replay_input(Disk& disk, const Secret& key, const ReplayOrder& order,
+                                const ReplayFiles& files) {
+  Bytes input = encode(order);
+  for (const StoredBlob& module : files.modules) {
+    const Result<Bytes> wasm = read_blob(disk, key, module);
+    TERCET_TRY(wasm);
+    encode_to(input, InputPart::kModule, module.hash, *wasm);
+  }
+  const auto add_file = [&](InputPart part, const std::string& file) {
+    return read_sealed_file(disk, key, file,
+                            [&](ByteView record) { encode_to(input, part, record); });
+  };
+  if (!files.snapshot.empty()) TERCET_TRY(add_file(InputPart::kSnapshotPiece, files.snapshot));
+  for (const std::string& log : files.logs) TERCET_TRY(add_file(InputPart::kEntries, log));
+  return input;
+}
+
+Result<ReplayedGuest> replay(ByteView input) {
+  Decoder decoder(input);
+  Replayer replayer(decoder.take<ReplayOrder>());
+  while (!decoder.at_end()) TERCET_TRY(replayer.add(decoder.take<InputPart>(), decoder));
+  return replayer.finish();
+}
+
+}  // namespace tercet::archive

@@ -1,0 +1,42 @@
+// Runs a guest from an archived snapshot through its archived log, and exports the state that it
+// then has. That runs a tenant's code, so a real archiver does it in a confined child process, and
+// all that goes in and out is bytes.
+
+#pragma once
+
+#include "archiver/store/archive_store.h"
+
+namespace tercet::archive {
+
+struct ReplayOrder {
+  GuestSpec spec;  // As of the snapshot.
+  Checkpoint checkpoint;
+  Index through = 0;
+  std::optional<VirtualTime> until;  // For a fork: no entry from this anchor on is played.
+  // For a continuation: an open call from before this is not sent again, since its partner may
+  // have forgotten its key.
+  VirtualTime resends_from;
+  TERCET_FIELDS(spec, checkpoint, through, until, resends_from)
+};
+
+struct ReplayFiles {
+  std::vector<StoredBlob> modules;
+  std::string snapshot;  // Empty for a guest that has not started.
+  std::vector<std::string> logs;
+};
+
+// Blocks. Gives the order and then the files' contents.
+Result<Bytes> read_replay_input(Disk& disk, const Secret& key, const ReplayOrder& order,
+                                const ReplayFiles& files);
+
+struct ReplayedGuest {
+  Revision revision;
+  Bytes key_seed;
+  SharedBytes state;
+  TERCET_FIELDS(revision, key_seed, state)
+};
+
+// Blocks. Fails unless every hash that the replicas agreed on comes out again.
+Result<ReplayedGuest> replay(ByteView input);
+
+}  // namespace tercet::archive

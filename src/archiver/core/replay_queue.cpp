@@ -1,0 +1,120 @@
+#include "archiver/core/replay_queue.h"
+
+#include "archiver/core/blob_keeper.h"
+#include "common/base/probe.h"
+#include "common/runtime/offload.h"
+
+namespace tercet::archive {
+namespace {
+
+// Partners remember a key for a day as a rule, and some for much less.
+constexpr Duration kOldestResentCall = 1h;
+
+// The settings for a deployment that goes on from `replayed`.
+GuestSpec successor_of(const GuestSpec& newest, const ReplayedGuest& replayed) {
+  GuestSpec spec = newest;
+  if (replayed.revision.number != newest.revision) spec = revised(newest, replayed.revision);
+  // A token changes outside the log, and one that was withdrawn must not come back.
+  if (replayed.revision.number < newest.revision) spec.caller_token_hash = newest.caller_token_hash;
+  spec.archive.value.succession = succession_of(newest);
+  spec.seed.clear();
+  spec.revision = 0;
+  spec.first_revision.reset();
+  spec.upgrade.reset();
+  spec.retired.clear();
+  for (FormerOrigin& former : spec.former_calls.value) former.until = VirtualTime(1ns);
+  spec.inherited_key_seed = {to_hex(replayed.key_seed)};
+  return spec;
+}
+
+ReplayFiles files_for(const Catalog& catalog, const ReplayRange& range) {
+  const Index from = range.base->checkpoint.index;
+  ReplayFiles files{.snapshot = range.base->file};
+  for (const ClosedLog& log : range.run->logs) {
+    if (log.last >= from && log.first <= range.end.index) files.logs.push_back(log.file);
+  }
+  std::set<std::string> modules(range.base->modules.begin(), range.base->modules.end());
+  for (const LoggedUpgrade& upgrade : range.run->upgrades) {
+    if (upgrade.index >= from && upgrade.index <= range.end.index) modules.insert(upgrade.module);
+  }
+  for (const std::string& module : modules) files.modules.push_back(*catalog.find_blob(module));
+  return files;
+}
+
+}  // namespace
+
+void ReplayQueue::add(const AskReplay& asked, std::weak_ptr<char> asker, Done done) {
+  waiting_.push_back({asked, std::move(asker), std::move(done)});
+  start_next();
+}
+
+Result<ReplayRange> ReplayQueue::find_range(const AskReplay& asked) const {
+  const Catalog& catalog = store_.catalog();
+  const Succession* succession = catalog.find(asked.succession);
+  if (!succession) return fail("it has nothing of that guest");
+  if (asked.until) {
+    if (const auto range = catalog.range_at(*succession, *asked.until)) return *range;
+    return fail("that time is before all that it keeps of the guest");
+  }
+  const auto range = catalog.best_range(*succession);
+  if (!range || range->end < asked.at_least) return fail("it lacks the end of the guest's log");
+  return *range;
+}
+
+void ReplayQueue::start_next() {
+  for (; running_ < at_once_ && !waiting_.empty(); waiting_.pop_front()) {
+    const Waiting& next = waiting_.front();
+    if (next.asker.expired()) continue;
+    ++running_;
+    const Done done = [this, tell = next.done](const AskReplay::Answer& answer) {
+      --running_;
+      tell(answer);
+      start_next();
+    };
+    const auto range = find_range(next.asked);
+    const Task task = lifetime_.guard([this, asked = next.asked, done] { start(asked, done); });
+    // A replay reads only closed files.
+    if (!range) {
+      loop_.defer(task);
+    } else if (range->run->open_entries.empty() && !store_.is_closing()) {
+      task();
+    } else {
+      store_.when_closed(task);
+    }
+  }
+}
+
+void ReplayQueue::start(const AskReplay& asked, const Done& done) {
+  const Result<ReplayRange> range = find_range(asked);
+  if (!range) return done({range.error().message});
+  const auto virtual_time = [&](WallTime time) {
+    return VirtualTime(time - range->run->calendar_origin);
+  };
+  ReplayOrder order{range->base->spec, range->base->checkpoint, range->end.index};
+  if (asked.until) order.until = virtual_time(*asked.until);
+  order.resends_from = virtual_time(loop_.wall_time() - kOldestResentCall);
+
+  using Exported = std::pair<GuestSpec, StoredBlob>;
+  offload(
+      loop_, Lane::kBulk,
+      [&disk = store_.disk(), key = store_.key(), order, replay = replay_,
+       files = files_for(store_.catalog(), *range), newest = range->run->spec,
+       file = store_.draw_name("blob")]() -> Result<Exported> {
+        const auto replayed = read_replay_input(disk, key, order, files).and_then(replay);
+        TERCET_TRY(replayed);
+        const ByteView state = replayed->state.view();
+        TERCET_TRY(write_blob(disk, key, file, state));
+        GuestSpec spec = successor_of(newest, *replayed);
+        spec.origin = to_hex(sha256(state));
+        return Exported{spec, {spec.origin, file, state.size()}};
+      },
+      lifetime_.guard([this, done, pin = store_.pin_files()](Result<Exported> exported) {
+        if (!exported) return done({exported.error().message});
+        TERCET_PROBE("archiver: replayed a guest");
+        exported->second.stored = loop_.wall_time();
+        store_.record(exported->second);
+        store_.when_durable([done, spec = exported->first] { done({.spec = spec}); });
+      }));
+}
+
+}  // namespace tercet::archive

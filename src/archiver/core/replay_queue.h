@@ -1,0 +1,43 @@
+// Answers AskReplay, a few at a time.
+
+#pragma once
+
+#include <deque>
+
+#include "archiver/core/replay.h"
+
+namespace tercet::archive {
+
+class ReplayQueue {
+ public:
+  // replay(), or the same in a child process. It is called off the loop.
+  using Replay = std::function<Result<ReplayedGuest>(ByteView input)>;
+  using Done = std::function<void(const AskReplay::Answer&)>;
+
+  ReplayQueue(Loop& loop, ArchiveStore& store, Replay replay, size_t at_once)
+      : loop_(loop), store_(store), replay_(std::move(replay)), at_once_(at_once) {}
+
+  // It is dropped if `asker` ends before its turn.
+  void add(const AskReplay& asked, std::weak_ptr<char> asker, Done done);
+
+ private:
+  struct Waiting {
+    AskReplay asked;
+    std::weak_ptr<char> asker;
+    Done done;
+  };
+
+  Result<ReplayRange> find_range(const AskReplay& asked) const;
+  void start_next();
+  void start(const AskReplay& asked, const Done& done);
+
+  Loop& loop_;
+  ArchiveStore& store_;
+  const Replay replay_;
+  const size_t at_once_;
+  std::deque<Waiting> waiting_;  // One for each link from a controller.
+  size_t running_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::archive

@@ -1,0 +1,115 @@
+#include "archiver/core/site_watcher.h"
+
+#include "cluster/membership/keys.h"
+#include "cluster/membership/uplink.h"
+#include "common/base/codec.h"
+
+namespace tercet::archive {
+namespace {
+
+namespace keys = cluster::keys;
+
+constexpr Duration kRegisterPeriod = 1s;
+// The whole list is written each time, so changes that come together share that.
+constexpr Duration kSiteRecordDelay = 100ms;
+
+}  // namespace
+
+SiteWatcher::SiteWatcher(const cluster::Context& context, cluster::ArchiverRecord self,
+                         ArchiveStore& store, Seal seal)
+    : context_(context),
+      own_key_(keys::kArchivers + self.id),
+      store_(store),
+      seal_(std::move(seal)),
+      mirror_(context, keys::kState, std::bind_front(&SiteWatcher::follow, this)),
+      register_timer_(context.loop.make_timer([this] { register_self(); })),
+      record_timer_(context.loop.make_timer([this] { record_site(); })) {
+  self.incarnation = cluster::draw_incarnation(context.loop);
+  self.started = context.loop.wall_time();
+  self.formats = context.formats;
+  own_record_ = cluster::print_record(self);
+  register_self();
+}
+
+std::string SiteWatcher::site() const { return mirror_.get(keys::kSite).value.value_or(""); }
+
+bool SiteWatcher::is_registered() const {
+  return !site().empty() && mirror_.get(own_key_).value == own_record_;
+}
+
+void SiteWatcher::register_self() {
+  register_timer_->set(context_.loop.now() + kRegisterPeriod);
+  // The leader's pulse changes several times a second, unless the watch has stalled.
+  if (std::exchange(last_revision_, mirror_.revision()) == mirror_.revision()) mirror_.refresh();
+  if (is_registered()) return;
+  const auto ignore = [](const Result<Store::Outcome>&) {};
+  context_.store.commit({.writes = {{own_key_, own_record_}}}, ignore);
+  context_.store.commit(
+      {{{keys::kSite, 0}}, {{keys::kSite, to_hex(context_.loop.random_bytes(8))}}}, ignore);
+}
+
+void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
+  bool has_changed = false;
+  for (const Store::Item& item : changes) {
+    if (item.key == keys::kFormat) {
+      if (const auto format = cluster::parse_record<cluster::FormatRecord>(item.value.value_or("")))
+        context_.check_format(format->number);
+    }
+    has_changed |= item.key == keys::kSite || item.key.starts_with(keys::kTenants) ||
+                   item.key.starts_with(keys::kQuotas) || item.key.starts_with(keys::kSpecs);
+    if (!item.key.starts_with(keys::kSpecs)) continue;
+    const std::string name = item.key.substr(keys::kSpecs.size());
+    if (!item.value) {
+      guests_.erase(name);
+    } else if (const auto spec = decode<GuestSpec>(*item.value)) {
+      guests_[name] = {succession_of(*spec), spec->origin};
+      seal_(succession_of(*spec), spec->archive.value.generation);
+    } else {
+      guests_.try_emplace(name);
+    }
+  }
+  if (has_changed && !std::exchange(is_record_due_, true))
+    record_timer_->set(context_.loop.now() + kSiteRecordDelay);
+}
+
+void SiteWatcher::record_site() {
+  is_record_due_ = false;
+  SiteRecords now{site(), mirror_.revision(), context_.loop.wall_time()};
+  if (now.site.empty()) return;
+  for (const std::string& prefix : {keys::kTenants, keys::kQuotas}) {
+    for (const Store::Item& item : mirror_.under(prefix))
+      now.records.push_back({item.key, item.value.value_or("")});
+  }
+  const auto& sites = store_.catalog().sites();
+  const auto before = sites.find(now.site);
+  for (const auto& [name, guest] : guests_) {
+    now.guests.push_back({name, guest.succession});
+    // A record that cannot be read is no stop.
+    if (guest.succession != GuestId{} || before == sites.end()) continue;
+    const auto known = std::ranges::find(before->second.guests, name, &SiteRecords::Guest::name);
+    if (known != before->second.guests.end()) now.guests.back() = *known;
+  }
+  if (before == sites.end() || before->second.records != now.records ||
+      before->second.guests != now.guests) {
+    store_.record(std::move(now));
+  }
+}
+
+std::vector<SiteRecords> SiteWatcher::former_sites() const {
+  std::vector<SiteRecords> former;
+  for (const auto& [id, records] : store_.catalog().sites()) {
+    if (id != site()) former.push_back(records);
+  }
+  return former;
+}
+
+bool SiteWatcher::starts_from(const HostId& host, const std::string& origin) const {
+  return std::ranges::any_of(guests_, [&](const auto& guest) {
+    if (guest.second.origin != origin) return false;
+    const auto record = cluster::parse_record<cluster::GuestRecord>(
+        mirror_.get(keys::kGuests + guest.first).value.value_or(""));
+    return record && std::ranges::count(record->assignment.members(), host, &Member::host) > 0;
+  });
+}
+
+}  // namespace tercet::archive

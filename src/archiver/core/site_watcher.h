@@ -1,0 +1,52 @@
+// An archiver's membership of the cluster. It registers the archiver, and copies into the archive
+// what a new cluster would need of etcd: tenants, quotas and the list of guests.
+//
+// Each etcd has an id, which the first archiver to see it draws. So an archiver that is pointed at
+// a new, empty etcd begins a new list, and does not take the old one's guests for stopped.
+
+#pragma once
+
+#include "archiver/store/archive_store.h"
+#include "cluster/membership/mirror.h"
+
+namespace tercet::archive {
+
+class SiteWatcher {
+ public:
+  using Seal = std::function<void(GuestId succession, uint64_t generation)>;
+
+  // `seal` is called for each continuation that etcd lists, so that an archiver that has lost its
+  // disk refuses the original again.
+  SiteWatcher(const cluster::Context& context, cluster::ArchiverRecord self, ArchiveStore& store,
+              Seal seal);
+
+  bool is_registered() const;
+  std::vector<SiteRecords> former_sites() const;
+  // Whether etcd gives that host a replica of a guest with this origin.
+  bool starts_from(const HostId& host, const std::string& origin) const;
+
+ private:
+  struct ListedGuest {
+    GuestId succession;
+    std::string origin;
+  };
+
+  void follow(const std::vector<Store::Item>& changes);
+  void register_self();
+  void record_site();
+  std::string site() const;
+
+  const cluster::Context& context_;
+  const std::string own_key_;
+  Bytes own_record_;
+  ArchiveStore& store_;
+  const Seal seal_;
+  std::map<std::string, ListedGuest> guests_;
+  cluster::Mirror mirror_;
+  Store::Revision last_revision_ = -1;  // When the register timer last fired.
+  const std::unique_ptr<Timer> register_timer_;
+  const std::unique_ptr<Timer> record_timer_;
+  bool is_record_due_ = false;
+};
+
+}  // namespace tercet::archive

@@ -1,0 +1,1 @@
+tercet_library(tercet::archiver::core tercet::node::core tercet::platform::sandbox)

@@ -1,0 +1,84 @@
+// `tercet archiver`: an Archiver on a real disk.
+
+#include "archiver/main/archiver_process.h"
+
+#include "archiver/core/archiver.h"
+#include "archiver/main/replay_process.h"
+#include "node/core/node.h"
+#include "platform/net/folder_disk.h"
+
+namespace tercet::archive {
+namespace {
+
+unsigned replays_at_once() { return net::EventLoop::guest_threads({}); }
+
+class ArchiverRole final : public node::NodeRole {
+ public:
+  ArchiverRole(node::Node& node, const ArchiverProcessOptions& options)
+      : node_(node), options_(options) {}
+
+  Result<> start() {
+    TERCET_TRY(node_.check_link_exposure(options_.listen));
+    TERCET_TRY(cluster::check_name("set", options_.set));
+    if (!options_.tenant.empty()) TERCET_TRY(cluster::check_name("tenant", options_.tenant));
+    // Without credentials the key is empty, which finds damage and keeps no secret.
+    const Result<std::string> key =
+        options_.credentials.empty() ? "" : node::Credentials{options_.credentials}.archive_key();
+    TERCET_TRY(key);
+    auto disk = net::open_disk(options_.data_dir, node_.faults());
+    TERCET_TRY(disk);
+    disk_ = std::move(*disk);
+
+    Archiver::Options options{.store = {.key = *key, .keep_stopped = options_.keep_stopped},
+                              .replay = replay_in_child,
+                              .replays_at_once = replays_at_once(),
+                              .advertise = std::bind_front(&node::Node::advertised, &node_)};
+    options.store.on_failure = [this](const Error& error) {
+      node_.give_up({fmt::format("the disk failed: {}. Mend it, then restart", error.message)});
+    };
+    auto archiver = Archiver::open(node_.context(), self(), *disk_, std::move(options));
+    TERCET_TRY(archiver);
+    archiver_ = std::move(*archiver);
+    return {};
+  }
+
+  bool ready() const override { return archiver_->ready(); }
+
+  void measure(node::Metrics& metrics) const override {
+    const AskHealth::Answer health = archiver_->health();
+    metrics.gauge("tercet_archiver_guests", "Guests in its archive, stopped ones included.",
+                  health.guests);
+    metrics.gauge("tercet_archiver_followed_guests", "Guests whose gateways feed it.",
+                  archiver_->count_followed());
+    metrics.gauge("tercet_archiver_stored_bytes", "The size of its archive.", health.bytes);
+    std::error_code ignored;
+    metrics.gauge("tercet_archiver_free_bytes", "The room that is left on its disk.",
+                  std::filesystem::space(options_.data_dir, ignored).available);
+  }
+
+ private:
+  cluster::ArchiverRecord self() const {
+    cluster::ArchiverRecord record;
+    node_.describe(record);
+    record.address = options_.listen;
+    record.set = options_.set;
+    record.set_size = options_.set_size;
+    record.tenant = options_.tenant;
+    return record;
+  }
+
+  node::Node& node_;
+  const ArchiverProcessOptions& options_;
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<Archiver> archiver_;
+};
+
+}  // namespace
+
+Result<> run_archiver(const ArchiverProcessOptions& options) {
+  // Each replay holds a thread, and snapshots and catalogs must not queue behind those.
+  return node::Node::run<ArchiverRole>(
+      options, {.role = Role::kArchiver, .bulk_threads = 2 * replays_at_once() + 2});
+}
+
+}  // namespace tercet::archive

@@ -1,0 +1,57 @@
+#include "archiver/main/replay_process.h"
+
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "common/base/codec.h"
+#include "common/base/sanitizer.h"
+#include "platform/net/child_process.h"
+#include "platform/net/process_limits.h"
+#include "platform/sandbox/system_calls.h"
+
+namespace tercet::archive {
+namespace {
+
+// The guest's own limits bound what it uses. This is address space, of which a replica reserves
+// far more than it touches.
+constexpr net::ProcessLimits kReplayLimits{
+    .memory = size_t{256} << 30, .stack = net::kThreadStack, .cpu_time = 2h};
+
+[[noreturn]] void end_child(std::FILE* stream, ByteView last_words) {
+  const int descriptor = fileno(stream);
+  for (ssize_t count = 0; count >= 0 && !last_words.empty();) {
+    count = write(descriptor, last_words.data(), last_words.size());
+    if (count > 0) last_words.remove_prefix(count);
+  }
+  _exit(stream == stdout ? 0 : 1);
+}
+
+}  // namespace
+
+Result<ReplayedGuest> replay_in_child(ByteView input) {
+  Result<net::ChildExit> child =
+      net::run_child(net::kThisProgram, {"tercet", kReplayCommand}, {input},
+                     2 * kReplayLimits.cpu_time, kMaxExportedState + (1 << 20));
+  TERCET_TRY(child);
+  if (auto replayed = decode<ReplayedGuest>(SharedBytes(std::move(child->output))))
+    return std::move(*replayed);
+  if (!child->errors.empty()) return fail("{}", child->errors);
+  return fail("the process that replayed it ended with signal {}", child->signal);
+}
+
+void run_replay_child() {
+  prctl(PR_SET_NAME, "tercet-replay");
+  const Result<ReplayedGuest> replayed = net::map_own_input().and_then([](ByteView input) {
+    return net::confine_this_process(kReplayLimits)
+        .and_then([] {
+          return kIsSanitized ? Result<>{}
+                              : sandbox::restrict_system_calls(sandbox::Needs::kComputing);
+        })
+        .and_then([&] { return replay(input); });
+  });
+  replayed ? end_child(stdout, encode(*replayed)) : end_child(stderr, replayed.error().message);
+}
+
+}  // namespace tercet::archive

@@ -1,0 +1,1 @@
+tercet_library(PkgConfig::sodium tercet::host::storage tercet::protocol::archive)

@@ -1,0 +1,96 @@
+// An archiver's folder:
+//
+//   catalog                     a Catalog, as of one block of the journal
+//   entries-*, snapshot-*,      the closed files that it names. None ever changes
+//   blob-*
+//   log-*                       the journal: every CatalogChange since
+//
+// All guests share the journal, so one sync confirms all of their entries. From time to time each
+// guest's entries move into a closed file of its own, a new catalog is written, and the journal is
+// cut. So a catalog and its closed files are a whole archive, which can be copied elsewhere.
+
+#pragma once
+
+#include "archiver/store/catalog.h"
+#include "archiver/store/sealed_file.h"
+#include "common/runtime/lifetime.h"
+#include "common/runtime/loop.h"
+#include "host/storage/write_ahead_log.h"
+
+namespace tercet::archive {
+
+class ArchiveStore {
+ public:
+  struct Options {
+    Bytes key;
+    // A new catalog is written when the journal is this large or this old.
+    size_t journal_size = 128 << 20;
+    Duration journal_age = 1min;
+    Duration keep_stopped = 24h;
+    std::function<void(const Error&)> on_failure;  // Nothing more is confirmed after it.
+  };
+
+  // Blocks. `disk` must outlive the loop's work.
+  static Result<std::unique_ptr<ArchiveStore>> open(Loop& loop, Disk& disk, Options options);
+
+  // It has every change that was recorded, durable or not.
+  const Catalog& catalog() const { return catalog_; }
+  // A file that it names must have been finished.
+  void record(CatalogChange change);
+  // Just before the next sync begins, which then covers what `task` records and awaits.
+  void before_commit(Task task);
+  // Later, once all that has been recorded is durable.
+  void when_durable(Task task);
+  // Later, once all that has been recorded is in closed files.
+  void when_closed(Task task);
+  bool is_closing() const { return is_closing_; }
+  // No file is deleted while a copy of this lives.
+  std::shared_ptr<const void> pin_files() const { return pin_; }
+
+  // A write has failed.
+  void give_up(const Error& error);
+  uint64_t bytes() const { return closed_bytes_ + journal_bytes_; }
+
+  std::string draw_name(std::string_view kind);
+  Disk& disk() const { return disk_; }
+  const Secret& key() const { return key_; }
+
+ private:
+  ArchiveStore(Loop& loop, Disk& disk, Options options);
+  Result<> read_disk();
+  Result<> read_catalog();
+
+  void request_commit();
+  void commit();
+  void close_files();
+  void on_closed(const std::vector<Task>& waiting);
+
+  Loop& loop_;
+  Disk& disk_;
+  const Options options_;
+  const Secret key_;
+  Catalog catalog_;
+  std::shared_ptr<storage::WriteAheadLog> journal_;
+  uint64_t last_block_ = 0;
+  storage::Segment last_segment_ = 0;
+  storage::Segment first_needed_segment_ = 0;
+
+  Bytes unwritten_;
+  bool names_new_files_ = false;
+  std::vector<Task> before_commit_;
+  std::vector<Task> awaiting_sync_;
+  bool is_committing_ = false;  // Or about to.
+
+  std::vector<std::string> recorded_files_;  // Since the last catalog, which may not name them all.
+  size_t journal_bytes_ = 0;
+  uint64_t closed_bytes_ = 0;
+  bool is_closing_due_ = false;
+  bool is_closing_ = false;
+  std::vector<Task> awaiting_closing_;
+  const std::unique_ptr<Timer> closing_timer_;
+
+  const std::shared_ptr<const void> pin_ = std::make_shared<char>();
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::archive

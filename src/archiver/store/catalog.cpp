@@ -1,0 +1,273 @@
+#include "archiver/store/catalog.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "common/base/codec.h"
+#include "common/base/overloaded.h"
+
+namespace tercet::archive {
+namespace {
+
+constexpr size_t kRememberedAgreements = 64;
+// For hosts to fetch an exported state, or for the log to name an upgrade's module.
+constexpr Duration kUnusedBlobLife = 1h;
+
+template <class Key, class Value>
+std::vector<Value> values_of(const std::map<Key, Value>& map) {
+  std::vector<Value> values;
+  values.reserve(map.size());
+  for (const auto& [key, value] : map) values.push_back(value);
+  return values;
+}
+
+void append_entry(LogRun& run, protocol::Entry entry) {
+  TERCET_CHECK(entry.index == run.last + 1);
+  if (!entry.upgrade.empty()) {
+    if (const auto upgrade = decode<Upgrade>(entry.upgrade))
+      run.upgrades.push_back({entry.index, run.last_epoch, upgrade->to.number, upgrade->to.module});
+  }
+  if (entry.agreed) {
+    if (run.agreed.size() == kRememberedAgreements) run.agreed.erase(run.agreed.begin());
+    run.agreed.push_back(*entry.agreed);
+  }
+  run.last = entry.index;
+  run.last_epoch = entry.epoch;
+  run.last_mac = entry.mac;
+  run.last_anchor = entry.anchor;
+  run.open_size += entry.weight();
+  run.open_entries.push_back(std::move(entry));
+}
+
+}  // namespace
+
+uint64_t LogRun::log_size_from(Index index) const {
+  uint64_t size = 0;
+  const auto add = [&](Index from, Index to, uint64_t whole) {
+    if (to >= index) size += whole * (to + 1 - std::max(from, index)) / (to + 1 - from);
+  };
+  for (const ClosedLog& log : logs) add(log.first, log.last, log.size);
+  if (!open_entries.empty()) add(open_entries.front().index, last, open_size);
+  return size;
+}
+
+std::optional<Catalog> Catalog::parse(ByteView encoded) {
+  Catalog catalog;
+  Decoder decoder(encoded);
+  for (const auto& each : decoder.take<std::vector<Succession>>())
+    catalog.successions_[each.id] = each;
+  for (const auto& each : decoder.take<std::vector<StoredBlob>>()) catalog.blobs_[each.hash] = each;
+  for (const auto& each : decoder.take<std::vector<SiteRecords>>())
+    catalog.sites_[each.site] = each;
+  if (!decoder.ok() || !decoder.at_end()) return std::nullopt;
+  return catalog;
+}
+
+Bytes Catalog::print() const {
+  return encode(values_of(successions_), values_of(blobs_), values_of(sites_));
+}
+
+// Changes.
+
+Succession& Catalog::succession(GuestId id) {
+  return successions_.try_emplace(id, Succession{id}).first->second;
+}
+
+void Catalog::apply(CatalogChange change) {
+  std::visit(Overloaded{
+                 [&](BeginRun& begun) { begin_run(std::move(begun)); },
+                 [&](AppendEntries& appended) {
+                   LogRun& run = successions_.at(appended.succession).runs.back();
+                   run.calendar_origin = appended.saved.calendar_origin;
+                   for (auto& entry : appended.saved.entries) append_entry(run, std::move(entry));
+                 },
+                 [&](ReviseSpec& revised) {
+                   LogRun& run = successions_.at(succession_of(revised.spec)).runs.back();
+                   run.spec = std::move(revised.spec);
+                 },
+                 [&](AddBase& added) { add_base(std::move(added)); },
+                 [&](const AskSeal& seal) {
+                   uint64_t& generation = succession(seal.succession).generation;
+                   generation = std::max(generation, seal.generation);
+                 },
+                 [&](const StoredBlob& blob) { blobs_[blob.hash] = blob; },
+                 [&](SiteRecords& site) { put_site(std::move(site)); },
+             },
+             change);
+}
+
+void Catalog::begin_run(BeginRun begun) {
+  const GuestSpec& spec = begun.spec;
+  LogRun run{begun.number, spec, begun.first, begun.whole_at, begun.first - 1};
+  if (begun.first == Checkpoint{}.index && spec.origin.empty() && !spec.first_revision)
+    run.bases.push_back({.spec = spec, .modules = {spec.module}, .taken = spec.born});
+  succession(succession_of(spec)).runs.push_back(std::move(run));
+}
+
+void Catalog::add_base(AddBase added) {
+  std::vector<LogRun>& runs = succession(succession_of(added.base.spec)).runs;
+  const auto run = std::ranges::find(runs, added.run, &LogRun::number);
+  if (run != runs.end()) run->bases.push_back(std::move(added.base));
+}
+
+void Catalog::put_site(SiteRecords site) {
+  std::set<GuestId> taken_over;
+  for (const SiteRecords::Guest& guest : site.guests) taken_over.insert(guest.succession);
+  for (auto& [id, former] : sites_) {
+    std::erase_if(former.guests,
+                  [&](const auto& guest) { return taken_over.contains(guest.succession); });
+  }
+  SiteRecords& stored = sites_[site.site];
+  stored = std::move(site);
+}
+
+Catalog::Closing Catalog::close_logs(const std::function<std::string()>& draw_name) {
+  Closing closing;
+  for (auto& [id, each] : successions_) {
+    for (LogRun& run : each.runs) {
+      if (run.open_entries.empty()) continue;
+      run.logs.push_back(
+          {run.open_entries.front().index, run.last, draw_name(), std::exchange(run.open_size, 0)});
+      closing.emplace_back(run.logs.back().file, std::exchange(run.open_entries, {}));
+    }
+  }
+  return closing;
+}
+
+// Retention.
+
+void Catalog::prune(WallTime now, Duration keep_stopped) {
+  std::set<GuestId> listed;
+  WallTime newest;
+  for (const auto& [id, site] : sites_) {
+    for (const SiteRecords::Guest& guest : site.guests) listed.insert(guest.succession);
+    newest = std::max(newest, site.written);
+  }
+  std::erase_if(sites_, [&](const auto& site) {
+    return site.second.guests.empty() && site.second.written < newest &&
+           now - newest > keep_stopped;
+  });
+  for (auto& [id, each] : successions_) {
+    each.unlisted_since =
+        listed.contains(id) ? std::nullopt : std::optional(each.unlisted_since.value_or(now));
+    // A gateway that still sends entries has the guest, whatever etcd says.
+    if (each.unlisted_since && !each.runs.empty() &&
+        now - std::max(*each.unlisted_since, each.runs.back().ends_at()) > keep_stopped) {
+      each.runs.clear();
+    }
+    prune_runs(each, now);
+  }
+  // A seal is kept for good, since a cut-off original may come back at any time.
+  std::erase_if(successions_, [](const auto& each) {
+    return each.second.runs.empty() && each.second.generation == 0;
+  });
+  prune_blobs(now);
+}
+
+void Catalog::prune_runs(Succession& succession, WallTime now) const {
+  std::vector<LogRun>& runs = succession.runs;
+  if (runs.empty()) return;
+  const WallTime oldest = now - runs.back().spec.archive.value.retention;
+  const std::optional<ReplayRange> best = best_range(succession);
+  const uint64_t best_run = best ? best->run->number : 0;
+  const Index best_base = best ? best->base->checkpoint.index : 0;
+  const std::optional<ReplayRange> earliest = range_at(succession, oldest);
+  const uint64_t first_run = earliest ? earliest->run->number : 0;
+  Index first_base = earliest ? earliest->base->checkpoint.index : 0;
+  if (first_run == best_run) first_base = std::min(first_base, best_base);
+
+  std::erase_if(runs, [&, newest = runs.back().number](const LogRun& run) {
+    return run.number < first_run || (run.number != newest && run.bases.empty());
+  });
+  if (!earliest) return;
+  LogRun& run = runs.front();
+  TERCET_CHECK(run.number == first_run);
+  std::erase_if(run.bases, [&](const auto& base) { return base.checkpoint.index < first_base; });
+  std::erase_if(run.logs, [&](const ClosedLog& log) { return log.last < first_base; });
+  std::erase_if(run.upgrades, [&](const auto& upgrade) { return upgrade.index < first_base; });
+  run.first = std::max(run.first, first_base);
+}
+
+void Catalog::prune_blobs(WallTime now) {
+  std::set<std::string> used;
+  for (const auto& [id, each] : successions_) {
+    for (const LogRun& run : each.runs) {
+      for (const std::string& module : modules_of(run.spec)) used.insert(module);
+      for (const ReplayBase& base : run.bases)
+        used.insert(base.modules.begin(), base.modules.end());
+      for (const LoggedUpgrade& upgrade : run.upgrades) used.insert(upgrade.module);
+    }
+  }
+  std::erase_if(blobs_, [&](const auto& blob) {
+    return !used.contains(blob.first) && now - blob.second.stored > kUnusedBlobLife;
+  });
+}
+
+// Questions.
+
+const Succession* Catalog::find(GuestId succession) const {
+  const auto found = successions_.find(succession);
+  return found == successions_.end() ? nullptr : &found->second;
+}
+
+const StoredBlob* Catalog::find_blob(const std::string& hash) const {
+  const auto found = blobs_.find(hash);
+  return found == blobs_.end() ? nullptr : &found->second;
+}
+
+std::map<std::string, uint64_t> Catalog::files() const {
+  std::map<std::string, uint64_t> files;
+  for (const auto& [hash, blob] : blobs_) files[blob.file] = blob.size;
+  for (const auto& [id, each] : successions_) {
+    for (const LogRun& run : each.runs) {
+      for (const ReplayBase& base : run.bases) files[base.file] = base.size;
+      for (const ClosedLog& log : run.logs) files[log.file] = log.size;
+    }
+  }
+  files.erase("");
+  return files;
+}
+
+std::optional<ReplayRange> Catalog::range_from(const LogRun& run, const ReplayBase& base) const {
+  const auto is_stored = [&](const std::string& module) { return blobs_.contains(module); };
+  if (!std::ranges::all_of(base.modules, is_stored)) return std::nullopt;
+  ReplayPoint end{run.spec.archive.value.generation, run.last_epoch, run.last};
+  for (const LoggedUpgrade& upgrade : run.upgrades) {
+    if (upgrade.index < base.checkpoint.index || is_stored(upgrade.module)) continue;
+    end = {end.generation, upgrade.epoch_before, upgrade.index - 1};
+    break;
+  }
+  if (end.index < std::max(run.whole_at, base.checkpoint.index)) return std::nullopt;
+  return ReplayRange{&run, &base, end};
+}
+
+std::optional<ReplayRange> Catalog::best_range(const LogRun& run) const {
+  std::optional<ReplayRange> best;
+  for (auto base = run.bases.rbegin(); base != run.bases.rend(); ++base) {
+    const auto range = range_from(run, *base);
+    if (range && (!best || range->end > best->end)) best = range;
+    if (best && best->end.index == run.last) break;
+  }
+  return best;
+}
+
+std::optional<ReplayRange> Catalog::best_range(const Succession& succession) const {
+  for (auto run = succession.runs.rbegin(); run != succession.runs.rend(); ++run) {
+    if (const auto range = best_range(*run)) return range;
+  }
+  return std::nullopt;
+}
+
+std::optional<ReplayRange> Catalog::range_at(const Succession& succession, WallTime time) const {
+  std::optional<ReplayRange> newest;
+  for (const LogRun& run : succession.runs) {
+    for (const ReplayBase& base : run.bases) {
+      if (const auto range = base.taken <= time ? range_from(run, base) : std::nullopt)
+        newest = range;
+    }
+  }
+  return newest;
+}
+
+}  // namespace tercet::archive

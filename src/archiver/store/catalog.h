@@ -1,0 +1,157 @@
+// All that an archiver holds, as plain data: which files make up which guest's history. It changes
+// only by apply(), which the journal repeats after a restart, and when a new catalog is written.
+
+#pragma once
+
+#include <map>
+
+#include "protocol/archive/messages.h"
+
+namespace tercet::archive {
+
+// A state that a replay can start from.
+struct ReplayBase {
+  Checkpoint checkpoint;
+  GuestSpec spec;
+  std::vector<std::string> modules;  // That the state may need.
+  std::string file;                  // Empty for a guest that has not started.
+  uint64_t size = 0;
+  WallTime taken;  // It is no later than this.
+  TERCET_FIELDS(checkpoint, spec, modules, file, size, taken)
+};
+
+struct ClosedLog {
+  Index first = 0;
+  Index last = 0;
+  std::string file;
+  uint64_t size = 0;
+  TERCET_FIELDS(first, last, file, size)
+};
+
+struct LoggedUpgrade {
+  Index index = 0;
+  Epoch epoch_before;
+  uint64_t number = 0;
+  std::string module;
+  TERCET_FIELDS(index, epoch_before, number, module)
+};
+
+// One unbroken run of one guest's log.
+struct LogRun {
+  uint64_t number = 0;  // Among its succession's runs on this archiver.
+  GuestSpec spec;       // The newest.
+  Index first = 0;
+  // It counts only once it reaches this. A disk that was lost may have confirmed as much.
+  Index whole_at = 0;
+
+  Index last = 0;
+  Epoch last_epoch;
+  Digest last_mac;
+  VirtualTime last_anchor;
+  WallTime calendar_origin;
+
+  std::vector<ReplayBase> bases;  // Oldest first, as are the next three.
+  std::vector<ClosedLog> logs;
+  std::vector<LoggedUpgrade> upgrades;
+  std::vector<Checkpoint> agreed;  // The last few that the log has announced.
+
+  std::vector<protocol::Entry> open_entries;  // After `logs`. Only the journal has them.
+  uint64_t open_size = 0;
+
+  WallTime ends_at() const { return calendar_origin + last_anchor.time_since_epoch(); }
+  uint64_t log_size_from(Index index) const;
+
+  TERCET_FIELDS(number, spec, first, whole_at, last, last_epoch, last_mac, last_anchor,
+                calendar_origin, bases, logs, upgrades, agreed)
+};
+
+struct Succession {
+  GuestId id;
+  uint64_t generation = 0;  // Older ones are refused.
+  std::vector<LogRun> runs;
+  std::optional<WallTime> unlisted_since;  // No site has had a guest of it since.
+  TERCET_FIELDS(id, generation, runs, unlisted_since)
+};
+
+// A module, or an exported state that hosts are to fetch.
+struct StoredBlob {
+  std::string hash;
+  std::string file;
+  uint64_t size = 0;
+  WallTime stored;
+  TERCET_FIELDS(hash, file, size, stored)
+};
+
+struct BeginRun {
+  uint64_t number = 0;
+  GuestSpec spec;
+  Index first = 0;
+  Index whole_at = 0;
+  TERCET_FIELDS(number, spec, first, whole_at)
+};
+
+// To the last run, which they follow.
+struct AppendEntries {
+  GuestId succession;
+  SavedEntries saved;
+  TERCET_FIELDS(succession, saved)
+};
+
+struct AddBase {
+  uint64_t run = 0;
+  ReplayBase base;
+  TERCET_FIELDS(run, base)
+};
+
+using CatalogChange =
+    std::variant<BeginRun, AppendEntries, ReviseSpec, AddBase, AskSeal, StoredBlob, SiteRecords>;
+
+// From a base, as far as the log and the modules go. Valid until the catalog changes.
+struct ReplayRange {
+  const LogRun* run = nullptr;
+  const ReplayBase* base = nullptr;
+  ReplayPoint end;
+};
+
+class Catalog {
+ public:
+  static std::optional<Catalog> parse(ByteView encoded);
+  // Requires: no run has open entries.
+  Bytes print() const;
+
+  void apply(CatalogChange change);
+
+  // Lists each run's open entries as a file, which the caller must write.
+  using Closing = std::vector<std::pair<std::string, std::vector<protocol::Entry>>>;
+  Closing close_logs(const std::function<std::string()>& draw_name);
+  // Drops what no restore within a guest's retention needs, and guests stopped for `keep_stopped`.
+  void prune(WallTime now, Duration keep_stopped);
+
+  const Succession* find(GuestId succession) const;
+  const std::map<GuestId, Succession>& successions() const { return successions_; }
+  const StoredBlob* find_blob(const std::string& hash) const;
+  const std::map<std::string, SiteRecords>& sites() const { return sites_; }
+  // With their sizes.
+  std::map<std::string, uint64_t> files() const;
+
+  // The one that goes furthest, and of those the shortest. Empty if there is no whole run.
+  std::optional<ReplayRange> best_range(const LogRun& run) const;
+  std::optional<ReplayRange> best_range(const Succession& succession) const;
+  // The newest that begins by then.
+  std::optional<ReplayRange> range_at(const Succession& succession, WallTime time) const;
+
+ private:
+  std::optional<ReplayRange> range_from(const LogRun& run, const ReplayBase& base) const;
+  Succession& succession(GuestId id);
+  void begin_run(BeginRun begun);
+  void add_base(AddBase added);
+  void put_site(SiteRecords site);
+  void prune_runs(Succession& succession, WallTime now) const;
+  void prune_blobs(WallTime now);
+
+  std::map<GuestId, Succession> successions_;
+  std::map<std::string, StoredBlob> blobs_;
+  std::map<std::string, SiteRecords> sites_;
+};
+
+}  // namespace tercet::archive

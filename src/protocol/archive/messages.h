@@ -1,0 +1,186 @@
+// What other nodes say to an archiver. Each link opens with an ArchiverHello.
+//
+//   gateway                     archiver
+//   FeedLink           ->
+//   OpenFeed           ->                     once for each guest and link
+//                      <-       StoredLog     where its copy of the log ends
+//   SavedEntries...    ->                     only entries that are saved, so none is taken back
+//                      <-       StoredLog...  after each sync
+//   SnapshotSuppliers  ->                     while a StoredLog asks for a snapshot
+//                      <-       Fenced        the guest has a continuation
+//
+// On that link a frame is any number of ForGuest messages, and an empty one is a ping or its
+// answer. Every other link carries one question and its answer. Until then, an empty message says
+// that the archiver is at work on it.
+
+#pragma once
+
+#include <variant>
+
+#include "common/model/assignment.h"
+#include "common/model/spec.h"
+#include "protocol/core/entry.h"
+
+namespace tercet::archive {
+
+template <class Message>
+struct ForGuest {
+  GuestId succession;
+  GuestId guest;
+  Epoch epoch;
+  Message message;
+  TERCET_FIELDS(succession, guest, epoch, message)
+};
+
+struct OpenFeed {
+  GuestSpec spec;
+  Index saved = 0;  // An archiver that has lost its disk may have confirmed up to here before.
+  TERCET_FIELDS(spec, saved)
+};
+
+struct ReviseSpec {
+  GuestSpec spec;
+  TERCET_FIELDS(spec)
+};
+
+struct SavedEntries {
+  std::vector<protocol::Entry> entries;
+  WallTime calendar_origin;  // The calendar time of the guest's virtual time zero.
+  TERCET_FIELDS(entries, calendar_origin)
+};
+
+// These hosts have been told to give this archiver their snapshot.
+struct SnapshotSuppliers {
+  std::vector<Member> hosts;
+  TERCET_FIELDS(hosts)
+};
+
+// The guest has stopped, or has left this gateway.
+struct CloseFeed {
+  TERCET_FIELDS()
+};
+
+using FromGateway = std::variant<OpenFeed, ReviseSpec, SavedEntries, SnapshotSuppliers, CloseFeed>;
+
+// All of it is durable.
+struct StoredLog {
+  Index last = 0;
+  Digest last_mac;
+  Index replayable = 0;      // It has a snapshot, the modules and the log to replay up to here.
+  Index wants_snapshot = 0;  // Unless zero, it asks for one with at least this index.
+
+  bool operator==(const StoredLog&) const = default;
+  TERCET_FIELDS(last, last_mac, replayable, wants_snapshot)
+};
+
+struct Fenced {
+  TERCET_FIELDS()
+};
+
+using ToGateway = std::variant<StoredLog, Fenced>;
+
+// How far a succession can be replayed. A later one has all that an earlier one has.
+struct ReplayPoint {
+  uint64_t generation = 0;
+  Epoch epoch;
+  Index index = 0;
+
+  auto operator<=>(const ReplayPoint&) const = default;
+  TERCET_FIELDS(generation, epoch, index)
+};
+
+struct SuccessionSummary {
+  GuestId succession;
+  std::string tenant;
+  WallTime born;                          // Its newest guest.
+  uint64_t generation = 0;                // Older ones are refused.
+  std::optional<ReplayPoint> replayable;  // Empty until this archiver has caught up.
+  TERCET_FIELDS(succession, tenant, born, generation, replayable)
+};
+
+struct FeedLink {
+  TERCET_FIELDS()
+};
+
+// Each question names the type of its answer.
+
+struct AskHealth {
+  struct Answer {
+    uint64_t guests = 0;
+    uint64_t bytes = 0;
+    TERCET_FIELDS(guests, bytes)
+  };
+  TERCET_FIELDS()
+};
+
+struct AskSuccessions {
+  using Answer = std::vector<SuccessionSummary>;
+  std::string name;
+  TERCET_FIELDS(name)
+};
+
+// Refuse every generation before this one. An archiver grants each number once.
+struct AskSeal {
+  using Answer = std::optional<SuccessionSummary>;  // Empty unless granted.
+  GuestId succession;
+  uint64_t generation = 0;
+  TERCET_FIELDS(succession, generation)
+};
+
+// Replay the succession, and keep the exported state as a blob.
+struct AskReplay {
+  struct Answer {
+    std::string failure;
+    GuestSpec spec;  // As it then stood, with the blob as its `origin`.
+    TERCET_FIELDS(failure, spec)
+  };
+  GuestId succession;
+  ReplayPoint at_least;           // For a continuation.
+  std::optional<WallTime> until;  // For a fork.
+  TERCET_FIELDS(succession, at_least, until)
+};
+
+// What a cluster had beside its guests' states.
+struct SiteRecords {
+  struct Record {
+    std::string key;  // In etcd.
+    Bytes value;
+    bool operator==(const Record&) const = default;
+    TERCET_FIELDS(key, value)
+  };
+  struct Guest {
+    std::string name;
+    GuestId succession;
+    bool operator==(const Guest&) const = default;
+    TERCET_FIELDS(name, succession)
+  };
+
+  std::string site;  // Drawn once for each etcd.
+  int64_t revision = 0;
+  WallTime written;
+  std::vector<Record> records;  // Of tenants and quotas.
+  std::vector<Guest> guests;    // Less those that a later site has taken over.
+  TERCET_FIELDS(site, revision, written, records, guests)
+};
+
+// Of the clusters that the archiver served before its present one.
+struct AskFormerSites {
+  using Answer = std::vector<SiteRecords>;
+  TERCET_FIELDS()
+};
+
+// A module or an exported state. The answer is its pieces and then an empty message. The reader
+// acknowledges each piece with an empty message.
+struct ReadBlob {
+  std::string hash;
+  TERCET_FIELDS(hash)
+};
+
+struct ArchiverHello {
+  std::string to;  // Addresses are reused, and one disk must never be counted as two.
+  std::variant<FeedLink, AskHealth, AskSuccessions, AskSeal, AskReplay, AskFormerSites, ReadBlob>
+      purpose;
+  TERCET_FIELDS(to, purpose)
+};
+
+}  // namespace tercet::archive

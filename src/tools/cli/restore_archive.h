@@ -1,0 +1,16 @@
+// The parts of `tercet restore` that go through the archive.
+
+#pragma once
+
+#include "tools/client/cluster.h"
+
+namespace tercet::cli {
+
+Result<api::GuestView> restore_from_archive(const client::Cluster& cluster, const std::string& name,
+                                            const api::ArchiveRestoreRequest& request);
+
+// Every guest of the cluster that the archivers served before this one. It prints a line for each.
+Result<> restore_site(const std::function<Result<client::Cluster>()>& open_cluster, bool force,
+                      bool json);
+
+}  // namespace tercet::cli

@@ -1,0 +1,25 @@
+// Guests that are continued from the archive, while their clients pay and their calls charge.
+
+#pragma once
+
+#include "archiver/core/archiver.h"
+#include "sim/fakes/random.h"
+
+namespace tercet::sim {
+
+// With catalogs and snapshots far more often than real archivers have them.
+archive::Archiver::Options draw_archiver_options(Random& random);
+
+// Every host, gateway and controller is lost with its disk, and etcd too. Before that, archivers
+// were slow, full, cut off, old or wiped, and a host lied to them.
+uint64_t site_is_lost(uint64_t seed, bool tracing);
+// The same, but the guest's gateway and seats run on, out of the new cluster's reach.
+uint64_t original_is_cut_off(uint64_t seed, bool tracing);
+// Restores of one guest follow and overlap each other, among changes of leader.
+uint64_t restores_race(uint64_t seed, bool tracing);
+// One archiver of three is lost. No call waits longer for that, and nothing slips.
+uint64_t one_archiver_is_lost(uint64_t seed, bool tracing);
+// Bits flip in the archive. A restore is right, or is refused with a reason.
+uint64_t archive_rots(uint64_t seed, bool tracing);
+
+}  // namespace tercet::sim

@@ -1,0 +1,117 @@
+#include "sim/shoppers.h"
+
+#include <cstring>
+
+namespace tercet::sim {
+namespace {
+
+constexpr std::array kOtherActions = {kTallyCount, kTallyDefer, kTallyScribble};
+
+std::vector<TallyEntry> tally_entries_in(ByteView body) {
+  std::vector<TallyEntry> entries(body.size() / sizeof(TallyEntry));
+  if (!entries.empty())
+    std::memcpy(entries.data(), body.data(), entries.size() * sizeof(TallyEntry));
+  return entries;
+}
+
+}  // namespace
+
+Shoppers::Shoppers(Simulation& run) : run_(run), random_(run.random.fork()) {
+  run.fleet.on_call = [this](Machine& gateway, const GuestSpec&, uint64_t, const Call& call,
+                             const auto& done) {
+    const uint64_t token = tally_entries_in(call.request.body).at(0).token;
+    Order& order =
+        *std::ranges::find(orders_, token, [](const Order& each) { return each.order.token; });
+    run_.narration.say("order {:x} is charged under {:x}", token, call.key.low);
+    if (!order.charged_under) order.charged_at = run_.world.scheduler.now();
+    if (std::exchange(order.charged_under, call.key).value_or(call.key) != call.key)
+      run_.narration.violation("order {:x} is charged under a second key", token);
+    gateway.node->process.loop.after(random_.spread(100us, 300ms),
+                                     [done] { done({.status = 200}); });
+  };
+}
+
+Shoppers::Order& Shoppers::add(TallyAction action) {
+  const auto token = checksum(random_.bytes(8));
+  return orders_.emplace_back(Order{{token, action, action == kTallyDefer ? 20'000u : 2u}});
+}
+
+void Shoppers::order(int count, Duration span) {
+  for (; count > 0; --count) {
+    Order& order = add(random_.percent(50) ? kTallyCall : random_.pick(kOtherActions));
+    order.asks_saved = random_.percent(20);
+    run_.world.scheduler.after(random_.between(0ns, span), [this, &order] { attempt(order); });
+  }
+}
+
+Duration Shoppers::time_a_charge() {
+  Order& order = add(kTallyCall);
+  const Instant sent = run_.world.scheduler.now();
+  attempt(order);
+  run_.await("a charge", 5s, [&] { return order.confirmed.has_value(); });
+  return order.charged_at - sent;
+}
+
+void Shoppers::attempt(Order& order) {
+  if (order.confirmed) return;
+  run_.world.scheduler.after(random_.between(300ms, 1500ms), [this, &order] { attempt(order); });
+
+  std::vector<std::pair<GatewayNode*, GuestId>> doors;
+  for (const Machine* machine : run_.fleet.with_role(Role::kGateway)) {
+    if (!machine->node) continue;
+    for (const GuestReport& report : machine->gateway()->gateway().reports()) {
+      if (report.guest == order.only_of.value_or(report.guest))
+        doors.emplace_back(machine->gateway(), report.guest);
+    }
+  }
+  if (doors.empty()) return;
+  const auto hear = [this, &order](const gateway::Answer& answer) {
+    const bool is_confirmed =
+        answer.verdict == gateway::Verdict::kSaved ||
+        (answer.verdict == gateway::Verdict::kReplied && answer.reply.response.status == 200);
+    if (!is_confirmed || order.confirmed) return;
+    order.confirmed = run_.world.scheduler.now();
+    order.reply = answer.reply.response.body;
+  };
+  const auto [node, guest] = random_.pick(doors);
+  node->process.loop.defer([node = node, guest = guest, &order, hear] {
+    const ByteView body(reinterpret_cast<const char*>(&order.order), sizeof order.order);
+    node->gateway().submit(guest, {std::to_string(order.order.token), {"POST", "/", "", body}},
+                           order.asks_saved ? gateway::Await::kSaved : gateway::Await::kReply,
+                           hear);
+  });
+}
+
+Bytes Shoppers::ask(GuestId guest, const TallyOrder& order) {
+  Order& asked = orders_.emplace_back(Order{.order = order, .only_of = guest});
+  attempt(asked);
+  run_.await("the continuation to answer", 60s, [&] { return asked.confirmed.has_value(); });
+  return asked.reply;
+}
+
+void Shoppers::check(GuestId guest, Instant confirmed_before) {
+  run_.await("every order to be confirmed", 90s, [&] {
+    return std::ranges::all_of(orders_,
+                               [](const Order& order) { return order.confirmed.has_value(); });
+  });
+  const std::deque<Order> orders = orders_;
+  std::multiset<uint64_t> taken;
+  for (const TallyEntry& entry :
+       tally_entries_in(ask(guest, {checksum(random_.bytes(8)), kTallyHistory}))) {
+    if (entry.cause == kTallyRequest) taken.insert(entry.token);
+  }
+  for (const Order& order : orders) {
+    const uint64_t token = order.order.token;
+    const bool is_promised = *order.confirmed < confirmed_before;
+    if (taken.count(token) > 1) run_.narration.violation("order {:x} was taken twice", token);
+    if (!taken.contains(token) && (is_promised || order.charged_under))
+      run_.narration.violation("order {:x} was {}, and is lost", token,
+                               is_promised ? "confirmed" : "charged");
+    // A repeat of one that was lost must not charge again either.
+    const Bytes reply = ask(guest, order.order);
+    if (is_promised && !order.reply.empty() && reply != order.reply)
+      run_.narration.violation("order {:x} has a second reply", token);
+  }
+}
+
+}  // namespace tercet::sim

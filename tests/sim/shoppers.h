@@ -1,0 +1,45 @@
+// Clients that know a guest only by its name, and the partner that it charges. They ask whichever
+// gateway has a guest, be that the original or a continuation, until they are answered.
+
+#pragma once
+
+#include "sim/simulation.h"
+
+namespace tercet::sim {
+
+class Shoppers {
+ public:
+  // It takes over the run's outbound calls. It is a violation if an order is charged under two
+  // keys.
+  explicit Shoppers(Simulation& run);
+
+  // At uneven times within `span`.
+  void order(int count, Duration span);
+  // One order that makes a call. Returns how long its call took to leave.
+  Duration time_a_charge();
+
+  // With every fault healed, and `guest` the last continuation. It must know every order that was
+  // charged, and every one that was confirmed before `confirmed_before`, with the same reply.
+  void check(GuestId guest, Instant confirmed_before);
+
+ private:
+  struct Order {
+    TallyOrder order;
+    bool asks_saved = false;
+    std::optional<GuestId> only_of;
+    std::optional<Instant> confirmed;
+    Bytes reply;
+    std::optional<Digest> charged_under;
+    Instant charged_at;
+  };
+
+  Order& add(TallyAction action);
+  void attempt(Order& order);
+  Bytes ask(GuestId guest, const TallyOrder& order);
+
+  Simulation& run_;
+  Random random_;
+  std::deque<Order> orders_;
+};
+
+}  // namespace tercet::sim
