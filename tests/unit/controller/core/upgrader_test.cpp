@@ -66,7 +66,7 @@ TEST_F(Upgrading, NeverLowersTheFormatOfAGuestsSettings) {
   wait(5s);
   ASSERT_EQ(leader().status().value().format, Format::kFirst);
   order("one", "new module");
-  EXPECT_EQ(record("shop").spec.upgrade.value().to.format, Format::kThird);
+  EXPECT_EQ(record("shop").spec.upgrade.value().to.format, shop.format);
 }
 
 TEST_F(Upgrading, IsFinishedByTheNextLeaderAndCarriedOutOnce) {
