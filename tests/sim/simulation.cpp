@@ -8,6 +8,7 @@
 #include "common/base/hash.h"
 #include "controller/policy/standby_policy.h"
 #include "host/storage/snapshot_file.h"
+#include "sim/archive_stories.h"
 #include "sim/describe.h"
 #include "tools/lab/audit/audit.h"
 
@@ -30,8 +31,16 @@ const Bytes& tally_module() {
 // Of the upgrade that gave a guest this environment.
 uint64_t token_of(const std::vector<std::string>& env) {
   uint64_t token = 0;
-  if (!env.empty() && env[0].starts_with(TALLY_UPGRADE)) std::memcpy(&token, env[0].data() + std::strlen(TALLY_UPGRADE), sizeof token);
+  if (!env.empty() && env[0].starts_with(TALLY_UPGRADE))
+    std::memcpy(&token, env[0].data() + std::strlen(TALLY_UPGRADE), sizeof token);
   return token;
+}
+
+Fleet::Plan with_archivers(Fleet::Plan plan, uint64_t seed) {
+  Random random(seed);
+  plan.archivers = 3;
+  plan.archiver = draw_archiver_options(random);
+  return plan;
 }
 
 }  // namespace
@@ -40,7 +49,8 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
     : world(seed),
       narration(world.scheduler, seed, tracing),
       random(world.random.fork()),
-      fleet(world, narration, setup.fleet),
+      fleet(world, narration,
+            guests_are_archived ? with_archivers(setup.fleet, seed) : setup.fleet),
       census(world, narration, fleet),
       clients(world, narration, fleet, census),
       custody(world, narration, fleet, census, clients),

@@ -31,6 +31,8 @@ constexpr Rule relays_checked_token{Format::kThird};
 
 // Hosts encrypt a replica's log and snapshots, and etcd has a new guest's environment encrypted.
 constexpr Rule encrypts_at_rest{Format::kFourth};
+// An assignment may name archivers, and a spec has ArchiveSettings.
+constexpr Rule has_archive{Format::kFourth};
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
 // commits cost, so it goes by the format of the guest's settings.
 constexpr Rule manages_store_space{Format::kFourth};

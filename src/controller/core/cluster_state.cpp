@@ -208,6 +208,7 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
                         ? context_.loop.random_bytes(kEnvKeySize)
                         : Bytes());
   assignment.version = 1;
+  amend_new_guest_(spec, assignment);
   Guest& guest = admit({.spec = std::move(spec),
                         .assignment = std::move(assignment),
                         .chosen_gateway = std::move(chosen_gateway),
@@ -223,6 +224,7 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
 
 void ClusterState::revive(GuestRecord record) {
   record.epoch_nonce = draw_nonce();
+  amend_new_guest_(record.spec, record.assignment);
   Guest& guest = admit(std::move(record));
   displace_reserves(guest);
   write(nullptr, &guest.record);

@@ -53,6 +53,10 @@ class ClusterState {
                    bool chosen_hosts);
   // A guest that an earlier etcd knew, or that is quarantined.
   void revive(cluster::GuestRecord record);
+  // `amend` is given each guest that those two are about to list.
+  void on_new_guest(std::function<void(GuestSpec&, Assignment&)> amend) {
+    amend_new_guest_ = std::move(amend);
+  }
   // True if that is the key of the guest's environment, and it lacked it.
   bool take_env_key(GuestId id, ByteView key);
   void choose_gateway(GuestId id, const GatewayId& gateway);
@@ -132,6 +136,7 @@ class ClusterState {
   const cluster::Context& context_;
   CommitChain& chain_;
   Format format_;
+  std::function<void(GuestSpec&, Assignment&)> amend_new_guest_ = [](auto&, auto&) {};
   std::map<GuestId, Guest> guests_;
   std::map<std::string, GuestId> names_;
   std::map<std::string, QuarantinedGuest> quarantined_;

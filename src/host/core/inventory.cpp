@@ -78,6 +78,7 @@ protocol::Ticket Inventory::erase(GuestId guest, Task on_snapshot_erased) {
   const auto done = [this, on_snapshot_erased](const Result<>& erased) {
     erased ? on_snapshot_erased() : handler_.on_disk_failure(erased.error());
   };
+  replicas_.at(guest).snapshots->destroy_key();
   replicas_.extract(guest).mapped().snapshots->erase(lifetime_.guard(done));
   return log_.write_erasure(guest);
 }

@@ -263,6 +263,15 @@ void SnapshotStore::encrypt_file() {
   if (file_ && key_) std::ignore = change_file([this](auto& file) { return file.encrypt(key_); });
 }
 
+void SnapshotStore::destroy_key() {
+  enqueue(
+      [this] {
+        if (key_) key_destroyed_ = std::exchange(key_, nullptr)->destroy();
+        return true;
+      },
+      [](bool) {});
+}
+
 void SnapshotStore::erase(std::function<void(Result<>)> done) {
   reader_.reset();
   ++erasures_;
@@ -270,7 +279,7 @@ void SnapshotStore::erase(std::function<void(Result<>)> done) {
       [this]() -> Result<> {
         file_.reset();
         broken_.reset();
-        if (key_) TERCET_TRY(std::exchange(key_, nullptr)->destroy());
+        TERCET_TRY(key_destroyed_);
         return storage::SnapshotFile::remove(disk_, guest_);
       },
       [this, done = std::move(done)](Result<> erased) {

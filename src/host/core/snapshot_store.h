@@ -67,7 +67,8 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   void mend_from(HostId giver, std::function<void(Result<>)> done);
   // From now on, and the present snapshot too.
   void encrypt(storage::SharedKey key);
-  // Destroys the key as well.
+  // For a replica that is deleted: its log is lost too. The next erase() reports a failure.
+  void destroy_key();
   void erase(std::function<void(Result<>)> done);
 
   // The snapshot is written and restored as it comes, and replaces the old one only if it hashes
@@ -101,6 +102,7 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   const GuestId guest_;
   std::unique_ptr<storage::SnapshotFile> file_;
   storage::SharedKey key_;
+  Result<> key_destroyed_;
   std::optional<Error> broken_;  // A delta was missed, so no later one can be applied.
   bool has_refused_a_sum_ = false;
 };
