@@ -11,10 +11,10 @@
 namespace tercet::storage {
 namespace {
 
-enum class Direction { kDecrypt = 0, kEncrypt = 1 };
+enum class XtsDirection { kDecrypt = 0, kEncrypt = 1 };
 
 // `to` may be the pages themselves.
-void apply_xts(Direction direction, const EncryptedFile::Key& key, uint64_t offset, ByteView pages,
+void apply_xts(XtsDirection direction, const EncryptedFile::Key& key, uint64_t offset, ByteView pages,
                char* to) {
   TERCET_CHECK(offset % kPageSize == 0 && pages.size() % kPageSize == 0);
   const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher(EVP_CIPHER_CTX_new(),
@@ -37,7 +37,7 @@ EncryptedFile::~EncryptedFile() { OPENSSL_cleanse(key_.data(), key_.size()); }
 
 void EncryptedFile::decrypt(uint64_t offset, std::span<char> pages) const {
   const size_t whole = pages.size() / kPageSize * kPageSize;
-  apply_xts(Direction::kDecrypt, key_, offset, {pages.data(), whole}, pages.data());
+  apply_xts(XtsDirection::kDecrypt, key_, offset, {pages.data(), whole}, pages.data());
   std::ranges::fill(pages.subspan(whole), '\0');
 }
 
@@ -56,7 +56,7 @@ Result<> EncryptedFile::encrypt_and(Write write, uint64_t offset, ByteView pages
   for (size_t at = 0; at < pages.size(); at += kPiece) {
     const ByteView piece = pages.substr(at, kPiece);
     encrypted.resize(piece.size());
-    apply_xts(Direction::kEncrypt, key_, offset + at, piece, encrypted.data());
+    apply_xts(XtsDirection::kEncrypt, key_, offset + at, piece, encrypted.data());
     TERCET_TRY((*file_.*write)(offset + at, encrypted));
   }
   return {};
