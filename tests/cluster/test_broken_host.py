@@ -125,9 +125,10 @@ class AnothersGuest(Intrusion):
             for prefix in ("/tercet/", GUEST, SPEC, "/tercet/tenancies/", "/tercet/tenancies/h4/",
                            "/tercet/chunks/", module):
                 self.assertIsNone(way.read(prefix), prefix)
-        self.assertIn(SECRET.encode(), self.operators_etcd.read(SPEC))
+        self.assertIn(b"victim", self.operators_etcd.read(SPEC))
+        self.assertNotIn(SECRET.encode(), self.operators_etcd.read("/tercet/"))
         for way in (self.operators_etcd, *self.proxies(self.keys("h4"), "h4")):
-            self.assertIn(SECRET.encode(), way.read("/tercet/tenancies/h4/"))
+            self.assertIn(b"victim", way.read("/tercet/tenancies/h4/"))
             self.assertGreater(len(way.read(module)), 1000)
 
         self.assertNoTokenOpens("h4", f"POST /v1/hosted/{self.id}/export")

@@ -136,8 +136,6 @@ void Simulation::restore(const std::string& name, const GuestSpec& original,
                                     .origin = std::move(origin)};
   deployment.spec.name = name;
   deployment.spec.revision = 0;
-  deployment.spec.env = spec_.env;  // The original is as etcd has it.
-  deployment.spec.encrypted_env = {};
   start(std::move(deployment));
 }
 
