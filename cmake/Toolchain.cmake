@@ -44,6 +44,8 @@ if(TERCET_SANITIZE MATCHES address)
   if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
     # As shared libraries the two runtimes clash, and only one of them obeys its `log_path`.
     add_link_options(-static-libasan -static-libubsan)
+    # With -O2 this build takes half as long again. The interpreter needs its tail calls.
+    add_compile_options(-O1 -foptimize-sibling-calls)
   endif()
 endif()
 if(TERCET_FUZZ)
