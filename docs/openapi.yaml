@@ -417,6 +417,37 @@ paths:
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      summary: Let anyone call the guest, with no token.
+      operationId: openToCallers
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/close:
+    parameters: [$ref: "#/components/parameters/guest"]
+    post:
+      summary: Let no token work, until the guest is given one.
+      operationId: closeToCallers
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/retired-caller-tokens:
+    parameters: [$ref: "#/components/parameters/guest"]
+    post:
+      summary: Name a token that callers once used, so that they can repeat what they sent with it.
+      operationId: nameFormerCallerToken
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
 
   /v1/guests/{guest}/former-caller-token:
     parameters: [$ref: "#/components/parameters/guest"]
@@ -786,15 +817,16 @@ components:
         wasm: {type: string, description: "The module, in base64. It may first be compressed, as one Zstandard frame that states its size."}
         env: {type: array, items: {type: string}, description: "Each is KEY=VALUE."}
         allowed_calls: {type: array, items: {type: string}, description: "The origins that the guest may call."}
-        caller_token: {type: string, description: "Callers must then present it."}
-        credential_headers: {type: array, items: {type: string}, description: "Further headers that a repeated key must bring unchanged."}
+        caller_token: {type: string, minLength: 1, description: "Callers must then present it."}
+        credential_headers: {type: array, items: {type: string}, description: "Headers that usually may change on a retry, but here must not."}
+        key_scope: {type: array, items: {type: string}, description: "Headers each value of which has its own idempotency keys."}
         protect: {type: boolean, default: false, description: "Stopping it then gets 403."}
         former_tenant: {type: string, description: "For a restore by the operator that names no tenant."}
         caller_token_hash: {type: string, description: "For a restore that gives no token. SHA-256, in hex."}
         restart_on_crash: {type: boolean, default: false, description: "After a crash that cannot be undone, it starts again on its files."}
         listen: {type: boolean, default: false, description: "Its requests come as HTTP/1.1, on the socket LISTEN_FD."}
         host_name: {type: string, description: "A DNS name at which the guest has the whole path. A tenant's must be under `TENANT.DOMAIN`, for a `--tenant-domain` of the controllers."}
-        ignored_headers: {type: array, items: {type: string}, description: "Headers that look like credentials, but may change on a retry."}
+        ignored_headers: {type: array, items: {type: string}, description: "Further headers that may change on a retry."}
         release: {enum: [scheduled, at-once, second-copy], default: scheduled, description: "The operator's. `second-copy` is the old name of `at-once`."}
         mips: {type: integer, default: 832, description: "Million instructions per virtual second."}
         memory_mib: {type: integer, default: 128}
@@ -803,7 +835,7 @@ components:
         rate_limit: {type: integer, default: 10000, description: "Requests per second."}
         bandwidth_mib: {type: integer, default: 16, description: "MiB per second of large requests, and as much of the results of calls and of outputs. More wait."}
         key_limit: {type: integer, default: 300000, description: "How many idempotency keys keep their replies."}
-        key_history: {type: integer, default: 5000000, description: "How many older keys still get 410."}
+        key_history: {type: integer, default: 5000000, description: "Room for older keys, which get 410. A UUIDv7 needs none."}
         key_lifetime_s: {type: number, default: 86400}
         tenant: {type: string, description: "The operator's."}
         "on": {type: array, items: {type: string}, description: "The operator's. Three hosts."}
@@ -834,7 +866,11 @@ components:
         key_history: {type: [integer, "null"]}
         key_lifetime_s: {type: [number, "null"]}
         allowed_calls: {type: [array, "null"], items: {type: string}}
-        caller_token: {type: [string, "null"], description: Empty to let anyone call it.}
+        caller_token: {type: [string, "null"], description: Not empty.}
+        no_caller_token: {type: boolean, description: Anyone may call it.}
+        credential_headers: {type: [array, "null"], items: {type: string}}
+        ignored_headers: {type: [array, "null"], items: {type: string}}
+        key_scope: {type: [array, "null"], items: {type: string}, description: It cannot change once it is set.}
         restart_on_crash: {type: [boolean, "null"]}
         listen: {type: [boolean, "null"]}
         force: {type: boolean, default: false, description: The old program is given no time to finish or to save.}
@@ -880,6 +916,7 @@ components:
         module: {type: string, description: The SHA-256 of its WebAssembly file.}
         revision: {type: integer, description: "The number of the upgrade that it runs, or 0."}
         upgrading: {type: boolean}
+        key_fill_percent: {type: integer, description: Of its room for idempotency keys that are no UUIDv7.}
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
 
     Guest:
@@ -897,6 +934,7 @@ components:
         module: {type: string, description: The SHA-256 of its WebAssembly file.}
         revision: {type: integer, description: "The number of the upgrade that it runs, or 0."}
         upgrading: {type: boolean}
+        key_fill_percent: {type: integer, description: Of its room for idempotency keys that are no UUIDv7.}
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
         id: {type: integer}
         gateway: {type: string}
@@ -1192,7 +1230,7 @@ components:
     CallerToken:
       type: object
       properties:
-        token: {type: string, description: Empty to let anyone call the guest.}
+        token: {type: string, minLength: 1}
         overlap: {type: boolean, description: The present token works on.}
 
     Credentials:

@@ -171,9 +171,19 @@ class TokensWithoutAGateway(ClusterTest):
         check("second")
 
     def test_it_leaves_them_to_the_last_of_many(self):
-        check = self.answer_and_turn_the_check_on_without_a_gateway(*([f"token {n}"] for n in range(20)))
-        self.cluster.up()
-        check("token 19")
+        check = self.answer_and_turn_the_check_on_without_a_gateway(*([f"token {n}"] for n in range(15)))
+        cluster, path = self.cluster, self.cluster.folder / "token"
+        path.write_text("one too many")
+        self.assertRefused(cluster.run("caller-token", "shop", path, check=False), "16 changes", "--close")
+        cluster.run("caller-token", "shop", "--close")
+        cluster.up()
+        self.assertProblem(cluster.insist("shop", "POST", "", headers={"Authorization": "Bearer token 14"}), 401)
+        for number in range(15, 100):
+            path.write_text(f"token {number}")
+            wait_until("it is taken", lambda: cluster.run("caller-token", "shop", path, check=False).returncode == 0)
+        newest = {"Authorization": "Bearer token 99"}
+        wait_until("it works", lambda: cluster.insist("shop", "POST", "", headers=newest).status == 200)
+        check("token 99")
 
     def test_it_leaves_them_to_the_next_though_etcd_is_lost(self):
         check = self.answer_and_turn_the_check_on_without_a_gateway(["second"])

@@ -219,6 +219,17 @@ tests:
         eval_time: 6m
         exp_samples: [{labels: '{guest="heavy"}', value: 1}]
 
+  - name: a guest whose keys will soon fill their room raises an alert, and one that rests at 60% does not
+    interval: 1m
+    input_series:
+      - {series: 'tercet_guest_key_fill_ratio{guest="fast"}', values: 0+0.055x10}
+      - {series: 'tercet_guest_key_fill_ratio{guest="high"}', values: 0.85+0x10}
+      - {series: 'tercet_guest_key_fill_ratio{guest="shop"}', values: 0.6+0x10}
+    promql_expr_test:
+      - expr: sum by (guest) (ALERTS{alertname="TercetGuestKeysFilling", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{guest="fast"}', value: 1}, {labels: '{guest="high"}', value: 1}]
+
   - name: a certificate raises an alert two weeks before it expires, and the authority three months before
     interval: 5s
     input_series:

@@ -56,6 +56,7 @@ tercet_open_bug(large-guest-loses-three "inbound delivery pauses only briefly"
                 --story large-guest-loses-three --seeds 1)
 tercet_open_bug(outputs-behind-a-result "a reply while a replica is down"
                 --story outputs-behind-a-result --seeds 100)
+add_test(NAME sim.tokens-and-full-keys COMMAND simulate --story tokens-and-full-keys --seeds 60)
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
 foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forged-state
               flip-before-a-write rot-as-a-pause-begins rot-meets-a-standby rot-while-kept

@@ -7,6 +7,7 @@
 
 #include "common/base/probe.h"
 #include "controller/policy/standby_policy.h"
+#include "sim/callers_story.h"
 #include "sim/calls_story.h"
 #include "sim/cut_gateway_stories.h"
 #include "sim/dawdler_story.h"
@@ -653,6 +654,7 @@ constexpr std::array kStories = {
     Story{"etcd-restored", 0, etcd_restored},
     Story{"etcd-older-than-upgrade", 0, etcd_older_than_upgrade},
     Story{"etcd-lost", 0, etcd_lost},
+    Story{"tokens-and-full-keys", 0, tokens_and_full_keys},
     Story{"learner-stalls", 0, learner_stalls},
     Story{"learners-unreachable", 0, learners_unreachable},
 };

@@ -6,6 +6,7 @@
 #include "common/base/compression.h"
 #include "common/base/hash.h"
 #include "common/base/json.h"
+#include "common/model/caller_identity.h"
 
 namespace tercet::api {
 namespace {
@@ -57,8 +58,10 @@ BackupFile BackupFile::of(const GuestSpec& spec, Bytes wasm, Bytes state) {
   settings.key_history = spec.key_history;
   settings.key_lifetime_s = to_seconds(spec.key_lifetime);
   settings.allowed_calls = spec.allowed_calls;
-  settings.credential_headers = spec.credential_headers;
-  settings.ignored_headers = spec.ignored_headers;
+  const KeyHeaders headers = key_headers_of(spec);
+  settings.credential_headers = headers.compared;
+  settings.ignored_headers = headers.ignored;
+  settings.key_scope = headers.scope;
   settings.host_name = spec.host_name;
   settings.restart_on_crash = spec.restart_on_crash;
   settings.listen = spec.listen;

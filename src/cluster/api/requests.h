@@ -50,6 +50,7 @@ struct DeployRequest : Pacing {
   std::string caller_token;  // Callers must present it as a bearer token. Only its hash is kept.
   std::vector<std::string> credential_headers;
   std::vector<std::string> ignored_headers;
+  std::vector<std::string> key_scope;
   bool restart_on_crash = false;
   bool listen = false;
   std::string host_name;
@@ -58,8 +59,8 @@ struct DeployRequest : Pacing {
   TERCET_FIELDS(name, tenant, restart_on_crash, listen, env, on, gateway, timing, release, tick_ms,
                 delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib,
                 rate_limit, key_limit, key_history, key_lifetime_s, allowed_calls, caller_token,
-                credential_headers, ignored_headers, bandwidth_mib, data_mib, data_path, host_name,
-                protect)
+                credential_headers, ignored_headers, key_scope, bandwidth_mib, data_mib, data_path,
+                host_name, protect)
 };
 
 // What is left out stays as it is.
@@ -76,7 +77,11 @@ struct UpgradeRequest {
   std::optional<uint32_t> key_history;
   std::optional<double> key_lifetime_s;
   std::optional<std::vector<std::string>> allowed_calls;
-  std::optional<std::string> caller_token;  // Empty to let anyone call it.
+  std::optional<std::string> caller_token;
+  bool no_caller_token = false;  // Anyone may call it.
+  std::optional<std::vector<std::string>> credential_headers;
+  std::optional<std::vector<std::string>> ignored_headers;
+  std::optional<std::vector<std::string>> key_scope;
   std::optional<bool> restart_on_crash;
   std::optional<bool> listen;
   bool force = false;
@@ -86,7 +91,8 @@ struct UpgradeRequest {
 
   TERCET_FIELDS(id, env, unset_env, mips, memory_mib, data_mib, rate_limit, bandwidth_mib,
                 key_limit, key_history, key_lifetime_s, allowed_calls, caller_token,
-                restart_on_crash, listen, force, discard_memory, done_at, time_limit_s)
+                no_caller_token, credential_headers, ignored_headers, key_scope, restart_on_crash,
+                listen, force, discard_memory, done_at, time_limit_s)
 };
 
 // Beside the members of a DeployRequest or an UpgradeRequest, in the same object.
@@ -162,7 +168,7 @@ struct Token {
 };
 
 struct CallerTokenRequest {
-  std::string token;     // Empty to let anyone call.
+  std::string token;
   bool overlap = false;  // The present token works on.
 
   TERCET_FIELDS(token, overlap)

@@ -77,14 +77,15 @@ struct TenantGuestView {
   std::string reason;
   std::string timing;
   std::string release;
-  std::string module;     // The SHA-256 of its WebAssembly file.
-  uint64_t revision = 0;  // The number of the upgrade that it runs, or 0.
+  std::string module;             // The SHA-256 of its WebAssembly file.
+  uint64_t revision = 0;          // The number of the upgrade that it runs, or 0.
+  uint32_t key_fill_percent = 0;  // Of its room for idempotency keys that are no UUIDv7.
   bool upgrading = false;
   bool slowed =
       false;  // Its work has taken longer than its clock says, so its speed is cut for now.
 
   TERCET_FIELDS(name, tenant, url, host_name, state, reason, timing, release, module, revision,
-                upgrading, slowed)
+                key_fill_percent, upgrading, slowed)
 };
 
 // Where placement has had to yield in keeping tenants apart. All are empty if it has not.
@@ -147,12 +148,12 @@ struct GuestView : TenantGuestView {
   bool store_full = false;        // Only the reserve is left.
 
   TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, module, revision,
-                upgrading, slowed, gateway, displaced, epoch, replicas, standby, standby_state,
-                reserve, reserve_state, snapshot_mib, requests, replies, refused, batches,
-                late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget, debt_s,
-                deadline_ms, rung, slowdown, suspended, leak_bound, divergences, last_diverged,
-                rebuilds, longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format,
-                crashes, data_used_percent, store_full)
+                key_fill_percent, upgrading, slowed, gateway, displaced, epoch, replicas, standby,
+                standby_state, reserve, reserve_state, snapshot_mib, requests, replies, refused,
+                batches, late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget,
+                debt_s, deadline_ms, rung, slowdown, suspended, leak_bound, divergences,
+                last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms, yields,
+                format, clock_format, crashes, data_used_percent, store_full)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.

@@ -78,6 +78,10 @@ constexpr ApiVerb<NoBody> kEndFormerToken{{"DELETE", "/v1/tenants/*/former-token
 constexpr ApiVerb<NoBody> kRevokeToken{{"DELETE", "/v1/tenants/*/token"}};
 constexpr ApiVerb<CallerTokenRequest> kSetCallerToken{
     {"PUT", "/v1/guests/*/caller-token", kTenantsToo}};
+constexpr ApiVerb<NoBody> kOpenToCallers{{"DELETE", "/v1/guests/*/caller-token", kTenantsToo}};
+constexpr ApiVerb<NoBody> kCloseToCallers{{"POST", "/v1/guests/*/close", kTenantsToo}};
+constexpr ApiVerb<Token> kNameFormerCallerToken{
+    {"POST", "/v1/guests/*/retired-caller-tokens", kTenantsToo}};
 constexpr ApiVerb<NoBody> kEndFormerCallerToken{
     {"DELETE", "/v1/guests/*/former-caller-token", kTenantsToo}};
 constexpr ApiVerb<NoBody, List<std::string>> kRevokedNodes{{"GET", "/v1/revoked"}};

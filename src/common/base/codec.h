@@ -27,6 +27,10 @@ concept HasFields = requires(T value) {
   value.fields();
 };
 
+// For a struct that has gained fields, and has no Format before it to say which it has.
+template <class T>
+concept HasOwnEncoding = HasFields<T> && T::kHasOwnEncoding;
+
 template <class T>
 concept Enumeration = std::is_enum_v<T>;
 
@@ -100,6 +104,11 @@ class Encoder {
     std::apply([&](const auto&... field) { ((adopt_format(record, format_), put(field)), ...); },
                record.fields());
     format_ = outer;
+  }
+
+  template <HasOwnEncoding T>
+  void put(const T& record) {
+    record.put_into(*this);
   }
 
   void put(Format format) {
@@ -189,6 +198,11 @@ class Decoder {
     std::apply([&](auto&... field) { ((adopt_format(record, format_), get(field)), ...); },
                record.fields());
     format_ = outer;
+  }
+
+  template <HasOwnEncoding T>
+  void get(T& record) {
+    record.get_from(*this);
   }
 
   void get(Format& format) {

@@ -20,6 +20,14 @@ constexpr Rule redelivers_results{Format::kFourth};
 
 // A request that a gateway passes on to another names the callers' token that was checked.
 constexpr Rule relays_checked_token{Format::kThird};
+// An input's key names that token too, and gateways log the tokens that they check.
+constexpr Rule logs_checked_tokens{Format::kThird};
+// An input has a CallerIdentity, former tokens are in the key table, and a spec has KeyHeaders.
+constexpr Rule identifies_callers{Format::kFourth};
+// No idempotency key is forgotten within its lifetime. A full guest refuses new ones.
+constexpr Rule keeps_keys_for_their_lifetime{Format::kFourth};
+// A reply that says "nothing was done" is not recorded under its key.
+constexpr Rule frees_keys{Format::kFourth};
 
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
 // commits cost, so it goes by the format of the guest's settings.

@@ -219,6 +219,9 @@ struct GuestReport {
   bool has_snapshots = false;  // Every seat has stored one, so no replica will start from genesis.
   Since<Format::kSecond, uint64_t> crashes;
   Since<Format::kFourth, DataFill> data_fill;
+  // The log has all of the assignment's known_tokens that were in force, on two seats.
+  Since<Format::kFourth, bool> has_saved_tokens;
+  Since<Format::kFourth, uint8_t> key_fill_percent;  // See OutputKind::kKeyFill.
   Since<Format::kThird, SavedMark> saved;
   // The gateway seals no more, since the guest is to move. Its whole log is saved, and all vote.
   Since<Format::kThird, bool> is_handed_over;
@@ -238,8 +241,9 @@ struct GuestReport {
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby,
                 snapshot_mib, wants_swap, slips, slip_debt, deadline, rung, slowdown, slowed_for,
                 straggler_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
-                settled_upgrade, crashes, data_fill, saved, is_handed_over, upgraded_at,
-                has_acknowledged, reserve, is_slow_to_repeat, is_stranded, key_seed)
+                settled_upgrade, crashes, data_fill, has_saved_tokens, key_fill_percent, saved,
+                is_handed_over, upgraded_at, has_acknowledged, reserve, is_slow_to_repeat,
+                is_stranded, key_seed)
 };
 
 }  // namespace tercet

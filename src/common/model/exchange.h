@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include <optional>
 #include "common/base/bytes.h"
 #include "common/base/hash.h"
 #include "common/base/ids.h"
@@ -36,11 +37,49 @@ struct Response {
   TERCET_FIELDS(status, headers, body)
 };
 
+// Who sent a request that has an idempotency key. Only the same caller gets its reply again. See
+// caller_identity.h.
+struct CallerIdentity {
+  ByteView headers;               // A hash of those that are compared. Empty if there are none.
+  ByteView token;                 // The SHA-256 of its bearer token. Empty if it has none.
+  bool is_token_checked = false;  // That is the guest's callers' token, and is not in the request.
+  ByteView format2_print;         // Of a checked token, if the guest may have keys of that format.
+
+  TERCET_FIELDS(headers, token, is_token_checked, format2_print)
+};
+
 struct ClientInput {
   ByteView key;  // The idempotency key, or empty.
   Request request;
+  // These two come only with a key, and from format 4 on.
+  std::optional<CallerIdentity> caller;
+  bool may_be_acknowledged = false;  // Its client may get a 202, and never see a later refusal.
 
   TERCET_FIELDS(key, request)
+
+  // Where `caller` is set, the encoding begins with a key that no client can send.
+  static constexpr bool kHasOwnEncoding = true;
+  static constexpr ByteView kCallerFollows{"\0", 1};
+  void put_into(auto& encoder) const {
+    if (caller) {
+      encoder.put(kCallerFollows);
+      encoder.put(*caller);
+      encoder.put(may_be_acknowledged);
+    }
+    encoder.put(key);
+    encoder.put(request);
+  }
+  void get_from(auto& decoder) {
+    decoder.get(key);
+    caller.reset();
+    may_be_acknowledged = false;
+    if (key == kCallerFollows) {
+      decoder.get(caller.emplace());
+      decoder.get(may_be_acknowledged);
+      decoder.get(key);
+    }
+    decoder.get(request);
+  }
 };
 
 // How an outbound call ended. A replica gives the guest the first for each call, and no other.
@@ -74,7 +113,7 @@ struct CheckedToken {
 
 // A batch is encoded Inputs, back to back.
 using Input = std::variant<ClientInput, CallResult, Dismissal, CheckedToken>;
-// The others are a gateway's word to the replicas, and no backup holds them.
+// The others are a gateway's word to the replicas.
 inline bool is_for_the_guest(const Input& input) {
   return std::holds_alternative<ClientInput>(input) || std::holds_alternative<CallResult>(input);
 }
@@ -113,6 +152,9 @@ enum class OutputKind : uint8_t {
   kLog,      // `id` counts the guest's writes to stdout and stderr; `payload` is the text.
   kHalt,     // The guest trapped or exited. `id` is its revision; `payload` is the reason.
   kUpgrade,  // An upgrade has ended. `id` is its number; `payload` is an UpgradeOutcome.
+  // `id` counts these; `payload` is a uint8_t: the percentage of the room for idempotency keys that
+  // is taken. From format 4 on, whenever that changes.
+  kKeyFill,
 };
 
 // The reason of a halt that is no failure.

@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
-#include "common/model/checked_key.h"
+#include "common/base/format_rules.h"
+#include "common/model/format3_checked_key.h"
 
 namespace tercet {
 namespace {
 
 // Makes it the newest.
 void note(KnownToken token, std::vector<KnownToken>& known) {
+  if (token.hash == kClosedToCallers) return;
   if (const auto old = std::ranges::find(known, token.hash, &KnownToken::hash);
       old != known.end()) {
     if (token.print.empty()) token.print = old->print;
@@ -38,6 +40,27 @@ void note_change_of_tokens(const GuestSpec& before, const GuestSpec& after,
   for (const std::string& hash : caller_token_hashes(after)) {
     note({.hash = hash, .was_in_force = true, .is_first = before.caller_token_hash.empty()}, known);
   }
+}
+
+void note_former_token(const GuestSpec& spec, const std::string& hash,
+                       std::vector<KnownToken>& known) {
+  // A queue that is not empty holds those in force, so that retiring them needs no room.
+  for (const std::string& present : caller_token_hashes(spec))
+    note({.hash = present, .was_in_force = true}, known);
+  note({.hash = hash, .was_in_force = true}, known);
+}
+
+Result<> check_room_for_token(const std::string& hash, const std::vector<KnownToken>& known,
+                              Format format) {
+  if (!format_rules::identifies_callers(format) || known.size() < KnownToken::kMost ||
+      hash.empty() || hash == kClosedToCallers ||
+      std::ranges::count(known, hash, &KnownToken::hash) > 0) {
+    return {};
+  }
+  return fail(
+      "{} changes of the callers' token are waiting for the guest to have a gateway. Try again "
+      "once it serves. `tercet caller-token --close` shuts all callers out meanwhile",
+      known.size());
 }
 
 bool note_text_of_token(const GuestSpec& spec, ByteView text, std::vector<KnownToken>& known,

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "common/model/exchange.h"
+#include "common/model/retry_rules.h"
 
 #define TERCET_PROBLEM(status, title, type, detail)                            \
   {                                                                            \
@@ -33,9 +34,15 @@ constexpr Response kOtherRequest = TERCET_PROBLEM(
     "The Idempotency-Key was used with another method, path or body. Use a new key.");
 constexpr Response kOtherCaller = TERCET_PROBLEM(
     422, "Unprocessable Content", "idempotency_error",
-    "The Idempotency-Key was used with other credentials, so this request was not carried out now. "
-    "If that use was yours, repeat it with the credentials that it had, or look up its outcome: a "
-    "new key could carry it out twice. If it was not yours, use a new key.");
+    "The Idempotency-Key was used with other credentials or headers, so this request was not "
+    "carried out now. If that use was yours, repeat it with the headers that it had, or look up "
+    "its "
+    "outcome: a new key could carry it out twice. If it was not yours, use a new key.");
+constexpr Response kKeysFull = TERCET_PROBLEM(
+    503, "Service Unavailable", "idempotency_error",
+    "The guest has no room to remember another Idempotency-Key of this form, so this request was "
+    "not carried out. Use a UUIDv7 as the key, which always has room. Or the guest's tenant can "
+    "shorten --key-lifetime or raise --key-history, with `tercet upgrade`.");
 constexpr Response kCrashed = TERCET_PROBLEM(
     500, "Internal Server Error", "api_error",
     "The request crashed the guest, which has gone on from before it. It was not carried out.");
@@ -54,9 +61,10 @@ constexpr Response kHalted = TERCET_PROBLEM(503, "Service Unavailable", "api_err
 // Whether it is one of those that are not remembered under the request's key, and so never
 // replayed.
 inline bool is_refusal(const Response& response) {
-  static constexpr Response kRefusals[] = {kKeyTooNew,    kTooManyRepeats, kKept,  kKeyTooOld,
-                                           kOtherRequest, kOtherCaller,    kHalted};
-  return std::ranges::count(kRefusals, response.body, &Response::body) > 0;
+  static constexpr Response kRefusals[] = {kKeyTooNew,    kTooManyRepeats, kKept,     kKeyTooOld,
+                                           kOtherRequest, kOtherCaller,    kKeysFull, kHalted};
+  return std::ranges::count(kRefusals, response.body, &Response::body) > 0 ||
+         says_nothing_was_done(response);
 }
 
 }  // namespace tercet::problem

@@ -5,11 +5,22 @@
 #include <string>
 #include <vector>
 
+#include <optional>
 #include "common/base/fields.h"
 #include "common/base/format.h"
 #include "common/base/time.h"
 
 namespace tercet {
+
+// The names of headers that bear on idempotency keys. See caller_identity.h.
+struct KeyHeaders {
+  std::vector<std::string> compared;  // Although such a header usually changes on a retry.
+  std::vector<std::string> ignored;   // They may change on a retry.
+  std::vector<std::string> scope;     // Each set of their values has keys of its own.
+
+  bool operator==(const KeyHeaders&) const = default;
+  TERCET_FIELDS(compared, ignored, scope)
+};
 
 // GuestSpec explains the members.
 struct Revision {
@@ -26,6 +37,7 @@ struct Revision {
   uint32_t key_limit = 0;
   uint32_t key_history = 0;
   Duration key_lifetime{};
+  Since<Format::kFourth, std::optional<KeyHeaders>> key_headers;
   std::vector<std::string> allowed_calls;
   std::string caller_token_hash;
   bool restart_on_crash = false;
@@ -33,7 +45,7 @@ struct Revision {
 
   bool operator==(const Revision&) const = default;
   TERCET_FIELDS(format, number, module, program_size, env, mips, memory_mib, data_mib, rate_limit,
-                bandwidth_mib, key_limit, key_history, key_lifetime, allowed_calls,
+                bandwidth_mib, key_limit, key_history, key_lifetime, key_headers, allowed_calls,
                 caller_token_hash, restart_on_crash, listen)
 };
 

@@ -14,8 +14,8 @@ template <class Spec>
 auto revisable_fields(Spec& spec) {
   return std::tie(spec.format, spec.revision, spec.module, spec.program_size, spec.env, spec.mips,
                   spec.memory_mib, spec.data_mib, spec.rate_limit, spec.bandwidth_mib,
-                  spec.key_limit, spec.key_history, spec.key_lifetime, spec.allowed_calls,
-                  spec.caller_token_hash, spec.restart_on_crash, spec.listen);
+                  spec.key_limit, spec.key_history, spec.key_lifetime, spec.key_headers,
+                  spec.allowed_calls, spec.caller_token_hash, spec.restart_on_crash, spec.listen);
 }
 
 }  // namespace

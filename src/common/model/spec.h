@@ -119,9 +119,11 @@ struct GuestSpec {
   // callers a token. Turn it on unless the guest is public or checks its callers itself. It has no
   // journal entry; journal/credentials-of-a-repeat.md says how tokens bear on keys.
   std::string caller_token_hash;
-  // A repeated key must come with the same credentials. Beside the usual headers,
-  std::vector<std::string> credential_headers;  // these hold credentials,
-  std::vector<std::string> ignored_headers;     // and these do not.
+  // KeyHeaders::compared and ::ignored as they were deployed. They hold unless `key_headers` is
+  // set, and for the keys that format 3 recorded.
+  std::vector<std::string> credential_headers;
+  std::vector<std::string> ignored_headers;
+  Since<Format::kFourth, std::optional<KeyHeaders>> key_headers;
   std::string host_name;  // If not empty, every request for this host is its own.
 
   // After a crash that no replay can undo, it starts again on its files. Otherwise it is held.
@@ -155,7 +157,7 @@ struct GuestSpec {
 
   TERCET_FIELDS(format, id, name, tenant, module, program_size, env, seed, born, timing, slip_debt,
                 straggler_debt, mips, memory_mib, rate_limit, key_limit, key_history, key_lifetime,
-                allowed_calls, caller_token_hash, credential_headers, ignored_headers,
+                allowed_calls, caller_token_hash, credential_headers, ignored_headers, key_headers,
                 bandwidth_mib, data_mib, data_path, host_name, restart_on_crash, revision,
                 first_revision, upgrade, retired, protect, origin, listen, former_calls,
                 inherited_key_seed)
@@ -170,6 +172,9 @@ void note_ended_upgrade(GuestSpec& spec, uint64_t number);
 bool knows_upgrades_of(const GuestSpec& spec, const GuestSpec& other);
 // All that a replica may have to load.
 std::vector<std::string> modules_of(const GuestSpec& spec);
+// As a caller_token_hash, it closes the guest to all callers, since no token has it.
+constexpr std::string_view kClosedToCallers =
+    "0000000000000000000000000000000000000000000000000000000000000000";
 // The SHA-256, in hex, of each token that callers may show: none if anyone may call, and two while
 // callers change over. The spec holds them with a comma between, the newer first.
 std::vector<std::string> caller_token_hashes(const GuestSpec& spec);

@@ -275,6 +275,21 @@ void ClusterState::note_key_seed(GuestId id) {
   advance(guest, std::move(record), std::move(assignment));
 }
 
+void ClusterState::forget_saved_tokens(GuestId id) {
+  Guest& guest = guests_.at(id);
+  if (guest.assignment().known_tokens.empty() || !guest.report ||
+      !guest.report->has_saved_tokens.value ||
+      guest.report->version != guest.assignment().version) {
+    return;
+  }
+  Assignment assignment = guest.assignment();
+  const auto is_spent = [&](const KnownToken& token) {
+    return token.was_in_force || !guest.record.spec.upgrade;
+  };
+  if (std::erase_if(assignment.known_tokens, is_spent) > 0)
+    advance(guest, guest.record, std::move(assignment));
+}
+
 bool ClusterState::uses_module(const std::string& hash) const {
   if (!quarantined_.empty()) return true;  // Nobody can be sure which those guests use.
   return module_users_.contains(hash) || std::ranges::any_of(guests_, [&](const auto& each) {

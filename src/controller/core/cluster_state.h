@@ -66,6 +66,8 @@ class ClusterState {
   void revise(cluster::GuestRecord record, Assignment assignment, ByteView token = {});
   // Records the one that its gateway reports, and makes the prints that have waited for that.
   void note_key_seed(GuestId id);
+  // Empties the guest's queue of callers' tokens, if its gateway reports that the log has them.
+  void forget_saved_tokens(GuestId id);
   // Either way the guest begins a new epoch.
   void set_suspended(GuestId id, bool suspended);
   // Begins a lineage that supersedes its own, and any other with up to `earlier` forced recoveries:

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "cluster/membership/keys.h"
+#include "common/model/caller_identity.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -180,7 +181,17 @@ void CommandHandler::set_caller_token(const std::string& name, const TokenChange
     upgrade->to.caller_token_hash = changed(revised(record.spec, upgrade->to));
   }
   record.spec.caller_token_hash = changed(record.spec);
-  parts_.state.revise(record, record.assignment, change.text);
+  const Result<> fits = check_key_headers(
+      record.spec.upgrade ? revised(record.spec, record.spec.upgrade->to) : record.spec);
+  if (!fits) return done(refuse(Kind::kInvalid, "{}", fits.error().message));
+  Assignment& assignment = record.assignment;
+  if (const Result<> room =
+          check_room_for_token(change.hash, assignment.known_tokens, assignment.format);
+      !room)
+    return done(refuse(Kind::kConflict, "{}", room.error().message));
+  if (change.kind == TokenChange::Kind::kFormer)
+    note_former_token(record.spec, change.hash, assignment.known_tokens);
+  parts_.state.revise(record, assignment, change.text);
   note({"caller-token", name, guest->tenant(), change.describe()}, std::move(done), by);
 }
 

@@ -392,12 +392,12 @@ void Deployer::seat(const std::string& name) {
   assignment = state_.handed_to(*gateway, std::move(assignment));
   tenancy_.formats.raise_now();
   if (deployment.least_format > state_.format()) {
-    return finish(name,
-                  refuse(Kind::kConflict,
-                         "the {} format {}, and this cluster still uses {}: finish "
-                         "its upgrade first. `tercet status` names the nodes that it waits for",
-                         deployment.spec.origin.empty() ? "module needs" : "backup is of",
-                         number_of(deployment.least_format), number_of(state_.format())));
+    return finish(
+        name, refuse(Kind::kConflict,
+                     "the {} format {}, and this cluster still uses {}: finish "
+                     "its upgrade first. `tercet status` names the nodes that it waits for",
+                     deployment.spec.origin.empty() ? "module or a setting needs" : "backup is of",
+                     number_of(deployment.least_format), number_of(state_.format())));
   }
   if (!spec.origin.empty() && state_.format() >= Format::kThird)
     note_text_of_token(spec, deployment.caller_token, assignment.known_tokens);

@@ -207,6 +207,7 @@ void Leader::take_reports(const Hello& from, const Reports& reports, RealTime ma
   seats_.review(reported);
   for (const GuestId id : reported) upgrader_.review(id);
   for (const GuestId id : reported) state_.note_key_seed(id);
+  for (const GuestId id : reported) state_.forget_saved_tokens(id);
   waiters_.poll();
 }
 

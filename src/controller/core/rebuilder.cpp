@@ -156,6 +156,8 @@ void Rebuilder::conclude(Round round) {
     const Result<> revived = revive(round, revivals.at(verdict.guest));
     verdict.kind = revived ? Verdict::kRebuilt : Verdict::kRefused;
     if (!revived) verdict.reason = revived.error().message;
+    if (revived && revivals.at(verdict.guest).spec.caller_token_hash == kClosedToCallers)
+      verdict.reason = "it is closed to all callers, until `tercet caller-token` gives it a token";
   }
   const auto is_back = [](const RebuildVerdict& guest) { return guest.kind == Verdict::kRebuilt; };
   if (may_write && std::ranges::all_of(report.guests, is_back)) declare_all_listed();

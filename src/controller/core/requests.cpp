@@ -6,6 +6,7 @@ namespace tercet::controller {
 
 std::vector<std::string> TokenChange::applied_to(std::vector<std::string> hashes) const {
   std::erase(hashes, "");
+  if (kind == Kind::kFormer) return hashes;
   // A change that is repeated must not push the former token out.
   if (kind != Kind::kEndOverlap && (hashes.empty() || hashes.front() != hash)) {
     hashes.insert(hashes.begin(), hash);
@@ -17,6 +18,8 @@ std::vector<std::string> TokenChange::applied_to(std::vector<std::string> hashes
 
 std::string TokenChange::describe() const {
   if (kind == Kind::kEndOverlap) return "the former one ends";
+  if (kind == Kind::kFormer) return "a former one is named";
+  if (hash == kClosedToCallers) return "closed to all";
   if (hash.empty()) return "revoked";
   return kind == Kind::kOverlap ? "a new one, beside the former" : "a new one";
 }

@@ -66,6 +66,7 @@ struct TokenChange {
     kReplace,     // Only the new one works. With no new one, none does.
     kOverlap,     // The newest so far works too,
     kEndOverlap,  // until this.
+    kFormer,      // Nothing changes, but the guest's callers once had this one.
   };
 
   Kind kind = Kind::kReplace;
@@ -168,6 +169,7 @@ struct GuestStatus {
   Duration slip_debt{};
   GuestYields yields;
   Format format = Format::kFirst;  // Of its log.
+  uint8_t key_fill_percent = 0;
   uint64_t crashes = 0;
   DataFill data_fill;
   bool is_quarantined = false;  // Then only `spec` and `reason` say anything.

@@ -63,6 +63,7 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
   }
   if (guest.record.suspended) status.reason = kept_.explain_suspension(guest);
   status.format = report.format;
+  status.key_fill_percent = report.key_fill_percent.value;
   status.crashes = report.crashes.value;
   status.data_fill = report.data_fill.value;
   status.counters = report.counters;

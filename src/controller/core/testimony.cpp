@@ -112,7 +112,8 @@ std::vector<std::string> settings_that_differ(const GuestSpec& one, const GuestS
 }
 
 // A callers' token is in no log, so no second disk could ever vouch for a new one. The seal shows
-// that a config was written within one epoch and lineage, as it is for such a change.
+// that a config was written within one epoch and lineage, as it is for such a change. But the token
+// may be forged, and the one before it revoked, so the guest comes back closed.
 bool has_only_a_new_token(const SoleWitness& witness) {
   const auto& [host, config, before] = witness;
   GuestSpec spec = before.spec;
@@ -189,6 +190,7 @@ Testimony weigh_claims(ByteView seal_key, Holdings claims) {
   if (const auto later = is_proven ? std::nullopt : heard_by_one_seat(testimony.holdings, seals)) {
     believed = later->config;
     is_proven = has_only_a_new_token(*later);
+    if (is_proven) believed->spec.caller_token_hash = kClosedToCallers;
     if (!is_proven) {
       testimony.sole_witness = later->host;
       testimony.unattested = settings_that_differ(later->config.spec, later->before.spec);

@@ -4,8 +4,9 @@
 // guest another tenant's name, and be sent that tenant's callers after a rebuild. So settings are
 // believed only under a whole seal, or from two disks. The second way is for replica configs from
 // before format 3, and for a cluster that has lost its `seal.key` too. Under such an older seal,
-// the one seat that heard of the last change is believed only of a new token for callers. Of
-// anything else, only the operator can say whether that change was made.
+// the one seat that heard of the last change is not believed. If it names only a new token
+// for callers, the guest is closed to all of them. Of anything else, only the operator can say
+// whether that change was made.
 #pragma once
 
 #include <map>

@@ -129,6 +129,15 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   if (spec.caller_token_hash != order.from.caller_token_hash) {
     return refuse(Kind::kNotYet, "the callers' token of {} has just changed: try again", spec.name);
   }
+  if (const Result<> room =
+          check_room_for_token(order.upgrade.to.caller_token_hash, record.assignment.known_tokens,
+                               record.assignment.format);
+      !room && !order.caller_token.empty()) {
+    return refuse(Kind::kConflict, "{}", room.error().message);
+  }
+  if (order.upgrade.to.key_headers.value && !format_rules::identifies_callers(state_.format()))
+    return refuse(Kind::kConflict,
+                  "the headers of keys can change only once the cluster has format 4");
   if (spec.retired.size() >= kMaxRetiredModules) {
     return refuse(Kind::kNotYet, "{} has had too many modules of late: try again", spec.name);
   }

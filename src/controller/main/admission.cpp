@@ -6,9 +6,12 @@
 #include <algorithm>
 
 #include "cluster/api/names.h"
+#include "cluster/api/token_text.h"
 #include "cluster/membership/record_checks.h"
 #include "common/base/compression.h"
+#include "common/base/format_rules.h"
 #include "common/base/json.h"
+#include "common/model/caller_identity.h"
 #include "controller/core/host_name.h"
 #include "controller/core/quotas.h"
 #include "controller/main/module_check.h"
@@ -48,11 +51,21 @@ Result<> check_settings_are_short(const json::Value& value) {
   return fail("its settings are too long: shorten --env");
 }
 
+// A DeployRequest cannot tell an empty token from none.
+Result<> check_token_is_not_empty(const json::Value& value) {
+  const json::Value* token = value.find("caller_token");
+  const auto* text = token ? std::get_if<std::string>(&token->held) : nullptr;
+  if (!text || !text->empty()) return {};
+  return fail("caller_token is empty: give a token, or leave it out");
+}
+
 // The members of all `parts` are in one object.
 template <class... Parts>
 Result<> parse_upload(ByteView body, Parts&... parts) {
   return parse_sparse(body).and_then([&](const json::Value& value) {
     Result<> read = check_settings_are_short(value);
+    if (read && (std::same_as<Parts, api::DeployRequest> || ...))
+      read = check_token_is_not_empty(value);
     static_cast<void>((read && ... && (read = json::from_value(value, parts))));
     return read;
   });
@@ -165,9 +178,22 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
   if (asked.key_lifetime_s) {
     TERCET_TRY(convert(next.key_lifetime, "the keys' lifetime", *asked.key_lifetime_s * 1000));
   }
-  if (const auto& token = asked.caller_token) {
-    next.caller_token_hash = token->empty() ? "" : node::hash_token(*token);
+  if (asked.no_caller_token) {
+    if (!asked.caller_token.value_or("").empty())
+      return fail("give caller_token or no_caller_token, not both");
+    next.caller_token_hash.clear();
+  } else if (asked.caller_token) {
+    const Result<std::string> token = api::clean_token("caller_token", *asked.caller_token);
+    if (!token) return fail("{}. no_caller_token lets anyone call", token.error().message);
+    next.caller_token_hash = node::hash_token(*token);
   }
+  if (asked.credential_headers || asked.ignored_headers || asked.key_scope) {
+    const KeyHeaders now = key_headers_of(guest);
+    next.key_headers.value = {asked.credential_headers.value_or(now.compared),
+                              asked.ignored_headers.value_or(now.ignored),
+                              asked.key_scope.value_or(now.scope)};
+  }
+  TERCET_TRY(check_key_headers(revised(guest, next), key_headers_of(guest).scope));
   for (const std::string& origin : next.allowed_calls) TERCET_TRY(net::parse_origin(origin));
   return next;
 }
@@ -224,7 +250,13 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                     api::kReleaseRules));
   TERCET_TRY(convert(spec.key_lifetime, "the keys' lifetime", asked.key_lifetime_s * 1000));
   for (const std::string& origin : asked.allowed_calls) TERCET_TRY(net::parse_origin(origin));
-  if (!asked.caller_token.empty()) spec.caller_token_hash = node::hash_token(asked.caller_token);
+  if (!asked.caller_token.empty()) {
+    const Result<std::string> token = api::clean_token("caller_token", asked.caller_token);
+    TERCET_TRY(token);
+    spec.caller_token_hash = node::hash_token(*token);
+  }
+  if (!asked.key_scope.empty())
+    spec.key_headers.value = {asked.credential_headers, asked.ignored_headers, asked.key_scope};
   return spec;
 }
 
@@ -274,6 +306,11 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
   deployment->origin = origin;
   if (origin)
     deployment->spec.format = deployment->least_format = replica::format_of_export(*origin);
+  if (const Result<> valid = check_key_headers(deployment->spec); !valid)
+    return refuse(Kind::kInvalid, "{}", valid.error().message);
+  if (!asked.key_scope.empty())
+    deployment->least_format =
+        std::max(deployment->least_format, format_rules::identifies_callers.first);
   TERCET_TRY(check_may_unpack(deployment->spec, applicant));
   const Outcome<CheckedModule> checked =
       check_module(deployment->wasm, deployment->spec, origin ? ByteView(*origin) : "");
@@ -281,7 +318,7 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
   deployment->spec.program_size = checked->program_size;
   deployment->least_format = std::max(deployment->least_format, checked->least_format);
   deployment->spec.inherited_key_seed = {to_hex(checked->key_seed)};
-  deployment->caller_token = asked.caller_token;
+  deployment->caller_token = api::clean_token({}, asked.caller_token).value_or("");
   return std::move(*deployment);
 }
 
@@ -305,7 +342,7 @@ Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
   const Result<UpgradeTerms> terms = make_terms(asked, !module.wasm.empty());
   if (!terms) return refuse(Kind::kInvalid, "{}", terms.error().message);
   UpgradeOrder order{asked.id.empty() ? node::draw_token() : asked.id, guest, {*next, asked.force}};
-  order.caller_token = asked.caller_token.value_or("");
+  order.caller_token = api::clean_token({}, asked.caller_token.value_or("")).value_or("");
   order.upgrade.terms = {*terms};
   Result<Bytes> wasm = module_in(module);
   if (!wasm) return refuse(Kind::kInvalid, "{}", wasm.error().message);

@@ -1,5 +1,6 @@
 #include "controller/main/credential_verbs.h"
 
+#include "cluster/api/token_text.h"
 #include "node/core/credentials.h"
 
 namespace tercet::controller {
@@ -21,7 +22,17 @@ CredentialVerbs::CredentialVerbs(ManagementApi& api) : api_(api) {
   api.serve(verbs::kRevokeToken, [this](auto& call) {
     controller_.set_token(call.name, {Change::kReplace}, call.done, call.by);
   });
-  api.serve(verbs::kSetCallerToken, [this](auto& call) { set_caller_token(call, call.request); });
+  api.serve(verbs::kSetCallerToken, [this](auto& call) {
+    give_caller_token(call, call.request.overlap ? Change::kOverlap : Change::kReplace,
+                      call.request.token);
+  });
+  api.serve(verbs::kNameFormerCallerToken,
+            [this](auto& call) { give_caller_token(call, Change::kFormer, call.request.token); });
+  api.serve(verbs::kOpenToCallers,
+            [this](auto& call) { change_caller_token(call, {Change::kReplace}); });
+  api.serve(verbs::kCloseToCallers, [this](auto& call) {
+    change_caller_token(call, {Change::kReplace, std::string(kClosedToCallers)});
+  });
   api.serve(verbs::kEndFormerCallerToken,
             [this](auto& call) { change_caller_token(call, {Change::kEndOverlap}); });
   api.serve(verbs::kRevokedNodes, [this](auto& call) { call.reply(controller_.revoked()); });
@@ -43,14 +54,11 @@ void CredentialVerbs::issue_token(const node::Exchange& exchange, TokenChange::K
   controller_.set_token(exchange.name, {kind, node::hash_token(issued.token)}, answer, exchange.by);
 }
 
-void CredentialVerbs::set_caller_token(const node::Exchange& exchange,
-                                       const api::CallerTokenRequest& asked) {
-  if (asked.token.empty() && asked.overlap)
-    return exchange.refuse(400, "an overlap needs a new token");
-  const TokenChange change{
-      asked.overlap ? TokenChange::Kind::kOverlap : TokenChange::Kind::kReplace,
-      asked.token.empty() ? "" : node::hash_token(asked.token), asked.token};
-  change_caller_token(exchange, change);
+void CredentialVerbs::give_caller_token(const node::Exchange& exchange, TokenChange::Kind kind,
+                                        ByteView text) {
+  const Result<std::string> token = api::clean_token("token", text);
+  if (!token) return exchange.refuse(400, token.error().message);
+  change_caller_token(exchange, {kind, node::hash_token(*token), *token});
 }
 
 void CredentialVerbs::change_caller_token(const node::Exchange& exchange,

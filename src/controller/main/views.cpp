@@ -145,6 +145,7 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
           .release = std::string(api::kReleaseRules[static_cast<size_t>(spec.timing.release)]),
           .module = spec.module,
           .revision = spec.revision,
+          .key_fill_percent = guest.key_fill_percent,
           .upgrading = spec.upgrade.has_value(),
           .slowed = guest.slowed};
 }

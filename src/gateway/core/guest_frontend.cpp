@@ -5,24 +5,19 @@
 
 #include "common/base/codec.h"
 #include "common/base/probe.h"
-#include "common/model/checked_key.h"
+#include "common/model/format3_checked_key.h"
+#include "common/model/token_mark.h"
 
 namespace tercet::gateway {
 namespace {
 
 // How long an input waits for a recovery before it is refused.
 constexpr Duration kUnsealedPatience = 2s;
-// A guest may put its replies off for long, and its new inputs wait meanwhile.
-constexpr Duration kDrainPatience = 500ms;
-// And then for the last entries to be saved.
-constexpr Duration kSavingPatience = 100ms;
 // A tick that comes this late is no mere lack of CPU, which a tenant could bring about.
 constexpr Duration kFreeze = 200ms;
 // Well under the time that it takes to give a silent gateway's guests to another.
 constexpr Duration kConfirmedFor = 250ms;
-constexpr size_t kMostUnlogged = 2 * KnownToken::kMost;
 constexpr size_t kBulkBytes = 64 << 10;
-constexpr size_t kMaxLogBytes = 256 << 10;
 
 // Whatever the hosts have to do with a refusal, its words are the same.
 constexpr ByteView kNotNow = "the guest cannot take requests just now";
@@ -36,7 +31,7 @@ ByteView tell_client(protocol::Congestion why) {
 // say so in the key. If it passes the request on, it does not name the token either.
 bool may_lack_its_token(const GuestSpec& spec, const ClientInput& input, uint64_t token) {
   return (token == 0 ? !spec.caller_token_hash.empty() : is_mark_of_a_token(token)) &&
-         CheckedKey::lacks_token(input.key);
+         CheckedKey::lacks_token(input);
 }
 
 // The key that it would have sent. Empty if that cannot be told.
@@ -71,10 +66,7 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
           spec, loop, sequencer_, pending_,
           {std::bind_front(&GuestFrontend::release, this),
            std::bind_front(&GuestFrontend::acknowledge_before, this), request_poll_})),
-      unlogged_tokens_(caller_token_hashes(spec)),
-      // The gateway before may never have heard of them. A new guest has no replies yet.
-      has_token_changed_(!unlogged_tokens_.empty() && !(assignment.fresh && spec.origin.empty())) {
-  note_known_tokens(assignment);
+      tokens_(spec, assignment) {
   set_members(assignment.members());
 }
 
@@ -87,31 +79,14 @@ void GuestFrontend::set_members(std::vector<Member> members) {
 
 void GuestFrontend::adopt(const GuestSpec& spec) {
   if (spec.rate_limit != spec_.rate_limit) rate_limit_ = TokenBucket(spec.rate_limit);
-  if (spec.caller_token_hash != spec_.caller_token_hash) {
-    for (const std::string& hash : caller_token_hashes(spec)) log_later(hash);
-  }
+  tokens_.on_new_spec(spec_, spec);
   spec_ = spec;
-}
-
-void GuestFrontend::note_known_tokens(const Assignment& assignment) {
-  if (assignment.known_tokens == known_tokens_) return;
-  known_tokens_ = assignment.known_tokens;
-  for (const KnownToken& token : known_tokens_) {
-    if (token.was_in_force) log_later(token.hash);
-  }
-}
-
-void GuestFrontend::log_later(const std::string& token_hash) {
-  std::erase(unlogged_tokens_, token_hash);
-  if (unlogged_tokens_.size() == kMostUnlogged) unlogged_tokens_.erase(unlogged_tokens_.begin());
-  unlogged_tokens_.push_back(token_hash);
-  has_token_changed_ = true;
 }
 
 void GuestFrontend::reassign(const GuestSpec& spec, const Assignment& assignment) {
   // An upgrade takes effect here before etcd knows of its outcome.
   if (spec.revision >= spec_.revision) adopt(spec);
-  note_known_tokens(assignment);
+  tokens_.on_assignment(assignment);
   sequencer_.order_upgrade(spec_.upgrade);
   set_members(assignment.members());
   sequencer_.reassign(assignment, loop_.now());
@@ -145,7 +120,9 @@ protocol::CalendarVote GuestFrontend::calendar_vote(const Assignment& assignment
 void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
   const bool lacks_token = has_third_format() && may_lack_its_token(spec_, sent, arrival.token);
   const Bytes checked = lacks_token ? checked_key_for(spec_, sent, arrival.token) : Bytes();
-  const ClientInput input{checked.empty() ? sent.key : checked, sent.request};
+  if (await == Await::kSaved && !key_fill_.allows_acknowledging(sent.key)) await = Await::kReply;
+  const ClientInput input{checked.empty() ? sent.key : checked, sent.request, sent.caller,
+                          await == Await::kSaved};
   const RealTime now = loop_.now();
   const auto refuse = [&](Verdict verdict, ByteView reason) {
     ++refused_;
@@ -241,22 +218,9 @@ bool GuestFrontend::has_third_format() const {
   return std::max(spec_.format, sequencer_.format()) >= Format::kThird;
 }
 
-// They have a batch of their own, ahead of the repeats that need them. Those of a new guest go with
-// its first.
-size_t GuestFrontend::take_tokens(Bytes& inputs) {
-  if (unlogged_tokens_.empty() || !has_third_format()) return 0;
-  for (const std::string& hash : unlogged_tokens_) {
-    const auto known = std::ranges::find(known_tokens_, hash, &KnownToken::hash);
-    const std::string print = known == known_tokens_.end() ? "" : known->print;
-    encode_to(inputs, Input(CheckedToken{from_hex(hash + print)}));
-  }
-  has_token_changed_ = false;
-  return std::exchange(unlogged_tokens_, {}).size();
-}
-
 bool GuestFrontend::has_inputs_for(RealTime tick) const {
-  return (!quiescing_ && pending_.has_inputs_for(tick)) || has_dismissals() || has_token_news() ||
-         (calls_.has_results_for(tick) && takes_results(tick));
+  return (!move_.has_begun() && pending_.has_inputs_for(tick)) || has_dismissals() ||
+         has_token_news() || (calls_.has_results_for(tick) && takes_results(tick));
 }
 
 bool GuestFrontend::is_eager() const {
@@ -275,43 +239,25 @@ void GuestFrontend::seal(RealTime now) {
   auto results = takes_results(tick) ? calls_.take_results(tick) : OutboundCalls::Results{};
   // While it quiesces, those who are already in may be waiting for these results.
   const bool had_token_news = has_token_news();
-  if (quiescing_ || had_token_news) pending_.hold_back();
-  results.count += take_tokens(results.inputs);
+  if (move_.has_begun() || had_token_news) pending_.hold_back();
+  if (has_third_format()) results.count += tokens_.take(results.inputs);
   if (dismisses()) results.count += pending_.take_dismissals(results.inputs);
   auto batch = pending_.take_batch(tick, results.inputs, results.count);
   const protocol::Entry& entry = sequencer_.seal(std::move(batch), now);
-  if (had_token_news) tokens_logged_at_ = entry.index;
+  if (had_token_news) tokens_.on_news_sealed(entry.index);
   pending_.sealed_as(entry, now);
 }
 
-void GuestFrontend::quiesce(Task drained) {
-  quiescing_ = true;
-  drained_ = std::move(drained);
-  drain_until_ = loop_.now() + kDrainPatience;
-}
-
-bool GuestFrontend::drain(RealTime now) {
-  if (!drained_) return false;
-  if (!sequencer_.is_handing_over()) {
-    const bool is_busy = pending_.has_sealed() || calls_.has_results() || !egress_->is_empty();
-    if (is_busy && now < drain_until_) return false;
-    sequencer_.set_handing_over(true);
-    drain_until_ = now + kSavingPatience;
-  }
-  return !sequencer_.has_unsaved_entries() || now >= drain_until_;
-}
-
-void GuestFrontend::resume() {
-  sequencer_.set_handing_over(false);
-  quiescing_ = false;
-  drained_ = nullptr;
+bool GuestFrontend::has_work_in_flight() const {
+  return pending_.has_sealed() || calls_.has_results() || !egress_->is_empty();
 }
 
 // What an earlier gateway has dismissed is not known here. And a restore may replace the callers'
 // token, so the state must know that one.
 bool GuestFrontend::conclude_backup(Index snapshot) {
-  return sequencer_.can_seal() && snapshot > sequencer_.epoch_start() && !has_token_news() &&
-         snapshot > tokens_logged_at_ && pending_.spare_for_backup(snapshot);
+  return sequencer_.can_seal() && snapshot > sequencer_.epoch_start() &&
+         (!has_third_format() || tokens_.is_logged_before(snapshot)) &&
+         pending_.spare_for_backup(snapshot);
 }
 
 void GuestFrontend::close(ByteView reason) {
@@ -343,7 +289,8 @@ void GuestFrontend::tick(RealTime now) {
   const bool was_free = sequencer_.can_seal() && sequencer_.tick_is_free(now);
   seal(now);
   if (was_free && !sequencer_.tick_is_free(now)) unsent_tick_ = tick;
-  pending_.refuse_unsealed(now - kUnsealedPatience, quiescing_ ? "the guest is moving" : kNotNow);
+  pending_.refuse_unsealed(now - kUnsealedPatience,
+                           move_.has_begun() ? "the guest is moving" : kNotNow);
   pending_.abandon_sealed(now - options_.reply_timeout, "the guest has not answered in time");
 }
 
@@ -360,15 +307,16 @@ std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
     options_.on_barely_saved(spec_.id, *mark);
   }
   const std::optional<RealTime> for_egress = egress_->poll();
-  const bool has_drained = drain(now.real);
+  Task drained = move_.advance(move_.has_begun() && has_work_in_flight(), now.real);
+  const bool has_drained = static_cast<bool>(drained);
 
   const Signature signature{sequencer_.report_signature(now.real), halt_reason_.has_value(),
-                            upgrade_.number};
+                            upgrade_.number, has_saved_tokens()};
   if ((std::exchange(reported_, signature) != signature || has_drained) && options_.on_report) {
     options_.on_report(report(now.real));
   }
   // After the report, which says how far the log is saved.
-  if (has_drained) loop_.defer(std::exchange(drained_, {}));
+  if (has_drained) loop_.defer(std::move(drained));
   const std::optional<RealTime> next = next_tick(for_egress, now.real);
   if (!tick_due_ || *tick_due_ > now.real) tick_due_ = next;
   return next;
@@ -384,7 +332,7 @@ std::optional<RealTime> GuestFrontend::next_tick(std::optional<RealTime> for_egr
   if (pending_.has_unsealed() || calls_.has_results() || has_dismissals() || has_token_news())
     by(now);
   if (for_egress) by(*for_egress);
-  if (drained_) by(drain_until_);
+  if (const auto deadline = move_.deadline()) by(*deadline);
   if (const auto sealed = pending_.oldest_sealed()) by(*sealed + options_.reply_timeout);
   if (next == RealTime::max()) return std::nullopt;
   return round_up(std::max(next, now + 1ns), spec_.timing.tick);
@@ -399,12 +347,14 @@ bool GuestFrontend::awaits(OutputKind kind, uint64_t id) const {
     case OutputKind::kCall:
       return calls_.awaits(id);
     case OutputKind::kLog:
-      return !voted_log_lines_.contains(id);
+      return log_.awaits(id);
     case OutputKind::kHalt:
       // A replica that replays its log may halt once more in a program that has been replaced.
       return !halt_voted_ && id >= spec_.revision;
     case OutputKind::kUpgrade:
       return id > voted_upgrade_;
+    case OutputKind::kKeyFill:
+      return key_fill_.awaits(id);
   }
   return false;
 }
@@ -424,7 +374,7 @@ void GuestFrontend::on_voted(Output output) {
       calls_.note_voted(output.id);
       break;
     case OutputKind::kLog:
-      voted_log_lines_.insert(output.id);
+      log_.on_voted(output.id);
       break;
     case OutputKind::kHalt:
       halt_voted_ = true;
@@ -432,6 +382,9 @@ void GuestFrontend::on_voted(Output output) {
       break;
     case OutputKind::kUpgrade:
       voted_upgrade_ = output.id;
+      break;
+    case OutputKind::kKeyFill:
+      key_fill_.on_voted(output.id);
       break;
   }
   egress_->take(std::move(output));
@@ -450,7 +403,9 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
           output.id, output.payload.view(),
           sequencer_.is_inherited(output.at) ? std::optional(output.at) : std::nullopt, epoch_);
     case OutputKind::kLog:
-      return keep_log_line(output);
+      return log_.on_released(output);
+    case OutputKind::kKeyFill:
+      return key_fill_.on_released(output);
     case OutputKind::kUpgrade:
       return end_upgrade(output);
     case OutputKind::kHalt:
@@ -501,16 +456,6 @@ void GuestFrontend::end_upgrade(const Output& output) {
   }
 }
 
-void GuestFrontend::keep_log_line(const Output& output) {
-  // A copy, so that a line does not keep its whole frame alive.
-  log_lines_.insert(std::ranges::upper_bound(log_lines_, output.id, {}, &Output::id),
-                    {output.kind, output.id, output.at, SharedBytes(Bytes(output.payload.view()))});
-  log_bytes_ += sizeof(Output) + output.payload.size();
-  for (; log_bytes_ > kMaxLogBytes; log_lines_.pop_front()) {
-    log_bytes_ -= sizeof(Output) + log_lines_.front().payload.size();
-  }
-}
-
 Usage GuestFrontend::usage() const {
   Usage usage = usage_.usage();
   usage.mips = spec_.mips;
@@ -521,6 +466,8 @@ Usage GuestFrontend::usage() const {
 GuestReport GuestFrontend::report(RealTime now) const {
   GuestReport report = sequencer_.report(now);
   report.halt_reason = halt_reason_.value_or("");
+  report.has_saved_tokens = {has_saved_tokens()};
+  report.key_fill_percent = {key_fill_.percent()};
   report.upgrade = upgrade_;
   report.upgraded_at = {upgraded_at_};
   report.has_acknowledged = {pending_.has_acknowledged()};

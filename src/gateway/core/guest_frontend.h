@@ -10,10 +10,14 @@
 #include "common/base/token_bucket.h"
 #include "gateway/core/calendar_doubt.h"
 #include "gateway/core/egress.h"
+#include "gateway/core/guest_log.h"
 #include "gateway/core/host_links.h"
+#include "gateway/core/key_fill.h"
 #include "gateway/core/options.h"
 #include "gateway/core/outbound_calls.h"
 #include "gateway/core/pending_requests.h"
+#include "gateway/core/planned_move.h"
+#include "gateway/core/token_log.h"
 #include "protocol/sequencer/sequencer.h"
 
 namespace tercet::gateway {
@@ -35,8 +39,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void withdraw(const Withdrawal& withdrawal) { pending_.withdraw(withdrawal); }
   // Of a request that the gateway had no time for.
   void count_refusal();
-  void quiesce(Task drained);
-  void resume();
+  void quiesce(Task drained) { move_.begin(std::move(drained), loop_.now()); }
+  void resume() { move_.cancel(); }
   // As PendingRequests::spare_for_backup().
   bool conclude_backup(Index snapshot);
   const std::vector<Member>& members() const { return members_; }
@@ -59,7 +63,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   Usage usage() const;
   uint64_t late_inputs() const { return late_inputs_; }
   const Latencies& latencies() const { return latencies_; }
-  const std::deque<Output>& log_lines() const { return log_lines_; }
+  const std::deque<Output>& log_lines() const { return log_.lines(); }
 
  private:
   void send(const Member& to, protocol::Session session,
@@ -73,18 +77,15 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void set_members(std::vector<Member> members);
   RealTime note_arrival(RealTime received);
   bool takes_results(RealTime now) const;
-  // Takes the next step towards a move, if one is asked for. True when the guest is ready for it.
-  bool drain(RealTime now);
+  // What a planned move waits for.
+  bool has_work_in_flight() const;
   bool dismisses() const;
   bool has_dismissals() const { return pending_.has_dismissals() && dismisses(); }
   bool has_third_format() const;
-  bool has_token_news() const { return has_token_changed_ && has_third_format(); }
+  bool has_token_news() const { return tokens_.has_news() && has_third_format(); }
+  bool has_saved_tokens() const { return tokens_.is_logged_before(sequencer_.commit_index() + 1); }
   void put_tokens_in_waiting_keys();
   void refuse_keys_in_doubt(RealTime now);
-  void note_known_tokens(const Assignment& assignment);
-  void log_later(const std::string& token_hash);
-  // Appends a CheckedToken for each that the log may lack, and returns how many.
-  size_t take_tokens(Bytes& inputs);
   bool has_inputs_for(RealTime tick) const;
   void seal(RealTime now);
   void notice_halt();
@@ -94,7 +95,6 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool confirm();
   void reply(const Output& output, RealTime leave_at);
   void acknowledge_before(VirtualTime anchor, RealTime leave_at);
-  void keep_log_line(const Output& output);
   void end_upgrade(const Output& output);
   void adopt(const GuestSpec& spec);
   std::optional<RealTime> next_tick(std::optional<RealTime> for_egress, RealTime now);
@@ -113,11 +113,11 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   PendingRequests pending_{spec_, usage_};
   OutboundCalls calls_;
   const std::unique_ptr<Egress> egress_;
-  std::vector<std::string> unlogged_tokens_;  // Their hashes.
-  std::vector<KnownToken> known_tokens_;      // The assignment's.
-  bool has_token_changed_ = false;
+  TokenLog tokens_;
+  PlannedMove move_{sequencer_};
+  GuestLog log_;
+  KeyFill key_fill_;
   bool has_inputs_of_older_format_ = false;  // Perhaps, among those that are not sealed.
-  Index tokens_logged_at_ = 0;               // After the last change.
 
   CalendarDoubt calendar_doubt_;
   RealTime last_tick_;
@@ -127,21 +127,13 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   Index saved_ = 0;
   RealTime saved_at_;
 
-  bool quiescing_ = false;
-  Task drained_;
-  RealTime drain_until_;
-
-  std::deque<Output> log_lines_;
-  size_t log_bytes_ = 0;
-  // Replicas repeat the end of the log for a new gateway, and newer lines may overtake that.
-  NumberSet voted_log_lines_;
   uint64_t voted_upgrade_ = 0;
   UpgradeOutcome upgrade_;  // Once released.
   VirtualTime upgraded_at_;
   bool halt_voted_ = false;
   std::optional<std::string> halt_reason_;  // Once released, and so after its last log lines.
 
-  using Signature = std::tuple<uint64_t, bool, uint64_t>;
+  using Signature = std::tuple<uint64_t, bool, uint64_t, bool>;
   std::optional<Signature> reported_;
   uint64_t requests_ = 0;
   uint64_t replies_ = 0;

@@ -2,16 +2,17 @@
 
 #include "common/base/codec.h"
 #include "common/base/hash.h"
+#include "common/model/caller_identity.h"
 #include "common/model/problems.h"
 
 namespace tercet::gateway {
 
 Bytes OverdueRequests::identify(const ClientInput& input, Await await) const {
   const Request& request = input.request;
-  Bytes compared = encode(await, input.key, request.method, request.target, request.body);
-  credentials_.find_in(request.headers,
-                       [&](ByteView name, ByteView value) { encode_to(compared, name, value); });
-  return sha256(compared);
+  Bytes storage;
+  const CallerIdentity caller =
+      input.caller ? *input.caller : identify_caller(spec_, request.headers, {}, storage);
+  return sha256(encode(await, input.key, caller, request.method, request.target, request.body));
 }
 
 void OverdueRequests::add(InputId id, ByteView encoded_input, Await await) {

@@ -8,7 +8,7 @@
 #include <map>
 #include <optional>
 
-#include "common/model/credential_headers.h"
+#include "common/model/spec.h"
 #include "gateway/core/answer.h"
 
 namespace tercet::gateway {
@@ -18,7 +18,8 @@ class OverdueRequests {
   // Less than any client waits before it tries again.
   static constexpr Duration kAge = 200ms;
 
-  explicit OverdueRequests(const GuestSpec& spec) : credentials_(spec) {}
+  // `spec` must outlive it.
+  explicit OverdueRequests(const GuestSpec& spec) : spec_(spec) {}
 
   // In the order of their ids.
   void add(InputId id, ByteView encoded_input, Await await);
@@ -33,7 +34,7 @@ class OverdueRequests {
 
   Bytes identify(const ClientInput& input, Await await) const;
 
-  const CredentialHeaders credentials_;
+  const GuestSpec& spec_;
   Originals originals_;
   std::deque<Originals::iterator> in_order_;
 };

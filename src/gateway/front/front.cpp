@@ -3,13 +3,14 @@
 #include <openssl/crypto.h>
 
 #include <algorithm>
-#include <map>
-#include <mutex>
 
+#include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "common/base/overloaded.h"
-#include "common/model/checked_key.h"
-#include "common/model/secret.h"
+#include "common/model/caller_identity.h"
+#include "common/model/format3_checked_key.h"
+#include "common/model/token_mark.h"
+#include "gateway/front/format3_keys.h"
 #include "gateway/front/idempotency_key.h"
 #include "platform/http/headers.h"
 
@@ -45,8 +46,6 @@ Result<Wishes> read_wishes(ByteView headers, Bytes& scratch) {
   return wishes;
 }
 
-// It only tells apart tokens that some gateway has accepted, so a short one will do.
-
 // For Arrival::token. Empty if the caller may not call the guest.
 std::optional<uint64_t> check_token(const GuestSpec& spec, ByteView headers) {
   if (spec.caller_token_hash.empty()) return kNoToken;
@@ -69,41 +68,9 @@ bool is_gateways_to_say(const http::Header& header) {
   return header.is("idempotent-replayed") || header.is("date") || header.is("tercet-gateway");
 }
 
-// All threads share them, so that a gateway refuses a client for their sake only once.
-class ToldSeeds {
- public:
-  static ToldSeeds& shared() {
-    static ToldSeeds seeds;
-    return seeds;
-  }
-
-  void keep(const ToldSeed& told) {
-    const std::scoped_lock lock(mutex_);
-    if (seeds_.size() == kMost) seeds_.clear();
-    seeds_[told.own_seed] = told.inherited_seed;
-  }
-  // Empty if the guest needs none, or its replicas have told neither us nor the controller.
-  Bytes of(const Directory::Here& guest) {
-    if (!guest.key_seed.empty()) return Bytes(guest.key_seed);
-    const GuestSpec& spec = *guest.spec;
-    if (spec.origin.empty() || !spec.inherited_key_seed.value.empty()) return {};
-    const Bytes own_seed = first_key_seed(spec);
-    const std::scoped_lock lock(mutex_);
-    const auto found = seeds_.find(own_seed);
-    return found == seeds_.end() ? Bytes() : found->second;
-  }
-
- private:
-  static constexpr size_t kMost = 1 << 16;
-
-  std::mutex mutex_;
-  std::map<Bytes, Bytes> seeds_;
-};
-
 void send_reply(const http::Responder& responder, const gateway::Answer& answer) {
   const Reply& reply = answer.reply;
-  if (const std::optional<ToldSeed> told = ToldSeed::in(reply)) {
-    ToldSeeds::shared().keep(*told);
+  if (format3::take_told_seed(reply)) {
     return responder.send_problem(503, "The gateway could not yet compare this key's credentials",
                                   kRetrySoon);
   }
@@ -193,8 +160,12 @@ void Front::handle(const Request& request, http::Responder responder) {
   const bool for_guest = request.target.starts_with(kPrefix);
   std::visit(
       Overloaded{
-          [&](Directory::Here) {
-            refuse(responder, 401, "This guest needs its callers' bearer token",
+          [&](const Directory::Here& here) {
+            refuse(responder, 401,
+                   here.spec->caller_token_hash == kClosedToCallers
+                       ? "This guest is closed to all callers, until its tenant runs `tercet "
+                         "caller-token`"
+                       : "This guest needs its callers' bearer token",
                    "WWW-Authenticate: Bearer\r\n");
           },
           [&](Directory::Misdirected) {
@@ -238,17 +209,20 @@ void Front::submit(const Directory::Here& guest, const Request& request, uint64_
   const bool early = wishes->respond_async && !wishes->key.empty();
   Arrival arrival = responder.arrival();
   arrival.token = token;
-  const bool is_checked = !spec.caller_token_hash.empty() && !wishes->key.empty() &&
-                          std::max(spec.format, guest.format) >= Format::kThird;
-  const Bytes checked =
-      is_checked ? CheckedKey::join(
-                       wishes->key, http::bearer_token(request.headers).value_or(""),
-                       CheckedKey::print_of(spec, request.headers, ToldSeeds::shared().of(guest)))
-                 : "";
-  submit_(spec.id,
-          {is_checked ? checked : wishes->key,
-           {request.method, request.target, headers_, request.body}},
-          early ? gateway::Await::kSaved : gateway::Await::kReply, {std::move(responder)}, arrival);
+  ClientInput input{wishes->key, {request.method, request.target, headers_, request.body}};
+  const Format format = std::max(spec.format, guest.format);
+  const bool is_checked = !spec.caller_token_hash.empty() && !input.key.empty();
+  const ByteView checked = is_checked ? http::bearer_token(request.headers).value_or("") : "";
+  if (!input.key.empty() && format_rules::identifies_callers(format)) {
+    input.caller = identify_caller(spec, headers_, is_checked ? sha256(checked) : "", caller_);
+    if (input.caller->is_token_checked)
+      input.caller->format2_print = print_ =
+          CheckedKey::print_of(spec, request.headers, guest.key_seed);
+  } else if (is_checked && format_rules::logs_checked_tokens(format)) {
+    input.key = caller_ = format3::checked_key(guest, input.key, checked, request.headers);
+  }
+  submit_(spec.id, input, early ? gateway::Await::kSaved : gateway::Await::kReply,
+          {std::move(responder)}, arrival);
 }
 
 }  // namespace tercet::front

@@ -76,6 +76,8 @@ class Front {
   net::Hold hold_;
   // Scratch space, to spare each request some allocations.
   Bytes key_;
+  Bytes caller_;
+  Bytes print_;
   Bytes target_;
   Bytes headers_;
 };

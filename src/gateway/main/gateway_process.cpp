@@ -43,6 +43,9 @@ void measure_guest(node::Metrics& metrics, const std::string& name, const GuestR
   count("missed_ticks", "Outputs whose second copy missed its tick.", counters.missed_ticks);
   count("divergences", "Replicas that disagreed with the others.", counters.divergences);
   count("rebuilds", "Replicas rebuilt or replaced.", counters.rebuilds);
+  metrics.gauge("tercet_guest_key_fill_ratio",
+                "The share of its room for idempotency keys that is taken.",
+                report.key_fill_percent.value / 100.0, {{"guest", name}});
   metrics.gauge("tercet_guest_longest_pause_seconds", "The longest inbound pause of this epoch.",
                 to_seconds(counters.longest_pause), {{"guest", name}});
   metrics.gauge("tercet_guest_state", "1 for the state that the guest is in.", 1,

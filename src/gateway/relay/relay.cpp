@@ -5,7 +5,8 @@
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
 #include "common/base/hash.h"
-#include "common/model/checked_key.h"
+#include "common/model/format3_checked_key.h"
+#include "common/model/token_mark.h"
 
 namespace tercet::gateway {
 namespace {
@@ -65,8 +66,7 @@ void Relay::take(const PassedRequest& request, AcceptedToken token, Respond resp
   // Of two gateways that disagree about the token, the one that has heard more is right.
   const std::optional<Owner> known = token.mark == 0 ? std::nullopt : handler_.find(request.guest);
   // But a key that was made before it heard of the third format needs the mark of its token.
-  const bool needs_mark =
-      is_mark_of_a_token(token.mark) && CheckedKey::lacks_token(request.input.key);
+  const bool needs_mark = is_mark_of_a_token(token.mark) && CheckedKey::lacks_token(request.input);
   if (known && known->version < token.version && !needs_mark) token.mark = kNewerToken;
   Errand errand{.guest = request.guest,
                 .await = request.await,

@@ -1,4 +1,4 @@
-// A first-in, first-out run of bytes in paged memory. Only its newest end is ever written, so a
+// A first-in, first-out run of bytes in paged memory. Nearly all writes are at its end, so a
 // snapshot's delta is as small as what was appended. It is a chain of blocks that are reused, not
 // one ring, so it takes memory for what it holds rather than for its capacity.
 #pragma once
@@ -39,6 +39,10 @@ class ByteQueue {
 
   void append(const void* bytes, size_t size);
   void read(uint64_t position, void* out, size_t size) const;
+  void overwrite(uint64_t position, char byte) {
+    TERCET_CHECK(position >= begin() && position < end());
+    memory_.write(offset_of(position), ByteView(&byte, 1));
+  }
   void drop(size_t size);
   // Frees the pages of the blocks that hold nothing.
   void discard_spare_blocks();

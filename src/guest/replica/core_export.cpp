@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/base/codec.h"
+#include "common/base/format_rules.h"
 #include "guest/process/message_rules.h"
 
 namespace tercet::replica {
@@ -80,19 +81,21 @@ void export_inbox(ExportSource& source, RandomStreams streams, ExportedCore& cor
   const auto end_batch = [&] {
     if (std::exchange(count, 0) > 0) core.batches.emplace_back(std::exchange(kept, {}));
   };
+  Format3Callers format3 = source.keys.format3();
   for (const Inbox::Batch& batch : waiting.batches) {
     const VirtualTime now = std::max(source.supervisor.process().now(), batch.time);
     for (Inbox inbox({.batches = {batch}}); inbox.peek() != nullptr;) {
       const Inbox::Taken taken = *inbox.take();
       const auto* token = std::get_if<CheckedToken>(&taken.input);
-      if (token && source.format >= Format::kThird)
-        source.keys.editor_of(core.checked_tokens).renew(token->hash);
-      if (!is_for_the_guest(taken.input)) continue;
+      const bool keeps_token = token && format_rules::identifies_callers(source.format);
+      if (token && !keeps_token && format_rules::logs_checked_tokens(source.format))
+        format3.renew(token->hash);
+      if (!is_for_the_guest(taken.input) && !keeps_token) continue;
       if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
         const Seed seed = streams.seed_of(streams.next_request());
         if (is_dismissed(taken.id)) continue;
         if (batch_of(taken.id) != kImportedBatch && !request->key.empty() &&
-            source.keys.table().judge_age(source.keys.hasher()(*request), now) !=
+            source.keys.table().judge_age(source.keys.key_of(*request), now) !=
                 KeyTable::Finding::kNew) {
           continue;
         }
@@ -106,6 +109,7 @@ void export_inbox(ExportSource& source, RandomStreams streams, ExportedCore& cor
     end_batch();
   }
   end_batch();
+  core.checked_tokens = format3.take_tokens();
 }
 
 }  // namespace
@@ -130,7 +134,6 @@ ExportedCore core_for_backup(ExportSource source, std::optional<TimerWork::Forec
                     .last_call = source.plain.calls.last_number(),
                     .orphaned_calls = source.plain.orphaned_calls};
   if (source.plain.halt) core.halt_reason = source.plain.halt->payload.view();
-  core.checked_tokens = source.keys.checked_tokens();
   core.requests.forget_clients();
   RandomStreams streams = source.streams;
   core.streams = streams.export_begun_work(source.supervisor.process().now());

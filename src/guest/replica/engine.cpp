@@ -59,7 +59,9 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       parked_(std::move(core.parked.value)),
       kept_(core.kept.value),
       requests_(core.requests),
-      keys_(spec, memories, std::move(core.keys), std::move(core.checked_tokens.value)),
+      keys_(supervisor_.spec(), format_, memories, std::move(core.keys),
+            std::move(core.checked_tokens.value)),
+      key_fill_(std::move(core.key_fill.value)),
       streams_(spec.seed, std::move(core.streams), requests_),
       plain_(std::move(core.plain)),
       withheld_(std::move(core.withheld.value)),
@@ -76,7 +78,8 @@ Bytes Engine::save() const {
                             keys_.table().state(),
                             streams_.state(),
                             plain_,
-                            {keys_.checked_tokens()},
+                            {key_fill_},
+                            {keys_.format3().tokens()},
                             {withheld_},
                             {kept_.state()},
                             {parked_}});
@@ -89,6 +92,7 @@ void Engine::raise_format(Format format) {
     streams_.timers() = {};  // No snapshot has held it.
   }
   format_ = std::max(format_, format);
+  keys_.raise_format(format_, process().now());
   look_ahead();
 }
 
@@ -173,6 +177,7 @@ std::vector<Output> Engine::open_outputs() const {
   // It says which calls are allowed.
   if (plain_.upgrade_ended) outputs.insert(outputs.begin(), *plain_.upgrade_ended);
   outputs.insert(outputs.end(), plain_.log.lines().begin(), plain_.log.lines().end());
+  if (key_fill_) outputs.push_back(*key_fill_);
   if (plain_.halt) outputs.push_back(*plain_.halt);
   return outputs;
 }
@@ -421,6 +426,7 @@ TimerWork::Forecast Engine::forecast(Duration late_by) {
 Result<> Engine::finish_import() {
   if (is_halted() != (process().phase() == Phase::kHalted)) return fail("it is halted, and is not");
   TERCET_TRY(process().check_import());
+  keys_.raise_format(format_, process().now());
   if (is_halted() && process().halt_reason() != kCleanExit) {
     plain_.log.add(fmt::format("[tercet: before its backup, the guest {}.]\n{}",
                                plain_.halt->payload.view(), process().stack_trace()),
@@ -439,7 +445,9 @@ void Engine::upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits) {
   streams_.timers().end();
   streams_.stop_inheriting();  // A new program may seed a generator of its own.
   plain_.calls_before_upgrade = plain_.calls.last_number();
-  plain_.refusal = fits ? "" : fits.error().message;
+  const Result<> allowed =
+      fits.and_then([&] { return keys_.check_fits(supervisor_.plain().order->upgrade.to); });
+  plain_.refusal = allowed ? "" : allowed.error().message;
   if (is_early) plain_.refusal = "it has yet to take the cluster's format: try again";
 }
 
@@ -520,6 +528,7 @@ void Engine::conclude_finishing(bool is_in_time, VirtualTime time) {
 
 void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
   const bool stands = outcome.failure.empty();
+  look_ahead();  // The next key follows the settings in force.
   tell_tenant(
       stands ? fmt::format("[tercet: upgrade {} has taken over.]\n", outcome.number)
              : fmt::format("[tercet: upgrade {} is undone: {}]\n", outcome.number, outcome.failure),
@@ -534,6 +543,8 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
   const GuestSpec& spec = supervisor_.spec();
   TERCET_CHECK(memories_.make_room_for_keys(spec).has_value());
   keys_.table().set_limits(spec, at);
+  report_key_fill(at);
+
   bandwidth_mib_ = spec.bandwidth_mib;
   plain_.halt.reset();
   plain_.calls.redate_after(plain_.calls_before_upgrade, at);
@@ -583,7 +594,9 @@ void Engine::give_due_answer(VirtualTime now) {
     plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
     return;
   }
-  replay(owed.repeats.back(), owed.response, now);
+  const Response response = decode<Response>(owed.response).value();
+  keys_.is_freed_by(response) ? send(owed.repeats.back(), response, now)
+                              : replay(owed.repeats.back(), owed.response, now);
   owed.repeats.pop_back();
   if (owed.repeats.empty()) owed = {};
 }
@@ -612,13 +625,12 @@ void Engine::look_ahead() {
   next_key_.reset();
   const auto* request = std::get_if<ClientInput>(inbox_.peek());
   if (request == nullptr) return;
-  if (!request->key.empty())
-    keys_.table().prefetch(next_key_.emplace(keys_.hasher()(*request, format_)));
+  if (!request->key.empty()) keys_.table().prefetch(next_key_.emplace(keys_.key_of(*request)));
   arena_.prefetch();
 }
 
 void Engine::take_input(VirtualTime now) {
-  const std::optional<Key> key = next_key_;
+  std::optional<Key> key = next_key_;
   auto taken = inbox_.take();
   look_ahead();
   if (!taken) return;
@@ -629,10 +641,11 @@ void Engine::take_input(VirtualTime now) {
     keys_.table().come_to(batch_of(taken->id));
   process().charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
   if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
-    if (const uint64_t spent = keys_.on_request(*request, format_)) process().charge(spent);
+    if (const uint64_t spent = keys_.on_request(*request, now)) process().charge(spent);
+    if (key) key = keys_.as_first_used(*key, *request, requests_, kept_, now);
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
-  if (token) return process().charge(keys_.on_logged_token(*token, format_));
+  if (token) return process().charge(keys_.on_logged_token(*token, now));
   if (const auto* dismissal = std::get_if<Dismissal>(&taken->input)) {
     const auto [first, last] = span_of(*dismissal, taken->id);
     return dismiss(first, last, now);
@@ -705,9 +718,9 @@ void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
 // The key under which this request is kept. The caller's credentials may have had another form.
 std::optional<Key> Engine::kept_as(Key key, ByteView encoded) const {
   if (kept_.has(key)) return key;
-  for (const uint64_t credentials : keys_.former_credentials(encoded)) {
-    key.credentials = credentials;
-    if (kept_.has(key)) return key;
+  for (const Key& first : kept_.keys_named(key.name)) {
+    if (first.fingerprint == key.fingerprint && keys_.is_same_caller(first.credentials, encoded))
+      return first;
   }
   return std::nullopt;
 }
@@ -721,8 +734,7 @@ bool Engine::repeats_an_untried(const Key& key, ByteView encoded) const {
 // False if the key is new, so that the request is the guest's to answer.
 bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged,
                            VirtualTime now) {
-  const KeyJudge::Verdict verdict =
-      keys_.judge({key, encoded, is_judged, now}, requests_, supervisor_.spec(), format_);
+  const KeyJudge::Verdict verdict = keys_.judge({key, encoded, is_judged, now}, requests_);
   switch (verdict.action) {
     case KeyJudge::Action::kRun:
       return false;
@@ -737,6 +749,15 @@ bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is
       break;
   }
   return true;
+}
+
+void Engine::report_key_fill(VirtualTime at) {
+  const uint8_t percent = keys_.table().fill_percent();
+  const uint8_t reported = key_fill_ ? key_fill_->payload.view().front() : 0;
+  if (percent == reported || !format_rules::keeps_keys_for_their_lifetime(format_)) return;
+  key_fill_ = {OutputKind::kKeyFill, key_fill_ ? key_fill_->id + 1 : 1, at,
+               SharedBytes(encode(percent))};
+  emit(*key_fill_);
 }
 
 bool Engine::reply(uint64_t request, const Response& response) {
@@ -813,7 +834,8 @@ bool Engine::answer(uint64_t request, const Response& response, VirtualTime at) 
   if (!closed) return false;
   send(closed->input, response, at);
   const ByteView encoded = ByteView(payload_).substr(kFlagSize);
-  if (closed->key) keys_.table().remember(*closed->key, at, encoded);
+  if (closed->key) keys_.remember(*closed->key, response, encoded, at);
+  report_key_fill(at);
   if (!closed->repeats.empty()) {
     plain_.owed = {{closed->repeats.rbegin(), closed->repeats.rend()}, Bytes(encoded)};
   }

@@ -140,6 +140,7 @@ class Engine final : private Supervisor::Effects {
   bool repeats_an_untried(const Key& key, ByteView encoded) const;
   void dismiss(InputId first, InputId last, VirtualTime now);
   void take_result(const CallResult& result, InputId id, SharedBytes encoded, VirtualTime now);
+  void report_key_fill(VirtualTime at);
   bool settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged, VirtualTime now);
 
   bool answer(uint64_t request, const Response& response, VirtualTime at);
@@ -160,6 +161,7 @@ class Engine final : private Supervisor::Effects {
   KeptRequests kept_;
   OpenRequests requests_;
   KeyJudge keys_;
+  std::optional<Output> key_fill_;
   RandomStreams streams_;
   EngineState::Plain plain_;
   WithheldReplies withheld_;

@@ -58,13 +58,14 @@ struct EngineState {
   KeyTable::State keys;
   RandomStreams::State streams;
   Plain plain;
-  Since<Format::kThird, std::vector<Bytes>> checked_tokens;  // The last few: see CheckedKey.
+  Since<Format::kFourth, std::optional<Output>> key_fill;    // The last such output.
+  Since<Format::kThird, std::vector<Bytes>> checked_tokens;  // See Format3Callers.
   Since<Format::kThird, WithheldReplies> withheld;
   Since<Format::kThird, KeptRequests::State> kept;
   Since<Format::kThird, std::vector<Inbox::Batch>> parked;
 
-  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, plain, checked_tokens, withheld,
-                kept, parked)
+  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, plain, key_fill, checked_tokens,
+                withheld, kept, parked)
 };
 
 }  // namespace tercet::replica

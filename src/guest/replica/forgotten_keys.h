@@ -44,8 +44,9 @@ class ForgottenKeys {
   State state() const { return {stamps_, {listed_.begin(), listed_.end()}}; }
 
   bool contains(const Key& key, Stamp now) const {
-    return stamps_.covers(key.stamp, now) || listed_.contains({key.stamp, key.name});
+    return stamps_.covers(key.stamp, now) || lists(key);
   }
+  bool lists(const Key& key) const { return listed_.contains({key.stamp, key.name}); }
 
   // Refusing every stamp up to `harmless` would refuse no fresh key.
   void add(const Key& key, Stamp harmless) {

@@ -20,6 +20,17 @@ bool KeptRequests::has_name(const Bytes& name) const {
   return next != copies_.end() && next->first.starts_with(name);
 }
 
+std::vector<Key> KeptRequests::keys_named(const Digest& name) const {
+  if (copies_.empty()) return {};
+  const Bytes prefix = encode(name);
+  std::vector<Key> keys;
+  for (auto at = copies_.lower_bound(prefix); at != copies_.end() && at->first.starts_with(prefix);
+       ++at) {
+    keys.push_back(decode<Key>(at->first).value());
+  }
+  return keys;
+}
+
 bool KeptRequests::was_tried(const Key& key) const { return tried_.contains(encode(key.name)); }
 
 void KeptRequests::promise(const Key& key) { promised_.insert(encode(key)); }

@@ -48,6 +48,7 @@ class KeptRequests {
   const Kept& first() const { return requests_.front(); }
   // Whether one of them is this request, under this key.
   bool has(const Key& key) const;
+  std::vector<Key> keys_named(const Digest& name) const;
   // Whether take_first() has given out one with the name of this one, since this one was kept.
   // Otherwise its key is as new as when it came, whatever the key table has forgotten since.
   bool was_tried(const Key& key) const;

@@ -4,11 +4,8 @@
 #include <absl/hash/hash.h>
 
 #include <cstdint>
-#include <span>
-#include <vector>
 
 #include "common/base/hash.h"
-#include "common/model/credential_headers.h"
 #include "common/model/exchange.h"
 #include "common/model/fingerprinter.h"
 #include "common/model/key_stamp.h"
@@ -20,49 +17,42 @@ namespace tercet::replica {
 struct Key {
   Digest name;
   uint64_t fingerprint = 0;  // Of the method, target and body.
-  uint64_t credentials = 0;  // See CredentialHeaders.
+  // The sum of a hash of its caller's headers and one of its token. So a repeat that has the same
+  // headers can subtract theirs, and what remains says which token the first try showed.
+  uint64_t credentials = 0;
   Stamp stamp = kNoStamp;
 
   TERCET_FIELDS(name, fingerprint, credentials, stamp)
 };
 
 // Clients choose these bytes, so they are hashed under a secret: no client can make two keys or
-// two requests collide.
+// two requests collide. The secret stays the same across a restore.
 class KeyHasher {
  public:
   // `inherited_seed` is empty unless the guest was restored.
   explicit KeyHasher(const GuestSpec& spec, ByteView inherited_seed = {});
 
-  Key operator()(const ClientInput& input, Format format = Format::kFirst) const;
-  // What else the same caller's credentials may have been recorded as: in an earlier format, or
-  // before the check of its token was turned on or off. `checked_tokens` are those that gateways
-  // have checked, each as in CheckedKey.
-  std::vector<uint64_t> former_credentials(const ClientInput& input,
-                                           std::span<const Bytes> checked_tokens) const;
-  // What that token adds to the credentials of a request for which nobody has checked it.
-  std::vector<uint64_t> unchecked_credentials(ByteView token) const;
-  // It stays the same across a restore, as a key's does.
+  Digest name(ByteView key) const;
   uint64_t fingerprint(std::initializer_list<ByteView> texts) const {
     return fingerprinter_(texts);
   }
 
+  // Never that of format 3's headers, so a key is compared by the rule under which it was recorded.
+  uint64_t of_headers(ByteView hash) const {
+    return hash.empty() ? of_no_headers_ : fingerprinter_({"caller's headers", hash});
+  }
+  // Of a bearer token that no gateway has checked, by its SHA-256.
+  uint64_t of_token(ByteView hash) const {
+    return hash.empty() ? 0 : fingerprinter_({"bearer token", hash});
+  }
+  // The same for all of a guest's callers' tokens, since one may replace another.
+  uint64_t of_checked_token() const { return of_checked_token_; }
+
  private:
-  // The parts of a request's credentials. They are summed, so that their order does not matter.
-  struct Credentials {
-    uint64_t others = 0;
-    uint64_t plain_token = 0;  // Of the header with a bearer token, as earlier formats hashed it.
-    Bytes token_hash;          // Empty if there is no bearer token.
-  };
-
-  Credentials credentials_in(ByteView headers, Format format) const;
-  uint64_t of_token(ByteView hash) const { return fingerprinter_({"bearer token", hash}); }
-  // The same for all of a guest's tokens, since one may replace another.
-  uint64_t of_checked_token() const { return fingerprinter_({"checked token"}); }
-
   Secret name_secret_;
   Fingerprinter fingerprinter_;
-  CredentialHeaders credential_headers_;
-  bool compares_tokens_ = false;  // The tenant may have said to ignore that header.
+  uint64_t of_no_headers_ = fingerprinter_({"no headers"});
+  uint64_t of_checked_token_ = fingerprinter_({"checked token"});
 };
 
 // A tenant who has a backup can choose names, so a table must not take them as they are.

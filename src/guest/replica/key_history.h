@@ -8,6 +8,10 @@
 // bytes that each key has added. They are dated, and dropped, in runs of many at once. So a key may
 // outstay the limits by one run, which is 1/128 of either. The index over them is written all over,
 // so it is no part of the state, and is rebuilt with the replica.
+//
+// From format 4 on, only UUIDv7s are dropped to make room, since their stamps still refuse their
+// repeats. They must then be at the queue's front. So while it holds any ordinary key (see
+// key_table.h), a UUIDv7 does not enter it, and leaves only its stamp at once.
 #pragma once
 
 #include <array>
@@ -24,6 +28,9 @@ class KeyHistory {
  public:
   static constexpr uint32_t kMaxLimit = 50'000'000;
   static constexpr size_t kFingerprintSize = 10;
+  // Ordinary keys beyond the limit, for requests that had their 202 before the gateway knew that
+  // the guest was nearly full. A gateway lets fewer than this wait for a guest.
+  static constexpr size_t kReserve = 1 << 20;
 
   // Keys that were answered one after another.
   struct Run {
@@ -51,15 +58,22 @@ class KeyHistory {
   KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory, State state);
   State state() const { return {fingerprints_.state(), runs_, newest_stamp_}; }
 
+  void set_format(Format format);
+  bool keeps_ordinary_keys() const { return keeps_ordinary_keys_; }
+  // With the UUIDv7s that format 3 has left behind them.
+  size_t ordinary_keys() const { return ordinary_keys_; }
+
   // These four drop the oldest runs as the limits demand, and add their stamps to `forgotten`.
   // Its memory must have the capacity for the new limits.
   void set_limits(const GuestSpec& spec, StampSpans& forgotten);
   void add(const Key& key, Duration answered, StampSpans& forgotten);
   // From a backup. It leaves the index out, so nothing may be searched until the next add().
   void import_run(const Run& run, ByteView fingerprints, StampSpans& forgotten);
-  void expire(Duration now, StampSpans& forgotten) {
-    if (!runs_.empty() && has_expired(runs_.front(), now))
-      drop_oldest(runs_.front().count, forgotten);
+  // Of one run at most. False if none has expired.
+  bool expire(Duration now, StampSpans& forgotten) {
+    if (runs_.empty() || !has_expired(runs_.front(), now)) return false;
+    drop_oldest(runs_.front().count, forgotten);
+    return true;
   }
 
   Finding find(const Key& key, Duration now) const {
@@ -91,6 +105,9 @@ class KeyHistory {
   bool has_expired(const Run& run, Duration now) const {
     return now - run.last_answered >= lifetime_;
   }
+  void count_in(const Run& run, size_t count);
+  void recount();
+  size_t full_index_size() const;
   void make_room(size_t count, StampSpans& forgotten);
   // From the oldest run.
   void drop_oldest(uint32_t count, StampSpans& forgotten);
@@ -103,6 +120,9 @@ class KeyHistory {
   }
 
   uint32_t limit_;
+  uint32_t replies_limit_;  // The key table's. All of its keys may come here too.
+  bool keeps_ordinary_keys_ = false;
+  size_t ordinary_keys_ = 0;  // From the first run that has no stamps, to the end.
   Duration lifetime_;
   ByteQueue fingerprints_;
   std::vector<Run> runs_;

@@ -1,7 +1,9 @@
 #include "guest/replica/key_judge.h"
 
 #include "common/base/codec.h"
-#include "common/model/checked_key.h"
+#include "common/base/format_rules.h"
+#include "common/model/caller_identity.h"
+#include "common/model/format3_checked_key.h"
 #include "common/model/problems.h"
 
 namespace tercet::replica {
@@ -17,74 +19,158 @@ KeyJudge::Verdict refusal(const Response& response) {
 
 }  // namespace
 
-KeyJudge::KeyJudge(const GuestSpec& spec, const Memories& memories, KeyTable::State table,
-                   std::vector<Bytes> checked_tokens)
-    : hasher_(spec, table.inherited_seed),
-      table_(spec, memories, std::move(table)),
-      checked_tokens_(std::move(checked_tokens)) {}
+KeyJudge::KeyJudge(const GuestSpec& spec, Format format, const Memories& memories,
+                   KeyTable::State table, std::vector<Bytes> format3_tokens)
+    : spec_(spec),
+      format_(format),
+      hasher_(spec, table.inherited_seed),
+      table_(spec, format, memories, std::move(table)),
+      format3_(spec, hasher_, table_, std::move(format3_tokens)) {}
 
-KeyJudge::Verdict KeyJudge::judge(const Attempt& attempt, const OpenRequests& open,
-                                  const GuestSpec& spec, Format format) const {
+void KeyJudge::raise_format(Format format, VirtualTime now) {
+  TERCET_CHECK(format >= format_);
+  format_ = format;
+  table_.set_format(format);
+  if (!format_rules::identifies_callers(format)) return;
+  for (const Bytes& token : format3_.take_tokens()) on_logged_token({token}, now);
+}
+
+// An input that was logged in format 3, or came with a backup of it, does not name its caller.
+CallerIdentity KeyJudge::caller_of(const ClientInput& input) const {
+  if (input.caller) return *input.caller;
+  return identify_caller(spec_, input.request.headers,
+                         CheckedKey::hash_in(CheckedKey::of(input).token), caller_storage_);
+}
+
+Key KeyJudge::key_of(const ClientInput& input) const {
+  const Request& request = input.request;
+  const ByteView text = CheckedKey::of(input).key;
+  const std::optional<KeyHeaders>& headers = spec_.key_headers.value;
+  Key key{.name = headers && !headers->scope.empty()
+                      ? hasher_.name(Bytes(text) + '\n' +
+                                     scope_of_keys(headers->scope, request.headers))
+                      : hasher_.name(text),
+          .fingerprint = hasher_.fingerprint({request.method, request.target, request.body}),
+          .stamp = stamp_of(text)};
+  if (!format_rules::identifies_callers(format_)) {
+    key.credentials = format3_.credentials_of(input, format_);
+    return key;
+  }
+  const CallerIdentity caller = caller_of(input);
+  key.credentials =
+      hasher_.of_headers(caller.headers) +
+      (caller.is_token_checked ? hasher_.of_checked_token() : hasher_.of_token(caller.token));
+  return key;
+}
+
+Key KeyJudge::as_first_used(const Key& key, const ClientInput& input, const OpenRequests& open,
+                            const KeptRequests& kept, VirtualTime now) const {
+  if (!spec_.key_headers.value || spec_.key_headers.value->scope.empty()) return key;
+  Key unscoped = key;
+  unscoped.name = hasher_.name(CheckedKey::of(input).key);
+  const bool was_used = table_.has(unscoped, now) || open.find(unscoped) != nullptr ||
+                        !kept.keys_named(unscoped.name).empty();
+  return was_used ? unscoped : key;
+}
+
+KeyJudge::Verdict KeyJudge::judge(const Attempt& attempt, const OpenRequests& open) {
   using Finding = KeyTable::Finding;
   const OpenRequests::Open* unanswered = open.find(attempt.key);
-  Bytes response;
-  const auto look_up = [&](const Key& key) {
-    return unanswered ? KeyTable::compare(*unanswered->key, key)
-                      : table_.find(key, attempt.now, response);
-  };
-  Finding finding = look_up(attempt.key);
-  if (finding == Finding::kOtherCaller && format >= Format::kThird) [[unlikely]] {
-    Key former = attempt.key;
-    for (const uint64_t credentials : former_credentials(attempt.encoded)) {
-      former.credentials = credentials;
-      if (finding == Finding::kOtherCaller) finding = look_up(former);
-    }
-  }
-  if (finding == Finding::kNew && !attempt.is_age_accepted)
-    finding = table_.judge_age(attempt.key, attempt.now);
-  switch (finding) {
+  KeyTable::Remembered first;
+  if (unanswered) first.key = *unanswered->key;
+  const Finding finding =
+      unanswered ? Finding::kUsed : table_.find(attempt.key, attempt.now, first);
+  switch (finding == Finding::kNew && !attempt.was_admitted ? admit(attempt) : finding) {
     case Finding::kNew:
-      break;
-    case Finding::kRepeat:
-      if (unanswered) return {.action = Action::kAwait, .first_try = unanswered->number};
-      return {.action = Action::kReplay, .response = std::move(response)};
-    case Finding::kOtherCaller:
-      return refuse_other_caller(attempt.encoded, spec, format);
-    case Finding::kOtherRequest:
-      return refusal(problem::kOtherRequest);
+      return {};
     case Finding::kTooOld:
       return refusal(problem::kKeyTooOld);
     case Finding::kTooNew:
       return refusal(problem::kKeyTooNew);
+    case Finding::kNoRoom:
+      return refusal(problem::kKeysFull);
+    case Finding::kUsed:
+      break;
   }
-  return {};
-}
-
-KeyJudge::Verdict KeyJudge::refuse_other_caller(ByteView encoded, const GuestSpec& spec,
-                                                Format format) const {
-  // With a print it might have been known: see CheckedKey.
-  if (format < Format::kThird || spec.origin.empty() ||
-      CheckedKey::split(client_input_in(encoded).key).token.size() != CheckedKey::kHashSize) {
-    return refusal(problem::kOtherCaller);
+  // A stranger is told nothing of the first try, not even whether its body was the same.
+  if (first.key.credentials != attempt.key.credentials &&
+      !is_same_caller(first.key.credentials, attempt.encoded)) {
+    if (format_rules::identifies_callers(format_) || !format_rules::logs_checked_tokens(format_))
+      return refusal(problem::kOtherCaller);
+    return {.action = Action::kRefuse,
+            .response = format3_.refusal_of(client_input_in(attempt.encoded), spec_)};
   }
-  Response response = problem::kOtherCaller;
-  const Bytes headers =
-      ToldSeed{first_key_seed(spec), table_.inherited_seed()}.as_header() + Bytes(response.headers);
-  response.headers = headers;
-  return refusal(response);
+  if (first.key.fingerprint != attempt.key.fingerprint) return refusal(problem::kOtherRequest);
+  if (unanswered) return {.action = Action::kAwait, .first_try = unanswered->number};
+  return {.action = Action::kReplay, .response = table_.reply_of(first)};
 }
 
-std::vector<uint64_t> KeyJudge::former_credentials(ByteView encoded) const {
-  return hasher_.former_credentials(client_input_in(encoded), checked_tokens_);
+KeyTable::Finding KeyJudge::admit(const Attempt& attempt) {
+  using Finding = KeyTable::Finding;
+  if (attempt.key.stamp != kNoStamp) return table_.judge_age(attempt.key, attempt.now);
+  if (table_.make_room_for_ordinary_key(attempt.now)) return Finding::kNew;
+  // A gateway stops giving 202 before the table is full, but some such requests may be under way.
+  const ClientInput input = client_input_in(attempt.encoded);
+  const bool is_promised = input.may_be_acknowledged || !input.caller;
+  return is_promised && table_.has_reserve() ? Finding::kNew : Finding::kNoRoom;
 }
 
-uint64_t KeyJudge::on_request(const ClientInput& request, Format format) {
-  const ByteView token = CheckedKey::split(request.key).token;
-  return format >= Format::kThird && !token.empty() ? editor_of(checked_tokens_).add(token) : 0;
+bool KeyJudge::is_same_caller(uint64_t recorded, ByteView encoded) const {
+  const ClientInput input = client_input_in(encoded);
+  if (!format_rules::identifies_callers(format_))
+    return format_rules::logs_checked_tokens(format_) && format3_.were_once(recorded, input);
+
+  const CallerIdentity caller = caller_of(input);
+  const uint64_t shown = hasher_.of_token(caller.token);
+  const bool shows_callers_token = caller.is_token_checked || table_.has_token(shown);
+  const auto may_follow = [&](uint64_t first_token) {
+    if (first_token == shown) return true;
+    // A first try with no token was open to anybody, or else was checked in format 2.
+    if (first_token == 0 || first_token == hasher_.of_checked_token()) return shows_callers_token;
+    return caller.is_token_checked && table_.has_token(first_token);
+  };
+  if (may_follow(recorded - hasher_.of_headers(caller.headers))) return true;
+  const Format3Callers::Parts old = format3_.parts_of(input.request.headers);
+  return may_follow(recorded - old.headers) || recorded == old.headers + old.plain_token;
 }
 
-uint64_t KeyJudge::on_logged_token(const CheckedToken& token, Format format) {
-  return format >= Format::kThird ? editor_of(checked_tokens_).renew(token.hash) : 0;
+bool KeyJudge::is_freed_by(const Response& reply) const {
+  return format_rules::frees_keys(format_) && says_nothing_was_done(reply);
+}
+
+Result<> KeyJudge::check_fits(const Revision& next) const {
+  const size_t room = size_t{next.key_limit} + next.key_history;
+  if (!format_rules::keeps_keys_for_their_lifetime(format_) ||
+      room >= std::min(table_.ordinary_keys(), size_t{spec_.key_limit} + spec_.key_history)) {
+    return {};
+  }
+  return fail(
+      "the guest must still remember {} idempotency keys, and --key-limit and --key-history "
+      "together have room for {}. Shorten --key-lifetime first",
+      table_.ordinary_keys(), room);
+}
+
+uint64_t KeyJudge::on_request(const ClientInput& request, VirtualTime now) {
+  if (request.key.empty() || !format_rules::logs_checked_tokens(format_)) return 0;
+  if (!format_rules::identifies_callers(format_))
+    return format3_.add(CheckedKey::of(request).token);
+  const CallerIdentity caller = caller_of(request);
+  if (caller.token.empty()) return 0;
+  if (!caller.format2_print.empty())
+    return on_logged_token({Bytes(caller.token) + Bytes(caller.format2_print)}, now);
+  const uint64_t token = hasher_.of_token(caller.token);
+  if (!table_.renew_token(token) && caller.is_token_checked) table_.add_token(token, now);
+  return 0;
+}
+
+uint64_t KeyJudge::on_logged_token(const CheckedToken& token, VirtualTime now) {
+  if (!format_rules::logs_checked_tokens(format_)) return 0;
+  if (!format_rules::identifies_callers(format_)) return format3_.renew(token.hash);
+  if (!CheckedKey::is_token(token.hash)) return 0;
+  for (const uint64_t form : format3_.unchecked_credentials(token.hash)) {
+    if (!table_.renew_token(form)) table_.add_token(form, now);
+  }
+  return 0;
 }
 
 }  // namespace tercet::replica

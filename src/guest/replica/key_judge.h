@@ -1,10 +1,15 @@
 // Decides what becomes of a request that has an idempotency key: the guest runs it, it waits for
 // its first try, it gets that try's reply again, or it is refused. It sends nothing itself.
+//
+// A repeat must come from the caller of its first try. The callers' token may have been turned on,
+// replaced or turned off between the two, so any token that has ever been the guest's stands for
+// any other. The key table remembers such a token for as long as any reply that it could open.
 #pragma once
 
 #include <vector>
 
-#include "guest/replica/checked_tokens.h"
+#include "guest/replica/format3_callers.h"
+#include "guest/replica/kept_requests.h"
 #include "guest/replica/key_table.h"
 #include "guest/replica/open_requests.h"
 
@@ -14,8 +19,8 @@ class KeyJudge {
  public:
   struct Attempt {
     const Key& key;
-    ByteView encoded;      // The whole Input.
-    bool is_age_accepted;  // Its key was young enough when the request was saved.
+    ByteView encoded;   // The whole Input.
+    bool was_admitted;  // When it was saved, its key was young enough and there was room for it.
     VirtualTime now;
   };
   enum class Action : uint8_t { kRun, kAwait, kReplay, kRefuse };
@@ -25,31 +30,51 @@ class KeyJudge {
     Bytes response;          // For kReplay and kRefuse: an encoded Response.
   };
 
-  // `memories` must outlive it, and hold the pages that go with `table`.
-  KeyJudge(const GuestSpec& spec, const Memories& memories, KeyTable::State table,
-           std::vector<Bytes> checked_tokens);
+  // `spec` is the one in force, and follows upgrades. It and `memories` must outlive the judge, and
+  // the latter hold the pages that go with `table`.
+  KeyJudge(const GuestSpec& spec, Format format, const Memories& memories, KeyTable::State table,
+           std::vector<Bytes> format3_tokens);
+  KeyJudge(const KeyJudge&) = delete;
 
-  Verdict judge(const Attempt& attempt, const OpenRequests& open, const GuestSpec& spec,
-                Format format) const;
-  // As KeyHasher's, of an encoded Input.
-  std::vector<uint64_t> former_credentials(ByteView encoded) const;
+  // Also for a state that has just come from a backup, which may be of an earlier format.
+  void raise_format(Format format, VirtualTime now);
+
+  // Requires: `input` has a key.
+  Key key_of(const ClientInput& input) const;
+  // A key that was used before an upgrade gave the guest a scope stays in none, so that its retry
+  // is not carried out again. Returns `key` for any other.
+  Key as_first_used(const Key& key, const ClientInput& input, const OpenRequests& open,
+                    const KeptRequests& kept, VirtualTime now) const;
+  Verdict judge(const Attempt& attempt, const OpenRequests& open);
+  // Whether the encoded Input comes from the caller whose Key::credentials are `recorded`.
+  bool is_same_caller(uint64_t recorded, ByteView encoded) const;
+  // Unless the reply frees its key. `encoded` is the same reply.
+  void remember(const Key& key, const Response& reply, ByteView encoded, VirtualTime now) {
+    if (!is_freed_by(reply)) table_.remember(key, now, encoded);
+  }
+  bool is_freed_by(const Response& reply) const;
+  // Refuses limits under which keys would be forgotten within their lifetime.
+  Result<> check_fits(const Revision& next) const;
 
   // Both learn of a callers' token, and return their cost in instructions.
-  uint64_t on_request(const ClientInput& request, Format format);
-  uint64_t on_logged_token(const CheckedToken& token, Format format);
+  uint64_t on_request(const ClientInput& request, VirtualTime now);
+  uint64_t on_logged_token(const CheckedToken& token, VirtualTime now);
 
   const KeyHasher& hasher() const { return hasher_; }
   KeyTable& table() { return table_; }
   const KeyTable& table() const { return table_; }
-  const std::vector<Bytes>& checked_tokens() const { return checked_tokens_; }
-  CheckedTokens editor_of(std::vector<Bytes>& tokens) const { return {tokens, table_, hasher_}; }
+  const Format3Callers& format3() const { return format3_; }
 
  private:
-  Verdict refuse_other_caller(ByteView encoded, const GuestSpec& spec, Format format) const;
+  CallerIdentity caller_of(const ClientInput& input) const;
+  KeyTable::Finding admit(const Attempt& attempt);
 
+  const GuestSpec& spec_;
+  Format format_;
   KeyHasher hasher_;
   KeyTable table_;
-  std::vector<Bytes> checked_tokens_;
+  Format3Callers format3_;
+  mutable Bytes caller_storage_;  // For the last result of caller_of().
 };
 
 }  // namespace tercet::replica

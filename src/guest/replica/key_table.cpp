@@ -4,6 +4,7 @@
 #include <cstring>
 #include <limits>
 
+#include <bit>
 #include "common/model/replica_memory.h"
 
 namespace tercet::replica {
@@ -12,11 +13,12 @@ size_t KeyTable::memory_for(const GuestSpec& spec) {
   return ByteQueue::memory_for(ReplicaMemory(spec).key_records);
 }
 
-KeyTable::KeyTable(const GuestSpec& spec, const Memories& memories, State state)
+KeyTable::KeyTable(const GuestSpec& spec, Format format, const Memories& memories, State state)
     : clocks_(state.clocks.value_or(ClockSetting{spec.born})),
       lifetime_(spec.key_lifetime),
       count_limit_(spec.key_limit),
       byte_limit_(ReplicaMemory(spec).key_records),
+      ordinary_limit_(size_t{spec.key_limit} + spec.key_history),
       records_(*memories.keys, std::move(state.records)),
       count_(state.count),
       history_(spec, *memories.key_history, std::move(state.history)),
@@ -28,20 +30,36 @@ KeyTable::KeyTable(const GuestSpec& spec, const Memories& memories, State state)
   std::memcpy(&index_secret_, derive_secret(spec.seed, "key index").data(), sizeof index_secret_);
   static_assert(KeyIndex::kBytesPerKey <= ReplicaMemory::kIndexBytesPerKey);
   TERCET_CHECK(byte_limit_ <= std::numeric_limits<KeyIndex::Place>::max());
+  set_format(format);
   if (count_ > 0) oldest_ = record_at(records_.begin());
   index_all();
 }
 
 void KeyTable::index_all() {
+  ordinary_records_ = token_records_ = 0;
   for (uint64_t position = records_.begin(); position < records_.end();) {
     const Record record = record_at(position);
     index(record.key.name, position);
+    count_in(record, 1);
     position += sizeof record + record.response_size;
   }
 }
 
-KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now, Bytes& response) const {
-  if (const auto place = place_of(key.name)) return check(position_of(*place), key, now, response);
+void KeyTable::count_in(const Record& record, int change) {
+  if (record.response_size == 0) {
+    token_records_ += change;
+  } else if (record.key.stamp == kNoStamp) {
+    ordinary_records_ += change;
+  }
+}
+
+KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now, Remembered& first) const {
+  if (const auto place = place_of(key.name)) {
+    const Record record = record_at(position_of(*place));
+    if (has_expired(record, now)) return key.stamp == kNoStamp ? Finding::kNew : Finding::kTooOld;
+    first = {record.key, position_of(*place)};
+    return Finding::kUsed;
+  }
   const KeyHistory::Finding past = history_.find(key, measured_for_judging(now));
   if (past == KeyHistory::Finding::kKnown) return Finding::kTooOld;
   const bool is_forgotten = key.stamp != kNoStamp && (past == KeyHistory::Finding::kExpired ||
@@ -85,43 +103,91 @@ void KeyTable::set_limits(const GuestSpec& spec, VirtualTime now) {
   lifetime_ = spec.key_lifetime;
   count_limit_ = spec.key_limit;
   byte_limit_ = ReplicaMemory(spec).key_records;
+  ordinary_limit_ = size_t{spec.key_limit} + spec.key_history;
+  // So that a shorter lifetime makes room at once.
+  while (history_.keeps_ordinary_keys() && ordinary_keys() > 0 && forget_expired(now)) {
+  }
   history_.set_limits(spec, forgotten_.stamps());
   if (!shrinks) return;
-  while (count_ > count_limit_ || records_.size() > byte_limit_) forget_oldest(now);
+  while (counted_records() > count_limit_ || records_.size() > byte_limit_) forget_oldest(now);
   records_.discard_spare_blocks();
   index_ = KeyIndex(count_);
   index_all();
 }
 
-KeyTable::Finding KeyTable::check(uint64_t position, const Key& key, VirtualTime now,
-                                  Bytes& response) const {
-  const Record record = record_at(position);
-  if (has_expired(record, now)) return key.stamp == kNoStamp ? Finding::kNew : Finding::kTooOld;
-  if (const Finding finding = compare(record.key, key); finding != Finding::kRepeat) return finding;
-  response.resize(record.response_size);
-  records_.read(position + sizeof record, response.data(), response.size());
-  return Finding::kRepeat;
+Bytes KeyTable::reply_of(const Remembered& first) const {
+  Bytes response(record_at(first.position).response_size, '\0');
+  records_.read(first.position + sizeof(Record), response.data(), response.size());
+  return response;
+}
+
+bool KeyTable::has(const Key& key, VirtualTime now) const {
+  if (const auto place = place_of(key.name))
+    return key.stamp != kNoStamp || !has_expired(record_at(position_of(*place)), now);
+  return history_.find(key, measured_for_judging(now)) == KeyHistory::Finding::kKnown ||
+         forgotten_.lists(key);
 }
 
 void KeyTable::remember(const Key& key, VirtualTime now, ByteView response) {
   const Record record{key, clocks_.measured(now), response.size()};
-  while (count_ >= count_limit_ ||
+  const auto takes_a_place = [&] { return !response.empty() || token_records_ >= kFreeTokens; };
+  while ((counted_records() >= count_limit_ && takes_a_place()) ||
          records_.size() + sizeof record + response.size() > byte_limit_) {
     forget_oldest(now);
   }
   // Two for one clears expired keys away in time, without a stall after a long idle spell.
   for (int i = 0; i < 2 && count_ > 0 && has_expired(oldest_, now); ++i) forget_oldest(now);
   history_.expire(measured_for_judging(now), forgotten_.stamps());
-  index(key.name, records_.end());
+  append(record, response);
+}
+
+void KeyTable::append(const Record& record, ByteView response) {
+  index(record.key.name, records_.end());
+  count_in(record, 1);
   records_.append(&record, sizeof record);
   records_.append(response.data(), response.size());
   if (count_++ == 0) oldest_ = record;
 }
 
+bool KeyTable::make_room_for_ordinary_key(VirtualTime now) {
+  while (history_.keeps_ordinary_keys() && ordinary_keys() >= ordinary_limit_) {
+    if (!forget_expired(now)) return false;
+  }
+  return true;
+}
+
+// The oldest run or record. False if none has expired.
+bool KeyTable::forget_expired(VirtualTime now) {
+  if (history_.expire(measured_for_judging(now), forgotten_.stamps())) return true;
+  if (count_ == 0 || !has_expired(oldest_, now)) return false;
+  forget_oldest(now);
+  return true;
+}
+
+bool KeyTable::is_token(const Key& key, ByteView response) {
+  return response.empty() && key.name == name_of_token(key.name.low) && key.stamp == kNoStamp &&
+         key.fingerprint <= kTurnsOfAToken;
+}
+
+bool KeyTable::renew_token(uint64_t token) {
+  const auto place = token_records_ == 0 ? std::nullopt : place_of(name_of_token(token));
+  if (!place) return false;
+  static_assert(std::endian::native == std::endian::little && offsetof(Record, key) == 0);
+  const uint64_t position = position_of(*place);
+  if (record_at(position).key.fingerprint != kTurnsOfAToken)
+    records_.overwrite(position + offsetof(Key, fingerprint), kTurnsOfAToken);
+  return true;
+}
+
+void KeyTable::add_token(uint64_t token, VirtualTime now) {
+  TERCET_CHECK(!has_token(token));
+  remember({.name = name_of_token(token), .fingerprint = kTurnsOfAToken}, now, {});
+}
+
 void KeyTable::prefetch(const Key& key) const {
   index_.prefetch(scatter(key.name));
   history_.prefetch_for_find(key);
-  if (count_ == count_limit_) {
+  if (counted_records() == count_limit_) {
     index_.prefetch(scatter(oldest_.key.name));
     history_.prefetch_for_add(oldest_.key);
     records_.prefetch(records_.begin() + sizeof oldest_ + oldest_.response_size);
@@ -220,13 +286,19 @@ void KeyTable::forget_oldest(VirtualTime now) {
   const Key& key = oldest_.key;
   const Duration true_age = clocks_.measured(now) - oldest_.answered;
   const Stamp harmless = key.stamp == kNoStamp ? kNoStamp : stamp_at(now - true_age / 2);
-  if (key.stamp <= harmless && !has_expired(oldest_, now)) {
+  if (oldest_.response_size > 0 && key.stamp <= harmless && !has_expired(oldest_, now)) {
     history_.add(key, oldest_.answered, forgotten_.stamps());
   } else if (key.stamp != kNoStamp) {
     forgotten_.add(key, harmless);
   }
-  records_.drop(sizeof oldest_ + oldest_.response_size);
+  Record dropped = oldest_;
+  count_in(dropped, -1);
+  records_.drop(sizeof dropped + dropped.response_size);
   if (--count_ > 0) oldest_ = record_at(records_.begin());
+  if (dropped.response_size > 0 || dropped.key.fingerprint == 0) return;
+  --dropped.key.fingerprint;
+  dropped.answered = clocks_.measured(now);
+  append(dropped, {});
 }
 
 }  // namespace tercet::replica

@@ -1,6 +1,7 @@
 #include "guest/replica/replica.h"
 
 #include "common/base/codec.h"
+#include "common/model/caller_identity.h"
 #include "common/model/replica_memory.h"
 #include "guest/replica/engine.h"
 #include "guest/replica/state_export.h"
@@ -36,25 +37,12 @@ namespace {
 
 constexpr uint32_t kMaxKeyLimit = 4'000'000;
 constexpr Duration kMaxKeyLifetime = 24h * 3650;
-constexpr size_t kMaxHeaderNames = 16;
 constexpr size_t kMaxEnvironment = 64 << 10;
 constexpr int64_t kTrialInstructions = 100'000;
 
 Result<> check_range(std::string_view name, uint64_t value, uint64_t most) {
   if (value >= 1 && value <= most) return {};
   return fail("{} is {}, but must be from 1 to {}", name, value, most);
-}
-
-Result<> check_header_names(std::string_view option, const std::vector<std::string>& names) {
-  if (names.size() > kMaxHeaderNames) {
-    return fail("{} may be given {} times at most", option, kMaxHeaderNames);
-  }
-  for (const std::string& name : names) {
-    if (name.empty() || name.find_first_of(":, \t\r\n") != std::string::npos) {
-      return fail("{} takes the name of one header, and \"{:.40}\" is not one", option, name);
-    }
-  }
-  return {};
 }
 
 Result<> check_limits(const GuestSpec& spec) {
@@ -69,8 +57,7 @@ Result<> check_limits(const GuestSpec& spec) {
   if (spec.key_lifetime <= 0ns || spec.key_lifetime > kMaxKeyLifetime) {
     return fail("key-lifetime must be above zero, and ten years at most");
   }
-  TERCET_TRY(check_header_names("credential-header", spec.credential_headers));
-  TERCET_TRY(check_header_names("ignore-header", spec.ignored_headers));
+  TERCET_TRY(check_key_headers(spec));
   size_t environment = 0;
   for (const std::string& variable : spec.env) environment += variable.size() + 1;
   if (environment > kMaxEnvironment) {

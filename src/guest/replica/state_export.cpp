@@ -5,7 +5,8 @@
 
 #include "common/base/codec.h"
 #include "common/base/compression.h"
-#include "common/model/checked_key.h"
+#include "common/base/format_rules.h"
+#include "common/model/format3_checked_key.h"
 #include "common/model/replica_memory.h"
 #include "guest/process/message_rules.h"
 #include "guest/replica/core_export.h"
@@ -128,10 +129,11 @@ bool is_valid(const Key& key) { return key.stamp >= kNoStamp && key.stamp <= kMa
 
 // A remembered reply goes to a client as it is, on a connection that others may share.
 bool is_valid(const ExportedKey& key) {
+  if (!is_valid(key.key) || key.age < 0ns || key.age > kMaxAge) return false;
+  if (KeyTable::is_token(key.key, key.response)) return true;
   const auto response = decode<Response>(key.response);
-  return is_valid(key.key) && key.age >= 0ns && key.age <= kMaxAge && response &&
-         guest::check_reply(response->status, response->headers, response->body, Format::kThird) ==
-             guest::MessageVerdict::kAccepted;
+  return response && guest::check_reply(response->status, response->headers, response->body,
+                                        Format::kThird) == guest::MessageVerdict::kAccepted;
 }
 
 bool is_valid(const ExportedRun& part) {
@@ -157,7 +159,8 @@ bool is_valid_batch(const SharedBytes& batch) {
   Decoder decoder(batch.view());
   for (size_t count = 0; !decoder.at_end(); ++count) {
     const size_t before = decoder.rest().size();
-    if (!is_for_the_guest(decoder.take<Input>())) return false;
+    const auto input = decoder.take<Input>();
+    if (!is_for_the_guest(input) && !std::holds_alternative<CheckedToken>(input)) return false;
     if (count == kMaxBatchInputs || before - decoder.rest().size() > kMaxInputSize) return false;
   }
   return decoder.ok() && !batch.empty();
@@ -202,7 +205,7 @@ Result<> check(const ExportedCore& core) {
 class ExportReader {
  public:
   ExportReader(const GuestSpec& spec, Memories& memories)
-      : spec_(spec), memories_(memories), keys_(spec, memories, {}) {}
+      : spec_(spec), memories_(memories), keys_(spec, spec.format, memories, {}) {}
 
   Result<> add(const ExportedPages& pages) {
     if (pages.numbers.empty() || pages.data.size() != pages.numbers.size() * kPageSize) {
@@ -272,6 +275,8 @@ class ExportReader {
     auto process = guest::Process::import_state(core.process, spec_);
     TERCET_TRY(process);
     core.process = std::move(*process);
+    if (!keys_.has_reserve() && format_rules::keeps_keys_for_their_lifetime(spec_.format))
+      return fail("it must remember more idempotency keys than its key-history has room for");
     keys_.inherit(core.key_seed, core.forgotten);
     return import_core(std::move(core), keys_.state(), spec_.format);
   }

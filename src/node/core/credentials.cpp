@@ -35,7 +35,7 @@ Result<std::string> read_secret(const fs::path& file) {
 
 Result<std::set<std::string>> read_hashes(const fs::path& file) {
   return read_secret(file).map([](const std::string& lines) -> std::set<std::string> {
-    return absl::StrSplit(lines, '\n', absl::SkipEmpty());
+    return absl::StrSplit(lines, absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
   });
 }
 

@@ -10,11 +10,24 @@ struct CallerTokenArguments {
   std::string file;
   bool overlap = false;
   bool end_overlap = false;
+  bool former = false;
+  bool close = false;
+  bool open = false;
 };
 
 Result<std::string> change(const client::Cluster& cluster, const CallerTokenArguments& options) {
-  if (options.file.empty() != options.end_overlap || (options.overlap && options.end_overlap)) {
-    return fail("give either a FILE with the new token, or --end-overlap");
+  const bool needs_file = !options.end_overlap && !options.close && !options.open;
+  if (options.file.empty() == needs_file ||
+      options.overlap + options.end_overlap + options.former + options.close + options.open > 1) {
+    return fail("give either a FILE with the token, or one of --end-overlap, --close and --open");
+  }
+  if (options.close) {
+    TERCET_TRY(cluster.call(api::verbs::kCloseToCallers, options.name));
+    return fmt::format("{} is closed to all callers, until it is given a token.", options.name);
+  }
+  if (options.open) {
+    TERCET_TRY(cluster.call(api::verbs::kOpenToCallers, options.name));
+    return fmt::format("Anyone may call {}.", options.name);
   }
   if (options.end_overlap) {
     TERCET_TRY(cluster.call(api::verbs::kEndFormerCallerToken, options.name));
@@ -22,6 +35,11 @@ Result<std::string> change(const client::Cluster& cluster, const CallerTokenArgu
   }
   const Result<std::string> token = read_token(options.file);
   TERCET_TRY(token);
+  if (options.former) {
+    TERCET_TRY(cluster.call(api::verbs::kNameFormerCallerToken, options.name, {*token}));
+    return fmt::format("The callers of {} can now repeat what was sent with that token.",
+                       options.name);
+  }
   TERCET_TRY(cluster.call(api::verbs::kSetCallerToken, options.name, {*token, options.overlap}));
   if (!options.overlap) return fmt::format("Only the new token works for {}.", options.name);
   return fmt::format(
@@ -40,6 +58,10 @@ void add_caller_token(Command root) {
   command.option("FILE", &options.file, "A file with the new token, or - for stdin");
   command.flag("--overlap", options.overlap, "Let the present token work too");
   command.flag("--end-overlap", options.end_overlap, "Let only the newest work");
+  command.flag("--close", options.close, "Let no token work");
+  command.flag("--open", options.open, "Let anyone call, with no token");
+  command.flag("--former", options.former,
+               "FILE has a token that callers once used. Let them repeat what they sent with it");
   cluster_order(command, [&](const client::Cluster& cluster) { return change(cluster, options); });
 }
 

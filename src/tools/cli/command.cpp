@@ -60,6 +60,11 @@ Option Option::between(double lowest, double highest) {
   };
   return Option(option_->check(check));
 }
+Option Option::not_empty() {
+  return Option(option_->check([](const std::string& value) -> std::string {
+    return value.empty() ? "it is empty: give a value, or leave it out" : "";
+  }));
+}
 Option Option::comma_separated() { return Option(option_->delimiter(',')); }
 Option Option::from_environment(const std::string& variable) {
   return Option(option_->envname(variable));

@@ -24,6 +24,8 @@ class Option {
   explicit Option(CLI::Option* option) : option_(option) {}
 
   Option required();
+  // For one whose absence turns a protection off. An unset variable in a script must not do that.
+  Option not_empty();
   Option one_of(const std::vector<std::string>& choices);
   Option between(double lowest, double highest);
   // For a list: "a,b" is two items.

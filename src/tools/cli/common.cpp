@@ -109,14 +109,17 @@ void add_pacing_options(Command command, api::Pacing& pacing) {
 }
 
 void add_credential_options(Command command, std::vector<std::string>& credential_headers,
-                            std::vector<std::string>& ignored_headers) {
+                            std::vector<std::string>& ignored_headers,
+                            std::vector<std::string>& key_scope) {
   command
       .option("--credential-header", &credential_headers,
-              "A further header that a repeated key must bring unchanged")
+              "A header that usually may change on a retry, but here must not")
+      .value_name("NAME");
+  command.option("--ignore-header", &ignored_headers, "A further header that may change on a retry")
       .value_name("NAME");
   command
-      .option("--ignore-header", &ignored_headers,
-              "A header that looks like a credential, but may change on a retry")
+      .option("--key-scope", &key_scope,
+              "A header, such as a merchant's id, each value of which has its own idempotency keys")
       .value_name("NAME");
 }
 
@@ -128,7 +131,8 @@ void add_limit_options(Command command, api::DeployRequest& guest) {
   command.option("--rate-limit", &guest.rate_limit, "Requests per second; more get 429");
   command.option("--bandwidth-mib", &guest.bandwidth_mib, "MiB per second, each way; more wait");
   command.option("--key-limit", &guest.key_limit, "How many idempotency keys keep their replies");
-  command.option("--key-history", &guest.key_history, "How many older keys still get 410");
+  command.option("--key-history", &guest.key_history,
+                 "Room for older keys, which get 410. A UUIDv7 needs none");
   command.option("--key-lifetime", Command::Units{&guest.key_lifetime_s, 1s},
                  "For how long keys are remembered");
 }

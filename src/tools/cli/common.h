@@ -44,7 +44,8 @@ void add_pacing_options(Command command, api::Pacing& pacing);
 void add_timing_options(Command command, api::DeployRequest& guest);
 // --credential-header and --ignore-header.
 void add_credential_options(Command command, std::vector<std::string>& credential_headers,
-                            std::vector<std::string>& ignored_headers);
+                            std::vector<std::string>& ignored_headers,
+                            std::vector<std::string>& key_scope);
 // --tenant, --on, --gateway and the timing, under titles of their own.
 void add_operator_options(Command command, api::DeployRequest& guest);
 // --mips, --memory-mib, --data-mib, --rate-limit, --key-limit, --key-history and --key-lifetime.

@@ -27,7 +27,8 @@ std::string end_of_log(const client::Cluster& cluster, const std::string& name) 
 
 Result<> deploy(const client::Cluster& cluster, DeployArguments options) {
   TERCET_TRY(options.secrets.read_env(options.deployment.env));
-  TERCET_TRY(options.secrets.read_caller_token(options.deployment.caller_token));
+  TERCET_TRY(
+      options.secrets.read_caller_token(options.deployment.caller_token, "TERCET_CALLER_TOKEN"));
   const Result<Bytes> wasm = read_file(options.file);
   TERCET_TRY(wasm);
   const Result<api::GuestView> guest = cluster.deploy(options.deployment, *wasm);
@@ -63,13 +64,13 @@ void add_deploy(Command root) {
   add_limit_options(command, guest);
   command.option("--allow-call", &guest.allowed_calls, "An origin that it may call")
       .value_name("ORIGIN");
-  command.option("--caller-token", &guest.caller_token, "A bearer token that callers must show")
-      .from_environment("TERCET_CALLER_TOKEN");
-  options.secrets.add_caller_token_option(command);
+  options.secrets.add_caller_token_options(
+      command, guest.caller_token,
+      "A bearer token that callers must show. Or set TERCET_CALLER_TOKEN");
   command.flag(
       "--restart-on-crash", guest.restart_on_crash,
       "After a crash that cannot be undone, start it again on its files, and lose its memory");
-  add_credential_options(command, guest.credential_headers, guest.ignored_headers);
+  add_credential_options(command, guest.credential_headers, guest.ignored_headers, guest.key_scope);
   command.flag("--protect", guest.protect, "Have `tercet stop` refuse it");
   add_json_flag(command, options.json);
   add_operator_options(command, guest);

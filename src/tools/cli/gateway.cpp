@@ -15,8 +15,9 @@ void add_gateway(Command root) {
   command.option("--tenant", &options.tenant, "Serve this tenant's guests, and nobody else's")
       .value_name("NAME");
   command.option("--tls-cert", &options.tls_certificate, "Serve HTTPS with this PEM certificate")
+      .not_empty()
       .value_name("FILE");
-  command.option("--tls-key", &options.tls_key, "And this key").value_name("FILE");
+  command.option("--tls-key", &options.tls_key, "And this key").not_empty().value_name("FILE");
   command
       .option("--tls-dir", &options.tls_folder,
               "And for other host names, each NAME.crt and NAME.key here")

@@ -17,6 +17,7 @@ void add_node_options(Command command, node::NodeOptions& options, const std::st
                  "Machines of one zone may be lost together; by default its certificate's");
   command
       .option("--credentials", &options.credentials, "This node's folder from `tercet credentials`")
+      .not_empty()
       .value_name("DIR");
   command.flag("--no-tls", options.no_tls, "Take only the tokens from the credentials");
   command.flag("--insecure", options.insecure, "Allow unprotected traffic beyond loopback");

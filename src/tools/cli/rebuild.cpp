@@ -120,6 +120,7 @@ void print_report(const api::RebuildView& report) {
                fmt::join(guest.seats, ", "),
                guest.forced ? "by force: acknowledged inputs may be missing"
                             : "with every acknowledged input");
+    if (!guest.reason.empty()) fmt::print("  Note: {}.\n", guest.reason);
     if (!guest.tenant.empty()) tenants.insert(guest.tenant);
   }
   if (tenants.empty()) return;

@@ -78,9 +78,8 @@ void add_restore(Command root) {
   command.option("FILE", &options.file, "From `tercet backup`, on any cluster").required();
   command.option("--host-name", &guest.host_name, "A host name at which it has the whole path")
       .value_name("NAME");
-  command.option("--caller-token", &guest.caller_token,
-                 "A bearer token for callers, in place of the one that it had");
-  options.secrets.add_caller_token_option(command);
+  options.secrets.add_caller_token_options(
+      command, guest.caller_token, "A bearer token for callers, in place of the one that it had");
   command.option("--mips", &options.mips, "Its speed, in place of the one that it had");
   command.option("--memory-mib", &options.memory_mib, "Likewise. What it has used must fit");
   command.option("--data-mib", &options.data_mib, "Likewise");

@@ -137,9 +137,11 @@ void add_run(Command root) {
   command.option("--data-mib", &spec.data_mib, "The most that its files may take");
   command.option("--data-path", &spec.data_path, "Where it finds its files");
   command.option("--key-limit", &spec.key_limit, "How many idempotency keys keep their replies");
-  command.option("--key-history", &spec.key_history, "How many older keys still get 410");
+  command.option("--key-history", &spec.key_history,
+                 "Room for older keys, which get 410. A UUIDv7 needs none");
   command.option("--key-lifetime", &spec.key_lifetime, "For how long keys are remembered");
-  add_credential_options(command, spec.credential_headers, spec.ignored_headers);
+  KeyHeaders& headers = spec.key_headers.value.emplace();
+  add_credential_options(command, headers.compared, headers.ignored, headers.scope);
   command.option("--allow-call", &spec.allowed_calls, "Where it may send requests")
       .value_name("ORIGIN");
   command.flag("--listen", spec.listen, "As for `tercet deploy`");

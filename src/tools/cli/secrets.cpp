@@ -7,6 +7,8 @@
 #include <iostream>
 #include <iterator>
 
+#include <cstdlib>
+#include "cluster/api/token_text.h"
 #include "common/base/files.h"
 
 namespace tercet::cli {
@@ -23,8 +25,9 @@ std::string name_of(const std::string& variable) { return variable.substr(0, var
 
 // No error quotes a line, which may be a secret.
 Result<std::vector<std::string>> read_variables(const std::string& file) {
-  const Result<Bytes> text = read_secret(file);
+  Result<Bytes> text = read_secret(file);
   TERCET_TRY(text);
+  if (text->starts_with(api::kByteOrderMark)) text->erase(0, api::kByteOrderMark.size());
   std::vector<std::string> lines = absl::StrSplit(*text, '\n');
   std::vector<std::string> variables;
   for (size_t at = 0; at < lines.size(); ++at) {
@@ -50,9 +53,12 @@ void SecretFiles::add_env_option(Command command) {
       .value_name("FILE");
 }
 
-void SecretFiles::add_caller_token_option(Command command) {
+void SecretFiles::add_caller_token_options(Command command, std::string& token,
+                                           const std::string& help) {
+  command.option("--caller-token", &token, help).not_empty();
   command
       .option("--caller-token-file", &caller_token_file_, "A file with that token, or - for stdin")
+      .not_empty()
       .value_name("FILE");
 }
 
@@ -74,22 +80,20 @@ Result<> SecretFiles::read_env(std::vector<std::string>& env) const {
   return {};
 }
 
-Result<> SecretFiles::read_caller_token(std::string& caller_token) const {
-  if (caller_token_file_.empty()) return {};
-  if (!caller_token.empty()) return fail("give the callers' token or its file, not both");
-  return read_token(caller_token_file_).map([&](const std::string& token) {
-    caller_token = token;
-  });
+Result<> SecretFiles::read_caller_token(std::string& caller_token, const char* variable) const {
+  const auto keep = [&](const std::string& token) { caller_token = token; };
+  if (!caller_token_file_.empty()) {
+    if (!caller_token.empty()) return fail("give the callers' token or its file, not both");
+    return read_token(caller_token_file_).map(keep);
+  }
+  if (!caller_token.empty()) return api::clean_token("--caller-token", caller_token).map(keep);
+  const char* inherited = variable ? std::getenv(variable) : nullptr;
+  return inherited ? api::clean_token(variable, inherited).map(keep) : Result<>();
 }
 
 Result<std::string> read_token(const std::string& file) {
-  Result<Bytes> token = read_secret(file);
-  TERCET_TRY(token);
-  absl::StripAsciiWhitespace(&*token);
-  if (token->empty() || token->find('\n') != Bytes::npos) {
-    return fail("{} must hold one line, the token", file);
-  }
-  return token;
+  return read_secret(file).and_then(
+      [&](ByteView text) { return api::clean_token(file == "-" ? "stdin" : file, text); });
 }
 
 }  // namespace tercet::cli

@@ -12,11 +12,13 @@ namespace tercet::cli {
 class SecretFiles {
  public:
   void add_env_option(Command command);
-  void add_caller_token_option(Command command);
+  // --caller-token, into `token`, and --caller-token-file.
+  void add_caller_token_options(Command command, std::string& token, const std::string& help);
 
   // Adds each variable of the files that `env` does not have, and fills in `caller_token`.
   Result<> read_env(std::vector<std::string>& env) const;
-  Result<> read_caller_token(std::string& caller_token) const;
+  // It reads `variable`, if that is not null, where neither option is given.
+  Result<> read_caller_token(std::string& caller_token, const char* variable = nullptr) const;
 
  private:
   std::vector<std::string> env_files_;

@@ -18,6 +18,7 @@ struct UpgradeArguments {
   bool no_calls = false;
   std::string caller_token;
   bool no_caller_token = false;
+  KeyHeaders headers;
   bool restart_on_crash = false;
   bool hold_on_crash = false;
   bool listen = false;
@@ -41,6 +42,10 @@ Result<api::UpgradeRequest> request_of(UpgradeArguments options) {
     request.allowed_calls = options.allowed_calls;
   if (options.no_caller_token || !options.caller_token.empty())
     request.caller_token = options.caller_token;
+  request.no_caller_token = options.no_caller_token;
+  if (!options.headers.compared.empty()) request.credential_headers = options.headers.compared;
+  if (!options.headers.ignored.empty()) request.ignored_headers = options.headers.ignored;
+  if (!options.headers.scope.empty()) request.key_scope = options.headers.scope;
   if (options.restart_on_crash || options.hold_on_crash)
     request.restart_on_crash = options.restart_on_crash;
   if (options.listen || options.no_listen) request.listen = options.listen;
@@ -100,14 +105,17 @@ void add_upgrade(Command root) {
   settings.option("--bandwidth-mib", &request.bandwidth_mib, "MiB per second, each way; more wait");
   settings.option("--key-limit", &request.key_limit,
                   "How many idempotency keys keep their replies");
-  settings.option("--key-history", &request.key_history, "How many older keys still get 410");
+  settings.option("--key-history", &request.key_history,
+                  "Room for older keys, which get 410. A UUIDv7 needs none");
   settings.option("--key-lifetime", Command::Milliseconds{&options.key_lifetime_ms},
                   "For how long keys are remembered");
   settings.option("--allow-call", &options.allowed_calls, "All the origins that it may call")
       .value_name("ORIGIN");
   settings.flag("--no-calls", options.no_calls, "It may call none");
-  settings.option("--caller-token", &options.caller_token, "A bearer token that callers must show");
-  options.secrets.add_caller_token_option(settings);
+  add_credential_options(settings, options.headers.compared, options.headers.ignored,
+                         options.headers.scope);
+  options.secrets.add_caller_token_options(settings, options.caller_token,
+                                           "A bearer token that callers must show");
   settings.flag("--no-caller-token", options.no_caller_token, "Anyone may call it");
   settings.flag("--restart-on-crash", options.restart_on_crash, "As for `tercet deploy`");
   settings.flag("--hold-on-crash", options.hold_on_crash, "The opposite, which is the default");

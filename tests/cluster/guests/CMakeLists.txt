@@ -1,4 +1,4 @@
-foreach(guest churner dialler fetcher hoarder mortal renewer till)
+foreach(guest churner clerk dialler fetcher hoarder mortal renewer till)
   tercet_guest(${guest} ${guest}.c)
   add_dependencies(tests ${guest}_wasm)
 endforeach()

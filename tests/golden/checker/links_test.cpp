@@ -108,6 +108,7 @@ TEST(Golden, TheNumbersOfEnumerators) {
   ADD(OutputKind::kLog);
   ADD(OutputKind::kHalt);
   ADD(OutputKind::kUpgrade);
+  ADD(OutputKind::kKeyFill);
   ADD(Lifecycle::kStartingUp);
   ADD(Lifecycle::kReady);
   ADD(Lifecycle::kHalted);

@@ -63,6 +63,13 @@ groups:
         annotations:
           summary: "{{ $labels.guest }} owes too many slips, and is refused everything until it has paid some off."
 
+      # At 5,000 such keys a second, the default room is full nine minutes after this.
+      - alert: TercetGuestKeysFilling
+        expr: tercet_guest_key_fill_ratio >= 0.5 and predict_linear(tercet_guest_key_fill_ratio[10m], 1800) >= 1 or tercet_guest_key_fill_ratio >= 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.guest }} has used {{ $value | humanizePercentage }} of its room for idempotency keys. When that is full, it refuses new keys that are no UUIDv7."
+
       # A sixth comes back in two minutes, so this is a guest that has overrun again and again.
       - alert: TercetGuestSlowed
         expr: tercet_guest_slowdown > 0

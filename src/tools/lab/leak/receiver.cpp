@@ -6,6 +6,7 @@
 
 #include "tools/lab/leak/gateway_probes.h"
 #include "tools/lab/leak/pipelined_pairs.h"
+#include "tools/lab/load/guest_client.h"
 
 namespace tercet::leak {
 namespace {
@@ -77,13 +78,14 @@ Result<ChannelReadings> Receiver::listen(const std::string& url,
 // and what the guest's clock read is collected after the trial.
 Result<> Receiver::send_blind(const std::string& url, double rate) {
   net::EventLoop loop;
+  load::Random random(load::Random::fresh_seed());
   ProbeClient client(loop, url, options_.tls);
   client.repeat(rate, end_, [&](RealTime due) {
     const size_t number = readings_[kGuestClock].size();
     readings_[kGuestClock].push_back({due});
     client.send(
         {.path = fmt::format("/note/{}", number),
-         .headers = fmt::format("Idempotency-Key: {}\r\nPrefer: respond-async\r\n", number)},
+         .headers = load::fresh_key_header(loop.wall_time(), random) + "Prefer: respond-async\r\n"},
         [&, due](const Response& response) {
           ChannelReading& reading = readings_[kAcknowledge].emplace_back(ChannelReading{due});
           if (response.status == 202) reading.value = loop.now() - due;

@@ -1,8 +1,7 @@
 // A guest that was restored in the second format. Only its replicas have the secret of its keys.
-#include <gtest/gtest-spi.h>
 
 #include "common/base/hash.h"
-#include "common/model/checked_key.h"
+#include "common/model/format3_checked_key.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {
@@ -18,8 +17,8 @@ class AnOldRestoredGuest : public Stage {
     format_of_logs = Format::kThird;
   }
 
-  void give(const std::string& token) {
-    const TokenChange change{.hash = to_hex(sha256(token)), .text = token};
+  void give(const std::string& token, TokenChange::Kind kind = TokenChange::Kind::kReplace) {
+    const TokenChange change{.kind = kind, .hash = to_hex(sha256(token)), .text = token};
     ASSERT_TRUE(ask([&](auto done) { leader().set_caller_token("shop", change, done, {}); }));
   }
   bool has_print_of(const std::string& token) {
@@ -45,9 +44,9 @@ TEST_F(AnOldRestoredGuest, HasItsTokensPrintedByALaterLeaderThatHearsNoSecret) {
 
 TEST_F(AnOldRestoredGuest, HasTheTokensPrintedThatCameBeforeItsSecret) {
   give("first");
-  for (int later = 0; later < 20; ++later) give(std::to_string(later));
+  for (int later = 0; later < 15; ++later) give(std::to_string(later));
   key_seeds[shop.id] = seed;
-  EXPECT_TRUE(eventually([&] { return has_print_of("first") && has_print_of("19"); }));
+  EXPECT_TRUE(eventually([&] { return has_print_of("first") && has_print_of("14"); }));
 }
 
 TEST_F(AnOldRestoredGuest, HasItsSecretReadByGateways) {
@@ -63,14 +62,15 @@ TEST_F(AnOldRestoredGuest, HasADamagedSecretIgnoredByGateways) {
   EXPECT_FALSE(eventually([&] { return !agent->find("shop").key_seed.empty(); }));
 }
 
-// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST_F(AnOldRestoredGuest, OpenBugLosesThoseWithItsLeader) {
+TEST_F(AnOldRestoredGuest, IsToldByItsTenantOfThoseThatWentWithItsLeader) {
   give("first");
   kill(leader_id());
   give("second");
   key_seeds[shop.id] = seed;
   ASSERT_TRUE(eventually([&] { return has_print_of("second"); }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_print_of("first")), "first");
+  give("first", TokenChange::Kind::kFormer);
+  EXPECT_TRUE(has_print_of("first"));
+  EXPECT_EQ(record("shop").spec.caller_token_hash, to_hex(sha256("second")));
 }
 
 }  // namespace

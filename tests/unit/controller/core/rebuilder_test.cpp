@@ -379,12 +379,13 @@ TEST_P(Forgery, OfANoticeNeitherSeatsAHostTwiceNorUsesUpTheEpochs) {
   EXPECT_LT(record("evil").assignment.epoch.value, UINT64_MAX / 2);
 }
 
-TEST_P(Forgery, IsNotSuspectedOfTheOneSeatThatHeardOfANewCallersToken) {
+TEST_P(Forgery, CannotBeRuledOutIfOneSeatHeardOfANewCallersTokenSoTheGuestIsClosed) {
   ++intruders().config.version;
   intruders().config.spec.caller_token_hash = "new";
   seal({"h7"}, intruders().config);
   expect_both_back();
-  EXPECT_EQ(record("evil").spec.caller_token_hash, "new");
+  EXPECT_EQ(record("evil").spec.caller_token_hash,
+            GetParam() == Format::kSecond ? kClosedToCallers : "new");
 }
 
 TEST_P(Forgery, OfAFormerCallersTokenIsNotBelievedThoughATrueOneIs) {
@@ -438,16 +439,16 @@ TEST_P(Forgery, OfAnUpgradeByTheOneSeatThatHeardOfTheLastChangeIsNotBelieved) {
   EXPECT_FALSE(record("evil").spec.upgrade);
 }
 
-// An open bug on disks of format 2, so the promise is expected to fail there. The intruder's disk
+// In format 2, the intruder's disk
 // is byte for byte that of an honest seat which alone heard of that token.
-TEST_P(Forgery, OpenBugOfACallersTokenIsBelievedOfTheOneSeatThatHeardOfAnother) {
+TEST_P(Forgery, OfACallersTokenIsNotBelievedOfTheOneSeatThatHeardOfAnother) {
   ++intruders().config.version;
   seal({"h7"}, intruders().config);
   intruders().config.spec.caller_token_hash = "forged";
   rebuild();
   const std::string token = record("evil").spec.caller_token_hash;
   if (GetParam() == Format::kSecond) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(token, "forged"), "forged");
+    EXPECT_EQ(token, kClosedToCallers);
   } else {
     EXPECT_NE(token, "forged");
   }

@@ -1,5 +1,6 @@
-#include "common/model/checked_key.h"
+#include "common/model/format3_checked_key.h"
 
+#include "common/model/token_mark.h"
 #include "stage.h"
 
 namespace tercet::gateway {

@@ -46,7 +46,8 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
   protocol::Sequencer sequencer{spec, {}, "", {1s, 0s}, *this};
   protocol::Schedule& schedule = *sequencer.schedule();
   UsageMeter usage{process.loop};
-  PendingRequests pending{{}, usage};
+  const GuestSpec usual_spec;
+  PendingRequests pending{usual_spec, usage};
   ScheduledEgress egress{spec,
                          process.loop,
                          sequencer,

@@ -38,7 +38,7 @@ TEST_F(Retries, OneThatDiffersOnlyInHeadersThatAreNoCredentialsIsNotLoggedEither
   const Heard& original = send_and_stall("key", "Host: g1\r\nX-Api-Key: a\r\n");
   const uint64_t before = batches();
   const Heard& retry =
-      send("key", Await::kReply, {}, 1, "Host: g2\r\nX-Api-Key: a\r\nX-Try: 2\r\n");
+      send("key", Await::kReply, {}, 1, "Host: g2\r\nX-Api-Key: a\r\nX-Request-Id: 2\r\n");
   ASSERT_TRUE(is_answered(retry, 5s));
   EXPECT_EQ(retry.body, original.body);
   EXPECT_EQ(batches(), before);
@@ -58,7 +58,7 @@ TEST_F(Retries, OneThatAwaitsItsSavingJoinsOnlyAnOriginalThatDoesSoToo) {
 
 TEST_F(Retries, OneWithOtherCredentialsNeverGetsTheOriginalsReply) {
   const Heard& original = send_and_stall("key", "X-Api-Key: a\r\n");
-  for (const ByteView headers : {"X-Api-Key: b\r\n", "X-Api-Key: a\r\nCookie: c\r\n", ""}) {
+  for (const ByteView headers : {"X-Api-Key: b\r\n", "X-Api-Key: a\r\nStripe-Account: c\r\n", ""}) {
     send("key", Await::kReply, {}, 1, headers);
   }
   ASSERT_TRUE(is_answered(original, 5s) && is_answered(answers.back(), 5s));

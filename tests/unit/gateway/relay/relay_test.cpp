@@ -2,7 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "common/model/checked_key.h"
+#include "common/model/format3_checked_key.h"
+#include "common/model/token_mark.h"
 #include "sim/fakes/world.h"
 
 namespace tercet::gateway {

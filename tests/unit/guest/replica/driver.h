@@ -25,8 +25,12 @@ struct Sent {
   std::string key;
   std::string method = "POST";
   std::string headers;
+  std::optional<CallerIdentity> caller;
+  bool may_be_acknowledged = false;
 
-  Input input() const { return ClientInput{key, {method, target, headers, body}}; }
+  Input input() const {
+    return ClientInput{key, {method, target, headers, body}, caller, may_be_acknowledged};
+  }
 };
 
 struct Received {

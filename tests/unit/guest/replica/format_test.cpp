@@ -1,6 +1,6 @@
-#include <gtest/gtest-spi.h>
 
-#include "common/model/checked_key.h"
+
+#include "common/model/format3_checked_key.h"
 #include "common/model/known_token.h"
 #include "guest/replica/state_export.h"
 #include "unit/guest/replica/driver.h"
@@ -181,6 +181,15 @@ class UncheckedTokens : public testing::Test {
     spec.caller_token_hash = to_hex(sha256(token));
     note_text_of_token(spec, token, known, driver.replica().unlisted_key_seed());
     note_change_of_tokens(before, spec, known);
+    log_known_tokens();
+  }
+  // The same for `tercet caller-token --former`.
+  void name_former(const std::string& token) {
+    note_former_token(spec, to_hex(sha256(token)), known);
+    note_text_of_token(spec, token, known, driver.replica().unlisted_key_seed());
+    log_known_tokens();
+  }
+  void log_known_tokens() {
     for (const KnownToken& each : known) {
       driver.deliver(CheckedToken{from_hex(each.hash + each.print)});
     }
@@ -294,13 +303,13 @@ TEST_F(UncheckedTokens, ThatAllHaveRepliesLeaveRoomForTheNewest) {
   }
 }
 
-// A record has one sum of all its credentials, so it does not show whose it is.
-TEST_F(UncheckedTokens, OpenBugArePushedOutIfTheirRepliesHaveOtherCredentialsToo) {
+TEST_F(UncheckedTokens, AreRememberedThoughTheirRepliesHaveOtherCredentialsToo) {
   answer_and_turn_on();
   const Bytes cookie = "Cookie: a=b\r\n";
   auto first_try = bearing("0", "key");
   first_try.headers += cookie;
   driver.ask(first_try);
+  driver.replica().raise_format(Format::kFourth);
   const auto repeat = [&](const std::string& token) {
     return driver.ask(
         {.target = "/count", .key = CheckedKey::join("key", token), .headers = cookie});
@@ -308,15 +317,16 @@ TEST_F(UncheckedTokens, OpenBugArePushedOutIfTheirRepliesHaveOtherCredentialsToo
   change_token("0");
   ASSERT_TRUE(repeat("0").replayed);
   turn_on_with_many_others();
-  const Received late = repeat("99");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late.status, 200), "422");
+  EXPECT_TRUE(repeat("99").replayed);
 }
 
 // The check was turned on in the second format, which kept only the hash.
-TEST_F(UncheckedTokens, OpenBugOpenNothingOnceReplacedIfNoKeyCameWithThemWhileChecked) {
+TEST_F(UncheckedTokens, ThatNoKeyCameWithWhileCheckedOpenTheirRepliesOnceNamedAsFormer) {
   answer_and_turn_on();
-  const Received repeat = ask("second", "ours");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat.status, 200), "422");
+  EXPECT_EQ(ask("second", "ours").status, 422);
+  name_former("first");
+  EXPECT_TRUE(ask("second", "ours").replayed);
+  EXPECT_EQ(ask("second", "foreign").status, 422);
 }
 
 class UncheckedTokensOfAGuestRestoredInTheSecondFormat : public UncheckedTokens {
@@ -369,10 +379,11 @@ TEST_F(UncheckedTokensOfAGuestRestoredInTheSecondFormat, AreRememberedIfShownWit
 
 // The same, but the secret has yet to reach that gateway.
 TEST_F(UncheckedTokensOfAGuestRestoredInTheSecondFormat,
-       OpenBugOpenNothingIfReplacedBeforeARepeat) {
+       ThatAreReplacedBeforeARepeatOpenTheirRepliesOnceNamedAsFormer) {
   ask("first", "another");
-  const Received repeat = insist("second", "ours");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat.status, 200), "422");
+  name_former("first");
+  EXPECT_TRUE(insist("second", "ours").replayed);
+  EXPECT_EQ(insist("second", "foreign").status, 422);
 }
 
 TEST(CallersToken, ARequestThatWaitsWhileTheFormatIsRaisedHasOneKeyOnEveryReplica) {

@@ -1,6 +1,6 @@
 // What becomes of the requests that find a guest held.
 #include "common/base/codec.h"
-#include "common/model/checked_key.h"
+#include "common/model/format3_checked_key.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {

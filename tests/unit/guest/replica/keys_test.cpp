@@ -16,6 +16,10 @@ GuestSpec remembering(uint32_t keys, Duration lifetime = 24h, uint32_t history =
   return spec;
 }
 
+Key key_named(const KeyHasher& hasher, ByteView key) {
+  return {.name = hasher.name(key), .stamp = stamp_of(key)};
+}
+
 Received count(Driver& driver, const std::string& key) { return driver.ask({"/count", "", key}); }
 
 TEST(Keys, ARepeatGetsTheFirstReplyAndNeverReachesTheGuest) {
@@ -154,10 +158,10 @@ TEST(Keys, WithoutTheirRepliesExpireToo) {
 TEST(Keys, ThatExpireWithTheirRepliesTakeNoMemoryInTheHistory) {
   const GuestSpec spec = remembering(100, 10s);
   const Memories memories = Memories::reserve(spec).value();
-  KeyTable table(spec, memories, {});
+  KeyTable table(spec, spec.format, memories, {});
   const KeyHasher hasher(spec);
   for (int i = 0; i < 1000; ++i) {
-    table.remember(hasher({.key = std::to_string(i)}), VirtualTime(1s * i), "done");
+    table.remember(key_named(hasher, std::to_string(i)), VirtualTime(1s * i), "done");
   }
   EXPECT_EQ(memories.key_history->size(), 0);
 }
@@ -166,22 +170,21 @@ TEST(Keys, TheHistoryHasTheLastSoManyAndNoStranger) {
   constexpr uint32_t kReplies = 10, kHistory = 40'000, kKeys = 200'000;
   const GuestSpec spec = remembering(kReplies, 24h, kHistory);
   const Memories memories = Memories::reserve(spec).value();
-  KeyTable table(spec, memories, {});
+  KeyTable table(spec, spec.format, memories, {});
   const KeyHasher hasher(spec);
-  Bytes response;
-  const auto key = [&](uint32_t number) { return hasher({.key = std::to_string(number)}); };
+  KeyTable::Remembered first;
+  const auto key = [&](uint32_t number) { return key_named(hasher, std::to_string(number)); };
   for (uint32_t i = 0; i < kKeys; ++i) {
-    ASSERT_EQ(table.find(key(i), {}, response), KeyTable::Finding::kNew);
+    ASSERT_EQ(table.find(key(i), {}, first), KeyTable::Finding::kNew);
     table.remember(key(i), {}, "done");
     if (i < kReplies + kHistory) continue;
-    ASSERT_EQ(table.find(key(i + 1 - kReplies - kHistory), {}, response),
-              KeyTable::Finding::kTooOld);
+    ASSERT_EQ(table.find(key(i + 1 - kReplies - kHistory), {}, first), KeyTable::Finding::kTooOld);
   }
-  const KeyTable rebuilt(spec, memories, table.state());
+  const KeyTable rebuilt(spec, spec.format, memories, table.state());
   uint32_t known = 0;
   for (uint32_t i = 0; i < kKeys - kReplies; ++i) {
-    const KeyTable::Finding finding = table.find(key(i), {}, response);
-    ASSERT_EQ(rebuilt.find(key(i), {}, response), finding);
+    const KeyTable::Finding finding = table.find(key(i), {}, first);
+    ASSERT_EQ(rebuilt.find(key(i), {}, first), finding);
     known += finding == KeyTable::Finding::kTooOld ? 1 : 0;
   }
   EXPECT_THAT(known, testing::AllOf(testing::Ge(kHistory), testing::Le(kHistory * 101 / 100)));
@@ -327,46 +330,46 @@ TEST(Uuids, ForgottenUnderAWrongCalendarNeitherLockOthersOutNorCountTwice) {
 TEST(Uuids, AreNeverNewTwiceWhateverTheCalendarDoes) {
   const GuestSpec spec = remembering(50, 2s, 300);
   const Memories memories = Memories::reserve(spec).value();
-  KeyTable table(spec, memories, {});
+  KeyTable table(spec, spec.format, memories, {});
   const KeyHasher hasher(spec);
   std::mt19937 random(testing::UnitTest::GetInstance()->random_seed());
   std::vector<Key> used;
   VirtualTime now;
   Duration error{};
-  Bytes response;
+  KeyTable::Remembered first;
   for (uint32_t i = 0; i < 20'000; ++i) {
     now += 1us * (random() % 2000);
     if (random() % 50 == 0) {
       error = 1s * (random() % 2000) - 1000s;
       table.set_clocks({spec.born + error}, Format::kThird);
     }
-    const Key key = hasher({.key = uuid_at(now + error, i)});
-    if (table.find(key, now, response) == KeyTable::Finding::kNew) {
+    const Key key = key_named(hasher, uuid_at(now + error, i));
+    if (table.find(key, now, first) == KeyTable::Finding::kNew) {
       table.remember(key, now, "done");
       used.push_back(key);
     }
-    ASSERT_NE(table.find(used[random() % used.size()], now, response), KeyTable::Finding::kNew);
+    ASSERT_NE(table.find(used[random() % used.size()], now, first), KeyTable::Finding::kNew);
   }
 }
 
 TEST(Uuids, AreNeverNewTwiceWhateverTheClientsClocks) {
   const GuestSpec spec = remembering(50, 2s, 300);
   const Memories memories = Memories::reserve(spec).value();
-  KeyTable table(spec, memories, {});
+  KeyTable table(spec, spec.format, memories, {});
   const KeyHasher hasher(spec);
   std::mt19937 random(testing::UnitTest::GetInstance()->random_seed());
   std::vector<Key> used;
   VirtualTime now;
-  Bytes response;
+  KeyTable::Remembered first;
   for (uint32_t i = 0; i < 20'000; ++i) {
     now += 1us * (random() % 1000 == 0 ? 3'000'000 : random() % 2000);
-    const Key key = hasher({.key = uuid_at(now + 1ms * (random() % 400'000) - 10s, i)});
-    if (table.find(key, now, response) == KeyTable::Finding::kNew) {
+    const Key key = key_named(hasher, uuid_at(now + 1ms * (random() % 400'000) - 10s, i));
+    if (table.find(key, now, first) == KeyTable::Finding::kNew) {
       table.remember(key, now, "done");
       used.push_back(key);
     }
     if (used.empty()) continue;
-    ASSERT_NE(table.find(used[random() % used.size()], now, response), KeyTable::Finding::kNew);
+    ASSERT_NE(table.find(used[random() % used.size()], now, first), KeyTable::Finding::kNew);
   }
   EXPECT_EQ(table.state().forgotten.listed.size(), ForgottenKeys::kMaxListed);
 }

@@ -1,8 +1,5 @@
-// Which headers of a request say who is calling.
-//
-// A repeat is answered without the guest, and so without the guest's own authentication. It must
-// therefore show the same credentials as the first request. Its other headers are free to differ,
-// since an honest retry has a new trace id, date or signature.
+// The headers by which format 3 told callers apart: those whose names look like a credential's.
+// Keys that it recorded, which a backup may hold, are still compared so. See caller_identity.h.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -1,10 +1,10 @@
-#include "common/model/checked_key.h"
+#include "common/model/format3_checked_key.h"
 
 #include <algorithm>
 #include <bit>
 
-#include "common/model/credential_headers.h"
 #include "common/model/fingerprinter.h"
+#include "common/model/format3_credential_headers.h"
 
 namespace tercet {
 namespace {

@@ -1,17 +1,17 @@
-#include "common/model/credential_headers.h"
+#include "common/model/format3_credential_headers.h"
 
 #include <algorithm>
+#include "common/model/header_lines.h"
 
 namespace tercet {
 namespace {
+
+using header_lines::is_named, header_lines::lower, header_lines::take_until;
 
 // Every API has a name of its own for its key, but nearly all of them end in one of these.
 constexpr ByteView kEndings[] = {
     "auth", "authentication", "authorization", "cookie",  "credential", "credentials", "jwt",
     "key",  "password",       "secret",        "session", "session-id", "token"};
-
-constexpr char lower(char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c | 0x20) : c; }
-bool is_blank(char c) { return c == ' ' || (c >= '\t' && c <= '\r'); }
 
 // A bit for the last two letters of each ending, which clears most names without reading the list.
 constexpr uint64_t bit_of(ByteView name) {
@@ -24,25 +24,12 @@ constexpr uint64_t kEndingBits = [] {
 }();
 static_assert((kEndingBits & bit_of("content-type")) == 0);
 
-bool is_named(ByteView name, ByteView other) {
-  return std::ranges::equal(name, other, {}, lower, lower);
-}
-
 bool has_usual_ending(ByteView name) {
   return name.size() >= 2 && (kEndingBits & bit_of(name)) != 0 &&
          std::ranges::any_of(kEndings, [&](ByteView ending) {
            return name.size() >= ending.size() &&
                   is_named(name.substr(name.size() - ending.size()), ending);
          });
-}
-
-// Takes everything up to `separator` off `text`, and the separator too. Returns it without blanks.
-ByteView take_until(ByteView& text, char separator) {
-  ByteView part = text.substr(0, text.find(separator));
-  text.remove_prefix(std::min(part.size() + 1, text.size()));
-  while (!part.empty() && is_blank(part.front())) part.remove_prefix(1);
-  while (!part.empty() && is_blank(part.back())) part.remove_suffix(1);
-  return part;
 }
 
 }  // namespace

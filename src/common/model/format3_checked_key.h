@@ -1,6 +1,6 @@
 // A gateway takes a callers' token out of a request, so that no log has it. But a repeat must show
 // its first try's credentials, and the check of that token may be turned on or off between the two.
-// So from Format::kThird on, the key of such an input is followed by a line break, which no
+// So in format 3, the key of such an input is followed by a line break, which no
 // client's key can hold, and the token's SHA-256.
 //
 // Earlier formats recorded an unchecked token by a fingerprint of its header, which a replica
@@ -21,13 +21,6 @@
 
 namespace tercet {
 
-// For Arrival::token, from the hash that a spec has.
-inline uint64_t mark_of_token(ByteView hex_hash) { return checksum(hex_hash) | 1; }
-// Marks are odd, so these are no token's.
-constexpr uint64_t kNoToken = 2;     // The guest needed none.
-constexpr uint64_t kNewerToken = 4;  // A gateway with newer settings than ours took the request.
-inline bool is_mark_of_a_token(uint64_t mark) { return mark % 2 == 1; }
-
 // What such a 422 tells.
 struct ToldSeed {
   Bytes own_seed;  // See first_key_seed(). No other guest's hosts could name it.
@@ -46,7 +39,14 @@ struct CheckedKey {
 
   // Of the Authorization in `headers`. Empty if the guest needs none, or a gateway cannot make it.
   static Bytes print_of(const GuestSpec& spec, ByteView headers, ByteView told_seed = {});
-  static bool lacks_token(ByteView key) { return !key.empty() && split(key).token.empty(); }
+  static bool lacks_token(const ClientInput& input) {
+    return !input.caller && !input.key.empty() && split(input.key).token.empty();
+  }
+  // A replica takes format 4 a little later than the gateways do.
+  static CheckedKey of(const ClientInput& input) {
+    if (!input.caller) return split(input.key);
+    return {input.key, input.caller->is_token_checked ? input.caller->token : ByteView()};
+  }
   static ByteView hash_in(ByteView token) { return token.substr(0, kHashSize); }
   static bool is_token(ByteView bytes) {
     return bytes.size() == kHashSize || bytes.size() == kHashSize + kPrintSize;

@@ -1,0 +1,356 @@
+// Idempotency keys in format 4: whose they are, when they are freed, and how long they last.
+#include <absl/strings/ascii.h>
+
+#include <deque>
+#include <random>
+
+#include "common/base/codec.h"
+#include "common/model/caller_identity.h"
+#include "common/model/format3_checked_key.h"
+#include "common/model/known_token.h"
+#include "common/model/problems.h"
+#include "unit/guest/replica/driver.h"
+
+namespace tercet::replica {
+namespace {
+
+class KeysOfCallers : public testing::Test {
+ protected:
+  KeysOfCallers() { start(Format::kFourth); }
+
+  void start(Format format) {
+    spec.format = format;
+    driver = Driver("puppet", spec);
+  }
+  void start_with_room(uint32_t replies, uint32_t history, Duration lifetime = 24h) {
+    spec.key_limit = replies, spec.key_history = history, spec.key_lifetime = lifetime;
+    start(Format::kFourth);
+  }
+  void restore_from_backup() {
+    spec.format = Format::kFourth;
+    driver = Driver("puppet", spec, driver.back_up());
+  }
+
+  // As Front makes it. `checked` is a callers' token that it has taken out.
+  Sent identified(Sent sent, const std::string& checked = "") {
+    sent.caller = identify_caller(spec, sent.headers, checked.empty() ? "" : sha256(checked),
+                                  storage.emplace_back());
+    return sent;
+  }
+  Received pay(const std::string& key, const std::string& headers = "",
+               const std::string& checked = "") {
+    return driver.ask(identified({.target = "/count", .key = key, .headers = headers}, checked));
+  }
+  static std::string bearer(const std::string& token) {
+    return "Authorization: Bearer " + token + "\r\n";
+  }
+  void log_token(const std::string& token) {
+    driver.deliver(CheckedToken{sha256(token)});
+    driver.run_for(1ms);
+  }
+  int fill() { return driver.outputs_of(OutputKind::kKeyFill).back().payload.view().front(); }
+
+  GuestSpec spec = usual_spec();
+  Driver driver{"puppet"};
+  std::deque<Bytes> storage;
+};
+
+TEST_F(KeysOfCallers, AnyHeaderOfIdentityKeepsAReplyFromAnotherCaller) {
+  for (const std::string name : {"Authorization",
+                                 "Client-Cert",
+                                 "X-Forwarded-Client-Cert",
+                                 "X-Forwarded-User",
+                                 "X-Forwarded-Email",
+                                 "Cf-Access-Jwt-Assertion",
+                                 "Cf-Access-Client-Id",
+                                 "Stripe-Account",
+                                 "PayPal-Auth-Assertion",
+                                 "X-Amzn-Oidc-Identity",
+                                 "X-Amzn-Mtls-Clientcert-Subject",
+                                 "CloudFront-Viewer-Cert-Subject",
+                                 "X-Envoy-Downstream-Service-Cluster",
+                                 "X-Goog-Authenticated-User-Id",
+                                 "L5d-Client-Id",
+                                 "X-Ms-Client-Principal",
+                                 "Remote-User",
+                                 "From",
+                                 "Cookie",
+                                 "X-Mandate",
+                                 "X-Candidate",
+                                 "Shop"}) {
+    ASSERT_EQ(pay(name, name + ": ann\r\n").status, 200);
+    EXPECT_EQ(pay(name, name + ": bob\r\n").status, 422) << name;
+    EXPECT_EQ(pay(name).status, 422) << name;
+    EXPECT_TRUE(pay(name, absl::AsciiStrToLower(name) + ":ann \r\n").replayed) << name;
+    ASSERT_EQ(pay(name + " none").status, 200);
+    EXPECT_EQ(pay(name + " none", name + ": bob\r\n").status, 422) << name;
+  }
+}
+
+TEST_F(KeysOfCallers, WhatClientsAndProxiesChangeOnARetryIsNotCompared) {
+  pay("key", "Stripe-Account: ann\r\nCookie: a=1; b=2\r\n");
+  for (const std::string name : {"User-Agent",
+                                 "Date",
+                                 "Prefer",
+                                 "X-Forwarded-For",
+                                 "X-Real-IP",
+                                 "Forwarded",
+                                 "Via",
+                                 "X-Request-Id",
+                                 "traceparent",
+                                 "baggage",
+                                 "X-B3-SpanId",
+                                 "X-Datadog-Parent-Id",
+                                 "uber-trace-id",
+                                 "X-Amzn-Trace-Id",
+                                 "amz-sdk-request",
+                                 "X-Amz-Date",
+                                 "X-Amz-Cf-Id",
+                                 "x-envoy-attempt-count",
+                                 "x-envoy-expected-rq-timeout-ms",
+                                 "CF-Ray",
+                                 "CF-Connecting-IP",
+                                 "X-Stripe-Client-Telemetry",
+                                 "X-Stainless-Retry-Count",
+                                 "Stripe-Signature",
+                                 "X-Signature",
+                                 "X-Nonce",
+                                 "X-Timestamp",
+                                 "X-Correlation-ID",
+                                 "Early-Data",
+                                 "X-Retry-Attempt"}) {
+    EXPECT_TRUE(
+        pay("key", "Cookie: b=2\r\n" + name + ": 2\r\nCookie: a=1\r\nStripe-Account: ann\r\n")
+            .replayed)
+        << name;
+  }
+}
+
+TEST_F(KeysOfCallers, OfASignatureOnlyTheSignerIsCompared) {
+  for (const std::string form :
+       {"Authorization: AWS4-HMAC-SHA256 Credential={}/2027010{}/eu/pay, Signature=x\r\n",
+        "Signature-Input: one=(\"@path\");keyid=\"{}\";created={}\r\n",
+        "Signature: keyId=\"{}\",signature=\"{}\"\r\n"}) {
+    const std::string key = form.substr(0, 12);
+    pay(key, fmt::format(fmt::runtime(form), "ann", 1));
+    EXPECT_TRUE(pay(key, fmt::format(fmt::runtime(form), "ann", 2)).replayed) << form;
+    EXPECT_EQ(pay(key, fmt::format(fmt::runtime(form), "bob", 1)).status, 422) << form;
+  }
+}
+
+TEST_F(KeysOfCallers, AnUpgradeChangesWhichHeadersAreCompared) {
+  spec.key_headers.value = {.compared = {"X-Real-IP"}, .ignored = {"Try"}};
+  ASSERT_EQ(driver.upgrade(spec, /*force=*/true), "");
+  pay("key", "Try: 1\r\nX-Real-IP: a\r\n");
+  EXPECT_EQ(pay("key", "Try: 1\r\nX-Real-IP: b\r\n").status, 422);
+  EXPECT_TRUE(pay("key", "try: 2\r\nX-Real-IP: a\r\n").replayed);
+  EXPECT_TRUE(
+      driver.ask({.target = "/count", .key = "key", .headers = "Try: 3\r\nX-Real-IP: a\r\n"})
+          .replayed)
+      << "a gateway that names no caller";
+}
+
+TEST_F(KeysOfCallers, KeysOfTheThirdFormatAreComparedByItsRule) {
+  for (const bool by_backup : {false, true}) {
+    start(Format::kThird);
+    driver.ask({.target = "/count", .key = "plain", .headers = "X-Api-Key: ann\r\nShop: 1\r\n"});
+    driver.ask({.target = "/count", .key = "unchecked", .headers = bearer("first")});
+    driver.ask({.target = "/count", .key = CheckedKey::join("checked", "first")});
+    by_backup ? restore_from_backup() : driver.replica().raise_format(Format::kFourth);
+    driver.restore();
+    EXPECT_TRUE(pay("plain", "X-Api-Key: ann\r\nShop: 1\r\n").replayed);
+    EXPECT_EQ(pay("plain", "X-Api-Key: bob\r\nShop: 1\r\n").status, 422);
+    EXPECT_TRUE(pay("unchecked", "", "second").replayed);
+    EXPECT_TRUE(pay("checked", bearer("first")).replayed);
+    EXPECT_EQ(pay("checked", bearer("theirs")).status, 422);
+  }
+}
+
+TEST_F(KeysOfCallers, EachScopeHasItsOwn) {
+  spec.key_headers.value = {.scope = {"X-Merchant"}};
+  start(Format::kFourth);
+  EXPECT_EQ(pay("order", "X-Merchant: acme\r\n" + bearer("old")).body, "1");
+  EXPECT_EQ(pay("order").body, "2");
+  EXPECT_EQ(pay("order", "X-Merchant: bolt\r\n").body, "3");
+  restore_from_backup();
+  EXPECT_EQ(pay("order", "x-merchant: acme\r\n" + bearer("old")).body, "1");
+  EXPECT_EQ(pay("order", "X-Merchant: acme\r\n" + bearer("new")).status, 422);
+}
+
+TEST_F(KeysOfCallers, AScopeThatAnUpgradeAddsCarriesOutNoEarlierRequestAgain) {
+  start_with_room(1, 100);
+  const std::string acme = "X-Merchant: acme\r\n";
+  pay("reply gone", acme);
+  pay("answered", acme);
+  spec.key_headers.value = {.scope = {"X-Merchant"}};
+  ASSERT_EQ(driver.upgrade(spec, /*force=*/true), "");
+  EXPECT_EQ(pay("reply gone", acme).status, 410);
+  EXPECT_TRUE(pay("answered", acme).replayed);
+  EXPECT_EQ(pay("later", acme).status, 200);
+  EXPECT_EQ(pay("later", "X-Merchant: bolt\r\n").status, 200);
+}
+
+TEST_F(KeysOfCallers, OnlyAReplyThatSaysThatNothingWasDoneFreesItsKey) {
+  const std::string no_store = "cache-control: private, No-Store\r\n", later = "Retry-After: 1\r\n";
+  int keys = 0;
+  const auto frees = [&](int status, const std::string& headers) {
+    const Sent sent =
+        identified({fmt::format("/headers/{}", status), headers, std::to_string(++keys)});
+    EXPECT_EQ(driver.ask(sent).status, status);
+    return !driver.ask(sent).replayed;
+  };
+  for (const int status : {401, 408, 425, 429}) {
+    EXPECT_TRUE(frees(status, no_store)) << status;
+    EXPECT_FALSE(frees(status, later)) << status;
+  }
+  for (const int status : {402, 409, 503}) {
+    EXPECT_TRUE(frees(status, later + no_store)) << status;
+    EXPECT_FALSE(frees(status, no_store) || frees(status, later)) << status;
+  }
+  for (const int status : {200, 202, 500, 502, 504})
+    EXPECT_FALSE(frees(status, no_store + later)) << status;
+  start(Format::kThird);
+  EXPECT_FALSE(frees(503, no_store + later));
+}
+
+TEST_F(KeysOfCallers, AFullGuestRefusesOrdinaryKeysUntilSomeExpire) {
+  start_with_room(2, 8, 1h);
+  for (int key = 0; key < 10; ++key) ASSERT_EQ(pay(std::to_string(key)).status, 200);
+  EXPECT_EQ(fill(), 100);
+  driver.restore();
+  EXPECT_EQ(driver.replica().open_outputs().back().kind, OutputKind::kKeyFill);
+  EXPECT_EQ(pay("more").body, problem::kKeysFull.body);
+  for (uint32_t key = 0; key < 100; ++key) ASSERT_EQ(pay(uuid_at(driver.now(), key)).status, 200);
+  EXPECT_EQ(driver.ask({"/count"}).status, 200);
+  for (int key = 0; key < 10; ++key) EXPECT_EQ(pay(std::to_string(key)).status, 410);
+  driver.run_for(1h);
+  EXPECT_EQ(pay("more").status, 200);
+  EXPECT_LT(fill(), 100);
+}
+
+TEST_F(KeysOfCallers, AFullGuestStillCarriesOutAndRemembersWhatMayHaveHadA202) {
+  start_with_room(1, 1);
+  for (int key = 0; key < 1000; ++key) {
+    const Sent sent{.target = "/count", .key = std::to_string(key), .may_be_acknowledged = true};
+    ASSERT_EQ(driver.ask(identified(sent)).status, 200);
+  }
+  restore_from_backup();
+  for (int key = 0; key < 999; ++key) ASSERT_EQ(pay(std::to_string(key)).status, 410) << key;
+}
+
+TEST_F(KeysOfCallers, AnUpgradeMakesRoomButForgetsNoKeyBeforeItsTime) {
+  start_with_room(2, 8);
+  for (int key = 0; key < 10; ++key) pay(std::to_string(key));
+  spec.key_history = 4;
+  EXPECT_THAT(driver.upgrade(spec, /*force=*/true), testing::HasSubstr("must still remember 10"));
+  spec.key_history = 9;
+  ASSERT_EQ(driver.upgrade(spec, /*force=*/true), "");
+  EXPECT_EQ(pay("eleventh").status, 200);
+  EXPECT_EQ(pay("twelfth").status, 503);
+  driver.run_for(2min);
+  spec.key_lifetime = 1min;
+  ASSERT_EQ(driver.upgrade(spec, /*force=*/true), "");
+  EXPECT_EQ(fill(), 0);
+  EXPECT_EQ(pay("twelfth").status, 200);
+}
+
+TEST_F(KeysOfCallers, NoMixOfKeysHasOneCarriedOutTwiceWithinItsLifetime) {
+  for (uint32_t seed = 0; seed < 10; ++seed) {
+    std::mt19937 random(seed);
+    start_with_room(1 + random() % 20, 1 + random() % 300, 10min);
+    std::vector<std::pair<std::string, VirtualTime>> done;
+    size_t refused = 0;
+    for (uint32_t turn = 0; turn < 1500; ++turn) {
+      driver.run_for(random() % 200 == 0 ? 4min : 200ms);
+      if (random() % 300 == 0) driver.restore();
+      const bool is_ordinary = random() % 10 < (turn / 250 % 2 == 0 ? 0 : 1 + seed);
+      const std::string key = is_ordinary ? std::to_string(turn) : uuid_at(driver.now(), turn);
+      const VirtualTime sent_at = driver.now();
+      if (pay(key, "", std::to_string(turn / 4)).status == 200) {
+        done.emplace_back(key, sent_at);
+      } else {
+        ASSERT_TRUE(is_ordinary) << seed << ' ' << turn;
+        ++refused;
+      }
+      const auto& [earlier, at] =
+          done[done.size() - 1 - random() % std::min<size_t>(done.size(), 500)];
+      if (driver.now() + 1s - at >= spec.key_lifetime) continue;
+      const Received repeat = pay(earlier, "", "newest");
+      ASSERT_TRUE(repeat.replayed || repeat.status == 410) << seed << ' ' << earlier;
+    }
+    EXPECT_LT(refused, 750);
+  }
+}
+
+TEST_F(KeysOfCallers, AHistoryOfTheThirdFormatIsCountedAlikeByAReplicaFromASnapshot) {
+  std::vector<Digest> hashes;
+  for (const bool restores : {false, true}) {
+    spec.key_limit = 2, spec.key_history = 300, spec.key_lifetime = 10min;
+    start(Format::kThird);
+    std::mt19937 random(1);
+    for (uint32_t turn = 0; turn < 1200; ++turn) {
+      if (turn == 400) driver.replica().raise_format(Format::kFourth);
+      if (restores && turn % 50 == 1) driver.restore();
+      pay(random() % 3 > 0 ? std::to_string(turn) : uuid_at(driver.now(), turn));
+      driver.run_for(1s);
+    }
+    hashes.push_back(driver.snapshot());
+  }
+  EXPECT_EQ(hashes[0], hashes[1]);
+}
+
+TEST(CallerOfAnInput, IsEncodedBeforeItsKey) {
+  const Bytes encoded =
+      encode(Input(ClientInput{"k", {"GET", "/"}, CallerIdentity{"h", "t", true}, true}));
+  EXPECT_EQ(to_hex(encoded), "00010001680174010001016b03474554012f0000");
+  EXPECT_EQ(encode(decode<Input>(encoded).value()), encoded);
+}
+
+TEST_F(KeysOfCallers, ATokenIsRememberedAsLongAsItsRepliesHoweverManyFollow) {
+  const std::string cookie = "Cookie: a=b\r\n";
+  pay("foreign", bearer("theirs") + cookie);
+  for (int token = 0; token < 1000; ++token) {
+    pay(std::to_string(token), bearer(std::to_string(token)) + cookie);
+    log_token(std::to_string(token));
+  }
+  pay("waiting", bearer("not taken yet") + cookie);
+  driver.deliver(CheckedToken{sha256("not taken yet")});
+  driver = Driver("puppet", spec, driver.replica().export_state().value());
+  driver.restore();
+  for (int token = 0; token < 1000; ++token)
+    ASSERT_TRUE(pay(std::to_string(token), cookie, "last").replayed) << token;
+  EXPECT_TRUE(pay("waiting", cookie, "last").replayed);
+  EXPECT_EQ(pay("0", "Cookie: a=c\r\n", "last").status, 422);
+  EXPECT_EQ(pay("0", bearer("theirs") + cookie).status, 422);
+  EXPECT_EQ(pay("foreign", cookie, "last").status, 422);
+}
+
+TEST_F(KeysOfCallers, ATokenInUseOutlastsEveryTurnOfTheTableAndTakesNoRepliesPlace) {
+  start_with_room(3, 1000);
+  log_token("ours");
+  for (int key = 0; key < 50; ++key) {
+    pay(std::to_string(key), bearer("ours"));
+    ASSERT_TRUE(pay(std::to_string(std::max(key - 2, 0)), "", "next").replayed) << key;
+  }
+  for (int key = 50; key < 70; ++key) pay(std::to_string(key), "", "next");
+  EXPECT_TRUE(pay("69", bearer("next")).replayed);
+  EXPECT_EQ(pay("69", bearer("ours")).status, 422) << "it has gone with its replies";
+}
+
+TEST_F(KeysOfCallers, AReplyOfTheSecondFormatIsOpenedOnceItsTenantNamesItsToken) {
+  start(Format::kSecond);
+  driver.ask({.target = "/count", .key = "ours", .headers = bearer("first")});
+  driver.ask({.target = "/count", .key = "foreign", .headers = bearer("theirs")});
+  driver.replica().raise_format(Format::kFourth);
+  log_token("first");
+  ASSERT_EQ(pay("ours", "", "second").status, 422);
+
+  std::vector<KnownToken> known;
+  note_text_of_token(spec, "first", known);
+  driver.deliver(CheckedToken{from_hex(known.at(0).hash + known.at(0).print)});
+  EXPECT_TRUE(pay("ours", "", "second").replayed);
+  EXPECT_EQ(pay("foreign", "", "second").status, 422);
+}
+
+}  // namespace
+}  // namespace tercet::replica
