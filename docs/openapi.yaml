@@ -817,6 +817,7 @@ components:
         wasm: {type: string, description: "The module, in base64. It may first be compressed, as one Zstandard frame that states its size."}
         env: {type: array, items: {type: string}, description: "Each is KEY=VALUE."}
         allowed_calls: {type: array, items: {type: string}, description: "The origins that the guest may call."}
+        idempotent_origins: {type: array, items: {type: string}, description: "Each is ORIGIN or ORIGIN=HEADER: an allowed origin that acts once for each key, so that a call to it may be sent again."}
         caller_token: {type: string, minLength: 1, description: "Callers must then present it."}
         credential_headers: {type: array, items: {type: string}, description: "Headers that usually may change on a retry, but here must not."}
         key_scope: {type: array, items: {type: string}, description: "Headers each value of which has its own idempotency keys."}
@@ -866,6 +867,7 @@ components:
         key_history: {type: [integer, "null"]}
         key_lifetime_s: {type: [number, "null"]}
         allowed_calls: {type: [array, "null"], items: {type: string}}
+        idempotent_origins: {type: [array, "null"], items: {type: string}}
         caller_token: {type: [string, "null"], description: Not empty.}
         no_caller_token: {type: boolean, description: Anyone may call it.}
         credential_headers: {type: [array, "null"], items: {type: string}}

@@ -58,6 +58,7 @@ BackupFile BackupFile::of(const GuestSpec& spec, Bytes wasm, Bytes state) {
   settings.key_history = spec.key_history;
   settings.key_lifetime_s = to_seconds(spec.key_lifetime);
   settings.allowed_calls = spec.allowed_calls;
+  settings.idempotent_origins = spec.idempotent_origins.value;
   const KeyHeaders headers = key_headers_of(spec);
   settings.credential_headers = headers.compared;
   settings.ignored_headers = headers.ignored;

@@ -135,9 +135,6 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
       !room && !order.caller_token.empty()) {
     return refuse(Kind::kConflict, "{}", room.error().message);
   }
-  if (order.upgrade.to.key_headers.value && !format_rules::identifies_callers(state_.format()))
-    return refuse(Kind::kConflict,
-                  "the headers of keys can change only once the cluster has format 4");
   if (spec.retired.size() >= kMaxRetiredModules) {
     return refuse(Kind::kNotYet, "{} has had too many modules of late: try again", spec.name);
   }
@@ -160,6 +157,8 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   if (const Result<> valid = check_spec(next); !valid) {
     return refuse(Kind::kInvalid, "{}", valid.error().message);
   }
+  if (const Result<> fits = check_fits_format(next, next.format); !fits)
+    return refuse(Kind::kConflict, "{}", fits.error().message);
   const bool by_tenant = !order.by.tenant.empty();
   if (by_tenant) TERCET_TRY(quotas_.check(spec));
   TERCET_TRY(check_room(*guest, spec, by_tenant));

@@ -9,7 +9,6 @@
 #include "cluster/api/token_text.h"
 #include "cluster/membership/record_checks.h"
 #include "common/base/compression.h"
-#include "common/base/format_rules.h"
 #include "common/base/json.h"
 #include "common/model/caller_identity.h"
 #include "controller/core/host_name.h"
@@ -17,6 +16,7 @@
 #include "controller/main/module_check.h"
 #include "guest/replica/state_export.h"
 #include "node/core/credentials.h"
+#include "platform/http/idempotent_origin.h"
 #include "platform/net/address.h"
 
 namespace tercet::controller {
@@ -195,6 +195,10 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
   }
   TERCET_TRY(check_key_headers(revised(guest, next), key_headers_of(guest).scope));
   for (const std::string& origin : next.allowed_calls) TERCET_TRY(net::parse_origin(origin));
+  std::vector<std::string>& idempotent = next.idempotent_origins.value;
+  idempotent =
+      asked.idempotent_origins.value_or(http::still_allowed(idempotent, next.allowed_calls));
+  TERCET_TRY(http::check_idempotent_origins(idempotent, next.allowed_calls));
   return next;
 }
 
@@ -250,6 +254,8 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                     api::kReleaseRules));
   TERCET_TRY(convert(spec.key_lifetime, "the keys' lifetime", asked.key_lifetime_s * 1000));
   for (const std::string& origin : asked.allowed_calls) TERCET_TRY(net::parse_origin(origin));
+  TERCET_TRY(http::check_idempotent_origins(asked.idempotent_origins, asked.allowed_calls));
+  spec.idempotent_origins = {asked.idempotent_origins};
   if (!asked.caller_token.empty()) {
     const Result<std::string> token = api::clean_token("caller_token", asked.caller_token);
     TERCET_TRY(token);
@@ -308,9 +314,6 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
     deployment->spec.format = deployment->least_format = replica::format_of_export(*origin);
   if (const Result<> valid = check_key_headers(deployment->spec); !valid)
     return refuse(Kind::kInvalid, "{}", valid.error().message);
-  if (!asked.key_scope.empty())
-    deployment->least_format =
-        std::max(deployment->least_format, format_rules::identifies_callers.first);
   TERCET_TRY(check_may_unpack(deployment->spec, applicant));
   const Outcome<CheckedModule> checked =
       check_module(deployment->wasm, deployment->spec, origin ? ByteView(*origin) : "");

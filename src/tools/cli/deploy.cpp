@@ -64,6 +64,10 @@ void add_deploy(Command root) {
   add_limit_options(command, guest);
   command.option("--allow-call", &guest.allowed_calls, "An origin that it may call")
       .value_name("ORIGIN");
+  command
+      .option("--idempotent-origin", &guest.idempotent_origins,
+              "One of those that acts once for each key, so that calls to it may be sent again")
+      .value_name("ORIGIN[=HEADER]");
   options.secrets.add_caller_token_options(
       command, guest.caller_token,
       "A bearer token that callers must show. Or set TERCET_CALLER_TOKEN");
