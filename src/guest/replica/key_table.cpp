@@ -104,10 +104,10 @@ void KeyTable::set_limits(const GuestSpec& spec, VirtualTime now) {
   count_limit_ = spec.key_limit;
   byte_limit_ = ReplicaMemory(spec).key_records;
   ordinary_limit_ = size_t{spec.key_limit} + spec.key_history;
+  history_.set_limits(spec, forgotten_.stamps());
   // So that a shorter lifetime makes room at once.
   while (history_.keeps_ordinary_keys() && ordinary_keys() > 0 && forget_expired(now)) {
   }
-  history_.set_limits(spec, forgotten_.stamps());
   if (!shrinks) return;
   while (counted_records() > count_limit_ || records_.size() > byte_limit_) forget_oldest(now);
   records_.discard_spare_blocks();

@@ -58,7 +58,7 @@ TEST_F(Retries, OneThatAwaitsItsSavingJoinsOnlyAnOriginalThatDoesSoToo) {
 
 TEST_F(Retries, OneWithOtherCredentialsNeverGetsTheOriginalsReply) {
   const Heard& original = send_and_stall("key", "X-Api-Key: a\r\n");
-  for (const ByteView headers : {"X-Api-Key: b\r\n", "X-Api-Key: a\r\nStripe-Account: c\r\n", ""}) {
+  for (const ByteView headers : {"X-Api-Key: b\r\n", "X-Api-Key: a\r\nCookie: c\r\n", ""}) {
     send("key", Await::kReply, {}, 1, headers);
   }
   ASSERT_TRUE(is_answered(original, 5s) && is_answered(answers.back(), 5s));
