@@ -37,6 +37,8 @@ constexpr Rule keeps_keys_for_their_lifetime{Format::kFourth};
 // A reply that says "nothing was done" is not recorded under its key.
 constexpr Rule frees_keys{Format::kFourth};
 
+// An assignment may name archivers, and a spec has ArchiveSettings.
+constexpr Rule has_archive{Format::kFourth};
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
 // commits cost, so it goes by the format of the guest's settings.
 constexpr Rule manages_store_space{Format::kFourth};
