@@ -1,5 +1,7 @@
 """What `tercet upgrade` may do to a guest's memory, and the options that say so."""
 
+import concurrent.futures
+
 from harness import BUILD, ClusterTest, fresh_key, request, wait_until
 
 GUESTS = BUILD / "tests/unit/guest/replica"
@@ -45,6 +47,16 @@ class Memory(ClusterTest):
         self.upgrade("--done-at=look")
         self.assertEqual(self.count(), 2)
 
+    def test_racing_upgrades_are_refused_before_they_suspend_their_guest(self):
+        self.serve("puppet", "--slip-burst=3", "--slip-refill=1h", "--deadline=200ms")
+
+        def upgrade_until_refused(racer):
+            return next(done for turn in range(100) if (done := self.upgrade(f"--env=V={racer}.{turn}", check=False)).returncode)
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            for refused in pool.map(upgrade_until_refused, range(5)):
+                self.assertRefused(refused, "budget of slips")
+        self.assertEqual(self.count(), 1)
+
     def test_a_crash_stands_once_a_later_requests_reply_has_left(self):
         """This server reads the first request, answers the second, and then crashes on the first."""
         url = self.serve("server", "--listen", "--env=STYLE=close", "--env=SCRIPT=ar1ar2s2s1")
@@ -55,3 +67,19 @@ class Memory(ClusterTest):
         self.upgrade("--force", "--unset-env=SCRIPT")
         self.assertProblem(self.cluster.insist("shop", "GET", "/crash", headers=bad), 502)
         self.assertEqual(self.cluster.insist("shop", "GET", "/count", headers=good).body, b"1")
+
+
+class WithASeatDown(ClusterTest):
+    def test_new_settings_wait_for_the_seat_and_lose_no_input(self):
+        cluster = self.start(hosts=3)
+        url = cluster.report("deploy", "shop", GUESTS / "puppet.wasm")["url"]
+        self.assertEqual(cluster.insist("shop", "GET", "/count").body, b"1")
+        cluster.kill("h3")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            upgrade = pool.submit(cluster.report, "upgrade", "shop", "--rate-limit=5000")
+            wait_until("it is ordered", lambda: cluster.guest("shop")["upgrading"] or upgrade.done())
+            parked = fresh_key() | {"Prefer": "respond-async"}
+            wait_until("an input is saved", lambda: request("GET", url + "/count", headers=parked).status == 202)
+            cluster.up()
+            self.assertEqual(upgrade.result()["revision"], 1)
+        self.assertEqual(cluster.insist("shop", "GET", "/count").body, b"3")

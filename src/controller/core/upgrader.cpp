@@ -2,6 +2,7 @@
 
 #include "common/base/format_rules.h"
 #include "common/base/hash.h"
+#include "common/model/slips.h"
 #include "common/runtime/offload.h"
 #include "controller/core/spec_check.h"
 #include "controller/placement/room.h"
@@ -120,6 +121,7 @@ void Upgrader::place_unless_behind(Place caller) {
 Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   const Guest* guest = state_.find(order.from.id);
   if (!guest) return was_stopped(order);
+  TERCET_TRY(check_slips(*guest));
   GuestRecord record = guest->record;
   GuestSpec& spec = record.spec;
   if (spec.upgrade || spec.revision != order.from.revision || order.id == record.upgrade_id) {
@@ -157,6 +159,23 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   return record;
 }
 
+// Each upgrade is a slip. Beyond its budget a guest is soon suspended for each further one, and
+// commands that queue up would each wait for that. So it is then upgraded only as fast as slips are
+// paid off. To refuse altogether would keep a tenant from mending what makes its guest slip.
+Outcome<> Upgrader::check_slips(const Guest& guest) const {
+  const RealTime now = context_.loop.now();
+  const Timing& timing = guest.record.spec.timing;
+  const auto last = slip_paid_at_.find(guest.id());
+  if (last == slip_paid_at_.end() || last->second <= now || !guest.ladder ||
+      slips_left(timing, guest.ladder->paid_at - now) > 0) {
+    return {};
+  }
+  return refuse(Kind::kForbidden,
+                "{} has spent its budget of slips, and each upgrade takes one, so more now would "
+                "suspend it: wait {} s",
+                guest.name(), std::chrono::ceil<std::chrono::seconds>(last->second - now).count());
+}
+
 Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next, bool by_tenant) const {
   const placement::Demand now = start_of(guest.record.spec).demand;
   const placement::Demand then = start_of(next).demand;
@@ -192,6 +211,7 @@ void Upgrader::place_order(Place caller) {
     context_.log(
         fmt::format("{}: upgrade {} is ordered", guest->name(), record->spec.upgrade->to.number));
     state_.revise(*record, record->assignment, caller->order.caller_token);
+    slip_paid_at_[guest->id()] = context_.loop.now() + record->spec.timing.slip_refill;
     const Revision& to = record->spec.upgrade->to;
     actions_.note(caller->order.by, {"upgrade", guest->name(), guest->tenant(),
                                      fmt::format("revision {}, module {}", to.number, to.module)});
@@ -251,6 +271,8 @@ void Upgrader::conclude(const Guest& guest, const UpgradeOutcome& outcome) {
 }
 
 void Upgrader::tick() {
+  std::erase_if(slip_paid_at_,
+                [&](const auto& item) { return item.second <= context_.loop.now(); });
   for (auto next = callers_.begin(); next != callers_.end();) {
     const Place caller = next++;
     if (context_.loop.now() >= caller->deadline) {

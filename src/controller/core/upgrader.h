@@ -5,6 +5,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "controller/core/action_log.h"
 #include "controller/core/cluster_state.h"
@@ -46,6 +47,7 @@ class Upgrader {
 
   // The guest's record with the order in it.
   Outcome<cluster::GuestRecord> check(const UpgradeOrder& order) const;
+  Outcome<> check_slips(const Guest& guest) const;
   Outcome<> check_room(const Guest& guest, const GuestSpec& next, bool by_tenant) const;
   void place_unless_behind(Place caller);
   void place_order(Place caller);
@@ -62,6 +64,8 @@ class Upgrader {
   const StatusReporter& reporter_;
   ActionLog& actions_;
   std::list<Caller> callers_;
+  // When the slip of a guest's last upgrade will have been paid off, until then.
+  std::map<GuestId, RealTime> slip_paid_at_;
 };
 
 }  // namespace tercet::controller

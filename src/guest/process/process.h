@@ -41,6 +41,8 @@ class Process {
   bool is_server() const { return context_.server.has_value(); }
   const Executable& executable() const { return executable_; }
   SaveWish save_wish() const { return context_.state.saves; }
+  // Whether any of its files has a byte.
+  bool has_data() const { return context_.files->nodes().used_blocks() > 0; }
   // As the FileSystem's.
   uint64_t file_writes() const { return context_.files->writes(); }
   // Of the last call to the host that gave one.

@@ -449,10 +449,7 @@ VirtualTime Engine::next_step_while_busy() const {
   if (!supervisor_.is_serving()) return supervisor_.next_step();
   const bool gives_result = supervisor_.owes_results() && process().phase() == Phase::kWaiting;
   const VirtualTime next = gives_result ? now : next_step_of_serving();
-  if (!is_closed()) return next;
-  const Supervisor::Order& order = *supervisor_.plain().order;
-  const VirtualTime limit = now < order.until ? order.until : end_of_finishing();
-  return std::max({now, order.from, has_finished() ? now : std::min(next, limit)});
+  return is_closed() ? finishing().next_step(next) : next;
 }
 
 bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t limit) {
@@ -464,16 +461,15 @@ bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t lim
   if (!supervisor_.is_serving()) return supervisor_.step(time, horizon, limit);
   if (is_closed()) {
     process().jump_to(time);
-    const bool is_in_time = has_finished();
-    if (is_in_time || time >= end_of_finishing()) {
-      conclude_finishing(is_in_time, time);
+    if (finishing().is_over()) {
+      conclude_finishing(time);
       return true;
     }
   }
   if (supervisor_.owes_results() && process().phase() == Phase::kWaiting) {
     supervisor_.give_owed_result();
   } else if (next_step_of_serving() <= time) {
-    serve(time, is_closed() ? std::min(horizon, end_of_finishing()) : horizon, limit);
+    serve(time, is_closed() ? std::min(horizon, finishing().end()) : horizon, limit);
   }
   return true;
 }
@@ -483,39 +479,14 @@ bool Engine::has_input_for_save() const {
   return supervisor_.takes_result_in_save() && awaits_calls() && has_input_in_time();
 }
 
-// Or else there is nothing to wait for. A call that is still open at the limit is left to the new
-// program.
-bool Engine::has_finished() const {
-  const Supervisor::Order& order = *supervisor_.plain().order;
-  if (order.upgrade.force || order.terms().keeps_running || is_halted() || !plain_.refusal.empty())
-    return true;
-  return supervisor_.is_at_rest() && requests_.size() == 0 &&
-         (!awaits_calls() || process().now() >= order.until);
-}
-
-// A program that was kept only by its calls is not refused for a timer that fires just at the
-// limit.
-VirtualTime Engine::end_of_finishing() const {
-  constexpr Duration kTimeToComeToRest = 1s;
-  const bool has_only_calls = requests_.size() == 0 && awaits_calls() && !finishes_as_format3();
-  return supervisor_.plain().order->until + (has_only_calls ? kTimeToComeToRest : 0s);
-}
-
-void Engine::conclude_finishing(bool is_in_time, VirtualTime time) {
+void Engine::conclude_finishing(VirtualTime time) {
   inbox_.put_back();
   look_ahead();
-  const Supervisor::Order& order = *supervisor_.plain().order;
-  std::string refusal = std::exchange(plain_.refusal, {});
-  if (refusal.empty() && !order.upgrade.force && is_halted()) {
-    refusal = "the old program has halted, so it cannot save. --force gives up its memory";
-  } else if (!is_in_time && order.is_of_format3()) {
-    refusal = Format3Upgrade::kLateFinish;
-  } else if (!is_in_time) {
-    refusal = explain_late_finish(requests_.size() > 0, order.limit_or(Supervisor::kFinishLimit));
-  }
+  std::string refusal = finishing().refusal();
+  plain_.refusal.clear();
   plain_.calls_before_upgrade = plain_.calls.last_number();
   if (!refusal.empty()) return supervisor_.refuse_upgrade(std::move(refusal), time);
-  order.terms().keeps_running ? supervisor_.change_settings(time) : supervisor_.begin_upgrade(time);
+  supervisor_.begin_upgrade(time);
 }
 
 void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {

@@ -12,6 +12,7 @@
 #include "common/model/lifecycle.h"
 #include "guest/replica/engine_state.h"
 #include "guest/replica/exported_core.h"
+#include "guest/replica/finishing.h"
 #include "guest/replica/key_judge.h"
 #include "guest/replica/memories.h"
 #include "guest/replica/output_arena.h"
@@ -121,9 +122,10 @@ class Engine final : private Supervisor::Effects {
   }
   bool awaits_calls() const { return plain_.calls.has_any_through(plain_.calls_before_upgrade); }
   bool has_input_for_save() const;
-  bool has_finished() const;
-  VirtualTime end_of_finishing() const;
-  void conclude_finishing(bool is_in_time, VirtualTime time);
+  Finishing finishing() const {
+    return {supervisor_, requests_.size() > 0, awaits_calls(), plain_.refusal};
+  }
+  void conclude_finishing(VirtualTime time);
   void wake(VirtualTime time);
   void run_guest(VirtualTime horizon, uint64_t limit);
   [[gnu::cold]] void rehearse(uint64_t budget);

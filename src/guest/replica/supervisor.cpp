@@ -302,11 +302,12 @@ bool Supervisor::takes_result_in_save() const {
          process_->phase() == Phase::kWaiting && plain_.results.value.has_room();
 }
 
-// To have asked to save proves nothing: an SDK may do that for every program.
+// To have asked to save proves nothing: an SDK may do that for every program. Nor does an empty
+// file.
 bool Supervisor::would_lose_memory() const {
   const Order& order = *plain_.order;
   return !order.is_of_format3() && !order.upgrade.force && !order.terms().discards_memory &&
-         !plain_.is_unused.value && process_->file_count() == 0;
+         !plain_.is_unused.value && !process_->has_data();
 }
 
 // The process may be in the midst of anything. It is opened again, as from a snapshot.
@@ -338,6 +339,7 @@ void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
 
 void Supervisor::begin_upgrade(VirtualTime at) {
   TERCET_CHECK(is_finishing());
+  if (plain_.order->terms().keeps_running) return change_settings(at);
   const bool force = plain_.order->upgrade.force;
   const bool saves = process_->save_wish() != guest::SaveWish::kNever && !force;
   if (!saves && would_lose_memory()) return refuse_upgrade(kMemoryWouldGo, at);

@@ -168,7 +168,6 @@ class Supervisor {
   // While it is finishing: whether the old program has no work of its own in hand.
   bool is_at_rest() const;
   // One of these ends the finishing.
-  void change_settings(VirtualTime at);
   void begin_upgrade(VirtualTime at);
   void refuse_upgrade(std::string why, VirtualTime at);
 
@@ -197,6 +196,7 @@ class Supervisor {
 
   Format3Upgrade as_format3() const;
   bool would_lose_memory() const;
+  void change_settings(VirtualTime at);
   guest::Phase phase_in_trial() const;
   void step_trial(VirtualTime time, VirtualTime horizon, uint64_t limit);
   void run_in_trial(VirtualTime horizon, uint64_t limit);

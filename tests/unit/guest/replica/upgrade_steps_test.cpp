@@ -290,6 +290,12 @@ TEST(UnsavedMemory, NeedsNoLeaveOnceTheGuestSavesOrStores) {
   EXPECT_EQ(storing.upgrade(next), "");
 }
 
+TEST(UnsavedMemory, IsGuardedThoughTheGuestHasAnEmptyFile) {
+  Driver driver = counting("puppet", spec_with({}), {});
+  ASSERT_EQ(driver.ask({"/append/0"}).number(), 0);
+  EXPECT_THAT(driver.upgrade(spec_with({})), HasSubstr("--discard-memory"));
+}
+
 TEST(UnsavedMemory, IsGuardedAfterARestoreAndInAGuestOfAnEarlierFormat) {
   GuestSpec old = spec_with({});
   old.format = Format::kThird;
@@ -328,6 +334,27 @@ TEST(NewSettings, TakeEffectInTheMidstOfARequestAndOfACall) {
   EXPECT_EQ(driver.ask({"/append/1000000"}).number(), 2'000'000);
   EXPECT_EQ(driver.ask({"/trap", "after a mess"}).status, 500);
   EXPECT_EQ(calls_of(driver), 1);
+}
+
+TEST(NewSettings, DoNotReviveAGuestThatIsHeld) {
+  Driver driver = counting("puppet", spec_with({}), {.keeps_running = true});
+  driver.ask({"/trap", "after a call"});
+  EXPECT_THAT(driver.upgrade(spec_with({})), HasSubstr("only as it is revived"));
+  EXPECT_EQ(driver.replica().lifecycle(), Lifecycle::kHalted);
+}
+
+TEST(NewSettings, MayComeAtAnyMomentOfACrashAndItsUndoing) {
+  GuestSpec spec = spec_with({});
+  Driver driver = counting("puppet", spec, {.keeps_running = true});
+  int count = 1;
+  for (Duration delay = 1us; delay < 100ms; delay = delay * 3 / 2) {
+    const InputId crash = driver.send({"/trap", "after a mess"});
+    driver.run_for(delay);
+    ++spec.memory_mib;
+    EXPECT_EQ(driver.upgrade(spec), "");
+    EXPECT_EQ(next_count(driver), ++count);
+    EXPECT_EQ(driver.reply_to(crash).value().status, 500);
+  }
 }
 
 TEST(NewSettings, DoNotChangeWhatTheReplayOfACrashRepeats) {
