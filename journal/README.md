@@ -42,6 +42,8 @@ before any code.
 ## Running a guest
 
 - [The interpreter](interpreter.md): a register machine that counts only when it jumps.
+- [Guests say ready and saved](guests-say-ready-and-saved.md): a poll ends nothing, results are delivered again, and Go's watchdog returns.
+- [Settings with no restart](settings-with-no-restart.md), and memory that goes only with its tenant's leave.
 - [Superinstructions](superinstructions.md): 58% fewer jumps bought 9%, so the guess about the bottleneck was wrong.
 - [Interpreting large programs](large-programs.md): Go's gotos and pointers, and half the jumps for little gain.
 - [Large modules](large-modules.md): a validator of our own, standbys, and a pause that turned out to be replay.
@@ -182,10 +184,6 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A timer's later call holds the time, and is charged twice](a-later-call-held-the-time.md): previews with false clocks mended that, and were undone.
 - [A timer's later call takes the key of a like order](a-later-call-takes-a-like-orders-key.md), which commit 9f02c04a did not.
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
-- [An upgrade lets a bad request hold a server](an-upgrade-released-a-bad-requests-replies.md): its order releases the replies that were withheld.
-- [A look cuts a C server's save short](a-look-cut-a-c-save-short.md): three mends failed.
-- [Busy workers bar an upgrade](busy-workers-bar-an-upgrade.md): nothing tells them from a long job.
-- [A Go program that warms up never takes over](a-warm-up-never-takes-over.md), if it looks at its sockets only early on.
 - [Limits that stand](limits-that-stand.md): those that were known before.
 
 ### Mended in part
@@ -205,7 +203,6 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.
 - [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. The core thread now takes guests in turn, but with almost no CPU they still wait.
 - [A bad request held a concurrent server](a-bad-request-held-a-go-server.md): other replies now wait for its handler. It still does if that handler waits before it crashes.
-- [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): calls' results now get through, but new requests still do not. A watchdog for those was undone.
 - [A restore charged a timer's work twice](restore-charges-a-timer-twice.md): a rehearsal now finds what a timer's bytes are for. It still can if the timer's next call does not carry them.
 - [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it. It still can if an honest seat fails too, and no controller heard the gateway.
 - [A call timed out because its result was parked](a-parked-result-timed-out.md): a result now stops its guest's clock, and so its later outputs and its backups.
@@ -216,7 +213,6 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A stall halved a guest's speed](a-stall-halved-a-guests-speed.md). Noise that is taken for a straggler still can.
 - [A refusal hid an unknown outcome](a-refusal-hid-an-unknown-outcome.md): only a header told the guest that an earlier sending may have been carried out. A true refusal can now give status 0.
 - [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2. A callers' token can still be forged there.
-- [A look for results kept a Go handler's crash from being undone](a-look-kept-a-go-crash-from-being-undone.md): it came while the handler had only yielded. It still can if the handler yields very often.
 - [HAProxy refused a reply for its headers](haproxy-refuses-a-replys-headers.md): many now pass, but a name of over 255 bytes still does not.
 - [A tenant's start took another's standby](a-start-took-anothers-standby.md): now only from a tenant with more guests. Still open in a full cluster.
 
@@ -271,6 +267,14 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 ### Crashes, upgrades and backups of a guest
 
+- [Racing upgrades hung](racing-upgrades-spent-the-slips.md): they had spent the guest's slips.
+- [A held guest took minutes to revive](kept-requests-stalled-their-replicas.md): its replicas kept encoding all that it had kept.
+- [An upgrade lets a bad request hold a server](an-upgrade-released-a-bad-requests-replies.md): mended by [stated steps](guests-say-ready-and-saved.md).
+- [A look cuts a C server's save short](a-look-cut-a-c-save-short.md): mended by [stated steps](guests-say-ready-and-saved.md).
+- [Busy workers bar an upgrade](busy-workers-bar-an-upgrade.md): mended by [stated steps](guests-say-ready-and-saved.md).
+- [A Go program that warms up never takes over](a-warm-up-never-takes-over.md): mended by [stated steps](guests-say-ready-and-saved.md).
+- [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): mended by [stated steps](guests-say-ready-and-saved.md).
+- [A look for results kept a Go handler's crash from being undone](a-look-kept-a-go-crash-from-being-undone.md): mended by [stated steps](guests-say-ready-and-saved.md).
 - [A refused upgrade and a crash lost confirmed commits](refused-upgrade-loses-a-payment.md): a charge that the journal did not record.
 - [A held guest dropped inputs that had their 202](held-guest-drops-saved-inputs.md): only the gateway knows who may be refused.
 - [An undone `--force` let one request halt the guest](undone-force-lets-a-request-halt-the-guest.md): two savepoints are needed at once.
@@ -354,7 +358,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [JavaScript kept a date that was set to NaN](javascript-keeps-a-date-that-is-set-to-nan.md): the setters did not store it.
 - [Go's `Serve` turned a bad status into 200](go-serve-turns-a-bad-status-into-200.md): it took a status of 0 for an interim one.
 - [Go's `Serve` passed a cut reply for a whole one](go-serve-passes-a-cut-reply.md): it made up the length.
-- [A Go guest's look for results held them back](go-look-holds-results-back.md): it waited though no crash could be undone. It still does in a server on `Listen`.
+- [A Go guest's look for results held them back](go-look-holds-results-back.md): it waited though no crash could be undone.
 - [A Go job lost its calls' results](go-job-loses-its-calls-results.md): each garbage collection fetched one more, and the oldest was dropped.
 - [Two readers in the Go SDK lost a result](go-two-readers-lose-a-result.md): one asked while the other made its buffer.
 - [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.

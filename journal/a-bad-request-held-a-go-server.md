@@ -20,3 +20,5 @@ A backup has such replies under their keys, and none is made of a moment whose r
 
 No design mends that for every server. The other reply may follow from what the bad request wrote to memory, so once it has left, that request cannot be undone without a wrong answer.
 It could be withheld until the first request has ended. But that one may be waiting for the very client that awaits the reply, and one slow request would delay all others.
+
+**Later.** That is now a stated limit. `test_a_crash_stands_once_a_later_requests_reply_has_left` has the scene, and demands that the reply stands and that the bad request gets 502.

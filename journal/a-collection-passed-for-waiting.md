@@ -9,7 +9,7 @@ Found by: a developer, while undoing [a watchdog](go-watchdog-lets-an-upgrade-cu
 **The cause.** Go's runtime polls its sockets, without waiting, several times in each garbage collection. After 64 such looks a server counts as waiting, since some servers never do anything else. An upgrade took that to mean that it had finished.
 Two relatives: an event loop in any language that polls between the slices of a job, and a new Go program that took over in the middle of a migration, whose failure was then not undone.
 
-**The mend.** A server that has ever blocked for a request, or has Go's runtime, is expected to block when it has nothing to do. Its looks end the wait only if it sleeps between them, or does next to nothing. [listening.md](../docs/listening.md#a-server-that-looks-while-it-works) has the rule.
+**The mend.** A server that has ever blocked for a request, or has Go's runtime, is expected to block when it has nothing to do. Its looks end the wait only if it sleeps between them, or does next to nothing. listening.md has the rule.
 Any other server is treated as before. So is every server until its guest has format 3. Which requests a server is given, and when, has not changed.
 
 | another way | why not |

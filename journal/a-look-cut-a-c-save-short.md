@@ -2,7 +2,7 @@
 
 Script: `a-look-cuts-a-c-save-short-again`. The script was lost, and the scene was rebuilt from the tester's description.
 
-Found by: a tester. **It is still open.** Commit 9f02c04a has it too.
+Found by: a tester. Commit 9f02c04a has it too.
 
 **How it shows.** A C server opens its file, and sleeps and looks for events while it saves. The upgrade succeeds, and the file is empty. Likewise, a new program that fails just after 64 looks has taken over by then.
 
@@ -19,3 +19,5 @@ Each of these harmed a server that obeys `tercet.h`, so none was kept. A server 
 **Tests.** `Listening.OpenBugLetsALookEndTheSaveOfAServerWithoutThreads` and `OpenBugLetsALookEndTheStartOfAServerWithoutThreads` are expected to fail.
 `ALookForEventsInPassingDoesNotEndASave` and `ALookForEventsInPassingDoesNotEndAStart` had those scenes at 1ffbece4. They now have a server that may have threads, which is all that is mended.
 Even its save is ended by 256 looks in a row with no sleep between them: `OpenBugLetsHundredsOfLooksEndTheSaveOfAServerWithThreads` is expected to fail too.
+
+**Later.** [Stated steps](guests-say-ready-and-saved.md) mended what was left, and replaced the tests that were expected to fail.

@@ -19,3 +19,5 @@ The script `go-look-outlasts-a-handler-that-yields-often` shows it with 1,000 yi
 
 **Tried, and not kept.** In a copy of the SDK, the look was skipped if `Serve` had read a request in the last second. That script then had all 60 crashes undone. Nothing else was run on it.
 It leaves handlers that take longer, and servers on `Listen`. It reads the clock for each request. And the tests of the look itself would have to be aimed anew, since it would come a second later.
+
+**Later.** [Stated steps](guests-say-ready-and-saved.md) mended what was left, and replaced the tests that were expected to fail.

@@ -18,3 +18,5 @@ A result also ends the undoing, but does not clear the note: the host may have g
 **What is left.** The SDK does not see the requests of a server on `Listen`, so there each look still waits. `test_go_holds_no_result_back_beside_a_job_in_a_server_on_listen` is expected to fail.
 No mend was tried for that. It would have to follow each read of net/http's server, and a mistake there would let a crashed handler's writes stand.
 With `Serve`, a look still waits while the newest request is unanswered and no call has followed it. That is the earlier mend's purpose.
+
+**Later.** [Stated steps](guests-say-ready-and-saved.md) mended what was left, and replaced the tests that were expected to fail.

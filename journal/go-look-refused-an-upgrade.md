@@ -13,3 +13,5 @@ Found by: a tester. Commit 9f02c04a does not have it.
 **The tests** are that mend's. None shows the refusal itself, which needs a coincidence.
 
 **What is left.** A server on `Listen` still yields so, and by reading can still be refused. That has the same expected failure as the results that it holds back.
+
+**Later.** [Stated steps](guests-say-ready-and-saved.md) mended what was left, and replaced the tests that were expected to fail.

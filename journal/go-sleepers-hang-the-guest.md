@@ -21,3 +21,5 @@ The host never hears from such a runtime.
 an upgrade [cut a job short](go-watchdog-lets-an-upgrade-cut-a-job-short.md), a failing migration or handler [was not undone](go-watchdog-lets-a-failing-upgrade-take-over.md), and a restore [charged twice](go-watchdog-makes-a-restore-charge-twice.md).
 A second try had upgrades discount its looks, and left a handler alone for 10 s. Those three scripts then passed, but a longer handler, or work after a reply, was as exposed as before.
 Until it ends, such work cannot be told from work that never will. Lost work and double charges are worse than this hang.
+
+**Later.** [Stated steps](guests-say-ready-and-saved.md) mended what was left, and replaced the tests that were expected to fail.

@@ -68,7 +68,7 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
   look_ahead();
 }
 
-Bytes Engine::save() const {
+Bytes Engine::save(bool with_kept_requests) const {
   return encode(EngineState{format_,
                             supervisor_.state(),
                             inbox_.state(),
@@ -78,7 +78,7 @@ Bytes Engine::save() const {
                             plain_,
                             {keys_.checked_tokens()},
                             {withheld_},
-                            {kept_.state()},
+                            {with_kept_requests ? kept_.state() : kept_.state_without_requests()},
                             {parked_}});
 }
 
@@ -705,7 +705,7 @@ void Engine::settle_tried(InputId id, const Key& key, ByteView encoded, VirtualT
 
 // A client who collects the reply to a request that is kept must not hear that it was dropped.
 void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
-  for (const auto& [id, key, stream, encoded, is_answered] : kept_.remove(first, last)) {
+  for (const auto& [id, key, stream, encoded, is_answered, sum] : kept_.remove(first, last)) {
     if (key && kept_.was_tried(*key)) {
       settle_tried(id, *key, encoded.view(), now);
       continue;

@@ -59,7 +59,8 @@ class Engine final : private Supervisor::Effects {
   void watch() { process().watch(); }
   void add_to(memory::GuestLines& lines);
   // All of the state that is not paged.
-  Bytes save() const;
+  Bytes save(bool with_kept_requests = true) const;
+  bool scrub_kept_requests(double fraction) { return kept_.scrub(fraction); }
 
   // For backups: see state_export.h.
   const KeyTable& keys() const { return keys_.table(); }

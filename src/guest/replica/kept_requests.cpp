@@ -3,13 +3,44 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
+#include "common/base/hash.h"
 
 namespace tercet::replica {
+namespace {
+
+uint64_t sum_of_kept(KeptRequests::Kept request) {
+  const SharedBytes body = std::exchange(request.encoded, {});
+  return checksum(encode(request, checksum(body.view())));
+}
+
+}  // namespace
 
 KeptRequests::KeptRequests(const State& state)
     : promised_(state.promised.begin(), state.promised.end()),
       tried_(state.tried.begin(), state.tried.end()) {
   for (const Kept& request : state.requests) add(request);
+}
+
+KeptRequests::State KeptRequests::state() const {
+  State state = state_without_requests();
+  state.requests.assign(requests_.begin(), requests_.end());
+  return state;
+}
+
+KeptRequests::State KeptRequests::state_without_requests() const {
+  return {.promised = {promised_.begin(), promised_.end()},
+          .tried = {tried_.begin(), tried_.end()}};
+}
+
+bool KeptRequests::scrub(double fraction) {
+  if (empty()) return true;
+  scrubs_owed_ += fraction * static_cast<double>(requests_.size());
+  while (scrubs_owed_ >= 1) {
+    scrubs_owed_ -= 1;
+    const Kept& request = requests_[next_scrubbed_++ % requests_.size()];
+    if (sum_of_kept(request) != request.sum) return false;
+  }
+  return true;
 }
 
 bool KeptRequests::has(const Key& key) const { return copies_.contains(encode(key)); }
@@ -31,6 +62,7 @@ bool KeptRequests::is_promised(const std::optional<Key>& key) const {
 void KeptRequests::add(Kept request) {
   // A copy, so that it does not keep its whole batch alive.
   request.encoded = SharedBytes(Bytes(request.encoded.view()));
+  request.sum = sum_of_kept(request);
   bytes_ += request.encoded.size();
   if (request.key) ++copies_[encode(*request.key)];
   requests_.push_back(std::move(request));
@@ -49,7 +81,10 @@ std::vector<KeptRequests::Kept> KeptRequests::remove(InputId first, InputId last
        at < std::ssize(requests_) && requests_[at].id <= last;) {
     const std::optional<Key>& key = requests_[at].key;
     const bool stays = is_promised(key) && copies_.at(encode(*key)) == 1;
-    if (stays) requests_[at].is_answered = true;
+    if (stays) {
+      requests_[at].is_answered = true;
+      requests_[at].sum = sum_of_kept(requests_[at]);
+    }
     removed.push_back(stays ? requests_[at++] : take(requests_.begin() + at));
   }
   return removed;

@@ -25,6 +25,7 @@ class KeptRequests {
     RandomStreams::Stream stream;
     SharedBytes encoded;
     bool is_answered = false;  // It has had 409, and must get no second reply.
+    uint64_t sum = 0;          // Of the rest, for scrub(). It is no part of the state.
 
     TERCET_FIELDS(id, key, stream, encoded, is_answered)
   };
@@ -37,11 +38,11 @@ class KeptRequests {
   };
 
   explicit KeptRequests(const State& state);
-  State state() const {
-    return {{requests_.begin(), requests_.end()},
-            {promised_.begin(), promised_.end()},
-            {tried_.begin(), tried_.end()}};
-  }
+  State state() const;
+  State state_without_requests() const;
+  // Rereads the next share of the requests. False if one has changed in memory. They may take
+  // hundreds of megabytes, which the guest must not stand still for.
+  bool scrub(double fraction);
 
   bool empty() const { return requests_.empty(); }
   size_t bytes() const { return bytes_; }
@@ -71,6 +72,8 @@ class KeptRequests {
   std::set<Bytes> promised_;
   std::set<Bytes> tried_;
   size_t bytes_ = 0;
+  size_t next_scrubbed_ = 0;
+  double scrubs_owed_ = 0;
 };
 
 }  // namespace tercet::replica

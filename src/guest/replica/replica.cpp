@@ -30,6 +30,15 @@ struct Replica::Parts {
   // has another checkpoint soon, at which the seats compare their cores.
   std::optional<Digest> idle_core;
   double scrubbed = 0;  // Rounds, since that was compared.
+
+  // For `idle_core`. It leaves out the kept requests, which are scrubbed a few at a time.
+  Digest digest_of_core() const {
+    return memories.hasher.bytes(engine->save(/*with_kept_requests=*/false));
+  }
+  // The same, given the core as it has just been saved.
+  Digest digest_of_core(ByteView saved) const {
+    return engine->kept().empty() ? memories.hasher.bytes(saved) : digest_of_core();
+  }
 };
 
 namespace {
@@ -187,7 +196,7 @@ Result<> Replica::provide(const std::string& module,
   if (parts.is_imported) TERCET_TRY((*engine)->finish_import());
   parts.engine = std::move(*engine);
   parts.core = {};
-  parts.idle_core = parts.memories.hasher.bytes(parts.engine->save());
+  parts.idle_core = parts.digest_of_core();
   return {};
 }
 
@@ -250,15 +259,13 @@ void Replica::hold(const HeldSpan& span) {
   change_idly([&] { parts_->engine->hold(span); });
 }
 
-bool Replica::is_core_unchanged() const {
-  return parts_->idle_core == parts_->memories.hasher.bytes(parts_->engine->save());
-}
+bool Replica::is_core_unchanged() const { return parts_->idle_core == parts_->digest_of_core(); }
 
 // A core that has gone wrong keeps the old digest, and so is still found.
 void Replica::change_idly(const std::function<void()>& change) {
   const bool was_sound = parts_->idle_core && is_core_unchanged();
   change();
-  if (was_sound) parts_->idle_core = parts_->memories.hasher.bytes(parts_->engine->save());
+  if (was_sound) parts_->idle_core = parts_->digest_of_core();
 }
 
 Lifecycle Replica::lifecycle() const { return parts_->engine->lifecycle(); }
@@ -303,14 +310,14 @@ std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_
 
 Replica::Snapshot Replica::snapshot() {
   Delta delta{.core = parts_->engine->save()};
-  parts_->idle_core = parts_->memories.hasher.bytes(delta.core);
+  parts_->idle_core = parts_->digest_of_core(delta.core);
   for (memory::PagedMemory* memory : parts_->memories.all()) memory->commit(delta);
   return {parts_->memories.hash(delta.core, parts_->hashes_as), std::move(delta)};
 }
 
 size_t Replica::begin_checkpoint(bool copying) {
   parts_->core = parts_->engine->save();
-  parts_->idle_core = parts_->memories.hasher.bytes(parts_->core);
+  parts_->idle_core = parts_->digest_of_core(parts_->core);
   parts_->copying = copying;
   size_t pages = 0;
   for (memory::PagedMemory* memory : parts_->memories.all()) pages += memory->freeze(copying);
@@ -400,6 +407,7 @@ size_t Replica::memory_size() const {
 bool Replica::scrub(double fraction) {
   // At the others' pace, rereading a full history would cost more than all else that it does.
   constexpr double kPaceOfHistory = 1.0 / 16;
+  if (parts_->engine && !parts_->engine->scrub_kept_requests(fraction)) return false;
   parts_->scrubbed += fraction;
   if (parts_->idle_core && parts_->scrubbed >= 1) {
     parts_->scrubbed = 0;

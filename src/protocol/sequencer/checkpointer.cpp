@@ -72,7 +72,7 @@ void Checkpointer::on_upgrade_ended() {
 void Checkpointer::note_run() {
   // With a seat down, a hash could not tell which of the other two is wrong.
   const Duration age =
-      std::max(ages_.checkpoint, parked_ > kCheckpointBytes ? ages_.snapshot : 0ns);
+      std::max(ages_.checkpoint, parked_ > kCheckpointBytes || keeps_much_ ? ages_.snapshot : 0ns);
   if (!checkpoint_due_) checkpoint_due_ = last_anchor_ + share_of(age, draw(marked_));
   if (!snapshot_due_) snapshot_due_ = last_anchor_ + share_of(ages_.snapshot, snapshot_share_);
 }

@@ -33,6 +33,8 @@ class Checkpointer {
   void hear_demand(Index executed, const GuestDemand& demand);
   // Repeating an upgrade takes a new replica long, so a snapshot follows each at once.
   void on_upgrade_ended();
+  // A held guest with many kept requests stands for as long as each checkpoint hashes them.
+  void set_keeps_much(bool keeps_much) { keeps_much_ = keeps_much; }
   // Replicas disagree about something, so look now.
   void hurry() { checkpoint_due_ = VirtualTime{}; }
   // So that even an idle guest's disks come to hold nothing older.
@@ -84,6 +86,7 @@ class Checkpointer {
   std::optional<VirtualTime> snapshot_due_;
   size_t log_weight_ = 0;  // Since then.
   bool replay_is_long_ = false;
+  bool keeps_much_ = false;
   bool is_upgrading_ = false;
   size_t snapshot_size_ = 0;  // Of its pages.
   size_t parked_ = 0;  // Each checkpoint hashes all that is parked, and each snapshot writes it.

@@ -520,6 +520,7 @@ void Sequencer::watch_replay(RealTime now) {
 }
 
 void Sequencer::hear_demand(const Progress& progress, RealTime now) {
+  checkpointer_.set_keeps_much(has_halted(lifecycle()) && tracker_.agreed_backlog().was_full());
   checkpointer_.hear_demand(progress.executed, progress.demand);
   watch_replay(now);
   forecast_.hear(progress.executed, progress.demand.next_activity);

@@ -215,5 +215,12 @@ TEST_F(CheckpointerTest, DuringASwapAnOldMajorityWaitsForTheNewOne) {
   EXPECT_EQ(unannounced(), hash(5, 1));
 }
 
+TEST_F(CheckpointerTest, AHeldGuestThatKeepsMuchIsHashedOnlyForItsSnapshots) {
+  take_first_snapshot();
+  checkpointer.set_keeps_much(true);
+  seal(sized_batch(4, 15s));
+  EXPECT_GT(checkpointer.due().value(), at(15s + kAge));
+}
+
 }  // namespace
 }  // namespace tercet::protocol
