@@ -182,6 +182,6 @@ class Description(ClusterTest):
         self.call("getQuota", 200, tenant="bob")
         self.call("revokeToken", 204, tenant="bob")
         self.call("forceRecovery", 409, guest="shop")
-        self.call("upgradeGuest", 200, {"env": ["VERSION=2"]}, guest="shop")
+        self.call("upgradeGuest", 200, {"env": ["VERSION=2"], "discard_memory": True}, guest="shop")
         self.call("moveGuest", 200, {"gateway": "g2"}, guest="shop")
         self.call("stopGuest", 204, guest="shop")
