@@ -14,7 +14,7 @@
 | A checkpoint of an idle replica | 820 to 1,400 ms | 210 to 310 ms |
 | A round of scrubbing | 120 to 260 ms at once | 7 to 40 ms, in pieces |
 
-**What is left.** The gain on a cluster was not shown. In two alternating pairs of runs, the old build spent 17 and 19 slips before the revival and the new 16 and 15, and all four revivals took 2 to 3 s. By reading, most of those slips come while the 100 MB are parked and recalled, since parked inputs are in the core too.
+**What is left.** The gain on a cluster was not shown. In three alternating pairs of runs, the old build spent 17, 19 and 17 slips before the revival and the new 16, 15 and 15, and all six revivals took 1.7 to 3.2 s. By reading, most of those slips come while the 100 MB are parked and recalled, since parked inputs are in the core too.
 The whole mend is to keep waiting inputs in pages, which are hashed only when they change.
 
 **Tests.** `KeptRequests.AreScrubbedAFewAtATime` and `AHeldGuestThatKeepsMuchIsHashedOnlyForItsSnapshots`.
