@@ -164,6 +164,8 @@ before any code.
 - [Limits at their maximum](limits-at-their-maximum.md): one rule too many for etcd, copies that nobody had counted, and a stall that was blamed on the wrong command.
 - [What a tenant may choose, and see](quotas-and-usage.md): a table of quotas, a count in each reply, and a profiler that the interpreter knows nothing of.
 - [JavaScript](javascript.md): an interpreter on an interpreter, and where its instructions went.
+- [JavaScript beside its two suites](javascript-conformance.md): which library replaced what, and what test262 and the Web Platform Tests found.
+- [Time zones and money in JavaScript](javascript-intl.md): the usual polyfill differed from Node in one date of nine, so the build reads Node's own ICU.
 
 ## Bugs, one by one
 
@@ -320,7 +322,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [JavaScript kept each joined signal](javascript-kept-each-joined-signal.md), and each made the next one dearer.
 - [JavaScript kept a listener that had been removed](javascript-kept-a-removed-listener.md), on its signal.
 - [JavaScript cancelled a stream that it was told to keep](javascript-cancelled-a-stream-it-was-to-keep.md)
-- [JavaScript pulls a stream only once for a read](javascript-pulls-a-stream-only-once.md). Open.
+- [JavaScript pulls a stream only once for a read](javascript-pulls-a-stream-only-once.md): a library has since replaced our streams.
 - [A server that had closed stdin could not be upgraded](closed-stdin-barred-an-upgrade.md): it was taken for one with threads.
 - [A Go guest's look for results got its upgrade refused](go-look-refused-an-upgrade.md), three times in a hundred.
 - [An open file let a saved server pay twice](an-open-file-let-a-saved-server-pay-twice.md): a mend that was undone.

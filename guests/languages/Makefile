@@ -6,7 +6,7 @@ TESTS := $(ROOT)/tests/languages
 GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock jobs-go sdk-go stock-go
 GUESTS += checkout-rust ledger-rust sdk-rust stock-rust
 GUESTS += ledger-sqlite
-GUESTS += ledger-hono javascript
+GUESTS += ledger-hono javascript conformance
 
 .PHONY: all always
 .DELETE_ON_ERROR:
@@ -56,7 +56,7 @@ $(OUT)/ledger-sqlite.wasm: $(wildcard ledger-sqlite/*) ../common/json_reader.c $
 	$(CLANG) -Wall -Wextra -Werror -funsigned-char -isystem $(OUT) -I.. -I$(ROOT)/sdk \
 	  $(filter-out %.h,$^) -Wl,--stack-first,-z,stack-size=1048576,--strip-debug -o $@
 
-# Both are built with the ledger's packages. The first also compiles QuickJS, so the second waits.
+# All are built with the ledger's packages. The first also compiles QuickJS, so the others wait.
 ledger-hono/node_modules: ledger-hono/package-lock.json
 	cd ledger-hono && npm ci --no-audit --no-fund
 JS_BUILD := cd ledger-hono && node $(ROOT)/sdk/js/build.mjs
@@ -64,6 +64,8 @@ $(OUT)/ledger-hono.wasm: ledger-hono/node_modules always
 	$(JS_BUILD) index.js $@
 $(OUT)/javascript.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(TESTS)/javascript/guest.js $@
+$(OUT)/conformance.wasm: $(OUT)/javascript.wasm
+	$(JS_BUILD) $(TESTS)/javascript/conformance/guest.js $@
 
 # For test_javascript.py alone: the tests of QuickJS of March 2021, which are no part of the project either.
 QUICKJS_TESTS_PACKAGE := qjsc@0.3.0

@@ -1,22 +1,24 @@
 // Makes a guest of a JavaScript or TypeScript program: node build.mjs src/index.js shop.wasm
 //
-// Run it in a project that has installed `esbuild` and `@scriptc/runtime`, which holds QuickJS's source.
+// Run it in a project that has installed the packages that `tercet new` names. `@scriptc/runtime` holds QuickJS's source.
 import { existsSync, mkdirSync, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import path from "node:path";
 import { fileURLToPath } from "node:url";
 
 import { buildEngine, linkGuest } from "./engine.mjs";
+import { bundleLibraries, LIBRARY_PACKAGES } from "./libraries.mjs";
 import { SYNTAX } from "./mends.mjs";
 
 const ENGINE_PACKAGE = "@scriptc/runtime";
+const PACKAGES = { [ENGINE_PACKAGE]: "0.1.7", esbuild: "0.28.2", ...LIBRARY_PACKAGES };
 const sdk = path.dirname(fileURLToPath(import.meta.url));
 const requireOfProject = createRequire(path.resolve("package.json"));
 
 async function bundle(entry) {
   const [fs, promises] = ["fs.js", "fs_promises.js"].map((name) => path.join(sdk, "node", name));
   const tercet = path.join(sdk, "tercet.js");
-  const { outputFiles } = await requireOfProject("esbuild").build({
+  const { outputFiles, metafile } = await requireOfProject("esbuild").build({
     stdin: {
       contents: `import { serve } from ${JSON.stringify(path.join(sdk, "web/serve.js"))};
                  import handler from ${JSON.stringify(path.resolve(entry))};
@@ -28,27 +30,31 @@ async function bundle(entry) {
     define: { "process.env.NODE_ENV": "process.env.NODE_ENV" }, // Or esbuild puts "development" there.
     bundle: true,
     write: false,
+    metafile: true,
     format: "iife",
     conditions: ["workerd", "worker"],
     ...SYNTAX,
   });
-  return Buffer.from(outputFiles[0].text);
+  return { source: Buffer.from(outputFiles[0].text), inputs: Object.keys(metafile.inputs) };
 }
 
-function findQuickJs() {
-  const found = requireOfProject.resolve.paths(ENGINE_PACKAGE)
-    .map((modules) => path.join(modules, ENGINE_PACKAGE, "vendor/quickjs-ng")).find(existsSync);
-  if (!found) throw new Error(`QuickJS is missing. Run: npm install --save-dev --save-exact ${ENGINE_PACKAGE}@0.1.7`);
-  return found;
+const folderOf = (name) => requireOfProject.resolve.paths(name).map((modules) => path.join(modules, name)).find(existsSync);
+
+function checkPackages() {
+  const missing = Object.entries(PACKAGES).filter(([name]) => !folderOf(name)).map((pair) => pair.join("@"));
+  if (missing.length) throw new Error(`Packages are missing. Run: npm install --save-dev --save-exact ${missing.join(" ")}`);
 }
 
 async function main([entry, output, ...rest]) {
   if (!output || rest.length) throw new Error("Usage: node build.mjs ENTRY.js OUTPUT.wasm");
-  const source = await bundle(entry);
+  checkPackages();
+  const { source, inputs } = await bundle(entry);
+  const libraries = await bundleLibraries(requireOfProject("esbuild"), sdk, inputs);
   mkdirSync(path.dirname(output), { recursive: true });
   // The lines of a stack trace are this file's.
   writeFileSync(`${output}.js`, source);
-  await linkGuest(await buildEngine(sdk, findQuickJs()), source, output);
+  const engine = await buildEngine(sdk, path.join(folderOf(ENGINE_PACKAGE), "vendor/quickjs-ng"));
+  await linkGuest(engine, [source, ...libraries], output);
 }
 
 main(process.argv.slice(2)).catch((error) => {

@@ -15,6 +15,8 @@ const COMPILE = ["-c", "-Xclang", "-O2", "-ftls-model=local-exec", "-funsigned-c
 const QUICKJS = ["-w", "-fwrapv", "-D_GNU_SOURCE"];
 const LINK = ["-Wl,--stack-first,-z,stack-size=1048576,--strip-debug"];
 
+export const CACHE = path.join(process.env.XDG_CACHE_HOME || path.join(os.homedir(), ".cache"), "tercet");
+
 async function clang(...options) {
   try {
     await promisify(execFile)(process.env.CLANG ?? "clang", [...TARGET, ...options]);
@@ -52,12 +54,11 @@ export async function buildEngine(sdk, quickjs) {
   const hash = createHash("sha256");
   const others = ["engine.mjs", "mends.mjs", "../tercet.h", "../tercet_store.h"].map((name) => path.join(sdk, name));
   for (const file of [...ownFiles, ...others, path.join(quickjs, "quickjs.c")]) hash.update(fs.readFileSync(file));
-  const cache = path.join(process.env.XDG_CACHE_HOME || path.join(os.homedir(), ".cache"), "tercet");
-  const engine = path.join(cache, `quickjs-${hash.digest("hex").slice(0, 16)}`);
+  const engine = path.join(CACHE, `quickjs-${hash.digest("hex").slice(0, 16)}`);
   if (fs.existsSync(engine)) return engine;
 
   console.error(`Compiling QuickJS into ${engine}. This is needed only once.`);
-  fs.mkdirSync(cache, { recursive: true });
+  fs.mkdirSync(CACHE, { recursive: true });
   const draft = fs.mkdtempSync(`${engine}-`);
   try {
     await compileInto(draft, sdk, quickjs);
@@ -69,7 +70,7 @@ export async function buildEngine(sdk, quickjs) {
   return engine;
 }
 
-function toBytecode(engine, source) {
+function toBytecode(engine, source, isLibrary) {
   const module = new WebAssembly.Module(fs.readFileSync(path.join(engine, "compiler.wasm")));
   // It has no use for a clock or a file, so each import may as well do nothing.
   const imports = {};
@@ -79,19 +80,22 @@ function toBytecode(engine, source) {
   const compiler = new WebAssembly.Instance(module, imports).exports;
   const address = compiler.allocate(source.length);
   new Uint8Array(compiler.memory.buffer).set(source, address);
-  const succeeded = compiler.compile(address, source.length);
+  const succeeded = compiler.compile(address, source.length, isLibrary);
   const result = Buffer.from(compiler.memory.buffer, compiler.result_data(), compiler.result_size());
   if (!succeeded) throw new Error(result.toString());
   return result;
 }
 
-export async function linkGuest(engine, source, output) {
-  const bytecode = toBytecode(engine, source);
+// `sources` are the program, and then its libraries.
+export async function linkGuest(engine, sources, output) {
+  const bytecodes = sources.map((source, number) => toBytecode(engine, source, number > 0));
   const scratch = fs.mkdtempSync(path.join(os.tmpdir(), "tercet-"));
   try {
     const program = path.join(scratch, "bytecode.c");
-    fs.writeFileSync(program, `const unsigned char kBytecode[] = {${bytecode.join()}};
-                               const unsigned long kBytecodeSize = sizeof kBytecode;`);
+    fs.writeFileSync(program, `
+      const unsigned char* const kBytecodes[] = {${bytecodes.map((bytes) => `(const unsigned char[]){${bytes.join()}}`)}};
+      const unsigned long kBytecodeSizes[] = {${bytecodes.map((bytes) => bytes.length)}};
+      const unsigned long kBytecodeCount = ${bytecodes.length};`);
     await clang(...LINK, program, ...objectsIn(engine, "compiler.o"), "-o", output);
   } finally {
     fs.rmSync(scratch, { recursive: true });

@@ -1,5 +1,5 @@
 // Where QuickJS gives a wrong answer, the build mends a copy of its source, or gives it other code.
-// Each mend has a case in tests/languages/javascript/standard.js. web/language.js has one more.
+// Each mend has a case in tests/languages/javascript/standard.js, or in test262. web/language.js has more.
 
 // For esbuild, which would otherwise rename classes, whose names errors often take.
 export const SYNTAX = { target: "es2022", keepNames: true };
@@ -65,6 +65,27 @@ const MENDS = [
   { file: "quickjs.c", pattern: /js_async_generator_resolve\(ctx, s, arg, true\);\s+\}/g, replacement: "$& js_async_generator_resume_next(ctx, s);" },
   // Small whole numbers differ only in the high bits of their hashes, so a Map keeps them in a few long lists.
   { file: "quickjs.c", pattern: /h = \(u.u32\[0\] \^ u.u32\[1\]\) \* 3163;/g, replacement: "h = ((u.u64 ^ u.u64 >> 32) * 0x9e3779b97f4a7c15) >> 32;" },
+  // `object[key] = value` turns the key into a string before it evaluates the value, and `{ [key]: value }` after.
+  { file: "quickjs.c", pattern: /case OP_get_array_el:\s+emit_op\(s, OP_to_propkey2\);\s+break;\s+case OP_get_super_value:\s+emit_op\(s, OP_to_propkey\);\s+break;/g, replacement: "" },
+  { file: "quickjs.c", pattern: /op == '=' && opcode == OP_get_array_el(?=\) \{\s+int label_next)/g, replacement: "0" },
+  { file: "quickjs.c", pattern: /if \(js_parse_assign_expr\(s\)\)(?=\s+goto fail;\s+if \(name == JS_ATOM_NULL\) \{\s+set_object_name_computed)/g, replacement: "if (name == JS_ATOM_NULL) emit_op(s, OP_to_propkey); $&" },
+  // A sealed array refuses a new element, but grows longer all the same.
+  { file: "quickjs.c", pattern: /generic_array:(?=\s+\/\* update the length field)/g, replacement: "$& if (!p->extensible) goto not_extensible;" },
+  // A function's length counts `...[a, b]`.
+  { file: "quickjs.c", pattern: /if \(has_initializer\)(?=\s+has_opt_arg = true;)/g, replacement: "if (has_initializer || rest)" },
+  // These five show only if a getter, `valueOf` or a subclass meddles with an array that is being worked on.
+  { file: "quickjs.c", pattern: /\/\* XXX: should special case fast arrays \*\/(?=\s+for \(i = 0; i < len; i\+\+\) \{\s+if \(pos >= array_size\))/g, replacement: "if (len < 2) return obj;" },
+  { file: "quickjs.c", pattern: /(p = JS_VALUE_GET_OBJ\(it->obj\);\s+if \(is_typed_array[^]{0,500}?)idx = it->idx;/g, replacement: "idx = it->idx; $1" },
+  { file: "quickjs.c", pattern: /(?<=IsValidIntegerIndex\) \*\/\s+if \()typed_array_is_oob\(p\)/g, replacement: "$& || p->u.array.count < len" },
+  {
+    file: "quickjs.c",
+    pattern: /if \(typed_array_is_oob\(p\) \|\| len > p->u.array.count\)(?= \{\s+\/\* "includes" scans)/g,
+    replacement: `if (!typed_array_is_oob(p) && len > p->u.array.count && special != special_includes) {
+                    len = p->u.array.count;
+                    if (inc < 0) k = min_int(k, len - 1);
+                  } $&`,
+  },
+  { file: "quickjs.c", pattern: /p1 != NULL && p->class_id == p1->class_id/g, replacement: "$& && p->u.typed_array->buffer != p1->u.typed_array->buffer" },
   // See native/open_variables.h.
   {
     file: "quickjs.c",

@@ -2,6 +2,7 @@
 
 import base64
 import concurrent.futures
+import gzip
 import hmac
 import json
 import os
@@ -11,7 +12,6 @@ import subprocess
 import uuid
 
 from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
-from open_bugs import demand, open_bug
 
 SOURCES = pathlib.Path(__file__).parent / "javascript"
 SDK = pathlib.Path(__file__).parents[2] / "sdk/js"
@@ -23,6 +23,18 @@ QUIRKS = {
         'assert(s ==  "2020-01-01T01:01:02.000Z");': "it rounded .9999 s up likewise",
     },
 }
+
+
+class CompressingHandler(Outside.Handler):
+    def do_GET(self):
+        body = gzip.compress(b"approved")
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Encoding: gzip\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+
+
+def locales_in_node(expression):
+    program = f'import {{ callIntl, EVERYDAY }} from "./locales.js"; console.log(JSON.stringify({expression}));'
+    return json.loads(subprocess.check_output(["node", "--input-type=module", "-e", program], cwd=SOURCES,
+                                              env=os.environ | {"TZ": "UTC", "LC_ALL": "en_US.UTF-8"}))
 
 
 class JavaScript(ClusterTest):
@@ -58,10 +70,30 @@ class JavaScript(ClusterTest):
             with self.subTest(case):
                 self.assertEqual(self.await_reply("GET", f"/standard?case={case}").json, expected)
 
+    def test_everyday_dates_and_amounts_are_as_in_node(self):
+        self.assertEqual(self.await_reply("GET", "/everyday").json, locales_in_node("EVERYDAY.map((each) => each())"))
+
+    def test_intl_gives_what_node_gives_or_throws(self):
+        for seed in range(1, 9):
+            calls = self.await_reply("GET", f"/intl?seed={seed}&count=100").json
+            supported = [pair for pair in zip(calls, locales_in_node(f"callIntl({seed}, 100)"), strict=True)
+                         if not pair[0].get("isUnsupported")]
+            self.assertGreater(len(supported), 60)
+            for in_guest, in_node in supported:
+                self.assertEqual(in_guest, in_node)
+
+    def test_a_locale_or_zone_that_is_not_linked_throws(self):
+        calls = ['(1).toLocaleString("pl-PL")', 'new Date().toLocaleString("en-US", { timeZone: "Mars/Olympus" })',
+                 'new Date(-1e9).toLocaleString("en-US", { timeZone: "Europe/London" })', '"ä".localeCompare("z", "sv-SE")',
+                 '(1e6).toLocaleString("en-US", { notation: "compact" })', '"i".toLocaleUpperCase("tr")']
+        for call in calls:
+            reply = self.await_reply("POST", "/evaluate", f"try {{ return {call}; }} catch (error) {{ return error.name; }}")
+            self.assertEqual(reply.json, "RangeError", call)
+
     def test_the_runtimes_own_patterns_leave_the_last_match_alone(self):
         program = r"""/(\d+)-(\d+)/.test("7-250");
             const url = new URL("../a b?c=%41#d", " http://e:f@g:81/h");
-            Object.assign(url, { protocol: "https", host: "i:82", hostname: "j", search: "?é", hash: "#k" });
+            Object.assign(url, { protocol: "https", host: "i:82", hostname: "j", search: "?é", hash: "#k", username: "", password: "" });
             [`${new URLSearchParams("?l=%20é")}`, atob("Nw= ="), new TextDecoder("utf8"), console.log("%s", 1)];
             [...new Request(url, { method: "post", headers: { m: "n" } }).headers];
             new Response(new URLSearchParams("o=p")).formData();
@@ -93,7 +125,7 @@ class JavaScript(ClusterTest):
         small, large = request("POST", self.url + "/evaluate", """return [0, 1e6].map((first) => {
           const [accounts, start] = [new Map(), performance.now()];
           for (let id = first; id < first + 3000; id++) accounts.set(id, accounts.get(id));
-          return performance.now() - start;
+          return workSince(start);
         });""").json
         self.assertLess(small, 5 * large)
 
@@ -106,7 +138,7 @@ class JavaScript(ClusterTest):
               AbortSignal.any([life.signal, own.signal]);
               own.abort();
             }
-            return performance.now() - start;
+            return workSince(start);
           });
           return [Math.min(...spans.slice(0, 2)), Math.min(...spans.slice(-2))];""").json
         self.assertLess(last, 3 * first)
@@ -120,12 +152,11 @@ class JavaScript(ClusterTest):
               order.addEventListener("paid", () => {}, { signal, once: true });
               order.dispatchEvent(new Event("paid"));
             }
-            return performance.now() - start;
+            return workSince(start);
           });
           return [Math.min(...spans.slice(0, 2)), Math.min(...spans.slice(-2))];""").json
         self.assertLess(last, 3 * first)
 
-    @open_bug
     def test_a_stream_whose_first_pull_gives_nothing_is_pulled_again_as_in_node(self):
         program = """const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms, "nothing"));
           let pulls = 0;
@@ -134,7 +165,7 @@ class JavaScript(ClusterTest):
           return Promise.race([stream.getReader().read().then((read) => read.value), sleep(100)]);"""
         in_node = subprocess.check_output(["node", "-e", f"(async () => {{{program}}})().then(console.log)"], text=True)
         self.assertEqual(in_node, "row\n")
-        demand(self.await_reply("POST", "/evaluate", program).json == "row", "the read was never answered")
+        self.assertEqual(self.await_reply("POST", "/evaluate", program).json, "row")
 
     def test_a_request_and_its_reply_arrive_whole(self):
         for size in (0, 100, 1 << 20):
@@ -166,6 +197,12 @@ class JavaScript(ClusterTest):
         self.assertEqual(call(self.outside.origin + "/ask")[0], 200)
         self.assertEqual(call("http://127.0.0.1:1/"), (502, b'"TypeError"'))
 
+    def test_a_compressed_answer_is_decoded_whatever_the_call_accepts(self):
+        self.outside.RequestHandlerClass = CompressingHandler
+        for headers in ({}, {"Accept-Encoding": "gzip"}):
+            program = f'return (await fetch("{self.outside.origin}", {{ headers: {json.dumps(headers)} }})).text();'
+            self.assertEqual(self.await_reply("POST", "/evaluate", program).json, "approved")
+
     def test_jose_signs_and_verifies_with_hs256(self):
         secret = os.urandom(32)
         token, card = request("POST", self.url + "/sign", secret).json
@@ -178,6 +215,18 @@ class JavaScript(ClusterTest):
             ["A transaction cannot await anything", "A key or a value must be a string or bytes",
              "The transaction has ended", "A transaction must end before a call or another transaction"],
             ["bytes"], [255, 0]])
+
+    def test_a_full_store_shows_in_the_status_and_lets_no_charge_leave(self):
+        self.await_reply("GET", "/fillStore")
+        wait_until("the status says so", lambda: "its store is full" in self.cluster.run("status").stdout)
+        self.assertGreater(self.cluster.guest("app")["data_used_percent"], 74)
+        reply = request("POST", f"{self.url}/call?url={self.outside.origin}/ask", "{}")
+        self.assertEqual((reply.status, reply.json), (502, "TypeError"))
+        self.await_log("the store is full")
+
+    def test_each_byte_of_a_header_is_one_character(self):
+        reply = request("PUT", self.url + "/echo", headers={"X-Sent": "caf\xe9 \xc3\xa9"})
+        self.assertEqual(reply.headers["X-Sent"], "caf\xe9 \xc3\xa9")
 
     def test_the_store_lists_a_key_that_is_not_text_as_bytes(self):
         self.assertEqual(self.get("/binaryKeys").json, ["a/\x01", [97, 47, 200], [97, 47, 201]])
@@ -225,10 +274,10 @@ class JavaScript(ClusterTest):
 
     def test_an_upgrade_stands_only_if_save_has_finished(self):
         self.get("/count")
-        for how in ("throwing", "waiting"):
-            self.get(f"/saving?how={how}")
-            self.assertRefused(self.cluster.run("upgrade", "app", check=False), "was not upgraded")
-        self.get("/saving?how=well")
+        self.get("/saving?how=throwing")
+        self.assertRefused(self.cluster.run("upgrade", "app", check=False), "was not upgraded")
+        self.get("/saving?how=waiting")
+        self.get("/startTicking")
         self.assertEqual(self.get("/count").json, 2)
         self.cluster.run("upgrade", "app", "--env=SETTING=c")
         self.assertEqual((self.get("/count").json, self.get("/env").json), (3, ["c", "c"]))

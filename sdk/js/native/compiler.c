@@ -14,12 +14,12 @@ EXPORT(result_data) const char* result_data(void) { return result.data; }
 EXPORT(result_size) size_t result_size(void) { return result.size; }
 
 // The result is the bytecode if this returns true, and otherwise the error.
-EXPORT(compile) bool compile(const char* source, size_t size) {
+EXPORT(compile) bool compile(const char* source, size_t size, bool is_library) {
   JSRuntime* runtime = JS_NewRuntime();
   JS_SetMaxStackSize(runtime, kMostStack);
   JSContext* js = JS_NewContext(runtime);
-  const JSValue program =
-      JS_Eval(js, source, size, "bundle.js", JS_EVAL_FLAG_STRICT | JS_EVAL_FLAG_COMPILE_ONLY);
+  const JSValue program = JS_Eval(js, source, size, is_library ? "<library>" : "bundle.js",
+                                  JS_EVAL_FLAG_STRICT | JS_EVAL_FLAG_COMPILE_ONLY);
   if (!JS_IsException(program)) {
     result.data = (const char*)JS_WriteObject(js, &result.size, program,
                                               JS_WRITE_OBJ_BYTECODE | JS_WRITE_OBJ_STRIP_SOURCE);

@@ -77,6 +77,10 @@ static bool add_line(JSContext* js, Builder* lines, tercet_text name, JSValueCon
       JS_ThrowTypeError(js, "The header %s has a line break or a zero", name.data);
       return false;
     }
+    if (c > 0xc3) {
+      JS_ThrowTypeError(js, "The header %s has a character above U+00FF", name.data);
+      return false;
+    }
   }
   lines->data =
       js_realloc(js, lines->data, lines->size + name.size + value.size + strlen(": \r\n"));

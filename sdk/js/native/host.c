@@ -11,7 +11,7 @@ NATIVE(reply) {
   int64_t request;
   int32_t status;
   if (JS_ToInt64(js, &request, argv[0]) || JS_ToInt32(js, &status, argv[1])) return JS_EXCEPTION;
-  BORROWED lines = borrow_string(js, argv[2]);
+  BORROWED lines = borrow_header_lines(js, argv[2]);
   BORROWED body = borrow_bytes(js, argv[3]);
   if (!lines.text.data || !body.text.data) return JS_EXCEPTION;
   return JS_NewInt32(js, tercet_reply(request, status, lines.text, body.text));
@@ -23,7 +23,7 @@ NATIVE(call) {
   if (JS_ToInt32(js, &timeout, argv[4])) return JS_EXCEPTION;
   BORROWED method = borrow_string(js, argv[0]);
   BORROWED url = borrow_string(js, argv[1]);
-  BORROWED lines = borrow_string(js, argv[2]);
+  BORROWED lines = borrow_header_lines(js, argv[2]);
   BORROWED body = borrow_bytes(js, argv[3]);
   if (!method.text.data || !url.text.data || !lines.text.data || !body.text.data) {
     return JS_EXCEPTION;
@@ -69,9 +69,9 @@ NATIVE(exit_with) {
   _exit(status);
 }
 
-NATIVE(ask_to_save) {
+NATIVE(saved) {
   (void)js;
-  tercet_ask_to_save();
+  tercet_saved();
   return JS_UNDEFINED;
 }
 
@@ -83,6 +83,6 @@ void define_host_functions(JSContext* js, JSValueConst native) {
                                                    JS_CFUNC_DEF("fillRandomly", 1, fill_randomly),
                                                    JS_CFUNC_DEF("environment", 0, environment),
                                                    JS_CFUNC_DEF("exit", 1, exit_with),
-                                                   JS_CFUNC_DEF("askToSave", 0, ask_to_save)};
+                                                   JS_CFUNC_DEF("saved", 0, saved)};
   DEFINE_NATIVES(js, native, functions);
 }

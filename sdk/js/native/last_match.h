@@ -18,10 +18,21 @@ static void note_part(int part, int start, int end) {
   matched_parts[part][1] = end;
 }
 
+// Node's URL and Intl leave the last match alone, so ours must. compiler.c gives them this name.
+static bool is_called_by_library(JSContext* ctx) {
+  static JSAtom library;
+  if (!library) library = JS_NewAtom(ctx, "<library>");
+  for (JSStackFrame* frame = ctx->rt->current_stack_frame; frame; frame = frame->prev_frame) {
+    const JSFunctionBytecode* code = JS_GetFunctionBytecode(frame->cur_func);
+    if (code) return code->filename == library;
+  }
+  return false;
+}
+
 static int match_and_note(JSString* text, uint8_t** capture, const uint8_t* code,
                           const uint8_t* bytes, int from, int size, int shift, JSContext* ctx) {
   const int outcome = lre_exec(capture, code, bytes, from, size, shift, ctx);
-  if (outcome != 1 || (code[1] & kUnnoted)) return outcome;
+  if (outcome != 1 || (code[1] & kUnnoted) || is_called_by_library(ctx)) return outcome;
   set_value(ctx, &assigned_input, JS_UNDEFINED);
   js_dup(JS_MKPTR(JS_TAG_STRING, text));
   if (matched_text) JS_FreeValue(ctx, JS_MKPTR(JS_TAG_STRING, matched_text));

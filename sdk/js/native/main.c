@@ -6,9 +6,10 @@
 
 #include "runtime.h"
 
-// Made by build.mjs.
-extern const uint8_t kBytecode[];
-extern const size_t kBytecodeSize;
+// Made by engine.mjs: the program's, and then each library's.
+extern const uint8_t* const kBytecodes[];
+extern const size_t kBytecodeSizes[];
+extern const size_t kBytecodeCount;
 
 // Low enough that deep recursion is an exception before it is a trap at Tercet's own limits.
 enum { kMostStack = 192 << 10 };
@@ -29,6 +30,19 @@ NATIVE(wake_at) {
   if (JS_ToFloat64(js, &time, argv[0])) return JS_EXCEPTION;
   wake_at_ns = (int64_t)ceil(time * 1e6) + 1;
   return JS_UNDEFINED;
+}
+
+static JSValue run_bytecode(JSContext* js, size_t number) {
+  const JSValue script =
+      JS_ReadObject(js, kBytecodes[number], kBytecodeSizes[number], JS_READ_OBJ_BYTECODE);
+  return JS_IsException(script) ? script : JS_EvalFunction(js, script);
+}
+
+// loadLibrary(number): its exports, or undefined if it was not linked.
+NATIVE(load_library) {
+  uint32_t number;
+  if (JS_ToUint32(js, &number, argv[0])) return JS_EXCEPTION;
+  return number < kBytecodeCount ? run_bytecode(js, number) : JS_UNDEFINED;
 }
 
 // The hooks catch what a handler throws, so this is for a program that fails to start.
@@ -62,14 +76,9 @@ static void track_rejection(JSContext* js, JSValueConst promise, JSValueConst re
 }
 
 static void dispatch(JSContext* js, const tercet_event* event) {
-  if (event->kind == TERCET_SAVE) {
-    call_hook(js, on_save, 0, NULL);
-    // The hook exits once it has saved. To wait for anything now would start the new program.
-    fputs("save() must not wait for a timer or a call. The upgrade is refused.\n", stderr);
-    exit(1);
-  }
+  if (event->kind == TERCET_SAVE) return call_hook(js, on_save, 0, NULL);
   const JSValue id = JS_NewInt64(js, event->id);
-  const JSValue lines = new_string(js, event->headers);
+  const JSValue lines = new_header_lines(js, event->headers);
   const JSValue body = new_buffer(js, event->body);
   if (event->kind == TERCET_CALL_RESULT) {
     return call_hook(js, on_call_result, 4,
@@ -111,6 +120,7 @@ static JSContext* start(const char* guest_name) {
   JSContext* js = JS_NewContext(runtime);
 
   static const JSCFunctionListEntry functions[] = {JS_CFUNC_DEF("setHooks", 5, set_hooks),
+                                                   JS_CFUNC_DEF("loadLibrary", 1, load_library),
                                                    JS_CFUNC_DEF("wakeAt", 1, wake_at)};
   const JSValue native = JS_NewObject(js);
   DEFINE_NATIVES(js, native, functions);
@@ -123,13 +133,14 @@ static JSContext* start(const char* guest_name) {
   JS_SetPropertyStr(js, native, "guestName", JS_NewString(js, guest_name));
   JS_SetPropertyStr(js, JS_GetGlobalObject(js), "tercetNative", native);
 
-  const JSValue program = JS_ReadObject(js, kBytecode, kBytecodeSize, JS_READ_OBJ_BYTECODE);
-  finish_task(js, JS_IsException(program) ? program : JS_EvalFunction(js, program));
+  finish_task(js, run_bytecode(js, 0));
   return js;
 }
 
 int main(__attribute__((unused)) int argc, char** argv) {
   JSContext* js = start(argv[0]);
+  tercet_ask_to_stop();
+  tercet_ready();
   // Timers and events take turns, so neither can starve the other.
   for (tercet_event event;;) {
     int64_t timeout = TERCET_FOREVER;

@@ -42,6 +42,10 @@ bool is_utf8(tercet_text text);
 // Whatever is not UTF-8 becomes U+FFFD.
 JSValue new_string(JSContext* js, tercet_text text);
 
+// Each byte of a header is one character, as the Fetch Standard has it.
+JSValue new_header_lines(JSContext* js, tercet_text bytes);
+Borrowed borrow_header_lines(JSContext* js, JSValueConst lines);
+
 static inline JSValue new_buffer(JSContext* js, tercet_text bytes) {
   return JS_NewArrayBufferCopy(js, (const uint8_t*)bytes.data, bytes.size);
 }

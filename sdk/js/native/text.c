@@ -56,6 +56,33 @@ Borrowed borrow_string(JSContext* js, JSValueConst value) {
   return (Borrowed){js, text};
 }
 
+JSValue new_header_lines(JSContext* js, tercet_text bytes) {
+  if (ascii_prefix(bytes.data, bytes.size) == bytes.size)
+    return JS_NewStringLen(js, bytes.data, bytes.size);
+  char* utf8 = js_malloc(js, 2 * bytes.size);
+  size_t size = 0;
+  for (size_t at = 0; at < bytes.size; ++at) {
+    const char byte = bytes.data[at];
+    if (byte >= 0x80) utf8[size++] = 0xc0 | byte >> 6;
+    utf8[size++] = byte >= 0x80 ? byte & 0xbf : byte;
+  }
+  const JSValue string = JS_NewStringLen(js, utf8, size);
+  js_free(js, utf8);
+  return string;
+}
+
+Borrowed borrow_header_lines(JSContext* js, JSValueConst lines) {
+  size_t utf8_size;
+  char* const data = (char*)JS_ToCStringLen(js, &utf8_size, lines);
+  // As in borrow_string(), whatever is not ASCII is a copy.
+  size_t size = ascii_prefix(data, utf8_size);
+  for (size_t at = size; at < utf8_size; ++at) {
+    const char lead = data[at];
+    data[size++] = lead < 0x80 ? lead : lead << 6 | (data[++at] & 0x3f);
+  }
+  return (Borrowed){js, tercet_text_of(data, size)};
+}
+
 Borrowed borrow_bytes(JSContext* js, JSValueConst value) {
   if (JS_IsNull(value)) return (Borrowed){NULL, TERCET_TEXT("")};
   if (!JS_IsObject(value)) return borrow_string(js, value);

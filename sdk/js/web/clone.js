@@ -1,10 +1,10 @@
 // structuredClone, for the types that this runtime has.
-import { DOMException } from "./events.js";
+import { isStream } from "./libraries.js";
 import { CryptoKey } from "./subtle.js";
 
 const ERRORS = [EvalError, RangeError, ReferenceError, SyntaxError, TypeError, URIError];
 const BOXES = [BigInt, Boolean, Number, String];
-const OPAQUE = [Promise, Symbol, WeakMap, WeakSet];
+const OPAQUE = [FinalizationRegistry, Iterator, Promise, SharedArrayBuffer, Symbol, WeakMap, WeakRef, WeakSet];
 
 function refuse(what) {
   throw new DOMException(`${what} could not be cloned`, "DataCloneError");
@@ -18,7 +18,7 @@ function define(owner, name, value, enumerable) {
 function copyWhole(value, clone) {
   if (value instanceof Date) return new Date(value.getTime());
   if (value instanceof RegExp) return new RegExp(value.source, value.flags);
-  if (value instanceof ArrayBuffer) return value.slice(0);
+  if (value instanceof ArrayBuffer) return value.resizable || value.detached ? refuse("A resizable or detached buffer") : value.slice(0);
   if (ArrayBuffer.isView(value)) {
     const View = globalThis[value[Symbol.toStringTag]];
     return new View(clone(value.buffer), value.byteOffset, value.length ?? value.byteLength);
@@ -26,11 +26,13 @@ function copyWhole(value, clone) {
   if (value instanceof CryptoKey) return Object.assign(new CryptoKey(), value);
   if (value instanceof DOMException) return new DOMException(value.message, value.name);
   if (BOXES.some((Box) => value instanceof Box)) return Object(value.valueOf());
-  if (OPAQUE.some((Type) => value instanceof Type)) refuse(`A ${value[Symbol.toStringTag]}`);
+  if (isStream(value) || OPAQUE.some((Type) => value instanceof Type)) refuse(`A ${value[Symbol.toStringTag]}`);
 }
 
 export function structuredClone(original, options) {
-  if (options?.transfer?.length) refuse("A buffer to transfer");
+  const transferred = [...(options?.transfer ?? [])];
+  const isTransferable = (buffer, at) => buffer instanceof ArrayBuffer && !buffer.detached && transferred.indexOf(buffer) === at;
+  if (!transferred.every(isTransferable)) refuse("What is to be transferred");
   const copies = new Map();
 
   function clone(value) {
@@ -59,5 +61,7 @@ export function structuredClone(original, options) {
     }
     return copy;
   }
-  return clone(original);
+  const result = clone(original);
+  for (const buffer of transferred) buffer.transfer(0);
+  return result;
 }

@@ -1,6 +1,5 @@
 // Randomness, from the guest's secret seed.
 import { toHex } from "./encoding.js";
-import { DOMException } from "./events.js";
 import { native } from "./native.js";
 import { subtle } from "./subtle.js";
 
@@ -8,6 +7,9 @@ export const crypto = {
   subtle,
 
   getRandomValues(array) {
+    if (!ArrayBuffer.isView(array) || !array[Symbol.toStringTag].toLowerCase().includes("int")) {
+      throw new DOMException("Only an array of integers can be filled", "TypeMismatchError");
+    }
     if (array.byteLength > 65536) throw new DOMException("Over 65,536 bytes", "QuotaExceededError");
     const bytes = new Uint8Array(array.byteLength);
     native.fillRandomly(bytes.buffer);

@@ -1,5 +1,4 @@
 // Text as bytes: UTF-8, base 64, and the percent signs of URLs.
-import { DOMException } from "./events.js";
 import { copyOf, native, unnoted } from "./native.js";
 
 export class TextEncoder {
@@ -25,7 +24,10 @@ function unfinished(bytes) {
   for (let count = 1; count <= Math.min(3, bytes.length); count++) {
     const byte = bytes[bytes.length - count];
     if (byte < 0x80) break;
-    if (byte >= 0xc0) return count < (byte < 0xe0 ? 2 : byte < 0xf0 ? 3 : 4) ? count : 0;
+    if (byte < 0xc0) continue;
+    const isShort = byte >= 0xc2 && byte <= 0xf4 && count < (byte < 0xe0 ? 2 : byte < 0xf0 ? 3 : 4);
+    // Bytes that no character begins with are several errors.
+    return isShort && native.decode(bytes.slice(-count).buffer).length === 1 ? count : 0;
   }
   return 0;
 }
@@ -36,8 +38,8 @@ export class TextDecoder {
   #hasBegun = false;
 
   constructor(label = "utf-8", { fatal = false, ignoreBOM = false } = {}) {
-    if (!unnoted(/^utf-?8$/i).test(label)) throw new RangeError(`Only UTF-8 is decoded, and not ${label}`);
-    Object.assign(this, { fatal, ignoreBOM });
+    if (!unnoted(/^[\t\n\f\r ]*(utf-?8|unicode-1-1-utf-8|unicode11utf8|(x-)?unicode20utf8)[\t\n\f\r ]*$/i).test(label)) throw new RangeError(`Only UTF-8 is decoded, and not ${label}`);
+    Object.assign(this, { fatal: Boolean(fatal), ignoreBOM: Boolean(ignoreBOM) });
   }
 
   decode(input = new ArrayBuffer(0), { stream = false } = {}) {
@@ -46,38 +48,12 @@ export class TextDecoder {
     bytes.set(new Uint8Array(copyOf(input)), this.#held.length);
     const end = bytes.length - (stream ? unfinished(bytes) : 0);
     const keepsMark = this.ignoreBOM || this.#hasBegun;
-    this.#held = bytes.slice(end);
+    this.#held = [];
     this.#hasBegun = stream && (this.#hasBegun || end > 0);
-    return native.decode(bytes.buffer.slice(0, end), this.fatal, keepsMark);
+    const text = native.decode(bytes.buffer.slice(0, end), this.fatal, keepsMark);
+    this.#held = bytes.slice(end);
+    return text;
   }
-}
-
-const DIGITS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
-
-// Reads `text` as digits of one width in bits, and writes digits of another. Returns the rest too.
-function regroup(text, valueOf, width, digitOf, newWidth) {
-  let [result, bits, count] = ["", 0, 0];
-  for (const character of text) {
-    const value = valueOf(character);
-    if (value >> width) throw new DOMException("Invalid character", "InvalidCharacterError");
-    bits = (bits << width) | value;
-    for (count += width; count >= newWidth; bits &= (1 << count) - 1) {
-      result += digitOf(bits >> (count -= newWidth));
-    }
-  }
-  return { result, bits, count };
-}
-
-export function btoa(text) {
-  const { result, bits, count } = regroup(`${text}`, (c) => c.charCodeAt(0), 8, (n) => DIGITS[n], 6);
-  return count ? result + DIGITS[bits << (6 - count)] + "=".repeat(3 - count / 2) : result;
-}
-
-export function atob(text) {
-  text = `${text}`.replace(unnoted(/[\t\n\f\r ]/g), "");
-  if (text.length % 4 === 0) text = text.replace(unnoted(/==?$/), "");
-  if (text.length % 4 === 1) throw new DOMException("Invalid length", "InvalidCharacterError");
-  return regroup(text, (c) => DIGITS.indexOf(c), 6, String.fromCharCode, 8).result;
 }
 
 export const toHex = (byte) => byte.toString(16).padStart(2, "0");

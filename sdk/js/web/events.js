@@ -3,57 +3,94 @@ import { reportError } from "./console.js";
 import { native } from "./native.js";
 import { setTimeout } from "./timers.js";
 
-export class DOMException extends Error {
-  constructor(message = "", name = "Error") {
-    super(message);
-    this.name = name;
-  }
-}
-
 const isStopped = Symbol("is stopped");
 
 export class Event {
+  static NONE = 0;
+  static CAPTURING_PHASE = 1;
+  static AT_TARGET = 2;
+  static BUBBLING_PHASE = 3;
+
   constructor(type, options) {
-    this.type = String(type);
-    this.target = this.currentTarget = null;
+    if (arguments.length === 0) throw new TypeError("An event needs a type");
+    this.type = `${type}`;
+    this.bubbles = Boolean(options?.bubbles);
     this.cancelable = Boolean(options?.cancelable);
-    this.defaultPrevented = false;
+    this.composed = Boolean(options?.composed);
+    this.target = this.currentTarget = null;
+    this.defaultPrevented = this.cancelBubble = this.isTrusted = false;
+    this.timeStamp = native.now();
+  }
+
+  get eventPhase() {
+    return this.currentTarget ? Event.AT_TARGET : Event.NONE;
+  }
+
+  get srcElement() {
+    return this.target;
+  }
+
+  get returnValue() {
+    return !this.defaultPrevented;
+  }
+
+  composedPath() {
+    return this.currentTarget ? [this.currentTarget] : [];
+  }
+
+  initEvent(type, bubbles, cancelable) {
+    if (!this.currentTarget) Object.assign(this, { type: `${type}`, bubbles: Boolean(bubbles), cancelable: Boolean(cancelable) });
   }
 
   preventDefault() {
     this.defaultPrevented = this.cancelable;
   }
 
-  stopPropagation() {}
+  stopPropagation() {
+    this.cancelBubble = true;
+  }
 
   stopImmediatePropagation() {
     this[isStopped] = true;
   }
 }
 
+export class CustomEvent extends Event {
+  constructor(...parameters) {
+    super(...parameters);
+    this.detail = parameters[1]?.detail ?? null;
+  }
+}
+
+const captures = (options) => Boolean(typeof options === "object" ? options?.capture : options);
+
 export class EventTarget {
   #listeners = [];
 
   addEventListener(type, callback, options) {
-    if (!callback || options?.signal?.aborted || this.#find(type, callback)) return;
-    const added = { type, callback, once: options?.once, signal: options?.signal };
+    const signal = options?.signal;
+    if (signal !== undefined && !signal?.addEventListener) throw new TypeError("That is not a signal");
+    if (!callback || signal?.aborted || this.#find(type, callback, options)) return;
+    const added = { type: `${type}`, callback, capture: captures(options), once: options?.once, signal };
     this.#listeners.push(added);
-    added.signal?.addEventListener("abort", (added.onAbort = () => this.#remove(added)));
+    signal?.addEventListener("abort", (added.onAbort = () => this.#remove(added)));
   }
 
-  removeEventListener(type, callback) {
-    this.#remove(this.#find(type, callback));
+  removeEventListener(type, callback, options) {
+    this.#remove(this.#find(type, callback, options));
   }
 
   dispatchEvent(event) {
+    if (!(event instanceof Event)) throw new TypeError("That is not an event");
+    if (event.currentTarget) throw new DOMException("The event is already being dispatched", "InvalidStateError");
     event.target = event.currentTarget = this;
-    for (const { type, callback, once } of [...this.#listeners]) {
+    for (const listener of [...this.#listeners]) {
       if (event[isStopped]) break;
-      if (type !== event.type || !this.#find(type, callback)) continue;
-      if (once) this.removeEventListener(type, callback);
+      if (listener.type !== event.type || !this.#listeners.includes(listener)) continue;
+      if (listener.once) this.#remove(listener);
       try {
-        if (callback.handleEvent) callback.handleEvent(event);
-        else callback.call(this, event);
+        if (typeof listener.callback === "function") listener.callback.call(this, event);
+        else listener.callback.handleEvent(event);
       } catch (error) {
         reportError(error);
       }
@@ -67,8 +104,8 @@ export class EventTarget {
     unwanted?.signal?.removeEventListener?.("abort", unwanted.onAbort);
   }
 
-  #find(type, callback) {
-    return this.#listeners.find((other) => other.type === type && other.callback === callback);
+  #find(type, callback, options) {
+    return this.#listeners.find((other) => other.callback === callback && other.type === `${type}` && other.capture === captures(options));
   }
 }
 
@@ -89,7 +126,7 @@ function abort(signal, reason = new DOMException("This operation was aborted", "
   }
   for (const each of all) {
     each.addEventListener("abort", (event) => each.onabort?.(event));
-    each.dispatchEvent(new Event("abort"));
+    each.dispatchEvent(Object.assign(new Event("abort"), { isTrusted: true }));
   }
   return signal;
 }
@@ -97,7 +134,7 @@ function abort(signal, reason = new DOMException("This operation was aborted", "
 // A signal that will time out holds `{ due, source }`. The source is the one that timeout() made.
 const limit = Symbol("limit");
 
-const expire = (source) => abort(source, new DOMException("The time is up", "TimeoutError"));
+const expire = (source) => abort(source, new DOMException("The operation was aborted due to timeout", "TimeoutError"));
 
 export const dueTimeOf = (signal) => signal?.[limit]?.due ?? Infinity;
 

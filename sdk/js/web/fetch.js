@@ -1,5 +1,6 @@
 // fetch(), as Tercet's outbound calls.
 import { dueTimeOf, hasTimedOut, timeOutIfDue } from "./events.js";
+import { streamLibrary } from "./libraries.js";
 import { allowsBody, linesIn, REDIRECTS, Request, responseOf, takeContent } from "./messages.js";
 import { internal, native, refusal } from "./native.js";
 import { checkNoTransaction } from "./store.js";
@@ -69,12 +70,20 @@ function unlessAborted(content, signal) {
   });
 }
 
+// A gateway of an earlier release hands a compressed body on. Its status still counts, so only reading it fails.
+function unlessEncoded(lines, body) {
+  const encoding = native.headerValue(lines, "content-encoding");
+  if (encoding === null || !body.byteLength || !unnoted(/gzip|deflate|br|zstd/i).test(encoding)) return body;
+  return new (streamLibrary().ReadableStream)({ start: (source) => source.error(new TypeError(`The gateway did not decode ${encoding}`)) });
+}
+
 async function send(input, init) {
   const request = new Request(input, init);
   let next = {
     method: request.method,
     url: withoutFragment(request.url),
-    lines: linesIn(request),
+    // The gateway decodes the answer to a call that names no encoding of its own.
+    lines: native.withoutHeader(linesIn(request), "accept-encoding"),
     content: await unlessAborted(takeContent(request), request[internal].signal),
   };
   const { signal } = request[internal];
@@ -84,7 +93,7 @@ async function send(input, init) {
     const { status, lines, body } = await call(next, signal, due);
     const location = REDIRECTS.includes(status) ? native.headerValue(lines, "location") : null;
     if (location === null || request.redirect === "manual") {
-      const content = allowsBody(status) && next.method !== "HEAD" ? body : null;
+      const content = allowsBody(status) && next.method !== "HEAD" ? unlessEncoded(lines, body) : null;
       return responseOf({ headers: lines, content, status, url: next.url, redirected: redirects > 0 });
     }
     if (request.redirect === "error") break;

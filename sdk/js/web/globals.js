@@ -1,17 +1,18 @@
 // The names that a program finds defined. docs/javascript.md lists them.
 import "./language.js";
+import "./locales.js";
 
 import { structuredClone } from "./clone.js";
 import { console, reportError } from "./console.js";
 import { crypto } from "./crypto.js";
-import { atob, btoa, TextDecoder, TextEncoder } from "./encoding.js";
-import { AbortController, AbortSignal, DOMException, Event, EventTarget } from "./events.js";
+import { TextDecoder, TextEncoder } from "./encoding.js";
+import { AbortController, AbortSignal, CustomEvent, Event, EventTarget } from "./events.js";
 import { fetch } from "./fetch.js";
 import { Headers } from "./headers.js";
+import { defineLazyGlobals, intlLibrary, streamLibrary } from "./libraries.js";
 import { Request, Response } from "./messages.js";
 import { native, unnoted } from "./native.js";
 import { URLSearchParams } from "./search_params.js";
-import { ReadableStream } from "./streams.js";
 import { CryptoKey } from "./subtle.js";
 import { clearTimeout, queueMicrotask, setInterval, setTimeout } from "./timers.js";
 import { URL } from "./url.js";
@@ -20,20 +21,29 @@ const nameAndValue = (entry) => unnoted(/([^=]*)=?([^]*)/).exec(entry).slice(1);
 export const env = Object.fromEntries(native.environment().map(nameAndValue));
 
 const classes = {
-  AbortController, AbortSignal, CryptoKey, DOMException, Event, EventTarget,
-  Headers, ReadableStream, Request, Response, TextDecoder, TextEncoder, URL, URLSearchParams,
+  AbortController, AbortSignal, CryptoKey, CustomEvent, Event, EventTarget,
+  Headers, Request, Response, TextDecoder, TextEncoder, URL, URLSearchParams,
 };
 
 // Packages tell kinds by Object.prototype.toString, and would take these for plain objects.
 const tag = (object, value) => Object.defineProperty(object, Symbol.toStringTag, { value, configurable: true });
 for (const [name, { prototype }] of Object.entries(classes)) tag(prototype, name);
+tag(console, "console");
 tag(crypto, "Crypto");
 tag(crypto.subtle, "SubtleCrypto");
 
 Object.assign(globalThis, classes, {
-  atob, btoa, console, crypto, fetch, reportError, structuredClone,
+  console, crypto, fetch, reportError, structuredClone,
   clearInterval: clearTimeout, clearTimeout, queueMicrotask, setInterval, setTimeout,
-  performance: { now: native.now },
+  performance: { now: native.now, get timeOrigin() { return Date.now() - native.now(); } },
   process: { env, exit: native.exit },
   self: globalThis,
 });
+
+defineLazyGlobals(intlLibrary, ["Intl"]);
+defineLazyGlobals(streamLibrary, [
+  "ByteLengthQueuingStrategy", "CountQueuingStrategy", "ReadableByteStreamController", "ReadableStream",
+  "ReadableStreamBYOBReader", "ReadableStreamBYOBRequest", "ReadableStreamDefaultController", "ReadableStreamDefaultReader",
+  "TransformStream", "TransformStreamDefaultController", "WritableStream", "WritableStreamDefaultController",
+  "WritableStreamDefaultWriter",
+]);

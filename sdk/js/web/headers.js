@@ -9,7 +9,7 @@ export function linesOf(init) {
   if (init === undefined) return "";
   if (typeof init !== "object" || init === null) throw new TypeError("Headers must be an object");
   if (!init[iterator]) return linesOfMembers(init);
-  if (init instanceof Headers) return init[internal];
+  if (init[iterator] === Headers.prototype[iterator]) return init[internal];
   let lines = "";
   for (const pair of init) {
     if (typeof pair !== "object" || pair.length !== 2) throw new TypeError("A header is a pair");
@@ -61,10 +61,16 @@ export class Headers {
   }
 
   // In the order of their names, with the values of one name joined, but for cookies to set.
+  // It goes by position, and so sees changes.
   *entries() {
-    for (const name of [...new Set(pairsOf(this[internal]).map((pair) => pair[0]))].sort()) {
-      const values = name === "set-cookie" ? this.getSetCookie() : [this.get(name)];
-      for (const value of values) if (value !== null) yield [name, value];
+    for (let at = 0, lines, entries; ; at++) {
+      if (lines !== this[internal]) {
+        lines = this[internal];
+        entries = [...new Set(pairsOf(lines).map((pair) => pair[0]))].sort().flatMap((name) =>
+          (name === "set-cookie" ? this.getSetCookie().map((value) => [name, value]) : [[name, headerValue(lines, name)]]));
+      }
+      if (at >= entries.length) return;
+      yield entries[at];
     }
   }
 

@@ -4,8 +4,9 @@
 // So a message holds one record, and makes its Headers, stream and signal only when asked.
 import { AbortController } from "./events.js";
 import { headersOf, linesOf } from "./headers.js";
+import { isStream } from "./libraries.js";
 import { copyOf, internal, isBytes, native, unnoted } from "./native.js";
-import { drain, isDisturbed, ReadableStream, streamFrom, streamOf } from "./streams.js";
+import { cloneStream, drain, isDisturbed, streamFrom, streamOf } from "./streams.js";
 import { URLSearchParams } from "./search_params.js";
 import { URL } from "./url.js";
 
@@ -31,7 +32,7 @@ function recordOf(lines, body) {
   if (typeof body === "string") return { headers: withType(lines, TEXT), content: body };
   if (body === null || body === undefined) return { headers: lines, content: null };
   if (isBytes(body)) return { headers: lines, content: copyOf(body) };
-  if (body instanceof ReadableStream) return { headers: lines, content: unused(body) };
+  if (isStream(body)) return { headers: lines, content: unused(body) };
   if (body[Symbol.asyncIterator]) return { headers: lines, content: streamFrom(unused(body)) };
   if (body.getReader || NO_BODIES.includes(body[Symbol.toStringTag])) {
     throw new TypeError("A body is a string, bytes, URLSearchParams, or a stream that can be iterated");
@@ -67,7 +68,7 @@ function read(message, convert) {
 function copyOfRecord(message) {
   const record = message[internal];
   let content = unused(record.content);
-  if (content instanceof ReadableStream) [record.content, content] = content.tee();
+  if (isStream(content)) [record.content, content] = cloneStream(content);
   return { ...record, headers: linesIn(message), content };
 }
 
@@ -88,7 +89,7 @@ class Body {
       spent.getReader().cancel();
       return spent;
     }
-    if (record.content !== null && !(record.content instanceof ReadableStream)) {
+    if (record.content !== null && !isStream(record.content)) {
       record.content = streamOf(encode(record.content));
     }
     return record.content;
@@ -113,7 +114,7 @@ class Body {
       if (!unnoted(/^application\/x-www-form-urlencoded\s*(;|$)/i).test(this.headers.get("content-type"))) {
         throw new TypeError("Only a form that is URL-encoded can be read");
       }
-      return new URLSearchParams(`?${decode(content)}`);
+      return new URLSearchParams(`?${decode(content, false, true)}`);
     });
   }
 
@@ -136,11 +137,48 @@ function messageOf(kind, record) {
 export const requestOf = (record) => messageOf(Request, record);
 export const responseOf = (record) => messageOf(Response, record);
 
+// These are for browsers, and are only remembered. Each has its default first.
+const CHOICES = {
+  cache: ["default", "no-store", "reload", "no-cache", "force-cache", "only-if-cached"],
+  credentials: ["same-origin", "omit", "include"],
+  duplex: ["half"],
+  integrity: [""],
+  keepalive: [false],
+  mode: ["cors", "no-cors", "same-origin"],
+  referrer: ["about:client", ""],
+  referrerPolicy: ["", "no-referrer", "no-referrer-when-downgrade", "same-origin", "origin", "strict-origin",
+    "origin-when-cross-origin", "strict-origin-when-cross-origin", "unsafe-url"],
+};
+
+function checked(name, value, choices) {
+  if (!choices.includes(value)) throw new TypeError(`A request's ${name} cannot be "${value}"`);
+  return value;
+}
+
+function urlOfRequest(input) {
+  const url = new URL(input);
+  if (url.username || url.password) throw new TypeError("A request's URL cannot have credentials");
+  return url.href;
+}
+
+function normalMethod(method) {
+  if (unnoted(/^(delete|get|head|options|post|put)$/i).test(method)) return method.toUpperCase();
+  if (!unnoted(/^(?!(connect|trace|track)$)[\w!#$%&'*+.^`|~-]+$/i).test(method)) throw new TypeError(`"${method}" cannot be a method`);
+  return method;
+}
+
 export class Request {
-  constructor(input, { method, headers, body, signal, redirect } = {}) {
-    const base = input instanceof Request ? input[internal] : { url: new URL(input).href };
-    method = String(method ?? base.method ?? "GET");
-    if (unnoted(/^(delete|get|head|options|post|put)$/i).test(method)) method = method.toUpperCase();
+  constructor(input, init = undefined) {
+    const options = optionsOf(init);
+    let { method, headers, body, signal, redirect } = options;
+    const base = input instanceof Request ? input[internal] : { url: urlOfRequest(input) };
+    method = normalMethod(`${method ?? base.method ?? "GET"}`);
+    redirect = redirect === undefined ? base.redirect : checked("redirect", redirect, ["follow", "manual", "error"]);
+    let { choices } = options instanceof Request ? options[internal] : base;
+    for (const name in options) {
+      if (!Object.hasOwn(CHOICES, name) || options[name] === undefined) continue;
+      choices = { ...choices, [name]: name === "keepalive" ? Boolean(options[name]) : checked(name, options[name], CHOICES[name]) };
+    }
     const lines = headers === undefined && input instanceof Request ? linesIn(input) : linesOf(headers);
     const record = recordOf(lines, body);
     if (record.content === null && input instanceof Request) {
@@ -151,8 +189,14 @@ export class Request {
       throw new TypeError(`A ${method} request cannot have a body`);
     }
     if (signal === undefined) signal = base.signal;
-    redirect ??= base.redirect;
-    this[internal] = { ...record, method, url: base.url, signal, redirect };
+    this[internal] = { ...record, method, url: base.url, signal, redirect, choices };
+  }
+
+  static {
+    const fixed = { destination: [""], isHistoryNavigation: [false], isReloadNavigation: [false] };
+    for (const [name, [usual]] of Object.entries({ ...CHOICES, ...fixed })) {
+      Object.defineProperty(this.prototype, name, { get() { return this[internal].choices?.[name] ?? usual; }, configurable: true });
+    }
   }
 
   get method() {
@@ -182,7 +226,7 @@ export const allowsBody = (status) => status !== 204 && status !== 205 && status
 function optionsOf(init) {
   if (init && typeof init === "object") return init;
   if (init === undefined || init === null) return NO_OPTIONS;
-  throw new TypeError("A response's options must be an object");
+  throw new TypeError("The options must be an object");
 }
 
 export class Response {
@@ -195,7 +239,13 @@ export class Response {
     if (status !== 200 && record.content !== null && !allowsBody(status)) {
       throw new TypeError(`A response with status ${status} cannot have a body`);
     }
-    if (statusText) record.statusText = String(statusText);
+    if (statusText !== "" && unnoted(/[^\t -~\x80-\xff]/).test((record.statusText = `${statusText}`))) {
+      throw new TypeError("That cannot be a status's text");
+    }
+  }
+
+  static error() {
+    return responseOf({ headers: "", content: null, status: 0 });
   }
 
   static json(data, init) {
@@ -210,6 +260,10 @@ export class Response {
     return new Response(null, { status, headers: { location: new URL(url).href } });
   }
 
+  get type() {
+    return this[internal].url ? "basic" : this[internal].status ? "default" : "error";
+  }
+
   get status() {
     return this[internal].status;
   }
@@ -219,7 +273,8 @@ export class Response {
   }
 
   get ok() {
-    return this[internal].status < 300;
+    const { status } = this[internal];
+    return status >= 200 && status < 300;
   }
 
   get url() {

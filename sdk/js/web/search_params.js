@@ -2,6 +2,7 @@
 import { percentDecode, percentEncode } from "./encoding.js";
 import { internal, unnoted } from "./native.js";
 
+const textOf = (value) => `${value}`.toWellFormed();
 const decode = (text) => percentDecode(text.replaceAll("+", " "));
 const encode = (text) => percentEncode(text, unnoted(/[^\w*.\- ]+/g)).replaceAll(" ", "+");
 
@@ -13,15 +14,15 @@ export function parseQuery(query) {
 }
 
 function pairsOf(init) {
-  if (typeof init !== "object" || init === null) return parseQuery(`${init}`.replace(unnoted(/^\?/), ""));
-  return Array.from(init[Symbol.iterator] ? init : Object.entries(init), (pair) => {
-    if (pair.length !== 2) throw new TypeError("A parameter is a pair");
-    return [`${pair[0]}`, `${pair[1]}`];
+  if (Object(init) !== init) return parseQuery(textOf(init).replace(unnoted(/^\?/), ""));
+  return Array.from(init[Symbol.iterator] ? init : new Map(Object.entries(init).map(([name, value]) => [textOf(name), value])), (pair) => {
+    if (typeof pair !== "object" || (pair = [...pair]).length !== 2) throw new TypeError("A parameter is a pair");
+    return pair.map(textOf);
   });
 }
 
 const matching = (name, value) => (pair) =>
-  pair[0] === `${name}` && (value === undefined || pair[1] === `${value}`);
+  pair[0] === textOf(name) && (value === undefined || pair[1] === textOf(value));
 
 export class URLSearchParams {
   constructor(init = "") {
@@ -46,14 +47,14 @@ export class URLSearchParams {
   }
 
   append(name, value) {
-    this[internal].pairs.push([`${name}`, `${value}`]);
+    this[internal].pairs.push([textOf(name), textOf(value)]);
     this[internal].onChange?.();
   }
 
   set(name, value) {
     const first = this[internal].pairs.find(matching(name));
     if (!first) return this.append(name, value);
-    first[1] = `${value}`;
+    first[1] = textOf(value);
     this.#remove((pair) => pair !== first && pair[0] === first[0]);
   }
 

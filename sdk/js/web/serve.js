@@ -56,8 +56,8 @@ function onRequest(id, method, target, headers, body) {
 
 async function onSave() {
   try {
-    await handler.save(env);
-    native.exit(0);
+    await handler.save?.(env);
+    native.saved();
   } catch (error) {
     reportError(error);
     native.exit(1);
@@ -83,5 +83,4 @@ native.setHooks(onRequest, onCallResult, onSave, onTimer, onRejection);
 export function serve(program) {
   if (typeof program?.fetch !== "function") throw new TypeError("The default export has no fetch()");
   handler = program;
-  if (handler.save) native.askToSave();
 }

@@ -1,11 +1,10 @@
 // The part of crypto.subtle that checks tokens and signs webhooks: digests, and HMAC with raw keys.
-import { DOMException } from "./events.js";
 import { copyOf, internal, native } from "./native.js";
 
 const BLOCK_SIZE = 64;
 const HASHES = new Map([["SHA-1", native.sha1], ["SHA-256", native.sha256]]);
 
-const nameOf = (algorithm) => `${algorithm?.name ?? algorithm}`.toUpperCase();
+const nameOf = (algorithm) => (typeof algorithm === "string" ? algorithm : algorithm.name).toUpperCase();
 
 function unsupported(what) {
   throw new DOMException(`${what} is not supported: see docs/javascript.md`, "NotSupportedError");
@@ -40,10 +39,13 @@ export const subtle = {
     if (format !== "raw" || nameOf(algorithm) !== "HMAC") unsupported(`A ${format} ${nameOf(algorithm)} key`);
     if (secret.byteLength === 0) throw new DOMException("A key cannot be empty", "DataError");
     const hash = hashOf(algorithm.hash);
+    const length = 8 * secret.byteLength;
+    if ((algorithm.length ?? length) !== length) throw new DOMException("The key does not have that length", "DataError");
     const block = new Uint8Array(BLOCK_SIZE);
     block.set(new Uint8Array(secret.byteLength > BLOCK_SIZE ? hash(copyOf(secret)) : copyOf(secret)));
     return Object.assign(new CryptoKey(), {
-      algorithm: { name: "HMAC", hash: { name: nameOf(algorithm.hash) } },
+      algorithm: { name: "HMAC", hash: { name: nameOf(algorithm.hash) }, length },
+      extractable: Boolean(extractable),
       usages: [...usages],
       [internal]: { hash, inner: block.map((byte) => byte ^ 0x36), outer: block.map((byte) => byte ^ 0x5c) },
     });

@@ -24,7 +24,7 @@ function settle(timer, at) {
 
 function add(callback, delay, parameters, repeats) {
   if (typeof callback !== "function") throw new TypeError("A timer needs a function");
-  delay = Math.max(delay | 0, repeats ? 1 : 0);
+  delay = delay >= 1 && delay <= 0x7fffffff ? delay | 0 : 1;
   const timer = { id: ++lastId, due: native.now() + delay, at: 0, callback, parameters, delay, repeats };
   byId.set(timer.id, timer);
   settle(timer, heap.push(timer) - 1);
@@ -64,5 +64,6 @@ export function onTimer() {
 }
 
 export function queueMicrotask(callback) {
+  if (typeof callback !== "function") throw new TypeError("A microtask needs a function");
   Promise.resolve().then(() => callback()).catch(reportError);
 }

@@ -1,237 +1,111 @@
-// The URL Standard's URL, but that a host must be ASCII, and an IP address is left as written.
-import { percentDecode, percentEncode } from "./encoding.js";
+// The URL Standard's URL. Nearly every URL that a guest sees is in its normal form already, and is
+// only cut into its parts. Any other, and any that is changed, goes to whatwg-url-minimum's parser.
+import { urlLibrary } from "./libraries.js";
 import { internal, native, unnoted } from "./native.js";
 import { parseQuery, URLSearchParams } from "./search_params.js";
 
-const DEFAULT_PORTS = new Map([["http", "80"], ["https", "443"], ["ws", "80"], ["wss", "443"], ["ftp", "21"]]);
-const UNSAFE_IN = {
-  opaque: unnoted(/[^ -~]+/g),
-  fragment: unnoted(/[^!#-;=?-_a-~]+/g),
-  query: unnoted(/[^!$-&(-;=?-~]+/g),
-  path: unnoted(/[^!$-;=@-_a-z|~]+/g),
-  user: unnoted(/[^!$-.0-9A-Z_a-z~]+/g),
-};
+// Its host is a name in lower case that does not end in a number, or four plain bytes.
+// No part needs escaping.
+const NORMAL = unnoted(/^(https?:)\/\/(((?:[a-z\d-]+\.)*[a-z][a-z\d-]*|(?:(?:25[0-5]|(?:2[0-4]|1\d|[1-9]?)\d)(?:\.(?=\d)|(?=[:/]))){4})(?::([1-9]\d*))?)(\/[!$-;=@-[\]_a-z~]*)(\?[!$-&(-;=?-~]+)?$/);
 
-// Each is null if it is absent.
-const encodeQuery = (text) => (text === undefined ? null : percentEncode(text, UNSAFE_IN.query));
-const encodeFragment = (text) => (text === undefined ? null : percentEncode(text, UNSAFE_IN.fragment));
+function cutIfNormal(href) {
+  const match = NORMAL.exec(href);
+  if (!match) return null;
+  const { 1: protocol, 2: host, 3: hostname, 4: port = "", 5: pathname, 6: search = "" } = match;
+  if (port && (port > 65535 || port === "80" || port === "443")) return null;
+  if (hostname.includes("xn--") || pathname.includes("/.") || pathname.includes("/%2")) return null;
+  return { isNormal: true, href, origin: `${protocol}//${host}`, protocol, username: "", password: "", host, hostname, port, pathname, search, hash: "" };
+}
 
-function normalizePath(path) {
-  const kept = [];
-  const segments = path.split("/").slice(path.startsWith("/") ? 1 : 0);
-  for (const [at, segment] of segments.entries()) {
-    const dots = segment.length <= 6 ? segment.toLowerCase().replaceAll("%2e", ".") : "";
-    if (dots === "..") kept.pop();
-    if (dots !== "." && dots !== "..") kept.push(segment);
-    else if (at === segments.length - 1) kept.push("");
+// The guest's name is the host of each request's URL, but one like "shop-1.2" is no valid host. The
+// parser gets such a name with a label after it.
+const OWN_HOST = `//${native.guestName.toLowerCase()}`;
+const LAST_LABEL = unnoted(/[./](\d+|0x[\da-f]*)\.?$/).test(OWN_HOST) ? ".tercet-guest" : "";
+const AT_OWN_HOST = LAST_LABEL && unnoted(new RegExp(`^http:${RegExp.escape(OWN_HOST)}(?=[/?#]|$)`));
+const forParser = (text) => (LAST_LABEL ? text?.replace(AT_OWN_HOST, `$&${LAST_LABEL}`) : text);
+
+function parse(url, base) {
+  try {
+    const parsed = new (urlLibrary().URL)(forParser(url), forParser(base));
+    // The parser would take "[::1.2.3.04]".
+    if (parsed.hostname[0] === "[" && unnoted(/\[[\da-f:.]*([:.]0\d+\.|\.0\d+\])/i).test(url)) throw new TypeError();
+    return parsed;
+  } catch (error) {
+    throw error instanceof TypeError ? Object.assign(new TypeError("Invalid URL"), { code: "ERR_INVALID_URL", input: url }) : error;
   }
-  return percentEncode(`/${kept.join("/")}`, UNSAFE_IN.path);
-}
-
-// With its brackets. The last two groups may be written as four decimal bytes.
-function isIpv6(host) {
-  const halves = host.slice(1, -1).replace(unnoted(/:((25[0-5]|(2[0-4]|1\d|[1-9]?)\d)(\.(?=\d)|$)){4}$/), ":0:0").split("::");
-  const groups = halves.flatMap((half) => (half ? half.split(":") : []));
-  const fits = halves.length === 1 ? groups.length === 8 : halves.length === 2 && groups.length < 8;
-  return fits && host.endsWith("]") && groups.every((group) => unnoted(/^[\da-f]{1,4}$/i).test(group));
-}
-
-// A host that ends in a number must be an IPv4 address. That has up to four, and the last fills the bytes that are left.
-function isNameOrIpv4(host) {
-  if (!unnoted(/(^|\.)(\d+|0x[\da-f]*)\.?$/).test(host)) return true;
-  // The guest's name is the host of each request's URL, and may be "shop-1.2".
-  if (host === native.guestName.toLowerCase()) return true;
-  const numbers = host.replace(unnoted(/\.$/), "").split(".").map((label) => {
-    if (unnoted(/^0[0-7]*$/).test(label)) return parseInt(label, 8);
-    return label === "0x" ? 0 : unnoted(/^([1-9]\d*|0x[\da-f]+)$/).test(label) ? Number(label) : NaN;
-  });
-  const last = numbers.pop();
-  return numbers.length < 4 && numbers.every((number) => number < 256) && last < 256 ** (4 - numbers.length);
-}
-
-function parseAuthority(text, scheme) {
-  const match = unnoted(/^(?:([^:]*)(?::(.*))?@)?(\[[\da-f:.]+\]|[^:@]*)(?::(\d*))?$/i).exec(text);
-  if (!match || match[4] > 65535) return null;
-  let [, username = "", password = "", hostname, port = ""] = match;
-  const hasBrackets = hostname.startsWith("[");
-  if (hasBrackets && !isIpv6(hostname)) return null;
-  if (DEFAULT_PORTS.has(scheme)) {
-    hostname = percentDecode(hostname).toLowerCase();
-    if (!hasBrackets && !(unnoted(/^[\w!"$&'()*+,.;=`{}~-]+$/).test(hostname) && isNameOrIpv4(hostname))) return null;
-  }
-  port &&= String(Number(port));
-  return {
-    username: percentEncode(username, UNSAFE_IN.user),
-    password: percentEncode(password, UNSAFE_IN.user),
-    hostname,
-    port: port === DEFAULT_PORTS.get(scheme) ? "" : port,
-  };
-}
-
-const NO_AUTHORITY = { username: "", password: "", hostname: null, port: "" };
-const isOpaque = (parts) => parts.hostname === null && !parts.path.startsWith("/");
-
-// Null if it is not a URL.
-function parse(input, base) {
-  input = input.replace(unnoted(/^[\0- ]+|[\0- ]+$|[\t\n\r]/g), "");
-  let [, scheme, rest, query, fragment] = unnoted(/^(?:([a-z][a-z\d+.-]*):)?([^?#]*)(?:\?([^#]*))?(?:#([^]*))?$/i).exec(input);
-  scheme = scheme?.toLowerCase();
-  if (scheme && !(scheme === base?.scheme && DEFAULT_PORTS.has(scheme))) base = null;
-  scheme ??= base?.scheme;
-  if (!scheme) return null;
-  const isSpecial = DEFAULT_PORTS.has(scheme);
-  if (isSpecial) rest = rest.replaceAll("\\", "/");
-  const ends = { scheme, query: encodeQuery(query), fragment: encodeFragment(fragment) };
-
-  if (rest.startsWith("//") || (isSpecial && !base)) {
-    const [, text, path] = (isSpecial ? unnoted(/^\/*([^/]*)([^]*)$/) : unnoted(/^\/\/([^/]*)([^]*)$/)).exec(rest);
-    const authority = parseAuthority(text, scheme);
-    return authority && { ...authority, ...ends, path: path || isSpecial ? normalizePath(path) : "" };
-  }
-  if (!base) {
-    const path = rest.startsWith("/") ? normalizePath(rest) : percentEncode(rest, UNSAFE_IN.opaque);
-    return { ...NO_AUTHORITY, ...ends, path };
-  }
-  if (isOpaque(base) && !input.startsWith("#")) return null;
-  if (!rest) return { ...base, ...ends, query: ends.query ?? base.query };
-  const folder = rest.startsWith("/") ? "" : base.path.slice(0, base.path.lastIndexOf("/") + 1);
-  return { ...base, ...ends, path: normalizePath(folder + rest) };
-}
-
-function parseAgainst(url, base) {
-  if (base === undefined) return parse(`${url}`, null);
-  const baseParts = parse(`${base}`, null);
-  return baseParts && parse(`${url}`, baseParts);
 }
 
 export class URL {
-  #parts;
+  #parts; // Those of a normal form, or the parser's URL.
   #searchParams = null;
 
-  constructor(url, base) {
-    this.#parts = parseAgainst(url, base);
-    if (!this.#parts) throw new TypeError(`Invalid URL: ${url}`);
+  constructor(url, base = undefined) {
+    url = `${url}`;
+    this.#parts = base === undefined ? (cutIfNormal(url) ?? parse(url)) : parse(url, `${base}`);
   }
 
-  static canParse(url, base) {
-    return parseAgainst(url, base) !== null;
+  static parse(url, base = undefined) {
+    try {
+      return new URL(url, base);
+    } catch (error) {
+      if (error?.code !== "ERR_INVALID_URL") throw error;
+      return null;
+    }
   }
 
-  get href() {
-    const { username, password, hostname, path, query, fragment } = this.#parts;
-    const user = password ? `${username}:${password}@` : username && `${username}@`;
-    const authority = hostname === null ? "" : `//${user}${this.host}`;
-    const ends = (query === null ? "" : `?${query}`) + (fragment === null ? "" : `#${fragment}`);
-    return this.protocol + authority + path + ends;
-  }
-
-  set href(url) {
-    this.#parts = new URL(url).#parts;
-    this.#setQuery(this.#parts.query);
+  static canParse(url, base = undefined) {
+    return URL.parse(url, base) !== null;
   }
 
   get origin() {
-    return DEFAULT_PORTS.has(this.#parts.scheme) ? `${this.protocol}//${this.host}` : "null";
-  }
-
-  get protocol() {
-    return `${this.#parts.scheme}:`;
-  }
-
-  set protocol(text) {
-    const scheme = unnoted(/^([a-z][a-z\d+.-]*)(:|$)/).exec(`${text}`.toLowerCase())?.[1];
-    if (!scheme || DEFAULT_PORTS.has(scheme) !== DEFAULT_PORTS.has(this.#parts.scheme)) return;
-    this.#parts.scheme = scheme;
-    this.#setHost(this.host);
-  }
-
-  get username() {
-    return this.#parts.username;
-  }
-
-  set username(text) {
-    if (this.hostname) this.#parts.username = percentEncode(`${text}`, UNSAFE_IN.user);
-  }
-
-  get password() {
-    return this.#parts.password;
-  }
-
-  set password(text) {
-    if (this.hostname) this.#parts.password = percentEncode(`${text}`, UNSAFE_IN.user);
-  }
-
-  get host() {
-    return this.port ? `${this.hostname}:${this.port}` : this.hostname;
-  }
-
-  set host(text) {
-    this.#setHost(unnoted(/:\d+$/).test(text) ? `${text}` : `${text}:${this.port}`);
-  }
-
-  get hostname() {
-    return this.#parts.hostname ?? "";
-  }
-
-  set hostname(text) {
-    this.#setHost(`${text}:${this.port}`);
-  }
-
-  get port() {
-    return this.#parts.port;
-  }
-
-  set port(text) {
-    this.#setHost(`${this.hostname}:${text}`);
-  }
-
-  get pathname() {
-    return this.#parts.path;
-  }
-
-  set pathname(text) {
-    if (!isOpaque(this.#parts)) this.#parts.path = normalizePath(`${text}`);
-  }
-
-  get search() {
-    return this.#parts.query ? `?${this.#parts.query}` : "";
-  }
-
-  set search(text) {
-    this.#setQuery(text === "" ? null : encodeQuery(`${text}`.replace(unnoted(/^\?/), "")));
+    return this.#get("origin");
   }
 
   get searchParams() {
     if (!this.#searchParams) {
       const parameters = (this.#searchParams = new URLSearchParams(this.search));
-      parameters[internal].onChange = () => (this.#parts.query = `${parameters}` || null);
+      parameters[internal].onChange = () => this.#setQuery(`${parameters}`);
     }
     return this.#searchParams;
   }
 
-  get hash() {
-    return this.#parts.fragment ? `#${this.#parts.fragment}` : "";
-  }
-
-  set hash(text) {
-    this.#parts.fragment = text === "" ? null : encodeFragment(`${text}`.replace(unnoted(/^#/), ""));
-  }
-
   toString() {
-    return this.href;
+    return this.#get("href");
   }
 
   toJSON() {
-    return this.href;
+    return this.#get("href");
   }
 
-  #setHost(text) {
-    const authority = this.#parts.hostname === null ? null : parseAuthority(text, this.#parts.scheme);
-    if (authority) Object.assign(this.#parts, { hostname: authority.hostname, port: authority.port });
+  #get(name) {
+    return LAST_LABEL ? this.#parts[name].replace(LAST_LABEL, "") : this.#parts[name];
   }
 
+  #set(name, value) {
+    if (this.#parts.isNormal) this.#parts = parse(this.#parts.href);
+    this.#parts[name] = value;
+    if (this.#searchParams) this.#searchParams[internal].pairs = parseQuery(this.search.slice(1));
+  }
+
+  // It is escaped already, so a normal form stays one.
   #setQuery(query) {
-    this.#parts.query = query;
-    if (this.#searchParams) this.#searchParams[internal].pairs = parseQuery(query ?? "");
+    const parts = this.#parts;
+    parts.search = query && `?${query}`;
+    if (parts.isNormal) parts.href = parts.origin + parts.pathname + parts.search;
+  }
+
+  static {
+    for (const name of ["href", "protocol", "username", "password", "host", "hostname", "port", "pathname", "search", "hash"]) {
+      Object.defineProperty(this.prototype, name, {
+        get() {
+          return this.#get(name);
+        },
+        set(value) {
+          this.#set(name, value);
+        },
+        enumerable: true,
+        configurable: true,
+      });
+    }
   }
 }

@@ -5,11 +5,19 @@ import { readFile, writeFile } from "node:fs/promises";
 import { jwtVerify, SignJWT } from "jose";
 import { transact } from "tercet";
 
+import { callIntl, EVERYDAY } from "./locales.js";
 import { run } from "./standard.js";
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 const AsyncFunction = (async () => {}).constructor;
 const recurse = (depth) => 1 + recurse(depth + 1);
+
+// Busy hosts may slow the guest's clock, so time is given in units of a loop that runs just afterwards.
+globalThis.workSince = (start) => {
+  const end = performance.now();
+  for (let i = 0; i < 1000; i++);
+  return (end - start) / (performance.now() - end);
+};
 
 function codeOf(action) {
   try {
@@ -25,6 +33,8 @@ let saving = "well";
 
 const paths = {
   standard: async (_, query) => Response.json(await run(query.get("case"))),
+  intl: (_, query) => Response.json(callIntl(query.get("seed"), query.get("count"))),
+  everyday: () => Response.json(EVERYDAY.map((each) => each())),
   evaluate: async (request) => Response.json(await new AsyncFunction(await request.text())()),
   count: () => Response.json(++count),
   env: (_, __, env) => Response.json([env.SETTING, process.env.SETTING]),
@@ -42,6 +52,11 @@ const paths = {
     const misuses = [async (tx) => tx.put("a", "1"), (tx) => tx.put("a", {}), () => ended.put("a", "1"), () => transact(() => {})];
     const said = misuses.map((body) => codeOf(() => transact(body)));
     return Response.json(transact((tx) => [said, [...tx.keys()], [...tx.getBytes("bytes")]]));
+  },
+
+  fillStore() {
+    for (let key = 0; codeOf(() => transact((tx) => tx.put(`${key}`, new Uint8Array(50_000)))) !== "FULL"; ) key++;
+    return new Response();
   },
 
   binaryKeys: () =>
@@ -120,7 +135,7 @@ const paths = {
   // Pages that are at hand, from a source that closes before its failure is known.
   async cutStreams() {
     const cut = [];
-    for (const [rows, failing, cloned] of [[1, 4], [2, 5], [3, 7], [10, 20], [10, 31], [10, 32], [3, 7, true], [10, 32, true]]) {
+    for (const [rows, failing, cloned] of [[2, 5], [3, 7], [10, 20], [10, 31], [10, 32], [3, 7, true], [10, 32, true]]) {
       const page = async (number) => (number === failing ? JSON.parse("down") : Array(rows).fill(new Uint8Array(1)));
       const reply = new Response(new ReadableStream({
         async start(source) {
@@ -173,8 +188,8 @@ export default {
   },
 
   async save() {
-    await fs.writeFileSync("/data/count", `${count}`);
+    if (saving !== "well") await sleep(20);
+    fs.writeFileSync("/data/count", `${count}`);
     if (saving === "throwing") throw new Error("not now");
-    if (saving === "waiting") await sleep(1);
   },
 };

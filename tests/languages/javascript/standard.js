@@ -799,6 +799,47 @@ export const cases = {
     return [RegExp.input, RegExp.$_, RegExp.$1, RegExp.leftContext, /d/.test("d") && RegExp.input];
   },
 
+  // Most are near the normal form that the runtime cuts up without its parser.
+  generatedUrls() {
+    const one = (text) => ((all) => all[(state = (state * 48271) % 2147483647) % all.length])(text.split(" "));
+    return Array.from({ length: 200 }, () => {
+      const text = one("http https https HTTP") + "://" + one("bank bank.example a-1.b 10.0.0.1 10.0.0.01 1.2.3 256.0.0.1 a.1 a.0x Bank bücher.de u:p@a") +
+        one("   :80 :443 :8080 :080 :65536 :") + one("/ /v1/pay /a/../b /%2e/ /a%20b /é /a\\b //  /{a}") + one("  ?a=1&b=+ ? ?' ?a[]=é #top");
+      if (!URL.canParse(text)) return [text];
+      const url = new URL(text);
+      const before = [url.href, url.origin, url.host, url.hostname, url.port, url.pathname, url.search, url.hash];
+      url.searchParams.set("a", "x y");
+      return [text, before, url.href];
+    });
+  },
+
+  requestsDefaults() {
+    const outcomeOf = (make) => {
+      try {
+        return make();
+      } catch (error) {
+        return error.name;
+      }
+    };
+    const request = new Request("http://a/", { cache: "no-store" }).clone();
+    return [request.cache, request.credentials, request.mode, new Response().type, Response.error().ok, new DOMException("", "AbortError").code,
+      ...[() => new Request("http://u:p@a/"), () => new Request("http://a/", { method: "a b" }), () => new Request("http://a/", { redirect: "no" }),
+        () => new Headers({ a: "€" }), () => crypto.getRandomValues(new Float32Array(1))].map(outcomeOf)];
+  },
+
+  async pipedStreams() {
+    const shout = new TransformStream({ transform: (bytes, sink) => sink.enqueue(bytes.map((byte) => byte & ~32)) });
+    return new Response(new Response("paid").body.pipeThrough(shout)).text();
+  },
+
+  keysAndLengths() {
+    let name = "before";
+    const [key, target, sealed] = [{ toString: () => name }, {}, Object.seal([])];
+    const literal = { [key]: (name = "between") };
+    target[key] = name = "after";
+    return [literal, target, Reflect.defineProperty(sealed, 4, { value: 1 }), sealed.length, ((...[a]) => a).length];
+  },
+
   newerLanguage() {
     class Odd {
       get;
