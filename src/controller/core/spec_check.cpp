@@ -31,6 +31,12 @@ Result<> check_spec(const GuestSpec& spec) {
 }
 
 Result<> check_fits_format(const GuestSpec& spec, Format format) {
+  if (spec.key_headers.value && !format_rules::identifies_callers(format)) {
+    return fail(
+        "--key-scope, and a change of the headers that are compared, need format {}, and this "
+        "cluster still uses {}: finish its upgrade first",
+        number_of(format_rules::identifies_callers.first), number_of(format));
+  }
   if (spec.idempotent_origins.value.empty() || format_rules::has_idempotent_origins(format))
     return {};
   return fail(
