@@ -301,6 +301,17 @@ paths:
       tags: [controller]
       responses:
         "204": {description: Done.}
+        "409": {$ref: "#/components/responses/Problem", description: "It is still up, or most of a guest's seats would be forgotten."}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/needed-nodes/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: The same, even if most of a guest's seats would then be forgotten.
+      operationId: forgetNeededNode
+      tags: [controller]
+      responses:
+        "204": {description: Done.}
         "409": {$ref: "#/components/responses/Problem", description: It is still up.}
         default: {$ref: "#/components/responses/Refusal"}
 
@@ -314,6 +325,32 @@ paths:
         "204": {description: The hosts will.}
         "404": {$ref: "#/components/responses/Problem", description: No host keeps one.}
         "409": {$ref: "#/components/responses/Problem", description: They may be the newest replicas of a guest that waits.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/archive/guests/{guest}/restore:
+    parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
+    post:
+      summary: Fence the guest that last had this name, and continue it from the archive.
+      description: It answers once the guest serves. See archive.md.
+      operationId: restoreFromArchive
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ArchiveRestore"}}}}
+      responses:
+        "200":
+          description: The continuation.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Guest"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/archive/site:
+    post:
+      summary: Put back the tenants and quotas of the cluster that the archivers served before.
+      operationId: restoreSite
+      tags: [controller]
+      responses:
+        "200":
+          description: That cluster's guests which are yet to be restored here.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/ArchivedGuest"}}}}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/rebuild:
@@ -403,6 +440,37 @@ paths:
       tags: [controller]
       security: [operator: [], tenant: []]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CallerToken"}}}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      summary: Let anyone call the guest, with no token.
+      operationId: openToCallers
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/close:
+    parameters: [$ref: "#/components/parameters/guest"]
+    post:
+      summary: Let no token work, until the guest is given one.
+      operationId: closeToCallers
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/retired-caller-tokens:
+    parameters: [$ref: "#/components/parameters/guest"]
+    post:
+      summary: Name a token that callers once used, so that they can repeat what they sent with it.
+      operationId: nameFormerCallerToken
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Refusal"}
@@ -775,15 +843,18 @@ components:
         wasm: {type: string, description: "The module, in base64. It may first be compressed, as one Zstandard frame that states its size."}
         env: {type: array, items: {type: string}, description: "Each is KEY=VALUE."}
         allowed_calls: {type: array, items: {type: string}, description: "The origins that the guest may call."}
-        caller_token: {type: string, description: "Callers must then present it."}
-        credential_headers: {type: array, items: {type: string}, description: "Further headers that a repeated key must bring unchanged."}
+        idempotent_origins: {type: array, items: {type: string}, description: "Each is ORIGIN or ORIGIN=HEADER: an allowed origin that acts once for each key, so that a call to it may be sent again."}
+        caller_token: {type: string, minLength: 1, description: "Callers must then present it."}
+        credential_headers: {type: array, items: {type: string}, description: "Headers that usually may change on a retry, but here must not."}
+        key_scope: {type: array, items: {type: string}, description: "Headers each value of which has its own idempotency keys."}
         protect: {type: boolean, default: false, description: "Stopping it then gets 403."}
+        archive: {enum: [calls, all], default: calls, description: "What waits for the archive."}
         former_tenant: {type: string, description: "For a restore by the operator that names no tenant."}
         caller_token_hash: {type: string, description: "For a restore that gives no token. SHA-256, in hex."}
         restart_on_crash: {type: boolean, default: false, description: "After a crash that cannot be undone, it starts again on its files."}
         listen: {type: boolean, default: false, description: "Its requests come as HTTP/1.1, on the socket LISTEN_FD."}
         host_name: {type: string, description: "A DNS name at which the guest has the whole path. A tenant's must be under `TENANT.DOMAIN`, for a `--tenant-domain` of the controllers."}
-        ignored_headers: {type: array, items: {type: string}, description: "Headers that look like credentials, but may change on a retry."}
+        ignored_headers: {type: array, items: {type: string}, description: "Further headers that may change on a retry."}
         release: {enum: [scheduled, at-once, second-copy], default: scheduled, description: "The operator's. `second-copy` is the old name of `at-once`."}
         mips: {type: integer, default: 832, description: "Million instructions per virtual second."}
         memory_mib: {type: integer, default: 128}
@@ -792,7 +863,7 @@ components:
         rate_limit: {type: integer, default: 10000, description: "Requests per second."}
         bandwidth_mib: {type: integer, default: 16, description: "MiB per second of large requests, and as much of the results of calls and of outputs. More wait."}
         key_limit: {type: integer, default: 300000, description: "How many idempotency keys keep their replies."}
-        key_history: {type: integer, default: 5000000, description: "How many older keys still get 410."}
+        key_history: {type: integer, default: 5000000, description: "Room for older keys, which get 410. A UUIDv7 needs none."}
         key_lifetime_s: {type: number, default: 86400}
         tenant: {type: string, description: "The operator's."}
         "on": {type: array, items: {type: string}, description: "The operator's. Three hosts."}
@@ -823,10 +894,18 @@ components:
         key_history: {type: [integer, "null"]}
         key_lifetime_s: {type: [number, "null"]}
         allowed_calls: {type: [array, "null"], items: {type: string}}
-        caller_token: {type: [string, "null"], description: Empty to let anyone call it.}
+        idempotent_origins: {type: [array, "null"], items: {type: string}}
+        caller_token: {type: [string, "null"], description: Not empty.}
+        no_caller_token: {type: boolean, description: Anyone may call it.}
+        credential_headers: {type: [array, "null"], items: {type: string}}
+        ignored_headers: {type: [array, "null"], items: {type: string}}
+        key_scope: {type: [array, "null"], items: {type: string}, description: It cannot change once it is set.}
         restart_on_crash: {type: [boolean, "null"]}
         listen: {type: [boolean, "null"]}
         force: {type: boolean, default: false, description: The old program is given no time to finish or to save.}
+        discard_memory: {type: boolean, default: false, description: "Restart it though it has served, and has neither saved nor stored anything."}
+        done_at: {type: string, enum: [block, look, exit], default: block, description: What ends a step for a program that does not say.}
+        time_limit_s: {type: [number, "null"], minimum: 1, maximum: 120, description: "To finish, and again to save and start. Otherwise 5 and 10."}
 
     Parcel:
       type: object
@@ -862,13 +941,14 @@ components:
         tenant: {type: string}
         url: {type: string}
         host_name: {type: string, description: Empty if it has none of its own.}
-        state: {enum: [starting, serving, halted], description: "A pause would tell of hosts, so it is not shown."}
+        state: {enum: [starting, serving, halted, quarantined], description: "A pause would tell of hosts, so it is not shown."}
         reason: {type: string, description: "Why it halted."}
         timing: {enum: [anchored, paper, none]}
         release: {enum: [scheduled, at-once]}
         module: {type: string, description: The SHA-256 of its WebAssembly file.}
         revision: {type: integer, description: "The number of the upgrade that it runs, or 0."}
         upgrading: {type: boolean}
+        key_fill_percent: {type: integer, description: Of its room for idempotency keys that are no UUIDv7.}
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
 
     Guest:
@@ -879,13 +959,14 @@ components:
         tenant: {type: string}
         url: {type: string}
         host_name: {type: string, description: Empty if it has none of its own.}
-        state: {enum: [starting, recovering, serving, paused, halted]}
+        state: {enum: [starting, recovering, serving, paused, halted, quarantined]}
         reason: {type: string, description: "Why it is not serving, or refuses requests."}
         timing: {enum: [anchored, paper, none]}
         release: {enum: [scheduled, at-once]}
         module: {type: string, description: The SHA-256 of its WebAssembly file.}
         revision: {type: integer, description: "The number of the upgrade that it runs, or 0."}
         upgrading: {type: boolean}
+        key_fill_percent: {type: integer, description: Of its room for idempotency keys that are no UUIDv7.}
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
         id: {type: integer}
         gateway: {type: string}
@@ -904,6 +985,14 @@ components:
         format: {type: integer, description: "Of its log, and of its snapshots from the next on."}
         clock_format: {type: integer, description: "The format whose costs its clock has."}
         crashes: {type: integer, description: "Those that cost only their request, in all epochs."}
+        data_used_percent: {type: integer, description: "How much of its data_mib its files and its store take."}
+        store_full: {type: boolean, description: "Only the store's reserve is left, so calls that may write are refused."}
+        archive:
+          type: object
+          properties:
+            archivers: {type: array, items: {type: string}, description: "None if it is not archived."}
+            behind: {type: array, items: {type: string}, description: "Those that are down or have yet to catch up."}
+            lag_ms: {type: number, description: "The age of the oldest saved entry that most of them cannot replay."}
         late_medians: {type: integer, description: "Decisions later than their anchor."}
         missed_ticks: {type: integer, description: "Outputs whose second copy missed its tick, or its deadline."}
         slips: {type: integer, description: "Times that the guest's schedule could not be kept."}
@@ -938,7 +1027,7 @@ components:
       type: object
       properties:
         kind:
-          enum: [late-step, late-save, resumption, late-median, congestion, long-end, quorum-lost, new-gateway, clock-jump,
+          enum: [late-step, late-save, late-archive, resumption, late-median, congestion, long-end, quorum-lost, new-gateway, clock-jump,
                  overflow, upgrade, overrun, straggler, new-deadline, overload]
         slips: {type: integer}
 
@@ -989,6 +1078,7 @@ components:
         dry_run: {type: boolean, description: Change no guest.}
         lost: {type: array, items: {type: string}, description: Hosts whose disks are gone for good.}
         force: {type: array, items: {type: integer}, description: The ids of guests that are to be rebuilt even without a proof.}
+        guest: {type: string, description: "Only write the damaged record of this quarantined guest again. No host is asked."}
 
     Rebuild:
       type: object
@@ -1105,6 +1195,34 @@ components:
         guests: {type: integer}
         tenant: {type: string, description: "If not empty, it serves only this tenant's guests."}
 
+    ArchiveRestore:
+      type: object
+      properties:
+        succession: {type: integer, default: 0, description: "From an ArchivedGuest. 0 for the last guest of the name."}
+        replace: {type: boolean, default: false, description: "Even if this cluster lists the guest."}
+        force: {type: boolean, default: false, description: "For the operator: one archiver will do."}
+
+    ArchivedGuest:
+      type: object
+      properties:
+        name: {type: string}
+        succession: {type: integer, description: "Names a guest together with its continuations."}
+
+    Archiver:
+      type: object
+      properties:
+        id: {type: string}
+        machine: {type: string}
+        zone: {type: string, description: "Empty if it has none."}
+        pid: {type: integer}
+        admin_url: {type: string}
+        newest_format: {type: integer, description: "That its release knows."}
+        state: {enum: [up, down]}
+        set: {type: string}
+        tenant: {type: string, description: "To which its set is dedicated, if any."}
+        guests: {type: integer, description: "In its archive, stopped ones included."}
+        bytes: {type: integer}
+
     Controller:
       type: object
       properties:
@@ -1122,6 +1240,7 @@ components:
       properties:
         hosts: {type: array, items: {$ref: "#/components/schemas/Host"}}
         gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
+        archivers: {type: array, items: {$ref: "#/components/schemas/Archiver"}}
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
         guests: {type: array, items: {$ref: "#/components/schemas/Guest"}}
         quotas: {type: array, items: {$ref: "#/components/schemas/Quota"}, description: "Of the tenants that have guests, debts or a quota of their own."}
@@ -1132,6 +1251,9 @@ components:
         guests_sharing_a_zone: {type: integer, description: "With two seats in one."}
         latency_bounds_ms: {type: array, items: {type: number}, description: "The last bucket has no bound."}
         format: {type: integer, description: "The newest format that is in use."}
+        damaged_records:
+          type: array
+          items: {type: object, properties: {key: {type: string}, damage: {type: string}, remedy: {type: string}}}
         etcd_silence_ms: {type: number, description: "Since etcd last confirmed a write of the leader's. The leader writes four times a second."}
 
     TenantStatus:
@@ -1175,7 +1297,7 @@ components:
     CallerToken:
       type: object
       properties:
-        token: {type: string, description: Empty to let anyone call the guest.}
+        token: {type: string, minLength: 1}
         overlap: {type: boolean, description: The present token works on.}
 
     Credentials:
@@ -1231,7 +1353,7 @@ components:
       properties:
         scheme: {enum: [http, https]}
         path: {type: string, description: "Of its metrics, with a viewer's token that only this node takes."}
-        role: {enum: [controller, gateway, host]}
+        role: {enum: [controller, gateway, host, archiver]}
         node: {type: string}
         machine: {type: string}
 
@@ -1240,7 +1362,7 @@ components:
       description: What does not apply to the node's role is zero.
       properties:
         id: {type: string}
-        role: {enum: [controller, gateway, host, etcd]}
+        role: {enum: [controller, gateway, host, archiver, etcd]}
         incarnation: {type: integer, description: "Differs after a restart."}
         cpu_seconds: {type: number}
         resident_bytes: {type: integer}

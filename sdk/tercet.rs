@@ -45,8 +45,10 @@ pub enum Error {
     TooLarge,
     /// The method, URL or timeout.
     BadCall,
-    /// 256 calls, or 4 MiB of them, are still unanswered.
+    /// 1,024 calls, or 16 MiB of them, are still unanswered.
     TooManyCalls,
+    /// The store is full, so the call's outcome could not be recorded.
+    NoRoom,
 }
 
 pub struct Headers(String);
@@ -96,7 +98,7 @@ pub enum Waking {
     Event(Event),
     Timeout,
     /// An upgrade is under way, and no request is open. Write what must last to `/data` and close
-    /// the files. Then wait again, or return from `main`: the new program starts there. To refuse
+    /// the files. Then call [`saved`], or return from `main`: the new program starts there. To refuse
     /// the upgrade, panic. If it fails, this program goes on as if it had never been told.
     Save,
 }
@@ -108,13 +110,30 @@ pub fn next_or_save(timeout: Option<Duration>) -> Waking {
     wake(timeout.map_or(-1, nanoseconds))
 }
 
+/// Has [`Waking::Save`] come even to a wait with a timeout of zero. Otherwise it comes only to one
+/// that blocks. The save then ends only with [`saved`], or when `main` returns.
+pub fn ask_to_stop() {
+    unsafe { host::ask_to_stop() }
+}
+
+/// Ends a save, and does not return. At any other time it does nothing. A program that uses neither
+/// this nor [`ask_to_stop`] has also saved when it next blocks for an event.
+pub fn saved() {
+    unsafe { host::saved() }
+}
+
+/// Says that the program has started. An upgrade to it stands from here on, and its calls leave. A
+/// program that has no call of this anywhere has started when it first blocks for an event.
+pub fn ready() {
+    unsafe { host::ready() }
+}
+
 /// Starts an HTTP request to an origin that was allowed at deploy, with a timeout of at most one
-/// minute. Exactly one [`Event::CallResult`] follows. The server may get the request more than
-/// once, always with the same Idempotency-Key.
+/// minute. Exactly one [`Event::CallResult`] follows.
 ///
-/// That key is new for each call, unless the headers have one, which is then sent as written. After
-/// a result with status 0 the server may or may not have acted. To retry safely, give every attempt
-/// the same random key of your own.
+/// A POST or PATCH is sent at most once, unless it has an Idempotency-Key of your own or goes to an
+/// --idempotent-origin. After a result with status 0 the server may or may not have acted. If it
+/// honours keys, retry with the same random key of your own on every attempt.
 pub fn call(
     method: &str,
     url: &str,
@@ -202,6 +221,7 @@ fn check(code: i64) -> Result<u64, Error> {
         -3 => Error::BadHeaders,
         -4 => Error::TooLarge,
         -5 => Error::BadCall,
+        -8 => Error::NoRoom,
         _ => Error::TooManyCalls,
     })
 }
@@ -223,6 +243,9 @@ mod host {
     #[link(wasm_import_module = "tercet")]
     extern "C" {
         pub fn ask_to_save();
+        pub fn ask_to_stop();
+        pub fn saved();
+        pub fn ready();
         pub fn wait(timeout_ns: i64) -> usize;
         pub fn read(event: *mut Event, buffer: *mut u8, capacity: usize) -> i32;
         pub fn reply(

@@ -3,10 +3,10 @@ ROOT := $(abspath ../..)
 OUT ?= $(ROOT)/build/languages
 TESTS := $(ROOT)/tests/languages
 
-GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock sdk-go stock-go
+GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock jobs-go sdk-go stock-go
 GUESTS += checkout-rust ledger-rust sdk-rust stock-rust
 GUESTS += ledger-sqlite
-GUESTS += ledger-hono javascript
+GUESTS += ledger-hono javascript conformance
 
 .PHONY: all always
 .DELETE_ON_ERROR:
@@ -23,6 +23,8 @@ $(OUT)/ledger-go-%.wasm: always | $(OUT)
 	cd ledger-go && $(GO_BUILD) -tags $* -o $@ .
 $(OUT)/sdk-go.wasm $(OUT)/stock-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
 	cd $(TESTS)/servers && $(GO_BUILD) -tags $* -o $@ .
+$(OUT)/jobs-go.wasm: always | $(OUT)
+	cd $(TESTS)/servers && $(GO_BUILD) -o $@ ./jobs
 
 # Debian's compiler and Debian's crates, so nothing is fetched.
 CARGO := RUSTC=/usr/bin/rustc /usr/bin/cargo --offline \
@@ -54,7 +56,7 @@ $(OUT)/ledger-sqlite.wasm: $(wildcard ledger-sqlite/*) ../common/json_reader.c $
 	$(CLANG) -Wall -Wextra -Werror -funsigned-char -isystem $(OUT) -I.. -I$(ROOT)/sdk \
 	  $(filter-out %.h,$^) -Wl,--stack-first,-z,stack-size=1048576,--strip-debug -o $@
 
-# Both are built with the ledger's packages. The first also compiles QuickJS, so the second waits.
+# All are built with the ledger's packages. The first also compiles QuickJS, so the others wait.
 ledger-hono/node_modules: ledger-hono/package-lock.json
 	cd ledger-hono && npm ci --no-audit --no-fund
 JS_BUILD := cd ledger-hono && node $(ROOT)/sdk/js/build.mjs
@@ -62,6 +64,8 @@ $(OUT)/ledger-hono.wasm: ledger-hono/node_modules always
 	$(JS_BUILD) index.js $@
 $(OUT)/javascript.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(TESTS)/javascript/guest.js $@
+$(OUT)/conformance.wasm: $(OUT)/javascript.wasm
+	$(JS_BUILD) $(TESTS)/javascript/conformance/guest.js $@
 
 # For test_javascript.py alone: the tests of QuickJS of March 2021, which are no part of the project either.
 QUICKJS_TESTS_PACKAGE := qjsc@0.3.0

@@ -114,7 +114,7 @@ class Outside(http.server.ThreadingHTTPServer):
     """A service for guests to call, which serves inside a `with`. It answers each POST with an
     empty 200, but those that `is_held` only once `answering` is set."""
 
-    request_queue_size = 256
+    request_queue_size = 1024
 
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
@@ -168,8 +168,8 @@ class Cluster:
         status = json.loads(tercet("up", "--dir", self.folder, "--detach", "--json", *words,
                                    nodes_build=nodes_build).stdout)
         # Their addresses never change, so these serve while no controller does.
-        self.nodes = {node["id"]: node for role in ("hosts", "gateways", "controllers")
-                      for node in status[role]}
+        self.nodes = {node["id"]: node for role in ("hosts", "gateways", "controllers", "archivers")
+                      for node in status.get(role, [])}
 
     def down(self):
         try:
@@ -370,7 +370,7 @@ class ClusterTest(unittest.TestCase):
     def deploy(self, name, *arguments):
         """A guest that is stopped when the test ends."""
         url = self.cluster.deploy(name, *arguments)
-        self.addCleanup(self.cluster.run, "stop", name, check=False)
+        self.addCleanup(self.cluster.run, "stop", name, "--yes", check=False)
         return url
 
     def start_load(self, placements, *flags, **options):

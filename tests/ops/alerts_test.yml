@@ -80,6 +80,18 @@ tests:
           - exp_labels: {job: tercet, severity: warning}
             exp_annotations: {summary: 4 guests have a seat that no other host could take over. Add hosts.}
 
+  - name: the archive falls behind a guest
+    interval: 1m
+    input_series:
+      - {series: 'tercet_guest_archive_lag_seconds{guest="shop"}', values: 0.2 0.2 0.2 20 80 140}
+    alert_rule_test:
+      - {alertname: TercetArchiveLags, eval_time: 2m}
+      - alertname: TercetArchiveLags
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {guest: shop, severity: critical}
+            exp_annotations: {summary: "The archive is 2m 20s behind shop, whose calls wait."}
+
   - name: a zone stays away
     interval: 1m
     input_series:
@@ -160,6 +172,18 @@ tests:
           - {labels: '{alertname="TercetKeptReplicas"}', value: 1}
           - {labels: '{alertname="TercetSlowReplies"}', value: 1}
 
+  - name: a full store raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'tercet_guest_store_full{guest="shop"}', values: 0 1}
+    alert_rule_test:
+      - {alertname: TercetStoreFull, eval_time: 0m}
+      - alertname: TercetStoreFull
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {guest: shop, severity: warning}
+            exp_annotations: {summary: "shop has a full store, so its calls are refused. Its tenant must delete keys or raise --data-mib."}
+
   - name: a guest that runs out of slips is warned of first, then said to be on the ladder, and then suspended
     interval: 1m
     input_series:
@@ -206,6 +230,17 @@ tests:
       - expr: sum by (guest) (ALERTS{alertname="TercetGuestSlowed", alertstate="firing"})
         eval_time: 6m
         exp_samples: [{labels: '{guest="heavy"}', value: 1}]
+
+  - name: a guest whose keys will soon fill their room raises an alert, and one that rests at 60% does not
+    interval: 1m
+    input_series:
+      - {series: 'tercet_guest_key_fill_ratio{guest="fast"}', values: 0+0.055x10}
+      - {series: 'tercet_guest_key_fill_ratio{guest="high"}', values: 0.85+0x10}
+      - {series: 'tercet_guest_key_fill_ratio{guest="shop"}', values: 0.6+0x10}
+    promql_expr_test:
+      - expr: sum by (guest) (ALERTS{alertname="TercetGuestKeysFilling", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{guest="fast"}', value: 1}, {labels: '{guest="high"}', value: 1}]
 
   - name: a certificate raises an alert two weeks before it expires, and the authority three months before
     interval: 5s

@@ -32,7 +32,7 @@ def validate(value, schema):
 
 
 class Description(ClusterTest):
-    SHARED = {"hosts": 7, "gateways": 2}
+    SHARED = {"hosts": 7, "gateways": 2, "archivers": 1}
 
     @classmethod
     def setUpClass(cls):
@@ -161,14 +161,20 @@ class Description(ClusterTest):
         self.call("stopRecording", 204)
         self.call("getRecord", 200, offset=0)
         self.call("discardKept", 404, id="7")
-        self.call("rebuild", 200, {"dry_run": True, "lost": [], "force": []})
+        self.call("rebuild", 200, {"dry_run": True, "lost": [], "force": [], "guest": ""})
+        self.call("restoreSite", 404)
+        self.call("restoreFromArchive", 404, {"succession": 0, "replace": False, "force": False}, guest="unknown")
         self.call("drainHost", 204, host="h7")
         self.call("undrainHost", 204, host="h7")
         self.call("forgetNode", 409, id="h7")
+        self.call("forgetNeededNode", 409, id="h7")
         self.call("issueToken", 200, tenant="bob")
         self.call("setQuota", 204, {"max_guests": 3}, tenant="bob")
         self.call("issueNextToken", 200, tenant="bob")
         self.call("endFormerToken", 204, tenant="bob")
+        self.call("closeToCallers", 204, guest="shop")
+        self.call("openToCallers", 204, guest="shop")
+        self.call("nameFormerCallerToken", 204, {"token": "older"}, guest="shop")
         self.call("setCallerToken", 204, {"token": "sesame", "overlap": True}, guest="shop")
         self.call("endFormerCallerToken", 204, guest="shop")
         self.call("revokeNode", 204, id="h99")
@@ -179,6 +185,6 @@ class Description(ClusterTest):
         self.call("getQuota", 200, tenant="bob")
         self.call("revokeToken", 204, tenant="bob")
         self.call("forceRecovery", 409, guest="shop")
-        self.call("upgradeGuest", 200, {"env": ["VERSION=2"]}, guest="shop")
+        self.call("upgradeGuest", 200, {"env": ["VERSION=2"], "discard_memory": True}, guest="shop")
         self.call("moveGuest", 200, {"gateway": "g2"}, guest="shop")
         self.call("stopGuest", 204, guest="shop")

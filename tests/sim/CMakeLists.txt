@@ -7,7 +7,8 @@ tercet_guest(late_spy tally/late_spy.c)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(simulate EXCLUDE_FROM_ALL ${sources})
 target_link_libraries(simulate PRIVATE tercet::fakes tercet::tools::lab::audit tercet::controller::core
-                                       tercet::gateway::core tercet::host::core tercet::tools::lab::key
+                                       tercet::gateway::front tercet::host::core tercet::tools::lab::key
+                                       tercet::archiver::core
                                        CLI11::CLI11)
 set_property(SOURCE simulation.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_TALLY_FOLDER="${CMAKE_CURRENT_BINARY_DIR}")
@@ -36,11 +37,14 @@ endfunction()
 add_test(NAME sim.seeds COMMAND simulate --seeds 2220 --probes)
 foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               wrong-calendar all-calendars-wrong etcd-restored etcd-lost many-tenants
-              upgrades upgrade-outlives upgrades-unheard restores
+              upgrades new-settings upgrade-outlives upgrades-unheard restores
               new-format hostile-host hostile-host-in-recovery damaged-log
               upgrade-old-disk held forced
               one-slow-host slow-replicas same-slips same-slips-with-a-straggler same-refusals
               passing-queue ladder-outlives noisy-standby large-guest-fails-over)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
+endforeach()
+foreach(story keyless-partner same-slips-with-calls)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
 add_test(NAME sim.etcd-older-than-upgrade
@@ -56,6 +60,7 @@ tercet_open_bug(large-guest-loses-three "inbound delivery pauses only briefly"
                 --story large-guest-loses-three --seeds 1)
 tercet_open_bug(outputs-behind-a-result "a reply while a replica is down"
                 --story outputs-behind-a-result --seeds 100)
+add_test(NAME sim.tokens-and-full-keys COMMAND simulate --story tokens-and-full-keys --seeds 60)
 add_test(NAME sim.hot-host COMMAND simulate --story hot-host --seeds 20)
 foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forged-state
               flip-before-a-write rot-as-a-pause-begins rot-meets-a-standby rot-while-kept
@@ -153,6 +158,11 @@ foreach(story two-gateways-cut-from-the-hosts start-on-a-cut-gateway gateway-cut
 endforeach()
 tercet_open_bug(gateway-cut-from-its-hosts "a gateway that reaches the hosts"
                 --story gateway-cut-from-its-hosts --seeds 1)
+foreach(story site-lost original-cut-off restores-race one-archiver-lost archive-rots)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 50)
+endforeach()
+add_test(NAME sim.archived COMMAND simulate --archived --seeds 100)
+add_test(NAME sim.listen-new-settings COMMAND simulate --listen --story new-settings --seeds 50)
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)

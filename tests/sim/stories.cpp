@@ -7,6 +7,8 @@
 
 #include "common/base/probe.h"
 #include "controller/policy/standby_policy.h"
+#include "sim/archive_stories.h"
+#include "sim/callers_story.h"
 #include "sim/calls_story.h"
 #include "sim/cut_gateway_stories.h"
 #include "sim/dawdler_story.h"
@@ -621,16 +623,24 @@ constexpr std::array kStories = {
     Story{"slips-in-a-heavy-start", 0, slips_in_a_heavy_start},
     Story{"overruns-on-uneven-hosts", 0, overruns_on_uneven_hosts},
     Story{"calls", 100, calls_across_restarts},
+    Story{"keyless-partner", 0, keyless_partner},
+    Story{"same-slips-with-calls", 0, same_slips_with_calls},
     Story{"wrong-calendar", 0, one_wrong_calendar},
     Story{"all-calendars-wrong", 0, all_calendars_wrong},
     Story{"upgrades", 0, upgrades_among_faults},
     Story{"new-format", 0, new_format_among_faults},
+    Story{"new-settings", 0, new_settings_among_faults},
     Story{"upgrade-outlives", 0, upgrade_outlives_gateway},
     Story{"upgrades-unheard", 0, upgrades_unheard},
     Story{"upgrade-old-disk", 0, upgrade_and_old_disk},
     Story{"held", 0, held_and_revived},
     Story{"forced", 0, forced_at_any_moment},
     Story{"restores", 0, restores_among_faults},
+    Story{"site-lost", 0, site_is_lost},
+    Story{"original-cut-off", 0, original_is_cut_off},
+    Story{"restores-race", 0, restores_race},
+    Story{"one-archiver-lost", 0, one_archiver_is_lost},
+    Story{"archive-rots", 0, archive_rots},
     Story{"many-tenants", 0, many_tenants},
     Story{"hostile-host", 0, hostile_host},
     Story{"hostile-host-in-recovery", 0, hostile_host_in_recovery},
@@ -652,6 +662,7 @@ constexpr std::array kStories = {
     Story{"etcd-restored", 0, etcd_restored},
     Story{"etcd-older-than-upgrade", 0, etcd_older_than_upgrade},
     Story{"etcd-lost", 0, etcd_lost},
+    Story{"tokens-and-full-keys", 0, tokens_and_full_keys},
     Story{"learner-stalls", 0, learner_stalls},
     Story{"learners-unreachable", 0, learners_unreachable},
 };

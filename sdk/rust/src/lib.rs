@@ -28,6 +28,9 @@ pub use store::{transact, StoreError, Transaction};
 
 /// Gives each request to `handler`, and runs the futures concurrently.
 ///
+/// An upgrade to this program stands once it is called, and the tasks spawned so far have each run
+/// until they wait. So do before it whatever may fail, such as a migration.
+///
 /// It returns when an upgrade begins, with no request open. The new program starts once `main` has
 /// returned. To refuse the upgrade, panic or exit with an error: this program then goes on as if
 /// `serve` had never returned.
@@ -35,6 +38,9 @@ pub use store::{transact, StoreError, Transaction};
 /// If a handler panics before it first awaits a call or a sleep, its request is undone and gets 500.
 pub fn serve<Answer: Future<Output = Response>>(mut handler: impl FnMut(Request) -> Answer) {
     let mut executor = executor::Executor::default();
+    executor.run_until_stalled();
+    raw::ask_to_stop();
+    raw::ready();
     loop {
         executor.run_until_stalled();
         match reactor::wait() {
@@ -51,9 +57,10 @@ pub fn serve<Answer: Future<Output = Response>>(mut handler: impl FnMut(Request)
 /// Sends a request to an origin that was allowed at deploy. Its target is a whole URL. It leaves at
 /// once, so several can be started before any is awaited.
 ///
-/// The server may get it more than once, always with the same `Idempotency-Key`. After
-/// [`Error::NoResponse`] it may or may not have acted. To retry safely, give every attempt the same
-/// random key of your own. `timeout` is a minute at most.
+/// A POST or PATCH is sent at most once, unless it has an `Idempotency-Key` or goes to an
+/// `--idempotent-origin`. After [`Error::NoResponse`] the server may or may not have acted. If it
+/// honours keys, retry with the same random key of your own on every attempt. `timeout` is a minute
+/// at most.
 pub fn fetch(request: &Request, timeout: Duration) -> impl Future<Output = Result<Response, Error>> {
     store::assert_no_transaction();
     let headers: Vec<_> = request.headers.iter().collect();

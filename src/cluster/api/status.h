@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/api/archive.h"
 #include "common/base/fields.h"
 #include "common/model/slips.h"
 
@@ -49,6 +50,15 @@ struct GatewayView : NodeView {
   TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, url, guests, tenant)
 };
 
+struct ArchiverView : NodeView {
+  std::string set;
+  std::string tenant;  // To which its set is dedicated, if any.
+  uint64_t guests = 0;
+  uint64_t bytes = 0;
+
+  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, set, tenant, guests, bytes)
+};
+
 struct ControllerView : NodeView {
   bool leader = false;
 
@@ -77,14 +87,15 @@ struct TenantGuestView {
   std::string reason;
   std::string timing;
   std::string release;
-  std::string module;     // The SHA-256 of its WebAssembly file.
-  uint64_t revision = 0;  // The number of the upgrade that it runs, or 0.
+  std::string module;             // The SHA-256 of its WebAssembly file.
+  uint64_t revision = 0;          // The number of the upgrade that it runs, or 0.
+  uint32_t key_fill_percent = 0;  // Of its room for idempotency keys that are no UUIDv7.
   bool upgrading = false;
   bool slowed =
       false;  // Its work has taken longer than its clock says, so its speed is cut for now.
 
   TERCET_FIELDS(name, tenant, url, host_name, state, reason, timing, release, module, revision,
-                upgrading, slowed)
+                key_fill_percent, upgrading, slowed)
 };
 
 // Where placement has had to yield in keeping tenants apart. All are empty if it has not.
@@ -140,17 +151,20 @@ struct GuestView : TenantGuestView {
   std::vector<uint64_t> latencies;  // Replies in each bucket of ClusterView::latency_bounds_ms.
   double counted_for_ms = 0;
   YieldsView yields;
-  uint8_t format = 0;        // Of its log, and of its snapshots from the next on.
-  uint8_t clock_format = 0;  // Whose costs its clock has.
-  uint64_t crashes = 0;      // Those that cost only their request, in all epochs.
+  uint8_t format = 0;             // Of its log, and of its snapshots from the next on.
+  uint8_t clock_format = 0;       // Whose costs its clock has.
+  uint64_t crashes = 0;           // Those that cost only their request, in all epochs.
+  uint8_t data_used_percent = 0;  // Of its --data-mib.
+  bool store_full = false;        // Only the reserve is left.
+  GuestArchiveView archive;
 
   TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, module, revision,
-                upgrading, slowed, gateway, displaced, epoch, replicas, standby, standby_state,
-                reserve, reserve_state, snapshot_mib, requests, replies, refused, batches,
-                late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget, debt_s,
-                deadline_ms, rung, slowdown, suspended, leak_bound, divergences, last_diverged,
-                rebuilds, longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format,
-                crashes)
+                key_fill_percent, upgrading, slowed, gateway, displaced, epoch, replicas, standby,
+                standby_state, reserve, reserve_state, snapshot_mib, requests, replies, refused,
+                batches, late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget,
+                debt_s, deadline_ms, rung, slowdown, suspended, leak_bound, divergences,
+                last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms, yields,
+                format, clock_format, crashes, data_used_percent, store_full, archive)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.
@@ -163,6 +177,15 @@ struct QuotaView {
   std::optional<LeakBound> leak_bound;  // Of all its shares. Empty if one of its guests has none.
 
   TERCET_FIELDS(tenant, guests, max_guests, shares, free_shares_in_debt, leak_bound)
+};
+
+// A key of etcd whose value cannot be used.
+struct DamagedRecordView {
+  std::string key;
+  std::string damage;
+  std::string remedy;
+
+  TERCET_FIELDS(key, damage, remedy)
 };
 
 struct ClusterView {
@@ -180,13 +203,16 @@ struct ClusterView {
   uint32_t spare_zones = 0;
   uint32_t zones = 0;                  // That have hosts.
   uint32_t guests_sharing_a_zone = 0;  // With two seats in one.
+  std::vector<DamagedRecordView> damaged_records;
+
+  std::vector<ArchiverView> archivers;
 
   // It was read from a TenantView.
   bool is_for_tenant() const { return controllers.empty(); }
 
   TERCET_FIELDS(hosts, gateways, controllers, guests, quotas, guests_without_spare,
                 latency_bounds_ms, etcd_silence_ms, format, spare_machines, spare_zones, zones,
-                guests_sharing_a_zone)
+                guests_sharing_a_zone, damaged_records, archivers)
 };
 
 struct TenantView {

@@ -59,12 +59,18 @@ constexpr ApiVerb<Bytes> kUploadPiece{{"PUT", "/v1/uploads/*", kTenantsToo, kUpl
 constexpr ApiVerb<Bytes, GuestView> kRestore{
     {"POST", "/v1/uploads/*/restore", kTenantsToo, kUpload}};
 
+// The archive
+constexpr ApiVerb<ArchiveRestoreRequest, GuestView> kRestoreFromArchive{
+    {"POST", "/v1/archive/guests/*/restore", kTenantsToo}};
+constexpr ApiVerb<NoBody, List<ArchivedGuestView>> kRestoreSite{{"POST", "/v1/archive/site"}};
+
 // Operating
 constexpr ApiVerb<MoveRequest, GuestView> kMove{{"POST", "/v1/guests/*/move"}};
 constexpr ApiVerb<NoBody> kForceRecovery{{"POST", "/v1/guests/*/recover"}};
 constexpr ApiVerb<NoBody> kDrain{{"PUT", "/v1/hosts/*/drain"}};
 constexpr ApiVerb<NoBody> kUndrain{{"DELETE", "/v1/hosts/*/drain"}};
 constexpr ApiVerb<NoBody> kForget{{"DELETE", "/v1/nodes/*"}};
+constexpr ApiVerb<NoBody> kForgetNeeded{{"DELETE", "/v1/needed-nodes/*"}};
 constexpr ApiVerb<NoBody> kDiscardKept{{"DELETE", "/v1/kept/*"}};
 constexpr ApiVerb<RebuildRequest, RebuildView> kRebuild{{"POST", "/v1/rebuild"}};
 constexpr ApiVerb<Quota> kSetQuota{{"PUT", "/v1/tenants/*/quota"}};
@@ -77,6 +83,10 @@ constexpr ApiVerb<NoBody> kEndFormerToken{{"DELETE", "/v1/tenants/*/former-token
 constexpr ApiVerb<NoBody> kRevokeToken{{"DELETE", "/v1/tenants/*/token"}};
 constexpr ApiVerb<CallerTokenRequest> kSetCallerToken{
     {"PUT", "/v1/guests/*/caller-token", kTenantsToo}};
+constexpr ApiVerb<NoBody> kOpenToCallers{{"DELETE", "/v1/guests/*/caller-token", kTenantsToo}};
+constexpr ApiVerb<NoBody> kCloseToCallers{{"POST", "/v1/guests/*/close", kTenantsToo}};
+constexpr ApiVerb<Token> kNameFormerCallerToken{
+    {"POST", "/v1/guests/*/retired-caller-tokens", kTenantsToo}};
 constexpr ApiVerb<NoBody> kEndFormerCallerToken{
     {"DELETE", "/v1/guests/*/former-caller-token", kTenantsToo}};
 constexpr ApiVerb<NoBody, List<std::string>> kRevokedNodes{{"GET", "/v1/revoked"}};

@@ -10,6 +10,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -62,6 +63,7 @@ class GatewayAgent {
   bool knows_routes() const { return mirror_.revision() != 0; }
   // If not, an unknown guest may be one that a rebuild has yet to bring back.
   bool are_all_listed() const;
+  bool knows_other_gateways() const { return relays_.size() > relays_.count(id_); }
   // It knows the routes, and the leading controller can give it guests.
   bool ready() const { return knows_routes() && uplink_.accepted(); }
 
@@ -102,6 +104,7 @@ class GatewayAgent {
   const GatewayId id_;
   const Handler handler_;
   std::map<std::string, GuestRecord, std::less<>> guests_;
+  std::set<std::string> unreadable_;  // Guests that etcd has, and `guests_` lacks.
   std::map<GuestId, const GuestRecord*> by_id_;
   std::map<GatewayId, Address> relays_;
   std::map<GuestId, std::vector<GatewayId>> former_gateways_;  // Oldest first.

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include <cctype>
+#include <cstdlib>
 #include <optional>
 #include <string>
 #include <utility>
@@ -22,6 +23,9 @@ inline const std::string kFormat = kState + "format";
 inline const std::string kHosts = kState + "hosts/";
 inline const std::string kControllers = kState + "controllers/";  // Every node follows this.
 inline const std::string kDrains = kState + "drains/";
+inline const std::string kArchivers = kState + "archivers/";
+inline const std::string kSite = kState + "site";  // See archiver/core/site_watcher.h.
+inline const std::string kRestoredSites = kState + "restored-sites/";
 inline const std::string kModules = kState + "modules/";
 inline const std::string kKept = kState + "kept/";              // Each host writes its own.
 inline const std::string kRemembered = kState + "remembered/";  // Each controller writes its own.
@@ -83,12 +87,18 @@ inline std::optional<std::string> module_of_chunk(const std::string& key) {
   std::string module = key.substr(kChunks.size(), end - kChunks.size());
   return key.size() == chunk(module, 0).size() ? std::optional(module) : std::nullopt;
 }
+inline std::string actions_of(const std::string& book) { return "/tercet/actions/" + book + "/"; }
 inline std::string page_of_book(const std::string& book, uint64_t page) {
-  return fmt::format("/tercet/actions/{}/{}/", book, page);
+  return fmt::format("{}{}/", actions_of(book), page);
 }
 inline std::string action(const std::string& book, uint64_t number) {
   return fmt::format("{}{:02}", page_of_book(book, number / books::kPageSize),
                      number % books::kPageSize);
+}
+inline uint64_t number_of_action(const std::string& key) {
+  const size_t line = key.rfind('/'), page = key.rfind('/', line - 1);
+  return std::strtoull(&key[page + 1], nullptr, 10) * books::kPageSize +
+         std::strtoull(&key[line + 1], nullptr, 10);
 }
 
 }  // namespace tercet::cluster::keys

@@ -27,8 +27,18 @@ concept HasFields = requires(T value) {
   value.fields();
 };
 
+// For a struct that has gained fields, and has no Format before it to say which it has.
+template <class T>
+concept HasOwnEncoding = HasFields<T> && T::kHasOwnEncoding;
+
 template <class T>
 concept Enumeration = std::is_enum_v<T>;
+
+// For a struct whose Format is within its first field, and applies to its other fields too.
+template <class T>
+void adopt_format(const T& record, std::optional<Format>& format) {
+  if constexpr (requires { record.format_of_fields(); }) format = record.format_of_fields();
+}
 
 class Encoder {
  public:
@@ -91,8 +101,14 @@ class Encoder {
   template <HasFields T>
   void put(const T& record) {
     const std::optional<Format> outer = format_;
-    std::apply([&](const auto&... field) { (put(field), ...); }, record.fields());
+    std::apply([&](const auto&... field) { ((adopt_format(record, format_), put(field)), ...); },
+               record.fields());
     format_ = outer;
+  }
+
+  template <HasOwnEncoding T>
+  void put(const T& record) {
+    record.put_into(*this);
   }
 
   void put(Format format) {
@@ -179,8 +195,14 @@ class Decoder {
   template <HasFields T>
   void get(T& record) {
     const std::optional<Format> outer = format_;
-    std::apply([&](auto&... field) { (get(field), ...); }, record.fields());
+    std::apply([&](auto&... field) { ((adopt_format(record, format_), get(field)), ...); },
+               record.fields());
     format_ = outer;
+  }
+
+  template <HasOwnEncoding T>
+  void get(T& record) {
+    record.get_from(*this);
   }
 
   void get(Format& format) {

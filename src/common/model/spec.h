@@ -11,6 +11,7 @@
 #include "common/base/ids.h"
 #include "common/base/replication.h"
 #include "common/base/time.h"
+#include "common/model/archive_settings.h"
 #include "common/model/revision.h"
 
 namespace tercet {
@@ -119,9 +120,11 @@ struct GuestSpec {
   // callers a token. Turn it on unless the guest is public or checks its callers itself. It has no
   // journal entry; journal/credentials-of-a-repeat.md says how tokens bear on keys.
   std::string caller_token_hash;
-  // A repeated key must come with the same credentials. Beside the usual headers,
-  std::vector<std::string> credential_headers;  // these hold credentials,
-  std::vector<std::string> ignored_headers;     // and these do not.
+  // KeyHeaders::compared and ::ignored as they were deployed. They hold unless `key_headers` is
+  // set, and for the keys that format 3 recorded.
+  std::vector<std::string> credential_headers;
+  std::vector<std::string> ignored_headers;
+  Since<Format::kFourth, std::optional<KeyHeaders>> key_headers;
   std::string host_name;  // If not empty, every request for this host is its own.
 
   // After a crash that no replay can undo, it starts again on its files. Otherwise it is held.
@@ -152,13 +155,19 @@ struct GuestSpec {
   Since<Format::kThird, std::vector<FormerOrigin>> former_calls;  // Newest first.
   // Secret, in hex. A restored guest goes on hashing keys under its backup's: see CheckedKey.
   Since<Format::kThird, std::string> inherited_key_seed;
+  // "ORIGIN" or "ORIGIN=HEADER": servers that act once for each key, so that a call to them may be
+  // sent again. There are none by default, since a server that ignores keys would charge twice.
+  // List each whose manual promises it: the calls that are open when a gateway dies then get their
+  // answers, and not "unknown". See journal/calls-at-most-once.md.
+  Since<Format::kFourth, std::vector<std::string>> idempotent_origins;
+  Since<Format::kFourth, ArchiveSettings> archive;
 
   TERCET_FIELDS(format, id, name, tenant, module, program_size, env, seed, born, timing, slip_debt,
                 straggler_debt, mips, memory_mib, rate_limit, key_limit, key_history, key_lifetime,
-                allowed_calls, caller_token_hash, credential_headers, ignored_headers,
+                allowed_calls, caller_token_hash, credential_headers, ignored_headers, key_headers,
                 bandwidth_mib, data_mib, data_path, host_name, restart_on_crash, revision,
                 first_revision, upgrade, retired, protect, origin, listen, former_calls,
-                inherited_key_seed)
+                inherited_key_seed, idempotent_origins, archive)
 };
 
 // The number of the last upgrade that is over: it took over, was undone, or was given up.
@@ -168,8 +177,16 @@ uint64_t last_ended_upgrade(const GuestSpec& spec);
 void note_ended_upgrade(GuestSpec& spec, uint64_t number);
 // Whether `spec` tells of every upgrade that `other` does, be it over or only ordered.
 bool knows_upgrades_of(const GuestSpec& spec, const GuestSpec& other);
+// See ArchiveSettings::succession.
+inline GuestId succession_of(const GuestSpec& spec) {
+  return spec.archive.value.generation == 0 ? spec.id : spec.archive.value.succession;
+}
+
 // All that a replica may have to load.
 std::vector<std::string> modules_of(const GuestSpec& spec);
+// As a caller_token_hash, it closes the guest to all callers, since no token has it.
+constexpr std::string_view kClosedToCallers =
+    "0000000000000000000000000000000000000000000000000000000000000000";
 // The SHA-256, in hex, of each token that callers may show: none if anyone may call, and two while
 // callers change over. The spec holds them with a comma between, the newer first.
 std::vector<std::string> caller_token_hashes(const GuestSpec& spec);

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "cluster/membership/keys.h"
+#include "common/model/caller_identity.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -14,6 +15,14 @@ using Kind = Refusal::Kind;
 
 // Every node keeps the list.
 constexpr size_t kMaxRevoked = 4096;
+
+tl::unexpected<Refusal> CommandHandler::why_not_found(const std::string& name,
+                                                      const Actor& by) const {
+  const auto found = parts_.state.quarantined().find(name);
+  const bool is_visible = found != parts_.state.quarantined().end() &&
+                          (by.tenant.empty() || by.tenant == found->second.spec.tenant);
+  return is_visible ? is_quarantined(name) : no_such_guest(name);
+}
 
 void CommandHandler::deploy(Deployment deployment, Done<GuestStatus> done) {
   parts_.deployer.start(std::move(deployment), [this, done](const Outcome<GuestId>& guest) {
@@ -26,6 +35,13 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
                           Done<> done, const Actor& by) {
   const Guest* guest = parts_.state.find(name);
   if (parts_.deployer.cancel(name, tenant) && !guest) return done({});
+  if (const auto found = parts_.state.quarantined().find(name);
+      found != parts_.state.quarantined().end() &&
+      (!tenant || *tenant == found->second.spec.tenant)) {
+    Action action{"stop", name, found->second.spec.tenant};
+    guest = parts_.quarantine.release_for_stop(name);
+    if (!guest) return note(std::move(action), std::move(done), by);
+  }
   if (!guest || (tenant && *tenant != guest->tenant())) {
     return done(no_such_guest(name));
   }
@@ -35,7 +51,7 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
 void CommandHandler::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
                           const Actor& by) {
   const Guest* found = parts_.state.find(name);
-  if (!found) return done(no_such_guest(name));
+  if (!found) return done(why_not_found(name, by));
   const Guest& guest = *found;
   if (guest.is_being_stopped) return done(is_being_stopped(name));
   if (!parts_.state.observe(parts_.health).takes_guests(gateway)) {
@@ -54,7 +70,7 @@ void CommandHandler::move(const std::string& name, const GatewayId& gateway, Don
 
 void CommandHandler::force_recovery(const std::string& name, Done<> done, const Actor& by) {
   const Guest* found = parts_.state.find(name);
-  if (!found) return done(no_such_guest(name));
+  if (!found) return done(why_not_found(name, by));
   const Guest& guest = *found;
   if (!guest.report || parts_.health.is_orphan(guest)) {
     return done(
@@ -91,18 +107,47 @@ void CommandHandler::drain(const HostId& host, bool draining, Done<> done, const
   parts_.chain.when_committed(std::move(done));
 }
 
-void CommandHandler::forget(const std::string& node, Done<> done, const Actor& by) {
+Outcome<> CommandHandler::check_majorities_outlast(const HostId& host) const {
+  for (const GuestId id : parts_.state.guests_on(host)) {
+    const Guest& guest = *parts_.state.find(id);
+    const Assignment& assignment = guest.assignment();
+    if (std::ranges::count(assignment.seats, host, &Member::host) == 0 ||
+        assignment.forgotten.size() < assignment.seats.size() / 2)
+      continue;
+    return refuse(
+        Kind::kConflict,
+        "{} has a seat of {}, and most of that guest's seats would then be forgotten, with "
+        "inputs that may be on no other disk. Bring one of them back, or wait until the "
+        "first is replaced. If their disks are gone for good, add --force",
+        host, guest.name());
+  }
+  return {};
+}
+
+void CommandHandler::forget(const std::string& node, Done<> done, const Actor& by, bool is_forced) {
   for (const auto& [role, prefix] : keys::kRegisters) {
     const Store::Item item = parts_.mirror.get(prefix + node);
     if (!item.value) continue;
     if (parts_.detector.status_of(role, node).liveness != Liveness::kDown) {
       return done(refuse(Kind::kConflict, "{} is not down: stop it first", node));
     }
-    if (role == Role::kHost && parts_.state.hosts().contains({node})) {
+    if (role == Role::kHost) {
+      if (const Outcome<> safe = check_majorities_outlast({node}); !safe && !is_forced)
+        return done(safe);
       parts_.state.forget_host({node});
     } else {
       parts_.chain.append({{item.key, std::nullopt}});
+      // Only that controller could have written it again.
+      const Store::Item memory = parts_.mirror.get(keys::kRemembered + node);
+      if (context_.read<KeptRecord>(memory).is_damaged())
+        parts_.chain.amend({{memory.key, std::nullopt}});
     }
+    return note({.verb = "forget", .subject = node, .detail = is_forced ? "by force" : ""},
+                std::move(done), by);
+  }
+  // One that is alive registers again.
+  if (parts_.mirror.get(keys::kArchivers + node).value) {
+    parts_.chain.append({{keys::kArchivers + node, std::nullopt}});
     return note({"forget", node}, std::move(done), by);
   }
   done(refuse(Kind::kNotFound, "there is no node {}: see `tercet status`", node));
@@ -129,7 +174,7 @@ void CommandHandler::set_caller_token(const std::string& name, const TokenChange
                                       Done<> done, const Actor& by) {
   const Guest* guest = parts_.state.find(name);
   if (!guest || (!by.tenant.empty() && by.tenant != guest->tenant())) {
-    return done(no_such_guest(name));
+    return done(why_not_found(name, by));
   }
   const auto changed = [&](const GuestSpec& spec) {
     return fmt::to_string(fmt::join(change.applied_to(caller_token_hashes(spec)), ","));
@@ -141,7 +186,17 @@ void CommandHandler::set_caller_token(const std::string& name, const TokenChange
     upgrade->to.caller_token_hash = changed(revised(record.spec, upgrade->to));
   }
   record.spec.caller_token_hash = changed(record.spec);
-  parts_.state.revise(record, record.assignment, change.text);
+  const Result<> fits = check_key_headers(
+      record.spec.upgrade ? revised(record.spec, record.spec.upgrade->to) : record.spec);
+  if (!fits) return done(refuse(Kind::kInvalid, "{}", fits.error().message));
+  Assignment& assignment = record.assignment;
+  if (const Result<> room =
+          check_room_for_token(change.hash, assignment.known_tokens, assignment.format);
+      !room)
+    return done(refuse(Kind::kConflict, "{}", room.error().message));
+  if (change.kind == TokenChange::Kind::kFormer)
+    note_former_token(record.spec, change.hash, assignment.known_tokens);
+  parts_.state.revise(record, assignment, change.text);
   note({"caller-token", name, guest->tenant(), change.describe()}, std::move(done), by);
 }
 

@@ -40,12 +40,27 @@ using Done = std::function<void(Outcome<T>)>;
 struct Deployment {
   GuestSpec spec;  // The controller fills in `id`, `born`, the module and, if empty, `seed`.
   Bytes wasm;      // The caller has checked that it loads.
-  std::vector<HostId> on;                // Empty to let the controller choose,
-  std::optional<GatewayId> gateway;      // and likewise.
-  std::shared_ptr<const Bytes> origin;   // For a restore, the backup's state. It is checked too.
-  Format least_format = Format::kFirst;  // That the cluster must have for that state.
+  std::vector<HostId> on;               // Empty to let the controller choose,
+  std::optional<GatewayId> gateway;     // and likewise.
+  std::shared_ptr<const Bytes> origin;  // For a restore, the backup's state. It is checked too.
+  Format least_format =
+      Format::kFirst;        // That the cluster must have for that state and the module.
   Actor by;                  // The operator is held to no quota but a tenant's number of guests.
   std::string caller_token;  // The text of a new one. It is not stored.
+};
+
+struct ArchiveRestore {
+  std::string name;
+  std::optional<GuestId> succession;  // Empty for the last that had the name.
+  bool replace = false;               // The original may still be listed here.
+  bool force = false;                 // One archiver will do.
+  Actor by;
+};
+
+// Of a cluster that was lost.
+struct ArchivedGuest {
+  std::string name;
+  GuestId succession;
 };
 
 struct UpgradeOrder {
@@ -55,7 +70,8 @@ struct UpgradeOrder {
   Upgrade upgrade;  // The controller fills in its number and, with `wasm`, its module.
   Bytes wasm;       // Empty to keep the module. The caller has checked that it loads.
   Actor by;
-  std::string caller_token;  // The text of a new one. It is not stored.
+  std::string caller_token;              // The text of a new one. It is not stored.
+  Format least_format = Format::kFirst;  // That the cluster must have for the module.
 };
 
 // To the token of a tenant, or of a guest's callers. At most two work at a time.
@@ -64,6 +80,7 @@ struct TokenChange {
     kReplace,     // Only the new one works. With no new one, none does.
     kOverlap,     // The newest so far works too,
     kEndOverlap,  // until this.
+    kFormer,      // Nothing changes, but the guest's callers once had this one.
   };
 
   Kind kind = Kind::kReplace;
@@ -81,6 +98,7 @@ struct RebuildOrder {
   std::set<HostId> lost;     // Their disks are gone for good.
   std::set<GuestId> forced;  // These are to be rebuilt even without a proof.
   Actor by;
+  std::string guest;  // If not empty, only this quarantined guest is repaired.
 };
 
 // Of one guest that hosts keep and etcd did not list.
@@ -117,6 +135,13 @@ struct GatewayStatus {
   cluster::GatewayRecord record;
   bool up = false;
   uint32_t guests = 0;
+};
+
+struct ArchiverStatus {
+  cluster::ArchiverRecord record;
+  bool up = false;
+  uint64_t guests = 0;
+  uint64_t bytes = 0;
 };
 
 struct ControllerStatus {
@@ -165,7 +190,11 @@ struct GuestStatus {
   Duration slip_debt{};
   GuestYields yields;
   Format format = Format::kFirst;  // Of its log.
+  uint8_t key_fill_percent = 0;
   uint64_t crashes = 0;
+  DataFill data_fill;
+  bool is_quarantined = false;  // Then only `spec` and `reason` say anything.
+  ArchiveReport archive;
 };
 
 struct QuotaStatus {
@@ -181,10 +210,17 @@ struct QuotaUse {
   std::optional<uint64_t> used;  // By all guests, or by the one that has most. Empty for a rate.
 };
 
+struct DamagedRecord {
+  std::string key;
+  std::string damage;
+  std::string remedy;
+};
+
 struct Status {
   std::vector<HostStatus> hosts;
   std::vector<GatewayStatus> gateways;
   std::vector<ControllerStatus> controllers;
+  std::vector<ArchiverStatus> archivers;
   std::vector<GuestStatus> guests;  // By name.
   std::vector<QuotaStatus> quotas;
   // Guests with a seat that no host could take over now. Above zero, the cluster lacks spare room.
@@ -195,6 +231,7 @@ struct Status {
   uint32_t spare_zones = 0;
   uint32_t zones = 0;
   uint32_t guests_sharing_a_zone = 0;
+  std::vector<DamagedRecord> damaged_records;
 };
 
 template <class... Arguments>
@@ -211,6 +248,12 @@ template <class... Arguments>
 
 inline tl::unexpected<Refusal> is_being_stopped(const std::string& name) {
   return refuse(Refusal::Kind::kNotYet, "{} is being stopped: try again", name);
+}
+
+inline tl::unexpected<Refusal> is_quarantined(const std::string& name) {
+  return refuse(Refusal::Kind::kConflict,
+                "the record of {0} is damaged: the operator must run `tercet rebuild {0}` first",
+                name);
 }
 
 inline tl::unexpected<Refusal> room_is_spare() {

@@ -24,6 +24,12 @@ GuestYields yields_of(const placement::Fleet& fleet, GuestId guest) {
   return {named(yields.meets_own_on), yields.covered_by, named(yields.shares_gateway_on)};
 }
 
+GuestStatus describe_quarantined(const QuarantinedGuest& guest) {
+  return {.spec = guest.spec,
+          .reason = is_quarantined(guest.spec.name).value().message,
+          .is_quarantined = true};
+}
+
 }  // namespace
 
 GuestStatus StatusReporter::describe(const Guest& guest) const {
@@ -57,7 +63,10 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
   }
   if (guest.record.suspended) status.reason = kept_.explain_suspension(guest);
   status.format = report.format;
+  status.key_fill_percent = report.key_fill_percent.value;
   status.crashes = report.crashes.value;
+  status.data_fill = report.data_fill.value;
+  status.archive = report.archive.value;
   status.counters = report.counters;
   status.counters.rebuilds = guest.record.rebuilds;
   if (guest.ladder && status.spec.timing.is_scheduled()) {
@@ -91,6 +100,8 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
 
 Outcome<GuestStatus> StatusReporter::guest_status(const std::string& name) const {
   if (const Guest* guest = state_.find(name)) return describe(*guest);
+  const auto quarantined = state_.quarantined().find(name);
+  if (quarantined != state_.quarantined().end()) return describe_quarantined(quarantined->second);
   return no_such_guest(name);
 }
 
@@ -99,8 +110,10 @@ bool StatusReporter::is_up(Role role, const std::string& id) const {
 }
 
 Status StatusReporter::status(const ControllerRecord& self) const {
-  Status status{
-      .quotas = shares_.status(), .etcd_silence = chain_.silence(), .format = state_.format()};
+  Status status{.quotas = shares_.status(),
+                .etcd_silence = chain_.silence(),
+                .format = state_.format(),
+                .damaged_records = damaged_.all()};
   std::map<GatewayId, uint32_t> owned;
   for (const auto& [id, guest] : state_.guests()) {
     status.guests.push_back(describe(guest));
@@ -113,6 +126,11 @@ Status StatusReporter::status(const ControllerRecord& self) const {
   status.spare_machines = spare.machines;
   status.spare_zones = spare.zones;
   status.zones = state_.fleet().zones();
+  for (const auto& [name, guest] : state_.quarantined()) {
+    status.guests.push_back(describe_quarantined(guest));
+    status.damaged_records.push_back(
+        {keys::kGuests + name, guest.damage, fmt::format("run `tercet rebuild {}`", name)});
+  }
   std::ranges::sort(status.guests, {},
                     [](const GuestStatus& guest) -> const std::string& { return guest.spec.name; });
 
@@ -127,7 +145,7 @@ Status StatusReporter::status(const ControllerRecord& self) const {
   // Not from the mirror, which may not yet show the record that its election wrote.
   status.controllers.push_back({self, true, true});
   for (const Store::Item& item : mirror_.under(keys::kControllers)) {
-    if (const auto record = context_.read<ControllerRecord>(item);
+    if (const auto record = context_.read<ControllerRecord>(item).if_sound();
         record && record->id != self.id) {
       status.controllers.push_back({*record, is_up(Role::kController, record->id), false});
     }

@@ -6,6 +6,7 @@
 #include "cluster/membership/module_fetcher.h"
 #include "controller/core/controller.h"
 #include "controller/core/host_name.h"
+#include "controller/main/archive_verbs.h"
 #include "controller/main/credential_verbs.h"
 #include "controller/main/etcd_certificates.h"
 #include "controller/main/etcd_usage.h"
@@ -74,6 +75,7 @@ class ControllerRole final : public node::NodeRole {
     query_verbs_.emplace(*api_, *timing);
     guest_verbs_.emplace(*api_,
                          HouseRules{options_.tenant_calls, options_.tenant_domains, *timing});
+    serve_archive_verbs(*api_, *guest_verbs_);
     return {};
   }
 
@@ -96,6 +98,8 @@ class ControllerRole final : public node::NodeRole {
       if (host.state == "up") free_slots += host.slots - std::min(host.slots, host.replicas);
     }
     metrics.gauge("tercet_free_slots", "Empty slots on hosts that are up.", free_slots);
+    metrics.gauge("tercet_damaged_records", "Records in etcd that cannot be used.",
+                  status->damaged_records.size());
     metrics.gauge("tercet_guests_without_spare",
                   "Guests that the loss of the wrong host or machine would leave paused.",
                   status->guests_without_spare);

@@ -122,6 +122,11 @@ api::GatewayView view(const GatewayStatus& gateway) {
           gateway.record.tenant};
 }
 
+api::ArchiverView view(const ArchiverStatus& archiver) {
+  return {view_node(archiver.record, archiver.up), archiver.record.set, archiver.record.tenant,
+          archiver.guests, archiver.bytes};
+}
+
 api::ControllerView view(const ControllerStatus& controller) {
   return {view_node(controller.record, controller.up), controller.leader};
 }
@@ -134,21 +139,25 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
           .tenant = spec.tenant,
           .url = fmt::format("{}/g/{}", guest.gateway_url, spec.name),
           .host_name = spec.host_name,
-          .state = api::name_of(starting ? GuestState::kStarted
-                                : halted ? GuestState::kHalted
-                                         : GuestState::kServing),
-          .reason = halted ? guest.halt_reason : "",
+          .state = guest.is_quarantined ? "quarantined"
+                                        : api::name_of(starting ? GuestState::kStarted
+                                                       : halted ? GuestState::kHalted
+                                                                : GuestState::kServing),
+          .reason = guest.is_quarantined ? guest.reason
+                    : halted             ? guest.halt_reason
+                                         : "",
           .timing = std::string(api::kTimingRules[static_cast<size_t>(spec.timing.rule)]),
           .release = std::string(api::kReleaseRules[static_cast<size_t>(spec.timing.release)]),
           .module = spec.module,
           .revision = spec.revision,
+          .key_fill_percent = guest.key_fill_percent,
           .upgrading = spec.upgrade.has_value(),
           .slowed = guest.slowed};
 }
 
 api::GuestView view(const GuestStatus& guest) {
   api::GuestView status{tenant_view(guest, {})};
-  status.state = api::name_of(guest.state);
+  if (!guest.is_quarantined) status.state = api::name_of(guest.state);
   status.reason = guest.state == GuestState::kHalted ? guest.halt_reason : guest.reason;
   status.id = guest.spec.id.value;
   status.gateway = guest.assignment.gateway.value;
@@ -188,6 +197,11 @@ api::GuestView view(const GuestStatus& guest) {
   status.format = number_of(guest.format);
   status.clock_format = number_of(guest.spec.format);
   status.crashes = guest.crashes;
+  status.data_used_percent = guest.data_fill.used_percent;
+  status.store_full = guest.data_fill.store_is_full;
+  status.archive = {{}, guest.archive.behind, to_milliseconds(guest.archive.lag)};
+  for (const ArchiverAddress& each : guest.assignment.archivers)
+    status.archive.archivers.push_back(each.id);
   status.yields = {names_of(guest.yields.meets_own_on), guest.yields.covered_by,
                    names_of(guest.yields.shares_gateway_on)};
   return status;
@@ -196,6 +210,10 @@ api::GuestView view(const GuestStatus& guest) {
 api::ClusterView view(const Status& status, const Timing& usual) {
   std::vector<double> bounds;
   for (const Duration bound : kLatencyBounds) bounds.push_back(to_milliseconds(bound));
+  std::vector<api::DamagedRecordView> damaged;
+  damaged.reserve(status.damaged_records.size());
+  for (const auto& [key, damage, remedy] : status.damaged_records)
+    damaged.push_back({key, damage, remedy});
   return {in_natural_order(view_all(status.hosts)),
           in_natural_order(view_all(status.gateways)),
           in_natural_order(view_all(status.controllers)),
@@ -208,7 +226,9 @@ api::ClusterView view(const Status& status, const Timing& usual) {
           status.spare_machines,
           status.spare_zones,
           status.zones,
-          status.guests_sharing_a_zone};
+          status.guests_sharing_a_zone,
+          std::move(damaged),
+          in_natural_order(view_all(status.archivers))};
 }
 
 // Nodes that are down are listed too, so that Prometheus misses them.
@@ -227,6 +247,7 @@ std::vector<api::ScrapeTarget> scrape_targets(
   add("controller", status.controllers);
   add("gateway", status.gateways);
   add("host", status.hosts);
+  add("archiver", status.archivers);
   return targets;
 }
 

@@ -19,7 +19,10 @@ constexpr size_t kCopiesPerLook = 32 << 20;
 }  // namespace
 
 Gateway::Gateway(Loop& loop, Network& network, GatewayOptions options)
-    : loop_(loop), options_(std::move(options)), timer_(loop.make_timer([this] { on_tick(); })) {
+    : loop_(loop),
+      options_(std::move(options)),
+      archive_links_(loop, network),
+      timer_(loop.make_timer([this] { on_tick(); })) {
   HostLinks::Handler handler;
   handler.on_message = [this](const HostId& from, auto addressed, RealTime now) {
     GuestFrontend* frontend = frontend_of(addressed.guest);
@@ -91,7 +94,7 @@ void Gateway::assign(const GuestSpec& spec, const Assignment& assignment) {
     unassigned_.erase(old);
   }
   auto frontend = std::make_unique<GuestFrontend>(spec, assignment, options_, loop_, *links_,
-                                                  [this, id] { request_poll(id); });
+                                                  archive_links_, [this, id] { request_poll(id); });
   frontend->sequencer().set_trace_sink(sink_);
   if (cluster_deadline_) frontend->on_cluster_deadline(*cluster_deadline_);
   guests_[id].frontend = std::move(frontend);
@@ -107,7 +110,28 @@ void Gateway::unassign(GuestId guest) {
   unassigned_[guest] = node.mapped().frontend->epoch();
   unassigned_late_inputs_ += node.mapped().frontend->late_inputs();
   unassigned_latencies_.add(node.mapped().frontend->latencies());
-  node.mapped().frontend->close("the guest has stopped or moved");
+  GuestFrontend& frontend = *node.mapped().frontend;
+  frontend.close("the guest has stopped or moved");
+  if (frontend.may_have_calls()) former_epochs_.keep(guest, frontend.call_record(), loop_.now());
+}
+
+CallNews Gateway::news_of(const CallId& call) const {
+  CallNews news;
+  former_epochs_.add_news(call, news);
+  if (const GuestFrontend* frontend = frontend_of(call.guest))
+    frontend->call_record()->add_news(call, news);
+  return news;
+}
+
+bool Gateway::may_have_call_news() const {
+  return !former_epochs_.empty() || std::ranges::any_of(guests_, [](const auto& each) {
+    return each.second.frontend->may_have_calls();
+  });
+}
+
+bool Gateway::has_open_calls() const {
+  return std::ranges::any_of(
+      guests_, [](const auto& each) { return each.second.frontend->has_open_calls(); });
 }
 
 void Gateway::set_cluster_deadline(Duration deadline) {
@@ -175,6 +199,9 @@ void Gateway::poll_requested_guests() {
     Guest& guest = found->second;
     guest.poll_requested = false;
     std::optional<RealTime> next = guest.frontend->poll(now);
+    if (guest.is_tick_held) {
+      next = guest.frontend->sequencer().holds_tick_until(now.real).value_or(now.real);
+    }
     // A tick that is already due must not be put off to the next.
     if (guest.next_tick && *guest.next_tick <= now.real) next = guest.next_tick;
     set_next_tick(id, guest, next);
@@ -232,10 +259,14 @@ void Gateway::on_tick() {
     return set_timer(*later);
   }
   read_by_.reset();
+  former_epochs_.prune(now);
   while (!ticks_.empty() && ticks_.begin()->first <= now) {
     const GuestId id = ticks_.begin()->second;
     Guest& guest = guests_.at(id);
-    set_next_tick(id, guest, std::nullopt);
+    const std::optional<RealTime> held_until = guest.frontend->sequencer().holds_tick_until(now);
+    set_next_tick(id, guest, held_until);
+    guest.is_tick_held = held_until.has_value();
+    if (guest.is_tick_held) continue;
     if (guest.frontend->has_bulk_waiting()) {
       // The others' frames leave first.
       loop_.defer([this, id] { tick(id, loop_.now()); });

@@ -7,8 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "common/base/format_rules.h"
 #include "common/model/secret.h"
 #include "guest/files/descriptor_table.h"
+#include "guest/files/store_reserve.h"
 #include "guest/memory/paged_memory.h"
 #include "guest/process/clock.h"
 #include "guest/process/costs.h"
@@ -28,15 +30,28 @@ enum class Phase : uint8_t {
   kHalted,
 };
 
+// When a program has asked to be given the word to save, in an upgrade.
+enum class SaveWish : uint8_t { kNever, kWhenItBlocks, kEvenAtAPoll };
+
+// What a call to the host says of the program's progress.
+enum class Signal : uint8_t {
+  kNone,
+  kReady,
+  kSaved,
+  kPoll,  // tercet.wait with a timeout of zero, and no event at hand.
+};
+
 // The part of a process that changes, beside the machine and its memory.
 struct ProcessState {
   Clock clock;
-  WallTime calendar_origin;     // The calendar time of virtual time zero.
-  uint64_t earlier_uptime = 0;  // Of the guest that it was restored from, in nanoseconds.
+  WallTime calendar_origin;  // The calendar time of virtual time zero.
+  // Of the guest that it was restored from, less the time for which its own has stood. In
+  // nanoseconds, modulo 2^64.
+  uint64_t earlier_uptime = 0;
   Phase phase = Phase::kRunning;
   bool in_main = false;     // The module's start section is behind it.
   bool has_waited = false;  // For an event, ever.
-  bool saves = false;       // It has asked to be told of an upgrade.
+  SaveWish saves = SaveWish::kNever;
   VirtualTime deadline;
   std::optional<GuestEvent> unread;
   LogLimiter log_limiter;
@@ -57,12 +72,18 @@ struct ProcessContext {
   ProcessState state;
   MountedFiles files;
   std::string data_path;
+  bool checks_input = false;      // It imports tercet.check_input, so its polls are never idleness.
+  Signal signal = Signal::kNone;  // Until it is taken, which is in the same step if at all.
   std::optional<ServerState> server;
   bool is_put_off = false;  // The call to the host has done nothing, and is to be made again.
+  // While the uptime stands. The state's deadline is then counted as if it were still this time.
+  std::optional<VirtualTime> uptime_stopped_at;
 
   VirtualTime now() const { return state.clock.at(instance.instructions()); }
   // The clock that never goes back, as the guest reads it.
-  uint64_t uptime() const { return state.earlier_uptime + now().time_since_epoch().count(); }
+  uint64_t uptime() const {
+    return state.earlier_uptime + uptime_stopped_at.value_or(now()).time_since_epoch().count();
+  }
   // In nanoseconds since 1970.
   uint64_t calendar_time() const {
     return static_cast<uint64_t>(state.calendar_origin.time_since_epoch().count()) +
@@ -71,11 +92,16 @@ struct ProcessContext {
   // By WASI's number for it.
   uint64_t read_clock(uint32_t clock) const { return clock == 0 ? calendar_time() : uptime(); }
 
+  bool is_store_full() const {
+    return format_rules::manages_store_space(format) && files::is_store_full(*files);
+  }
   bool is_socket(const files::OpenFile& open) const { return server && open.is_socket(); }
 
   void block(Phase phase, VirtualTime deadline) {
     state.phase = phase;
     state.deadline = deadline;
+    if (uptime_stopped_at && deadline != kNever) [[unlikely]]
+      state.deadline = *uptime_stopped_at + (deadline - now());
   }
   void halt(std::string reason) {
     block(Phase::kHalted, kNever);

@@ -59,6 +59,7 @@ Value wait_while_listening(ProcessContext& context, uint64_t timeout) {
   context.instance.charge(cost::of_socket_call(0));
   context.state.unread = sockets.take_event();
   if (context.state.unread) return buffer_size_for(*context.state.unread);
+  if (timeout == 0) context.signal = Signal::kPoll;
   block_for_event(context, deadline_of_call(context, timeout));
   return 0;
 }
@@ -67,6 +68,7 @@ Value wait(ProcessContext& context, Arguments arguments) {
   if (context.server) return wait_while_listening(context, arguments[0]);
   context.state.unread.reset();
   context.state.has_waited = true;
+  if (arguments[0] == 0) context.signal = Signal::kPoll;
   context.block(Phase::kWaiting, deadline_after(context.now(), arguments[0]));
   return 0;
 }
@@ -110,12 +112,26 @@ Value reply(ProcessContext& context, Arguments arguments) {
   return as_i32(verdict);
 }
 
+// The log says why, since a program may hide the error, or predate it.
+Value refuse_for_full_store(ProcessContext& context) {
+  const Bytes line = context.state.log_limiter.admit(
+      "[tercet: a call was refused, since the store is full. Delete some keys, or raise "
+      "--data-mib.]\n",
+      context.now());
+  if (!line.empty()) context.outside.log(line);
+  return as_i64(MessageVerdict::kNoRoom);
+}
+
 Value call(ProcessContext& context, Arguments arguments) {
   const auto text = [&](size_t first) {
     return context.view(arguments[first], arguments[first + 1]);
   };
   const Call call{Duration(arguments[8]), {text(0), text(2), text(4), text(6)}};
   Value result = as_i64(check_call(call));
+  if (result == as_i64(MessageVerdict::kAccepted) && files::needs_reserve(call.request.method) &&
+      context.is_store_full()) {
+    result = refuse_for_full_store(context);
+  }
   if (result == as_i64(MessageVerdict::kAccepted)) {
     result = context.outside.call(call).value_or(as_i64(MessageVerdict::kTooManyCalls));
   }
@@ -126,8 +142,36 @@ Value call(ProcessContext& context, Arguments arguments) {
 Value now(ProcessContext& context, Arguments) { return context.uptime(); }
 
 Value ask_to_save(ProcessContext& context, Arguments) {
-  context.state.saves = true;
+  context.state.saves = std::max(context.state.saves, SaveWish::kWhenItBlocks);
   return 0;
+}
+
+Value ask_to_stop(ProcessContext& context, Arguments) {
+  context.state.saves = SaveWish::kEvenAtAPoll;
+  return 0;
+}
+
+Value saved(ProcessContext& context, Arguments) {
+  context.signal = Signal::kSaved;
+  return 0;
+}
+
+Value ready(ProcessContext& context, Arguments) {
+  context.state.has_waited = true;
+  context.signal = Signal::kReady;
+  return 0;
+}
+
+Value check_input(ProcessContext& context, Arguments) {
+  enum : Value { kHasBlocked, kNothingDue, kInputDue };
+  if (!context.server || std::exchange(context.server->can_wait, false)) return kHasBlocked;
+  ServerState& server = *context.server;
+  if (!server.sockets.is_readable(SocketTable::kEvents) && !server.sockets.overtaken_request() &&
+      !context.outside.is_input_due()) {
+    return kNothingDue;
+  }
+  server.glances = ServerState::kGlancesOfIdleness;
+  return kInputDue;
 }
 
 // A size, or else a tercet_store_error. It also charges for the file system's work.
@@ -154,7 +198,7 @@ Value store_read(ProcessContext& context, Arguments arguments) {
   const ByteView key =
       context.view(arguments[2], arguments[3]).substr(0, files::StoreTree::kMaxKey + 1);
   context.view(arguments[4], arguments[5]);
-  files::Transaction transaction(*context.files, writes);
+  files::Transaction transaction(*context.files, writes, context.format);
   return store_result(context, (transaction.*find)(key).map([&](const Bytes& found) {
     if (found.size() <= arguments[5]) {
       std::ranges::copy(found, context.writable(arguments[4], found.size()));
@@ -164,7 +208,8 @@ Value store_read(ProcessContext& context, Arguments arguments) {
 }
 
 Value store_commit(ProcessContext& context, Arguments arguments) {
-  files::Transaction transaction(*context.files, context.view(arguments[0], arguments[1]));
+  files::Transaction transaction(*context.files, context.view(arguments[0], arguments[1]),
+                                 context.format);
   return store_result(context,
                       transaction.commit(context.calendar_time()).map([] { return size_t{0}; }));
 }
@@ -176,6 +221,10 @@ constexpr HostFunction kTercetFunctions[] = {
     {"call", "iiiiiiiiI", "I", call},
     {"now", "", "I", now},
     {"ask_to_save", "", "", ask_to_save},
+    {"ask_to_stop", "", "", ask_to_stop, Format::kFourth},
+    {"saved", "", "", saved, Format::kFourth},
+    {"ready", "", "", ready, Format::kFourth},
+    {"check_input", "", "i", check_input, Format::kFourth},
     {"store_get", "iiiiii", "i", store_read<&files::Transaction::get>},
     {"store_seek", "iiiiii", "i", store_read<&files::Transaction::seek>},
     {"store_commit", "ii", "i", store_commit},

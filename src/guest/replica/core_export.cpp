@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/base/codec.h"
+#include "common/base/format_rules.h"
 #include "guest/process/message_rules.h"
 
 namespace tercet::replica {
@@ -80,19 +81,21 @@ void export_inbox(ExportSource& source, RandomStreams streams, ExportedCore& cor
   const auto end_batch = [&] {
     if (std::exchange(count, 0) > 0) core.batches.emplace_back(std::exchange(kept, {}));
   };
+  Format3Callers format3 = source.keys.format3();
   for (const Inbox::Batch& batch : waiting.batches) {
     const VirtualTime now = std::max(source.supervisor.process().now(), batch.time);
     for (Inbox inbox({.batches = {batch}}); inbox.peek() != nullptr;) {
       const Inbox::Taken taken = *inbox.take();
       const auto* token = std::get_if<CheckedToken>(&taken.input);
-      if (token && source.format >= Format::kThird)
-        source.keys.editor_of(core.checked_tokens).renew(token->hash);
-      if (!is_for_the_guest(taken.input)) continue;
+      const bool keeps_token = token && format_rules::identifies_callers(source.format);
+      if (token && !keeps_token && format_rules::logs_checked_tokens(source.format))
+        format3.renew(token->hash);
+      if (!is_for_the_guest(taken.input) && !keeps_token) continue;
       if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
         const Seed seed = streams.seed_of(streams.next_request());
         if (is_dismissed(taken.id)) continue;
         if (batch_of(taken.id) != kImportedBatch && !request->key.empty() &&
-            source.keys.table().judge_age(source.keys.hasher()(*request), now) !=
+            source.keys.table().judge_age(source.keys.key_of(*request), now) !=
                 KeyTable::Finding::kNew) {
           continue;
         }
@@ -106,6 +109,7 @@ void export_inbox(ExportSource& source, RandomStreams streams, ExportedCore& cor
     end_batch();
   }
   end_batch();
+  core.checked_tokens = format3.take_tokens();
 }
 
 }  // namespace
@@ -130,7 +134,6 @@ ExportedCore core_for_backup(ExportSource source, std::optional<TimerWork::Forec
                     .last_call = source.plain.calls.last_number(),
                     .orphaned_calls = source.plain.orphaned_calls};
   if (source.plain.halt) core.halt_reason = source.plain.halt->payload.view();
-  core.checked_tokens = source.keys.checked_tokens();
   core.requests.forget_clients();
   RandomStreams streams = source.streams;
   core.streams = streams.export_begun_work(source.supervisor.process().now());
@@ -140,8 +143,18 @@ ExportedCore core_for_backup(ExportSource source, std::optional<TimerWork::Forec
   return core;
 }
 
+ContinuedCalls continuation_of(const std::vector<Output>& open_outputs, VirtualTime resends_from) {
+  ContinuedCalls continued;
+  for (const Output& output : open_outputs) {
+    if (output.kind == OutputKind::kCall && output.at >= resends_from)
+      continued.calls.push_back({output.kind, output.id, {}, output.payload});
+  }
+  return continued;
+}
+
 Bytes import_core(ExportedCore exported, KeyTable::State keys, Format format) {
   const std::vector<uint64_t> open_calls = exported.streams.call_numbers();
+  const RandomStreams::State fresh_streams{.calls = exported.streams.open_calls};
   // The release that knew two formats began every restored guest in the first.
   EngineState core{.format = format >= Format::kThird ? format : Format::kFirst,
                    .supervisor = {.plain = {.was_ready = exported.was_ready},
@@ -156,14 +169,19 @@ Bytes import_core(ExportedCore exported, KeyTable::State keys, Format format) {
                              .has_orphans = exported.has_orphans,
                              .orphaned_calls = exported.orphaned_calls}};
   core.checked_tokens.value = std::move(exported.checked_tokens);
+  const std::vector<Output> continued = exported.continuation.value_or(ContinuedCalls{}).calls;
+  if (exported.continuation) core.streams = fresh_streams;
+  for (const Output& call : continued) core.plain.calls.restore(call);
   if (exported.halt_reason) {
     core.plain.halt = {.kind = OutputKind::kHalt, .payload = SharedBytes(*exported.halt_reason)};
   }
   core.requests.forget_clients();
   // These come last, so a real result that was waiting is the one that counts.
   Bytes results;
-  for (const uint64_t call : open_calls)
-    encode_to(results, Input(CallResult{call, kUnknownAfterRestore}));
+  for (const uint64_t call : open_calls) {
+    if (std::ranges::count(continued, call, &Output::id) == 0)
+      encode_to(results, Input(CallResult{call, kUnknownAfterRestore}));
+  }
   exported.batches.emplace_back(std::move(results));
   for (const SharedBytes& batch : exported.batches) {
     core.inbox.batches.push_back({.next = input_id(kImportedBatch, 0), .rest = batch});

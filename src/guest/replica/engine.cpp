@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
+#include "common/base/format_rules.h"
 #include "common/model/problems.h"
 #include "guest/replica/core_export.h"
 
@@ -58,7 +59,9 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       parked_(std::move(core.parked.value)),
       kept_(core.kept.value),
       requests_(core.requests),
-      keys_(spec, memories, std::move(core.keys), std::move(core.checked_tokens.value)),
+      keys_(supervisor_.spec(), format_, memories, std::move(core.keys),
+            std::move(core.checked_tokens.value)),
+      key_fill_(std::move(core.key_fill.value)),
       streams_(spec.seed, std::move(core.streams), requests_),
       plain_(std::move(core.plain)),
       withheld_(std::move(core.withheld.value)),
@@ -67,7 +70,7 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
   look_ahead();
 }
 
-Bytes Engine::save() const {
+Bytes Engine::save(bool with_kept_requests) const {
   return encode(EngineState{format_,
                             supervisor_.state(),
                             inbox_.state(),
@@ -75,9 +78,10 @@ Bytes Engine::save() const {
                             keys_.table().state(),
                             streams_.state(),
                             plain_,
-                            {keys_.checked_tokens()},
+                            {key_fill_},
+                            {keys_.format3().tokens()},
                             {withheld_},
-                            {kept_.state()},
+                            {with_kept_requests ? kept_.state() : kept_.state_without_requests()},
                             {parked_}});
 }
 
@@ -87,7 +91,9 @@ void Engine::raise_format(Format format) {
     supervisor_.note_interruption();
     streams_.timers() = {};  // No snapshot has held it.
   }
+  if (!format_rules::holds_requests_near_limits(format_)) plain_.brake = {};  // Nor this.
   format_ = std::max(format_, format);
+  keys_.raise_format(format_, process().now());
   look_ahead();
 }
 
@@ -110,6 +116,7 @@ void Engine::park(Index batch, VirtualTime now, SharedBytes inputs) {
 size_t Engine::recall(VirtualTime time) {
   if (has_parked()) streams_.extend_inheritance(time - parked_.front().time);
   streams_.put_off_expiry(false);
+  plain_.brake.value.on_recall(time);
   size_t bytes = 0;
   for (Inbox::Batch& batch : std::exchange(parked_, {})) {
     bytes += batch.rest.size();
@@ -143,6 +150,13 @@ void Engine::skip_to(VirtualTime time) {
   plain_.resumed_at = std::max(plain_.resumed_at, time);
 }
 
+void Engine::hold(const HeldSpan& span) {
+  if (format_rules::marks_held_spans(format_) &&
+      plain_.held_clock.value.hold(process(), span, has_call_outside())) {
+    supervisor_.note_interruption();
+  }
+}
+
 std::optional<VirtualTime> Engine::oldest_waiting() const {
   const std::optional<VirtualTime> oldest = inbox_.oldest_time();
   return oldest ? std::max(*oldest, plain_.resumed_at) : oldest;
@@ -172,6 +186,7 @@ std::vector<Output> Engine::open_outputs() const {
   // It says which calls are allowed.
   if (plain_.upgrade_ended) outputs.insert(outputs.begin(), *plain_.upgrade_ended);
   outputs.insert(outputs.end(), plain_.log.lines().begin(), plain_.log.lines().end());
+  if (key_fill_) outputs.push_back(*key_fill_);
   if (plain_.halt) outputs.push_back(*plain_.halt);
   return outputs;
 }
@@ -185,13 +200,22 @@ void Engine::add_to(memory::GuestLines& lines) {
 }
 
 VirtualTime Engine::next_step() const {
+  if (!process().is_uptime_stopped()) [[likely]]
+    return next_plain_step();
+  return std::min(next_plain_step(),
+                  std::max(process().now(), plain_.held_clock.value.deadline_of(process())));
+}
+
+VirtualTime Engine::next_plain_step() const {
+  if (has_answers_due()) return process().now();
+  return supervisor_.is_busy() ? next_step_while_busy() : next_step_of_serving();
+}
+
+VirtualTime Engine::next_step_of_serving() const {
   const VirtualTime now = process().now();
-  if (has_answers_due()) return now;
-  if (supervisor_.is_busy()) [[unlikely]] {
-    return supervisor_.is_serving() ? next_step_to_finish() : supervisor_.next_step();
-  }
   if (process().phase() == Phase::kRunning || takes_up_kept() || takes_up_aside()) return now;
-  const VirtualTime event = takes_input_next() ? inbox_.next_time() : process().deadline();
+  VirtualTime event = takes_input_next() ? inbox_.next_time() : process().deadline();
+  if (const VirtualTime until = braked_until(); until > now) event = std::min(event, until);
   return std::max(now, std::min(event, streams_.inherits_until()));
 }
 
@@ -200,8 +224,10 @@ bool Engine::has_answers_due() const {
          plain_.crashed != 0 || plain_.has_orphans || has_withheld_due();
 }
 
+// A forced upgrade may take the program away, and its replies must be out by then.
 bool Engine::withholds_replies() const {
-  return withheld_.is_in_turn() && supervisor_.plain().suspect != 0 && !supervisor_.is_busy() &&
+  return withheld_.is_in_turn() && supervisor_.plain().suspect != 0 && supervisor_.is_serving() &&
+         !finishes_as_format3() && !(is_closed() && supervisor_.plain().order->upgrade.force) &&
          !process().request_about_to_be_read();
 }
 
@@ -216,11 +242,38 @@ bool Engine::has_input_in_time() const {
          inbox_.next_time() <= std::max(process().deadline(), plain_.resumed_at);
 }
 
+VirtualTime Engine::braked_until() const {
+  if (!RequestBrake::is_near_a_limit(plain_.calls, requests_.size())) [[likely]]
+    return RequestBrake::kNoWait;
+  if (!format_rules::holds_requests_near_limits(format_) || is_halted())
+    return RequestBrake::kNoWait;
+  // What a held guest has kept is a backlog too.
+  const VirtualTime oldest =
+      kept_.empty() ? inbox_.oldest_time().value_or(VirtualTime{}) : VirtualTime{};
+  return plain_.brake.value.until({plain_.calls, requests_.size(), process().deadline() != kNever,
+                                   oldest, plain_.held_clock.value.held_until()});
+}
+
+std::optional<DataFill> Engine::data_fill() const {
+  return supervisor_.is_busy() ? std::nullopt : std::optional(process().data_fill());
+}
+
+// See guest/files/store_reserve.h.
+bool Engine::keeps_reserve_for_open_calls() const {
+  const std::vector<Output>& calls = plain_.calls.outputs();
+  return !calls.empty() && !supervisor_.is_busy() && !is_halted() && process().is_store_full() &&
+         std::ranges::any_of(calls, [](const Output& open) {
+           const auto call = decode<Call>(open.payload.view());
+           return !call || files::needs_reserve(call->request.method);
+         });
+}
+
 // A halted guest draws no bytes, and must have a request in hand when its dismissal comes.
 bool Engine::takes_requests() const {
+  if (is_closed() || keeps_reserve_for_open_calls()) return false;
   if (streams_.timers_come_first() && keys_timers() && process().deadline() <= process().now())
     return false;
-  return process().takes_requests() &&
+  return process().takes_requests() && !is_braked() &&
          (!streams_.holds_requests_back() || (is_halted() && format_ >= Format::kThird));
 }
 
@@ -235,11 +288,25 @@ bool Engine::takes_up_aside() const {
 
 // One that came with a backup is inherited work itself, and need not wait for the rest of that.
 bool Engine::takes_up_kept() const {
-  return !kept_.empty() && process().phase() == Phase::kWaiting &&
+  return !kept_.empty() && !is_closed() && process().phase() == Phase::kWaiting &&
          (kept_.first().stream.seed ? process().takes_requests() : takes_requests());
 }
 
+// A replay must see one state of the clock from its savepoint on, so each change ends the journal.
 bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+  const HeldClock& clock = plain_.held_clock.value;
+  if (!clock.concerns(process(), time)) [[likely]]
+    return plain_step(time, horizon, limit);
+  if (clock.start_if_over(process(), time)) {
+    supervisor_.note_interruption();
+    return true;
+  }
+  const bool goes_on = plain_step(time, std::min(horizon, clock.held_until()), limit);
+  if (clock.follow(process(), time, has_call_outside())) supervisor_.note_interruption();
+  return goes_on;
+}
+
+bool Engine::plain_step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   if (rehearsal_) [[unlikely]] {
     rehearse(limit - instructions());
     return !rehearsal_;
@@ -247,9 +314,15 @@ bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   if (has_answers_due()) {
     give_due_answer(time);
   } else if (supervisor_.is_busy()) [[unlikely]] {
-    if (!supervisor_.is_serving()) return supervisor_.step(time, horizon, limit);
-    step_to_finish(time, horizon, limit);
-  } else if (process().phase() == Phase::kRunning) {
+    return step_while_busy(time, horizon, limit);
+  } else {
+    serve(time, horizon, limit);
+  }
+  return true;
+}
+
+void Engine::serve(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+  if (process().phase() == Phase::kRunning) {
     run_guest(horizon, limit);
   } else if (takes_up_kept()) [[unlikely]] {
     take_kept(time);
@@ -260,7 +333,6 @@ bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   } else {
     wake(time);
   }
-  return true;
 }
 
 void Engine::wake(VirtualTime time) {
@@ -269,6 +341,8 @@ void Engine::wake(VirtualTime time) {
   if (time >= streams_.inherits_until()) return streams_.expire(time);
   if (takes_input_next())
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
+  if (time < process().deadline()) return;  // The brake has let go.
+  if (finishes_as_format3()) return supervisor_.time_out();
   // A timer that was overdue at a restore is inherited work, and so is a pause in a request.
   if (has_waited && requests_.size() == 0) streams_.begin_new_work();
   if (keys_timers() && !process().looks_in_passing())
@@ -279,7 +353,7 @@ void Engine::wake(VirtualTime time) {
 
 void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
   supervisor_.run(withheld_.empty() ? horizon : std::min(horizon, withheld_.until()), limit);
-  if (process().phase() == Phase::kRunning) return;
+  if (process().phase() == Phase::kRunning || finishes_as_format3()) return;
   const VirtualTime deadline = process().deadline();
   if (deadline > process().now() || supervisor_.plain().suspect == 0) withheld_.end_turn();
   if (keys_timers() && deadline != kNever && deadline > process().now())
@@ -396,6 +470,7 @@ TimerWork::Forecast Engine::forecast(Duration late_by) {
 Result<> Engine::finish_import() {
   if (is_halted() != (process().phase() == Phase::kHalted)) return fail("it is halted, and is not");
   TERCET_TRY(process().check_import());
+  keys_.raise_format(format_, process().now());
   if (is_halted() && process().halt_reason() != kCleanExit) {
     plain_.log.add(fmt::format("[tercet: before its backup, the guest {}.]\n{}",
                                plain_.halt->payload.view(), process().stack_trace()),
@@ -407,62 +482,68 @@ Result<> Engine::finish_import() {
 // Upgrades.
 
 void Engine::upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits) {
+  using format_rules::upgrades_by_stated_steps;
+  const bool is_early = upgrades_by_stated_steps(upgrade.to.format) &&
+                        !upgrades_by_stated_steps(format_) && !upgrade.force;
   if (!supervisor_.order(std::move(upgrade), at)) return;
   streams_.timers().end();
   streams_.stop_inheriting();  // A new program may seed a generator of its own.
   plain_.calls_before_upgrade = plain_.calls.last_number();
-  plain_.refusal = fits ? "" : fits.error().message;
+  const Result<> allowed =
+      fits.and_then([&] { return keys_.check_fits(supervisor_.plain().order->upgrade.to); });
+  plain_.refusal = allowed ? "" : allowed.error().message;
+  if (is_early) plain_.refusal = "it has yet to take the cluster's format: try again";
 }
 
-// Or else there is nothing to wait for.
-bool Engine::has_finished() const {
-  if (supervisor_.plain().order->upgrade.force || is_halted() || !plain_.refusal.empty())
+VirtualTime Engine::next_step_while_busy() const {
+  const VirtualTime now = process().now();
+  if (has_input_for_save()) return std::clamp(inbox_.next_time(), now, supervisor_.next_step());
+  if (!supervisor_.is_serving()) return supervisor_.next_step();
+  const bool gives_result = supervisor_.owes_results() && process().phase() == Phase::kWaiting;
+  const VirtualTime next = gives_result ? now : next_step_of_serving();
+  return is_closed() ? finishing().next_step(next) : next;
+}
+
+bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+  if (has_input_for_save() && inbox_.next_time() <= time) {
+    process().jump_to(time);
+    take_result_or_set_aside(time);
     return true;
-  return supervisor_.is_at_rest() && requests_.size() == 0 &&
-         !plain_.calls.has_any_through(plain_.calls_before_upgrade);
+  }
+  if (!supervisor_.is_serving()) return supervisor_.step(time, horizon, limit);
+  if (is_closed()) {
+    process().jump_to(time);
+    if (finishing().is_over()) {
+      conclude_finishing(time);
+      return true;
+    }
+  }
+  if (supervisor_.owes_results() && process().phase() == Phase::kWaiting) {
+    supervisor_.give_owed_result();
+  } else if (next_step_of_serving() <= time) {
+    serve(time, is_closed() ? std::min(horizon, finishing().end()) : horizon, limit);
+  }
+  return true;
 }
 
-// The old program is given no new request, but may need the result that is queued behind one.
-bool Engine::looks_for_results() const {
-  return !plain_.calls.outputs().empty() && has_input_in_time();
+// A job that is told to stop may have a call open, and must book its result first.
+bool Engine::has_input_for_save() const {
+  return supervisor_.takes_result_in_save() && awaits_calls() && has_input_in_time();
 }
 
-VirtualTime Engine::next_step_to_finish() const {
-  const Supervisor::Order& order = *supervisor_.plain().order;
-  const VirtualTime now = std::max(process().now(), order.from);
-  if (has_finished() || process().phase() == Phase::kRunning) return now;
-  const VirtualTime event = looks_for_results() ? inbox_.next_time() : process().deadline();
-  return std::max(now, std::min(event, order.until));
-}
-
-void Engine::step_to_finish(VirtualTime time, VirtualTime horizon, uint64_t limit) {
-  const VirtualTime until = supervisor_.plain().order->until;
-  process().jump_to(time);
-  if (has_finished() || time >= until) return conclude_finishing(time);
-  if (process().phase() == Phase::kRunning) return supervisor_.run(std::min(horizon, until), limit);
-  looks_for_results() ? take_result_or_set_aside(time) : supervisor_.time_out();
-}
-
-// A call that is still open at the limit is left to the new program.
 void Engine::conclude_finishing(VirtualTime time) {
   inbox_.put_back();
   look_ahead();
-  const bool force = supervisor_.plain().order->upgrade.force;
-  std::string refusal = std::exchange(plain_.refusal, {});
-  if (refusal.empty() && !force && is_halted()) {
-    refusal = "the old program has halted, so it cannot save. --force gives up its memory";
-  } else if (refusal.empty() && !force && (!supervisor_.is_at_rest() || requests_.size() > 0)) {
-    refusal = fmt::format(
-        "the old program did not finish what it had taken within {} s. --force gives up its memory",
-        Supervisor::kFinishLimit / 1s);
-  }
+  std::string refusal = finishing().refusal();
+  plain_.refusal.clear();
   plain_.calls_before_upgrade = plain_.calls.last_number();
-  refusal.empty() ? supervisor_.begin_upgrade()
-                  : supervisor_.refuse_upgrade(std::move(refusal), time);
+  if (!refusal.empty()) return supervisor_.refuse_upgrade(std::move(refusal), time);
+  supervisor_.begin_upgrade(time);
 }
 
 void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
   const bool stands = outcome.failure.empty();
+  look_ahead();  // The next key follows the settings in force.
   tell_tenant(
       stands ? fmt::format("[tercet: upgrade {} has taken over.]\n", outcome.number)
              : fmt::format("[tercet: upgrade {} is undone: {}]\n", outcome.number, outcome.failure),
@@ -477,6 +558,8 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
   const GuestSpec& spec = supervisor_.spec();
   TERCET_CHECK(memories_.make_room_for_keys(spec).has_value());
   keys_.table().set_limits(spec, at);
+  report_key_fill(at);
+
   bandwidth_mib_ = spec.bandwidth_mib;
   plain_.halt.reset();
   plain_.calls.redate_after(plain_.calls_before_upgrade, at);
@@ -526,7 +609,9 @@ void Engine::give_due_answer(VirtualTime now) {
     plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
     return;
   }
-  replay(owed.repeats.back(), owed.response, now);
+  const Response response = decode<Response>(owed.response).value();
+  keys_.is_freed_by(response) ? send(owed.repeats.back(), response, now)
+                              : replay(owed.repeats.back(), owed.response, now);
   owed.repeats.pop_back();
   if (owed.repeats.empty()) owed = {};
 }
@@ -555,13 +640,12 @@ void Engine::look_ahead() {
   next_key_.reset();
   const auto* request = std::get_if<ClientInput>(inbox_.peek());
   if (request == nullptr) return;
-  if (!request->key.empty())
-    keys_.table().prefetch(next_key_.emplace(keys_.hasher()(*request, format_)));
+  if (!request->key.empty()) keys_.table().prefetch(next_key_.emplace(keys_.key_of(*request)));
   arena_.prefetch();
 }
 
 void Engine::take_input(VirtualTime now) {
-  const std::optional<Key> key = next_key_;
+  std::optional<Key> key = next_key_;
   auto taken = inbox_.take();
   look_ahead();
   if (!taken) return;
@@ -572,10 +656,11 @@ void Engine::take_input(VirtualTime now) {
     keys_.table().come_to(batch_of(taken->id));
   process().charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
   if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
-    if (const uint64_t spent = keys_.on_request(*request, format_)) process().charge(spent);
+    if (const uint64_t spent = keys_.on_request(*request, now)) process().charge(spent);
+    if (key) key = keys_.as_first_used(*key, *request, requests_, kept_, now);
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
-  if (token) return process().charge(keys_.on_logged_token(*token, format_));
+  if (token) return process().charge(keys_.on_logged_token(*token, now));
   if (const auto* dismissal = std::get_if<Dismissal>(&taken->input)) {
     const auto [first, last] = span_of(*dismissal, taken->id);
     return dismiss(first, last, now);
@@ -595,6 +680,7 @@ void Engine::take_result(const CallResult& result, InputId id, SharedBytes encod
                              response.body == kUnknownAfterRestore.body;
   streams_.begin_result(call, keys_.hasher().fingerprint({encode(response.status), response.body}),
                         is_of_restore, now);
+  plain_.brake.value.on_result();
   supervisor_.give_result({call, std::move(encoded)});
 }
 
@@ -609,6 +695,7 @@ void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes
   if (is_halted() && format_ < Format::kThird) return send(id, problem::kHalted, now);
   if (is_halted()) return kept_.add({id, key, stream, std::move(encoded)});
   streams_.begin(stream, now);
+  plain_.brake.value.on_request();
   supervisor_.give_request({requests_.open(id, key), std::move(encoded)});
 }
 
@@ -620,6 +707,7 @@ void Engine::take_kept(VirtualTime now) {
   process().charge(cost::kInput + cost::of_bytes(request.encoded.size()));
   if (was_tried) return settle_tried(request.id, *request.key, request.encoded.view(), now);
   streams_.begin(request.stream, now);
+  plain_.brake.value.on_request();
   supervisor_.give_request({requests_.open(request.id, request.key), std::move(request.encoded)});
 }
 
@@ -630,7 +718,7 @@ void Engine::settle_tried(InputId id, const Key& key, ByteView encoded, VirtualT
 
 // A client who collects the reply to a request that is kept must not hear that it was dropped.
 void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
-  for (const auto& [id, key, stream, encoded, is_answered] : kept_.remove(first, last)) {
+  for (const auto& [id, key, stream, encoded, is_answered, sum] : kept_.remove(first, last)) {
     if (key && kept_.was_tried(*key)) {
       settle_tried(id, *key, encoded.view(), now);
       continue;
@@ -648,9 +736,9 @@ void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
 // The key under which this request is kept. The caller's credentials may have had another form.
 std::optional<Key> Engine::kept_as(Key key, ByteView encoded) const {
   if (kept_.has(key)) return key;
-  for (const uint64_t credentials : keys_.former_credentials(encoded)) {
-    key.credentials = credentials;
-    if (kept_.has(key)) return key;
+  for (const Key& first : kept_.keys_named(key.name)) {
+    if (first.fingerprint == key.fingerprint && keys_.is_same_caller(first.credentials, encoded))
+      return first;
   }
   return std::nullopt;
 }
@@ -664,8 +752,7 @@ bool Engine::repeats_an_untried(const Key& key, ByteView encoded) const {
 // False if the key is new, so that the request is the guest's to answer.
 bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged,
                            VirtualTime now) {
-  const KeyJudge::Verdict verdict =
-      keys_.judge({key, encoded, is_judged, now}, requests_, supervisor_.spec(), format_);
+  const KeyJudge::Verdict verdict = keys_.judge({key, encoded, is_judged, now}, requests_);
   switch (verdict.action) {
     case KeyJudge::Action::kRun:
       return false;
@@ -682,6 +769,15 @@ bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is
   return true;
 }
 
+void Engine::report_key_fill(VirtualTime at) {
+  const uint8_t percent = keys_.table().fill_percent();
+  const uint8_t reported = key_fill_ ? key_fill_->payload.view().front() : 0;
+  if (percent == reported || !format_rules::keeps_keys_for_their_lifetime(format_)) return;
+  key_fill_ = {OutputKind::kKeyFill, key_fill_ ? key_fill_->id + 1 : 1, at,
+               SharedBytes(encode(percent))};
+  emit(*key_fill_);
+}
+
 bool Engine::reply(uint64_t request, const Response& response) {
   if (withhold(request, response)) return true;
   // What a forced upgrade leaves open is the old program's, should that go on.
@@ -692,7 +788,8 @@ bool Engine::reply(uint64_t request, const Response& response) {
 }
 
 std::optional<uint64_t> Engine::call(const Call& call) {
-  if (plain_.calls.is_full()) {
+  const bool has_reserve = format_rules::holds_requests_near_limits(supervisor_.spec().format);
+  if (plain_.calls.reaches(has_reserve ? OpenCalls::kMost : OpenCalls::kMany)) {
     supervisor_.note_result(0);
     return std::nullopt;
   }
@@ -704,6 +801,7 @@ std::optional<uint64_t> Engine::call(const Call& call) {
       streams_.needs_likeness() ? likeness_of(request, keys_.hasher()) : RandomStreams::Likeness{},
       now);
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
+  plain_.brake.value.on_call(output.id);
   if (!is_trial()) emit(output);
   streams_.timers().note_output();
   process().charge(cost::kCall);
@@ -714,6 +812,24 @@ std::optional<uint64_t> Engine::call(const Call& call) {
 void Engine::log(ByteView text) {
   tell_tenant(text, process().stopped_at());
   supervisor_.note_result(0);
+}
+
+// What a server does with an input may be an output, after which a crash of the request in hand
+// could not be undone. So that request has the server to itself for a while.
+bool Engine::is_input_due() {
+  constexpr Duration kPatienceWithASuspect = 2s;
+  std::optional<VirtualTime> oldest;
+  if (!is_closed()) {
+    oldest = oldest_waiting();
+  } else if (!inbox_.empty() && (is_trial() ? awaits_calls() : !plain_.calls.outputs().empty())) {
+    oldest = std::max(inbox_.next_time(), plain_.resumed_at);
+  }
+  const Duration patience = supervisor_.plain().suspect != 0 ? kPatienceWithASuspect : 0s;
+  const bool may_finish = supervisor_.is_finishing() && requests_.size() == 0;
+  const bool is_due = (oldest && *oldest + patience <= process().stopped_at()) || may_finish ||
+                      supervisor_.owes_results() || (!is_closed() && !kept_.empty());
+  supervisor_.note_answer(is_due ? 1 : 0);
+  return is_due;
 }
 
 bool Engine::is_ready_to_draw(size_t bytes) {
@@ -738,7 +854,8 @@ bool Engine::answer(uint64_t request, const Response& response, VirtualTime at) 
   if (!closed) return false;
   send(closed->input, response, at);
   const ByteView encoded = ByteView(payload_).substr(kFlagSize);
-  if (closed->key) keys_.table().remember(*closed->key, at, encoded);
+  if (closed->key) keys_.remember(*closed->key, response, encoded, at);
+  report_key_fill(at);
   if (!closed->repeats.empty()) {
     plain_.owed = {{closed->repeats.rbegin(), closed->repeats.rend()}, Bytes(encoded)};
   }

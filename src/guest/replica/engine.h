@@ -12,6 +12,7 @@
 #include "common/model/lifecycle.h"
 #include "guest/replica/engine_state.h"
 #include "guest/replica/exported_core.h"
+#include "guest/replica/finishing.h"
 #include "guest/replica/key_judge.h"
 #include "guest/replica/memories.h"
 #include "guest/replica/output_arena.h"
@@ -35,6 +36,7 @@ class Engine final : private Supervisor::Effects {
   size_t recall(VirtualTime time);
   bool run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs);
   void skip_to(VirtualTime time);
+  void hold(const HeldSpan& span);
   std::optional<VirtualTime> oldest_waiting() const;
   void set_clocks(const ClockSetting& clocks);
   void raise_format(Format format);
@@ -44,6 +46,7 @@ class Engine final : private Supervisor::Effects {
   Lifecycle lifecycle() const;
   Format format() const override { return format_; }
   uint64_t crashes() const { return plain_.crashes.value; }
+  std::optional<DataFill> data_fill() const;
   const Bytes& inherited_key_seed() const { return keys_.table().inherited_seed(); }
   const Supervisor& supervisor() const { return supervisor_; }
 
@@ -56,7 +59,8 @@ class Engine final : private Supervisor::Effects {
   void watch() { process().watch(); }
   void add_to(memory::GuestLines& lines);
   // All of the state that is not paged.
-  Bytes save() const;
+  Bytes save(bool with_kept_requests = true) const;
+  bool scrub_kept_requests(double fraction) { return kept_.scrub(fraction); }
 
   // For backups: see state_export.h.
   const KeyTable& keys() const { return keys_.table(); }
@@ -74,6 +78,7 @@ class Engine final : private Supervisor::Effects {
   bool reply(uint64_t request, const Response& response) override;
   std::optional<uint64_t> call(const Call& call) override;
   void log(ByteView text) override;
+  bool is_input_due() override;
   bool is_ready_to_draw(size_t bytes) override;
   guest::Draw draw() override;
   void tell_tenant(ByteView text, VirtualTime at) override;
@@ -95,6 +100,12 @@ class Engine final : private Supervisor::Effects {
   bool withholds_replies() const;
   bool has_withheld_due() const;
   bool has_input_in_time() const;
+  bool keeps_reserve_for_open_calls() const;
+  VirtualTime braked_until() const;
+  bool is_braked() const {
+    const VirtualTime until = braked_until();
+    return until != RequestBrake::kNoWait && until > process().now();
+  }
   bool takes_requests() const;
   bool takes_input_next() const;
   bool takes_up_aside() const;
@@ -102,14 +113,29 @@ class Engine final : private Supervisor::Effects {
 
   // False if others should have the thread now, whatever is left of the budget.
   bool step(VirtualTime time, VirtualTime horizon, uint64_t limit);
+  // These two are step() and next_step(), but for what the HeldClock does.
+  bool plain_step(VirtualTime time, VirtualTime horizon, uint64_t limit);
+  VirtualTime next_plain_step() const;
+  bool has_call_outside() const { return !plain_.calls.outputs().empty() && !is_trial(); }
   void give_due_answer(VirtualTime now);
   bool withhold(uint64_t request, const Response& response);
   void release_withheld(VirtualTime now);
-  // While an upgrade waits for the old program to finish.
-  [[gnu::cold]] VirtualTime next_step_to_finish() const;
-  [[gnu::cold]] void step_to_finish(VirtualTime time, VirtualTime horizon, uint64_t limit);
-  bool has_finished() const;
-  bool looks_for_results() const;
+  // The serving loop. While an upgrade waits for the old program, it is closed to requests.
+  VirtualTime next_step_of_serving() const;
+  void serve(VirtualTime time, VirtualTime horizon, uint64_t limit);
+  // While the supervisor is busy.
+  [[gnu::cold]] VirtualTime next_step_while_busy() const;
+  [[gnu::cold]] bool step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t limit);
+  bool is_closed() const { return supervisor_.plain().order.has_value(); }
+  // The loop did less for such an order, and its log must replay as it ran.
+  bool finishes_as_format3() const {
+    return is_closed() && supervisor_.plain().order->is_of_format3();
+  }
+  bool awaits_calls() const { return plain_.calls.has_any_through(plain_.calls_before_upgrade); }
+  bool has_input_for_save() const;
+  Finishing finishing() const {
+    return {supervisor_, requests_.size() > 0, awaits_calls(), plain_.refusal};
+  }
   void conclude_finishing(VirtualTime time);
   void wake(VirtualTime time);
   void run_guest(VirtualTime horizon, uint64_t limit);
@@ -127,6 +153,7 @@ class Engine final : private Supervisor::Effects {
   bool repeats_an_untried(const Key& key, ByteView encoded) const;
   void dismiss(InputId first, InputId last, VirtualTime now);
   void take_result(const CallResult& result, InputId id, SharedBytes encoded, VirtualTime now);
+  void report_key_fill(VirtualTime at);
   bool settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged, VirtualTime now);
 
   bool answer(uint64_t request, const Response& response, VirtualTime at);
@@ -147,6 +174,7 @@ class Engine final : private Supervisor::Effects {
   KeptRequests kept_;
   OpenRequests requests_;
   KeyJudge keys_;
+  std::optional<Output> key_fill_;
   RandomStreams streams_;
   EngineState::Plain plain_;
   WithheldReplies withheld_;

@@ -14,7 +14,9 @@
 
 #include "common/base/result.h"
 #include "common/model/clock_setting.h"
+#include "common/model/data_fill.h"
 #include "common/model/exchange.h"
+#include "common/model/held_span.h"
 #include "common/model/lifecycle.h"
 #include "common/model/page_sum.h"
 #include "common/model/snapshot.h"
@@ -27,6 +29,8 @@ namespace tercet::replica {
 class Program;
 Result<std::shared_ptr<const Program>> load_program(ByteView wasm);
 size_t size_in_memory(const Program& program);
+// That a cluster must have, for all of its hosts to know the program's imports.
+Format least_format_for(const Program& program);
 // Whether a guest of this spec could start. It does once whatever a host does: it starts a replica,
 // runs its first instructions, takes a snapshot and restores that. The guest itself may halt.
 Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView origin = {});
@@ -59,6 +63,9 @@ class Replica {
   // Moves the clock forward without running, as after a suspension. Only at a reached horizon.
   // Inputs that are due by `time` all seem to have come then, and ahead of any timeout.
   void skip_to(VirtualTime time);
+  // Its outputs are held in this span: see HeldClock. It must have run to the span's start, or be
+  // about to skip there.
+  void hold(const HeldSpan& span);
   // Corrects its calendar and the age of its keys. Only at a reached horizon.
   void set_clocks(const ClockSetting& clocks);
   // For its state and its hash, from now on. An earlier one than it has changes nothing.
@@ -85,6 +92,8 @@ class Replica {
   Lifecycle lifecycle() const;
   // Those that cost only their request, since its format began to count them.
   uint64_t crashes() const;
+  // Empty during an upgrade or the undoing of a crash, when its files may be taken back.
+  std::optional<DataFill> data_fill() const;
   // The secret of a restored guest's keys, if its settings lack that. Otherwise it is empty.
   Bytes unlisted_key_seed() const;
   // When it next has something to do, given no more deliveries. Empty if never.
@@ -129,6 +138,9 @@ class Replica {
   // `consuming` frees the replica's memory as the export grows, and leaves it of no further use.
   // `forecast` is that of another replica in the same state.
   std::optional<Bytes> export_state(bool consuming = false, ByteView forecast = {});
+  // The same for a continuation, which keeps the open calls that were made from that time on. The
+  // replica is of no further use.
+  std::optional<Bytes> export_continuation(VirtualTime resends_from);
   // An export has no way back to before the request that the guest took last. This runs on for a
   // while, to see whether that request crashes it. The replica is of no further use.
   bool is_about_to_crash();
@@ -186,6 +198,9 @@ class Restorer {
   ~Restorer();
 
   Result<> apply(const Delta& delta);
+  // In place of finish(), for one who only keeps the snapshot. A hash that can be forged never
+  // does.
+  bool has_hash(const Digest& expected);
   // Fails unless the state hashes to `expected`.
   Result<std::unique_ptr<Replica>> finish(std::shared_ptr<const Program> program,
                                           const Digest& expected);

@@ -5,7 +5,8 @@
 
 #include "common/base/codec.h"
 #include "common/base/compression.h"
-#include "common/model/checked_key.h"
+#include "common/base/format_rules.h"
+#include "common/model/format3_checked_key.h"
 #include "common/model/replica_memory.h"
 #include "guest/process/message_rules.h"
 #include "guest/replica/core_export.h"
@@ -56,9 +57,9 @@ struct ExportedRun {
 
 // The core comes last, so a state that is cut off has none. Runs and then keys come oldest first.
 // From the third format on, the Format comes first. An earlier release does not know that part.
-using ExportedPart =
-    std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
-                 std::vector<RandomStreams::Interrupted>, std::vector<Bytes>, TimerWork, Format>;
+using ExportedPart = std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore,
+                                  ExportedRun, std::vector<RandomStreams::Interrupted>,
+                                  std::vector<Bytes>, TimerWork, Format, ContinuedCalls>;
 
 class ExportWriter {
  public:
@@ -128,10 +129,11 @@ bool is_valid(const Key& key) { return key.stamp >= kNoStamp && key.stamp <= kMa
 
 // A remembered reply goes to a client as it is, on a connection that others may share.
 bool is_valid(const ExportedKey& key) {
+  if (!is_valid(key.key) || key.age < 0ns || key.age > kMaxAge) return false;
+  if (KeyTable::is_token(key.key, key.response)) return true;
   const auto response = decode<Response>(key.response);
-  return is_valid(key.key) && key.age >= 0ns && key.age <= kMaxAge && response &&
-         guest::check_reply(response->status, response->headers, response->body, Format::kThird) ==
-             guest::MessageVerdict::kAccepted;
+  return response && guest::check_reply(response->status, response->headers, response->body,
+                                        Format::kThird) == guest::MessageVerdict::kAccepted;
 }
 
 bool is_valid(const ExportedRun& part) {
@@ -157,7 +159,8 @@ bool is_valid_batch(const SharedBytes& batch) {
   Decoder decoder(batch.view());
   for (size_t count = 0; !decoder.at_end(); ++count) {
     const size_t before = decoder.rest().size();
-    if (!is_for_the_guest(decoder.take<Input>())) return false;
+    const auto input = decoder.take<Input>();
+    if (!is_for_the_guest(input) && !std::holds_alternative<CheckedToken>(input)) return false;
     if (count == kMaxBatchInputs || before - decoder.rest().size() > kMaxInputSize) return false;
   }
   return decoder.ok() && !batch.empty();
@@ -202,7 +205,7 @@ Result<> check(const ExportedCore& core) {
 class ExportReader {
  public:
   ExportReader(const GuestSpec& spec, Memories& memories)
-      : spec_(spec), memories_(memories), keys_(spec, memories, {}) {}
+      : spec_(spec), memories_(memories), keys_(spec, spec.format, memories, {}) {}
 
   Result<> add(const ExportedPages& pages) {
     if (pages.numbers.empty() || pages.data.size() != pages.numbers.size() * kPageSize) {
@@ -261,6 +264,13 @@ class ExportReader {
     return {};
   }
 
+  Result<> add(ContinuedCalls calls) {
+    // A file could have the gateway send a call that no guest had made.
+    if (spec_.archive.value.generation == 0) return fail("only an archive continues calls");
+    continuation_ = std::move(calls);
+    return {};
+  }
+
   // `size` is that of its part.
   Result<Bytes> finish(ExportedCore core, size_t size) {
     TERCET_TRY(check(core));
@@ -269,9 +279,12 @@ class ExportReader {
     core.interrupted = std::move(interrupted_);
     core.checked_tokens = std::move(checked_tokens_);
     core.timers = std::move(timers_);
+    core.continuation = std::move(continuation_);
     auto process = guest::Process::import_state(core.process, spec_);
     TERCET_TRY(process);
     core.process = std::move(*process);
+    if (!keys_.has_reserve() && format_rules::keeps_keys_for_their_lifetime(spec_.format))
+      return fail("it must remember more idempotency keys than its key-history has room for");
     keys_.inherit(core.key_seed, core.forgotten);
     return import_core(std::move(core), keys_.state(), spec_.format);
   }
@@ -307,6 +320,7 @@ class ExportReader {
   std::vector<RandomStreams::Interrupted> interrupted_;
   std::vector<Bytes> checked_tokens_;
   std::optional<TimerWork> timers_;
+  std::optional<ContinuedCalls> continuation_;
   size_t file_pages_ = 0;
   size_t runs_ = 0;
   bool has_keys_ = false;
@@ -315,8 +329,7 @@ class ExportReader {
 }  // namespace
 
 std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
-                                  ByteView forecast) {
-  ExportedCore core = engine.export_core(decode<TimerWork::Forecast>(forecast));
+                                  ExportedCore core) {
   ExportWriter writer(consuming);
   if (engine.format() >= Format::kThird) writer.add(engine.format());
   writer.add_pages(*memories.guest, false, [](size_t) { return true; });
@@ -326,6 +339,7 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool
   if (!core.interrupted.empty()) writer.add(core.interrupted);
   if (!core.checked_tokens.empty()) writer.add(core.checked_tokens);
   if (core.timers) writer.add(*core.timers);
+  if (core.continuation) writer.add(*core.continuation);
   writer.add(std::move(core));
   return std::move(writer).finish();
 }
@@ -357,8 +371,9 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
     TERCET_TRY(encoded);
     auto part = decode<ExportedPart>(std::exchange(*encoded, {}));
     if (!part) return fail("a part is malformed");
-    const bool is_list =
-        !std::holds_alternative<ExportedCore>(*part) && !std::holds_alternative<ExportedRun>(*part);
+    const bool is_list = !std::holds_alternative<ExportedCore>(*part) &&
+                         !std::holds_alternative<ExportedRun>(*part) &&
+                         !std::holds_alternative<ContinuedCalls>(*part);
     if (is_list && size > kMaxListSize) return fail("a part is too large");
     if (const auto* pages = std::get_if<ExportedPages>(&*part)) {
       TERCET_TRY(reader.add(*pages));
@@ -372,6 +387,8 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(std::move(*tokens)));
     } else if (auto* timers = std::get_if<TimerWork>(&*part)) {
       TERCET_TRY(reader.add(std::move(*timers)));
+    } else if (auto* continued = std::get_if<ContinuedCalls>(&*part)) {
+      TERCET_TRY(reader.add(std::move(*continued)));
     } else if (const auto* format = std::get_if<Format>(&*part)) {
       if (*format > spec.format) return fail("it needs format {}", number_of(*format));
     } else if (frames.at_end()) {

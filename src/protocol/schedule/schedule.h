@@ -38,6 +38,7 @@
 #include "protocol/core/messages.h"
 #include "protocol/schedule/congestion.h"
 #include "protocol/schedule/frontier.h"
+#include "protocol/schedule/held_spans.h"
 #include "protocol/schedule/release_gate.h"
 #include "protocol/schedule/slow_logger.h"
 #include "protocol/schedule/speed_governor.h"
@@ -133,6 +134,10 @@ class Schedule {
   VirtualTime release_acknowledgements(VirtualTime now, VirtualTime anchor,
                                        const ReleaseGate::Watermarks& watermarks);
   const ReleaseGate& acknowledgements() const { return acknowledgements_; }
+  // What has passed those gates and waits for the archive is judged once more, a tick later.
+  VirtualTime release_archived(VirtualTime now, VirtualTime anchor,
+                               const ReleaseGate::Watermarks& watermarks);
+  const ReleaseGate& archive_gate() const { return archive_gate_; }
   Timetable& timetable() { return timetable_; }
   Duration deadline() const { return timetable_.deadline(); }
 
@@ -150,6 +155,8 @@ class Schedule {
   }
   Rung rung(VirtualTime now) const { return outputs_.rung(now); }
   unsigned slowdown(VirtualTime now) const { return governor_.slowdown(now); }
+
+  HeldSpans& held_spans() { return held_; }
 
   LadderState state(VirtualTime now) const;
   const SlipBudget& budget() const { return budget_; }
@@ -177,6 +184,7 @@ class Schedule {
   void note(const Entry& entry);
   void make_time_for_inputs(Entry& entry);
   void suspect_large_entries(VirtualTime late_step, VirtualTime now);
+  void mark_service(VirtualTime now, VirtualTime from);
   void begin_parking(const Entry& entry);
   void notice_quorum(const Hosts& hosts, VirtualTime now);
   void notice_congestion(const Hosts& hosts, VirtualTime now);
@@ -196,7 +204,9 @@ class Schedule {
   SlipBudget budget_;
   ReleaseGate outputs_{timing_, budget_, SlipKind::kLateStep};
   ReleaseGate acknowledgements_{timing_, budget_, SlipKind::kLateSave};
+  ReleaseGate archive_gate_{timing_, budget_, SlipKind::kLateArchive};
   Frontier frontier_{timing_.tick};
+  HeldSpans held_{timing_.tick};
   Timetable timetable_{timing_};
   SlowLogger slow_logger_;
   SpeedGovernor governor_{timing_};

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "common/base/codec.h"
+#include "common/base/format_rules.h"
 #include "common/base/overloaded.h"
 #include "common/base/probe.h"
 #include "common/model/secret.h"
@@ -70,6 +71,8 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, ByteVi
   tracker_.apply(assignment);
   if (assignment.takeover.is_clean) carried_over_ = tracker_.quorum().seats;
   tracker_.note_program(spec.program_size, /*has_origin=*/!spec.origin.empty());
+  // A continuation starts with the calls that its predecessor had open, dated at time zero.
+  if (spec.archive.value.generation > 0) inherited_until_ = VirtualTime{};
   order_upgrade(spec.upgrade);
 }
 
@@ -117,6 +120,7 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
 void Sequencer::receive(const HostId& from, Session session, ToSequencer message, RealTime now) {
   const auto slot = tracker_.find(from);
   if (!slot || deposed_ || !tracker_[*slot].hears(session, now)) return;
+  tracker_.note_linked(*slot);
   Replicator& follower = tracker_[*slot];
   std::visit(Overloaded{
                  [&](LogStatus& status) {
@@ -155,24 +159,32 @@ bool Sequencer::on_link_lost(const Member& member, RealTime now, bool was_reset)
   const auto slot = tracker_.find(member.host);
   if (!slot || tracker_[*slot].member() != member) return false;
   if (recovery_) recovery_->on_link_lost(*slot);
-  if (!was_reset || !bear_a_reset(*slot, now)) mark_down(*slot, now);
+  if (!was_reset || !tolerate_link_reset(*slot, now)) mark_down(*slot, now);
   return true;
 }
 
-// If a reset paused the guest, one host alone could choose the tick of a slip. So the seat is asked
-// again at once, and is taken for a silent one meanwhile, for what is left of the same 2 s. A host
-// that has died refuses the new link, and is down then.
-bool Sequencer::bear_a_reset(Slot slot, RealTime now) {
+// A link is reset both when its host dies and when a neighbour there attacks. A dead host must not
+// leave an input's timing to two replicas, so nothing is decided until the seat has answered on a
+// new link. But if a reset paused the guest, one host alone could choose the tick of a slip. So the
+// seat is asked again at once, a tick waits a moment for its answer, and from then on it is taken
+// for a silent seat, for what is left of the same 2 s.
+bool Sequencer::tolerate_link_reset(Slot slot, RealTime now) {
   if (recovery_ || assignment_.fresh || timing_.seats() < kSeats || !tracker_.is_seat(slot))
     return false;
   const bool is_first = tracker_.all_seats_vote();
   if (!is_first && !tracker_.is_presumed(slot)) return false;
   TERCET_PROBE("sequencer: bore a reset of a seat's link");
   if (is_first) tracker_.presume_voting(Slots().set(slot), now - tracker_.lag(slot, now));
+  tracker_.note_unlinked(slot, now);
   decider_.close(slot);
   tracker_[slot].close_session(now);
   tracker_[slot].fence(now);
   return true;
+}
+
+std::optional<RealTime> Sequencer::holds_tick_until(RealTime now) const {
+  const RealTime limit = round_down(now, timing_.tick) + timing_.tick / 2;
+  return tracker_.has_an_unlinked_seat() && now < limit ? std::optional(limit) : std::nullopt;
 }
 
 void Sequencer::poll(Now now) {
@@ -264,7 +276,12 @@ void Sequencer::begin_epoch(Now now) {
     first.anchor = clock_.anchor(now.real);
     first.skips = first.anchor - horizon > kMaxGap;
     first.parked = {parked()};
-    inherited_until_ = std::max(first.anchor, horizon);
+    // No two replicas have run past the adopted log, unless a forced recovery has lost its end.
+    const Decider::Batch* undecided = decider_.first_undecided();
+    inherited_until_ = undecided ? undecided->anchor : horizon;
+    if (assignment_.forced) inherited_until_ = std::max(first.anchor, horizon);
+    // Rounded, since the tick of the last entry may follow the hosts' pace.
+    held_spans().add({round_up(horizon, held_spans().least_delay()), first.anchor});
     timekeeper_.set_clocks(first, vote, clock_.offset(), release_->slowdown(now.real));
   }
   release_->begin_epoch(first, assignment_.takeover);
@@ -284,7 +301,10 @@ bool Sequencer::has_quorum() const {
 ReleasePolicy::Position Sequencer::position(RealTime now) const {
   const Decider::Batch* undecided = decider_.first_undecided();
   const bool has_waited_long = undecided && clock_.virtual_time(now) - undecided->anchor > kMaxGap;
-  return {now, has_quorum(), has_waited_long && now < parks_from().value_or(RealTime::max())};
+  const VirtualTime unsaved =
+      log_.contains(commit_index_ + 1) ? log_[commit_index_ + 1].anchor : kNever;
+  return {now, has_quorum(), has_waited_long && now < parks_from().value_or(RealTime::max()),
+          undecided ? std::min(undecided->anchor, unsaved) : unsaved};
 }
 
 std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
@@ -374,7 +394,7 @@ const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
                                   now - round_down(now, timing_.tick),
                                   schedule ? schedule->deadline() : 0ns});
     }
-    if (tracker_.no_seat_is_down()) {
+    if (tracker_.may_decide()) {
       const auto* batch = decider_.decide_ahead(entry.id(), entry.anchor, entry.recalls.value);
       if (batch) announce(*batch);
     }
@@ -413,6 +433,8 @@ Entry Sequencer::next_entry(VirtualTime anchor) const {
 }
 
 const Entry& Sequencer::append(Entry entry, Sealing sealing) {
+  std::vector<HeldSpan> held = held_spans().take(entry.anchor + timing_.tick);
+  if (format_rules::marks_held_spans(entry.format)) entry.held = {std::move(held)};
   if (entry.agreed) authenticator_.sign(*entry.agreed);
   authenticator_.sign(entry, log_.empty() ? Digest{} : log_[log_.last()].mac);
   decider_.note(entry);
@@ -424,7 +446,7 @@ const Entry& Sequencer::append(Entry entry, Sealing sealing) {
 }
 
 void Sequencer::decide() {
-  if (!tracker_.no_seat_is_down()) return;
+  if (!tracker_.may_decide()) return;
   while (const Decider::Batch* batch = decider_.decide_next()) announce(*batch);
 }
 
@@ -500,6 +522,7 @@ void Sequencer::watch_replay(RealTime now) {
 }
 
 void Sequencer::hear_demand(const Progress& progress, RealTime now) {
+  checkpointer_.set_keeps_much(has_halted(lifecycle()) && tracker_.agreed_backlog().was_full());
   checkpointer_.hear_demand(progress.executed, progress.demand);
   watch_replay(now);
   forecast_.hear(progress.executed, progress.demand.next_activity);
@@ -509,6 +532,9 @@ void Sequencer::hear_demand(const Progress& progress, RealTime now) {
   const uint64_t crashes = progress.demand.crashes.value;
   const auto has_seen = [&](const GuestDemand& demand) { return demand.crashes.value >= crashes; };
   if (crashes > crashes_ && tracker_.seats_agree(has_seen)) crashes_ = crashes;
+  const std::optional<DataFill> fill = progress.demand.data_fill.value;
+  const auto is_as_full = [&](const GuestDemand& demand) { return demand.data_fill.value == fill; };
+  if (fill && fill != data_fill_ && tracker_.seats_agree(is_as_full)) data_fill_ = *fill;
   const Bytes& seed = progress.demand.key_seed.value;
   const auto has_it = [&](const GuestDemand& demand) { return demand.key_seed.value == seed; };
   if (key_seed_.empty() && !seed.empty() && tracker_.seats_agree(has_it)) key_seed_ = seed;
@@ -620,6 +646,10 @@ void Sequencer::hear_of_later_epoch(Slot slot, RealTime now) {
 void Sequencer::supervise(Slot slot, RealTime now) {
   Replicator& follower = tracker_[slot];
   if (tracker_.is_presumption_over(now)) stop_presuming(slot);
+  if (tracker_.has_long_been_unlinked(slot, now)) {
+    stop_presuming(slot);
+    follower.mark_down();
+  }
   if (format() >= Format::kThird && timing_.seats() > 1) follower.name_peers(assignment_);
   switch (tracker_.supervise(slot, now)) {
     case Replicator::Due::kNothing:
@@ -790,6 +820,7 @@ GuestReport Sequencer::report(RealTime now) const {
                      .counters = counters_,
                      .settled_upgrade = upgrades_.settled()};
   report.crashes = {crashes_};
+  report.data_fill = {data_fill_};
   report.key_seed = {key_seed_};
   if (!recovery_ && !assignment_.fresh && commit_index_ >= epoch_start_) {
     report.saved = {{assignment_.epoch, commit_index_}};

@@ -71,6 +71,9 @@ class Sequencer {
 
   // Whether two seats can log an entry.
   bool can_seal() const;
+  // A tick that is due should wait until then, or until a poll finds this empty: a seat's link has
+  // just been reset, and a batch that was sealed before it answered could not be decided.
+  std::optional<RealTime> holds_tick_until(RealTime now) const;
   // Call it first, on every tick that next_wake() asks for.
   void on_tick(RealTime now) { release_->on_tick(position(now)); }
   // Why no new input should be taken just now, if none should.
@@ -103,6 +106,7 @@ class Sequencer {
   std::optional<SavedMark> take_mark(RealTime now);
   // Whether an earlier epoch may have released an output that the guest made then.
   bool is_inherited(VirtualTime made) const { return made <= inherited_until_; }
+  VirtualTime inherited_until() const { return recovery_ ? kNever : inherited_until_; }
   bool has_parked() const { return parked() > 0; }
   bool deposed() const { return deposed_; }
   const EpochClock& clock() const { return clock_; }
@@ -110,6 +114,8 @@ class Sequencer {
   WallTime voted_calendar(RealTime now) const;
   // Null unless the guest's releases are scheduled.
   Schedule* schedule() { return release_->schedule(); }
+  // Use it only once the epoch has begun, since the clock is not known before.
+  HeldSpans& held_spans() { return release_->held_spans(); }
 
   GuestState state() const;
   // A learner, or a standby that has yet to catch up.
@@ -122,6 +128,7 @@ class Sequencer {
   // stands for the next entry's, whose snapshot has every input so far. Empty if it cannot seal.
   std::optional<Index> order_snapshot(Index at_least);
   Index epoch_start() const { return epoch_start_; }
+  const SequencerLog& log() const { return log_; }
 
   GuestReport report(RealTime now) const;
   std::vector<trace::Decided> recent_decisions() const;
@@ -179,7 +186,7 @@ class Sequencer {
   void rewind(Slot slot, RealTime now);   // It does not know that, and must start over.
 
   void mark_down(Slot slot, RealTime now);  // Dismisses it, and has it replaced.
-  bool bear_a_reset(Slot slot, RealTime now);
+  bool tolerate_link_reset(Slot slot, RealTime now);
   void stop_presuming(Slot slot);
   void forget_votes(Slot slot);
 
@@ -222,6 +229,7 @@ class Sequencer {
 
   Lifecycle lifecycle_ = Lifecycle::kStartingUp;
   uint64_t crashes_ = 0;
+  DataFill data_fill_;
   Bytes key_seed_;
   std::optional<RealTime> slow_to_repeat_until_;
   std::optional<RealTime> paused_since_;

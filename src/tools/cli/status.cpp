@@ -51,6 +51,11 @@ void print_nodes(const api::ClusterView& status) {
         fmt::format("{} at {}{}", counted(node.guests, "guest", "guests"), node.url,
                     node.tenant.empty() ? "" : ", only for " + node.tenant));
   }
+  for (const auto& node : status.archivers) {
+    add(node, "archiver",
+        fmt::format("{} in {} MiB, of set {}", counted(node.guests, "guest", "guests"),
+                    node.bytes >> 20, node.set));
+  }
   for (const auto& node : status.hosts) {
     add(node, "host", fmt::format("{} of {} slots", node.replicas, node.slots));
   }
@@ -125,6 +130,10 @@ void print_guests(const api::ClusterView& status) {
           "{0}`.\n",
           guest.name);
     }
+    if (guest.store_full || guest.data_used_percent >= 70) {
+      fmt::print("{} uses {}% of its --data-mib{}: delete some data, or raise that.\n", guest.name,
+                 guest.data_used_percent, guest.store_full ? ", and its store is full" : "");
+    }
     warn_if_without_standby(guest, stdout);
     if (guest.displaced) {
       fmt::print("{} shares gateway {} with other tenants, though {} has one of its own.\n",
@@ -192,10 +201,19 @@ void print_upgrade_under_way(const api::ClusterView& status) {
   };
   sort(status.controllers);
   sort(status.gateways);
+  sort(status.archivers);
   sort(status.hosts);
   if (ahead == 0 || behind.empty()) return;
   fmt::print("The cluster keeps format {} until these run the new release, or are forgotten: {}.\n",
              status.format, fmt::join(behind, " "));
+}
+
+void print_archive_lags(const api::ClusterView& status) {
+  for (const api::GuestView& guest : status.guests) {
+    if (guest.archive.lag_ms < 2000) continue;
+    fmt::print("The archive is {:.0f} s behind {}, whose calls wait. See the archivers {}.\n",
+               guest.archive.lag_ms / 1000, guest.name, fmt::join(guest.archive.behind, ", "));
+  }
 }
 
 void print_kept_replicas(const api::ClusterView& status) {
@@ -218,6 +236,12 @@ void print_kept_replicas(const api::ClusterView& status) {
       "copy and you have a newer one, put that back. `tercet discard ID` deletes them.\n");
 }
 
+void print_damaged_records(const api::ClusterView& status) {
+  for (const auto& [key, damage, remedy] : status.damaged_records) {
+    fmt::print("{} in etcd is damaged ({}): {}.\n", harmless(key), harmless(damage), remedy);
+  }
+}
+
 }  // namespace
 
 void add_status(Command root) {
@@ -235,6 +259,8 @@ void add_status(Command root) {
       print_yields(*status);
       print_upgrade_under_way(*status);
       print_kept_replicas(*status);
+      print_damaged_records(*status);
+      print_archive_lags(*status);
     } else if (status->is_for_tenant()) {
       print_json(api::TenantView{{status->guests.begin(), status->guests.end()}});
     } else {

@@ -51,11 +51,24 @@ groups:
         annotations:
           summary: "{{ $labels.guest }} is out of slips, and stays on rung {{ $value }}. Its hosts are too slow for its deadline, or somebody is signalling."
 
+      - alert: TercetStoreFull
+        expr: tercet_guest_store_full == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.guest }} has a full store, so its calls are refused. Its tenant must delete keys or raise --data-mib."
+
       - alert: TercetGuestSuspended
         expr: tercet_guest_suspended == 1
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} owes too many slips, and is refused everything until it has paid some off."
+
+      # At 5,000 such keys a second, the default room is full nine minutes after this.
+      - alert: TercetGuestKeysFilling
+        expr: tercet_guest_key_fill_ratio >= 0.5 and predict_linear(tercet_guest_key_fill_ratio[10m], 1800) >= 1 or tercet_guest_key_fill_ratio >= 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.guest }} has used {{ $value | humanizePercentage }} of its room for idempotency keys. When that is full, it refuses new keys that are no UUIDv7."
 
       # A sixth comes back in two minutes, so this is a guest that has overrun again and again.
       - alert: TercetGuestSlowed
@@ -156,6 +169,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} cannot use the files in its credentials' folder, and would not start again."
+
+      - alert: TercetArchiveLags
+        expr: tercet_guest_archive_lag_seconds > 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive is {{ $value | humanizeDuration }} behind {{ $labels.guest }}, whose calls wait."
+
+      - alert: TercetArchiverBehind
+        expr: count(tercet_guest_archivers_behind > 0) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} guests have an archiver that is down or has not caught up."
+
+      - alert: TercetDamagedRecords
+        expr: max by (job) (tercet_damaged_records) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} records in etcd are damaged. `tercet status` says what to do."
 
       - alert: TercetKeptReplicas
         expr: tercet_host_kept_replicas > 0
