@@ -14,8 +14,8 @@ namespace {
 enum class XtsDirection { kDecrypt = 0, kEncrypt = 1 };
 
 // `to` may be the pages themselves.
-void apply_xts(XtsDirection direction, const EncryptedFile::Key& key, uint64_t offset, ByteView pages,
-               char* to) {
+void apply_xts(XtsDirection direction, const EncryptedFile::Key& key, uint64_t offset,
+               ByteView pages, char* to) {
   TERCET_CHECK(offset % kPageSize == 0 && pages.size() % kPageSize == 0);
   const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher(EVP_CIPHER_CTX_new(),
                                                                           EVP_CIPHER_CTX_free);
