@@ -6,6 +6,7 @@
 #include <vector>
 
 #include <optional>
+#include "common/base/bytes.h"
 #include "common/base/fields.h"
 #include "common/base/format.h"
 #include "common/base/time.h"
