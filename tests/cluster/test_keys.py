@@ -116,6 +116,10 @@ class Tokens(ClusterTest):
                 refused = cluster.admin(cluster.leader(), method, "/v1/guests" + route, body)
                 self.assertEqual(refused.status, 400, refused.body)
                 self.assertIn(b"is empty", refused.body)
+        swallowed = cluster.run("deploy", "new", wasm("clerk"), "--caller-token=", "--protect", check=False)
+        self.assertRefused(swallowed, "is empty")
+        unset = {"name": "new", "wasm": module, "caller_token": None}
+        self.assertEqual(cluster.admin(cluster.leader(), "POST", "/v1/guests", unset).status, 400)
         self.assertProblem(request("GET", url), 401)
 
     def test_one_that_was_saved_on_windows_works(self):

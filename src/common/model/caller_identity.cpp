@@ -102,7 +102,7 @@ CallerIdentity identify_caller(const GuestSpec& spec, ByteView headers, ByteView
     if (name == "idempotency-key" || lists_header(ignored, name)) return;
     if (const ByteView token = bearer_token_in(name, value); !token.empty() && storage.empty()) {
       storage = sha256(token);
-    } else if (lists_header(compared, name) || (lists && lists_header(lists->scope, name))) {
+    } else if (lists_header(compared, name)) {
       hasher.add(name, value);
     } else if (const ByteView signer = signer_in(name, value);
                !signer.empty() || !may_change_on_retry(name)) {

@@ -764,6 +764,7 @@ bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is
       break;
     case KeyJudge::Action::kRefuse:
       send(id, decode<Response>(verdict.response).value(), now);
+      report_key_fill(now);
       break;
   }
   return true;

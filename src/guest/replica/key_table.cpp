@@ -171,12 +171,13 @@ bool KeyTable::is_token(const Key& key, ByteView response) {
 }
 
 bool KeyTable::renew_token(uint64_t token) {
-  const auto place = token_records_ == 0 ? std::nullopt : place_of(name_of_token(token));
+  const auto place = place_of_token(token);
   if (!place) return false;
   static_assert(std::endian::native == std::endian::little && offsetof(Record, key) == 0);
   const uint64_t position = position_of(*place);
-  if (record_at(position).key.fingerprint != kTurnsOfAToken)
-    records_.overwrite(position + offsetof(Key, fingerprint), kTurnsOfAToken);
+  if (record_at(position).key.fingerprint == kTurnsOfAToken) return true;
+  records_.overwrite(position + offsetof(Key, fingerprint), kTurnsOfAToken);
+  oldest_ = record_at(records_.begin());
   return true;
 }
 

@@ -111,7 +111,7 @@ class KeyTable {
   }
 
   // A token is given as KeyHasher::of_token().
-  bool has_token(uint64_t token) const { return place_of(name_of_token(token)).has_value(); }
+  bool has_token(uint64_t token) const { return place_of_token(token).has_value(); }
   // False if it is not here.
   bool renew_token(uint64_t token);
   void add_token(uint64_t token, VirtualTime now);
@@ -153,6 +153,9 @@ class KeyTable {
   static constexpr size_t kFreeTokens = 256;
 
   static Digest name_of_token(uint64_t token) { return {token, 0}; }
+  std::optional<KeyIndex::Place> place_of_token(uint64_t token) const {
+    return token_records_ == 0 ? std::nullopt : place_of(name_of_token(token));
+  }
   size_t counted_records() const { return count_ - std::min(token_records_, kFreeTokens); }
   void count_in(const Record& record, int change);
   void append(const Record& record, ByteView response);

@@ -62,7 +62,12 @@ Option Option::between(double lowest, double highest) {
 }
 Option Option::not_empty() {
   return Option(option_->check([](const std::string& value) -> std::string {
-    return value.empty() ? "it is empty: give a value, or leave it out" : "";
+    // With no value of its own, it has taken the next option for one.
+    const std::string name = value.substr(0, value.find('='));
+    const bool is_option =
+        name.starts_with("--") &&
+        name.find_first_not_of("-abcdefghijklmnopqrstuvwxyz") == std::string::npos;
+    return value.empty() || is_option ? "it is empty: give a value, or leave it out" : "";
   }));
 }
 Option Option::comma_separated() { return Option(option_->delimiter(',')); }

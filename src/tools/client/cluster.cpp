@@ -11,6 +11,7 @@
 #include "common/base/files.h"
 #include "common/base/json.h"
 
+#include <absl/strings/ascii.h>
 #include "common/base/clock.h"
 
 namespace tercet::client {
@@ -87,6 +88,7 @@ Result<Cluster> Cluster::open(const std::filesystem::path& cluster_file) {
 
 Result<Cluster> Cluster::open(ClusterFile file) {
   if (file.controllers.empty()) return fail("cluster.json must list its \"controllers\"");
+  absl::StripAsciiWhitespace(&file.token);
   Result<Messenger> messenger = Messenger::create(file.token, file.authority);
   TERCET_TRY(messenger);
   return Cluster(std::move(file), std::move(*messenger));

@@ -299,6 +299,44 @@ TEST_F(KeysOfCallers, AHistoryOfTheThirdFormatIsCountedAlikeByAReplicaFromASnaps
   EXPECT_EQ(hashes[0], hashes[1]);
 }
 
+TEST_F(KeysOfCallers, TokensAgeAlikeInAReplicaFromASnapshot) {
+  std::vector<Digest> hashes;
+  for (const bool restores : {false, true}) {
+    start_with_room(3, 1000);
+    std::mt19937 random(1);
+    for (int key = 0; key < 200; ++key) {
+      driver.send(identified({.target = "/hold", .key = std::to_string(key)},
+                             std::to_string(random() % 4)));
+      driver.run_for(1ms);
+      if (restores) driver.restore();
+      driver.ask({"/release"});
+    }
+    hashes.push_back(driver.snapshot());
+  }
+  EXPECT_EQ(hashes[0], hashes[1]);
+}
+
+TEST_F(KeysOfCallers, AGuestThatIsRestoredFullSaysSoAtItsFirstRefusal) {
+  start_with_room(1, 1);
+  pay("one");
+  pay("two");
+  restore_from_backup();
+  ASSERT_EQ(pay("three").status, 503);
+  EXPECT_EQ(driver.outputs_of(OutputKind::kKeyFill).size(), 1);
+}
+
+TEST_F(KeysOfCallers, ASignerIsAScope) {
+  spec.key_headers.value = {.scope = {"Authorization"}};
+  start(Format::kFourth);
+  const auto signed_by = [](const char* who, int day) {
+    return fmt::format("Authorization: AWS4-HMAC-SHA256 Credential={0}/{1}, Signature={1}\r\n", who,
+                       day);
+  };
+  EXPECT_EQ(pay("order", signed_by("ann", 1)).body, "1");
+  EXPECT_EQ(pay("order", signed_by("bob", 1)).body, "2");
+  EXPECT_EQ(pay("order", signed_by("ann", 2)).body, "1");
+}
+
 TEST(CallerOfAnInput, IsEncodedBeforeItsKey) {
   const Bytes encoded =
       encode(Input(ClientInput{"k", {"GET", "/"}, CallerIdentity{"h", "t", true}, true}));
