@@ -17,7 +17,8 @@ Scripts: `javascript-books-the-wrong-day`, `javascript-differs-from-node`
 - Greek shows a zone in another style than the one asked for.
 - A weekday alone is not joined to a time as other dates are.
 
-The first two are mended. The last two throw, but for a weekday with an hour and a minute.
+The first two are mended. The last two throw, but for a weekday with an hour and a minute. Then 150,000 fresh calls gave no different value. A sixth of their dates threw, for a rare combination or another calendar.
+Luxon, Day.js and date-fns-tz gave what they give in Node. Trying those also showed that `TZ` was silently ignored.
 
 **Surprises.** Node 20 aborts, in V8, when asked for the parts of a pattern that has the year of the week, as Swiss German does. The build now detects such a pattern by `format` first. And `format` turns U+202F into a space, while `formatToParts` does not.
 

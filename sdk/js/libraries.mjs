@@ -40,7 +40,7 @@ export function bundleLibraries(esbuild, sdk, inputs) {
   const files = inputs.filter((file) => !path.resolve(file).startsWith(sdk + path.sep) && fs.existsSync(file));
   /** @param {string[]} names */
   const textOf = (names) => names.map((file) => fs.readFileSync(file, "utf8")).join("\n");
-  const listed = JSON.parse(textOf(["package.json"]).trim()).tercet?.locales;
+  const listed = fs.existsSync("package.json") ? JSON.parse(textOf(["package.json"]).trim()).tercet?.locales : undefined;
   if (listed || needsLocales(textOf(files))) {
     const tables = localeTablesFor(textOf(files.filter((file) => !file.includes("node_modules/"))), listed ?? []);
     libraries.push(bundleLibrary(esbuild, path.join(sdk, "intl/index.js"), tables));

@@ -180,12 +180,12 @@ def judge(suite, groups, results):
     for group in groups:
         tests, complaint = re.compile("|".join(group["tests"])), re.compile(group.get("complaint", ""))
         explained = [name for name, said in failures.items() if tests.search(name) and complaint.search(said)]
-        print(f"{len(explained):6} {group['why']}")
-        if not explained:
-            wrongs.append(f"nothing fails for this reason: {group['why']}")
         if group.get("fails_in_node"):
             in_node = run_files(suite, Node, {name.partition(": ")[0] for name in explained})
             explained = [name for name in explained if in_node.get(name)]
+        print(f"{len(explained):6} {group['why']}")
+        if not explained:
+            wrongs.append(f"nothing fails for this reason: {group['why']}")
         for name in explained:
             del failures[name]
     return wrongs + [f"{name}: {complaint}" for name, complaint in sorted(failures.items())]

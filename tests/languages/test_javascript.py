@@ -85,7 +85,8 @@ class JavaScript(ClusterTest):
     def test_a_locale_or_zone_that_is_not_linked_throws(self):
         calls = ['(1).toLocaleString("pl-PL")', 'new Date().toLocaleString("en-US", { timeZone: "Mars/Olympus" })',
                  'new Date(-1e9).toLocaleString("en-US", { timeZone: "Europe/London" })', '"ä".localeCompare("z", "sv-SE")',
-                 '(1e6).toLocaleString("en-US", { notation: "compact" })', '"i".toLocaleUpperCase("tr")']
+                 '(1e6).toLocaleString("en-US", { notation: "compact" })', '"i".toLocaleUpperCase("tr")',
+                 'process.env.TZ = "Asia/Tokyo"']
         for call in calls:
             reply = self.await_reply("POST", "/evaluate", f"try {{ return {call}; }} catch (error) {{ return error.name; }}")
             self.assertEqual(reply.json, "RangeError", call)

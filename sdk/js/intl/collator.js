@@ -1,5 +1,5 @@
 // Intl.Collator, for Latin letters in the locales that sort them as English does.
-import { choice, tableOf, unsupported } from "./options.js";
+import { choice, MATCHERS, NO_OPTIONS, tableOf, unsupported } from "./options.js";
 import { ACCENTS, CHARACTERS } from "./sort_order.js";
 
 /** @import { Locales, Options } from "./options.js" */
@@ -53,8 +53,9 @@ export class Collator {
   #isNumeric;
 
   /** @param {Locales} [locales] @param {Options} options */
-  constructor(locales, options = {}) {
+  constructor(locales, options = NO_OPTIONS) {
     if (!tableOf(locales, "sortsAsEnglish")) unsupported(`Sorting for the locale "${locales}"`);
+    choice(options, "localeMatcher", MATCHERS);
     choice(options, "usage", ["sort"]);
     choice(options, "collation", ["default"]);
     choice(options, "caseFirst", ["false", "lower"]);

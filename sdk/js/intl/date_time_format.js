@@ -1,7 +1,7 @@
 // Intl.DateTimeFormat. The build has read the locale's patterns from ICU, with every text that each
 // of their fields can show, so this only finds a pattern and fills it in.
 import { DATE_OPTIONS, FIELD_INDEXES, FIRST_NAMED_YEAR, FIRST_YEAR, keyOf, LAST_YEAR, TIME_OPTIONS } from "./date_options.js";
-import { choice, tableOf, unsupported } from "./options.js";
+import { choice, MATCHERS, NO_OPTIONS, tableOf, unsupported } from "./options.js";
 import { zoneNamed } from "./zones.js";
 
 /** @import { DateTables } from "../icu/date_tables.mjs" */
@@ -14,7 +14,7 @@ const ALL_OPTIONS = { ...DATE_OPTIONS, ...TIME_OPTIONS };
 /** @type {(given: Options, method?: Method) => DateOptions} */
 function readOptions(given, method) {
   /** @type {DateOptions} */
-  const options = {};
+  const options = Object.create(null);
   for (const name in ALL_OPTIONS) options[name] = choice(given, name, ALL_OPTIONS[name]);
   choice(given, "dayPeriod", []);
   const hasDate = options.weekday || options.year || options.month || options.day;
@@ -60,9 +60,11 @@ export class DateTimeFormat {
   #pieces;
 
   /** @param {Locales} [locales] @param {Options} options @param {Method} [method] */
-  constructor(locales, options = {}, method = undefined) {
+  constructor(locales, options = NO_OPTIONS, method = undefined) {
     this.#locales = locales;
     this.#tables = tableOf(locales, "dates") ?? unsupported(`The calendar of "${locales}"`);
+    choice(options, "localeMatcher", MATCHERS);
+    choice(options, "formatMatcher", ["best fit"]);
     choice(options, "calendar", [this.#tables.resolved.calendar]);
     choice(options, "numberingSystem", [this.#tables.resolved.numberingSystem]);
     const { timeZone = "UTC" } = options;

@@ -6,12 +6,11 @@ import { NumberFormat } from "./number_format.js";
 
 export { Collator, DateTimeFormat, NumberFormat };
 
-/** Intl's classes work without `new` too. @param {new (...parameters: any[]) => object} kind */
-const callable = (kind) => new Proxy(kind, { apply: (target, _, [locales, options]) => new target(locales, options) });
+export const Intl = Object.defineProperty({}, Symbol.toStringTag, { value: "Intl", configurable: true });
 
-export const Intl = {
-  Collator: callable(Collator),
-  DateTimeFormat: callable(DateTimeFormat),
-  NumberFormat: callable(NumberFormat),
-  [Symbol.toStringTag]: "Intl",
-};
+for (const [name, kind] of Object.entries({ Collator, DateTimeFormat, NumberFormat })) {
+  // They work without `new` too.
+  const value = new Proxy(kind, { apply: (target, _, [locales, options]) => new target(locales, options) });
+  Object.defineProperty(Intl, name, { value, writable: true, configurable: true });
+  Object.defineProperties(kind.prototype, { constructor: { value }, [Symbol.toStringTag]: { value: `Intl.${name}`, configurable: true } });
+}

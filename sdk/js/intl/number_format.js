@@ -1,6 +1,6 @@
 // Intl.NumberFormat, for plain numbers, percentages and money. The build has read the locale's
 // layouts from ICU, so this only rounds a number and fills one in.
-import { choice, count, tableOf, unsupported } from "./options.js";
+import { choice, count, MATCHERS, NO_OPTIONS, tableOf, unsupported } from "./options.js";
 import { round, ROUNDING_MODES, toDecimal } from "./rounding.js";
 
 /** @import { Locales, Options } from "./options.js" */
@@ -36,10 +36,12 @@ export class NumberFormat {
   #symbol = "";
 
   /** @param {Locales} [locales] @param {Options} options */
-  constructor(locales, options = {}) {
+  constructor(locales, options = NO_OPTIONS) {
     const tables = (this.#tables = tableOf(locales, "numbers"));
+    choice(options, "localeMatcher", MATCHERS);
     choice(options, "numberingSystem", [tables.numberingSystem]);
     const style = choice(options, "style", ["decimal", "percent", "currency"]) ?? "decimal";
+    if (options.currency !== undefined && !/^[a-z]{3}$/i.test(options.currency)) unsupported(`currency: "${options.currency}"`);
     const signDisplay = choice(options, "signDisplay", ["auto", "always", "never", "exceptZero", "negative"]) ?? "auto";
     let [layout, least, most, money] = [tables[style], 0, style === "percent" ? 0 : 3, {}];
     if (style === "currency") {

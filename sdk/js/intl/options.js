@@ -4,6 +4,10 @@ import { locales } from "tercet:locale-tables";
 /** @typedef {string | string[] | undefined} Locales */
 /** @typedef {Record<string, any>} Options */
 
+/** @type {Options} */
+export const NO_OPTIONS = Object.create(null);
+export const MATCHERS = ["lookup", "best fit"];
+
 /** @type {(what: string) => never} */
 export function unsupported(what) {
   throw new RangeError(`${what} is invalid, or not supported: see docs/javascript.md`);
@@ -15,7 +19,9 @@ const parsedTables = new Map();
 export function tableOf(wanted, name) {
   const tags = Array.isArray(wanted) ? wanted : wanted === undefined ? [] : [wanted];
   if (!tags.every((tag) => typeof tag === "string")) throw new TypeError("A locale must be a string");
-  const tag = (tags[0] ?? "en-US").toLowerCase();
+  if (!tags.every((tag) => /^[a-z]{2,8}(-[a-z\d]{1,8})*$/i.test(tag))) throw new RangeError(`Invalid locale: ${tags}`);
+  // "default" is no locale, and programs name it to get the default.
+  const tag = (tags.find((each) => each !== "default") ?? "en-US").toLowerCase();
   if (!Object.hasOwn(locales, tag)) {
     throw new RangeError(`The locale "${tags[0]}" is not in this build. Add it to "tercet": { "locales": [] } in package.json`);
   }

@@ -20,6 +20,16 @@ import { URL } from "./url.js";
 const nameAndValue = (entry) => unnoted(/([^=]*)=?([^]*)/).exec(entry).slice(1);
 export const env = Object.fromEntries(native.environment().map(nameAndValue));
 
+// Node's Date follows TZ. Ours is always in UTC, and must not pass for another zone's.
+function checkedZone(zone) {
+  if (zone && !["UTC", "Etc/UTC", "GMT"].includes(zone)) {
+    throw new RangeError(`TZ cannot be "${zone}", since a guest's Date is in UTC. Give Intl a timeZone instead`);
+  }
+  return zone;
+}
+let zone = checkedZone(env.TZ);
+Object.defineProperty(env, "TZ", { get: () => zone, set: (next) => (zone = checkedZone(next)), enumerable: "TZ" in env, configurable: true });
+
 const classes = {
   AbortController, AbortSignal, CryptoKey, CustomEvent, Event, EventTarget,
   Headers, Request, Response, TextDecoder, TextEncoder, URL, URLSearchParams,

@@ -43,7 +43,8 @@ for (const prototype of [Array.prototype, Object.getPrototypeOf(Int8Array.protot
   replaceMethods(prototype, {
     /** @this {any[]} @param {Arguments} given */
     toLocaleString(...given) {
-      return [...keys.call(this)].map((at) => `${(this[at] ?? "").toLocaleString(given[0], given[1])}`).join(",");
+      keys.call(this); // It throws unless this is of the right kind.
+      return Array.from({ length: this.length }, (_, at) => `${(this[at] ?? "").toLocaleString(given[0], given[1])}`).join(",");
     },
   });
 }

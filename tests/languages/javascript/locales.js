@@ -12,7 +12,7 @@ export const EVERYDAY = [
   () => LOCALES.map((locale) => NEW_YEAR.toLocaleString(locale, { dateStyle: "long", timeStyle: "short", timeZone: ZONES[3] })),
   () => LOCALES.map((locale) => ["USD", "JPY", "BHD"].map((currency) => (-1234567.505).toLocaleString(locale, { style: "currency", currency }))),
   () => [(1234.5678).toLocaleString(), (10n ** 21n).toLocaleString(), [1e3, null, NEW_YEAR].toLocaleString("fr-FR"), new Date(NaN).toLocaleString()],
-  () => [Intl.DateTimeFormat().resolvedOptions(), [1e3, 2e3].map(Intl.NumberFormat("de").format), `${NEW_YEAR}`],
+  () => [Intl.DateTimeFormat().resolvedOptions(), [1e3, 2e3].map(Intl.NumberFormat("de").format), `${NEW_YEAR}`, NEW_YEAR.toLocaleString("default", { month: "long" })],
   () => ["Zoe", "émile", "adam", "Eve", "a10", "a9"].sort((left, right) => left.localeCompare(right)),
 ];
 
