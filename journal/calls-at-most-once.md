@@ -26,6 +26,7 @@ Only the chosen design was built.
 ## The HTTP client
 
 - **A frozen gateway.** Reading before judging a timeout is not enough: a freeze between connecting and writing sends the request and then times it out at once. So a call's timeouts run on `RunningClock`, which leaves stalls out. Every other user of the client, etcd's included, now reads before it judges.
+  Links to hosts count silence in sweeps already. The server's and the relay's timeouts can still fire first, but give a closed connection or a 504, which say "unknown".
 - **Kept connections.** Learning "this server closes after n requests" was dropped on paper: one restart of a server would end all reuse, and 5,000 new connections a second use up the ports. A rest of 10 ms, a peek, and half of the idle limit that the server has shown cost nothing of the kind.
 - **Careless answers.** llhttp 8.1 has a switch for only one of the script's three cases. So heads and chunk sizes are tidied in front of it, and it still refuses whatever is ambiguous.
 - **Compression** is undone in the gateway, once for all languages, and off the guests' clocks. A small body that unpacks to a large one waits for room as a large one does.
@@ -34,8 +35,11 @@ Only the chosen design was built.
 
 The first run of `test_partners.py` gave 5 unknown outcomes at banks that honour keys. llhttp calls an end of file an error if it has not been run since the last message, so no close was ever recognised as that of a kept connection.
 And a connection's rest was counted from when its response was read, which after a freeze is long after the server began to count.
+A new gateway at first waited for a frozen one only until the call's timeout of 2 s. A freeze of 2.5 s then kept its approval, and one of 4 s lost it. It now waits 8 s, which is also how long "unknown" can take if that machine has lost its power.
 
 The older script `power-cut-loses-calls` demands that POSTs with no key succeed across a gateway's death, which is the behaviour that was taken away. Its scene is `test_after_a_power_cut_only_the_open_call_is_sent_again`, with the origin declared.
+It cannot pass beside `moved-call-charges-a-keyless-bank-twice`: the two guests make the same calls under the same settings, and one script demands a second sending that the other forbids. It now shows 129 unknown outcomes in 58,598 calls, each with exactly one result.
+For the same reason `FAULT=gateway pause-fails-orders-for-too-many-calls` has 19 unknown outcomes in 9,000.
 
 ## Tests
 

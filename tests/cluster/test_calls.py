@@ -37,6 +37,20 @@ class Calls(ClusterTest):
         self.assertEqual(list(self.keys["/slow"].values()), [2])
         self.assertEqual(collections.Counter(self.keys["/fast"].values()), {1: fast})
 
+    def test_by_default_a_power_cut_sends_no_call_again_and_each_gets_one_result(self):
+        origin, fast = self.outside.origin, 4500
+        self.cluster.deploy("shop", "dialler", f"--env=ORIGIN={origin}", f"--env=CALLS={fast}", "--allow-call", origin)
+        self.cluster.insist("shop", "POST", "/dial")
+        wait_until("calls are under way", lambda: self.keys["/slow"] and len(self.keys["/fast"]) > 500)
+        self.cluster.kill("g1", "h1", "h2", "h3")
+        self.cluster.up()
+        wait_until("all have ended", lambda: sum(self.cluster.insist("shop", "GET", "/").json.values()) > fast)
+        outcomes = self.cluster.insist("shop", "GET", "/").json
+        self.assertEqual(sum(outcomes.values()), fast + 1)
+        self.assertIn(outcomes["failed"], range(1, 33), "the guest has at most 32 open")
+        self.assertLessEqual(outcomes["answered"], len(self.keys["/fast"]))
+        self.assertEqual({*self.keys["/fast"].values(), *self.keys["/slow"].values()}, {1})
+
     def test_a_guest_that_retries_after_a_timeout_shows_the_bank_one_key(self):
         origin = self.outside.origin
         self.cluster.deploy("shop", "checkout", f"--env=ISSUER_URL={origin}/second",

@@ -5,7 +5,7 @@ import os
 import pathlib
 import signal
 
-from harness import BUILD, ClusterTest, fresh_key, request, wait_until, wasm
+from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until, wasm
 from links import Etcd
 from marks import quiet
 
@@ -84,6 +84,26 @@ class RollingUpgrade(ClusterTest):
             self.cluster.ended.add(node)
             self.cluster.up()
         self.assertEqual(self.cluster.insist("quiet", "GET", "/total").status, 200)
+
+
+class CallingGuests(ClusterTest):
+    def test_one_that_has_calls_open_takes_the_new_format_and_can_then_declare_its_partner(self):
+        cluster, keys = self.start(nodes_build=LAST_RELEASE, hosts=3), []
+        bank = self.enterContext(Outside(is_held=lambda path, key, _: keys.append(key) or path == "/slow"))
+        cluster.deploy("shop", "dialler", f"--env=ORIGIN={bank.origin}", "--env=CALLS=1000000", "--allow-call", bank.origin)
+        cluster.insist("shop", "POST", "/dial")
+        for node in ("c1", "h1", "g1", "h2", "h3", "h1"):
+            if node == "h3":
+                self.assertRefused(cluster.run("upgrade", "shop", "--idempotent-origin", bank.origin, check=False), "format")
+            cluster.kill(node)
+            cluster.up()
+            cluster.await_whole()
+            wait_until("it calls on", lambda made=len(keys): len(keys) > made + 200)
+        wait_until("it has the new format", lambda: cluster.guest("shop")["format"] == NEWEST_FORMAT)
+        cluster.run("upgrade", "shop", "--idempotent-origin", bank.origin)
+        self.assertEqual(cluster.guest("shop")["divergences"], 0)
+        sent = list(keys)
+        self.assertEqual(len(set(sent)), len(sent))
 
 
 class NewerBackups(ClusterTest):

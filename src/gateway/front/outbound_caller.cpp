@@ -20,6 +20,8 @@ constexpr Duration kFirstPause = 100ms;
 constexpr Duration kLongestPause = 1s;
 // For the former gateways to answer one round.
 constexpr Duration kInquiryPatience = 750ms;
+// A former gateway may only be frozen, and is the sole witness of a call that cannot be repeated.
+constexpr Duration kLongestSilence = 8s;
 // A link to a former gateway that has broken by chance is back by then.
 constexpr Duration kLeastInquiry = 250ms;
 // A sending with less time than this would turn a refusal into a timeout.
@@ -93,6 +95,7 @@ class OutboundCaller::PlacedCall {
   // One round of questions.
   struct Inquiry {
     CallHistory history;
+    RealTime began;
     size_t unanswered = 0;
   };
 
@@ -110,8 +113,8 @@ class OutboundCaller::PlacedCall {
   void inquire() {
     TERCET_CHECK(handler_.record && sendings_ == 0);
     if (has_epoch_ended()) return drop();
-    inquiry_ =
-        std::make_shared<Inquiry>(Inquiry{{handler_.record->epoch(), handler_.inherited.value()}});
+    inquiry_ = std::make_shared<Inquiry>(
+        Inquiry{{handler_.record->epoch(), handler_.inherited.value()}, clock_.now()});
     const auto hear = [this, asked = std::weak_ptr(inquiry_)](const gateway::CallNews& news) {
       const std::shared_ptr<Inquiry> inquiry = asked.lock();
       if (!inquiry) return;
@@ -138,10 +141,7 @@ class OutboundCaller::PlacedCall {
       TERCET_PROBE("calls: no former gateway had sent one");
       return send_anew();
     }
-    const bool may_learn_more = inquiry->unanswered > 0 || history.may_yet_be_sent();
-    const bool is_worth_asking = may_repeat_ ? may_learn_more && elapsed() < kInquiryPatience
-                                             : may_learn_more || elapsed() < kLeastInquiry;
-    if ((history.is_under_way() || is_worth_asking) && time_left() > 0ns)
+    if (is_worth_asking_again(*inquiry))
       return after(std::clamp<Duration>(elapsed(), kFirstPause / 10, kFirstPause),
                    [this] { inquire(); });
     if (history.is_under_way()) return end({.body = "no response in time"});
@@ -152,6 +152,21 @@ class OutboundCaller::PlacedCall {
     }
     is_repeat_ = true;
     send_anew();
+  }
+
+  bool is_worth_asking_again(const Inquiry& inquiry) {
+    const RealTime now = clock_.now();
+    if (inquiry.history.is_under_way()) {
+      last_under_way_ = last_silence_ = now;
+      // That gateway times the call, and its clock may have stood.
+      return elapsed() < timeout_ + kLongestSilence;
+    }
+    // A link that is given up for its silence answers too, but late.
+    const bool is_silent = inquiry.unanswered > 0 || inquiry.history.may_yet_be_sent() ||
+                           now - inquiry.began > kFirstPause;
+    if (is_silent) last_silence_ = now;
+    if (may_repeat_) return is_silent && now - last_under_way_ < kInquiryPatience;
+    return now - last_silence_ < kLeastInquiry && now - last_under_way_ < kLongestSilence;
   }
 
   // Sending.
@@ -288,6 +303,8 @@ class OutboundCaller::PlacedCall {
   Request request_;  // As it is sent. Its views are into `encoded_`.
 
   RealTime began_ = clock_.now();
+  RealTime last_under_way_ = began_;  // By a former gateway's word.
+  RealTime last_silence_ = began_;
   unsigned sendings_ = 0;   // In this epoch.
   bool is_repeat_ = false;  // An earlier sending may have been carried out.
   bool has_room_ = false;   // For a large response to this sending.

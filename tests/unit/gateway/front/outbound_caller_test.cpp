@@ -204,9 +204,18 @@ TEST_F(OutboundCallerTest, ACallThatNoEarlierEpochHasSentIsSentAsAFirstOne) {
   EXPECT_EQ(status_after({{{1}, true, before}, {{2}, true, after}}), 429);
   EXPECT_EQ(status_after({{{2}, true, after}}), 0) << "the first epoch may have sent it";
   EXPECT_EQ(status_after({{{1}, true, before}}), 0) << "the second may have";
-  formers = {{.unsent_in = {{{2}, /*has_ended=*/false}}}};
-  EXPECT_EQ(place({"POST", url}, 1, 300ms).status, 0);
   EXPECT_EQ(heard.size(), 2u);
+}
+
+TEST_F(OutboundCallerTest, AFormerGatewayThatMayYetSendACallIsAwaitedPastItsTimeout) {
+  may_have_been_sent = true;
+  spec.idempotent_origins = {};
+  epoch = {2};
+  formers = {{.unsent_in = {{{1}, /*has_ended=*/false}}}};
+  const auto thaw = loop.make_timer([&] { formers = {{false, Response{402}, {1}}}; });
+  thaw->set(loop.now() + 1s);
+  EXPECT_EQ(place({"POST", url}, 1, 100ms).status, 402);
+  EXPECT_EQ(heard.size(), 0u);
 }
 
 TEST_F(OutboundCallerTest, ADeclaredHeaderCarriesTheKeyUnlessTheGuestHasSetIt) {
