@@ -38,7 +38,7 @@ TEST_F(Retries, OneThatDiffersOnlyInHeadersThatAreNoCredentialsIsNotLoggedEither
   const Heard& original = send_and_stall("key", "Host: g1\r\nX-Api-Key: a\r\n");
   const uint64_t before = batches();
   const Heard& retry =
-      send("key", Await::kReply, {}, 1, "Host: g2\r\nX-Api-Key: a\r\nX-Try: 2\r\n");
+      send("key", Await::kReply, {}, 1, "Host: g2\r\nX-Api-Key: a\r\nX-Request-Id: 2\r\n");
   ASSERT_TRUE(is_answered(retry, 5s));
   EXPECT_EQ(retry.body, original.body);
   EXPECT_EQ(batches(), before);
