@@ -148,11 +148,12 @@ foreach(story dawdling-host-and-a-deaf-gateway dawdling-learner dawdling-standby
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 foreach(story two-gateways-cut-from-the-hosts start-on-a-cut-gateway gateway-cut-from-the-spares
-              mended-gateway mended-gateway-is-filled)
+              mended-gateway mended-gateway-is-filled gateway-cut-from-its-hosts far-gateway
+              gateway-cut-from-one-seat leader-out-of-reach zones-cut-apart)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
 endforeach()
-tercet_open_bug(gateway-cut-from-its-hosts "a gateway that reaches the hosts"
-                --story gateway-cut-from-its-hosts --seeds 1)
+add_test(NAME sim.zone-lost-with-little-cpu
+         COMMAND simulate --story zone-lost-with-little-cpu --seeds 2)
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)

@@ -180,7 +180,7 @@ void Census::check_placement() {
     // A forgotten seat is only a name: its host holds no replica, even if it has come back.
     for (const HostId& gone : record.assignment.forgotten) std::erase(members, gone);
     for (const HostId& one : members) {
-      if (std::ranges::count(members, one) > 1 || ++replicas[one] > Fleet::kSlots) {
+      if (std::ranges::count(members, one) > 1 || ++replicas[one] > fleet_.plan().slots) {
         narration_.violation("{} has a replica too many", one);
       }
       for (const HostId& other : members) {

@@ -140,4 +140,35 @@ uint64_t gateway_cut_from_its_hosts(uint64_t seed, bool tracing) {
   return scene.await(1, 2s);
 }
 
+uint64_t far_gateway(uint64_t seed, bool tracing) {
+  CutGateways scene(2, seed, tracing);
+  const std::string first = scene.own();
+  scene.run.world.fabric.slow_down(first, {scene.run.random.between(150ms, 1500ms), 0ns});
+  send_burst(scene.run, 20, 1s);
+  scene.run.await("a nearer gateway", 2s,
+                  [&] { return scene.own() != first && scene.run.healthy(scene.guest); });
+  scene.run.world.fabric.slow_down(first, {0ns, 0ns});
+  return scene.await(1, 2s);
+}
+
+uint64_t gateway_cut_from_one_seat(uint64_t seed, bool tracing) {
+  CutGateways scene(2, seed, tracing);
+  std::vector<Machine*> near = seats_of(scene.run, scene.guest);
+  for (Machine* host : scene.run.fleet.with_role(Role::kHost)) {
+    if (std::ranges::count(near, host) == 0) scene.run.fleet.kill(*host);
+  }
+  scene.run.pass(1s);
+  near.pop_back();
+  scene.cut(scene.own(), near);
+  for (int round = 0; round < 25; ++round) {
+    send_burst(scene.run, 1, 1ms);
+    scene.run.await("an end of the pause", 2s, [&] {
+      const std::optional<GuestReport> report = scene.run.report_of(scene.guest);
+      return report && report->state == GuestState::kServing;
+    });
+    scene.run.pass(200ms);
+  }
+  return scene.await(1, 2s);
+}
+
 }  // namespace tercet::sim

@@ -15,7 +15,11 @@ uint64_t gateway_cut_from_the_spares(uint64_t seed, bool tracing);
 uint64_t mended_gateway(uint64_t seed, bool tracing);
 // One that has lost its guests is sent none while it is cut off, and its share once it is mended.
 uint64_t mended_gateway_is_filled(uint64_t seed, bool tracing);
-// It reaches none, and its guest must serve again within 2 s. This is an open bug.
+// It reaches none, and its guest must serve again within 2 s.
 uint64_t gateway_cut_from_its_hosts(uint64_t seed, bool tracing);
+// The same, where it reaches every node, but only with a long delay.
+uint64_t far_gateway(uint64_t seed, bool tracing);
+// It misses one seat, and there is no spare host.
+uint64_t gateway_cut_from_one_seat(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

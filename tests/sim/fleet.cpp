@@ -14,6 +14,7 @@ Record record_of(const Machine& machine) {
   Record record;
   record.id = machine.name;
   record.machine = machine.label;
+  record.zone = machine.zone;
   if constexpr (requires { record.address; }) record.address = address_of(machine.name);
   return record;
 }
@@ -75,8 +76,9 @@ Fleet::Fleet(World& world, Narration& narration, Plan plan)
       machines_.push_back({role, fmt::format("{}{}", letter, number + 1),
                            fmt::format("m{}", number % plan_.labels + 1),
                            FakeDisk(world.random.fork())});
-      const Machine& added = machines_.back();
-      world.fabric.certify(added.name, {role, added.name, added.label, {kSlots}});
+      Machine& added = machines_.back();
+      if (plan_.zones > 0) added.zone = fmt::format("z{}", number % plan_.labels % plan_.zones + 1);
+      world.fabric.certify(added.name, {role, added.name, added.label, {plan_.slots}, added.zone});
     }
   };
   add(Role::kHost, 'h', plan_.hosts);
@@ -114,7 +116,7 @@ void Fleet::start(Machine& machine) {
 
 void Fleet::start_host(Machine& machine, Source& source) {
   auto self = record_of<cluster::HostRecord>(machine);
-  self.slots = kSlots;
+  self.slots = plan_.slots;
   if (machine.name != "h1" && machine.name != "h2" && machine.name != "h3") {
     self.memory_mib = plan_.spare_memory_mib;
   }

@@ -19,6 +19,7 @@ struct Machine {
   uint64_t lives = 0;          // Processes started so far,
   Instant started{};           // and when the last was.
   Duration calendar_error{};
+  std::string zone;
 
   HostNode* host() const { return dynamic_cast<HostNode*>(node.get()); }
   GatewayNode* gateway() const { return dynamic_cast<GatewayNode*>(node.get()); }
@@ -37,6 +38,8 @@ class Fleet {
     host::Host::Options host;
     gateway::GatewayOptions gateway;
     FormatRange formats = known_formats();  // That nodes say they know.
+    size_t zones = 0;                       // The labels are dealt out to these in turn.
+    uint32_t slots = kSlots;
   };
   static constexpr uint32_t kSlots = 3;
 

@@ -57,6 +57,9 @@ void GatewayNode::open(cluster::GatewayRecord self, gateway::GatewayOptions opti
                        trace::Sink& sink) {
   using gateway::Gateway;
   options.on_report = [this](const GuestReport& report) { agent_->report(report); };
+  options.on_unreached = [this](std::vector<HostId> hosts) {
+    agent_->tell_unreached(std::move(hosts));
+  };
   options.on_barely_saved = [this](GuestId guest, const SavedMark& saved) {
     agent_->tell_saved(guest, saved);
   };

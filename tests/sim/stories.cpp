@@ -12,6 +12,7 @@
 #include "sim/dawdler_story.h"
 #include "sim/etcd_lost.h"
 #include "sim/etcd_restored.h"
+#include "sim/fleet_stories.h"
 #include "sim/held_story.h"
 #include "sim/hostile_host.h"
 #include "sim/key_stories.h"
@@ -642,6 +643,11 @@ constexpr std::array kStories = {
     Story{"mended-gateway", 0, mended_gateway},
     Story{"mended-gateway-is-filled", 0, mended_gateway_is_filled},
     Story{"gateway-cut-from-its-hosts", 0, gateway_cut_from_its_hosts},
+    Story{"far-gateway", 0, far_gateway},
+    Story{"gateway-cut-from-one-seat", 0, gateway_cut_from_one_seat},
+    Story{"zone-lost-with-little-cpu", 0, zone_lost_with_little_cpu},
+    Story{"leader-out-of-reach", 0, leader_out_of_reach},
+    Story{"zones-cut-apart", 0, zones_cut_apart},
     Story{"dawdling-learner", 0, dawdling_learner},
     Story{"dawdling-standby", 0, dawdling_standby},
     Story{"dawdling-racer", 0, dawdling_racer},

@@ -6,6 +6,12 @@ namespace tercet::cluster {
 namespace {
 
 constexpr int kSilentAfterBeats = 3;
+// If a whole fleet dialled a busy controller again, the handshakes would keep it busy for good.
+constexpr Duration kPatienceWithABusyController = 16s;
+// A failover takes several round trips to the leader.
+constexpr Duration kLateAnswer = 200ms;
+constexpr Duration kLateForTooLong = 1s;
+constexpr Duration kSilentForTooLong = 600ms;
 constexpr size_t kMaxBacklog = 4 << 20;
 
 }  // namespace
@@ -18,8 +24,14 @@ ControllerLink::ControllerLink(Network& network, Address address, const Hello& h
       handler_(std::move(handler)) {}
 
 void ControllerLink::beat(const Heartbeat& heartbeat) {
-  if (unanswered_ >= kPatience / heartbeat_period(hello_.role)) disconnect();
+  const Duration period = heartbeat_period(hello_.role);
+  const Duration silence = unanswered_ * period;
+  if (silence >= kPatienceWithABusyController ||
+      (silence >= kPatience && !link_->is_acknowledged()))
+    disconnect();
   if (!link_) connect();
+  late_beats_ = in_flight_ * period >= kLateAnswer ? late_beats_ + 1 : 0;
+  in_flight_ += takes_messages();
   send(heartbeat);
   if (unanswered_ + 1 == kDeafAfterBeats && tells_of_deafness_) send(Deaf{});
   ++unanswered_;
@@ -28,11 +40,19 @@ void ControllerLink::beat(const Heartbeat& heartbeat) {
 // A node that hears nothing falls silent. Else a gateway that can send but not receive would look
 // well to the leader, and keep guests that it cannot serve.
 void ControllerLink::send(const ToController& message) {
-  const bool deaf = unanswered_ >= kDeafAfterBeats;
-  if (link_ && !deaf && link_->backlog() < kMaxBacklog) link_->send(encode(message));
+  if (takes_messages()) link_->send(encode(message));
+}
+
+bool ControllerLink::takes_messages() const {
+  return link_ && unanswered_ < kDeafAfterBeats && link_->backlog() < kMaxBacklog;
 }
 
 bool ControllerLink::is_silent() const { return !answered_ || unanswered_ > kSilentAfterBeats; }
+
+bool ControllerLink::is_late() const {
+  const Duration period = heartbeat_period(hello_.role);
+  return unanswered_ * period >= kSilentForTooLong || late_beats_ * period >= kLateForTooLong;
+}
 
 void ControllerLink::connect() {
   link_ = network_.connect(address_, any_node(Role::kController));
@@ -50,7 +70,7 @@ void ControllerLink::disconnect() {
   link_.reset();
   answered_ = false;
   term_ = 0;
-  unanswered_ = 0;
+  unanswered_ = in_flight_ = late_beats_ = 0;
 }
 
 void ControllerLink::receive(const SharedBytes& message) {
@@ -59,6 +79,7 @@ void ControllerLink::receive(const SharedBytes& message) {
   if (const auto* echo = std::get_if<Echo>(&*decoded)) {
     answered_ = true;
     term_ = echo->term;
+    in_flight_ = std::max(in_flight_ - 1, 0);
     unanswered_ = 0;
     tells_of_deafness_ = hello_.role == Role::kGateway && echo->format >= number_of(Format::kThird);
   }

@@ -33,8 +33,13 @@ class ControllerLink {
   Store::Revision term() const { return term_; }
   // It has not answered for several heartbeats.
   bool is_silent() const;
+  // Ask these just before a heartbeat. It has answered all the earlier ones,
+  bool is_prompt() const { return answered_ && in_flight_ == 0; }
+  // or it has answered none for over half a second, or each too late for a whole second.
+  bool is_late() const;
 
  private:
+  bool takes_messages() const;
   void connect();
   void disconnect();
   void receive(const SharedBytes& message);
@@ -47,6 +52,8 @@ class ControllerLink {
   bool answered_ = false;
   bool tells_of_deafness_ = false;
   Store::Revision term_ = 0;
+  int in_flight_ = 0;   // Heartbeats whose own answers have not come.
+  int late_beats_ = 0;  // In a row, at which the oldest of those was late.
   int unanswered_ = 0;  // Heartbeats. Counting them, not time, discounts this node's own pauses.
 };
 

@@ -5,6 +5,7 @@
 
 #include "cluster/membership/keys.h"
 #include "cluster/membership/record_checks.h"
+#include "common/base/format_rules.h"
 #include "common/model/secret.h"
 
 namespace tercet::cluster {
@@ -63,6 +64,11 @@ void GatewayAgent::tell_saved(GuestId guest, const SavedMark& saved) {
     marks_timer_->set(std::max(context_.loop.now(), marks_sent_at_ + kBetweenMarks));
   }
   marks_.guests.push_back({guest, saved});
+}
+
+void GatewayAgent::tell_unreached(std::vector<HostId> hosts) {
+  if (format_rules::reports_broken_paths(uplink_.cluster_format()))
+    uplink_.send(UnreachedHosts{std::move(hosts)});
 }
 
 void GatewayAgent::send_marks() {

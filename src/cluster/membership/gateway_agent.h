@@ -53,6 +53,8 @@ class GatewayAgent {
   void report(const GuestReport& report);
   // For GatewayOptions::on_barely_saved.
   void tell_saved(GuestId guest, const SavedMark& saved);
+  // For GatewayOptions::on_unreached.
+  void tell_unreached(std::vector<HostId> hosts);
 
   // Until knows_routes(), an unknown guest may yet exist.
   Route find(std::string_view name) const;

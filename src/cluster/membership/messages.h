@@ -116,6 +116,21 @@ struct PingHosts {
   TERCET_FIELDS(hosts)
 };
 
+// From a gateway, from format 4 on, ten times a second for as long as there are any: these hosts
+// have given it no timely answer for kUnreachedAfter.
+struct UnreachedHosts {
+  std::vector<HostId> hosts;
+
+  TERCET_FIELDS(hosts)
+};
+
+// From format 4 on, with each heartbeat to a controller that answers promptly: the leader does not.
+struct LeaderIsLate {
+  Store::Revision term = 0;
+
+  TERCET_FIELDS(term)
+};
+
 // The answer to a heartbeat. A new leader also sends one unasked.
 struct Echo {
   Store::Revision term = 0;  // Of its election, or zero. A new term begins with no reports.
@@ -174,8 +189,9 @@ struct Chunk {
   TERCET_FIELDS(module, number, bytes)
 };
 
-using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello,
-                                  TransferWeight, LetGo, SavedMarks, Deaf, PingHosts>;
+using ToController =
+    std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello, TransferWeight,
+                 LetGo, SavedMarks, Deaf, PingHosts, UnreachedHosts, LeaderIsLate>;
 using FromController =
     std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight, LetGo, PingHosts>;
 

@@ -22,6 +22,9 @@ void Mirror::refresh() {
   const auto listed =
       [this, seen = std::max(revision_, foreseen_)](const Result<Store::Listing>& listing) {
         listing_ = false;
+        if (!std::exchange(has_failed_, !listing) && !listing) {
+          context_.log(fmt::format("cannot list {}: {}", prefix_, listing.error().message));
+        }
         if (!listing) return retry_->set(context_.loop.now() + kListRetry);
         if (!contradicts(*listing, seen)) return adopt(*listing);
         watch_.reset();

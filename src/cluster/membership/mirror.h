@@ -46,6 +46,7 @@ class Mirror {
   Store::Revision revision_ = 0;
   Store::Revision foreseen_ = 0;
   bool listing_ = false;
+  bool has_failed_ = false;  // The last listing.
   std::unique_ptr<Store::Watch> watch_;
   std::unique_ptr<Timer> retry_;
   Lifetime lifetime_;

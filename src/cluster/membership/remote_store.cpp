@@ -160,7 +160,9 @@ void RemoteStore::try_next() {
 void RemoteStore::check_pulse() {
   if (calls_.empty()) return;
   pulse_->set(loop_.now() + kPingPeriod);
-  if (++unanswered_pings_ <= patience_) return link_->send(encode(ToProxy{0, ProxyPing{}}));
+  const bool is_only_busy = address_ == leader_ && link_->is_acknowledged();
+  if (++unanswered_pings_ <= (is_only_busy ? kMostPatience : patience_))
+    return link_->send(encode(ToProxy{0, ProxyPing{}}));
   patience_ = std::min(2 * patience_, kMostPatience);
   try_next();
 }

@@ -1,6 +1,7 @@
 #include "cluster/membership/uplink.h"
 
 #include "cluster/membership/keys.h"
+#include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "common/base/overloaded.h"
 
@@ -122,9 +123,18 @@ void Uplink::beat() {
     beats_without_leader_ = 0;
     controllers_.refresh();
   }
+  complain_of_a_late_leader();
   const Heartbeat next = heartbeat();
   for (const auto& [incarnation, link] : links_) link->beat(next);
   if (!accepted()) accepted_in_ = 0;
+}
+
+void Uplink::complain_of_a_late_leader() {
+  if (!format_rules::reports_broken_paths(cluster_format_) || !leader() || !leader()->is_late())
+    return;
+  for (const auto& [incarnation, link] : links_) {
+    if (link->is_prompt()) link->send(LeaderIsLate{leader()->term()});
+  }
 }
 
 void Uplink::receive(uint64_t from, const FromController& message) {
@@ -138,6 +148,7 @@ void Uplink::receive(uint64_t from, const FromController& message) {
 
 void Uplink::hear(const Echo& echo) {
   if (!context_.check_format(echo.format)) return;
+  cluster_format_ = Format{echo.format};
   beats_without_leader_ = 0;
   context_.on_leader(leader()->address(), echo.term);
   if (echo.behind) followed_.refresh();

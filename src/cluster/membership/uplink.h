@@ -65,6 +65,8 @@ class Uplink {
   bool hears_leader() const;
   // The highest in which a controller now says that it leads, or zero.
   Store::Revision latest_term() const { return leader() ? leader()->term() : 0; }
+  // As a leader last gave it.
+  Format cluster_format() const { return cluster_format_; }
   uint64_t incarnation() const { return self_.hello.incarnation; }
 
  private:
@@ -74,6 +76,7 @@ class Uplink {
   void follow_controllers();
   Heartbeat heartbeat() const;
   void beat();
+  void complain_of_a_late_leader();
   ControllerLink* leader() const;
   void receive(uint64_t from, const FromController& message);
   void hear(const Echo& echo);
@@ -86,6 +89,7 @@ class Uplink {
   Store::Revision registered_at_ = 0;
   Store::Revision accepted_in_ = 0;  // The leader's term.
   bool leaving_ = false;
+  Format cluster_format_ = Format::kFirst;
   int beats_without_leader_ = 0;
   std::map<uint64_t, std::unique_ptr<ControllerLink>> links_;  // By the controller's incarnation.
   Mirror controllers_;

@@ -15,5 +15,7 @@ struct Rule {
 
 // A request that a gateway passes on to another names the callers' token that was checked.
 constexpr Rule relays_checked_token{Format::kThird};
+// Nodes tell the controllers of hosts that they cannot reach, and of a leader that answers late.
+constexpr Rule reports_broken_paths{Format::kFourth};
 
 }  // namespace tercet::format_rules

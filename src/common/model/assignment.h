@@ -30,6 +30,9 @@ struct Member {
   TERCET_FIELDS(host, address, machine)
 };
 
+// A gateway tells the leader of a host that has given it no timely answer for this long.
+constexpr Duration kUnreachedAfter = 700ms;
+
 // A replica under construction beside the three seats.
 struct Learner {
   Member member;

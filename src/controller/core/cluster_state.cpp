@@ -130,8 +130,16 @@ Observation ClusterState::observe(const Health& health) const {
 }
 
 size_t ClusterState::guests_of(const Tenant& tenant) const {
-  return std::ranges::count(
-      guests_, tenant, [](const auto& entry) -> const Tenant& { return entry.second.tenant(); });
+  const auto found = by_tenant_.find(tenant);
+  return found == by_tenant_.end() ? 0 : found->second.size();
+}
+
+std::vector<const Guest*> ClusterState::list_guests_of(const Tenant& tenant) const {
+  std::vector<const Guest*> guests;
+  if (const auto found = by_tenant_.find(tenant); found != by_tenant_.end()) {
+    for (const GuestId id : found->second) guests.push_back(&guests_.at(id));
+  }
+  return guests;
 }
 
 const Guest* ClusterState::find(GuestId id) const {
@@ -238,8 +246,8 @@ void ClusterState::note_key_seed(GuestId id) {
 }
 
 bool ClusterState::uses_module(const std::string& hash) const {
-  return module_users_.contains(hash) || std::ranges::any_of(guests_, [&](const auto& each) {
-           return each.second.needs_origin() && each.second.record.spec.origin == hash;
+  return module_users_.contains(hash) || std::ranges::any_of(restored_, [&](GuestId id) {
+           return guests_.at(id).needs_origin() && guests_.at(id).record.spec.origin == hash;
          });
 }
 
@@ -404,6 +412,9 @@ void ClusterState::sample_rate(Guest& guest) {
 }
 
 void ClusterState::enter(const Guest& guest) {
+  by_tenant_[guest.tenant()].insert(guest.id());
+  if (!guest.assignment().forgotten.empty()) with_forgotten_seats_.insert(guest.id());
+  if (!guest.record.spec.origin.empty()) restored_.insert(guest.id());
   fleet_.put(guest.id(), footprint_of(guest, fleet_));
   if (const auto& reserve = guest.assignment().reserve) {
     reserves_.put(guest.id(), fleet_.place_of(reserve->member.host));
@@ -414,6 +425,11 @@ void ClusterState::enter(const Guest& guest) {
 }
 
 void ClusterState::withdraw(const Guest& guest) {
+  std::set<GuestId>& siblings = by_tenant_.at(guest.tenant());
+  TERCET_CHECK(siblings.erase(guest.id()) == 1);
+  if (siblings.empty()) by_tenant_.erase(guest.tenant());
+  with_forgotten_seats_.erase(guest.id());
+  restored_.erase(guest.id());
   fleet_.erase(guest.id());
   reserves_.put(guest.id(), std::nullopt);
   const auto load = loads_.find(guest.assignment().gateway);

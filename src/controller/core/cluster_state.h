@@ -25,7 +25,10 @@ class ClusterState {
   Observation observe(const Health& health) const;
 
   const std::map<GuestId, Guest>& guests() const { return guests_; }
+  const std::map<std::string, GuestId>& names() const { return names_; }
   size_t guests_of(const Tenant& tenant) const;
+  std::vector<const Guest*> list_guests_of(const Tenant& tenant) const;
+  const std::set<GuestId>& with_forgotten_seats() const { return with_forgotten_seats_; }
   const Guest* find(GuestId id) const;
   const Guest* find(const std::string& name) const;
   // A restored guest's origin counts as a module, for as long as a replica may start from it.
@@ -110,6 +113,9 @@ class ClusterState {
   Format format_;
   std::map<GuestId, Guest> guests_;
   std::map<std::string, GuestId> names_;
+  std::map<Tenant, std::set<GuestId>> by_tenant_;
+  std::set<GuestId> with_forgotten_seats_;
+  std::set<GuestId> restored_;  // Those that have an origin.
   std::map<HostId, cluster::HostRecord> hosts_;
   std::set<HostId> draining_;
   std::map<GatewayId, cluster::GatewayRecord> gateways_;

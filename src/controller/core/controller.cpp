@@ -86,7 +86,7 @@ void Controller::tick() {
   if (!is_fit_) return;
   detector_.tick();
   memory_.tick();
-  if (!leader_) return election_.consider(uplink_->hears_leader());
+  if (!leader_) return election_.consider(judge_incumbent());
   leader_->tick();
   if (is_replaced()) return step_down();
   if (leader_->is_out_of_touch() && now >= next_resignation_) {
@@ -97,6 +97,12 @@ void Controller::tick() {
     pulse_seen_at_ = now;
     mirror_.refresh();
   }
+}
+
+Election::Incumbent Controller::judge_incumbent() const {
+  if (detector_.do_most_find_late(mirror_.get(keys::kLeader).modified))
+    return Election::Incumbent::kLateForMost;
+  return uplink_->hears_leader() ? Election::Incumbent::kAnswers : Election::Incumbent::kSilent;
 }
 
 void Controller::step_down() {
@@ -149,6 +155,10 @@ bool Controller::takes_command(const Done<T>& done) const {
 
 Outcome<Status> Controller::status() const {
   return check_leads().map([this] { return leader_->reporter().status(self_); });
+}
+
+Outcome<Status> Controller::status_of(const std::string& tenant) const {
+  return check_leads().map([&] { return leader_->reporter().status_of(tenant); });
 }
 
 Outcome<GuestStatus> Controller::guest_status(const std::string& name) const {

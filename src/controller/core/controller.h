@@ -43,6 +43,8 @@ class Controller {
   // Only the leader answers the rest.
 
   Outcome<Status> status() const;
+  // With that tenant's guests, and nothing else.
+  Outcome<Status> status_of(const std::string& tenant) const;
   Outcome<GuestStatus> guest_status(const std::string& name) const;
   // If not, what it shows may be ahead of etcd for good.
   Outcome<> check_writable() const;
@@ -101,6 +103,7 @@ class Controller {
   void note_tokens(const std::string& tenant, const cluster::TenantRecord& tokens);
   void follow_format(const Store::Item& item);
   void tick();
+  Election::Incumbent judge_incumbent() const;
   void step_down();
   bool is_replaced() const;
   Outcome<> check_leads() const;

@@ -50,11 +50,12 @@ bool has_failed_to_start(const Guest* guest, const Tenant& tenant) {
 
 // A forgotten seat reserves no pair of hosts, and its guest may be unable to take a learner just
 // yet. A new guest must not use up the last room for that, or the old one would be paused for good.
-bool would_strand_a_guest(const Observation& seen, const placement::Start& start,
+bool would_strand_a_guest(const Observation& seen, const std::set<GuestId>& with_forgotten_seats,
+                          const placement::Start& start,
                           const std::vector<placement::Place>& seats) {
   std::optional<placement::Fleet> after;
-  for (const auto& [id, guest] : seen.guests) {
-    if (guest.assignment().forgotten.empty() || guest.assignment().learner) continue;
+  for (const GuestId id : with_forgotten_seats) {
+    if (seen.guests.at(id).assignment().learner) continue;
     const placement::Replacement repair{id};
     if (!can_replace(seen.fleet, repair)) continue;
     if (!after) {
@@ -355,7 +356,8 @@ void Deployer::seat(const std::string& name) {
     return finish(name, no_room_for_standby());
   }
   const Observation seen = state_.observe(health_);
-  if (would_strand_a_guest(seen, start_of(deployment.spec), *seats)) {
+  if (would_strand_a_guest(seen, state_.with_forgotten_seats(), start_of(deployment.spec),
+                           *seats)) {
     if (may_wait) return;
     return finish(
         name,

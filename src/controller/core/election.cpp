@@ -11,9 +11,12 @@ Election::Election(const Context& context, Mirror& mirror, const ControllerRecor
                    OnElected on_elected)
     : context_(context), mirror_(mirror), self_(self), on_elected_(std::move(on_elected)) {}
 
-void Election::stand_back() { not_before_ = context_.loop.now() + 2 * timings::kLeaderTimeout; }
+void Election::stand_back() {
+  next_challenge_ = context_.loop.now() + timings::kResignationGap;
+  not_before_ = context_.loop.now() + 2 * timings::kLeaderTimeout;
+}
 
-void Election::consider(bool leader_answers) {
+void Election::consider(Incumbent incumbent) {
   const RealTime now = context_.loop.now();
   const Store::Item item = mirror_.get(keys::kPulse);
   if (std::exchange(seen_, item.modified) != item.modified) seen_at_ = now;
@@ -25,8 +28,11 @@ void Election::consider(bool leader_answers) {
   const auto leader = context_.read<ControllerRecord>(mirror_.get(keys::kLeader));
   const bool own_name = leader && leader->id == self_.id &&
                         mirror_.get(keys::kControllers + self_.id).value == print_record(self_);
-  if (!own_name &&
-      now - seen_at_ < (leader_answers ? timings::kLeaderTimeout : timings::kUnheardLeaderTimeout))
+  // If it is the leader's work that makes it late, then the lead must not go round and round.
+  const bool challenges = incumbent == Incumbent::kLateForMost && now >= next_challenge_;
+  if (!own_name && !challenges &&
+      now - seen_at_ < (incumbent == Incumbent::kAnswers ? timings::kLeaderTimeout
+                                                         : timings::kUnheardLeaderTimeout))
     return;
   if (const auto pulse = context_.read<PulseRecord>(item)) return stand(item, *pulse);
   stand_back();

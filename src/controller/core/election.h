@@ -18,8 +18,15 @@ class Election {
   Election(const cluster::Context& context, cluster::Mirror& mirror,
            const cluster::ControllerRecord& self, OnElected on_elected);
 
-  // Call it often while this controller does not lead. A leader that still answers is given longer.
-  void consider(bool leader_answers);
+  // What is known of the leader, beside its pulse.
+  enum class Incumbent {
+    kAnswers,
+    kSilent,       // To this controller.
+    kLateForMost,  // Most nodes get timely answers from this controller, and not from it.
+  };
+
+  // Call it often while this controller does not lead.
+  void consider(Incumbent incumbent);
   // Gives the others the first chance.
   void stand_back();
 
@@ -34,6 +41,7 @@ class Election {
   RealTime seen_at_;
   RealTime next_complaint_ = RealTime::min();
   RealTime not_before_;
+  RealTime next_challenge_;
   bool standing_ = false;
   Lifetime lifetime_;
 };

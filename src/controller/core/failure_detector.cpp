@@ -190,6 +190,10 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
     return;
   }
   if (const auto* marks = std::get_if<SavedMarks>(&*decoded)) return hear(from, *marks);
+  if (const auto* late = std::get_if<LeaderIsLate>(&*decoded); late && member) {
+    member->late_term = late->term;
+    member->complained_at = connection.heard_at;
+  }
   if (!member || term_ == 0) return;
   if (from.role == Role::kHost) {
     if (const auto* held = std::get_if<Holdings>(&*decoded)) handler_.on_holdings({from.id}, *held);
@@ -208,6 +212,8 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
     handler_.on_let_go(*let_go);
   if (const auto* reach = std::get_if<cluster::PingHosts>(&*decoded); reach && handler_.on_reach)
     handler_.on_reach({from.id}, *reach);
+  if (const auto* unreached = std::get_if<UnreachedHosts>(&*decoded))
+    handler_.on_unreached({from.id}, *unreached);
 }
 
 Duration FailureDetector::Connection::delay_of(Duration sent_at) {
@@ -239,10 +245,11 @@ void FailureDetector::hear(Member& member, const Heartbeat& heartbeat) {
     member.owed = member.followed >= member.newest ? 0 : member.newest;
     member.owed_since = now;
   }
-  // If it is etcd that is slow, more lists would only make it slower.
-  member.behind = now - member.owed_since > timings::kRelistAfter && now >= member.next_nudge;
+  // A watch that advances is late, and not broken. To list again would only make it later.
+  const Duration stuck_for = now - std::max(member.owed_since, member.followed_since);
+  member.behind = stuck_for > timings::kRelistAfter && now >= member.next_nudge;
   if (member.behind) member.next_nudge = now + timings::kRelistGap;
-  member.lost_track = now - member.owed_since > timings::kMaxEtcdLag;
+  member.lost_track = stuck_for > timings::kMaxEtcdLag;
 }
 
 // A gateway that has been deposed may not know it yet, and must not displace its successor's mark.
@@ -336,6 +343,17 @@ bool FailureDetector::awaits_reports() const {
     const auto& [name, member] = entry;
     return name.first == Role::kGateway && member.liveness == Liveness::kUp && !member.reported;
   });
+}
+
+bool FailureDetector::do_most_find_late(Store::Revision term) const {
+  std::map<Role, int> late_less_content;
+  for (const auto& [name, member] : members_) {
+    if (member.liveness == Liveness::kDown) continue;
+    const bool complains = member.late_term == term &&
+                           ticked_at_ - member.complained_at < heartbeat_period(name.first) * 3 / 2;
+    late_less_content[name.first] += complains ? 1 : -1;
+  }
+  return late_less_content[Role::kGateway] > 0 || late_less_content[Role::kHost] > 0;
 }
 
 bool FailureDetector::is_cut_off_from(Role role) const {

@@ -32,6 +32,7 @@ class FailureDetector {
     std::function<void(const HostId&, const cluster::TransferWeight&)> on_transfers;
     std::function<void(const cluster::LetGo&)> on_let_go;
     std::function<void(const GatewayId& from, const cluster::PingHosts&)> on_reach;
+    std::function<void(const GatewayId& from, const cluster::UnreachedHosts&)> on_unreached;
   };
 
   // Links that are not for heartbeats go to `proxy`.
@@ -62,6 +63,8 @@ class FailureDetector {
   bool awaits_reports() const;
   // None of that role is heard, and not all were seen to go: the fault may be on this side.
   bool is_cut_off_from(Role role) const;
+  // Most of the gateways that are up, or of the hosts, say that the leader of `term` answers late.
+  bool do_most_find_late(Store::Revision term) const;
 
  private:
   using Name = std::pair<Role, std::string>;
@@ -93,6 +96,8 @@ class FailureDetector {
     RealTime followed_since;
     Store::Revision of_former_etcd = 0;  // It counts for nothing while the node repeats it.
     RealTime next_nudge;
+    Store::Revision late_term = 0;  // Of its last LeaderIsLate,
+    RealTime complained_at;         // and when that came.
     bool reported = false;
     bool behind = false;
     bool lost_track = false;

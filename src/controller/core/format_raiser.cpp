@@ -70,6 +70,8 @@ Format FormatRaiser::newest_in_a_log() const {
 
 // One at a time, since each then writes a snapshot.
 void FormatRaiser::raise_one_guest() {
+  constexpr ptrdiff_t kGuestsPerTick = 512;
+  if (context_.loop.now() < next_search_) return;
   for (const auto& [id, guest] : state_.guests()) {
     if (guest.assignment().format >= state_.format()) continue;
     TERCET_PROBE("controller: raised a guest's format");
@@ -77,6 +79,8 @@ void FormatRaiser::raise_one_guest() {
     assignment.format = state_.format();
     return state_.reassign(id, std::move(assignment));
   }
+  next_search_ =
+      context_.loop.now() + std::ssize(state_.guests()) / kGuestsPerTick * timings::kTick;
 }
 
 }  // namespace tercet::controller

@@ -26,6 +26,7 @@ class FormatRaiser {
   ClusterState& state_;
   const Rebuilder& rebuilder_;
   RealTime next_look_;
+  RealTime next_search_;  // For a guest to raise.
 };
 
 }  // namespace tercet::controller

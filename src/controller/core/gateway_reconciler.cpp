@@ -31,11 +31,13 @@ std::string_view describe(Cause cause) {
 }  // namespace
 
 GatewayReconciler::GatewayReconciler(const cluster::Context& context, ClusterState& state,
-                                     Health& health, FailureDetector& detector)
+                                     Health& health, FailureDetector& detector,
+                                     RepairQueue& repairs)
     : context_(context),
       state_(state),
       health_(health),
       detector_(detector),
+      repairs_(repairs),
       rebalancer_([&context] { return checksum(context.loop.random_bytes(8)); }) {}
 
 void GatewayReconciler::on_gateway_changed(const GatewayId& id) {
@@ -45,7 +47,25 @@ void GatewayReconciler::on_gateway_changed(const GatewayId& id) {
 }
 
 void GatewayReconciler::review(const Guest& guest) {
-  if (const auto handover = review_gateway(state_.observe(health_), guest)) apply(*handover);
+  repair(review_gateway(state_.observe(health_), guest));
+}
+
+void GatewayReconciler::on_unreached(const GatewayId& id, const std::vector<HostId>& hosts) {
+  const Observation seen = state_.observe(health_);
+  health_.hear_of_unreached(id, hosts, seen.now);
+  for (const HostId& host : hosts) {
+    if (!health_.is_path_broken(id, host)) continue;
+    for (const GuestId each : state_.guests_on(host)) {
+      const Guest& guest = *state_.find(each);
+      if (guest.assignment().gateway == id) repair(review_paths(seen, guest));
+    }
+  }
+}
+
+void GatewayReconciler::repair(const std::optional<Handover>& handover) {
+  if (!handover || repairs_.room() == 0) return;
+  repairs_.begin(*state_.find(handover->guest), context_.loop.now());
+  apply(*handover);
 }
 
 void GatewayReconciler::move(const Guest& guest, const GatewayId& to, Cause cause) {
@@ -78,9 +98,10 @@ void GatewayReconciler::hand_back(const Guest& guest) {
 void GatewayReconciler::tick() {
   const Observation seen = state_.observe(health_);
   if (seen.now >= place_orphans_at_) {
-    const OrphanPlan plan = place_orphans(seen);
+    const OrphanPlan plan = place_orphans(seen, repairs_.room());
+    repairs_.set_orphans_waiting(plan.is_cut_short);
     place_orphans_at_ = plan.ask_again_at;
-    for (const Handover& handover : plan.handovers) apply(handover);
+    for (const Handover& handover : plan.handovers) repair(handover);
   }
   finish_overdue_moves();
   ask_those_cut_off();

@@ -10,13 +10,14 @@
 #include "controller/core/failure_detector.h"
 #include "controller/policy/gateway_policy.h"
 #include "controller/policy/gateway_rebalancer.h"
+#include "controller/policy/repair_queue.h"
 
 namespace tercet::controller {
 
 class GatewayReconciler {
  public:
   GatewayReconciler(const cluster::Context& context, ClusterState& state, Health& health,
-                    FailureDetector& detector);
+                    FailureDetector& detector, RepairQueue& repairs);
 
   // Its record or its liveness has changed.
   void on_gateway_changed(const GatewayId& id);
@@ -26,6 +27,7 @@ class GatewayReconciler {
   void move(const Guest& guest, const GatewayId& to, Handover::Cause cause);
   void on_quiesced(const Guest& guest);
   void on_reach(const GatewayId& id, const cluster::PingHosts& answer);
+  void on_unreached(const GatewayId& id, const std::vector<HostId>& hosts);
   // For a guest whose fence has been lifted. Its gateway may follow etcd although it is not heard.
   void hand_back(const Guest& guest);
   void tick();
@@ -38,6 +40,8 @@ class GatewayReconciler {
     Handover::Cause cause;
   };
 
+  // If the queue has no room, the next report asks again.
+  void repair(const std::optional<Handover>& handover);
   void apply(const Handover& handover);
   void finish_overdue_moves();
   void ask_those_cut_off();
@@ -47,6 +51,7 @@ class GatewayReconciler {
   ClusterState& state_;
   Health& health_;
   FailureDetector& detector_;
+  RepairQueue& repairs_;
   GatewayRebalancer rebalancer_;
   RealTime place_orphans_at_;
   std::map<GuestId, PendingMove> moves_;

@@ -26,9 +26,9 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       health_(std::bind_front(&FailureDetector::status_of, &detector), state_.fleet()),
       defragmenter_(context, state_, health_),
       standbys_(context, state_, health_),
-      seats_(context, state_, health_, defragmenter_, standbys_),
+      seats_(context, state_, health_, defragmenter_, standbys_, repairs_),
       transfers_(context.loop, state_, detector),
-      gateways_(context, state_, health_, detector),
+      gateways_(context, state_, health_, detector, repairs_),
       modules_(context, mirror, chain_, state_, term),
       quotas_(context, mirror, chain_, state_),
       names_(context, mirror, chain_),
@@ -48,16 +48,16 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       upgrader_(context, chain_, state_, modules_, quotas_, reporter_, actions_),
       commands_(context, {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_,
                           stopper_, kept_, quotas_, waiters_, actions_}) {
-  detector.begin_term(term,
-                      {.on_change = std::bind_front(&Leader::follow_node, this),
-                       .on_reports = std::bind_front(&Leader::take_reports, this),
-                       .on_mark = std::bind_front(&ClusterState::note_saved, &state_),
-                       .on_quiesced = std::bind_front(&Leader::take_quiesced, this),
-                       .on_holdings = std::bind_front(&Leader::take_holdings, this),
-                       .on_chunk = std::bind_front(&Leader::take_chunk, this),
-                       .on_transfers = std::bind_front(&TransferTally::hear, &transfers_),
-                       .on_let_go = std::bind_front(&Leader::pass_on, this),
-                       .on_reach = std::bind_front(&GatewayReconciler::on_reach, &gateways_)});
+  detector.begin_term(term, {.on_change = std::bind_front(&Leader::follow_node, this),
+                             .on_reports = std::bind_front(&Leader::take_reports, this),
+                             .on_mark = std::bind_front(&ClusterState::note_saved, &state_),
+                             .on_quiesced = std::bind_front(&Leader::take_quiesced, this),
+                             .on_holdings = std::bind_front(&Leader::take_holdings, this),
+                             .on_chunk = std::bind_front(&Leader::take_chunk, this),
+                             .on_transfers = std::bind_front(&TransferTally::hear, &transfers_),
+                             .on_let_go = std::bind_front(&Leader::pass_on, this),
+                             .on_reach = std::bind_front(&GatewayReconciler::on_reach, &gateways_),
+                             .on_unreached = std::bind_front(&Leader::take_unreached, this)});
   for (const Store::Item& item : mirror.under(keys::kHosts)) {
     follow_node(Role::kHost, item.key.substr(keys::kHosts.size()));
   }
@@ -121,6 +121,7 @@ void Leader::tick() {
   ready_ = ready_ || now - elected_at_ >= timings::kMessageDelay || has_heard_everybody();
 
   if (decides()) {
+    repairs_.review(state_.observe(health_));
     seats_.assess();
     formats_.tick();
     kept_specs_.tick();
@@ -129,6 +130,7 @@ void Leader::tick() {
     stopper_.tick();
     gateways_.tick();
     seats_.tick();
+    health_.set_repairs_congested(repairs_.is_congested());
     deployer_.tick();
     defragmenter_.tick();
     standbys_.tick();
@@ -187,6 +189,10 @@ void Leader::take_quiesced(const Hello& from, const Quiesce& quiesced) {
   if (guest && guest->assignment().epoch == quiesced.epoch) gateways_.on_quiesced(*guest);
 }
 
+void Leader::take_unreached(const GatewayId& from, const UnreachedHosts& unreached) {
+  if (decides()) gateways_.on_unreached(from, unreached.hosts);
+}
+
 void Leader::pass_on(const cluster::LetGo& let_go) {
   const Guest* guest = state_.find(let_go.guest);
   if (!guest || guest->assignment().epoch != let_go.epoch) return;
@@ -219,10 +225,30 @@ void Leader::tell_followers(const std::vector<Store::Write>& writes, Store::Revi
     if (news && value) news->records.push_back({key, value, revision});
   }
   for (const auto& [id, news] : for_hosts) detector_.tell(Role::kHost, {id.value}, news);
-  if (!for_gateways) return;
+  if (for_gateways) tell_gateways(*for_gateways);
+}
+
+// Only its owner needs a guest's record in a hurry, unless it has new settings or a new gateway.
+void Leader::tell_gateways(const News& news) {
+  News for_all{news.revision};
+  std::map<GatewayId, News> for_owners;
+  for (const Store::Item& item : news.records) {
+    const Guest* guest = item.key.starts_with(keys::kGuests)
+                             ? state_.find(item.key.substr(keys::kGuests.size()))
+                             : nullptr;
+    const bool has_same_route =
+        guest && guest->report &&
+        std::ranges::count(news.records, keys::kSpecs + guest->name(), &Store::Item::key) == 0;
+    News& list =
+        has_same_route
+            ? for_owners.try_emplace(guest->assignment().gateway, News{news.revision}).first->second
+            : for_all;
+    list.records.push_back(item);
+  }
   std::vector<std::string> gateways;
   for (const auto& [id, record] : state_.gateways()) gateways.push_back(id.value);
-  detector_.tell(Role::kGateway, gateways, *for_gateways);
+  detector_.tell(Role::kGateway, gateways, for_all);
+  for (const auto& [id, own] : for_owners) detector_.tell(Role::kGateway, {id.value}, own);
 }
 
 }  // namespace tercet::controller

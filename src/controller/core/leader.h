@@ -55,11 +55,13 @@ class Leader {
   void follow_node(Role role, const std::string& id);
   void take_reports(const cluster::Hello& from, const cluster::Reports& reports, RealTime made_at);
   void take_quiesced(const cluster::Hello& from, const cluster::Quiesce& quiesced);
+  void take_unreached(const GatewayId& from, const cluster::UnreachedHosts& unreached);
   void pass_on(const cluster::LetGo& let_go);
   void take_holdings(const HostId& from, const cluster::Holdings& holdings);
   void take_chunk(const HostId& from, const cluster::Chunk& chunk);
   const Guest* find_owned(const cluster::Hello& by, GuestId id) const;
   void tell_followers(const std::vector<Store::Write>& writes, Store::Revision revision);
+  void tell_gateways(const cluster::News& news);
   bool has_heard_everybody() const;
   bool decides() const;
 
@@ -78,6 +80,7 @@ class Leader {
   ActionLog actions_;
   ClusterState state_;
   Health health_;
+  RepairQueue repairs_;
   Defragmenter defragmenter_;
   StandbyKeeper standbys_;
   SeatReconciler seats_;

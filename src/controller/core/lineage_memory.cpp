@@ -29,6 +29,8 @@ constexpr const char* kNextFile = "lineages-next";
 constexpr size_t kMaxFileSize = 64 << 20;
 // Parsing is done on the thread that must notice failures.
 constexpr size_t kReadsPerTick = 128;
+// So is encoding. With this between two saves, it takes a fiftieth of that thread at any size.
+constexpr Duration kRestPerGuest = 25us;
 // Guests that were stopped, or are newer than this etcd. Another copy may list them.
 constexpr size_t kMostUnlisted = 1024;
 // Inside the store's limit on one transaction.
@@ -158,7 +160,8 @@ void LineageMemory::save() {
       context_.loop, Lane::kBulk,
       [disk = disk_, bytes = encode(entries)] { return write_entries(*disk, bytes); },
       lifetime_.guard([this](const Result<>& written) {
-        save_at_ = context_.loop.now() + (written ? 0s : timings::kMemoryRetry);
+        save_at_ = context_.loop.now() +
+                   (written ? std::ssize(lineages_) * kRestPerGuest : timings::kMemoryRetry);
         is_saved_ &= written.has_value();
         if (std::exchange(has_failed_to_save_, !written) || written) return;
         context_.log(fmt::format("cannot write the file {}: {}", kFile, written.error().message));

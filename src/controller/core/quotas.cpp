@@ -38,9 +38,8 @@ Quota Quotas::of(const Tenant& tenant) const {
 
 uint64_t Quotas::used_by(const Tenant& tenant, const QuotaKind& kind) const {
   uint64_t used = 0;
-  for (const auto& [id, guest] : state_.guests()) {
-    if (guest.tenant() != tenant) continue;
-    const uint64_t taken = kind.taken_by(guest.record.spec);
+  for (const Guest* guest : state_.list_guests_of(tenant)) {
+    const uint64_t taken = kind.taken_by(guest->record.spec);
     used = kind.scope == Scope::kAllGuests ? used + taken : std::max(used, taken);
   }
   return used;

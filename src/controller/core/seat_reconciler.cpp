@@ -54,12 +54,14 @@ Member& seat_on(Assignment& assignment, const HostId& host) {
 
 // Why an earlier leader added a learner is not known. If its seat does well, it is not needed.
 SeatReconciler::SeatReconciler(const cluster::Context& context, ClusterState& state, Health& health,
-                               Defragmenter& defragmenter, StandbyKeeper& standbys)
+                               Defragmenter& defragmenter, StandbyKeeper& standbys,
+                               RepairQueue& repairs)
     : context_(context),
       state_(state),
       health_(health),
       defragmenter_(defragmenter),
-      standbys_(standbys) {
+      standbys_(standbys),
+      repairs_(repairs) {
   for (const auto& [id, guest] : state.guests()) {
     if (const auto& learner = guest.assignment().learner) {
       troubled_[id].stand_in = learner->member.host;
@@ -83,6 +85,7 @@ void SeatReconciler::review_later(const std::vector<GuestId>& guests) {
 // All guests are heard before any is decided for, or the first would be moved in a storm.
 void SeatReconciler::assess() {
   for (const auto& [id, history] : troubled_) {
+    if (repairs_.is_waiting(id)) continue;  // Its reports still repeat what it has to say.
     if (const Guest* guest = state_.find(id)) health_.hear(*guest, context_.loop.now());
   }
   const Storm::Phase before = health_.storm();
@@ -93,7 +96,11 @@ void SeatReconciler::assess() {
 void SeatReconciler::tick() {
   freed_room_ = false;
   if (health_.storm() == Storm::Phase::kLasting) pass_turn();
-  for (auto next = troubled_.begin(); next != troubled_.end();) reconcile(next++->first);
+  while (const std::optional<GuestId> id = repairs_.pop()) reconcile(*id);
+  for (auto next = troubled_.begin(); next != troubled_.end();) {
+    const GuestId id = next++->first;
+    if (!repairs_.is_waiting(id)) reconcile(id);
+  }
   keep_headroom();
   preemption_.reset();
 }
@@ -132,14 +139,17 @@ void SeatReconciler::reconcile(GuestId id) {
   const Guest* guest = seen.find(id);
   ReplacementHistory& history = troubled_[id];
   unplaced_.erase(id);
+  repairs_.withdraw(id);
   if (!guest || is_at_rest(seen, *guest, history)) {
     troubled_.erase(id);
     return;
   }
-  for (const HostId& host : failed_builds(seen, *guest)) {
+  for (const HostId& host : failed_builds(seen, *guest, history)) {
     health_.hear_of_failed_build(*guest, host, seen.now);
     history.build_failed = true;
+    if (!guest->assignment().fresh) history.failed_hosts.insert(host);
   }
+  if (must_wait_for_its_turn(seen, *guest)) return;
   take_room_for_forgotten_seat(*guest);
   SeatAction action = decide_seats(seen, *guest, history, budget_);
   if (const auto* seek = std::get_if<SeekRoom>(&action);
@@ -147,6 +157,20 @@ void SeatReconciler::reconcile(GuestId id) {
     action = decide_seats(seen, *guest, history, budget_);
   }
   std::visit([&](const auto& chosen) { apply(*guest, chosen); }, action);
+}
+
+// A guest that has a learner may give it up, swap it or change it, and none of that adds a build.
+// Nor does calling on a standby.
+bool SeatReconciler::must_wait_for_its_turn(const Observation& seen, const Guest& guest) {
+  if (guest.assignment().extra() || guest.assignment().fresh || !guest.current_report())
+    return false;
+  const SeatNeed wanted = neediest_seat(seen, guest);
+  if (wanted.need == Need::kNone) return false;
+  using enum RepairQueue::Harm;
+  const bool is_lost = !health_.is_up(wanted.seat) || health_.is_overdue(wanted.seat);
+  return !repairs_.admit_or_enqueue(guest, !wanted.is_urgent() ? kCanWait
+                                           : is_lost           ? kHostIsLost
+                                                               : kGuestIsPaused);
 }
 
 // A standby is for a fault that may come, and this one is here.
@@ -212,6 +236,7 @@ void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
                            describe(add.serves.need),
                            stood_by ? "calling the standby" : "building a replica", add.host));
   const RealTime now = context_.loop.now();
+  if (repairs_.room() > 0) repairs_.begin(guest, now);
   if (add.paid_from) budget_.charge(*add.paid_from, now);
   if (add.serves.need == Need::kLate) {
     budget_.charge_for_a_late_seat(guest.tenant(), state_.guests_of(guest.tenant()), now);
@@ -222,6 +247,8 @@ void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
   history.stand_in = add.serves.need >= Need::kSlow ? std::optional(add.host) : std::nullopt;
   history.doubted_in = guest.assignment().epoch;
   history.learner_alone_until = now + timings::kLearnerHeadStart;
+  history.learner_added_at = now;
+  history.learners_given_up += guest.assignment().learner.has_value();
   Assignment assignment = guest.assignment();
   assignment.learner = {state_.member_on(add.host), add.serves.seat};
   if (add.vacates) {
@@ -271,6 +298,8 @@ void SeatReconciler::apply(const Guest& guest, const PromoteLearner&) {
   ReplacementHistory& history = troubled_.at(guest.id());
   history.build_failed = false;
   history.overtakings = 0;
+  history.failed_hosts.clear();
+  history.learners_given_up = 0;
   history.stand_in.reset();
   freed_room_ = true;
   reassign(guest, std::move(assignment));
@@ -330,6 +359,7 @@ void SeatReconciler::reassign(const Guest& guest, Assignment assignment) {
 }
 
 std::string SeatReconciler::obstacle(const Guest& guest) const {
+  if (repairs_.is_waiting(guest.id())) return "its repair waits for those of other guests";
   const auto found = unplaced_.find(guest.id());
   if (found == unplaced_.end()) return {};
   const SeatNeed& wanted = found->second;

@@ -10,6 +10,7 @@
 #include "controller/core/defragmenter.h"
 #include "controller/core/standby_keeper.h"
 #include "controller/policy/preemption.h"
+#include "controller/policy/repair_queue.h"
 #include "controller/policy/replacement_policy.h"
 
 namespace tercet::controller {
@@ -17,7 +18,7 @@ namespace tercet::controller {
 class SeatReconciler {
  public:
   SeatReconciler(const cluster::Context& context, ClusterState& state, Health& health,
-                 Defragmenter& defragmenter, StandbyKeeper& standbys);
+                 Defragmenter& defragmenter, StandbyKeeper& standbys, RepairQueue& repairs);
 
   // Acts on these guests' latest reports.
   void review(const std::vector<GuestId>& guests);
@@ -33,6 +34,7 @@ class SeatReconciler {
 
  private:
   void reconcile(GuestId id);
+  bool must_wait_for_its_turn(const Observation& seen, const Guest& guest);
   void pass_turn();
   void keep_headroom();
   bool take_room_of_standbys(const Guest& guest, const SeatNeed& wanted);
@@ -59,6 +61,7 @@ class SeatReconciler {
   Health& health_;
   Defragmenter& defragmenter_;
   StandbyKeeper& standbys_;
+  RepairQueue& repairs_;
   ReplacementBudget budget_;
   std::map<GuestId, ReplacementHistory> troubled_;
   std::map<GuestId, SeatNeed> unplaced_;

@@ -94,6 +94,14 @@ Outcome<GuestStatus> StatusReporter::guest_status(const std::string& name) const
   return no_such_guest(name);
 }
 
+Status StatusReporter::status_of(const Tenant& tenant) const {
+  std::vector<const Guest*> guests = state_.list_guests_of(tenant);
+  std::ranges::sort(guests, {}, &Guest::name);
+  Status status;
+  for (const Guest* guest : guests) status.guests.push_back(describe(*guest));
+  return status;
+}
+
 bool StatusReporter::is_up(Role role, const std::string& id) const {
   return detector_.status_of(role, id).liveness == Liveness::kUp;
 }
@@ -102,7 +110,9 @@ Status StatusReporter::status(const ControllerRecord& self) const {
   Status status{
       .quotas = shares_.status(), .etcd_silence = chain_.silence(), .format = state_.format()};
   std::map<GatewayId, uint32_t> owned;
-  for (const auto& [id, guest] : state_.guests()) {
+  status.guests.reserve(state_.guests().size());
+  for (const auto& [name, id] : state_.names()) {
+    const Guest& guest = *state_.find(id);
     status.guests.push_back(describe(guest));
     const std::vector<placement::Place>& seats = state_.fleet().footprint(id).seats;
     status.guests_sharing_a_zone += count_zones(state_.fleet(), seats) < seats.size();
@@ -113,8 +123,6 @@ Status StatusReporter::status(const ControllerRecord& self) const {
   status.spare_machines = spare.machines;
   status.spare_zones = spare.zones;
   status.zones = state_.fleet().zones();
-  std::ranges::sort(status.guests, {},
-                    [](const GuestStatus& guest) -> const std::string& { return guest.spec.name; });
 
   for (const auto& [id, record] : state_.hosts()) {
     const bool works = health_.is_up(id) && !health_.has_hung_disk(id);

@@ -28,6 +28,8 @@ class StatusReporter {
         shares_(shares) {}
 
   Status status(const cluster::ControllerRecord& self) const;
+  // With that tenant's guests, and nothing else.
+  Status status_of(const Tenant& tenant) const;
   Outcome<GuestStatus> guest_status(const std::string& name) const;
   GuestStatus describe(const Guest& guest) const;
 

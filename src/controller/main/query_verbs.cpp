@@ -41,8 +41,12 @@ bool QueryVerbs::may_read_history(const node::Exchange& exchange) const {
 }
 
 void QueryVerbs::status(const node::Exchange& exchange) {
-  // Half of the places are kept for the operator, whom no tenant may shut out.
-  if (status_callers_.size() >= kMaxStatusCallers / (exchange.tenant ? 2 : 1)) {
+  if (exchange.tenant) {
+    const Outcome<Status> own = controller_.status_of(*exchange.tenant);
+    if (!own) return api_.refuse(exchange, own.error());
+    return exchange.reply(tenant_view(*own, *exchange.tenant, api_.pacer().unanswered()));
+  }
+  if (status_callers_.size() >= kMaxStatusCallers) {
     return exchange.refuse_for_now("too many ask at once");
   }
   status_callers_.push_back(exchange);
@@ -58,22 +62,18 @@ void QueryVerbs::print_status() {
     for (const node::Exchange& caller : callers) api_.refuse(caller, status.error());
     return;
   }
-  const auto texts = std::make_shared<std::map<std::optional<std::string>, std::string>>();
-  for (const node::Exchange& caller : callers) texts->try_emplace(caller.tenant);
+  const auto text = std::make_shared<std::string>();
   printing_status_ = true;
   node_.loop().offload(
       Lane::kBulk,
-      [texts, status = std::move(*status), unanswered = api_.pacer().unanswered(), usual = usual_] {
-        for (auto& [tenant, text] : *texts) {
-          text = tenant ? json::print(tenant_view(status, *tenant, unanswered))
-                        : json::print(view(status, usual));
-        }
+      [text, status = std::move(*status), usual = usual_]() mutable {
+        *text = json::print(view(std::exchange(status, {}), usual));
       },
-      [this, texts, callers] {
+      [this, text, callers] {
         printing_status_ = false;
         const bool still_leads = controller_.leads();  // It may have been paused meanwhile.
         for (const node::Exchange& caller : callers) {
-          still_leads ? caller.reply_bytes("application/json", texts->at(caller.tenant))
+          still_leads ? caller.reply_bytes("application/json", *text)
                       : api_.refuse(caller, {Refusal::Kind::kNotLeader});
         }
         if (!status_callers_.empty()) print_status();

@@ -175,22 +175,33 @@ void Fleet::erase(GuestId guest) {
 
 void Fleet::add_to_tenant(const Footprint& footprint) {
   TenantReplicas& replicas = tenants_[footprint.tenant];
-  if (replicas.guests++ == 0) replicas.number = ++last_tenant_;
+  if (replicas.guests++ == 0) {
+    replicas.number = ++last_tenant_;
+    tenant_names_[replicas.number] = footprint.tenant;
+  }
+  const auto add_to = [&](std::vector<TenantNumber>& tenants) {
+    tenants.insert(std::ranges::upper_bound(tenants, replicas.number), replicas.number);
+  };
   for (const Place place : footprint.places()) {
     replicas.places.push_back(place);
-    std::vector<TenantNumber>& tenants = hosts_[place].tenants;
-    tenants.insert(std::ranges::lower_bound(tenants, replicas.number), replicas.number);
+    add_to(hosts_[place].tenants);
+    if (footprint.runs_on(place)) add_to(hosts_[place].running_tenants);
   }
 }
 
 void Fleet::take_from_tenant(const Footprint& footprint) {
   TenantReplicas& replicas = tenants_.at(footprint.tenant);
+  const auto take_from = [&](std::vector<TenantNumber>& tenants) {
+    tenants.erase(std::ranges::lower_bound(tenants, replicas.number));
+  };
   for (const Place place : footprint.places()) {
     replicas.places.erase(std::ranges::find(replicas.places, place));
-    std::vector<TenantNumber>& tenants = hosts_[place].tenants;
-    tenants.erase(std::ranges::find(tenants, replicas.number));
+    take_from(hosts_[place].tenants);
+    if (footprint.runs_on(place)) take_from(hosts_[place].running_tenants);
   }
-  if (--replicas.guests == 0) tenants_.erase(footprint.tenant);
+  if (--replicas.guests > 0) return;
+  tenant_names_.erase(replicas.number);
+  tenants_.erase(footprint.tenant);
 }
 
 const Fleet::TenantReplicas* Fleet::replicas_of(const std::string& tenant) const {

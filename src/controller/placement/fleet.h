@@ -77,6 +77,7 @@ class Fleet {
     std::vector<GuestId> guests;
     std::vector<Place> partners;        // In order.
     std::vector<TenantNumber> tenants;  // In order, and one for each replica that has a tenant.
+    std::vector<TenantNumber> running_tenants;  // The same, without the seats that are vacated.
     size_t learners = 0;
     uint64_t memory_mib = 0;
     uint64_t mips = 0;
@@ -118,6 +119,7 @@ class Fleet {
   bool has_tenants() const { return !tenants_.empty(); }
   // Null for the operator, and for a tenant with no guest.
   const TenantReplicas* replicas_of(const std::string& tenant) const;
+  const std::string& tenant_named_by(TenantNumber number) const { return tenant_names_.at(number); }
   // The open hosts that have a free slot, emptiest first.
   const std::set<Rank>& vacancies() const { return vacancies_; }
   // Half of the members are no fuller than this.
@@ -160,6 +162,7 @@ class Fleet {
   std::unordered_map<HostId, Place> places_;
   std::unordered_map<GuestId, Footprint> guests_;
   std::unordered_map<std::string, TenantReplicas> tenants_;
+  std::unordered_map<TenantNumber, std::string> tenant_names_;
   TenantNumber last_tenant_ = 0;
   std::set<Rank> vacancies_;
   std::map<std::string, size_t> hosts_by_machine_;

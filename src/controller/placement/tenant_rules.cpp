@@ -11,16 +11,6 @@ namespace {
 // their four other hosts, of which a full host has about nine.
 constexpr unsigned kMeetingCost = 36;
 
-// The other guests that run on a host.
-std::vector<const Footprint*> list_neighbours(const Fleet& fleet, GuestId guest, Place place) {
-  std::vector<const Footprint*> neighbours;
-  for (const GuestId id : fleet.host(place).guests) {
-    const Footprint& footprint = fleet.footprint(id);
-    if (id != guest && footprint.runs_on(place)) neighbours.push_back(&footprint);
-  }
-  return neighbours;
-}
-
 bool breaks_gateway_rule(const std::string& tenant, const GatewayId& gateway,
                          const Footprint& neighbour) {
   return neighbour.tenant != tenant && neighbour.gateway == gateway;
@@ -32,27 +22,33 @@ Yields find_yields(const Fleet& fleet, GuestId guest) {
   Yields yields;
   if (!fleet.has_tenants()) return yields;
   const Footprint& own = fleet.footprint(guest);
-  // For each other tenant, the seats that it touches. The learner stands for the one it replaces.
-  std::map<std::string_view, std::set<Place>> touched;
-  for (const Place place : own.places()) {
-    if (!own.runs_on(place)) continue;
-    bool meets = false, shares_gateway = false;
-    for (const Footprint* neighbour : list_neighbours(fleet, guest, place)) {
-      shares_gateway |= breaks_gateway_rule(own.tenant, own.gateway, *neighbour);
-      if (neighbour->tenant.empty()) continue;
-      if (neighbour->tenant == own.tenant) {
-        meets = true;
-      } else {
-        touched[neighbour->tenant].insert(place == own.learner ? own.leaving.value_or(place)
-                                                               : place);
-      }
+  const Fleet::TenantReplicas* replicas = fleet.replicas_of(own.tenant);
+  const Fleet::TenantNumber own_tenant = replicas ? replicas->number : 0;
+  std::vector<Place> places = own.places();
+  std::erase_if(places, [&](Place place) { return !own.runs_on(place); });
+
+  std::vector<Fleet::TenantNumber> covering;
+  for (auto place = places.begin(); place != places.end(); ++place) {
+    const Fleet::Host& host = fleet.host(*place);
+    if (std::ranges::equal_range(host.running_tenants, own_tenant).size() > 1)
+      yields.meets_own_on.push_back(*place);
+    const auto shares_gateway = [&](GuestId id) {
+      const Footprint& neighbour = fleet.footprint(id);
+      return neighbour.runs_on(*place) && breaks_gateway_rule(own.tenant, own.gateway, neighbour);
+    };
+    if (std::ranges::any_of(host.guests, shares_gateway))
+      yields.shares_gateway_on.push_back(*place);
+    for (auto earlier = places.begin(); earlier != place; ++earlier) {
+      if (*place == own.learner && *earlier == own.leaving) continue;
+      std::ranges::set_intersection(host.running_tenants, fleet.host(*earlier).running_tenants,
+                                    std::back_inserter(covering));
     }
-    if (meets) yields.meets_own_on.push_back(place);
-    if (shares_gateway) yields.shares_gateway_on.push_back(place);
   }
-  for (const auto& [tenant, seats] : touched) {
-    if (seats.size() > 1) yields.covered_by.emplace_back(tenant);
+  std::set<std::string_view> names;
+  for (const Fleet::TenantNumber tenant : covering) {
+    if (tenant != own_tenant) names.insert(fleet.tenant_named_by(tenant));
   }
+  yields.covered_by = std::vector<std::string>(names.begin(), names.end());
   return yields;
 }
 

@@ -54,6 +54,11 @@ std::optional<GatewayId> choose_among(const Observation& seen, const GatewayFore
     return seen.health.cut_off_at(id).has_value();
   };
   if (!std::ranges::all_of(candidates, was_cut_off)) std::erase_if(candidates, was_cut_off);
+  const auto misses_a_seat = [&](const GatewayId& id) {
+    return std::ranges::any_of(
+        seats, [&](const Member& seat) { return seen.health.is_path_broken(id, seat.host); });
+  };
+  if (!std::ranges::all_of(candidates, misses_a_seat)) std::erase_if(candidates, misses_a_seat);
   const auto is_starved = [&](const GatewayId& id) { return seen.health.is_starved(id); };
   if (!std::ranges::all_of(candidates, is_starved)) std::erase_if(candidates, is_starved);
   const std::vector<GatewayId> gateways = keep_off_seats(seen, candidates, seats);
@@ -80,10 +85,16 @@ std::optional<GatewayId> choose_among(const Observation& seen, const GatewayFore
   return best;
 }
 
+// The handovers from a gateway that is cut off may themselves congest the queue.
+bool may_be_the_repairs_doing(const Observation& seen, const Guest& guest) {
+  return seen.health.are_repairs_congested() && !seen.health.cut_off_at(guest.assignment().gateway);
+}
+
 // A gateway that is really cut off calls many hosts down, and so makes a storm of its own. It must
 // not keep its guests by that.
 bool is_the_storms_doing(const Observation& seen, const Guest& guest) {
-  return seen.health.is_storm_raging() &&
+  if (may_be_the_repairs_doing(seen, guest)) return true;
+  return seen.health.is_stormy() &&
          std::ranges::any_of(guest.assignment().seats, [&](const Member& seat) {
            return guest.replica_on(seat.host).state == ReplicaState::kDown &&
                   seen.health.is_strained(seat.host, seen.now);
@@ -94,7 +105,7 @@ bool is_the_storms_doing(const Observation& seen, const Guest& guest) {
 std::vector<const Guest*> list_orphans(const Observation& seen) {
   std::vector<const Guest*> orphans;
   for (const auto& [id, guest] : seen.guests) {
-    if (seen.health.is_orphan(guest)) orphans.push_back(&guest);
+    if (!guest.is_being_stopped && seen.health.is_orphan(guest)) orphans.push_back(&guest);
   }
   std::ranges::stable_sort(orphans, std::greater(), &Guest::requests_per_second);
   return orphans;
@@ -174,11 +185,46 @@ std::optional<Handover> review_gateway(const Observation& seen, const Guest& gue
   return Handover{guest.id(), *to, deposed ? Cause::kDeposed : Cause::kCutOff};
 }
 
+// With two hosts dead, the gateway that stays can recover with less than a new one needs.
+std::optional<Handover> review_paths(const Observation& seen, const Guest& guest) {
+  const Assignment& assignment = guest.assignment();
+  if (!guest.report || may_be_the_repairs_doing(seen, guest)) return std::nullopt;
+  const auto count_broken_from = [&](const GatewayId& gateway) -> size_t {
+    return std::ranges::count_if(assignment.seats, [&](const Member& seat) {
+      return seen.health.is_path_broken(gateway, seat.host);
+    });
+  };
+  const size_t broken = count_broken_from(assignment.gateway);
+  const size_t dead = std::ranges::count_if(assignment.seats, [&](const Member& seat) {
+    return seat.is_vacated() || !seen.health.is_up(seat.host) || seen.health.is_overdue(seat.host);
+  });
+  const size_t minority = assignment.seats.size() / 2;
+  if (broken == 0 || dead > minority) return std::nullopt;
+
+  // One seat is better replaced, which its guest does not feel.
+  if (broken + dead <= minority) {
+    const auto has_no_substitute = [&](const Member& seat) {
+      if (!seen.health.is_path_broken(assignment.gateway, seat.host)) return false;
+      if (assignment.learner)
+        return seen.health.is_path_broken(assignment.gateway, assignment.learner->member.host);
+      placement::Replacement replacement = seen.replacing(guest, seat.host);
+      replacement.vacates = true;
+      return !assignment.standby && !can_replace(seen.fleet, replacement);
+    };
+    if (!guest.is(GuestState::kPaused) || std::ranges::none_of(assignment.seats, has_no_substitute))
+      return std::nullopt;
+  }
+  // It may be that no gateway reaches those hosts, so each is tried only once.
+  const auto to = choose_gateway(seen, guest.tenant(), assignment.seats, assignment.gateway);
+  if (!to || seen.health.cut_off_at(*to) || count_broken_from(*to) > 0) return std::nullopt;
+  return Handover{guest.id(), *to, Cause::kCutOff};
+}
+
 // When all gateways come back from an outage, the first must not be given everybody's guests. So
 // until one has been up for a while, none is given too many, and those that have registered are
 // awaited. That is only for guests that the outage has stopped for long already. One that was
 // served a moment ago goes to any gateway, however young, since its pause still has a bound.
-OrphanPlan place_orphans(const Observation& seen) {
+OrphanPlan place_orphans(const Observation& seen, size_t limit) {
   OrphanPlan plan;
   RealTime first_up = RealTime::max();
   for (const auto& [id, record] : seen.gateways) {
@@ -197,6 +243,7 @@ OrphanPlan place_orphans(const Observation& seen) {
   const std::vector<GatewayId> available = seen.shared_gateways();
   GatewayForecast forecast(seen);
   for (const Guest* guest : list_orphans(seen)) {
+    if (plan.handovers.size() == limit) return {std::move(plan.handovers), seen.now, true};
     const GatewayId& own = guest->assignment().gateway;
     if (seen.takes_guests_of(own, guest->tenant())) {
       plan.handovers.push_back({guest->id(), own, Cause::kGatewayRestarted});

@@ -40,6 +40,7 @@ Takeover describe_takeover(const Observation& seen, const Handover& handover);
 struct OrphanPlan {
   std::vector<Handover> handovers;
   RealTime ask_again_at = RealTime::max();  // Or when a gateway changes.
+  bool is_cut_short = false;                // By the limit.
 };
 
 // A neighbour that slows a seat's machine would slow a gateway there too, which nothing hides. And
@@ -59,7 +60,10 @@ std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& t
 // By the guest's latest report.
 std::optional<Handover> review_gateway(const Observation& seen, const Guest& guest);
 
-// For all the guests whose gateway's process is gone.
-OrphanPlan place_orphans(const Observation& seen);
+// By what its gateway has just said of the hosts that it cannot reach: see broken_paths.h.
+std::optional<Handover> review_paths(const Observation& seen, const Guest& guest);
+
+// For the guests whose gateway's process is gone, but for no more than `limit`.
+OrphanPlan place_orphans(const Observation& seen, size_t limit = SIZE_MAX);
 
 }  // namespace tercet::controller

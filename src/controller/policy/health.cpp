@@ -127,18 +127,34 @@ void Health::accuse(const Guest& guest, const HostId& host, RealTime now) {
   hosts_[host].add(guest.tenant(), !is_restless(guest), now);
 }
 
+void Health::hear_of_unreached(const GatewayId& gateway, const std::vector<HostId>& hosts,
+                               RealTime now) {
+  paths_.on_report(
+      gateway, hosts, [this](const HostId& host) { return status_of(host); }, now);
+}
+
+// It looks at every guest, so a larger fleet is surveyed less often.
+void Health::survey(const Guests& guests, RealTime now) {
+  constexpr ptrdiff_t kGuestsPerTick = 512;
+  if (now < next_survey_at_) return;
+  next_survey_at_ = now + std::ssize(guests) / kGuestsPerTick * timings::kTick;
+  has_several_tenants_ = are_of_several_tenants(guests);
+  are_most_guests_late_ = are_most_guests_late(guests, has_several_tenants_);
+}
+
 void Health::assess(const Gateways& gateways, const Guests& guests, RealTime now) {
   forget_the_old(now);
-  const bool has_several_tenants = are_of_several_tenants(guests);
-  storm_.observe(do_many_hosts_look_slow(has_several_tenants, now) ||
-                     do_many_gateways_look_slow(gateways, now) ||
-                     are_most_guests_late(guests, has_several_tenants),
+  paths_.expire(now);
+  survey(guests, now);
+  storm_.observe(are_repairs_congested_ || are_most_guests_late_ ||
+                     do_many_hosts_look_slow(has_several_tenants_, now) ||
+                     do_many_gateways_look_slow(gateways, now),
                  now);
   find_alarmists(now);
   find_live_machines(gateways, now);
   spared_.clear();
   for (const auto& [id, record] : gateways) {
-    if (is_storm_raging() && may_be_only_slow(id, record.machine, now)) spared_.insert(id);
+    if (is_stormy() && may_be_only_slow(id, record.machine, now)) spared_.insert(id);
   }
   find_starved(gateways, now);
 }
@@ -238,7 +254,10 @@ bool Health::may_be_only_slow(const GatewayId& gateway, const Machine& machine,
   const NodeStatus status = status_of(gateway);
   if (status.liveness != Liveness::kDown || status.hung_up) return false;
   const Duration silence = now - status.heard_at;
-  if (live_machines_.contains(machine)) return silence < timings::kSilenceOnALiveMachine;
+  if (live_machines_.contains(machine)) {
+    return silence < (are_repairs_congested_ ? timings::kSilenceInCongestion
+                                             : timings::kSilenceOnALiveMachine);
+  }
   return !fleet_.has_hosts_on(machine) && silence < 2 * cluster::silence_limit(Role::kGateway);
 }
 

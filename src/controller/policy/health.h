@@ -13,6 +13,7 @@
 #include "cluster/membership/messages.h"
 #include "controller/placement/fleet.h"
 #include "controller/policy/accusations.h"
+#include "controller/policy/broken_paths.h"
 #include "controller/policy/guest.h"
 #include "controller/policy/liveness.h"
 #include "controller/policy/storm.h"
@@ -45,6 +46,9 @@ class Health {
   void hear_of_cut_off(const GatewayId& gateway, RealTime now) {
     cut_off_[gateway] = {status_of(gateway).incarnation, now};
   }
+  void hear_of_unreached(const GatewayId& gateway, const std::vector<HostId>& hosts, RealTime now);
+  // See RepairQueue::is_congested().
+  void set_repairs_congested(bool congested) { are_repairs_congested_ = congested; }
   // For a host that has restarted, or is gone.
   void clear(const HostId& host) { hosts_.erase(host); }
   // Counts what has been heard. Storms and starved gateways are as of the last call.
@@ -79,6 +83,8 @@ class Health {
   bool is_storm_raging() const { return storm() == Storm::Phase::kRaging; }
   // Many nodes still look slow.
   bool is_stormy() const { return is_storm_raging() || storm() == Storm::Phase::kLasting; }
+  // Then nodes are late because of the repairs themselves. That is a storm too.
+  bool are_repairs_congested() const { return are_repairs_congested_; }
   // Only then is anything moved for the sake of balance.
   bool is_calm() const { return storm() == Storm::Phase::kCalm; }
   // To a gateway whose own network stalls, hosts all over the cluster seem slow, and to no other.
@@ -111,6 +117,9 @@ class Health {
   bool spares_a_gateway() const { return !spared_.empty(); }
   // The process that the guest was given to is gone.
   bool is_orphan(const Guest& guest) const;
+  bool is_path_broken(const GatewayId& gateway, const HostId& host) const {
+    return paths_.is_broken(gateway, host);
+  }
   // Its gateway cannot reach a quorum of its hosts, and another gateway could.
   bool is_cut_off(const Guest& guest) const;
   // It has long been unable to start, or to get a third seat, and its gateway has missed several
@@ -141,6 +150,7 @@ class Health {
   void note_misses(const Guest& guest, RealTime now);
   bool was_alive_at(const HostId& host, RealTime time) const;
   void forget_the_old(RealTime now);
+  void survey(const Guests& guests, RealTime now);
   bool do_many_hosts_look_slow(bool has_several_tenants, RealTime now) const;
   bool do_many_gateways_look_slow(const Gateways& gateways, RealTime now) const;
   void find_alarmists(RealTime now);
@@ -155,6 +165,11 @@ class Health {
   std::map<Machine, std::map<GatewayId, Accusations>> slow_paths_;
   std::map<GuestId, std::map<HostId, RealTime>> accused_by_;
 
+  BrokenPaths paths_;
+  bool are_repairs_congested_ = false;
+  bool has_several_tenants_ = false;  // These two are as of the last survey.
+  bool are_most_guests_late_ = false;
+  RealTime next_survey_at_ = RealTime::min();
   Storm storm_;
   std::set<Tenant> alarmists_;
   std::set<Machine> live_machines_;

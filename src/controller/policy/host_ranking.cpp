@@ -27,6 +27,17 @@ Drawback drawback_of(const Fleet& fleet, const placement::Replacement& replaceme
   return builds >= share + kBuildsOverShare ? kBusyBuilding : kNoDrawback;
 }
 
+// A zone that vanishes, or is cut from the gateway's, closes no link, so its hosts stay open.
+bool may_be_out_of_reach(const Observation& seen, const Guest& guest,
+                         const placement::Replacement& replacement, Place place) {
+  const auto is_cut = [&](Place each) {
+    return seen.health.is_path_broken(guest.assignment().gateway, seen.fleet.host(each).id);
+  };
+  if (is_cut(place)) return true;
+  if (!replacement.leaving || !seen.fleet.share_zone(*replacement.leaving, place)) return false;
+  return is_cut(*replacement.leaving) || seen.health.is_overdue(seen.fleet.host(place).id);
+}
+
 }  // namespace
 
 placement::Penalty rank_host(const Observation& seen, const Guest& guest,
@@ -41,11 +52,9 @@ placement::Penalty rank_host(const Observation& seen, const Guest& guest,
   // Not in a calm, or a tenant could herd others' replicas by straining hosts.
   const bool is_strained =
       seen.health.is_stormy() && seen.health.lacks_headroom(seen.fleet.host(place).id, seen.now);
-  // A zone that vanishes closes no link, so its hosts are open for a while yet.
-  const bool may_be_lost_too = replacement.leaving &&
-                               seen.fleet.share_zone(*replacement.leaving, place) &&
-                               seen.health.is_overdue(seen.fleet.host(place).id);
-  const bool is_grave = suspicion >= Suspicion::kPresent || may_be_lost_too;
+
+  const bool is_grave =
+      suspicion >= Suspicion::kPresent || may_be_out_of_reach(seen, guest, replacement, place);
   return (is_grave ? placement::kGravePenalty : 0) + static_cast<unsigned>(suspicion) * kDrawbacks +
          (is_strained ? kStrained : drawback_of(seen.fleet, replacement, place));
 }

@@ -22,6 +22,7 @@ struct NodeLoad {
   // Of a gateway, over timings::kMissMemory: the share of samples in which it missed a tick.
   double misses = 0;
   RealTime missed_at = RealTime::min();
+  Duration delay{};  // Of its last heartbeat, beyond that of the quickest.
 };
 
 class LoadMeter {
@@ -31,6 +32,7 @@ class LoadMeter {
     // A node that was kept from running, as by a hypervisor, sends its heartbeat late.
     const Duration gap = now - std::exchange(heard_at_, now) - cluster::heartbeat_period(role);
     if (last_ && std::max(delay, gap) > timings::kMessageDelay) load_.strained_at = now;
+    load_.delay = delay;
     if (!last_) last_ = heartbeat;
     const double span = to_seconds(heartbeat.sent_at) - to_seconds(last_->sent_at);
     if (span < to_seconds(timings::kLoadSample)) return;

@@ -25,6 +25,7 @@ bool has_just_left_a_slow_seat(const Observation& seen, const ReplacementHistory
 }
 
 bool has_failed_to_start(const Observation& seen, const Guest& guest, const HostId& seat) {
+  if (seen.health.are_repairs_congested() && seen.health.is_up(seat)) return false;
   const auto [state, since, has_voted] = guest.replica_on(seat);
   return state == ReplicaState::kStalled ||
          (state == ReplicaState::kDown && seen.now - since >= timings::kFirstContact);
@@ -215,7 +216,19 @@ bool keeps_its_seat_for_now(const Observation& seen, const Guest& guest) {
          need_of(seen, guest, guest.assignment().learner->replaces).need == Need::kSlow;
 }
 
-Failings judge_learner(const Observation& seen, const Guest& guest, const SeatNeed& served) {
+// Its host is alive, and it has not had long. That is reason enough to keep it where another would
+// be as slow, and would have to begin again.
+bool may_be_only_slow(const Observation& seen, const Guest& guest,
+                      const ReplacementHistory& history) {
+  constexpr unsigned kMostDoublings = 4;
+  const Duration patience =
+      timings::kSlowLearnerPatience * (1 << std::min(history.learners_given_up, kMostDoublings));
+  return seen.health.is_up(guest.assignment().learner->member.host) &&
+         seen.now - history.learner_added_at.value_or(guest.epoch_since) < patience;
+}
+
+Failings judge_learner(const Observation& seen, const Guest& guest,
+                       const ReplacementHistory& history, const SeatNeed& served) {
   const HostId& host = guest.assignment().learner->member.host;
   const placement::Place place = *seen.fleet.find(host);
   const auto [state, since, has_voted] = guest.replica_on(host);
@@ -223,13 +236,15 @@ Failings judge_learner(const Observation& seen, const Guest& guest, const SeatNe
   const bool pressing = served.need >= Need::kSlow && !can_wait;
   const bool surely_down =
       !seen.fleet.host(place).open || seen.now - since > timings::kFirstContact;
-  return {.lost = state == ReplicaState::kDown && (pressing || surely_down),
-          .stalled = state == ReplicaState::kStalled && !can_wait,
+  const bool is_excused =
+      seen.health.are_repairs_congested() && may_be_only_slow(seen, guest, history);
+  return {.lost = state == ReplicaState::kDown && (pressing || surely_down) && !is_excused,
+          .stalled = state == ReplicaState::kStalled && !can_wait && !is_excused,
           .misplaced = seen.draining.contains(host) ||
                        !spreads_after_swap(seen.fleet, seen.replacing(guest, served.seat), place)};
 }
 
-// In a storm all builds are slow, and more would make them slower.
+// While repairs are congested all builds are slow, and more would make them slower.
 SeatAction decide_race(const Observation& seen, const Guest& guest,
                        const ReplacementHistory& history) {
   const Assignment& assignment = guest.assignment();
@@ -238,7 +253,8 @@ SeatAction decide_race(const Observation& seen, const Guest& guest,
       seen.now < history.learner_alone_until) {
     return Wait{};
   }
-  if (!assignment.reserve) return seen.health.is_stormy() ? SeatAction(Wait{}) : RaceLearner{};
+  if (!assignment.reserve)
+    return seen.health.are_repairs_congested() ? SeatAction(Wait{}) : RaceLearner{};
   // Once the longest pause is past, a learner that is only a little slower is worth the wait.
   constexpr Duration kQuickRace = 1s;
   const RealTime began =
@@ -250,11 +266,15 @@ SeatAction decide_race(const Observation& seen, const Guest& guest,
 SeatAction decide_with_learner(const Observation& seen, const Guest& guest,
                                const ReplacementHistory& history, const ReplacementBudget& budget) {
   const SeatNeed served = seat_to_serve(seen, guest);
-  const auto [lost, stalled, misplaced] = judge_learner(seen, guest, served);
+  const auto [lost, stalled, misplaced] = judge_learner(seen, guest, history, served);
   if (lost || stalled || misplaced) {
     if (served.need <= Need::kLate || waits_for_the_storm(seen, guest, served))
       return DropLearner{};
     if (const auto add = place_learner(seen, guest, served)) {
+      if (!misplaced && history.failed_hosts.contains(add->host) &&
+          may_be_only_slow(seen, guest, history)) {
+        return decide_race(seen, guest, history);
+      }
       return within_budget(seen, guest, *add, budget);
     }
     // A stalled one is better than none, unless it keeps out a seat whose host is back.
@@ -277,7 +297,8 @@ bool is_at_rest(const Observation& seen, const Guest& guest, const ReplacementHi
          !has_just_left_a_slow_seat(seen, history);
 }
 
-std::vector<HostId> failed_builds(const Observation& seen, const Guest& guest) {
+std::vector<HostId> failed_builds(const Observation& seen, const Guest& guest,
+                                  const ReplacementHistory& history) {
   const Assignment& assignment = guest.assignment();
   std::vector<HostId> hosts;
   if (!guest.current_report()) return hosts;
@@ -286,7 +307,7 @@ std::vector<HostId> failed_builds(const Observation& seen, const Guest& guest) {
       if (has_failed_to_start(seen, guest, seat.host)) hosts.push_back(seat.host);
     }
   } else if (assignment.learner && has_its_log(guest) && !guest.report->wants_swap) {
-    const Failings failings = judge_learner(seen, guest, seat_to_serve(seen, guest));
+    const Failings failings = judge_learner(seen, guest, history, seat_to_serve(seen, guest));
     if (failings.lost || failings.stalled) hosts.push_back(assignment.learner->member.host);
   }
   return hosts;

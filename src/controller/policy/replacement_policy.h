@@ -21,6 +21,9 @@ struct ReplacementHistory {
   bool build_failed = false;        // Since its last swap.
   unsigned overtakings = 0;         // Likewise.
   RealTime learner_alone_until;     // See timings::kLearnerHeadStart.
+  std::optional<RealTime> learner_added_at;  // If this leader added it.
+  unsigned learners_given_up = 0;            // Since its last swap,
+  std::set<HostId> failed_hosts;             // and where builds have failed.
 };
 
 namespace seat_action {
@@ -95,7 +98,8 @@ bool is_at_rest(const Observation& seen, const Guest& guest, const ReplacementHi
 
 // The hosts of its learner, or of its fresh seats, that are not worth waiting for. Tell Health of
 // them before deciding, so that the next host is chosen with that in mind.
-std::vector<HostId> failed_builds(const Observation& seen, const Guest& guest);
+std::vector<HostId> failed_builds(const Observation& seen, const Guest& guest,
+                                  const ReplacementHistory& history = {});
 
 SeatAction decide_seats(const Observation& seen, const Guest& guest,
                         const ReplacementHistory& history, const ReplacementBudget& budget);

@@ -48,6 +48,8 @@ constexpr Duration kMaxEtcdLag = 2s;
 constexpr Duration kReconnectGrace = 80ms;
 // For each node. All dial a new controller at once, and each handshake waits for the earlier ones.
 constexpr Duration kHandshakeTime = 6ms;
+// Two messages that a host sends together reach their nodes this close in time, on sound paths.
+constexpr Duration kPathMargin = 50ms;
 // A link that has been silent for this long is closed, since its node has given it up.
 constexpr Duration kIdleLinkLimit = 10s;
 
@@ -76,6 +78,16 @@ constexpr Duration kSilenceOnALiveMachine = 1600ms;
 // A node that has been silent for this long is lost, and is no longer a sign of a storm. Its
 // guests have been paused for half a second by then.
 constexpr Duration kLost = 2500ms;
+
+// ---- The queue of repairs: see repair_queue.h
+
+// A repair that takes longer goes on, but gives up its place.
+constexpr Duration kRepairTurn = 5s;
+// While repairs are congested, a gateway that is silent on a live machine has this long.
+constexpr Duration kSilenceInCongestion = 5s;
+// A learner whose host is alive has this long, where another would be no quicker. It doubles with
+// each that the guest has given up.
+constexpr Duration kSlowLearnerPatience = 2s;
 
 // ---- Nodes' own measure of their load
 

@@ -44,6 +44,7 @@ Gateway::Gateway(Loop& loop, Network& network, GatewayOptions options)
       if (guest.frontend->sequencer().on_link_doubted(member)) request_poll(id);
     }
   };
+  handler.on_unreached = options_.on_unreached;
   links_ = std::make_unique<HostLinks>(loop, network, std::move(handler));
 }
 

@@ -16,13 +16,21 @@ constexpr unsigned kPingAfterSweeps = 1;
 constexpr unsigned kDoubtAfterSweeps = 2;
 constexpr unsigned kCloseAfterSweeps = 6;
 
+constexpr Duration kReachCheckPeriod = 100ms;
+// Not every frame calls for an answer, so a host is pinged before it counts as unreached.
+constexpr unsigned kChecksPerPing = 3;
+// No guest can keep a deadline over such a round trip.
+constexpr Duration kFarRoundTrip = 250ms;
+
 }  // namespace
 
 HostLinks::HostLinks(Loop& loop, Network& network, Handler handler)
     : loop_(loop),
       network_(network),
       handler_(std::move(handler)),
-      sweeper_(loop.make_timer([this] { sweep(); })) {
+      sweeper_(loop.make_timer([this] { sweep(); })),
+      reach_timer_(loop.make_timer([this] { check_reach(); })) {
+  if (handler_.on_unreached) check_reach();
   sweeper_->set(loop_.now() + kSweepPeriod);
 }
 
@@ -70,6 +78,7 @@ std::optional<WallTime> HostLinks::calendar_of(const Member& member) const {
 
 void HostLinks::send_frame(Channel& channel) {
   Bytes frame = channel.frame.finish({loop_.now().time_since_epoch(), channel.echo});
+  channel.awaits_answer = true;
   ++counters_.frames_sent;
   counters_.bytes_sent += frame.size();
   channel.link->send(std::move(frame));
@@ -85,6 +94,12 @@ void HostLinks::on_frame(Channel& channel, const SharedBytes& frame) {
   channel.calendar = opened->first.calendar;
   channel.silent_sweeps = 0;
   channel.was_heard = true;
+  channel.awaits_answer = false;
+  // In seconds, since a host may give any number, and the sum must not overflow.
+  if (const auto echo = opened->first.echo) {
+    channel.is_far = to_seconds(*echo) + to_seconds(*channel.echo) > to_seconds(kFarRoundTrip);
+  }
+  if (!channel.is_far) channel.untimely_checks = 0;
 
   bool proposes = false;
   const bool well_formed = protocol::read_messages<protocol::ToSequencer>(
@@ -104,6 +119,18 @@ void HostLinks::close(Channel& channel, bool was_reset) {
   std::erase(unflushed_, &channel);
   channels_.erase(member);
   handler_.on_lost(member, was_reset);
+}
+
+void HostLinks::check_reach() {
+  reach_timer_->set(loop_.now() + kReachCheckPeriod);
+  std::vector<HostId> unreached;
+  for (auto& [member, channel] : channels_) {
+    if (!channel.awaits_answer && !channel.is_far) continue;
+    if (++channel.untimely_checks % kChecksPerPing == 0) send_frame(channel);
+    if (channel.untimely_checks * kReachCheckPeriod >= kUnreachedAfter)
+      unreached.push_back(member.host);
+  }
+  if (!unreached.empty()) handler_.on_unreached(std::move(unreached));
 }
 
 void HostLinks::sweep() {

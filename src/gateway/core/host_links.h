@@ -24,6 +24,8 @@ class HostLinks {
     std::function<void(const Member&, bool was_reset)> on_lost;
     // The host has left a ping unanswered for half a second.
     std::function<void(const Member&)> on_doubted;
+    // See GatewayOptions::on_unreached.
+    std::function<void(std::vector<HostId>)> on_unreached;
   };
 
   HostLinks(Loop& loop, Network& network, Handler handler);
@@ -55,6 +57,9 @@ class HostLinks {
     unsigned silent_sweeps = 0;
     unsigned kept_for_sweeps = 0;  // For a probe.
     bool was_heard = false;        // Since the last one.
+    bool awaits_answer = false;
+    bool is_far = false;           // By its last round trip.
+    unsigned untimely_checks = 0;  // In a row, at which either held.
   };
 
   Channel& channel_to(const Member& member);
@@ -62,6 +67,7 @@ class HostLinks {
   void on_frame(Channel& channel, const SharedBytes& frame);
   void close(Channel& channel, bool was_reset = false);
   void sweep();
+  void check_reach();
 
   Loop& loop_;
   Network& network_;
@@ -70,6 +76,7 @@ class HostLinks {
   std::map<Member, size_t> users_;
   std::vector<Channel*> unflushed_;
   std::unique_ptr<Timer> sweeper_;
+  std::unique_ptr<Timer> reach_timer_;
   GatewayCounters counters_;
 };
 

@@ -290,6 +290,9 @@ class GatewayRole final : public node::NodeRole {
       relay_->pass_on(std::forward<decltype(request)>(request)...);
     };
     options.on_report = [this](const GuestReport& report) { agent_->report(report); };
+    options.on_unreached = [this](std::vector<HostId> hosts) {
+      agent_->tell_unreached(std::move(hosts));
+    };
     options.on_barely_saved = [this](GuestId guest, const SavedMark& saved) {
       agent_->tell_saved(guest, saved);
     };

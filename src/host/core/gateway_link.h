@@ -26,16 +26,22 @@ class GatewayLink {
   void send_frame() {
     ++frames_sent_;
     const Duration now = loop_.now().time_since_epoch();
-    link_.send(
-        frame_.finish({.sent_at = now, .calendar = loop_.wall_time() - (now + clock_.lead())}));
+    const bool echoes = frame_.empty() || now >= next_echo_at_;
+    if (echoes) next_echo_at_ = now + kEchoPeriod;
+    link_.send(frame_.finish({.sent_at = now,
+                              .echo = echoes ? clock_.echo() : std::nullopt,
+                              .calendar = loop_.wall_time() - (now + clock_.lead())}));
   }
 
  private:
+  static constexpr Duration kEchoPeriod = 200ms;
+
   Loop& loop_;
   Link& link_;
   uint64_t& frames_sent_;
   protocol::LinkClock clock_;
   protocol::FrameWriter frame_;
+  Duration next_echo_at_{};
 };
 
 }  // namespace tercet::host

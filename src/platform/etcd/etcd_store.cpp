@@ -13,6 +13,10 @@ namespace {
 
 // A larger request is given as long again for each of these, before it is hedged.
 constexpr size_t kQuickRequest = 64 << 10;
+// etcd pages only by items, and up to 3.4.16 refuses an answer of over 4 MiB. So each page is sized
+// by the items of the last, and one that is refused all the same is asked for again, shorter.
+constexpr size_t kPageBytes = 2 << 20;
+constexpr std::string_view kAnswerTooLarge = "larger than max";
 
 class EtcdStore final : public Store {
  public:
@@ -23,7 +27,8 @@ class EtcdStore final : public Store {
         watches_(loop, members_, options) {}
 
   void list(const std::string& prefix, std::function<void(Result<Listing>)> done) override {
-    fetch_page(std::make_shared<Reading>(Reading{prefix, std::move(done), members_.count()}));
+    fetch_page(std::make_shared<Reading>(
+        Reading{prefix, std::move(done), members_.count(), options_.page_size}));
   }
 
   // A commit that a member passed on to a dead leader is lost without a word, so it is hedged until
@@ -47,6 +52,7 @@ class EtcdStore final : public Store {
     std::string prefix;
     std::function<void(Result<Listing>)> done;
     size_t tries_left;
+    size_t page_size;
     Listing listing;  // The first page fixes its revision, and the others are read as of that.
   };
 
@@ -63,7 +69,7 @@ class EtcdStore final : public Store {
   void fetch_page(const std::shared_ptr<Reading>& reading) {
     const auto& [items, revision] = reading->listing;
     const std::string first_key = items.empty() ? reading->prefix : items.back().key + '\0';
-    call("/v3/kv/range", range_request(reading->prefix, first_key, revision, options_.page_size), 2,
+    call("/v3/kv/range", range_request(reading->prefix, first_key, revision, reading->page_size), 2,
          [this, reading](const Result<ByteView>& body, bool) {
            take_page(reading, body.and_then(parse_range));
          });
@@ -71,12 +77,21 @@ class EtcdStore final : public Store {
 
   void take_page(const std::shared_ptr<Reading>& reading, Result<RangePage> page) {
     Listing& listing = reading->listing;
+    if (!page && reading->page_size > 1 &&
+        page.error().message.find(kAnswerTooLarge) != std::string::npos) {
+      reading->page_size = std::max<size_t>(reading->page_size / 8, 1);
+      return fetch_page(reading);
+    }
     if (!page) {
       if (--reading->tries_left == 0) return reading->done(tl::unexpected(page.error()));
       listing = {};  // Its revision may have been compacted away.
       return fetch_page(reading);
     }
     if (listing.revision == 0) listing.revision = page->latest;
+    size_t bytes = 1;
+    for (const Item& item : page->items) bytes += item.key.size() + item.value->size();
+    reading->page_size =
+        std::clamp<size_t>(page->items.size() * kPageBytes / bytes, 1, options_.page_size);
     std::ranges::move(page->items, std::back_inserter(listing.items));
     page->more ? fetch_page(reading) : reading->done(std::move(listing));
   }

@@ -22,7 +22,7 @@ struct EtcdOptions {
   Duration timeout = 2s;
   // How often a member that serves watches is asked whether it is alive and has a leader.
   Duration probe_interval = 2s;
-  size_t page_size = 1000;  // Items of a listing fetched at a time.
+  size_t page_size = 1000;  // The most items of a listing fetched at a time.
   // A call that is unanswered for this long is also made of the next member: see hedged_call.h.
   Duration hedge_after = 150ms;
 };

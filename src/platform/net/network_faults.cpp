@@ -68,6 +68,8 @@ class NetworkFaults::Pipe final : private Stream::Reader {
     hold(out_, StreamEvent::Kind::kBytes, Bytes(head).append(body));
   }
 
+  bool is_acknowledged() const { return backlog() == 0 && below_ && below_->is_acknowledged(); }
+
   size_t backlog() const { return out_.bytes + (below_ ? below_->backlog() : 0); }
 
   void set_reading(bool reading) {
@@ -197,6 +199,7 @@ class NetworkFaults::Handle final : public Stream {
   void start(Reader& reader) override { pipe_.start(reader); }
   void write(ByteView head, ByteView body) override { pipe_.write(head, body); }
   size_t backlog() const override { return pipe_.backlog(); }
+  bool is_acknowledged() const override { return pipe_.is_acknowledged(); }
   void set_reading(bool reading) override { pipe_.set_reading(reading); }
   void finish() override { pipe_.finish(); }
 

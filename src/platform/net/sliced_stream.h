@@ -29,6 +29,7 @@ class SlicedStream final : public Stream, private Stream::Reader {
     prefetch_object(*this);
     below_->prefetch_for_writing();
   }
+  bool is_acknowledged() const override { return below_->is_acknowledged(); }
   void finish() override;
 
  private:

@@ -31,6 +31,8 @@ class Stream {
     // There was a backlog, and now there is none.
     virtual void on_drained() {}
     virtual void on_held_changed() {}
+    // Of a stream that was is_connecting(). It must not be destroyed from here.
+    virtual void on_connected() {}
     // The peer will send no more, but may still be reading.
     virtual void on_end() { on_error("the peer closed the connection"); }
     // No callback follows.
@@ -54,6 +56,10 @@ class Stream {
   // Hints, which a layer may ignore.
   virtual void join(Party) {}
   virtual void prefetch_for_writing() const {}
+  // False but in the layer of TCP.
+  virtual bool is_connecting() const { return false; }
+  // See Link::is_acknowledged().
+  virtual bool is_acknowledged() const { return false; }
   // Null but in the layer of TLS. Ask only once bytes have come.
   virtual ssl_st* tls_session() const { return nullptr; }
   // Tells the peer, after the backlog, that no more will come.

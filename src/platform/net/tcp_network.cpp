@@ -60,6 +60,7 @@ class TcpLink final : public Link, private Stream::Reader, private LinkRegister:
   }
 
   size_t backlog() const override { return stream_ ? stream_->backlog() : 0; }
+  bool is_acknowledged() const override { return stream_ && stream_->is_acknowledged(); }
   const NodeIdentity* peer() const override {
     return peer_->certified ? &peer_->certified->identity() : nullptr;
   }

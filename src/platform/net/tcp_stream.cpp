@@ -12,6 +12,7 @@
 #include <cstring>
 #include <optional>
 
+#include <sys/ioctl.h>
 #include "common/runtime/lifetime.h"
 #include "platform/net/poller.h"
 #include "platform/net/resolver.h"
@@ -108,6 +109,14 @@ class TcpStream final : public Stream, private Poller::Watcher {
   void join(Party party) override {
     party_ = party;
     if (watch_) watch_->join(party);
+  }
+
+  bool is_connecting() const override { return !connected_; }
+
+  bool is_acknowledged() const override {
+    int unacknowledged = 0;
+    return connected_ && backlog() == 0 && ::ioctl(socket_.get(), TIOCOUTQ, &unacknowledged) == 0 &&
+           unacknowledged == 0;
   }
 
   void prefetch_for_writing() const override { prefetch_object(*this); }

@@ -133,7 +133,8 @@ class TlsStream final : public Stream, private Stream::Reader {
       SSL_set_tlsext_host_name(session, host.c_str());
     }
     SSL_set_connect_state(session);
-    step_handshake();
+    // A hello costs a new key, and a dead node is dialled many times a second.
+    if (!below_->is_connecting()) step_handshake();
   }
 
   void start(Stream::Reader& reader) override { reader_ = &reader; }
@@ -177,6 +178,7 @@ class TlsStream final : public Stream, private Stream::Reader {
   }
 
   SSL* tls_session() const override { return ssl(); }
+  bool is_acknowledged() const override { return below_->is_acknowledged(); }
 
   void finish() override {
     if (established_ && !failed_) say_farewell();
@@ -186,6 +188,8 @@ class TlsStream final : public Stream, private Stream::Reader {
 
  private:
   SSL* ssl() const { return session_->ssl.get(); }
+
+  void on_connected() override { step_handshake(); }
 
   void step_handshake() {
     stepping_ = true;

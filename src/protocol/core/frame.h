@@ -36,7 +36,8 @@ Result<HostHello> decode_hello(ByteView message);
 // A frame with no messages is a ping, or the answer to one.
 struct FrameHeader {
   Duration sent_at{};  // By the sender's clock.
-  // From a gateway: when the host's last frame arrived, less that frame's `sent_at`.
+  // When the peer's last frame arrived, less that frame's `sent_at`. The two ends' add up to a
+  // round trip. A host gives it only now and then.
   std::optional<Duration> echo;
   // From a host: what its calendar showed when the gateway's clock was at zero. Unlike the time of
   // day, that stays true however long the frame takes.

@@ -17,6 +17,7 @@ class LinkClock {
  public:
   void observe(const FrameHeader& header, RealTime arrived) {
     const Duration at_least = header.sent_at - arrived.time_since_epoch();
+    echo_ = -at_least;
     if (lead_ && header.echo) lead_ = std::min(*lead_, *header.echo);
     lead_ = std::max(lead_.value_or(at_least), at_least);
   }
@@ -24,8 +25,12 @@ class LinkClock {
   // The gateway's clock, less this host's.
   Duration lead() const { return lead_.value_or(0ns); }
 
+  // See FrameHeader::echo.
+  std::optional<Duration> echo() const { return echo_; }
+
  private:
   std::optional<Duration> lead_;
+  std::optional<Duration> echo_;
 };
 
 }  // namespace tercet::protocol

@@ -90,11 +90,22 @@ class Fabric::FakeListener final : public Listener {
   Address address_;
 };
 
+Duration Fabric::charge(const End& from, const Packet& packet) {
+  const bool shakes_hands =
+      packet.kind == Packet::Kind::kOpen && listeners_.contains(from.connection->address);
+  const Duration cost = shakes_hands
+                            ? cpu.per_handshake
+                            : cpu.per_message + cpu.per_kib * std::ssize(packet.message) / 1024;
+  cpu_busy_until_ = std::max(cpu_busy_until_, scheduler_.now()) + cost;
+  return cpu_busy_until_ - scheduler_.now();
+}
+
 void Fabric::send(End& from, Packet packet) {
   const Latency& here = from.machine->extra;
   const Latency& there = from.peer->machine->extra;
   Duration delay = latency.least + here.least + there.least +
                    random_.between(0ns, latency.jitter + here.jitter + there.jitter);
+  delay += charge(from, packet);
   if (from.peer->loop) delay += from.peer->loop->reaction_time();
   packet.due = (scheduler_.now() + delay + kGrain - 1ns) / kGrain * kGrain;
   from.outgoing_bytes += packet.message.size();

@@ -39,7 +39,15 @@ class Fabric {
   // Its links prove this of it from now on. Those of other machines prove nothing, as without TLS.
   void certify(const std::string& machine, NodeIdentity identity);
 
+  // The one processor on which all nodes take their messages, in turn. By default it costs nothing.
+  struct SharedCpu {
+    Duration per_message = 0ns;
+    Duration per_kib = 0ns;
+    Duration per_handshake = 0ns;
+  };
+
   Latency latency;
+  SharedCpu cpu;
   size_t kernel_buffer = 64 << 10;
   // Sees each message as it is delivered, with the names of the two machines.
   std::function<void(const std::string& from, const std::string& to, ByteView message)> tap;
@@ -65,6 +73,8 @@ class Fabric {
   static bool passes(const Machine& from, const Machine& to);
   static bool is_open(const End& from);
   std::vector<std::shared_ptr<Connection>> connections();
+  // Returns how long the packet waits for the processor, and takes on it.
+  Duration charge(const End& from, const Packet& packet);
   void send(End& from, Packet packet);
   void schedule(End& from, Instant when);
   void carry(End& from);
@@ -80,6 +90,7 @@ class Fabric {
   std::vector<std::weak_ptr<Connection>> connections_;
   std::vector<std::shared_ptr<End>> stalled_;
   int next_port_ = 30000;
+  Instant cpu_busy_until_{};
 };
 
 // One process's sockets.

@@ -1,0 +1,77 @@
+#include "controller/policy/repair_queue.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+namespace {
+
+// A recovery that has no quorum of hosts takes nobody's time, and nor does a learner that is ready.
+bool is_being_repaired(const Observation& seen, const Guest& guest) {
+  const Assignment& assignment = guest.assignment();
+  if (!guest.report || guest.is(GuestState::kRecovering)) {
+    const auto is_down = [&](const Member& seat) { return seen.health.is_down(seat.host); };
+    return 2 * std::ranges::count_if(assignment.seats, is_down) < std::ssize(assignment.seats);
+  }
+  return assignment.learner &&
+         guest.replica_on(assignment.learner->member.host).state != ReplicaState::kVoting;
+}
+
+}  // namespace
+
+void RepairQueue::review(const Observation& seen) {
+  std::erase_if(under_way_, [&](const auto& entry) {
+    const Guest* guest = seen.find(entry.first);
+    return !guest || !is_being_repaired(seen, *guest) ||
+           seen.now - entry.second.began_at > timings::kRepairTurn;
+  });
+  tenants_under_way_.clear();
+  for (const auto& [guest, repair] : under_way_) tenants_under_way_.insert(repair.tenant);
+}
+
+// What can wait never congests the queue.
+bool RepairQueue::has_room_for(Harm harm) const {
+  return !are_orphans_waiting_ &&
+         under_way_.size() < (harm == Harm::kCanWait ? kMostUnderWay / 2 : kMostUnderWay);
+}
+
+// Nor does what one tenant can bring about.
+bool RepairQueue::is_within_share(const Tenant& tenant, Harm harm) const {
+  return harm == Harm::kHostIsLost || tenant.empty() ||
+         tenants_under_way_.count(tenant) < kMostUnderWay / 3;
+}
+
+bool RepairQueue::admit_or_enqueue(const Guest& guest, Harm harm) {
+  withdraw(guest.id());
+  if (under_way_.contains(guest.id())) return true;
+  if (has_room_for(harm) && is_within_share(guest.tenant(), harm)) return true;
+  waiting_[{harm, guest.id()}] = guest.tenant();
+  harms_[guest.id()] = harm;
+  return false;
+}
+
+std::optional<GuestId> RepairQueue::pop() {
+  for (const auto& [turn, tenant] : waiting_) {
+    const auto [harm, guest] = turn;
+    if (!has_room_for(harm)) break;
+    if (!is_within_share(tenant, harm)) continue;
+    withdraw(guest);
+    return guest;
+  }
+  return std::nullopt;
+}
+
+void RepairQueue::withdraw(GuestId guest) {
+  if (const auto harm = harms_.extract(guest)) waiting_.erase({harm.mapped(), guest});
+}
+
+void RepairQueue::begin(const Guest& guest, RealTime now) {
+  withdraw(guest.id());
+  if (under_way_.try_emplace(guest.id(), Repair{guest.tenant(), now}).second)
+    tenants_under_way_.insert(guest.tenant());
+  TERCET_CHECK(under_way_.size() <= kMostUnderWay);
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,102 @@
+#include "sim/fleet_stories.h"
+
+#include <algorithm>
+
+#include "sim/scenes.h"
+
+namespace tercet::sim {
+namespace {
+
+Simulation::Setup draw_zoned_setup(uint64_t seed, size_t hosts, size_t gateways, size_t guests) {
+  Simulation::Setup setup = draw_setup(seed);
+  setup.guests = guests;
+  setup.fleet.hosts = hosts;
+  setup.fleet.labels = hosts / 2;
+  setup.fleet.gateways = gateways;
+  setup.fleet.zones = 3;
+  setup.fleet.slots = 16;
+  return setup;
+}
+
+}  // namespace
+
+uint64_t zone_lost_with_little_cpu(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_zoned_setup(seed, 120, 15, 360));
+  run.fleet.stop_recording();
+  run.pass(4s);
+  run.world.fabric.cpu = {.per_message = 100us, .per_kib = 200us, .per_handshake = 8ms};
+
+  size_t needed = 0, made = 0;
+  std::map<GuestId, Epoch> epochs;
+  for (const auto& [guest, record] : run.census.guests()) {
+    needed += 1 + (run.fleet.named(record.assignment.gateway.value).zone == "z1");
+    epochs[guest] = record.assignment.epoch;
+  }
+  run.census.on_members = [&, pass_on = run.census.on_members](GuestId guest, const auto& before,
+                                                               const auto& after) {
+    for (const HostId& host : after) made += std::ranges::count(before, host) == 0;
+    pass_on(guest, before, after);
+  };
+  for (Machine& machine : run.fleet.machines()) {
+    if (machine.zone == "z1" && machine.role != Role::kController) run.fleet.kill(machine);
+  }
+  run.pass(1s);
+  run.await("every guest to serve", 30s, [&] {
+    return std::ranges::all_of(epochs, [&](const auto& guest) { return run.healthy(guest.first); });
+  });
+  for (const auto& [guest, record] : run.census.guests()) {
+    made += record.assignment.epoch.value - epochs.at(guest).value;
+  }
+  run.narration.say("{} moves were made, and {} needed", made, needed);
+  if (5 * made > 6 * needed)
+    run.narration.violation("{} moves were made, where {} were needed", made, needed);
+  return run.narration.fingerprint();
+}
+
+uint64_t leader_out_of_reach(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.controllers = 2 + seed % 2;
+  Simulation run(seed, tracing, setup);
+  const GuestId guest = run.census.guests().begin()->first;
+  run.pass(4s);
+  warm_up(run);
+
+  Nemesis nemesis(run);
+  const std::string leader = run.fleet.leader()->name;
+  const bool is_mute = run.random.percent(50), is_deaf = run.random.percent(50);
+  for (const Machine& other : run.fleet.machines()) {
+    if (is_mute && other.name != leader) nemesis.cut(leader, other.name, kForGood);
+    if (is_deaf && other.name != leader) nemesis.cut(other.name, leader, kForGood);
+  }
+  if (!is_mute && !is_deaf)
+    run.world.fabric.slow_down(leader, {run.random.between(150ms, 1s), 0ns});
+  run.pass(run.random.between(0ns, 1s));
+  run.fleet.kill(*seats_of(run, guest).front());
+  run.pass(10ms);
+  expect_replies(run, "a reply under another leader", 2s);
+  run.world.fabric.slow_down(leader, {0ns, 0ns});
+  return conclude(run, nemesis);
+}
+
+uint64_t zones_cut_apart(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_zoned_setup(seed, 24, 3, 6));
+  run.pass(4s);
+  warm_up(run);
+
+  Nemesis nemesis(run);
+  for (const Machine& one : run.fleet.machines()) {
+    for (const Machine& other : run.fleet.machines()) {
+      const bool are_apart = one.zone != other.zone && one.zone != "z3" && other.zone != "z3";
+      if (are_apart && one.role != Role::kController && other.role != Role::kController) {
+        nemesis.cut(one.name, other.name, kForGood);
+      }
+    }
+  }
+  for (int round = 0; round < 25; ++round) {
+    expect_replies(run, "a reply while two zones are apart", 2s);
+    run.pass(200ms);
+  }
+  return conclude(run, nemesis);
+}
+
+}  // namespace tercet::sim

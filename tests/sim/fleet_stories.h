@@ -1,0 +1,16 @@
+// Faults of the fleet as a whole, and of its leader.
+#pragma once
+
+#include <cstdint>
+
+namespace tercet::sim {
+
+// One of three zones dies, and all that is left shares one slow processor. Every guest must serve
+// again, with at most a fifth more moves than are needed.
+uint64_t zone_lost_with_little_cpu(uint64_t seed, bool tracing);
+// The leader is mute, deaf or far from every node, but reaches etcd. Then a host dies.
+uint64_t leader_out_of_reach(uint64_t seed, bool tracing);
+// Two zones cannot reach each other, and both reach the third.
+uint64_t zones_cut_apart(uint64_t seed, bool tracing);
+
+}  // namespace tercet::sim
