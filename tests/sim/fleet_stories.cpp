@@ -24,7 +24,7 @@ uint64_t zone_lost_with_little_cpu(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_zoned_setup(seed, 120, 15, 360));
   run.fleet.stop_recording();
   run.pass(4s);
-  run.world.fabric.cpu = {.per_message = 100us, .per_kib = 200us, .per_handshake = 8ms};
+  run.world.fabric.cpu = {.per_message = 50us, .per_kib = 100us, .per_handshake = 4ms};
 
   size_t needed = 0, made = 0;
   std::map<GuestId, Epoch> epochs;

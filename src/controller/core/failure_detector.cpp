@@ -91,6 +91,7 @@ void FailureDetector::tick() {
   }
   for (const uint64_t number : abandoned) close(number);
   excuse_common_silence();
+  excuse_common_lag();
   for (auto& [name, member] : members_) judge(name, member);
 }
 
@@ -110,6 +111,15 @@ void FailureDetector::excuse_common_silence() {
   for (Member* member : silent) {
     member->excused_until = std::max(member->excused_until, member->heard_at + limit);
   }
+}
+
+// When many nodes are behind etcd together, it is etcd that is slow, or a member of it is lost. The
+// leader sends them their records meanwhile.
+void FailureDetector::excuse_common_lag() {
+  const size_t stuck = std::ranges::count_if(members_, [](const auto& entry) {
+    return entry.second.liveness == Liveness::kUp && entry.second.stuck_for > timings::kRelistAfter;
+  });
+  if (are_many(stuck, members_.size())) many_were_stuck_at_ = ticked_at_;
 }
 
 // An excuse keeps a node from being found down. It does not bring back one that was.
@@ -246,10 +256,12 @@ void FailureDetector::hear(Member& member, const Heartbeat& heartbeat) {
     member.owed_since = now;
   }
   // A watch that advances is late, and not broken. To list again would only make it later.
-  const Duration stuck_for = now - std::max(member.owed_since, member.followed_since);
+  const Duration stuck_for = member.stuck_for =
+      now - std::max(member.owed_since, member.followed_since);
   member.behind = stuck_for > timings::kRelistAfter && now >= member.next_nudge;
   if (member.behind) member.next_nudge = now + timings::kRelistGap;
-  member.lost_track = stuck_for > timings::kMaxEtcdLag;
+  member.lost_track = stuck_for > timings::kMaxEtcdLag &&
+                      (member.lost_track || now - many_were_stuck_at_ > timings::kMaxEtcdLag);
 }
 
 // A gateway that has been deposed may not know it yet, and must not displace its successor's mark.

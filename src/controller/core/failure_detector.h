@@ -95,6 +95,8 @@ class FailureDetector {
     RealTime owed_since;
     RealTime followed_since;
     Store::Revision of_former_etcd = 0;  // It counts for nothing while the node repeats it.
+    Duration
+        stuck_for{};  // As of its last heartbeat: how long it has been behind, and not advanced.
     RealTime next_nudge;
     Store::Revision late_term = 0;  // Of its last LeaderIsLate,
     RealTime complained_at;         // and when that came.
@@ -118,6 +120,7 @@ class FailureDetector {
   void wake();
   void excuse_the_unheard();
   void excuse_common_silence();
+  void excuse_common_lag();
   void judge(const Name& name, Member& member, bool changed = false);
   bool is_overdue(Role role, const Member& member) const;
   Member* member_on(const Connection& connection);
@@ -133,6 +136,7 @@ class FailureDetector {
   Handler handler_;
   RealTime ticked_at_;
   RealTime woke_at_;
+  RealTime many_were_stuck_at_;
   RealTime all_greeted_at_;  // Until then, a node that dials joins a long queue.
 };
 

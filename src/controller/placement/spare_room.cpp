@@ -83,6 +83,7 @@ class LossForecast {
       free_ += machine.free;
       homeless_ -= machine.replicas;
     }
+    homeless_ -= std::min(homeless_, fleet.learners());
   }
 
   // Of the worst loss of one: the replicas for which there would be no slot, or no budget.
@@ -174,7 +175,7 @@ class LossForecast {
   std::vector<FailureDomain> machines_;
   std::vector<FailureDomain> zones_;
   size_t free_ = 0;
-  size_t homeless_ = 0;  // Replicas on hosts that are already down or draining.
+  size_t homeless_ = 0;  // Replicas on hosts that are down or draining, and have no learner yet.
   mutable std::optional<Fleet> settled_;
 };
 

@@ -17,9 +17,6 @@ constexpr int kTooManyMachines = 3;
 constexpr double kStarved = 0.15;
 constexpr double kPunctual = kStarved / 3;
 
-// More than chance and a few separate faults would explain.
-bool are_many(size_t in_trouble, size_t all) { return in_trouble > 2 + all / 16; }
-
 // A node that is gone for good, or by its own doing, says nothing of how the others fare.
 bool is_lost(const NodeStatus& node, RealTime now) {
   return node.hung_up || now - node.heard_at > timings::kLost;

@@ -14,6 +14,9 @@ enum class Liveness {
   kDown,     // Gone, silent, or not following etcd.
 };
 
+// More than chance and a few separate faults would explain.
+constexpr bool are_many(size_t in_trouble, size_t all) { return in_trouble > 2 + all / 16; }
+
 struct NodeStatus {
   uint64_t incarnation = 0;  // As registered in etcd.
   Liveness liveness = Liveness::kUnknown;

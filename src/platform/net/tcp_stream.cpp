@@ -162,6 +162,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
       connected_ = true;
       untried_ = {};
       if (finishing_) finish();
+      reader_->on_connected();
       update_watch();
     }
     if (writable && backlog() > 0 && send_backlog()) {

@@ -91,8 +91,9 @@ class Fabric::FakeListener final : public Listener {
 };
 
 Duration Fabric::charge(const End& from, const Packet& packet) {
-  const bool shakes_hands =
-      packet.kind == Packet::Kind::kOpen && listeners_.contains(from.connection->address);
+  const bool is_heard = listeners_.contains(from.connection->address);
+  if (!is_heard && packet.kind != Packet::Kind::kOpen) return 0ns;
+  const bool shakes_hands = is_heard && packet.kind == Packet::Kind::kOpen;
   const Duration cost = shakes_hands
                             ? cpu.per_handshake
                             : cpu.per_message + cpu.per_kib * std::ssize(packet.message) / 1024;
