@@ -301,6 +301,17 @@ paths:
       tags: [controller]
       responses:
         "204": {description: Done.}
+        "409": {$ref: "#/components/responses/Problem", description: "It is still up, or most of a guest's seats would be forgotten."}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/needed-nodes/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: The same, even if most of a guest's seats would then be forgotten.
+      operationId: forgetNeededNode
+      tags: [controller]
+      responses:
+        "204": {description: Done.}
         "409": {$ref: "#/components/responses/Problem", description: It is still up.}
         default: {$ref: "#/components/responses/Refusal"}
 
@@ -862,7 +873,7 @@ components:
         tenant: {type: string}
         url: {type: string}
         host_name: {type: string, description: Empty if it has none of its own.}
-        state: {enum: [starting, serving, halted], description: "A pause would tell of hosts, so it is not shown."}
+        state: {enum: [starting, serving, halted, quarantined], description: "A pause would tell of hosts, so it is not shown."}
         reason: {type: string, description: "Why it halted."}
         timing: {enum: [anchored, paper, none]}
         release: {enum: [scheduled, at-once]}
@@ -879,7 +890,7 @@ components:
         tenant: {type: string}
         url: {type: string}
         host_name: {type: string, description: Empty if it has none of its own.}
-        state: {enum: [starting, recovering, serving, paused, halted]}
+        state: {enum: [starting, recovering, serving, paused, halted, quarantined]}
         reason: {type: string, description: "Why it is not serving, or refuses requests."}
         timing: {enum: [anchored, paper, none]}
         release: {enum: [scheduled, at-once]}
@@ -989,6 +1000,7 @@ components:
         dry_run: {type: boolean, description: Change no guest.}
         lost: {type: array, items: {type: string}, description: Hosts whose disks are gone for good.}
         force: {type: array, items: {type: integer}, description: The ids of guests that are to be rebuilt even without a proof.}
+        guest: {type: string, description: "Only write the damaged record of this quarantined guest again. No host is asked."}
 
     Rebuild:
       type: object
@@ -1132,6 +1144,9 @@ components:
         guests_sharing_a_zone: {type: integer, description: "With two seats in one."}
         latency_bounds_ms: {type: array, items: {type: number}, description: "The last bucket has no bound."}
         format: {type: integer, description: "The newest format that is in use."}
+        damaged_records:
+          type: array
+          items: {type: object, properties: {key: {type: string}, damage: {type: string}, remedy: {type: string}}}
         etcd_silence_ms: {type: number, description: "Since etcd last confirmed a write of the leader's. The leader writes four times a second."}
 
     TenantStatus:

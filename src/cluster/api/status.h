@@ -165,6 +165,15 @@ struct QuotaView {
   TERCET_FIELDS(tenant, guests, max_guests, shares, free_shares_in_debt, leak_bound)
 };
 
+// A key of etcd whose value cannot be used.
+struct DamagedRecordView {
+  std::string key;
+  std::string damage;
+  std::string remedy;
+
+  TERCET_FIELDS(key, damage, remedy)
+};
+
 struct ClusterView {
   std::vector<HostView> hosts;
   std::vector<GatewayView> gateways;
@@ -180,13 +189,14 @@ struct ClusterView {
   uint32_t spare_zones = 0;
   uint32_t zones = 0;                  // That have hosts.
   uint32_t guests_sharing_a_zone = 0;  // With two seats in one.
+  std::vector<DamagedRecordView> damaged_records;
 
   // It was read from a TenantView.
   bool is_for_tenant() const { return controllers.empty(); }
 
   TERCET_FIELDS(hosts, gateways, controllers, guests, quotas, guests_without_spare,
                 latency_bounds_ms, etcd_silence_ms, format, spare_machines, spare_zones, zones,
-                guests_sharing_a_zone)
+                guests_sharing_a_zone, damaged_records)
 };
 
 struct TenantView {

@@ -68,9 +68,11 @@ class Uplink {
   // As a leader last gave it.
   Format cluster_format() const { return cluster_format_; }
   uint64_t incarnation() const { return self_.hello.incarnation; }
+  // It does this by itself at first, and whenever the leader does not know it.
+  void register_self();
 
  private:
-  void register_self();
+  bool is_damaged(const Store::Item& record) const;
   bool is_own(const Store::Item& record) const;
   bool is_predecessor(const Store::Item& record) const;
   void follow_controllers();

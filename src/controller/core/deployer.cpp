@@ -119,7 +119,11 @@ bool Deployer::is_taken(const std::string& host_name, const Guest* replaced) con
     return each.second.deployment.spec.host_name == host_name;
   };
   const auto of_gateway = [&](const auto& each) { return each.second.host_name() == host_name; };
+  const auto of_quarantined = [&](const auto& each) {
+    return each.second.spec.host_name == host_name;
+  };
   return std::ranges::any_of(state_.guests(), of_guest) ||
+         std::ranges::any_of(state_.quarantined(), of_quarantined) ||
          std::ranges::any_of(pending_, of_pending) ||
          std::ranges::any_of(state_.gateways(), of_gateway);
 }
@@ -155,6 +159,7 @@ Outcome<> Deployer::check(const Deployment& deployment) const {
 
 Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deployment) const {
   const GuestSpec& spec = deployment.spec;
+  if (state_.quarantined().contains(spec.name)) return name_is_taken(spec.name);
   const Guest* replaced = find_replaced(spec);
   if (const Guest* namesake = state_.find(spec.name); namesake != replaced) {
     if (!has_failed_to_start(namesake, spec.tenant) || !may_hold_inputs(*namesake))
@@ -391,8 +396,9 @@ void Deployer::seat(const std::string& name) {
   if (deployment.least_format > state_.format()) {
     return finish(name,
                   refuse(Kind::kConflict,
-                         "the backup is of format {}, and this cluster still uses {}: finish "
+                         "the {} format {}, and this cluster still uses {}: finish "
                          "its upgrade first. `tercet status` names the nodes that it waits for",
+                         deployment.spec.origin.empty() ? "module needs" : "backup is of",
                          number_of(deployment.least_format), number_of(state_.format())));
   }
   if (!spec.origin.empty() && state_.format() >= Format::kThird)

@@ -13,6 +13,11 @@ namespace {
 
 using namespace cluster;
 
+void sort_by_name(std::vector<GuestStatus>& guests) {
+  std::ranges::sort(guests, {},
+                    [](const GuestStatus& guest) -> const std::string& { return guest.spec.name; });
+}
+
 GuestYields yields_of(const placement::Fleet& fleet, GuestId guest) {
   const auto named = [&](const std::vector<placement::Place>& places) {
     std::vector<HostId> hosts;
@@ -22,6 +27,12 @@ GuestYields yields_of(const placement::Fleet& fleet, GuestId guest) {
   };
   const placement::Yields yields = find_yields(fleet, guest);
   return {named(yields.meets_own_on), yields.covered_by, named(yields.shares_gateway_on)};
+}
+
+GuestStatus describe_quarantined(const QuarantinedGuest& guest) {
+  return {.spec = guest.spec,
+          .reason = is_quarantined(guest.spec.name).value().message,
+          .is_quarantined = true};
 }
 
 }  // namespace
@@ -91,14 +102,19 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
 
 Outcome<GuestStatus> StatusReporter::guest_status(const std::string& name) const {
   if (const Guest* guest = state_.find(name)) return describe(*guest);
+  const auto quarantined = state_.quarantined().find(name);
+  if (quarantined != state_.quarantined().end()) return describe_quarantined(quarantined->second);
   return no_such_guest(name);
 }
 
 Status StatusReporter::status_of(const Tenant& tenant) const {
-  std::vector<const Guest*> guests = state_.list_guests_of(tenant);
-  std::ranges::sort(guests, {}, &Guest::name);
   Status status;
-  for (const Guest* guest : guests) status.guests.push_back(describe(*guest));
+  for (const Guest* guest : state_.list_guests_of(tenant))
+    status.guests.push_back(describe(*guest));
+  for (const auto& [name, guest] : state_.quarantined()) {
+    if (guest.spec.tenant == tenant) status.guests.push_back(describe_quarantined(guest));
+  }
+  sort_by_name(status.guests);
   return status;
 }
 
@@ -107,8 +123,10 @@ bool StatusReporter::is_up(Role role, const std::string& id) const {
 }
 
 Status StatusReporter::status(const ControllerRecord& self) const {
-  Status status{
-      .quotas = shares_.status(), .etcd_silence = chain_.silence(), .format = state_.format()};
+  Status status{.quotas = shares_.status(),
+                .etcd_silence = chain_.silence(),
+                .format = state_.format(),
+                .damaged_records = damaged_.all()};
   std::map<GatewayId, uint32_t> owned;
   status.guests.reserve(state_.guests().size());
   for (const auto& [name, id] : state_.names()) {
@@ -123,6 +141,12 @@ Status StatusReporter::status(const ControllerRecord& self) const {
   status.spare_machines = spare.machines;
   status.spare_zones = spare.zones;
   status.zones = state_.fleet().zones();
+  for (const auto& [name, guest] : state_.quarantined()) {
+    status.guests.push_back(describe_quarantined(guest));
+    status.damaged_records.push_back(
+        {keys::kGuests + name, guest.damage, fmt::format("run `tercet rebuild {}`", name)});
+  }
+  if (!state_.quarantined().empty()) sort_by_name(status.guests);
 
   for (const auto& [id, record] : state_.hosts()) {
     const bool works = health_.is_up(id) && !health_.has_hung_disk(id);
@@ -135,7 +159,7 @@ Status StatusReporter::status(const ControllerRecord& self) const {
   // Not from the mirror, which may not yet show the record that its election wrote.
   status.controllers.push_back({self, true, true});
   for (const Store::Item& item : mirror_.under(keys::kControllers)) {
-    if (const auto record = context_.read<ControllerRecord>(item);
+    if (const auto record = context_.read<ControllerRecord>(item).if_sound();
         record && record->id != self.id) {
       status.controllers.push_back({*record, is_up(Role::kController, record->id), false});
     }
