@@ -117,7 +117,7 @@ struct PingHosts {
 };
 
 // From a gateway, from format 4 on, ten times a second for as long as there are any: these hosts
-// have given it no timely answer for kUnreachedAfter.
+// have given it no timely answer: see kPingPatience.
 struct UnreachedHosts {
   std::vector<HostId> hosts;
 

@@ -30,8 +30,8 @@ struct Member {
   TERCET_FIELDS(host, address, machine)
 };
 
-// A gateway tells the leader of a host that has given it no timely answer for this long.
-constexpr Duration kUnreachedAfter = 700ms;
+// A gateway tells the leader of a host that has given no timely answer so long after a ping.
+constexpr Duration kPingPatience = 400ms;
 
 // A replica under construction beside the three seats.
 struct Learner {

@@ -65,6 +65,7 @@ SeatReconciler::SeatReconciler(const cluster::Context& context, ClusterState& st
   for (const auto& [id, guest] : state.guests()) {
     if (const auto& learner = guest.assignment().learner) {
       troubled_[id].stand_in = learner->member.host;
+      if (repairs.room() > 0) repairs.begin(guest, context.loop.now());
     }
   }
 }

@@ -12,14 +12,13 @@ void BrokenPaths::on_report(const GatewayId& gateway, const std::vector<HostId>&
   for (const HostId& host : unreached) {
     const auto known = before.find(host);
     Path& path = report.paths[host] =
-        known == before.end() ? Path{now - kUnreachedAfter} : known->second;
+        known == before.end() ? Path{now - kPingPatience} : known->second;
     const NodeStatus status = status_of(host);
     const bool is_punctual = status.liveness == Liveness::kUp && !status.overdue &&
                              status.load.delay < timings::kPathMargin &&
                              status.load.strained_at < now - timings::kStormWindow;
-    const bool was_heard_meanwhile =
-        status.heard_at > path.unanswered_since + timings::kPathMargin * 3 &&
-        status.heard_at < now - timings::kPathMargin;
+    const bool was_heard_meanwhile = status.heard_at > path.pinged_at + timings::kPathMargin &&
+                                     status.heard_at < now - timings::kPathMargin;
     path.is_confirmed = is_punctual && (path.is_confirmed || was_heard_meanwhile);
   }
 }

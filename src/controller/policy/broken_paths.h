@@ -26,7 +26,7 @@ class BrokenPaths {
 
  private:
   struct Path {
-    RealTime unanswered_since;
+    RealTime pinged_at;
     bool is_confirmed = false;
   };
   struct Report {

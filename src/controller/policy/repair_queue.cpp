@@ -24,9 +24,16 @@ bool is_being_repaired(const Observation& seen, const Guest& guest) {
 void RepairQueue::review(const Observation& seen) {
   std::erase_if(under_way_, [&](const auto& entry) {
     const Guest* guest = seen.find(entry.first);
-    return !guest || !is_being_repaired(seen, *guest) ||
-           seen.now - entry.second.began_at > timings::kRepairTurn;
+    if (guest && is_being_repaired(seen, *guest)) return false;
+    if (guest && guest->is(GuestState::kServing))
+      last_success_began_at_ = std::max(last_success_began_at_, entry.second.began_at);
+    return true;
   });
+  // If later ones succeed, it is slow for reasons of its own. If none does, more would not help.
+  const RealTime too_old =
+      std::max(seen.now - timings::kLongestRepairTurn,
+               std::min(seen.now - timings::kRepairTurn, last_success_began_at_));
+  std::erase_if(under_way_, [&](const auto& entry) { return entry.second.began_at < too_old; });
   tenants_under_way_.clear();
   for (const auto& [guest, repair] : under_way_) tenants_under_way_.insert(repair.tenant);
 }

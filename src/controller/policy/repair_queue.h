@@ -60,6 +60,7 @@ class RepairQueue {
   std::map<std::pair<Harm, GuestId>, Tenant> waiting_;
   std::map<GuestId, Harm> harms_;  // Of those that wait.
   bool are_orphans_waiting_ = false;
+  RealTime last_success_began_at_;
 };
 
 }  // namespace tercet::controller

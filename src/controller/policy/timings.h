@@ -81,8 +81,10 @@ constexpr Duration kLost = 2500ms;
 
 // ---- The queue of repairs: see repair_queue.h
 
-// A repair that takes longer goes on, but gives up its place.
+// A repair that takes longer goes on, but gives up its place if a later one has succeeded,
 constexpr Duration kRepairTurn = 5s;
+// and after this in any case.
+constexpr Duration kLongestRepairTurn = 30s;
 // While repairs are congested, a gateway that is silent on a live machine has this long.
 constexpr Duration kSilenceInCongestion = 5s;
 // A learner whose host is alive has this long, where another would be no quicker. It doubles with

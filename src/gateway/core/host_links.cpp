@@ -127,7 +127,8 @@ void HostLinks::check_reach() {
   for (auto& [member, channel] : channels_) {
     if (!channel.awaits_answer && !channel.is_far) continue;
     if (++channel.untimely_checks % kChecksPerPing == 0) send_frame(channel);
-    if (channel.untimely_checks * kReachCheckPeriod >= kUnreachedAfter)
+    if (channel.untimely_checks * kReachCheckPeriod >=
+        kChecksPerPing * kReachCheckPeriod + kPingPatience)
       unreached.push_back(member.host);
   }
   if (!unreached.empty()) handler_.on_unreached(std::move(unreached));

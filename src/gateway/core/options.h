@@ -43,7 +43,7 @@ struct GatewayOptions {
   std::function<void(const GuestReport&)> on_report;
   // See protocol::Sequencer::take_mark().
   std::function<void(GuestId, const SavedMark&)> on_barely_saved;
-  // Optional. Ten times a second, while any hosts have given no timely answer for kUnreachedAfter.
+  // Optional. Ten times a second, while any hosts have given no timely answer: see kPingPatience.
   std::function<void(std::vector<HostId>)> on_unreached;
   // Makes a voted outbound call. The call's views last only until this returns. Every gateway that
   // makes it is given the same `number`.

@@ -63,6 +63,9 @@ class Fabric::FakeLink final : public Link {
   size_t backlog() const override {
     return end_->outgoing_bytes - std::min(end_->outgoing_bytes, fabric_.kernel_buffer);
   }
+  bool is_acknowledged() const override {
+    return end_->peer->loop && is_open(*end_) && is_open(*end_->peer);
+  }
   const NodeIdentity* peer() const override {
     const std::optional<NodeIdentity>& identity = end_->peer->machine->identity;
     return identity ? &*identity : nullptr;
