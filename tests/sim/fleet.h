@@ -37,6 +37,7 @@ class Fleet {
     FakeLoop::Pace pace;
     host::Host::Options host;
     gateway::GatewayOptions gateway;
+    bool has_real_callers = false;          // See RealCaller.
     FormatRange formats = known_formats();  // That nodes say they know.
     size_t zones = 0;                       // The labels are dealt out to these in turn.
     uint32_t slots = kSlots;

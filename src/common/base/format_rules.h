@@ -13,6 +13,14 @@ struct Rule {
   constexpr bool operator()(Format format) const { return format >= first; }
 };
 
+// Entries say when outputs were held, and a guest with an open call does not count that time.
+constexpr Rule marks_held_spans{Format::kFourth};
+// Requests wait while a guest is near its limit of open calls or of open requests.
+constexpr Rule holds_requests_near_limits{Format::kFourth};
+// A guest's settings can name origins that honour idempotency keys.
+constexpr Rule has_idempotent_origins{Format::kFourth};
+// A former gateway lists the epochs in which it did not send a call.
+constexpr Rule lists_unsent_epochs{Format::kFourth};
 // No poll ends a step of an upgrade, and an upgrade has UpgradeTerms.
 constexpr Rule upgrades_by_stated_steps{Format::kFourth};
 // A crash is undone though the guest has taken results since the request, and it gets those again.
@@ -22,5 +30,9 @@ constexpr Rule redelivers_results{Format::kFourth};
 constexpr Rule relays_checked_token{Format::kThird};
 // Nodes tell the controllers of hosts that they cannot reach, and of a leader that answers late.
 constexpr Rule reports_broken_paths{Format::kFourth};
+
+// A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
+// commits cost, so it goes by the format of the guest's settings.
+constexpr Rule manages_store_space{Format::kFourth};
 
 }  // namespace tercet::format_rules

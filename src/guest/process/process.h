@@ -24,7 +24,11 @@ class Process {
   VirtualTime now() const { return context_.now(); }
   uint64_t instructions() const { return context_.instance.instructions(); }
   // When a process that is not running will wake by itself, or kNever.
-  VirtualTime deadline() const { return context_.state.deadline; }
+  VirtualTime deadline() const {
+    if (is_uptime_stopped()) [[unlikely]]
+      return context_.state.deadline > *context_.uptime_stopped_at ? kNever : now();
+    return context_.state.deadline;
+  }
   const std::string& halt_reason() const { return context_.state.halt_reason; }
 
   // Of a process that has halted: one line for each of its innermost calls.
@@ -35,6 +39,8 @@ class Process {
   std::string name_of(uint32_t function) const { return executable_.module.name_of(function); }
   bool has_waited() const { return context_.state.has_waited; }
   size_t file_count() const { return context_.files->names().size(); }
+  bool is_store_full() const { return context_.is_store_full(); }
+  DataFill data_fill() const { return files::measure_fill(*context_.files); }
   bool has_mounted_files() const { return context_.files.is_mounted(); }
   bool is_server() const { return context_.server.has_value(); }
   const Executable& executable() const { return executable_; }
@@ -92,6 +98,12 @@ class Process {
   void set_speed(uint32_t mips) { context_.state.clock.set_speed(instructions(), mips); }
   WallTime calendar_origin() const { return context_.state.calendar_origin; }
   void set_calendar_origin(WallTime origin) { context_.state.calendar_origin = origin; }
+  // The guest's monotonic clock stands in between, and so does the timeout of any wait.
+  void stop_uptime(VirtualTime at);
+  void resume_uptime(VirtualTime at);
+  bool is_uptime_stopped() const { return context_.uptime_stopped_at.has_value(); }
+  // While it stands: what deadline() would be after resume_uptime(at).
+  VirtualTime deadline_if_resumed(VirtualTime at) const;
   // All that jumps and charges change.
   struct Moment {
     uint64_t instructions;

@@ -246,6 +246,10 @@ void Replica::skip_to(VirtualTime time) {
   change_idly([&] { parts_->engine->skip_to(time); });
 }
 
+void Replica::hold(const HeldSpan& span) {
+  change_idly([&] { parts_->engine->hold(span); });
+}
+
 bool Replica::is_core_unchanged() const {
   return parts_->idle_core == parts_->memories.hasher.bytes(parts_->engine->save());
 }
@@ -260,6 +264,8 @@ void Replica::change_idly(const std::function<void()>& change) {
 Lifecycle Replica::lifecycle() const { return parts_->engine->lifecycle(); }
 
 uint64_t Replica::crashes() const { return parts_->engine->crashes(); }
+
+std::optional<DataFill> Replica::data_fill() const { return parts_->engine->data_fill(); }
 
 Bytes Replica::unlisted_key_seed() const {
   return spec().inherited_key_seed.value.empty() ? parts_->engine->inherited_key_seed() : Bytes();

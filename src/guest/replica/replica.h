@@ -14,7 +14,9 @@
 
 #include "common/base/result.h"
 #include "common/model/clock_setting.h"
+#include "common/model/data_fill.h"
 #include "common/model/exchange.h"
+#include "common/model/held_span.h"
 #include "common/model/lifecycle.h"
 #include "common/model/page_sum.h"
 #include "common/model/snapshot.h"
@@ -61,6 +63,9 @@ class Replica {
   // Moves the clock forward without running, as after a suspension. Only at a reached horizon.
   // Inputs that are due by `time` all seem to have come then, and ahead of any timeout.
   void skip_to(VirtualTime time);
+  // Its outputs are held in this span: see HeldClock. It must have run to the span's start, or be
+  // about to skip there.
+  void hold(const HeldSpan& span);
   // Corrects its calendar and the age of its keys. Only at a reached horizon.
   void set_clocks(const ClockSetting& clocks);
   // For its state and its hash, from now on. An earlier one than it has changes nothing.
@@ -87,6 +92,8 @@ class Replica {
   Lifecycle lifecycle() const;
   // Those that cost only their request, since its format began to count them.
   uint64_t crashes() const;
+  // Empty during an upgrade or the undoing of a crash, when its files may be taken back.
+  std::optional<DataFill> data_fill() const;
   // The secret of a restored guest's keys, if its settings lack that. Otherwise it is empty.
   Bytes unlisted_key_seed() const;
   // When it next has something to do, given no more deliveries. Empty if never.

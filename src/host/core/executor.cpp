@@ -97,6 +97,12 @@ bool Executor::take(const protocol::Skip& skip, Slice& slice) {
   return true;
 }
 
+bool Executor::take(const protocol::HoldOutputs& hold, Slice& slice) {
+  if (!run_to(hold.time, slice)) return false;
+  replica_->hold(hold.span);
+  return true;
+}
+
 bool Executor::take(const protocol::SetClocks& order, Slice& slice) {
   if (!run_to(order.time, slice)) return false;
   replica_->set_clocks(order.setting);
@@ -218,7 +224,8 @@ protocol::GuestDemand Executor::demand() const {
                             protocol::kLongReplayInstructions,
           .snapshot_pages = static_cast<uint32_t>(snapshot_size_ / kPageSize),
           .crashes = {replica_->crashes()},
-          .key_seed = {replica_->unlisted_key_seed()}};
+          .key_seed = {replica_->unlisted_key_seed()},
+          .data_fill = {replica_->data_fill()}};
 }
 
 }  // namespace tercet::host
