@@ -65,7 +65,7 @@ SeatReconciler::SeatReconciler(const cluster::Context& context, ClusterState& st
   for (const auto& [id, guest] : state.guests()) {
     if (const auto& learner = guest.assignment().learner) {
       troubled_[id].stand_in = learner->member.host;
-      if (repairs.room() > 0) repairs.begin(guest, context.loop.now());
+      repairs.begin(guest, context.loop.now());
     }
   }
 }
@@ -237,7 +237,7 @@ void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
                            describe(add.serves.need),
                            stood_by ? "calling the standby" : "building a replica", add.host));
   const RealTime now = context_.loop.now();
-  if (repairs_.room() > 0) repairs_.begin(guest, now);
+  if (!stood_by) repairs_.begin(guest, now);
   if (add.paid_from) budget_.charge(*add.paid_from, now);
   if (add.serves.need == Need::kLate) {
     budget_.charge_for_a_late_seat(guest.tenant(), state_.guests_of(guest.tenant()), now);

@@ -329,6 +329,17 @@ bool Health::is_restless(const Guest& guest) const {
   return found != accused_by_.end() && found->second.size() > guest.assignment().seats.size();
 }
 
+bool Health::do_most_gateways_lag(const Gateways& gateways, RealTime now) const {
+  int lagging_less_punctual = 0;
+  for (const auto& [id, record] : gateways) {
+    const NodeStatus status = status_of(id);
+    if (is_lost(status, now)) continue;
+    const Duration overdue_by = now - status.heard_at - cluster::heartbeat_period(Role::kGateway);
+    lagging_less_punctual += status.load.delay + std::max(overdue_by, 0ns) > timings::kLag ? 1 : -1;
+  }
+  return lagging_less_punctual > 0;
+}
+
 bool Health::is_available(const GatewayId& gateway) const {
   const NodeStatus status = status_of(gateway);
   return status.liveness == Liveness::kUp && !status.leaving;

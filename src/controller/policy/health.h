@@ -96,6 +96,8 @@ class Health {
 
   // ---- Gateways
 
+  // Of those that are not lost. They beat often, so this is the first sign of too much work.
+  bool do_most_gateways_lag(const Gateways& gateways, RealTime now) const;
   // It is up, and is not shutting down.
   bool is_available(const GatewayId& gateway) const;
   Duration silence_of(const GatewayId& gateway, RealTime now) const {

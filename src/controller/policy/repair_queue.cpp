@@ -8,6 +8,9 @@
 namespace tercet::controller {
 namespace {
 
+constexpr size_t kOpeningPerTick = 8;
+constexpr size_t kClosingPerTick = 4;
+
 // A recovery that has no quorum of hosts takes nobody's time, and nor does a learner that is ready.
 bool is_being_repaired(const Observation& seen, const Guest& guest) {
   const Assignment& assignment = guest.assignment();
@@ -22,6 +25,11 @@ bool is_being_repaired(const Observation& seen, const Guest& guest) {
 }  // namespace
 
 void RepairQueue::review(const Observation& seen) {
+  do_gateways_lag_ = seen.health.do_most_gateways_lag(seen.gateways, seen.now);
+  window_ =
+      std::clamp(do_gateways_lag_ ? window_ - kClosingPerTick : under_way_.size() + kOpeningPerTick,
+                 kSmallestWindow, kLargestWindow);
+
   std::erase_if(under_way_, [&](const auto& entry) {
     const Guest* guest = seen.find(entry.first);
     if (guest && is_being_repaired(seen, *guest)) return false;
@@ -38,16 +46,20 @@ void RepairQueue::review(const Observation& seen) {
   for (const auto& [guest, repair] : under_way_) tenants_under_way_.insert(repair.tenant);
 }
 
-// What can wait never congests the queue.
-bool RepairQueue::has_room_for(Harm harm) const {
-  return !are_orphans_waiting_ &&
-         under_way_.size() < (harm == Harm::kCanWait ? kMostUnderWay / 2 : kMostUnderWay);
+bool RepairQueue::is_congested() const {
+  const bool do_lost_seats_wait =
+      !waiting_.empty() && waiting_.begin()->first.first == Harm::kHostIsLost;
+  return are_orphans_waiting_ || do_lost_seats_wait || under_way_.size() > half_capacity();
 }
 
-// Nor does what one tenant can bring about.
+bool RepairQueue::has_room_for(Harm harm) const {
+  if (are_orphans_waiting_ || room() == 0) return false;
+  return harm != Harm::kCanWait || under_way_.size() < half_capacity();
+}
+
 bool RepairQueue::is_within_share(const Tenant& tenant, Harm harm) const {
   return harm == Harm::kHostIsLost || tenant.empty() ||
-         tenants_under_way_.count(tenant) < kMostUnderWay / 3;
+         tenants_under_way_.count(tenant) < half_capacity();
 }
 
 bool RepairQueue::admit_or_enqueue(const Guest& guest, Harm harm) {
@@ -56,6 +68,7 @@ bool RepairQueue::admit_or_enqueue(const Guest& guest, Harm harm) {
   if (has_room_for(harm) && is_within_share(guest.tenant(), harm)) return true;
   waiting_[{harm, guest.id()}] = guest.tenant();
   harms_[guest.id()] = harm;
+  TERCET_CHECK(harms_.size() == waiting_.size());
   return false;
 }
 
@@ -78,7 +91,6 @@ void RepairQueue::begin(const Guest& guest, RealTime now) {
   withdraw(guest.id());
   if (under_way_.try_emplace(guest.id(), Repair{guest.tenant(), now}).second)
     tenants_under_way_.insert(guest.tenant());
-  TERCET_CHECK(under_way_.size() <= kMostUnderWay);
 }
 
 }  // namespace tercet::controller

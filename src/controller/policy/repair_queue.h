@@ -2,8 +2,9 @@
 //
 // Each repair costs records, handshakes and a replay. When a zone is lost, 2,700 are due at once.
 // If all began, none would end in time, and nodes that were only busy with them would be taken for
-// dead, which calls for more repairs. So only about one machine's worth are under way, and the rest
-// wait in the order of their harm. With little CPU, repair is then slower, but no larger.
+// dead, which calls for more repairs. So at most one machine's worth are under way, and the rest
+// wait in the order of their harm. That window opens within a quarter of a second, and closes again
+// while the gateways' heartbeats come late. With little CPU, repair is then slower, but no larger.
 //
 // A guest waits or is under way, never both. One that is under way may take further steps.
 #pragma once
@@ -24,13 +25,14 @@ class RepairQueue {
     kCanWait,
   };
 
-  static constexpr size_t kMostUnderWay = 96;
+  static constexpr size_t kSmallestWindow = 16;
+  static constexpr size_t kLargestWindow = 96;
 
   // Frees the places of the repairs that have ended. Call it on each tick.
   void review(const Observation& seen);
 
   // How many guests may be given another gateway now.
-  size_t room() const { return kMostUnderWay - under_way_.size(); }
+  size_t room() const { return window_ - std::min(window_, under_way_.size()); }
   // No seat is replaced meanwhile.
   void set_orphans_waiting(bool are_waiting) { are_orphans_waiting_ = are_waiting; }
 
@@ -41,10 +43,11 @@ class RepairQueue {
   void withdraw(GuestId guest);
   bool is_waiting(GuestId guest) const { return harms_.contains(guest); }
 
-  // Requires room, unless the guest is under way.
+  // Records a fact, and checks nothing.
   void begin(const Guest& guest, RealTime now);
 
-  bool is_congested() const { return under_way_.size() > kMostUnderWay / 2; }
+  // There is more to repair than the cluster does at once. One tenant cannot bring that about.
+  bool is_congested() const;
 
  private:
   struct Repair {
@@ -52,6 +55,7 @@ class RepairQueue {
     RealTime began_at;
   };
 
+  size_t half_capacity() const { return (do_gateways_lag_ ? kSmallestWindow : kLargestWindow) / 2; }
   bool has_room_for(Harm harm) const;
   bool is_within_share(const Tenant& tenant, Harm harm) const;
 
@@ -59,6 +63,8 @@ class RepairQueue {
   std::multiset<Tenant> tenants_under_way_;
   std::map<std::pair<Harm, GuestId>, Tenant> waiting_;
   std::map<GuestId, Harm> harms_;  // Of those that wait.
+  size_t window_ = kSmallestWindow;
+  bool do_gateways_lag_ = false;
   bool are_orphans_waiting_ = false;
   RealTime last_success_began_at_;
 };

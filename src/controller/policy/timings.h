@@ -81,6 +81,9 @@ constexpr Duration kLost = 2500ms;
 
 // ---- The queue of repairs: see repair_queue.h
 
+// Fewer repairs are begun while most gateways' heartbeats are this late. A build takes a dozen
+// hops.
+constexpr Duration kLag = 50ms;
 // A repair that takes longer goes on, but gives up its place if a later one has succeeded,
 constexpr Duration kRepairTurn = 5s;
 // and after this in any case.

@@ -97,7 +97,10 @@ void HostLinks::on_frame(Channel& channel, const SharedBytes& frame) {
   channel.awaits_answer = false;
   // In seconds, since a host may give any number, and the sum must not overflow.
   if (const auto echo = opened->first.echo) {
-    channel.is_far = to_seconds(*echo) + to_seconds(*channel.echo) > to_seconds(kFarRoundTrip);
+    const bool is_far = to_seconds(*echo) + to_seconds(*channel.echo) > to_seconds(kFarRoundTrip);
+    // A host that has just woken seems far too, until it has been pinged.
+    if (is_far && !channel.is_far) channel.untimely_checks = kChecksPerPing - 1;
+    channel.is_far = is_far;
   }
   if (!channel.is_far) channel.untimely_checks = 0;
 
