@@ -123,6 +123,10 @@ void Controller::tick() {
 }
 
 Election::Incumbent Controller::judge_incumbent() const {
+  const std::optional<ControllerRecord> incumbent =
+      detector_.were_many_lost_lately() ? leader() : std::nullopt;
+  if (incumbent && !detector_.status_of(Role::kController, incumbent->id).hung_up)
+    return Election::Incumbent::kBusy;
   if (detector_.do_most_find_late(mirror_.get(keys::kLeader).modified))
     return Election::Incumbent::kLateForMost;
   return uplink_->hears_leader() ? Election::Incumbent::kAnswers : Election::Incumbent::kSilent;

@@ -30,10 +30,10 @@ void Election::consider(Incumbent incumbent) {
                         mirror_.get(keys::kControllers + self_.id).value == print_record(self_);
   // If it is the leader's work that makes it late, then the lead must not go round and round.
   const bool challenges = incumbent == Incumbent::kLateForMost && now >= next_challenge_;
-  if (!own_name && !challenges &&
-      now - seen_at_ < (incumbent == Incumbent::kAnswers ? timings::kLeaderTimeout
-                                                         : timings::kUnheardLeaderTimeout))
-    return;
+  const Duration timeout = incumbent == Incumbent::kBusy      ? timings::kBusyLeaderTimeout
+                           : incumbent == Incumbent::kAnswers ? timings::kLeaderTimeout
+                                                              : timings::kUnheardLeaderTimeout;
+  if (!own_name && !challenges && now - seen_at_ < timeout) return;
   auto pulse = context_.read<PulseRecord>(item).if_sound();
   if (!pulse && is_of_another_release(*item.value)) return stand_back();
   // With a damaged pulse the last guest id is lost. The leader goes on from the highest in use.

@@ -21,6 +21,7 @@ class Election {
   // What is known of the leader, beside its pulse.
   enum class Incumbent {
     kAnswers,
+    kBusy,         // With the repair of many lost nodes.
     kSilent,       // To this controller.
     kLateForMost,  // Most nodes get timely answers from this controller, and not from it.
   };

@@ -122,6 +122,15 @@ void FailureDetector::excuse_common_lag() {
   if (are_many(stuck, members_.size())) many_were_stuck_at_ = ticked_at_;
 }
 
+void FailureDetector::count_a_loss(RealTime now) {
+  constexpr size_t kMany = 20;
+  losses_.push_back(now);
+  if (losses_.size() < kMany) return;
+  if (now - losses_.front() < timings::kSettlingTime)
+    mass_repair_until_ = now + timings::kMassRepair;
+  losses_.pop_front();
+}
+
 // An excuse keeps a node from being found down. It does not bring back one that was.
 void FailureDetector::judge(const Name& name, Member& member, bool changed) {
   const RealTime now = context_.loop.now();
@@ -145,6 +154,7 @@ void FailureDetector::judge(const Name& name, Member& member, bool changed) {
                              : heard        ? "it does not follow etcd"
                                             : "it is silent"));
   }
+  if (liveness == Liveness::kDown && member.liveness != liveness) count_a_loss(now);
   member.liveness = liveness;
   if (term_ != 0) handler_.on_change(name.first, name.second);
 }

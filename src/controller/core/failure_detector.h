@@ -65,6 +65,8 @@ class FailureDetector {
   bool is_cut_off_from(Role role) const;
   // Most of the gateways that are up, or of the hosts, say that the leader of `term` answers late.
   bool do_most_find_late(Store::Revision term) const;
+  // Several machines' worth have gone down together: see timings::kMassRepair.
+  bool were_many_lost_lately() const { return ticked_at_ < mass_repair_until_; }
 
  private:
   using Name = std::pair<Role, std::string>;
@@ -121,6 +123,7 @@ class FailureDetector {
   void excuse_the_unheard();
   void excuse_common_silence();
   void excuse_common_lag();
+  void count_a_loss(RealTime now);
   void judge(const Name& name, Member& member, bool changed = false);
   bool is_overdue(Role role, const Member& member) const;
   Member* member_on(const Connection& connection);
@@ -136,6 +139,8 @@ class FailureDetector {
   Handler handler_;
   RealTime ticked_at_;
   RealTime woke_at_;
+  std::deque<RealTime> losses_;  // The last few.
+  RealTime mass_repair_until_;
   RealTime many_were_stuck_at_;
   RealTime all_greeted_at_;  // Until then, a node that dials joins a long queue.
 };

@@ -9,7 +9,9 @@ namespace tercet::controller {
 namespace {
 
 constexpr size_t kOpeningPerTick = 8;
-constexpr size_t kClosingPerTick = 4;
+// Of the ceiling. Most of a repair's cost comes long after its start, so a quick rise overshoots.
+constexpr double kFallPerTick = 8;
+constexpr double kRisePerTick = 0.5;
 
 // A recovery that has no quorum of hosts takes nobody's time, and nor does a learner that is ready.
 bool is_being_repaired(const Observation& seen, const Guest& guest) {
@@ -26,9 +28,9 @@ bool is_being_repaired(const Observation& seen, const Guest& guest) {
 
 void RepairQueue::review(const Observation& seen) {
   do_gateways_lag_ = seen.health.do_most_gateways_lag(seen.gateways, seen.now);
-  window_ =
-      std::clamp(do_gateways_lag_ ? window_ - kClosingPerTick : under_way_.size() + kOpeningPerTick,
-                 kSmallestWindow, kLargestWindow);
+  ceiling_ = std::clamp<double>(ceiling_ + (do_gateways_lag_ ? -kFallPerTick : kRisePerTick),
+                                kSmallestWindow, kLargestWindow);
+  window_ = std::clamp<size_t>(under_way_.size() + kOpeningPerTick, kSmallestWindow, ceiling_);
 
   std::erase_if(under_way_, [&](const auto& entry) {
     const Guest* guest = seen.find(entry.first);

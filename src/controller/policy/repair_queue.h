@@ -64,6 +64,7 @@ class RepairQueue {
   std::map<std::pair<Harm, GuestId>, Tenant> waiting_;
   std::map<GuestId, Harm> harms_;  // Of those that wait.
   size_t window_ = kSmallestWindow;
+  double ceiling_ = kLargestWindow;  // Of the window.
   bool do_gateways_lag_ = false;
   bool are_orphans_waiting_ = false;
   RealTime last_success_began_at_;

@@ -221,8 +221,10 @@ bool keeps_its_seat_for_now(const Observation& seen, const Guest& guest) {
 bool may_be_only_slow(const Observation& seen, const Guest& guest,
                       const ReplacementHistory& history) {
   constexpr unsigned kMostDoublings = 4;
+  const unsigned doublings =
+      history.learners_given_up + (seen.health.are_repairs_congested() ? 2 : 0);
   const Duration patience =
-      timings::kSlowLearnerPatience * (1 << std::min(history.learners_given_up, kMostDoublings));
+      timings::kSlowLearnerPatience * (1 << std::min(doublings, kMostDoublings));
   return seen.health.is_up(guest.assignment().learner->member.host) &&
          seen.now - history.learner_added_at.value_or(guest.epoch_since) < patience;
 }

@@ -31,6 +31,11 @@ constexpr Duration kWakingDoubt = 1s;
 constexpr Duration kIsolationLimit = 3s;
 // but only this often. If the nodes are really gone, all find so, and one had better stay.
 constexpr Duration kResignationGap = 20s;
+// For this long after many nodes were lost, the leader is busy with that. Another would be no less
+// so, and each election makes more work.
+constexpr Duration kMassRepair = 60s;
+// So a leader whose link is still open then has this long for each pulse.
+constexpr Duration kBusyLeaderTimeout = 5s;
 // Short, since etcd may be electing a leader of its own while guests wait.
 constexpr Duration kEtcdRetry = 50ms;
 // Callers are then told that the outcome of their change is unknown.
@@ -91,7 +96,7 @@ constexpr Duration kLongestRepairTurn = 30s;
 // While repairs are congested, a gateway that is silent on a live machine has this long.
 constexpr Duration kSilenceInCongestion = 5s;
 // A learner whose host is alive has this long, where another would be no quicker. It doubles with
-// each that the guest has given up.
+// each that the guest has given up, and twice more in congestion.
 constexpr Duration kSlowLearnerPatience = 2s;
 
 // ---- Nodes' own measure of their load

@@ -68,7 +68,7 @@ class NetworkFaults::Pipe final : private Stream::Reader {
     hold(out_, StreamEvent::Kind::kBytes, Bytes(head).append(body));
   }
 
-  bool is_acknowledged() const { return backlog() == 0 && below_ && below_->is_acknowledged(); }
+  bool is_acknowledged() const { return below_ && below_->is_acknowledged(); }
 
   size_t backlog() const { return out_.bytes + (below_ ? below_->backlog() : 0); }
 
