@@ -41,6 +41,8 @@ class Fleet {
     FormatRange formats = known_formats();  // That nodes say they know.
     size_t zones = 0;                       // The labels are dealt out to these in turn.
     uint32_t slots = kSlots;
+    size_t archivers = 0;
+    archive::Archiver::Options archiver;
   };
   static constexpr uint32_t kSlots = 3;
 
@@ -85,6 +87,8 @@ class Fleet {
   Source& swear_in(Machine& machine);
   void start_host(Machine& machine, Source& source);
   void start_gateway(Machine& machine, Source& source);
+  void start_archiver(Machine& machine);
+  void give_up(Machine& machine, const Error& error);
 
   World& world_;
   Narration& narration_;

@@ -31,6 +31,8 @@ constexpr Rule relays_checked_token{Format::kThird};
 // Nodes tell the controllers of hosts that they cannot reach, and of a leader that answers late.
 constexpr Rule reports_broken_paths{Format::kFourth};
 
+// An assignment may name archivers, and a spec has ArchiveSettings.
+constexpr Rule has_archive{Format::kFourth};
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
 // commits cost, so it goes by the format of the guest's settings.
 constexpr Rule manages_store_space{Format::kFourth};
