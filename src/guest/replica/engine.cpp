@@ -59,7 +59,9 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       parked_(std::move(core.parked.value)),
       kept_(core.kept.value),
       requests_(core.requests),
-      keys_(spec, memories, std::move(core.keys), std::move(core.checked_tokens.value)),
+      keys_(supervisor_.spec(), format_, memories, std::move(core.keys),
+            std::move(core.checked_tokens.value)),
+      key_fill_(std::move(core.key_fill.value)),
       streams_(spec.seed, std::move(core.streams), requests_),
       plain_(std::move(core.plain)),
       withheld_(std::move(core.withheld.value)),
@@ -68,7 +70,7 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
   look_ahead();
 }
 
-Bytes Engine::save() const {
+Bytes Engine::save(bool with_kept_requests) const {
   return encode(EngineState{format_,
                             supervisor_.state(),
                             inbox_.state(),
@@ -76,9 +78,10 @@ Bytes Engine::save() const {
                             keys_.table().state(),
                             streams_.state(),
                             plain_,
-                            {keys_.checked_tokens()},
+                            {key_fill_},
+                            {keys_.format3().tokens()},
                             {withheld_},
-                            {kept_.state()},
+                            {with_kept_requests ? kept_.state() : kept_.state_without_requests()},
                             {parked_}});
 }
 
@@ -90,6 +93,7 @@ void Engine::raise_format(Format format) {
   }
   if (!format_rules::holds_requests_near_limits(format_)) plain_.brake = {};  // Nor this.
   format_ = std::max(format_, format);
+  keys_.raise_format(format_, process().now());
   look_ahead();
 }
 
@@ -182,6 +186,7 @@ std::vector<Output> Engine::open_outputs() const {
   // It says which calls are allowed.
   if (plain_.upgrade_ended) outputs.insert(outputs.begin(), *plain_.upgrade_ended);
   outputs.insert(outputs.end(), plain_.log.lines().begin(), plain_.log.lines().end());
+  if (key_fill_) outputs.push_back(*key_fill_);
   if (plain_.halt) outputs.push_back(*plain_.halt);
   return outputs;
 }
@@ -465,6 +470,7 @@ TimerWork::Forecast Engine::forecast(Duration late_by) {
 Result<> Engine::finish_import() {
   if (is_halted() != (process().phase() == Phase::kHalted)) return fail("it is halted, and is not");
   TERCET_TRY(process().check_import());
+  keys_.raise_format(format_, process().now());
   if (is_halted() && process().halt_reason() != kCleanExit) {
     plain_.log.add(fmt::format("[tercet: before its backup, the guest {}.]\n{}",
                                plain_.halt->payload.view(), process().stack_trace()),
@@ -483,7 +489,9 @@ void Engine::upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits) {
   streams_.timers().end();
   streams_.stop_inheriting();  // A new program may seed a generator of its own.
   plain_.calls_before_upgrade = plain_.calls.last_number();
-  plain_.refusal = fits ? "" : fits.error().message;
+  const Result<> allowed =
+      fits.and_then([&] { return keys_.check_fits(supervisor_.plain().order->upgrade.to); });
+  plain_.refusal = allowed ? "" : allowed.error().message;
   if (is_early) plain_.refusal = "it has yet to take the cluster's format: try again";
 }
 
@@ -493,10 +501,7 @@ VirtualTime Engine::next_step_while_busy() const {
   if (!supervisor_.is_serving()) return supervisor_.next_step();
   const bool gives_result = supervisor_.owes_results() && process().phase() == Phase::kWaiting;
   const VirtualTime next = gives_result ? now : next_step_of_serving();
-  if (!is_closed()) return next;
-  const Supervisor::Order& order = *supervisor_.plain().order;
-  const VirtualTime limit = now < order.until ? order.until : end_of_finishing();
-  return std::max({now, order.from, has_finished() ? now : std::min(next, limit)});
+  return is_closed() ? finishing().next_step(next) : next;
 }
 
 bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t limit) {
@@ -508,16 +513,15 @@ bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t lim
   if (!supervisor_.is_serving()) return supervisor_.step(time, horizon, limit);
   if (is_closed()) {
     process().jump_to(time);
-    const bool is_in_time = has_finished();
-    if (is_in_time || time >= end_of_finishing()) {
-      conclude_finishing(is_in_time, time);
+    if (finishing().is_over()) {
+      conclude_finishing(time);
       return true;
     }
   }
   if (supervisor_.owes_results() && process().phase() == Phase::kWaiting) {
     supervisor_.give_owed_result();
   } else if (next_step_of_serving() <= time) {
-    serve(time, is_closed() ? std::min(horizon, end_of_finishing()) : horizon, limit);
+    serve(time, is_closed() ? std::min(horizon, finishing().end()) : horizon, limit);
   }
   return true;
 }
@@ -527,43 +531,19 @@ bool Engine::has_input_for_save() const {
   return supervisor_.takes_result_in_save() && awaits_calls() && has_input_in_time();
 }
 
-// Or else there is nothing to wait for. A call that is still open at the limit is left to the new
-// program.
-bool Engine::has_finished() const {
-  const Supervisor::Order& order = *supervisor_.plain().order;
-  if (order.upgrade.force || order.terms().keeps_running || is_halted() || !plain_.refusal.empty())
-    return true;
-  return supervisor_.is_at_rest() && requests_.size() == 0 &&
-         (!awaits_calls() || process().now() >= order.until);
-}
-
-// A program that was kept only by its calls is not refused for a timer that fires just at the
-// limit.
-VirtualTime Engine::end_of_finishing() const {
-  constexpr Duration kTimeToComeToRest = 1s;
-  const bool has_only_calls = requests_.size() == 0 && awaits_calls() && !finishes_as_format3();
-  return supervisor_.plain().order->until + (has_only_calls ? kTimeToComeToRest : 0s);
-}
-
-void Engine::conclude_finishing(bool is_in_time, VirtualTime time) {
+void Engine::conclude_finishing(VirtualTime time) {
   inbox_.put_back();
   look_ahead();
-  const Supervisor::Order& order = *supervisor_.plain().order;
-  std::string refusal = std::exchange(plain_.refusal, {});
-  if (refusal.empty() && !order.upgrade.force && is_halted()) {
-    refusal = "the old program has halted, so it cannot save. --force gives up its memory";
-  } else if (!is_in_time && order.is_of_format3()) {
-    refusal = Format3Upgrade::kLateFinish;
-  } else if (!is_in_time) {
-    refusal = explain_late_finish(requests_.size() > 0, order.limit_or(Supervisor::kFinishLimit));
-  }
+  std::string refusal = finishing().refusal();
+  plain_.refusal.clear();
   plain_.calls_before_upgrade = plain_.calls.last_number();
   if (!refusal.empty()) return supervisor_.refuse_upgrade(std::move(refusal), time);
-  order.terms().keeps_running ? supervisor_.change_settings(time) : supervisor_.begin_upgrade(time);
+  supervisor_.begin_upgrade(time);
 }
 
 void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
   const bool stands = outcome.failure.empty();
+  look_ahead();  // The next key follows the settings in force.
   tell_tenant(
       stands ? fmt::format("[tercet: upgrade {} has taken over.]\n", outcome.number)
              : fmt::format("[tercet: upgrade {} is undone: {}]\n", outcome.number, outcome.failure),
@@ -578,6 +558,8 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
   const GuestSpec& spec = supervisor_.spec();
   TERCET_CHECK(memories_.make_room_for_keys(spec).has_value());
   keys_.table().set_limits(spec, at);
+  report_key_fill(at);
+
   bandwidth_mib_ = spec.bandwidth_mib;
   plain_.halt.reset();
   plain_.calls.redate_after(plain_.calls_before_upgrade, at);
@@ -627,7 +609,9 @@ void Engine::give_due_answer(VirtualTime now) {
     plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
     return;
   }
-  replay(owed.repeats.back(), owed.response, now);
+  const Response response = decode<Response>(owed.response).value();
+  keys_.is_freed_by(response) ? send(owed.repeats.back(), response, now)
+                              : replay(owed.repeats.back(), owed.response, now);
   owed.repeats.pop_back();
   if (owed.repeats.empty()) owed = {};
 }
@@ -656,13 +640,12 @@ void Engine::look_ahead() {
   next_key_.reset();
   const auto* request = std::get_if<ClientInput>(inbox_.peek());
   if (request == nullptr) return;
-  if (!request->key.empty())
-    keys_.table().prefetch(next_key_.emplace(keys_.hasher()(*request, format_)));
+  if (!request->key.empty()) keys_.table().prefetch(next_key_.emplace(keys_.key_of(*request)));
   arena_.prefetch();
 }
 
 void Engine::take_input(VirtualTime now) {
-  const std::optional<Key> key = next_key_;
+  std::optional<Key> key = next_key_;
   auto taken = inbox_.take();
   look_ahead();
   if (!taken) return;
@@ -673,10 +656,11 @@ void Engine::take_input(VirtualTime now) {
     keys_.table().come_to(batch_of(taken->id));
   process().charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
   if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
-    if (const uint64_t spent = keys_.on_request(*request, format_)) process().charge(spent);
+    if (const uint64_t spent = keys_.on_request(*request, now)) process().charge(spent);
+    if (key) key = keys_.as_first_used(*key, *request, requests_, kept_, now);
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
-  if (token) return process().charge(keys_.on_logged_token(*token, format_));
+  if (token) return process().charge(keys_.on_logged_token(*token, now));
   if (const auto* dismissal = std::get_if<Dismissal>(&taken->input)) {
     const auto [first, last] = span_of(*dismissal, taken->id);
     return dismiss(first, last, now);
@@ -734,7 +718,7 @@ void Engine::settle_tried(InputId id, const Key& key, ByteView encoded, VirtualT
 
 // A client who collects the reply to a request that is kept must not hear that it was dropped.
 void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
-  for (const auto& [id, key, stream, encoded, is_answered] : kept_.remove(first, last)) {
+  for (const auto& [id, key, stream, encoded, is_answered, sum] : kept_.remove(first, last)) {
     if (key && kept_.was_tried(*key)) {
       settle_tried(id, *key, encoded.view(), now);
       continue;
@@ -752,9 +736,9 @@ void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
 // The key under which this request is kept. The caller's credentials may have had another form.
 std::optional<Key> Engine::kept_as(Key key, ByteView encoded) const {
   if (kept_.has(key)) return key;
-  for (const uint64_t credentials : keys_.former_credentials(encoded)) {
-    key.credentials = credentials;
-    if (kept_.has(key)) return key;
+  for (const Key& first : kept_.keys_named(key.name)) {
+    if (first.fingerprint == key.fingerprint && keys_.is_same_caller(first.credentials, encoded))
+      return first;
   }
   return std::nullopt;
 }
@@ -768,8 +752,7 @@ bool Engine::repeats_an_untried(const Key& key, ByteView encoded) const {
 // False if the key is new, so that the request is the guest's to answer.
 bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged,
                            VirtualTime now) {
-  const KeyJudge::Verdict verdict =
-      keys_.judge({key, encoded, is_judged, now}, requests_, supervisor_.spec(), format_);
+  const KeyJudge::Verdict verdict = keys_.judge({key, encoded, is_judged, now}, requests_);
   switch (verdict.action) {
     case KeyJudge::Action::kRun:
       return false;
@@ -784,6 +767,15 @@ bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is
       break;
   }
   return true;
+}
+
+void Engine::report_key_fill(VirtualTime at) {
+  const uint8_t percent = keys_.table().fill_percent();
+  const uint8_t reported = key_fill_ ? key_fill_->payload.view().front() : 0;
+  if (percent == reported || !format_rules::keeps_keys_for_their_lifetime(format_)) return;
+  key_fill_ = {OutputKind::kKeyFill, key_fill_ ? key_fill_->id + 1 : 1, at,
+               SharedBytes(encode(percent))};
+  emit(*key_fill_);
 }
 
 bool Engine::reply(uint64_t request, const Response& response) {
@@ -862,7 +854,8 @@ bool Engine::answer(uint64_t request, const Response& response, VirtualTime at) 
   if (!closed) return false;
   send(closed->input, response, at);
   const ByteView encoded = ByteView(payload_).substr(kFlagSize);
-  if (closed->key) keys_.table().remember(*closed->key, at, encoded);
+  if (closed->key) keys_.remember(*closed->key, response, encoded, at);
+  report_key_fill(at);
   if (!closed->repeats.empty()) {
     plain_.owed = {{closed->repeats.rbegin(), closed->repeats.rend()}, Bytes(encoded)};
   }

@@ -1,6 +1,7 @@
 #include "guest/replica/replica.h"
 
 #include "common/base/codec.h"
+#include "common/model/caller_identity.h"
 #include "common/model/replica_memory.h"
 #include "guest/replica/core_export.h"
 #include "guest/replica/engine.h"
@@ -31,31 +32,27 @@ struct Replica::Parts {
   // has another checkpoint soon, at which the seats compare their cores.
   std::optional<Digest> idle_core;
   double scrubbed = 0;  // Rounds, since that was compared.
+
+  // For `idle_core`. It leaves out the kept requests, which are scrubbed a few at a time.
+  Digest digest_of_core() const {
+    return memories.hasher.bytes(engine->save(/*with_kept_requests=*/false));
+  }
+  // The same, given the core as it has just been saved.
+  Digest digest_of_core(ByteView saved) const {
+    return engine->kept().empty() ? memories.hasher.bytes(saved) : digest_of_core();
+  }
 };
 
 namespace {
 
 constexpr uint32_t kMaxKeyLimit = 4'000'000;
 constexpr Duration kMaxKeyLifetime = 24h * 3650;
-constexpr size_t kMaxHeaderNames = 16;
 constexpr size_t kMaxEnvironment = 64 << 10;
 constexpr int64_t kTrialInstructions = 100'000;
 
 Result<> check_range(std::string_view name, uint64_t value, uint64_t most) {
   if (value >= 1 && value <= most) return {};
   return fail("{} is {}, but must be from 1 to {}", name, value, most);
-}
-
-Result<> check_header_names(std::string_view option, const std::vector<std::string>& names) {
-  if (names.size() > kMaxHeaderNames) {
-    return fail("{} may be given {} times at most", option, kMaxHeaderNames);
-  }
-  for (const std::string& name : names) {
-    if (name.empty() || name.find_first_of(":, \t\r\n") != std::string::npos) {
-      return fail("{} takes the name of one header, and \"{:.40}\" is not one", option, name);
-    }
-  }
-  return {};
 }
 
 Result<> check_limits(const GuestSpec& spec) {
@@ -70,8 +67,7 @@ Result<> check_limits(const GuestSpec& spec) {
   if (spec.key_lifetime <= 0ns || spec.key_lifetime > kMaxKeyLifetime) {
     return fail("key-lifetime must be above zero, and ten years at most");
   }
-  TERCET_TRY(check_header_names("credential-header", spec.credential_headers));
-  TERCET_TRY(check_header_names("ignore-header", spec.ignored_headers));
+  TERCET_TRY(check_key_headers(spec));
   size_t environment = 0;
   for (const std::string& variable : spec.env) environment += variable.size() + 1;
   if (environment > kMaxEnvironment) {
@@ -188,7 +184,7 @@ Result<> Replica::provide(const std::string& module,
   if (parts.is_imported) TERCET_TRY((*engine)->finish_import());
   parts.engine = std::move(*engine);
   parts.core = {};
-  parts.idle_core = parts.memories.hasher.bytes(parts.engine->save());
+  parts.idle_core = parts.digest_of_core();
   return {};
 }
 
@@ -251,15 +247,13 @@ void Replica::hold(const HeldSpan& span) {
   change_idly([&] { parts_->engine->hold(span); });
 }
 
-bool Replica::is_core_unchanged() const {
-  return parts_->idle_core == parts_->memories.hasher.bytes(parts_->engine->save());
-}
+bool Replica::is_core_unchanged() const { return parts_->idle_core == parts_->digest_of_core(); }
 
 // A core that has gone wrong keeps the old digest, and so is still found.
 void Replica::change_idly(const std::function<void()>& change) {
   const bool was_sound = parts_->idle_core && is_core_unchanged();
   change();
-  if (was_sound) parts_->idle_core = parts_->memories.hasher.bytes(parts_->engine->save());
+  if (was_sound) parts_->idle_core = parts_->digest_of_core();
 }
 
 Lifecycle Replica::lifecycle() const { return parts_->engine->lifecycle(); }
@@ -304,14 +298,14 @@ std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_
 
 Replica::Snapshot Replica::snapshot() {
   Delta delta{.core = parts_->engine->save()};
-  parts_->idle_core = parts_->memories.hasher.bytes(delta.core);
+  parts_->idle_core = parts_->digest_of_core(delta.core);
   for (memory::PagedMemory* memory : parts_->memories.all()) memory->commit(delta);
   return {parts_->memories.hash(delta.core, parts_->hashes_as), std::move(delta)};
 }
 
 size_t Replica::begin_checkpoint(bool copying) {
   parts_->core = parts_->engine->save();
-  parts_->idle_core = parts_->memories.hasher.bytes(parts_->core);
+  parts_->idle_core = parts_->digest_of_core(parts_->core);
   parts_->copying = copying;
   size_t pages = 0;
   for (memory::PagedMemory* memory : parts_->memories.all()) pages += memory->freeze(copying);
@@ -411,6 +405,7 @@ size_t Replica::memory_size() const {
 bool Replica::scrub(double fraction) {
   // At the others' pace, rereading a full history would cost more than all else that it does.
   constexpr double kPaceOfHistory = 1.0 / 16;
+  if (parts_->engine && !parts_->engine->scrub_kept_requests(fraction)) return false;
   parts_->scrubbed += fraction;
   if (parts_->idle_core && parts_->scrubbed >= 1) {
     parts_->scrubbed = 0;
