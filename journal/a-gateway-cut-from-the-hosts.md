@@ -36,7 +36,9 @@ Scripts: `one-partition-piles-guests-on-one-gateway` and `mended-gateway-is-refu
 The memory was of ten minutes, and of gateways that had all been cut off only the earliest could be chosen. So after one short partition every new guest went to one gateway, and a paused guest was refused a gateway that was well again.
 It is now 20 s, and load decides among those. `sim.mended-gateway` shows the second case.
 
-## Open: the pause is over 2 s
+## The pause was over 2 s
+
+This was [mended later](judged-by-their-answers.md).
 
 A gateway that reaches none of a guest's hosts keeps it for about 4 s. Lag is measured from the second-fastest seat, so seats that fall silent together are down only when their links are closed, after 3 to 3.5 s. The controller then wants a later heartbeat from each host.
 The pause is longer if the next gateway is cut off too and that is not yet known, or if the gateway still reaches two seats.
