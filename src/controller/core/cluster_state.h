@@ -34,7 +34,10 @@ class ClusterState {
   Observation observe(const Health& health) const;
 
   const std::map<GuestId, Guest>& guests() const { return guests_; }
+  const std::map<std::string, GuestId>& names() const { return names_; }
   size_t guests_of(const Tenant& tenant) const;
+  std::vector<const Guest*> list_guests_of(const Tenant& tenant) const;
+  const std::set<GuestId>& with_forgotten_seats() const { return with_forgotten_seats_; }
   const Guest* find(GuestId id) const;
   const Guest* find(const std::string& name) const;
   // By name. None of these is among guests().
@@ -139,6 +142,9 @@ class ClusterState {
   std::function<void(GuestSpec&, Assignment&)> amend_new_guest_ = [](auto&, auto&) {};
   std::map<GuestId, Guest> guests_;
   std::map<std::string, GuestId> names_;
+  std::map<Tenant, std::set<GuestId>> by_tenant_;
+  std::set<GuestId> with_forgotten_seats_;
+  std::set<GuestId> restored_;  // Those that have an origin.
   std::map<std::string, QuarantinedGuest> quarantined_;
   std::map<HostId, cluster::HostRecord> hosts_;
   std::set<HostId> draining_;

@@ -47,7 +47,7 @@ uint64_t Quotas::used_by(const Tenant& tenant, const QuotaKind& kind) const {
     const uint64_t taken = kind.taken_by(spec);
     used = kind.scope == Scope::kAllGuests ? used + taken : std::max(used, taken);
   };
-  for (const auto& [id, guest] : state_.guests()) count(guest.record.spec);
+  for (const Guest* guest : state_.list_guests_of(tenant)) count(guest->record.spec);
   for (const auto& [name, guest] : state_.quarantined()) count(guest.spec);
   return used;
 }
