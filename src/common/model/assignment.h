@@ -32,6 +32,9 @@ struct Member {
   TERCET_FIELDS(host, address, machine)
 };
 
+// A gateway tells the leader of a host that has given no timely answer so long after a ping.
+constexpr Duration kPingPatience = 400ms;
+
 // A replica under construction beside the three seats.
 struct Learner {
   Member member;

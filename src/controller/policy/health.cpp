@@ -17,9 +17,6 @@ constexpr int kTooManyMachines = 3;
 constexpr double kStarved = 0.15;
 constexpr double kPunctual = kStarved / 3;
 
-// More than chance and a few separate faults would explain.
-bool are_many(size_t in_trouble, size_t all) { return in_trouble > 2 + all / 16; }
-
 // A node that is gone for good, or by its own doing, says nothing of how the others fare.
 bool is_lost(const NodeStatus& node, RealTime now) {
   return node.hung_up || now - node.heard_at > timings::kLost;
@@ -127,18 +124,34 @@ void Health::accuse(const Guest& guest, const HostId& host, RealTime now) {
   hosts_[host].add(guest.tenant(), !is_restless(guest), now);
 }
 
+void Health::hear_of_unreached(const GatewayId& gateway, const std::vector<HostId>& hosts,
+                               RealTime now) {
+  paths_.on_report(
+      gateway, hosts, [this](const HostId& host) { return status_of(host); }, now);
+}
+
+// It looks at every guest, so a larger fleet is surveyed less often.
+void Health::survey(const Guests& guests, RealTime now) {
+  constexpr ptrdiff_t kGuestsPerTick = 512;
+  if (now < next_survey_at_) return;
+  next_survey_at_ = now + std::ssize(guests) / kGuestsPerTick * timings::kTick;
+  has_several_tenants_ = are_of_several_tenants(guests);
+  are_most_guests_late_ = are_most_guests_late(guests, has_several_tenants_);
+}
+
 void Health::assess(const Gateways& gateways, const Guests& guests, RealTime now) {
   forget_the_old(now);
-  const bool has_several_tenants = are_of_several_tenants(guests);
-  storm_.observe(do_many_hosts_look_slow(has_several_tenants, now) ||
-                     do_many_gateways_look_slow(gateways, now) ||
-                     are_most_guests_late(guests, has_several_tenants),
+  paths_.expire(now);
+  survey(guests, now);
+  storm_.observe(are_repairs_congested_ || are_most_guests_late_ ||
+                     do_many_hosts_look_slow(has_several_tenants_, now) ||
+                     do_many_gateways_look_slow(gateways, now),
                  now);
   find_alarmists(now);
   find_live_machines(gateways, now);
   spared_.clear();
   for (const auto& [id, record] : gateways) {
-    if (is_storm_raging() && may_be_only_slow(id, record.machine, now)) spared_.insert(id);
+    if (is_stormy() && may_be_only_slow(id, record.machine, now)) spared_.insert(id);
   }
   find_starved(gateways, now);
 }
@@ -238,7 +251,10 @@ bool Health::may_be_only_slow(const GatewayId& gateway, const Machine& machine,
   const NodeStatus status = status_of(gateway);
   if (status.liveness != Liveness::kDown || status.hung_up) return false;
   const Duration silence = now - status.heard_at;
-  if (live_machines_.contains(machine)) return silence < timings::kSilenceOnALiveMachine;
+  if (live_machines_.contains(machine)) {
+    return silence < (are_repairs_congested_ ? timings::kSilenceInCongestion
+                                             : timings::kSilenceOnALiveMachine);
+  }
   return !fleet_.has_hosts_on(machine) && silence < 2 * cluster::silence_limit(Role::kGateway);
 }
 
@@ -311,6 +327,17 @@ bool Health::is_gateways_fault(const Guest& guest, const HostId& slow_seat, Real
 bool Health::is_restless(const Guest& guest) const {
   const auto found = accused_by_.find(guest.id());
   return found != accused_by_.end() && found->second.size() > guest.assignment().seats.size();
+}
+
+bool Health::do_most_gateways_lag(const Gateways& gateways, RealTime now) const {
+  int lagging_less_punctual = 0;
+  for (const auto& [id, record] : gateways) {
+    const NodeStatus status = status_of(id);
+    if (is_lost(status, now)) continue;
+    const Duration overdue_by = now - status.heard_at - cluster::heartbeat_period(Role::kGateway);
+    lagging_less_punctual += status.load.delay + std::max(overdue_by, 0ns) > timings::kLag ? 1 : -1;
+  }
+  return lagging_less_punctual > 0;
 }
 
 bool Health::is_available(const GatewayId& gateway) const {

@@ -63,6 +63,9 @@ class Fabric::FakeLink final : public Link {
   size_t backlog() const override {
     return end_->outgoing_bytes - std::min(end_->outgoing_bytes, fabric_.kernel_buffer);
   }
+  bool is_acknowledged() const override {
+    return end_->peer->loop && is_open(*end_) && is_open(*end_->peer);
+  }
   const NodeIdentity* peer() const override {
     const std::optional<NodeIdentity>& identity = end_->peer->machine->identity;
     return identity ? &*identity : nullptr;
@@ -90,11 +93,23 @@ class Fabric::FakeListener final : public Listener {
   Address address_;
 };
 
+Duration Fabric::charge(const End& from, const Packet& packet) {
+  const bool is_heard = listeners_.contains(from.connection->address);
+  if (!is_heard && packet.kind != Packet::Kind::kOpen) return 0ns;
+  const bool shakes_hands = is_heard && packet.kind == Packet::Kind::kOpen;
+  const Duration cost = shakes_hands
+                            ? cpu.per_handshake
+                            : cpu.per_message + cpu.per_kib * std::ssize(packet.message) / 1024;
+  cpu_busy_until_ = std::max(cpu_busy_until_, scheduler_.now()) + cost;
+  return cpu_busy_until_ - scheduler_.now();
+}
+
 void Fabric::send(End& from, Packet packet) {
   const Latency& here = from.machine->extra;
   const Latency& there = from.peer->machine->extra;
   Duration delay = latency.least + here.least + there.least +
                    random_.between(0ns, latency.jitter + here.jitter + there.jitter);
+  delay += charge(from, packet);
   if (from.peer->loop) delay += from.peer->loop->reaction_time();
   packet.due = (scheduler_.now() + delay + kGrain - 1ns) / kGrain * kGrain;
   from.outgoing_bytes += packet.message.size();
