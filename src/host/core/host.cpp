@@ -60,7 +60,23 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
         poll();
       })),
       housekeeping_timer_(loop.make_timer([this] { do_housekeeping(); })),
-      disk_watch_(loop, disk, log_, std::bind_front(&Host::on_disk_hangs, this)) {
+      disk_watch_(loop, disk, log_, std::bind_front(&Host::on_disk_hangs, this)),
+      rot_mender_({options_.id, loop, network, log_, inventory_, modules_},
+                  {.fetch = options_.fetch,
+                   .mend_from_replica =
+                       [this](GuestId guest, const std::vector<PageId>& wanted) {
+                         if (HostedReplica* hosted = replica_of(guest))
+                           hosted->mend_snapshot(wanted);
+                       },
+                   .on_log_damaged = [this] { request_poll(); },
+                   .on_disk_failure = context_.on_disk_failure,
+                   .warn = context_.warn}),
+      supplies_{.loop = loop,
+                .transfers = transfers_,
+                .inventory = inventory_,
+                .bytes_supplied = counters_.snapshot_bytes_supplied,
+                .replica_of = std::bind_front(&Host::replica_of, this),
+                .on_unreadable = std::bind_front(&RotMender::suspect, &rot_mender_)} {
   loop.on_calendar_step(lifetime_.guard([this] { announce_calendar(); }));
 }
 
@@ -195,11 +211,9 @@ void Host::accept(std::unique_ptr<Link> link) {
 void Host::on_message(Connections::iterator connection, const SharedBytes& message) {
   connection->silent_periods = 0;
   connection->heard_at = loop_.now();
-  if (connection->upload) return connection->upload->on_acknowledgement(message);
-  if (connection->wanted) return close(connection);
-  const bool understood = connection->gateway ? on_frame(*connection->gateway, message)
-                          : connection->pages_of != GuestId{} ? give_pages(*connection, message)
-                                                              : greet(connection, message);
+  const bool understood = connection->gateway    ? on_frame(*connection->gateway, message)
+                          : connection->supplier ? connection->supplier->on_message(message)
+                                                 : greet(connection, message);
   if (!understood) close(connection);
 }
 
@@ -215,52 +229,15 @@ bool Host::greet(Connections::iterator connection, const SharedBytes& message) {
     connection->gateway.emplace(loop_, *connection->link, counters_.frames_sent);
     return true;
   }
-  if (hello->snapshot->at_least == protocol::kSinglePages) {
-    connection->pages_of = hello->snapshot->guest;
-    return inventory_.snapshots_of(connection->pages_of) != nullptr;
-  }
-  connection->wanted = hello->snapshot;
-  return supply_snapshot(connection);
-}
-
-// Only to a seat, which has the guest's state anyway.
-bool Host::give_pages(Connection& connection, const SharedBytes& request) {
-  const auto is_a_seat = [&](const NodeIdentity& peer) {
-    return peer.role == Role::kHost && inventory_.has_seat(connection.pages_of, HostId{peer.id});
-  };
-  if (!connection.link->peer_may_be(is_a_seat)) return false;
-  if (!connection.giver) connection.giver.emplace(loop_, *connection.link, transfers_);
-  return connection.giver->on_request(request, inventory_.snapshots_of(connection.pages_of));
-}
-
-// A host may hear its gateway's order a moment before its supplier does. So it is left waiting.
-bool Host::supply_snapshot(Connections::iterator connection) {
-  const auto [guest, at_least] = *connection->wanted;
-  HostedReplica* hosted = replica_of(guest);
-  if (!hosted || !hosted->snapshots().reader() || hosted->snapshots().is_damaged() ||
-      hosted->snapshots().checkpoint().index < at_least) {
-    return false;
-  }
-  const auto is_named = [&](const NodeIdentity& peer) {
-    return (peer.role == Role::kHost || peer.role == Role::kArchiver) &&
-           hosted->may_supply(HostId{peer.id});
-  };
-  if (!connection->link->peer_may_be(is_named)) return true;
-  connection->wanted.reset();
-  connection->upload.emplace(loop_, *connection->link, transfers_, *hosted->snapshots().reader(),
-                             counters_.snapshot_bytes_supplied,
-                             [this, connection, id = guest](const Error&) {
-                               TERCET_PROBE("host: its snapshot was unreadable when asked for");
-                               if (suspects_.insert(id).second) scrub_snapshot_now(id, 0);
-                               close(connection);
-                             });
-  return true;
+  connection->supplier.emplace(supplies_, *connection->link,
+                               [this, connection] { close(connection); });
+  return connection->supplier->begin(*hello->snapshot);
 }
 
 void Host::supply_awaited_snapshots() {
   for (auto next = connections_.begin(); next != connections_.end();) {
     const auto connection = next++;
-    if (connection->wanted && !supply_snapshot(connection)) close(connection);
+    if (connection->supplier && !connection->supplier->retry()) close(connection);
   }
 }
 
@@ -422,95 +399,15 @@ void Host::on_disk_hangs(bool hangs) const {
   if (options_.on_disk_hangs) options_.on_disk_hangs(hangs);
 }
 
-// Rot.
-
-std::vector<DiskScrubber::Step> Host::scrubs() {
-  std::vector<DiskScrubber::Step> steps = log_.scrubs([this] {
-    TERCET_PROBE("host: found its log rotted");
-    note_damage("the log");
-    request_poll();
-  });
-  for (const GuestId guest : inventory_.guests()) {
-    steps.emplace_back(
-        [this, guest, slot = std::make_shared<uint32_t>()](const DiskScrubber::Done& done) {
-          scrub_snapshot(guest, *slot, storage::SnapshotFile::Look::kAtDisk,
-                         [slot, done](const SnapshotStore::Scrubbed& scrubbed) {
-                           *slot = scrubbed.next_slot.value_or(0);
-                           done(scrubbed.bytes, !scrubbed.next_slot);
-                         });
-        });
-  }
-  const auto fetch_again = [this](const std::string& hash, const Lifetime& asker) {
-    note_damage("module " + hash);
-    const auto put = [this, hash](SharedBytes wasm) { modules_.put(hash, std::move(wasm)); };
-    options_.fetch(hash, asker.guard(put), asker.observe());
-  };
-  std::ranges::move(modules_.scrubs(fetch_again), std::back_inserter(steps));
-  return steps;
-}
-
-void Host::scrub_snapshot(GuestId guest, uint32_t first_slot, storage::SnapshotFile::Look look,
-                          std::function<void(const SnapshotStore::Scrubbed&)> done) {
-  SnapshotStore* snapshots = inventory_.snapshots_of(guest);
-  if (!snapshots || stopped_) return done({});
-  const auto take = [this, guest,
-                     done = std::move(done)](Result<SnapshotStore::Scrubbed> scrubbed) {
-    if (!scrubbed) return stop(scrubbed.error());
-    if (scrubbed->found_damage) {
-      TERCET_PROBE("host: found a snapshot rotted");
-      note_damage(fmt::format("the snapshot of guest {}", guest));
-    }
-    if (HostedReplica* hosted = replica_of(guest)) hosted->mend_snapshot(scrubbed->wanted);
-    if (!scrubbed->next_slot) ask_for_pages(guest);
-    done(*scrubbed);
-  };
-  snapshots->scrub(first_slot, look, lifetime_.guard(take));
-}
-
-// A transfer has met damage. Its guest may be paused until that is mended, and all the rest too.
-void Host::scrub_snapshot_now(GuestId guest, uint32_t first_slot) {
-  scrub_snapshot(guest, first_slot, storage::SnapshotFile::Look::kAtCache,
-                 [this, guest](const SnapshotStore::Scrubbed& scrubbed) {
-                   if (scrubbed.next_slot) return scrub_snapshot_now(guest, *scrubbed.next_slot);
-                   suspects_.erase(guest);
-                 });
-}
-
-// All at once, so that a broken one delays nothing.
-void Host::ask_for_pages(GuestId guest) {
-  const auto find_snapshots = [this, guest] { return inventory_.snapshots_of(guest); };
-  if (stopped_ || !find_snapshots() || !find_snapshots()->is_damaged()) return;
-  for (const Member& peer : inventory_.peers_of(guest)) {
-    if (peer.host == options_.id || peer.is_vacated()) continue;
-    const std::pair key(guest, peer.host);
-    const auto on_end = [this, key](const Result<>& written) {
-      askers_.erase(key);
-      if (!written) return stop(written.error());
-      if (HostedReplica* hosted = replica_of(key.first)) hosted->mend_snapshot({});
-    };
-    askers_.try_emplace(key, loop_, context_.network, guest, peer,
-                        PageAsker::Handler{find_snapshots, on_end});
-  }
-}
-
-void Host::note_damage(const std::string& file) {
-  ++counters_.damage_found;
-  if (loop_.now() - 1s < warned_of_damage_at_) return;
-  warned_of_damage_at_ = loop_.now();
-  warn(fmt::format(
-      "{} is damaged on the disk, and is mended as soon as it can be. The disk may be failing",
-      file));
-}
-
 // After a failed write nothing on the disk can be vouched for, so the replicas must move.
 void Host::stop(const Error& error) {
   if (std::exchange(stopped_, true)) return;
   TERCET_PROBE("host: its disk failed");
-  scrubber_.stop();
+  rot_mender_.stop();
   loop_.defer(lifetime_.guard([this, error] {
     listener_.reset();
     connections_.clear();
-    askers_.clear();
+    rot_mender_.close_links();
     replicas_.clear();
     polled_.clear();
     if (options_.on_failure) options_.on_failure(error);
@@ -541,6 +438,7 @@ HostCounters Host::counters() const {
   counters.modules = programs_.count_loaded();
   counters.kept_replicas = reported_ ? reported_->kept.size() : 0;
   counters.syncs = log_.syncs();
+  counters.damage_found = rot_mender_.damage_found();
   counters.log_bytes = log_.bytes_written();
   return counters;
 }

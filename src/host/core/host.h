@@ -18,7 +18,8 @@
 #include "host/core/hosted_replica.h"
 #include "host/core/inventory.h"
 #include "host/core/module_shelf.h"
-#include "host/core/page_exchange.h"
+#include "host/core/rot_mender.h"
+#include "host/core/snapshot_supplier.h"
 
 namespace tercet::host {
 
@@ -100,10 +101,7 @@ class Host {
   struct Connection {
     std::unique_ptr<Link> link;
     std::optional<GatewayLink> gateway;
-    std::optional<protocol::SnapshotRequest> wanted;  // Until a gateway has named its peer.
-    std::optional<Upload> upload;
-    std::optional<PageGiver> giver;
-    GuestId pages_of;
+    std::optional<SnapshotSupplier> supplier;
     RealTime heard_at;
     unsigned silent_periods = 0;
   };
@@ -125,8 +123,6 @@ class Host {
   void accept(std::unique_ptr<Link> link);
   void on_message(Connections::iterator connection, const SharedBytes& message);
   bool greet(Connections::iterator connection, const SharedBytes& message);
-  bool give_pages(Connection& connection, const SharedBytes& request);
-  bool supply_snapshot(Connections::iterator connection);
   void supply_awaited_snapshots();
   bool on_frame(GatewayLink& gateway, const SharedBytes& frame);
   void close(Connections::iterator connection);
@@ -142,12 +138,6 @@ class Host {
   protocol::Ticket reclaim_log();
   void do_housekeeping();
   void on_disk_hangs(bool hangs) const;
-  std::vector<DiskScrubber::Step> scrubs();
-  void scrub_snapshot(GuestId guest, uint32_t first_slot, storage::SnapshotFile::Look look,
-                      std::function<void(const SnapshotStore::Scrubbed&)> done);
-  void scrub_snapshot_now(GuestId guest, uint32_t first_slot);
-  void ask_for_pages(GuestId guest);
-  void note_damage(const std::string& file);
   void stop(const Error& error);
   void warn(const std::string& message) const;
 
@@ -182,10 +172,8 @@ class Host {
   RealTime report_timer_set_for_ = RealTime::max();
   std::unique_ptr<Timer> housekeeping_timer_;
   DiskWatch disk_watch_;
-  DiskScrubber scrubber_{loop_, [this] { return scrubs(); }};
-  std::set<GuestId> suspects_;  // Whose snapshots are being scrubbed at full speed.
-  std::map<std::pair<GuestId, HostId>, PageAsker> askers_;
-  RealTime warned_of_damage_at_ = RealTime::min();
+  RotMender rot_mender_;
+  const SnapshotSupplier::Sources supplies_;
   trace::Sink* sink_ = nullptr;
   HostCounters counters_;
   Lifetime lifetime_;

@@ -9,11 +9,8 @@
 #include "common/model/assignment.h"
 #include "protocol/core/quorum.h"
 #include "protocol/core/tracer.h"
-#include "protocol/sequencer/hold_up_watch.h"
 #include "protocol/sequencer/pace.h"
-#include "protocol/sequencer/parking_watch.h"
 #include "protocol/sequencer/replicator.h"
-#include "protocol/sequencer/stall_meter.h"
 
 namespace tercet::protocol {
 
@@ -24,6 +21,8 @@ class ProgressTracker {
     Slots moved;     // These have a new address, were named again, or began or ceased to stand by.
     Slots seated;    // These were learners.
     Slots unseated;  // These had seats, and are learners now.
+    Slots named;     // These have just been made a learner, a standby or a reserve.
+    Slots stood_by;  // These were standbys or reserves before.
   };
 
   ProgressTracker(Epoch epoch, const SequencerLog& log, const LogAuthenticator& authenticator,
@@ -45,6 +44,13 @@ class ProgressTracker {
   // A reserve is one too.
   bool is_standby(Slot slot) const { return standbys_[slot]; }
   bool is_reserve(Slot slot) const { return slot == reserve_; }
+  std::optional<Slot> learner() const { return learner_; }
+  // These two only while there is a learner.
+  Slot leaver() const { return leaver_; }
+  const SwapNotice& notice() const { return notice_; }
+  unsigned learners_given_up() const { return learners_given_up_; }
+  // Both the old majority and the new, until the assignment next changes.
+  void require_joint_quorum();
   bool is_leaving(Slot slot) const { return learner_ && slot == leaver_; }
   Slots admitted() const;
   // Those whose disks hold more than genesis.
@@ -61,9 +67,8 @@ class ProgressTracker {
   // The same goes for a seat whose link has been reset.
   void presume_voting(Slots seats, RealTime since);
   bool is_presumed(Slot slot) const { return presumed_[slot]; }
-  bool is_presumption_over(RealTime now) const {
-    return presumed_.any() && (now - presumed_since_ > kMaxGap || is_held_up(now));
-  }
+  RealTime presumed_since() const { return presumed_since_; }
+  bool presumes_any() const { return presumed_.any(); }
   // False if it was not presumed to vote.
   bool stop_presuming(Slot slot);
   bool no_seat_is_down() const;
@@ -74,8 +79,6 @@ class ProgressTracker {
   bool has_long_been_unlinked(Slot slot, RealTime now) const;
   // Whether three replicas exist, so that two equal proposals are their median.
   bool may_decide() const { return no_seat_is_down() && !has_an_unlinked_seat(); }
-  // Call it after supervise(), which admits whoever has caught up.
-  ParkingWatch::Seats look_for_a_third(RealTime now) const;
 
   // The furthest that the admitted members of `quorum` have come, by one measure.
   Index reached(const Quorum& quorum, Index (Replicator::*measure)() const) const;
@@ -98,62 +101,24 @@ class ProgressTracker {
   }
   // The size of the guest's snapshot, by the word of two seats.
   uint16_t snapshot_mib() const { return quorum_.reached(points_of(&Replicator::stored_mib)); }
+  const SequencerLog& log() const { return shared_.log; }
+  // For a laggard that is still heard.
+  size_t most_log_kept() const;
   // The sequencer's log is not needed before this entry.
   Index first_needed(RealTime now) const;
   // Whether a seat that gets nowhere from its own snapshot is to be given a later one.
   bool is_outdated(Slot slot) const;
-  // Who can give this follower a snapshot, best first.
-  Rebuild rebuild_order(Slot slot, RealTime now) const;
 
-  Replicator::Due supervise(Slot slot, RealTime now);
   // Starts the clocks of those that are not admitted. Call it whenever that may have changed.
   void monitor_catch_ups(RealTime now);
-  RealTime next_wake(RealTime now) const;
-
-  // Once the learner is admitted, requires both the old and the new majority until the assignment
-  // next changes. True if that begins now. It waits while the leaver is in what may be a short
-  // stall.
-  bool prepare_swap(RealTime now);
-  // Of a swap that is being prepared, to whoever has not had it.
-  void give_notice();
-  // Whether all that was saved before prepare_swap() is on a majority of the new seats too, and the
-  // disks alone would show that the swap may have happened.
-  bool swap_is_safe() const;
-  // A swap may have been prepared between two stalls. The second is given its time too.
-  bool wants_swap(RealTime now) const { return swap_is_safe() && !leaver_may_recover(now); }
 
   // The weight of what has been recalled, and still awaits its time.
   void note_recalled(size_t weight) { recalled_ = weight; }
   size_t recalled() const { return recalled_; }
-  // When the oldest undecided batch was sealed, if there is one.
-  void note_undecided(std::optional<RealTime> sealed_at);
-  // The same for the oldest entry that is not saved. Call it after note_undecided(). Batches are
-  // decided ahead of their sync, so disks that all hang show in nothing else.
-  void note_unsaved(std::optional<RealTime> sealed_at);
-  // One slow seat holds nothing up. But if a second is late, the median needs the first one's
-  // proposal, and delivery has in effect paused long before that seat is down.
-  bool is_held_up(RealTime now) const { return now >= held_up_from_; }
-
-  // A new replica may have to load a program of this size, or a backup's state.
-  void note_program(uint64_t size, bool has_origin = false) {
-    hold_ups_.note_program(size);
-    has_origin_ = has_origin_ || has_origin;
-  }
-  void note_laggards(Slots seats, Duration patience_left) {
-    hold_ups_.note_laggards(seats, patience_left);
-  }
-  // Call it once the epoch has begun, after anything that may have changed who is awaited.
-  // `batch` is the oldest undecided one, if any, and `proposers` have proposed for it.
-  void watch_hold_ups(std::optional<Index> batch, Slots proposers, RealTime now);
-
-  bool keeps_relapsing(Slot slot, RealTime now) const {
-    return hold_ups_.keeps_relapsing(slot, now);
-  }
 
   void measure_pace(RealTime now);
   const Pace& pace() const { return pace_; }
   Duration lag(Slot slot, RealTime now) const { return pace_.lag((*this)[slot].executed(), now); }
-  ReplicaState state(Slot slot, RealTime now) const;
   void trace_seats(const Timing& timing, const Tracer& tracer) const;
 
  private:
@@ -166,21 +131,8 @@ class ProgressTracker {
     }
     return points;
   }
-  // A seat owes a sync that another seat has made.
-  struct Arrears {
-    Index synced = 0;
-    RealTime hung_at = RealTime::max();  // Unless it syncs something by then.
-  };
 
-  void name(const Learner& extra, Slots last_standbys, Change& change);
-  bool owes_a_sync(Slot slot) const;
-  void note_arrears(Slot slot, RealTime now);
-  bool hangs_the_guest(Slot slot, RealTime now) const;
-  bool has_little_to_repeat() const;
-  bool leaver_may_recover(RealTime now) const;
-  size_t most_log_kept() const;
-  bool swap_is_noted() const;
-  ReplicaState state_by_lag(Slot slot, RealTime now) const;
+  void name(const Learner& extra, Change& change);
 
   Replicator::Shared shared_;
   PerSlot<std::optional<Replicator>> replicators_;
@@ -190,24 +142,14 @@ class ProgressTracker {
   Slots standbys_;
   std::optional<Slot> reserve_;
   Slot leaver_ = 0;
-  Index swap_target_ = 0;
   SwapNotice notice_;               // While there is a learner.
   unsigned learners_given_up_ = 0;  // In a row.
-  RealTime held_up_from_ = RealTime::max();
   Pace pace_;
-  PerSlot<StallMeter> stalls_;
-  PerSlot<Arrears> arrears_;
   Slots presumed_;
   RealTime presumed_since_;
   Slots unlinked_;
   RealTime unlinked_since_;
-  HoldUpWatch hold_ups_;
   size_t recalled_ = 0;
-  bool has_origin_ = false;
-  std::optional<bool> is_learner_light_;  // It is judged when the guest first waits for it.
-  bool was_learner_ready_ = false;        // As a standby, when it was called.
-  bool is_fresh_ = false;
-  bool is_hurried_ = false;  // See Assignment::hurried_learner.
 };
 
 }  // namespace tercet::protocol

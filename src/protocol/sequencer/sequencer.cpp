@@ -22,8 +22,6 @@ constexpr Duration kPrunePeriod = 1s;
 constexpr Duration kMaxTimeOwed = 250ms;
 // A mark may wait so long to share a message with those of other guests.
 constexpr Duration kToSendAMark = 2ms;
-// Longer than it takes to replace a seat.
-constexpr Duration kLoneRefusalPatience = 3s;
 
 // A host may say any time, and sums of such times must not overflow.
 void keep_in_range(VirtualTime& time) { time = std::clamp(time, VirtualTime{}, kEndOfTime); }
@@ -68,17 +66,24 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, ByteVi
       decider_(spec.timing),
       checkpointer_(spec.id, ages,
                     spec.first_revision ? spec.first_revision->format : spec.format) {
-  tracker_.apply(assignment);
-  if (assignment.takeover.is_clean) carried_over_ = tracker_.quorum().seats;
-  tracker_.note_program(spec.program_size, /*has_origin=*/!spec.origin.empty());
+  apply(assignment);
+  if (assignment.takeover.is_clean) supervisor_.carry_over_seats();
+  health_.note_program(spec.program_size, /*has_origin=*/!spec.origin.empty());
   // A continuation starts with the calls that its predecessor had open, dated at time zero.
   if (spec.archive.value.generation > 0) inherited_until_ = VirtualTime{};
   order_upgrade(spec.upgrade);
 }
 
+ProgressTracker::Change Sequencer::apply(const Assignment& assignment) {
+  const ProgressTracker::Change change = tracker_.apply(assignment);
+  health_.on_reassigned(assignment, change);
+  swap_.on_reassigned(assignment);
+  return change;
+}
+
 void Sequencer::order_upgrade(const std::optional<Upgrade>& upgrade) {
   upgrades_.order(upgrade);
-  if (upgrade) tracker_.note_program(upgrade->to.program_size);
+  if (upgrade) health_.note_program(upgrade->to.program_size);
   Schedule* schedule = release_->schedule();
   if (upgrade && schedule) schedule->allow_for_bandwidth(upgrade->to.bandwidth_mib);
 }
@@ -88,24 +93,9 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
   if (assignment.version <= assignment_.version) return;
   assignment_ = assignment;
   if (!recovery_) checkpointer_.want_format(format());
-  const ProgressTracker::Change change = tracker_.apply(assignment);
+  const ProgressTracker::Change change = apply(assignment);
 
-  for (Slot slot = 0; slot < kSlots; ++slot) {
-    if (!change.left[slot]) continue;
-    carried_over_.reset(slot);
-    decider_.close(slot);
-    forget_votes(slot);
-    refused_since_[slot].reset();
-  }
-  for (const Slot slot : tracker_.slots()) {
-    // Only a new session stops a seat from proposing.
-    if (change.moved[slot] || change.unseated[slot]) dismiss(slot, now);
-    if (tracker_.is_standby(slot)) forget_votes(slot);
-    if (!change.seated[slot]) continue;
-    TERCET_PROBE("sequencer: seated a learner");
-    ++counters_.rebuilds;
-    if (tracker_[slot].is_admitted()) admit(slot, now);
-  }
+  supervisor_.on_reassigned(change, now);
   tracker_.trace_seats(timing_, tracer_);
 
   // What waited for a joint quorum may be enough now, and no seat will say it again.
@@ -119,24 +109,24 @@ void Sequencer::reassign(const Assignment& assignment, RealTime now) {
 
 void Sequencer::receive(const HostId& from, Session session, ToSequencer message, RealTime now) {
   const auto slot = tracker_.find(from);
-  if (!slot || deposed_ || !tracker_[*slot].hears(session, now)) return;
+  if (!slot || deposed() || !tracker_[*slot].hears(session, now)) return;
   tracker_.note_linked(*slot);
   Replicator& follower = tracker_[*slot];
   std::visit(Overloaded{
                  [&](LogStatus& status) {
                    if (status.clock) keep_in_range(status.clock->time);
-                   if (!has_runs_in_order(status)) return convict(*slot, now);
+                   if (!has_runs_in_order(status)) return supervisor_.convict(*slot, now);
                    follower.on_status(std::move(status), now);
                  },
                  [&](Fetched& fetched) {
                    if (spare_fetcher_)
                      return spare_fetcher_->on_fetched(*slot, std::move(fetched), now);
                    if (!recovery_ || recovery_->on_fetched(*slot, std::move(fetched), now)) return;
-                   convict(*slot, now);
+                   supervisor_.convict(*slot, now);
                  },
                  [&](Progress& progress) { on_progress(*slot, progress, now); },
                  [&](Work& work) { follower.on_work(work, !tracker_.all_seats_vote(), now); },
-                 [&](Lost& lost) { on_lost(*slot, lost.cause, now); },
+                 [&](Lost& lost) { supervisor_.on_lost(*slot, lost.cause, now); },
                  [&](Noted& noted) { follower.on_noted(noted); },
                  [&](NoSnapshot&) { follower.on_no_snapshot(); },
              },
@@ -159,26 +149,7 @@ bool Sequencer::on_link_lost(const Member& member, RealTime now, bool was_reset)
   const auto slot = tracker_.find(member.host);
   if (!slot || tracker_[*slot].member() != member) return false;
   if (recovery_) recovery_->on_link_lost(*slot);
-  if (!was_reset || !tolerate_link_reset(*slot, now)) mark_down(*slot, now);
-  return true;
-}
-
-// A link is reset both when its host dies and when a neighbour there attacks. A dead host must not
-// leave an input's timing to two replicas, so nothing is decided until the seat has answered on a
-// new link. But if a reset paused the guest, one host alone could choose the tick of a slip. So the
-// seat is asked again at once, a tick waits a moment for its answer, and from then on it is taken
-// for a silent seat, for what is left of the same 2 s.
-bool Sequencer::tolerate_link_reset(Slot slot, RealTime now) {
-  if (recovery_ || assignment_.fresh || timing_.seats() < kSeats || !tracker_.is_seat(slot))
-    return false;
-  const bool is_first = tracker_.all_seats_vote();
-  if (!is_first && !tracker_.is_presumed(slot)) return false;
-  TERCET_PROBE("sequencer: bore a reset of a seat's link");
-  if (is_first) tracker_.presume_voting(Slots().set(slot), now - tracker_.lag(slot, now));
-  tracker_.note_unlinked(slot, now);
-  decider_.close(slot);
-  tracker_[slot].close_session(now);
-  tracker_[slot].fence(now);
+  if (!was_reset || !supervisor_.tolerate_link_reset(*slot, now)) supervisor_.mark_down(*slot, now);
   return true;
 }
 
@@ -188,39 +159,34 @@ std::optional<RealTime> Sequencer::holds_tick_until(RealTime now) const {
 }
 
 void Sequencer::poll(Now now) {
-  if (deposed_) return;
+  if (deposed()) return;
   if (recovery_ && recovery_->advance(assignment_, now.real)) begin_epoch(now);
-  for (const Slot slot : tracker_.slots()) supervise(slot, now.real);
+  for (const Slot slot : tracker_.slots()) supervisor_.supervise(slot, format(), now.real);
   tracker_.monitor_catch_ups(now.real);
   if (spare_fetcher_ && synced_by_absent_seats(tracker_, now.real) >= log_.first()) {
     spare_fetcher_.reset();
   }
   if (spare_fetcher_) spare_fetcher_->poll(now.real);
   upgrades_.poll(now.real);
-  if (tracker_.prepare_swap(now.real)) tracker_.trace_seats(timing_, tracer_);
-  tracker_.give_notice();
+  if (swap_.prepare(now.real)) tracker_.trace_seats(timing_, tracer_);
+  swap_.give_notice();
   decide();
-  parking_.observe(tracker_.look_for_a_third(now.real), now.real);
+  parking_.observe(health_.look_for_a_third(now.real), now.real);
   const Decider::Batch* undecided = decider_.first_undecided();
   tracker_.note_recalled(undecided && undecided->recalls ? undecided->weight : 0);
   const bool is_dated = undecided && log_.contains(undecided->id.index);
-  tracker_.note_undecided(is_dated ? std::optional(log_.note(undecided->id.index).when)
-                                   : std::nullopt);
+  health_.note_undecided(is_dated ? std::optional(log_.note(undecided->id.index).when)
+                                  : std::nullopt);
   const bool awaits_disks = tracker_.all_seats_vote() && log_.contains(commit_index_ + 1);
-  tracker_.note_unsaved(awaits_disks ? std::optional(log_.note(commit_index_ + 1).when)
-                                     : std::nullopt);
+  health_.note_unsaved(awaits_disks ? std::optional(log_.note(commit_index_ + 1).when)
+                                    : std::nullopt);
   if (!recovery_) {
     const auto has_proposed = [&](Slot slot) { return undecided && undecided->proposals[slot]; };
-    tracker_.watch_hold_ups(undecided ? std::optional(undecided->id.index) : std::nullopt,
-                            slots_where(has_proposed), now.real);
+    health_.watch_hold_ups(undecided ? std::optional(undecided->id.index) : std::nullopt,
+                           slots_where(has_proposed), now.real);
   }
 
-  if (state() == GuestState::kPaused) {
-    paused_since_ = paused_since_.value_or(now.real);
-  } else if (const auto since = std::exchange(paused_since_, std::nullopt)) {
-    counters_.longest_pause = std::max(counters_.longest_pause, now.real - *since);
-    if (Schedule* scheduled = schedule()) scheduled->on_pause_ended();
-  }
+  if (reporter_.time_pauses(state(), now.real) && schedule()) schedule()->on_pause_ended();
   if (now.real >= prune_at_) {
     vote_.prune([&](OutputKind kind, uint64_t id) { return effects_.awaits(kind, id); });
     prune_at_ = now.real + kPrunePeriod;
@@ -228,9 +194,9 @@ void Sequencer::poll(Now now) {
 }
 
 std::optional<RealTime> Sequencer::next_wake(RealTime now) const {
-  if (deposed_) return std::nullopt;
+  if (deposed()) return std::nullopt;
   const RealTime wake =
-      std::min({tracker_.next_wake(now), next_entry_due(now).value_or(RealTime::max()),
+      std::min({health_.next_wake(now), next_entry_due(now).value_or(RealTime::max()),
                 release_->next_tick(position(now)).value_or(RealTime::max()),
                 mark_due().value_or(RealTime::max())});
   return wake == RealTime::max() ? std::nullopt : std::optional(wake);
@@ -240,8 +206,7 @@ std::optional<RealTime> Sequencer::next_wake(RealTime now) const {
 // has that entry, so nothing counts as saved until two have the whole log.
 void Sequencer::begin_epoch(Now now) {
   if (!log_.empty() && mark_of(log_.last()) == assignment_.takeover.saved) {
-    tracker_.presume_voting(carried_over_, now.real);
-    if (carried_over_.any()) tracker_.trace_seats(timing_, tracer_);
+    supervisor_.presume_carried_over_seats_vote(now.real);
   }
   for (Index index = log_.first(); index <= log_.last(); ++index) {
     decider_.note(log_[index]);
@@ -286,7 +251,7 @@ void Sequencer::begin_epoch(Now now) {
   }
   release_->begin_epoch(first, assignment_.takeover);
   epoch_start_ = append(std::move(first), {now.real}).index;
-  tracker_.note_laggards(recovery_->laggards(), recovery_->patience_ends(assignment_) - now.real);
+  health_.note_laggards(recovery_->laggards(), recovery_->patience_ends(assignment_) - now.real);
   recovery_.reset();
 }
 
@@ -295,7 +260,7 @@ void Sequencer::begin_epoch(Now now) {
 bool Sequencer::can_seal() const { return has_quorum() && !release_->stops_sealing(); }
 
 bool Sequencer::has_quorum() const {
-  return !deposed_ && !assignment_.fresh && tracker_.quorum().met_by(tracker_.admitted());
+  return !deposed() && !assignment_.fresh && tracker_.quorum().met_by(tracker_.admitted());
 }
 
 ReleasePolicy::Position Sequencer::position(RealTime now) const {
@@ -467,7 +432,7 @@ void Sequencer::announce(const Decider::Batch& batch) {
 void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   Replicator& follower = tracker_[slot];
   if (!follower.is_following()) return;
-  if (!follower.is_possible(progress)) return convict(slot, now);
+  if (!follower.is_possible(progress)) return supervisor_.convict(slot, now);
   keep_times_in_range(progress);
   // It is kept, and a host may send one of any length.
   if (Bytes& seed = progress.demand.key_seed.value; seed.size() != sizeof(Secret)) seed.clear();
@@ -484,7 +449,7 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   spare_log_.cut(log_, first,
                  synced_by_absent_seats(tracker_, now) < std::max(first, log_.first()));
 
-  if (!hear_proposals(slot, progress, now)) return convict(slot, now);
+  if (!hear_proposals(slot, progress, now)) return supervisor_.convict(slot, now);
   for (Output& copy : progress.outputs) {
     count_copy(slot, copy, now);
     if (vote_.waiting_bytes(slot) > OutputVote::kMaxWaitingBytes) {
@@ -506,38 +471,11 @@ void Sequencer::advance_commit_index() {
   }
 }
 
-// See GuestReport::is_slow_to_repeat.
-void Sequencer::watch_replay(RealTime now) {
-  // So that a guest whose load comes and goes does not have a standby built again and again.
-  constexpr Duration kRemembered = 5min;
-  // A standby that the last gateway had is kept until this one can judge.
-  constexpr Duration kToJudge = kSnapshotAge;
-  if (!slow_to_repeat_until_) slow_to_repeat_until_ = now + (assignment_.standby ? kToJudge : 0ns);
-  const auto says_so = [](const GuestDemand& demand) {
-    return demand.replay_is_long && demand.snapshot_pages * kPageSize > kSnapshotBytesPerSecond / 2;
-  };
-  if (checkpointer_.puts_off_a_snapshot() && tracker_.seats_agree(says_so)) {
-    slow_to_repeat_until_ = now + kRemembered;
-  }
-}
-
 void Sequencer::hear_demand(const Progress& progress, RealTime now) {
   checkpointer_.set_keeps_much(has_halted(lifecycle()) && tracker_.agreed_backlog().was_full());
   checkpointer_.hear_demand(progress.executed, progress.demand);
-  watch_replay(now);
   forecast_.hear(progress.executed, progress.demand.next_activity);
-  const Lifecycle said = progress.demand.lifecycle;
-  const auto says_so = [&](const GuestDemand& demand) { return demand.lifecycle == said; };
-  if (said > lifecycle_ && tracker_.seats_agree(says_so)) lifecycle_ = said;
-  const uint64_t crashes = progress.demand.crashes.value;
-  const auto has_seen = [&](const GuestDemand& demand) { return demand.crashes.value >= crashes; };
-  if (crashes > crashes_ && tracker_.seats_agree(has_seen)) crashes_ = crashes;
-  const std::optional<DataFill> fill = progress.demand.data_fill.value;
-  const auto is_as_full = [&](const GuestDemand& demand) { return demand.data_fill.value == fill; };
-  if (fill && fill != data_fill_ && tracker_.seats_agree(is_as_full)) data_fill_ = *fill;
-  const Bytes& seed = progress.demand.key_seed.value;
-  const auto has_it = [&](const GuestDemand& demand) { return demand.key_seed.value == seed; };
-  if (key_seed_.empty() && !seed.empty() && tracker_.seats_agree(has_it)) key_seed_ = seed;
+  reporter_.hear_demand(progress, now);
 }
 
 bool Sequencer::hear_proposals(Slot slot, const Progress& progress, RealTime now) {
@@ -581,7 +519,7 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
   for (const Slot other : tracker_.slots()) {
     if (!tally.outvoted[other] || !tracker_[other].is_admitted()) continue;
     TERCET_PROBE("sequencer: an output was outvoted");
-    rewind(other, now);
+    supervisor_.rewind(other, now);
   }
 }
 
@@ -594,8 +532,8 @@ void Sequencer::drop_copies_of(const HostId& host, RealTime now) {
   const auto slot = tracker_.find(host);
   if (!slot) return;
   TERCET_PROBE("sequencer: too many of a host's copies waited");
-  forget_votes(*slot);
-  mark_down(*slot, now);
+  supervisor_.forget_votes(*slot);
+  supervisor_.mark_down(*slot, now);
 }
 
 void Sequencer::hear_hashes(Slot slot, const Progress& progress, RealTime now) {
@@ -603,136 +541,16 @@ void Sequencer::hear_hashes(Slot slot, const Progress& progress, RealTime now) {
     if (checkpointer_.hear(slot, hash, tracker_.quorum())) continue;
     TERCET_PROBE("sequencer: no two hashes agree");
     for (const Slot each : tracker_.slots()) {
-      if (tracker_[each].is_admitted()) rewind(each, now);
+      if (tracker_[each].is_admitted()) supervisor_.rewind(each, now);
     }
     return;
   }
 }
 
-void Sequencer::on_lost(Slot slot, Lost::Cause cause, RealTime now) {
-  Replicator& follower = tracker_[slot];
-  switch (cause) {
-    case Lost::Cause::kDeposed:
-      return hear_of_later_epoch(slot, now);
-    case Lost::Cause::kDiverged:
-      return convict(slot, now);
-    case Lost::Cause::kSnapshotLost:
-      return dismiss(slot, now);
-    case Lost::Cause::kRebuilt:
-      dismiss(slot, now);
-      follower.catch_up().on_snapshot_installed();
-      return follower.fence(now);
-    default:
-      // A leaver may hear of the swap before its gateway does. It then counts as a slow seat,
-      // which holds up nobody, and if there was no swap it falls past the bound.
-      if (tracker_.is_leaving(slot) && follower.is_admitted() && tracker_.swap_is_safe()) return;
-      return dismiss(slot, now);
-  }
-}
-
-// One host's word would let it take the guest from its gateway at will. So it is only a seat that
-// is down, unless the guest has long been unable to do without it.
-void Sequencer::hear_of_later_epoch(Slot slot, RealTime now) {
-  const RealTime since = *(refused_since_[slot] = refused_since_[slot].value_or(now));
-  const Slots refusing = slots_where([&](Slot each) { return refused_since_[each].has_value(); });
-  const bool is_stuck = state() != GuestState::kServing && now - since > kLoneRefusalPatience;
-  if (!is_stuck && !Quorum{tracker_.quorum().seats}.met_by(refusing)) return mark_down(slot, now);
-  TERCET_PROBE("sequencer: deposed");
-  deposed_ = true;
-}
-
-// How a follower comes to count, and ceases to.
-
-void Sequencer::supervise(Slot slot, RealTime now) {
-  Replicator& follower = tracker_[slot];
-  if (tracker_.is_presumption_over(now)) stop_presuming(slot);
-  if (tracker_.has_long_been_unlinked(slot, now)) {
-    stop_presuming(slot);
-    follower.mark_down();
-  }
-  if (format() >= Format::kThird && timing_.seats() > 1) follower.name_peers(assignment_);
-  switch (tracker_.supervise(slot, now)) {
-    case Replicator::Due::kNothing:
-      return;
-    case Replicator::Due::kCompareLogs:
-      if (recovery_) return;
-      if (!tracker_.has_a_snapshot_in_reach(now)) spare_log_.put_back(log_);
-      if (!tracker_.is_outdated(slot) && follower.start_following(clock_.offset(), now)) return;
-      stop_presuming(slot);
-      if (tracker_.is_seat(slot)) follower.mark_rebuilding();
-      if (format() >= Format::kThird) follower.send(SnapshotSize{tracker_.snapshot_mib()});
-      return follower.order_rebuild(tracker_.rebuild_order(slot, now), now);
-    case Replicator::Due::kCaughtUp:
-      if (!tracker_.is_standby(slot)) return admit(slot, now);
-      TERCET_PROBE("sequencer: a standby is ready");
-      return follower.stand_by(now);
-    case Replicator::Due::kDismiss:
-      return dismiss(slot, now);
-    case Replicator::Due::kMarkDown:
-      return mark_down(slot, now);
-  }
-}
-
-void Sequencer::admit(Slot slot, RealTime now) {
-  Replicator& follower = tracker_[slot];
-  const Decider::Batch* undecided = decider_.first_undecided();
-  decider_.open(slot, follower.member().host);
-  refused_since_[slot].reset();
-  tracker_.stop_presuming(slot);
-  counters_.rebuilds +=
-      follower.admit({.proposes = tracker_.is_seat(slot),
-                      .first_undecided = undecided ? undecided->id.index : log_.last() + 1,
-                      .last_decision = decider_.last_decision().time},
-                     now);
-  if (tracker_.is_seat(slot)) tracer_.trace(trace::Voting{follower.member().host, true});
-}
-
-void Sequencer::dismiss(Slot slot, RealTime now) {
-  Replicator& follower = tracker_[slot];
-  if (follower.is_admitted() && tracker_.is_seat(slot)) {
-    tracer_.trace(trace::Voting{follower.member().host, false});
-  }
-  stop_presuming(slot);
-  decider_.close(slot);
-  if (recovery_) recovery_->on_session_closed(slot);
-  follower.close_session(now);
-}
-
-void Sequencer::stop_presuming(Slot slot) {
-  carried_over_.reset(slot);
-  if (tracker_.stop_presuming(slot))
-    tracer_.trace(trace::Voting{tracker_[slot].member().host, false});
-}
-
-void Sequencer::mark_down(Slot slot, RealTime now) {
-  dismiss(slot, now);
-  tracker_[slot].mark_down();
-}
-
-void Sequencer::convict(Slot slot, RealTime now) {
-  Replicator& follower = tracker_[slot];
-  ++counters_.divergences;
-  counters_.last_diverged = follower.member().host;
-  tracer_.trace(trace::Diverged{follower.member().host});
-  follower.mark_rebuilding();
-  forget_votes(slot);
-  dismiss(slot, now);
-}
-
-void Sequencer::rewind(Slot slot, RealTime now) {
-  tracker_[slot].send(Rewind{});
-  convict(slot, now);
-}
-
-void Sequencer::forget_votes(Slot slot) {
-  vote_.withdraw(slot);
-  checkpointer_.withdraw(slot);
-}
-
 // What it says of its guest.
 
 GuestState Sequencer::state() const {
-  if (deposed_) return GuestState::kDeposed;
+  if (deposed()) return GuestState::kDeposed;
   if (recovery_) return GuestState::kRecovering;
   if (assignment_.fresh) {
     return tracker_.all_seats_vote() ? GuestState::kStarted : GuestState::kRecovering;
@@ -783,25 +601,6 @@ ByteView Sequencer::why_not_serving() const {
   }
 }
 
-uint64_t Sequencer::report_signature(RealTime now) const {
-  uint64_t signature = assignment_.version << 4 | static_cast<uint64_t>(state()) << 1;
-  signature |= tracker_.wants_swap(now);
-  signature = signature << 1 | tracker_.is_held_up(now);
-  signature = signature << 1 | is_restoring_;
-  signature = signature << 1 | !key_seed_.empty();
-  signature = signature << 1 | is_stranded(now);
-  signature = signature << 1 | is_handed_over();
-  signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
-  for (const Slot slot : tracker_.slots()) {
-    signature = signature << 3 | static_cast<uint64_t>(tracker_.state(slot, now));
-    signature = signature << 1 | release_->is_straggler(slot, now);
-  }
-  // A slip is reported at once, so that a guest cannot be stopped before its tenant's debt has it.
-  // That report has the first rung that the slip tries, so those to which it climbs must follow.
-  signature = signature << 6 | release_->rung(now) % (1 << 6);
-  return signature << 16 | release_->slips() % (1 << 16);
-}
-
 std::optional<Index> Sequencer::order_snapshot(Index at_least) {
   if (!can_seal()) return std::nullopt;
   if (at_least == 0) at_least = log_.last() + 1;
@@ -809,50 +608,19 @@ std::optional<Index> Sequencer::order_snapshot(Index at_least) {
   return at_least;
 }
 
+GuestReporter::Standing Sequencer::standing(RealTime now) const {
+  return {state(), is_restoring_, is_stranded(now), is_handed_over()};
+}
+
+uint64_t Sequencer::report_signature(RealTime now) const {
+  return reporter_.signature(standing(now), now);
+}
+
 GuestReport Sequencer::report(RealTime now) const {
-  GuestReport report{.format = log_.format(),
-                     .guest = guest_,
-                     .version = assignment_.version,
-                     .state = state(),
-                     .lifecycle = lifecycle_,
-                     .reason = Bytes(why_not_serving()),
-                     .wants_swap = !deposed_ && tracker_.wants_swap(now),
-                     .counters = counters_,
-                     .settled_upgrade = upgrades_.settled()};
-  report.crashes = {crashes_};
-  report.data_fill = {data_fill_};
-  report.key_seed = {key_seed_};
-  if (!recovery_ && !assignment_.fresh && commit_index_ >= epoch_start_) {
-    report.saved = {{assignment_.epoch, commit_index_}};
-  }
-  report.is_handed_over = {is_handed_over()};
-  report.is_stranded = {!recovery_ && is_stranded(now)};
-  report.is_restoring = is_restoring_;
-  report.has_snapshots =
-      (tracker_.with_snapshots() & tracker_.quorum().seats) == tracker_.quorum().seats;
-  report.snapshot_mib = tracker_.snapshot_mib();
-  report.is_slow_to_repeat = {now < slow_to_repeat_until_.value_or(now)};
-  for (const Slot slot : tracker_.slots()) {
-    if (tracker_.is_standby(slot)) {
-      (tracker_.is_reserve(slot) ? report.reserve.value : report.standby) =
-          tracker_.state(slot, now);
-      continue;
-    }
-    const bool votes = tracker_.is_seat(slot) && tracker_[slot].is_admitted();
-    const bool is_late = release_->is_late(slot, now) || tracker_.keeps_relapsing(slot, now);
-    report.replicas.push_back({tracker_[slot].member().host, tracker_.state(slot, now),
-                               tracker_.lag(slot, now), votes && is_late,
-                               votes && release_->is_straggler(slot, now)});
-  }
-  release_->describe(report, now);
-  if (const auto why = congestion(now); why && report.state == GuestState::kServing) {
-    report.reason = fmt::format("it refuses requests, because {}", explain(*why));
-  }
-  if (report.state == GuestState::kServing && tracker_.is_held_up(now)) {
-    report.state = GuestState::kPaused;
-    if (report.reason.empty()) report.reason = "two replicas are slow, and inputs wait for them";
-  }
-  return report;
+  const bool has_saved = !recovery_ && !assignment_.fresh && commit_index_ >= epoch_start_;
+  const SavedMark saved = has_saved ? SavedMark{assignment_.epoch, commit_index_} : SavedMark{};
+  return reporter_.report(standing(now),
+                          {why_not_serving(), congestion(now), recovery_.has_value(), saved}, now);
 }
 
 std::vector<trace::Decided> Sequencer::recent_decisions() const {

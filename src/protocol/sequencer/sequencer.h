@@ -11,6 +11,8 @@
 #include "protocol/sequencer/checkpointer.h"
 #include "protocol/sequencer/decider.h"
 #include "protocol/sequencer/epoch_clock.h"
+#include "protocol/sequencer/follower_supervisor.h"
+#include "protocol/sequencer/guest_reporter.h"
 #include "protocol/sequencer/progress_tracker.h"
 #include "protocol/sequencer/recovery.h"
 #include "protocol/sequencer/release_policy.h"
@@ -108,7 +110,7 @@ class Sequencer {
   bool is_inherited(VirtualTime made) const { return made <= inherited_until_; }
   VirtualTime inherited_until() const { return recovery_ ? kNever : inherited_until_; }
   bool has_parked() const { return parked() > 0; }
-  bool deposed() const { return deposed_; }
+  bool deposed() const { return supervisor_.is_deposed(); }
   const EpochClock& clock() const { return clock_; }
   // What the guest's calendar would be in an entry that was sealed now, to within a second.
   WallTime voted_calendar(RealTime now) const;
@@ -121,7 +123,7 @@ class Sequencer {
   // A learner, or a standby that has yet to catch up.
   bool has_newcomer() const;
   // The furthest that two replicas have said. No input counts as saved before they have said it.
-  Lifecycle lifecycle() const { return lifecycle_; }
+  Lifecycle lifecycle() const { return reporter_.lifecycle(); }
   // Changes whenever report() changes in more than its lags and counters.
   uint64_t report_signature(RealTime now) const;
   // Has the replicas store a snapshot with this index or a later one, and returns that index. Zero
@@ -140,6 +142,7 @@ class Sequencer {
   Format format() const;
 
  private:
+  ProgressTracker::Change apply(const Assignment& assignment);
   void begin_epoch(Now now);
   SavedMark mark_of(Index index) const { return {log_[index].epoch, index}; }
   std::optional<RealTime> mark_due() const;
@@ -147,6 +150,7 @@ class Sequencer {
   bool has_quorum() const;
   bool is_stranded(RealTime now) const { return spare_log_.empty() && tracker_.is_stranded(now); }
   ByteView why_not_serving() const;
+  GuestReporter::Standing standing(RealTime now) const;
 
   // Under the other rules nothing is due on a tick, so nothing can be late.
   bool is_anchored() const { return timing_.rule == TimingRule::kAnchored; }
@@ -169,41 +173,25 @@ class Sequencer {
   void on_progress(Slot slot, Progress& progress, RealTime now);
   void advance_commit_index();
   void hear_demand(const Progress& progress, RealTime now);
-  void watch_replay(RealTime now);
   // False if no honest seat could have made them.
   bool hear_proposals(Slot slot, const Progress& progress, RealTime now);
   void hear_offer(Slot slot, const Progress& progress);
   void count_copy(Slot slot, Output& copy, RealTime now);
   void hear_hashes(Slot slot, const Progress& progress, RealTime now);
-  void hear_of_later_epoch(Slot slot, RealTime now);
-  void on_lost(Slot slot, Lost::Cause cause, RealTime now);
-
-  void supervise(Slot slot, RealTime now);
-  void admit(Slot slot, RealTime now);
-  // Each of these does what the one before does, and more.
-  void dismiss(Slot slot, RealTime now);  // It counts for nothing until it is admitted again.
-  void convict(Slot slot, RealTime now);  // It was wrong, so its votes are void.
-  void rewind(Slot slot, RealTime now);   // It does not know that, and must start over.
-
-  void mark_down(Slot slot, RealTime now);  // Dismisses it, and has it replaced.
-  bool tolerate_link_reset(Slot slot, RealTime now);
-  void stop_presuming(Slot slot);
-  void forget_votes(Slot slot);
 
   const GuestId guest_;
   const Timing timing_;
   Assignment assignment_;
   Effects& effects_;
   Tracer tracer_;
-  PerSlot<std::optional<RealTime>> refused_since_;  // Because it knows of a later epoch.
-  bool deposed_ = false;
   bool is_handing_over_ = false;
-  Slots carried_over_;  // They voted under the last gateway, and have not been found down since.
 
   const LogAuthenticator authenticator_;
   SequencerLog log_;
   SpareLog<Sealing> spare_log_;
   ProgressTracker tracker_;
+  FollowerHealth health_{tracker_};
+  SeatSwap swap_{tracker_, health_};
   std::optional<SpareFetcher> spare_fetcher_;
   std::optional<Recovery> recovery_;  // Until the epoch has begun,
   Index epoch_start_ = 0;             // with this entry.
@@ -227,13 +215,13 @@ class Sequencer {
   OutputVote vote_;
   RealTime prune_at_;
 
-  Lifecycle lifecycle_ = Lifecycle::kStartingUp;
-  uint64_t crashes_ = 0;
-  DataFill data_fill_;
-  Bytes key_seed_;
-  std::optional<RealTime> slow_to_repeat_until_;
-  std::optional<RealTime> paused_since_;
   GuestCounters counters_;
+  FollowerSupervisor supervisor_{tracker_,
+                                 {timing_, assignment_, clock_, log_, spare_log_, health_, swap_,
+                                  recovery_, decider_, checkpointer_, vote_, tracer_, counters_}};
+  GuestReporter reporter_{
+      tracker_,
+      {guest_, assignment_, log_, health_, swap_, *release_, checkpointer_, upgrades_, counters_}};
 };
 
 }  // namespace tercet::protocol

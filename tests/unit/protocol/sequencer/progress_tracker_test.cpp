@@ -1,6 +1,7 @@
 #include "protocol/sequencer/progress_tracker.h"
 
 #include "fixture.h"
+#include "protocol/sequencer/seat_swap.h"
 
 namespace tercet::protocol {
 namespace {
@@ -16,8 +17,13 @@ class ProgressTrackerTest : public WithThreeSeats {
 
   ProgressTracker::Change name_d_to_replace_c() {
     assignment.learner = {member("d"), {"c"}, ++assignment.version};
-    return tracker.apply(assignment);
+    const ProgressTracker::Change change = tracker.apply(assignment);
+    health.on_reassigned(assignment, change);
+    return change;
   }
+
+  FollowerHealth health{tracker};
+  SeatSwap swap{tracker, health};
 };
 
 TEST_F(ProgressTrackerTest, AQuorumHasComeAsFarAsItsSecondMember) {
@@ -37,16 +43,16 @@ class HungDiskTest : public ProgressTrackerTest {
     name_d_to_replace_c();
     admit({"d"});
     report("d", {.synced = 10, .executed = 10});
-    ASSERT_TRUE(tracker.prepare_swap(now));
+    ASSERT_TRUE(swap.prepare(now));
   }
 
   // The seats that are given up after so long.
   std::string given_up_after(Duration time) {
-    for (const Slot each : tracker.slots()) tracker.supervise(each, now);
+    for (const Slot each : tracker.slots()) health.supervise(each, now);
     now += time;
     std::string hosts;
     for (const Slot each : tracker.slots()) {
-      if (tracker.supervise(each, now) != Replicator::Due::kMarkDown) continue;
+      if (health.supervise(each, now) != Replicator::Due::kMarkDown) continue;
       hosts += tracker[each].member().host.value;
     }
     return hosts;
@@ -96,10 +102,10 @@ TEST_F(HungDiskTest, ASeatThatCannotNoteASwapDoesNotBlockIt) {
   follower("c").close_session(now);
   prepare_swap();
   for (const char* host : {"b", "d"}) follower(host).on_noted({assignment.version});
-  EXPECT_FALSE(tracker.swap_is_safe());
+  EXPECT_FALSE(swap.is_safe());
   EXPECT_EQ(given_up_after(900ms), "a");
   follower("a").close_session(now);
-  EXPECT_TRUE(tracker.swap_is_safe());
+  EXPECT_TRUE(swap.is_safe());
 }
 
 TEST_F(ProgressTrackerTest, ASeatCountsOnlyOnceItIsAdmitted) {
@@ -154,10 +160,10 @@ TEST_F(ProgressTrackerTest, ALearnerIsNoPartOfTheQuorum) {
 TEST_F(ProgressTrackerTest, AnAdmittedLearnerMakesTheQuorumJoint) {
   name_d_to_replace_c();
   admit({"a", "b", "c"});
-  EXPECT_FALSE(tracker.prepare_swap(now));
+  EXPECT_FALSE(swap.prepare(now));
   admit({"d"});
-  EXPECT_TRUE(tracker.prepare_swap(now));
-  EXPECT_FALSE(tracker.prepare_swap(now));
+  EXPECT_TRUE(swap.prepare(now));
+  EXPECT_FALSE(swap.prepare(now));
 
   EXPECT_FALSE(tracker.quorum().met_by(only("a") | only("c")));
   EXPECT_FALSE(tracker.quorum().met_by(only("a") | only("d")));
@@ -168,49 +174,49 @@ TEST_F(ProgressTrackerTest, AnAdmittedLearnerMakesTheQuorumJoint) {
 TEST_F(ProgressTrackerTest, ASwapIsSafeOnceTwoNewSeatsHaveTheLogAsItStood) {
   name_d_to_replace_c();
   admit({"a", "b", "c", "d"});
-  ASSERT_TRUE(tracker.prepare_swap(now));
+  ASSERT_TRUE(swap.prepare(now));
   for (const char* host : {"a", "b", "c", "d"}) follower(host).on_noted({assignment.version});
   seal(1);
   for (const char* host : {"a", "c"}) report(host, {.synced = 10});
   report("d", {.synced = 9});
-  EXPECT_FALSE(tracker.swap_is_safe());
+  EXPECT_FALSE(swap.is_safe());
   report("d", {.synced = 10});
-  EXPECT_TRUE(tracker.swap_is_safe());
+  EXPECT_TRUE(swap.is_safe());
 
   report("b", {.synced = 10});
   follower("d").close_session(now);
-  EXPECT_FALSE(tracker.swap_is_safe());
+  EXPECT_FALSE(swap.is_safe());
 }
 
 TEST_F(ProgressTrackerTest, ASwapWaitsUntilBothMajoritiesHaveItsNoticeOnDisk) {
   assignment.version = 7;
   name_d_to_replace_c();
   admit({"a", "b", "c", "d"});
-  ASSERT_TRUE(tracker.prepare_swap(now));
+  ASSERT_TRUE(swap.prepare(now));
   for (const char* host : {"a", "b", "c", "d"}) report(host, {.synced = 10});
   for (const char* host : {"a", "d"}) follower(host).on_noted({assignment.version});
   follower("c").on_noted({assignment.version - 1});
-  EXPECT_FALSE(tracker.swap_is_safe());
+  EXPECT_FALSE(swap.is_safe());
   follower("c").on_noted({assignment.version});
-  EXPECT_TRUE(tracker.swap_is_safe());
+  EXPECT_TRUE(swap.is_safe());
 }
 
 TEST_F(ProgressTrackerTest, TheNoticeOfItsOnlySeatWillDoForAGuestThatHasLostTwo) {
   assignment.version = 7;
   name_d_to_replace_c();
   admit({"a", "d"});
-  ASSERT_TRUE(tracker.prepare_swap(now));
+  ASSERT_TRUE(swap.prepare(now));
   for (const char* host : {"a", "d"}) report(host, {.synced = 10});
   follower("d").on_noted({assignment.version});
-  EXPECT_FALSE(tracker.swap_is_safe());
+  EXPECT_FALSE(swap.is_safe());
   follower("a").on_noted({assignment.version});
-  EXPECT_TRUE(tracker.swap_is_safe());
+  EXPECT_TRUE(swap.is_safe());
 }
 
 TEST_F(ProgressTrackerTest, ASwapSeatsTheLearnerWithItsProgress) {
   name_d_to_replace_c();
   admit({"a", "b", "c", "d"});
-  ASSERT_TRUE(tracker.prepare_swap(now));
+  ASSERT_TRUE(swap.prepare(now));
   for (const char* host : {"a", "d"}) report(host, {.synced = 7});
   const Slots leaver = only("c");
   const Slots learner = only("d");
@@ -228,11 +234,11 @@ TEST_F(ProgressTrackerTest, ASwapSeatsTheLearnerWithItsProgress) {
 TEST_F(ProgressTrackerTest, GivingUpTheLearnerEndsTheJointQuorum) {
   name_d_to_replace_c();
   admit({"d"});
-  ASSERT_TRUE(tracker.prepare_swap(now));
+  ASSERT_TRUE(swap.prepare(now));
   assignment.learner.reset();
   tracker.apply(assignment);
   EXPECT_TRUE(tracker.quorum().met_by(only("a") | only("c")));
-  EXPECT_FALSE(tracker.swap_is_safe());
+  EXPECT_FALSE(swap.is_safe());
 }
 
 TEST_F(ProgressTrackerTest, NoticesALeaverThatIsALearnerAgainInTheSameChange) {
@@ -283,10 +289,10 @@ TEST_F(ProgressTrackerTest, NamesAsSuppliersThoseWithAUsefulSnapshotAndTheLeaver
   report("a", {.stored = 8});
   report("b", {.stored = 4});
   report("c", {.stored = 5});
-  const Rebuild order = tracker.rebuild_order(slot("d"), now);
+  const Rebuild order = health.rebuild_order(slot("d"), now);
   EXPECT_EQ(order.at_least, 5u);
   EXPECT_THAT(order.suppliers, ElementsAre(member("c"), member("a")));
-  EXPECT_THAT(tracker.rebuild_order(slot("c"), now).suppliers, ElementsAre(member("a")));
+  EXPECT_THAT(health.rebuild_order(slot("c"), now).suppliers, ElementsAre(member("a")));
 }
 
 TEST_F(ProgressTrackerTest, OrdersNoSnapshotWithAWeakHashOnceTwoSeatsHaveABetterOne) {
@@ -296,9 +302,9 @@ TEST_F(ProgressTrackerTest, OrdersNoSnapshotWithAWeakHashOnceTwoSeatsHaveABetter
   admit({"a", "b"});
   report("a", {.stored = 12});
   report("b", {.stored = 5});
-  EXPECT_EQ(tracker.rebuild_order(slot("c"), now).at_least, 1u);
+  EXPECT_EQ(health.rebuild_order(slot("c"), now).at_least, 1u);
   report("b", {.stored = 12});
-  EXPECT_EQ(tracker.rebuild_order(slot("c"), now).at_least, 11u);
+  EXPECT_EQ(health.rebuild_order(slot("c"), now).at_least, 11u);
 }
 
 TEST_F(ProgressTrackerTest, MeasuresLagFromTheSecondFastestReplica) {
@@ -310,18 +316,18 @@ TEST_F(ProgressTrackerTest, MeasuresLagFromTheSecondFastestReplica) {
   now += 1s;
   EXPECT_EQ(tracker.lag(slot("b"), now), 0ns);
   EXPECT_EQ(tracker.lag(slot("c"), now), 1s);
-  EXPECT_EQ(tracker.state(slot("b"), now), ReplicaState::kVoting);
-  EXPECT_EQ(tracker.state(slot("c"), now), ReplicaState::kSlow);
+  EXPECT_EQ(health.state(slot("b"), now), ReplicaState::kVoting);
+  EXPECT_EQ(health.state(slot("c"), now), ReplicaState::kSlow);
 }
 
 TEST_F(ProgressTrackerTest, CallsNoReplicaStalledUntilAnotherIsReady) {
   tracker.monitor_catch_ups(now);
   now += 1min;
-  EXPECT_EQ(tracker.state(slot("c"), now), ReplicaState::kCatchingUp);
+  EXPECT_EQ(health.state(slot("c"), now), ReplicaState::kCatchingUp);
   admit({"a"});
   tracker.monitor_catch_ups(now);
   now += 1min;
-  EXPECT_EQ(tracker.state(slot("c"), now), ReplicaState::kStalled);
+  EXPECT_EQ(health.state(slot("c"), now), ReplicaState::kStalled);
 }
 
 }  // namespace

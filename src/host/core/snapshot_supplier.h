@@ -1,0 +1,48 @@
+// Serves one link on which a peer has asked for a guest's snapshot, or for single pages of it, and
+// decides whether that peer may have them.
+#pragma once
+
+#include <optional>
+
+#include "host/core/hosted_replica.h"
+#include "host/core/inventory.h"
+#include "host/core/page_exchange.h"
+#include "host/core/transfer.h"
+
+namespace tercet::host {
+
+class SnapshotSupplier {
+ public:
+  struct Sources {
+    Loop& loop;
+    TransferBudget& transfers;
+    const Inventory& inventory;
+    uint64_t& bytes_supplied;
+    std::function<HostedReplica*(GuestId)> replica_of;
+    std::function<void(GuestId)> on_unreadable;
+  };
+
+  // `close_link` may destroy this object.
+  SnapshotSupplier(const Sources& sources, Link& link, Task close_link)
+      : sources_(sources), link_(link), close_link_(std::move(close_link)) {}
+
+  // If any of these three returns false, the link must be closed.
+  bool begin(const protocol::SnapshotRequest& request);
+  bool on_message(const SharedBytes& message);
+  // A gateway may have named the peer by now.
+  bool retry() { return !wanted_ || supply_snapshot(); }
+
+ private:
+  bool give_pages(const SharedBytes& request);
+  bool supply_snapshot();
+
+  const Sources& sources_;
+  Link& link_;
+  Task close_link_;
+  std::optional<protocol::SnapshotRequest> wanted_;  // Until a gateway has named the peer.
+  std::optional<Upload> upload_;
+  std::optional<PageGiver> giver_;
+  GuestId pages_of_;
+};
+
+}  // namespace tercet::host
