@@ -31,4 +31,17 @@ So a suite is not enough: the same package also took `[::1.2.3.04]`, which `url.
 
 One case of `test_a_stream_whose_source_failed_is_never_a_whole_body` went: a source that gives single rows, closes, and then throws. Node takes that body for whole too.
 
-The failures that are left are listed in `tests/languages/javascript/conformance`.
+## What is left
+
+`tests/languages/javascript/conformance` lists each failure. The groups are model-labelled, by patterns on names and messages.
+
+| | test262 | Web Platform Tests |
+| --- | --- | --- |
+| Ran | 42,933 | 19,493 |
+| Throw, or lack the API | 1,373 | 8,237, of which 7,746 are other encodings than UTF-8 |
+| Fail in Node 20 too | 114 | 290 |
+| Cannot be judged by this runner, or be in a bundle | 4 | 182 |
+| Differ by reflection, or allow what Node refuses | 20 | 29 |
+| Newer than ES2022, and not as the standard says | 77 | |
+
+The last row is the gap. Node 20 has none of those, but later ones do. It needs a newer engine, or `core-js` for iterator helpers. And "fails in Node too" does not prove the same value.

@@ -39,12 +39,13 @@ for (const [name, method] of [["toLocaleString", "both"], ["toLocaleDateString",
 }
 
 for (const prototype of [Array.prototype, Object.getPrototypeOf(Int8Array.prototype)]) {
-  const { keys } = prototype;
+  const typedLength = Object.getOwnPropertyDescriptor(prototype, "length")?.get;
   replaceMethods(prototype, {
     /** @this {any[]} @param {Arguments} given */
     toLocaleString(...given) {
-      keys.call(this); // It throws unless this is of the right kind.
-      return Array.from({ length: this.length }, (_, at) => `${(this[at] ?? "").toLocaleString(given[0], given[1])}`).join(",");
+      prototype.keys.call(this); // It throws unless this is of the right kind.
+      const length = typedLength ? typedLength.call(this) : this.length;
+      return Array.from({ length }, (_, at) => `${(this[at] ?? "").toLocaleString(given[0], given[1])}`).join(",");
     },
   });
 }
