@@ -11,9 +11,12 @@ Election::Election(const Context& context, Mirror& mirror, const ControllerRecor
                    OnElected on_elected)
     : context_(context), mirror_(mirror), self_(self), on_elected_(std::move(on_elected)) {}
 
-void Election::stand_back() { not_before_ = context_.loop.now() + 2 * timings::kLeaderTimeout; }
+void Election::stand_back() {
+  next_challenge_ = context_.loop.now() + timings::kResignationGap;
+  not_before_ = context_.loop.now() + 2 * timings::kLeaderTimeout;
+}
 
-void Election::consider(bool leader_answers) {
+void Election::consider(Incumbent incumbent) {
   const RealTime now = context_.loop.now();
   const Store::Item item = mirror_.get(keys::kPulse);
   if (std::exchange(seen_, item.modified) != item.modified) seen_at_ = now;
@@ -25,9 +28,12 @@ void Election::consider(bool leader_answers) {
   const auto leader = context_.read<ControllerRecord>(mirror_.get(keys::kLeader)).if_sound();
   const bool own_name = leader && leader->id == self_.id &&
                         mirror_.get(keys::kControllers + self_.id).value == print_record(self_);
-  if (!own_name &&
-      now - seen_at_ < (leader_answers ? timings::kLeaderTimeout : timings::kUnheardLeaderTimeout))
-    return;
+  // If it is the leader's work that makes it late, then the lead must not go round and round.
+  const bool challenges = incumbent == Incumbent::kLateForMost && now >= next_challenge_;
+  const Duration timeout = incumbent == Incumbent::kBusy      ? timings::kBusyLeaderTimeout
+                           : incumbent == Incumbent::kAnswers ? timings::kLeaderTimeout
+                                                              : timings::kUnheardLeaderTimeout;
+  if (!own_name && !challenges && now - seen_at_ < timeout) return;
   auto pulse = context_.read<PulseRecord>(item).if_sound();
   if (!pulse && is_of_another_release(*item.value)) return stand_back();
   // With a damaged pulse the last guest id is lost. The leader goes on from the highest in use.
