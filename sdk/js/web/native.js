@@ -23,7 +23,7 @@ const REFUSALS = {
   "-3": "a header is malformed, or is not for a guest to set",
   "-4": "it has over 1 MiB of body or 16 KiB of headers",
   "-5": "its method or URL is not valid",
-  "-6": "256 calls, or 4 MiB of them, are still unanswered",
+  "-6": "too many calls are still unanswered",
   "-8": "the store is full. Delete some keys, or raise --data-mib",
 };
 
