@@ -222,6 +222,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 ### Disks and memory
 
+- [A stopped guest's cards stayed on the disks](a-stop-destroys-the-keys.md), until a stop destroyed their keys.
 - [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
 - [A guest that had lost two disks could not be forced on](a-guest-that-could-not-be-recovered.md): its gateway lived, so it did not count as waiting.
 - [A forced recovery threw away a live gateway's log](a-forced-recovery-threw-away-a-live-log.md): it is now refused while that gateway can fill the seats.

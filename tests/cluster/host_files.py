@@ -62,16 +62,15 @@ def encrypted_records(segment):
                 break
 
 
-def plain_log(folder, keys=None):
+def plain_log(folder):
     """Those of the log's records that the keys open, one after another."""
-    keys, records = keys or secrets(folder), []
+    keys, records = secrets(folder), []
     for path in sorted(folder.glob("log-*")):
         for guest, record in encrypted_records(path.read_bytes()):
-            if guest not in keys or len(record) < 40:
+            if guest not in keys or record[-28:-12] != subkey(keys[guest], 3, 16).raw:
                 continue
-            plain = ctypes.create_string_buffer(len(record) - 40)
-            if SODIUM.crypto_aead_xchacha20poly1305_ietf_decrypt(
-                    plain, None, None, record, ctypes.c_uint64(len(record) - 24), None, ctypes.c_uint64(0),
-                    record[-24:], subkey(keys[guest], 1, 32)) == 0:
-                records.append(plain.raw)
+            plain = ctypes.create_string_buffer(len(record) - 28)
+            SODIUM.crypto_stream_chacha20_ietf_xor(plain, record, ctypes.c_uint64(len(plain)), record[-12:],
+                                                   subkey(keys[guest], 1, 32))
+            records.append(plain.raw)
     return b"".join(records)

@@ -15,8 +15,8 @@ constexpr FileKind kKeyFormat{"TercetKy", 1};
 // The file has the key twice, so that one bad sector does not cost the whole replica.
 constexpr size_t kKeyCopySize = 4096;
 constexpr size_t kKeyFileSize = 2 * kKeyCopySize;
-constexpr size_t kTagSize = crypto_aead_xchacha20poly1305_ietf_ABYTES;
-static_assert(ReplicaKey::kNonceSize == crypto_aead_xchacha20poly1305_ietf_NPUBBYTES);
+constexpr size_t kKeyIdSize = crypto_kdf_BYTES_MIN;
+static_assert(ReplicaKey::kNonceSize == crypto_stream_chacha20_ietf_NONCEBYTES);
 
 uint8_t* octets(char* bytes) { return reinterpret_cast<uint8_t*>(bytes); }
 const uint8_t* octets(const char* bytes) { return reinterpret_cast<const uint8_t*>(bytes); }
@@ -93,6 +93,8 @@ ReplicaKey::ReplicaKey(Disk& disk, uint64_t serial, GuestId guest, ByteView secr
                              octets(secret.data()));
   crypto_kdf_derive_from_key(page_key_.data(), page_key_.size(), 2, "TercetKy",
                              octets(secret.data()));
+  id_.resize(kKeyIdSize);
+  crypto_kdf_derive_from_key(octets(id_.data()), id_.size(), 3, "TercetKy", octets(secret.data()));
 }
 
 ReplicaKey::~ReplicaKey() {
@@ -139,22 +141,19 @@ Result<> ReplicaKey::destroy() {
 
 void ReplicaKey::encrypt_record(Bytes& buffer, ByteView nonce) const {
   TERCET_CHECK(nonce.size() == kNonceSize);
-  const size_t size = buffer.size();
-  buffer.append(kTagSize, '\0');
-  crypto_aead_xchacha20poly1305_ietf_encrypt(octets(buffer.data()), nullptr, octets(buffer.data()),
-                                             size, nullptr, 0, nullptr, octets(nonce.data()),
-                                             record_key_.data());
-  buffer.append(nonce);
+  crypto_stream_chacha20_ietf_xor(octets(buffer.data()), octets(buffer.data()), buffer.size(),
+                                  octets(nonce.data()), record_key_.data());
+  buffer.append(id_).append(nonce);
 }
 
 std::optional<Bytes> ReplicaKey::decrypt_record(ByteView encrypted) const {
-  if (encrypted.size() < kTagSize + kNonceSize) return std::nullopt;
-  const size_t nonce_at = encrypted.size() - kNonceSize;
-  Bytes record(nonce_at - kTagSize, '\0');
-  const int failed = crypto_aead_xchacha20poly1305_ietf_decrypt(
-      octets(record.data()), nullptr, nullptr, octets(encrypted.data()), nonce_at, nullptr, 0,
-      octets(&encrypted[nonce_at]), record_key_.data());
-  return failed != 0 ? std::nullopt : std::optional(std::move(record));
+  if (encrypted.size() < kKeyIdSize + kNonceSize) return std::nullopt;
+  const size_t size = encrypted.size() - kKeyIdSize - kNonceSize;
+  if (encrypted.substr(size, kKeyIdSize) != id_) return std::nullopt;
+  Bytes record(size, '\0');
+  crypto_stream_chacha20_ietf_xor(octets(record.data()), octets(encrypted.data()), size,
+                                  octets(&encrypted[size + kKeyIdSize]), record_key_.data());
+  return record;
 }
 
 std::unique_ptr<File> ReplicaKey::encrypt_pages_of(std::unique_ptr<File> file) const {

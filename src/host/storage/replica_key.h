@@ -27,7 +27,7 @@ using SharedKey = std::shared_ptr<ReplicaKey>;  // Null for a replica that is no
 class ReplicaKey {
  public:
   static constexpr size_t kSecretSize = 32;
-  static constexpr size_t kNonceSize = 24;
+  static constexpr size_t kNonceSize = 12;
 
   struct OnDisk {
     std::map<GuestId, SharedKey> keys;
@@ -46,8 +46,9 @@ class ReplicaKey {
   Result<bool> scrub();
   Result<> destroy();
 
-  // XChaCha20-Poly1305. Encrypts `buffer` in place, and appends the tag and `nonce`,
-  // which must never be used again.
+  // Encrypts `buffer` in place by ChaCha20, and appends this key's id and `nonce`, which must never
+  // be used again. Nothing is authenticated: the log has checksums, and a forger would have the
+  // key.
   void encrypt_record(Bytes& buffer, ByteView nonce) const;
   // Empty if it was encrypted under another key.
   std::optional<Bytes> decrypt_record(ByteView encrypted) const;
@@ -66,6 +67,7 @@ class ReplicaKey {
   Bytes secret_;
   std::array<uint8_t, 32> record_key_{};
   std::array<uint8_t, 64> page_key_{};
+  Bytes id_;
   std::mutex file_mutex_;
   State state_ = State::kInMemory;
 };

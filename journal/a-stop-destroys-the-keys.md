@@ -1,0 +1,51 @@
+# A stop destroys the keys
+
+Script: `stopped-guest-leaves-cards-on-disk`
+
+**The problem.** 100 s after a stop, a request's card number was in hosts' logs, and a secret from `--env` was there and in etcd's files. A log's segments are shared and reused, and etcd keeps its own log long after a compaction. Neither can be wiped for one guest.
+[formats.md](../docs/formats.md#encryption) has the result. The choices of where keys live were reasoned, and only the chosen ones were built.
+
+## Where a host's keys live
+
+| option | why, or why not |
+| --- | --- |
+| One key for a guest, from the controller | A rebuild without etcd would need it on the disks anyway. |
+| Slots of one file, drawn in advance | A new replica would cost no sync. But a torn write or a lost file costs every replica of the host. |
+| A file for each replica, drawn by its host (chosen) | Nothing is distributed. A new replica costs its host's next commit two more syncs, as a new segment does. |
+
+A record whose key is gone voids its guest's earlier records. Otherwise a log that began in format 3 would pass for a whole, old one.
+
+## Where the environment's key lives
+
+| option | why, or why not |
+| --- | --- |
+| In etcd, deleted at the stop | It passes the script and protects nothing: the key stays in the same files as the secret did. |
+| In etcd, under a key of the cluster | A stop destroys nothing: etcd's files and that key still give the secret. It also needs a new credential. |
+| On the controllers' disks | A second replicated store. |
+| In the replica configs on hosts' disks, passed on by the leader (chosen) | It lasts just as long as the guest's data does, and a rebuild finds it there. |
+
+The price: a leader that dies between its commit and telling anybody has had the only copy. That deployment was never confirmed, and the next leader removes it once all its seats have been up for 5 s without the key.
+Each revision's variables are encrypted apart, so that a leader without the key can still end an upgrade. AES-SIV gives the same bytes each time, which the checksums and seals of stored specs need.
+
+A guest from before format 4 gets no such key. To give it one safely takes two steps, since a lost leader would there lose a running guest's key. The seed is not encrypted, since every guest's start would then wait for a key.
+
+## The cost
+
+Shares of all samples of hosts and the gateway, by `perf record --call-graph dwarf` for 7 s of `tercet bench --guests 4`, on four busy cores with tmpfs. Three runs each, alternately. Every reply was right.
+
+| cipher | 400 requests/s | 6,000 requests/s |
+| --- | --- | --- |
+| The log by XChaCha20-Poly1305, which was committed first | 3.0, 2.6, 2.9% | 3.4, 3.8, 3.2% |
+| The log by ChaCha20 with the key's id (chosen) | 1.5, 1.5, 1.6% | 2.6, 2.3, 2.5% |
+| Snapshots by AES-XTS, with their reads and writes | 0.2 to 0.3% | 0.6 to 0.8% |
+
+The first guess was 0.5 µs a record. It was about 7 at the lower rate, probably because the code is cold at each tick. The tag was needed only to tell one key from another, which an id does for nothing.
+The links' AES-GCM is warm on that path and may cost less, but exists only for x86-64. It was not tried.
+
+## What failed
+
+- The key was first destroyed with the snapshot. But a live replica also erases its snapshot, when it starts over from genesis, and went on logging under a key that was no longer on the disk. The simulator's check of what is durable found that, in seed 4 of `lost-files`.
+- That check searched the disks for each request's token, and found none. It now decrypts, with durable keys only.
+- The scripts `rotted-snapshots-lose-a-guest`, `unseen-rot-destroys-a-guest` and `one-host-rolls-a-guest-back` read hosts' files, and can no longer set their scenes. `cluster.disks.Rot` and the story `scheming-host` have scenes of those kinds.
+
+**The tests.** `cluster.data_at_rest`, `ReplicaKeys.*` and `EnvKeysOfGuests.*`. Half of the simulator's guests have an environment, and no key may outlast its replica there.
