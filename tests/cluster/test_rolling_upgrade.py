@@ -106,6 +106,16 @@ class CallingGuests(ClusterTest):
         self.assertEqual(len(set(sent)), len(sent))
 
 
+class SettingsHalfway(ClusterTest):
+    def test_a_new_limit_empties_no_memory_unasked_before_the_format_has_risen(self):
+        cluster = self.start(nodes_build=LAST_RELEASE, hosts=3)
+        cluster.deploy("shop")
+        cluster.kill("c1", how=signal.SIGTERM)
+        cluster.up()
+        self.assertRefused(cluster.run("upgrade", "shop", "--rate-limit=100", check=False), "--discard-memory")
+        cluster.run("upgrade", "shop", "--rate-limit=100", "--discard-memory")
+
+
 class NewerBackups(ClusterTest):
     def test_they_are_refused_until_the_cluster_has_their_format(self):
         newer, key = self.start(hosts=3), fresh_key() | {"Authorization": "Bearer ours"}

@@ -61,6 +61,13 @@ Outcome<> fit_to_format(Upgrade& upgrade, Format least_format, const Guest& gues
                   needs_terms ? "--done-at and --time-limit need" : "the module needs",
                   number_of(upgrade.to.format));
   }
+  if (!has_terms && terms.keeps_running && !terms.discards_memory && !upgrade.force &&
+      !needs_restart(revision_of(guest.record.spec), upgrade.to)) {
+    return refuse(Kind::kUndone,
+                  "until this cluster has format {}, a new setting restarts the program. If its "
+                  "memory may go, give --discard-memory",
+                  number_of(upgrades_by_stated_steps.first));
+  }
   if (!has_terms) upgrade.terms = {};
   if (has_terms &&
       !upgrades_by_stated_steps(std::max(guest.assignment().format, guest.record.spec.format)))
