@@ -342,6 +342,71 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Guest"}}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/guests/{guest}/calls:
+    parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: The calls that are held while the guest awaits review.
+      operationId: getHeldCalls
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200":
+          description: The oldest hundred.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HeldCalls"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+    post:
+      summary: Send one held call, or give the guest a response for it.
+      operationId: decideCall
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CallDecision"}}}}
+      responses:
+        "200":
+          description: Those that are still held.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HeldCalls"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/hosted/{id}/calls:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: The calls that are held while the guest awaits review.
+      operationId: getHostedCalls
+      tags: [gateway]
+      responses:
+        "200":
+          description: The oldest hundred.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HeldCalls"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+    post:
+      summary: Send one held call, or give the guest a response for it.
+      operationId: decideHostedCall
+      tags: [gateway]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CallDecision"}}}}
+      responses:
+        "200":
+          description: Those that are still held.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HeldCalls"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/review:
+    parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
+    put:
+      summary: Refuse the guest's requests, and hold its calls.
+      operationId: beginReview
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      summary: Let the guest serve, and send any call that is still held.
+      operationId: endReview
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/archive/site:
     post:
       summary: Put back the tenants and quotas of the cluster that the archivers served before.
@@ -817,6 +882,8 @@ components:
         credential_headers: {type: array, items: {type: string}, description: "Further headers that a repeated key must bring unchanged."}
         protect: {type: boolean, default: false, description: "Stopping it then gets 403."}
         archive: {enum: [calls, all], default: calls, description: "What waits for the archive."}
+        retention_hours: {type: integer, default: 0, description: "How far back a restore from the archive can go."}
+        continues: {type: boolean, default: false, description: "For a restore: no call needs review."}
         former_tenant: {type: string, description: "For a restore by the operator that names no tenant."}
         caller_token_hash: {type: string, description: "For a restore that gives no token. SHA-256, in hex."}
         restart_on_crash: {type: boolean, default: false, description: "After a crash that cannot be undone, it starts again on its files."}
@@ -910,6 +977,7 @@ components:
         revision: {type: integer, description: "The number of the upgrade that it runs, or 0."}
         upgrading: {type: boolean}
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
+        awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
 
     Guest:
       type: object
@@ -927,6 +995,7 @@ components:
         revision: {type: integer, description: "The number of the upgrade that it runs, or 0."}
         upgrading: {type: boolean}
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
+        awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
         id: {type: integer}
         gateway: {type: string}
         displaced: {type: boolean, description: "Its tenant has a dedicated gateway, but it is on a shared one."}
@@ -1072,6 +1141,7 @@ components:
         max_guest_bandwidth_mib: {type: integer}
         max_guest_key_limit: {type: integer}
         max_guest_key_history: {type: integer}
+        max_guest_retention_hours: {type: integer}
         max_deployments: {type: integer, description: "Deployments, upgrades and restores in a minute."}
 
     QuotaLine:
@@ -1160,6 +1230,31 @@ components:
         succession: {type: integer, default: 0, description: "From an ArchivedGuest. 0 for the last guest of the name."}
         replace: {type: boolean, default: false, description: "Even if this cluster lists the guest."}
         force: {type: boolean, default: false, description: "For the operator: one archiver will do."}
+        until: {type: number, description: "Go back to this Unix time, as a fork."}
+
+    HeldCalls:
+      type: object
+      properties:
+        awaits_review: {type: boolean}
+        has_clients: {type: boolean, description: "A request from before the review still waits."}
+        held: {type: integer}
+        calls:
+          type: array
+          items:
+            type: object
+            properties:
+              number: {type: integer}
+              method: {type: string}
+              url: {type: string}
+              headers: {type: string}
+              body: {type: string, description: "Its first 2 KiB."}
+
+    CallDecision:
+      type: object
+      properties:
+        number: {type: integer}
+        status: {type: integer, description: "Leave it out to send the call. 0 says that its outcome is unknown."}
+        body: {type: string}
 
     ArchivedGuest:
       type: object

@@ -2,6 +2,7 @@
 
 import collections
 import concurrent.futures
+import datetime
 import http.client
 import itertools
 import json
@@ -10,7 +11,7 @@ import shutil
 import signal
 import threading
 
-from harness import ClusterTest, Outside, fresh_key, is_running, request, wait_until
+from harness import ClusterTest, Outside, fresh_key, is_running, request, wait_until, wasm
 
 
 class Bank(Outside):
@@ -62,7 +63,7 @@ class Shoppers:
             thread.join()
 
 
-class Archive(ClusterTest):
+class ShopTest(ClusterTest):
     def setUp(self):
         self.bank = self.enterContext(Bank())
 
@@ -79,6 +80,8 @@ class Archive(ClusterTest):
             guest["state"] == "serving" and guest["archive"]["archivers"] and not guest["archive"]["behind"]
             for guest in self.cluster.status()["guests"]))
 
+
+class Archive(ShopTest):
     def destroy_site(self):
         """All but the archivers' folders and the operator's credentials."""
         cluster = self.cluster
@@ -200,3 +203,72 @@ class Archive(ClusterTest):
         content[100] ^= 1
         module.write_bytes(content)
         self.assertRefused(cluster.run("restore", "shop", "--from-archive", check=False), module.name, "damaged")
+
+
+class Forks(ShopTest):
+    def post(self, card, key):
+        return request("POST", self.cluster.guest("shop")["url"] + "/charge", {"card": card, "amount": 5}, key)
+
+    def test_a_payment_from_after_the_backup_is_not_charged_again_before_a_review(self):
+        cluster = self.start(hosts=3, archivers=0)
+        self.open_shop("shop")
+        cluster.run("backup", "shop", cluster.folder / "backup")
+        key = {"Idempotency-Key": "order-1"}
+        self.assertEqual(self.charge(1, key).status, 200)
+        cluster.run("stop", "shop", "--yes")
+
+        self.assertIn("tercet calls shop", cluster.run("restore", "shop", cluster.folder / "backup").stdout)
+        self.assertEqual((self.post(1, key).status, self.bank.arrivals), (503, [1]))
+        cluster.run("calls", "shop", "--release")
+        self.assertEqual(self.charge(2).status, 200)
+
+    def test_a_forks_calls_are_sent_or_answered_as_its_tenant_decides(self):
+        cluster = self.start(hosts=3, archivers=0)
+        self.open_shop("shop")
+        keys = {card: {"Idempotency-Key": f"order-{card}"} for card in (1, 2)}
+        self.bank.held.update(keys)
+        for card, key in keys.items():
+            self.post(card, key | {"Prefer": "respond-async"})
+        wait_until("the bank has both calls", lambda: len(self.bank.arrivals) == 2)
+        cluster.run("backup", "shop", cluster.folder / "backup")
+        cluster.run("stop", "shop", "--yes")
+        self.bank.answering.set()
+
+        cluster.run("restore", "shop", cluster.folder / "backup")
+        wait_until("the guest has tried both again", lambda: cluster.report("calls", "shop")["held"] == 2)
+        numbers = {json.loads(call["body"])["card"]: str(call["number"]) for call in cluster.report("calls", "shop")["calls"]}
+        self.assertRefused(cluster.run("calls", "shop", "--release", check=False), "2 calls are still held")
+        self.assertRefused(cluster.run("calls", "shop", "--send", "99", check=False), "no call of that number")
+        self.assertEqual(len(self.bank.arrivals), 2)
+
+        cluster.run("calls", "shop", "--send", numbers[1])
+        cluster.run("calls", "shop", "--answer", numbers[2], "--status", "200")
+        cluster.run("calls", "shop", "--release")
+        self.assertEqual([self.charge(card, key).status for card, key in keys.items()], [200, 200])
+        self.assertEqual(self.bank.arrivals[2:], [1])
+
+    def test_a_guest_that_was_stopped_into_a_backup_continues_with_no_review(self):
+        cluster = self.start(hosts=3, archivers=0)
+        self.open_shop("shop")
+        self.assertRefused(cluster.run("stop", "shop", "--yes", "--backup", cluster.folder / "no" / "folder", check=False))
+        key = fresh_key()
+        self.assertEqual(self.charge(1, key).status, 200)
+
+        cluster.run("stop", "shop", "--yes", "--backup", cluster.folder / "backup")
+        cluster.run("restore", "shop", cluster.folder / "backup", "--continue")
+        self.assertEqual((self.charge(1, key).status, self.bank.arrivals), (200, [1]))
+
+    def test_a_bad_release_is_undone_by_going_back_to_before_it(self):
+        cluster = self.start(hosts=3, archivers=1)
+        self.open_shop("shop", "--retention-hours=1")
+        module, key = cluster.guest("shop")["module"], fresh_key()
+        self.charge(1, key)
+        before = datetime.datetime.now(datetime.timezone.utc).isoformat()
+        cluster.run("upgrade", "shop", wasm("payments"), "--force")
+
+        self.assertRefused(cluster.run("restore", "shop", "--until", "30m", "--replace", check=False), "as of that time")
+        self.assertEqual(cluster.guest("shop")["state"], "serving")
+        cluster.run("restore", "shop", "--until", before, "--replace")
+        self.assertEqual((cluster.guest("shop")["module"], self.post(1, key).status), (module, 503))
+        cluster.run("calls", "shop", "--release")
+        self.assertEqual(self.charge(1, key).headers["Idempotent-Replayed"], "true")

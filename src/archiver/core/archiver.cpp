@@ -81,7 +81,7 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
   std::visit(Overloaded{
                  [&](const AskHealth&) { answer(*connection, encode(health())); },
                  [&](const AskSuccessions& asked) {
-                   answer(*connection, encode(find_successions(asked.name)));
+                   answer(*connection, encode(find_successions(asked)));
                  },
                  [&](const AskSeal& asked) { answer(*connection, encode(seal(asked))); },
                  [&](const AskFormerSites&) { answer(*connection, encode(site_->former_sites())); },
@@ -148,11 +148,12 @@ SuccessionSummary Archiver::summarize(const Succession& succession) const {
   return summary;
 }
 
-AskSuccessions::Answer Archiver::find_successions(const std::string& name) const {
+AskSuccessions::Answer Archiver::find_successions(const AskSuccessions& asked) const {
   AskSuccessions::Answer found;
   for (const auto& [id, succession] : store_->catalog().successions()) {
-    if (!succession.runs.empty() && succession.runs.back().spec.name == name)
-      found.push_back(summarize(succession));
+    if (succession.runs.empty() || succession.runs.back().spec.name != asked.name) continue;
+    found.emplace_back(summarize(succession)).has_the_time =
+        asked.until && store_->catalog().range_through(succession, *asked.until);
   }
   return found;
 }

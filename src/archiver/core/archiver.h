@@ -62,7 +62,7 @@ class Archiver {
   void answer(Connection& connection, Bytes encoded);
 
   SuccessionSummary summarize(const Succession& succession) const;
-  AskSuccessions::Answer find_successions(const std::string& name) const;
+  AskSuccessions::Answer find_successions(const AskSuccessions& asked) const;
   AskSeal::Answer seal(const AskSeal& asked);
 
   const cluster::Context context_;

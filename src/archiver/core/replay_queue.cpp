@@ -53,8 +53,8 @@ Result<ReplayRange> ReplayQueue::find_range(const AskReplay& asked) const {
   const Succession* succession = catalog.find(asked.succession);
   if (!succession) return fail("it has nothing of that guest");
   if (asked.until) {
-    if (const auto range = catalog.range_at(*succession, *asked.until)) return *range;
-    return fail("that time is before all that it keeps of the guest");
+    if (const auto range = catalog.range_through(*succession, *asked.until)) return *range;
+    return fail("it does not have the guest as of that time");
   }
   const auto range = catalog.best_range(*succession);
   if (!range || range->end < asked.at_least) return fail("it lacks the end of the guest's log");

@@ -270,4 +270,13 @@ std::optional<ReplayRange> Catalog::range_at(const Succession& succession, WallT
   return newest;
 }
 
+std::optional<ReplayRange> Catalog::range_through(const Succession& succession,
+                                                  WallTime time) const {
+  const std::optional<ReplayRange> range = range_at(succession, time);
+  if (!range || range->end.index < range->run->last) return std::nullopt;
+  if (range->run == &succession.runs.back() || time <= range->run->ends_at()) return range;
+  const GuestSpec& next = std::next(range->run)->spec;
+  return next.id != range->run->spec.id && time < next.born ? range : std::nullopt;
+}
+
 }  // namespace tercet::archive

@@ -139,6 +139,8 @@ class Catalog {
   std::optional<ReplayRange> best_range(const Succession& succession) const;
   // The newest that begins by then.
   std::optional<ReplayRange> range_at(const Succession& succession, WallTime time) const;
+  // The same, unless this archiver missed a part of the log before that time.
+  std::optional<ReplayRange> range_through(const Succession& succession, WallTime time) const;
 
  private:
   std::optional<ReplayRange> range_from(const LogRun& run, const ReplayBase& base) const;

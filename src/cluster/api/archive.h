@@ -2,6 +2,8 @@
 
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,8 +17,10 @@ inline const std::vector<std::string> kArchiveModes = {"calls", "all"};
 struct ArchiveRestoreRequest {
   uint64_t succession = 0;  // From an ArchivedGuestView. Zero for the last guest of the name.
   bool replace = false;
-  bool force = false;  // Only for the operator.
-  TERCET_FIELDS(succession, replace, force)
+  bool force = false;           // Only for the operator.
+  std::optional<double> until;  // For a fork: in Unix time.
+
+  TERCET_FIELDS(succession, replace, force, until)
 };
 
 // Of a cluster that was lost, and not yet restored in this one.
@@ -24,6 +28,30 @@ struct ArchivedGuestView {
   std::string name;
   uint64_t succession = 0;
   TERCET_FIELDS(name, succession)
+};
+
+struct HeldCallView {
+  uint64_t number = 0;
+  std::string method;
+  std::string url;
+  std::string headers;
+  std::string body;  // Only its start.
+  TERCET_FIELDS(number, method, url, headers, body)
+};
+
+struct HeldCallsView {
+  bool awaits_review = false;
+  bool has_clients = false;
+  uint64_t held = 0;
+  std::vector<HeldCallView> calls;  // The oldest of those.
+  TERCET_FIELDS(awaits_review, has_clients, held, calls)
+};
+
+struct CallDecision {
+  uint64_t number = 0;
+  std::optional<uint16_t> status;  // Empty to send the call.
+  std::string body;
+  TERCET_FIELDS(number, status, body)
 };
 
 struct GuestArchiveView {

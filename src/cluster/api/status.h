@@ -92,9 +92,10 @@ struct TenantGuestView {
   bool upgrading = false;
   bool slowed =
       false;  // Its work has taken longer than its clock says, so its speed is cut for now.
+  bool awaits_review = false;
 
   TERCET_FIELDS(name, tenant, url, host_name, state, reason, timing, release, module, revision,
-                upgrading, slowed)
+                upgrading, slowed, awaits_review)
 };
 
 // Where placement has had to yield in keeping tenants apart. All are empty if it has not.
@@ -163,7 +164,7 @@ struct GuestView : TenantGuestView {
                 late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget, debt_s,
                 deadline_ms, rung, slowdown, suspended, leak_bound, divergences, last_diverged,
                 rebuilds, longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format,
-                crashes, data_used_percent, store_full, archive)
+                crashes, data_used_percent, store_full, archive, awaits_review)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.

@@ -63,6 +63,11 @@ constexpr ApiVerb<Bytes, GuestView> kRestore{
 constexpr ApiVerb<ArchiveRestoreRequest, GuestView> kRestoreFromArchive{
     {"POST", "/v1/archive/guests/*/restore", kTenantsToo}};
 constexpr ApiVerb<NoBody, List<ArchivedGuestView>> kRestoreSite{{"POST", "/v1/archive/site"}};
+constexpr ApiVerb<NoBody, HeldCallsView> kHeldCalls{{"GET", "/v1/guests/*/calls", kTenantsToo}};
+constexpr ApiVerb<CallDecision, HeldCallsView> kDecideCall{
+    {"POST", "/v1/guests/*/calls", kTenantsToo}};
+constexpr ApiVerb<NoBody> kBeginReview{{"PUT", "/v1/guests/*/review", kTenantsToo}};
+constexpr ApiVerb<NoBody> kEndReview{{"DELETE", "/v1/guests/*/review", kTenantsToo}};
 
 // Operating
 constexpr ApiVerb<MoveRequest, GuestView> kMove{{"POST", "/v1/guests/*/move"}};

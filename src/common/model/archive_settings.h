@@ -38,7 +38,15 @@ struct ArchiveSettings {
 
   std::optional<ArchiverAddress> origin_source;  // Has the spec's `origin`, which is not in etcd.
 
-  TERCET_FIELDS(holds_replies, retention, succession, generation, set, origin_source)
+  // It was restored from a file or to an earlier time, and so may lack calls that were made.
+  bool is_fork = false;
+  // It takes no request, and its calls wait for its tenant: see `tercet calls`.
+  bool awaits_review = false;
+
+  bool is_continuation() const { return generation > 0 && !is_fork; }
+
+  TERCET_FIELDS(holds_replies, retention, succession, generation, set, origin_source, is_fork,
+                awaits_review)
 };
 
 struct ArchiveReport {

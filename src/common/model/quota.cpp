@@ -47,6 +47,9 @@ std::span<const QuotaKind> quota_kinds() {
       {"--max-guest-key-history", "fingerprints of keys of one guest",
        &Quota::max_guest_key_history, kEachGuest, setting<&GuestSpec::key_history>,
        usual.key_history},
+      {"--max-guest-retention-hours", "hours of one guest's past in the archive",
+       &Quota::max_guest_retention_hours, kEachGuest,
+       [](const GuestSpec& spec) -> uint64_t { return spec.archive.value.retention / 1h; }, 1},
       {"--max-deployments", "deployments, upgrades and restores a minute", &Quota::max_deployments,
        kEachMinute, nullptr, 300}};
   return kinds;

@@ -29,6 +29,7 @@ struct Quota {
   Limit max_guest_key_limit;
   Limit max_guest_key_history;
   Limit max_deployments;
+  Limit max_guest_retention_hours;
 
   // The value in force of one of those members.
   uint64_t most(Limit Quota::*limit) const;
@@ -38,10 +39,11 @@ struct Quota {
   std::string describe() const;
 
   bool operator==(const Quota&) const = default;
+
   TERCET_FIELDS(max_guests, max_mips, max_memory_mib, max_data_mib, max_module_mib, max_guest_mips,
                 max_guest_memory_mib, max_guest_data_mib, max_guest_rate_limit,
                 max_guest_bandwidth_mib, max_guest_key_limit, max_guest_key_history,
-                max_deployments)
+                max_deployments, max_guest_retention_hours)
 };
 
 struct QuotaKind {

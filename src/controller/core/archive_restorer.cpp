@@ -40,7 +40,8 @@ void ArchiveRestorer::start(ArchiveRestore order, Done<GuestStatus> done) {
   job.order = std::move(order);
   job.done = std::move(done);
   job.poll = ArchiverPoll::ask(context_.loop, context_.network, archivers_.all(),
-                               archive::AskSuccessions{job.order.name}, kArchiverAnswerPatience,
+                               archive::AskSuccessions{job.order.name, job.order.until},
+                               kArchiverAnswerPatience,
                                [this, &job](const auto& all) { choose_succession(job, all); });
 }
 
@@ -69,6 +70,8 @@ void ArchiveRestorer::choose_succession(
   std::vector<ArchiverAddress> answered;
   size_t witnesses = 0;
   job.replay.succession = newest->succession;
+  job.replay.until = order.until;
+  bool has_the_time = !order.until;
   for (const auto& [name, set] : archivers_.sets()) {
     if (std::ranges::count(set.members, holder) == 0) continue;
     job.set = name;
@@ -81,11 +84,17 @@ void ArchiveRestorer::choose_succession(
       if (own == summaries.end()) continue;
       job.generation = std::max(job.generation, own->generation + 1);
       witnesses += own->replayable.has_value();
+      has_the_time |= own->has_the_time;
     }
   }
   // Before any seal, so that a restore that cannot succeed stops no original.
   if (const Outcome<> enough = check_witnesses(job, witnesses); !enough)
     return finish(job, tl::unexpected(enough.error()));
+  if (!has_the_time) {
+    return finish(job, refuse(Refusal::Kind::kInvalid,
+                              "the archive does not have {} as of that time: see --retention-hours",
+                              order.name));
+  }
   seal(job, answered);
 }
 
@@ -124,7 +133,8 @@ void ArchiveRestorer::choose_replayers(Job& job, Witnesses witnesses) {
   const size_t copies = quorum > absent ? quorum - absent : 1;
   job.replay.at_least = witnesses.at(copies - 1).second;
   for (const auto& [archiver, point] : witnesses) {
-    if (point >= job.replay.at_least) job.replayers.insert(job.replayers.begin(), archiver);
+    if (job.order.until || point >= job.replay.at_least)
+      job.replayers.insert(job.replayers.begin(), archiver);
   }
   replay(job);
 }
@@ -154,6 +164,8 @@ void ArchiveRestorer::fetch_module(Job& job, const ArchiverAddress& source, cons
   settings.generation = job.generation;
   settings.set = job.set;
   settings.origin_source = source;
+  settings.is_fork = job.order.until.has_value();
+  settings.awaits_review |= settings.is_fork && !spec.allowed_calls.empty();
 
   job.patience = context_.loop.make_timer([this, &job, source] {
     job.download.reset();

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "cluster/membership/keys.h"
+#include "common/base/format_rules.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -150,6 +151,20 @@ void CommandHandler::forget(const std::string& node, Done<> done, const Actor& b
     return note({"forget", node}, std::move(done), by);
   }
   done(refuse(Kind::kNotFound, "there is no node {}: see `tercet status`", node));
+}
+
+void CommandHandler::set_review(const std::string& name, bool awaits_review, Done<> done,
+                                const Actor& by) {
+  const Guest* guest = parts_.state.find(name);
+  if (!guest) return done(no_such_guest(name));
+  if (guest->is_being_stopped) return done(is_being_stopped(name));
+  if (awaits_review && !format_rules::has_archive(guest->record.spec.format))
+    return done(
+        refuse(Kind::kInvalid, "{} was deployed by an earlier release: upgrade it first", name));
+  GuestRecord record = guest->record;
+  record.spec.archive.value.awaits_review = awaits_review;
+  parts_.state.revise(std::move(record), guest->assignment());
+  note({awaits_review ? "hold" : "release", name, guest->tenant()}, std::move(done), by);
 }
 
 void CommandHandler::discard(GuestId guest, Done<> done, const Actor& by) {

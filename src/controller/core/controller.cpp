@@ -211,6 +211,11 @@ void Controller::restore_from_archive(ArchiveRestore order, Done<GuestStatus> do
   if (takes_command(done)) leader_->archive_restorer().start(std::move(order), std::move(done));
 }
 
+void Controller::set_review(const std::string& name, bool awaits_review, Done<> done,
+                            const Actor& by) {
+  if (takes_command(done)) leader_->commands().set_review(name, awaits_review, std::move(done), by);
+}
+
 void Controller::restore_site(Done<std::vector<ArchivedGuest>> done) {
   if (takes_command(done)) leader_->site_restorer().start(std::move(done));
 }

@@ -57,6 +57,8 @@ class Controller {
   // Likewise. See ArchiveRestorer and SiteRestorer.
   void restore_from_archive(ArchiveRestore order, Done<GuestStatus> done);
   void restore_site(Done<std::vector<ArchivedGuest>> done);
+  // See ArchiveSettings::awaits_review.
+  void set_review(const std::string& name, bool awaits_review, Done<> done, const Actor& by = {});
   // Done once the new program has taken over, or the old one goes on.
   void upgrade(UpgradeOrder order, Done<GuestStatus> done);
   // Done once the guest can confirm nothing more, and is deleted. It is refused if the guest may

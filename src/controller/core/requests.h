@@ -54,6 +54,7 @@ struct ArchiveRestore {
   std::optional<GuestId> succession;  // Empty for the last that had the name.
   bool replace = false;               // The original may still be listed here.
   bool force = false;                 // One archiver will do.
+  std::optional<WallTime> until;      // For a fork.
   Actor by;
 };
 

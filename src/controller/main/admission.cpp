@@ -224,6 +224,7 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                  .restart_on_crash = asked.restart_on_crash,
                  .listen = asked.listen,
                  .protect = asked.protect};
+  TERCET_TRY(convert(spec.archive.value.retention, "the retention", asked.retention_hours * 3.6e6));
   TERCET_TRY(choose(spec.archive.value.holds_replies, asked.archive, api::kArchiveModes));
   TERCET_TRY(choose(spec.timing.rule, asked.timing, api::kTimingRules));
   TERCET_TRY(choose(spec.timing.release,
@@ -281,6 +282,9 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
   if (!deployment) return refuse(Kind::kInvalid, "{}", deployment.error().message);
   if (asked.caller_token.empty()) deployment->spec.caller_token_hash = provenance.caller_token_hash;
   deployment->origin = origin;
+  deployment->spec.archive.value.is_fork = origin != nullptr;
+  deployment->spec.archive.value.awaits_review =
+      origin && !asked.continues && !asked.allowed_calls.empty();
   if (origin)
     deployment->spec.format = deployment->least_format = replica::format_of_export(*origin);
   TERCET_TRY(check_may_unpack(deployment->spec, applicant));

@@ -12,8 +12,22 @@ void serve_archive_verbs(ManagementApi& api, GuestVerbs& guests) {
     ArchiveRestore order{
         .name = call.name, .replace = asked.replace, .force = asked.force, .by = call.by};
     if (asked.succession != 0) order.succession = GuestId{asked.succession};
+    if (asked.until) {
+      const double now = to_seconds(api.node().loop().wall_time().time_since_epoch());
+      if (*asked.until < 0 || *asked.until > now)
+        return call.refuse(400, "--until must be in the past");
+      order.until = WallTime(from_milliseconds(1000 * *asked.until));
+    }
     controller.restore_from_archive(std::move(order), guests.when_deployed(call, call.name));
   });
+
+  for (const bool begins : {true, false}) {
+    api.serve(begins ? verbs::kBeginReview : verbs::kEndReview, [&, begins](auto& call) {
+      const Outcome<GuestStatus> guest = api.find_sound_guest(call);
+      if (!guest) return api.refuse(call, guest.error());
+      controller.set_review(call.name, begins, call.done, call.by);
+    });
+  }
 
   api.serve(verbs::kRestoreSite, [&](auto& call) {
     controller.restore_site([done = call.done](const Outcome<std::vector<ArchivedGuest>>& lost) {

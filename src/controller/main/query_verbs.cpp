@@ -28,6 +28,9 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
   api.serve(verbs::kGuest, [this](auto& call) { call.done(api_.find_guest(call)); });
   api.serve(verbs::kLogs, [this](auto& call) { relay(call, "logs"); });
   api.serve(verbs::kUsage, [this](auto& call) { relay(call, "usage"); });
+  api.serve(verbs::kHeldCalls, [this](auto& call) { relay(call, "calls"); });
+  api.serve(verbs::kDecideCall,
+            [this](auto& call) { relay(call, "calls", json::print(call.request)); });
   api.serve(verbs::kDecisions, [this](auto& call) { relay(call, "decisions"); });
   api.serve(verbs::kDeadlines, [this](auto& call) { relay(call, "deadlines"); });
 }
@@ -80,17 +83,22 @@ void QueryVerbs::print_status() {
       });
 }
 
-void QueryVerbs::relay(const node::Exchange& exchange, const char* topic) {
+void QueryVerbs::relay(const node::Exchange& exchange, const char* topic, ByteView posted) {
   const Outcome<GuestStatus> guest = api_.find_sound_guest(exchange);
   if (!guest) return api_.refuse(exchange, guest.error());
 
   const AdminPort& gateway = guest->gateway_admin;
   const Bytes headers = node_.headers_for(gateway.node);
   const std::string url = fmt::format("{}/v1/hosted/{}/{}", gateway.url, guest->spec.id, topic);
-  gateways_.send({"GET", url, headers}, kGatewayTimeout, [exchange](const Result<Response>& got) {
-    if (got && got->status == 200) return exchange.reply_bytes("application/json", got->body);
-    exchange.refuse_for_now("the guest's gateway does not answer for it: try again");
-  });
+  gateways_.send({posted.empty() ? "GET" : "POST", url, headers, posted}, kGatewayTimeout,
+                 [exchange](const Result<Response>& got) {
+                   if (got && got->status == 200)
+                     return exchange.reply_bytes("application/json", got->body);
+                   if (got && (got->status == 400 || got->status == 409))
+                     return exchange.responder.send(
+                         {got->status, "Content-Type: application/problem+json\r\n", got->body});
+                   exchange.refuse_for_now("the guest's gateway does not answer for it: try again");
+                 });
 }
 
 }  // namespace tercet::controller

@@ -20,7 +20,7 @@ class QueryVerbs {
   // If not, it has said so.
   bool may_read_history(const node::Exchange& exchange) const;
   // Passes on what the guest's gateway knows of it.
-  void relay(const node::Exchange& exchange, const char* topic);
+  void relay(const node::Exchange& exchange, const char* topic, ByteView posted = {});
 
   ManagementApi& api_;
   node::Node& node_ = api_.node();

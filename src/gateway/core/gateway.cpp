@@ -328,6 +328,16 @@ bool Gateway::conclude_backup(GuestId guest, Index snapshot) {
   return frontend && frontend->conclude_backup(snapshot);
 }
 
+ReviewStatus Gateway::review_of(GuestId guest) const {
+  const GuestFrontend* frontend = frontend_of(guest);
+  return frontend ? frontend->review() : ReviewStatus{};
+}
+
+bool Gateway::decide_call(GuestId guest, uint64_t number, const std::optional<Response>& response) {
+  GuestFrontend* frontend = frontend_of(guest);
+  return frontend && frontend->decide_call(number, response);
+}
+
 DeadlineTrials Gateway::deadline_trials_of(GuestId guest) const {
   const GuestFrontend* frontend = frontend_of(guest);
   if (!frontend) return {};

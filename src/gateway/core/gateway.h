@@ -13,6 +13,7 @@
 #include "common/runtime/network.h"
 #include "gateway/core/answer.h"
 #include "gateway/core/archive_links.h"
+#include "gateway/core/call_review.h"
 #include "gateway/core/counters.h"
 #include "gateway/core/options.h"
 
@@ -70,6 +71,9 @@ class Gateway {
   std::optional<Index> order_snapshot(GuestId guest, Index at_least);
   // As the GuestFrontend's. False too if the guest is not here.
   bool conclude_backup(GuestId guest, Index snapshot);
+  // These two likewise.
+  ReviewStatus review_of(GuestId guest) const;
+  bool decide_call(GuestId guest, uint64_t number, const std::optional<Response>& response);
   DeadlineTrials deadline_trials_of(GuestId guest) const;
 
   // Null to stop recording.

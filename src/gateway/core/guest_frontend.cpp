@@ -126,6 +126,8 @@ void GuestFrontend::reassign(const GuestSpec& spec, const Assignment& assignment
   set_members(assignment.members());
   sequencer_.reassign(assignment, loop_.now());
   archive_.reassign(assignment);
+  if (awaits_review()) return;
+  for (const auto& [number, call] : review_.take_all()) place_call(call);
 }
 
 void GuestFrontend::on_cluster_deadline(Duration deadline) {
@@ -175,6 +177,7 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
     return;
   }
   if (archive_.is_fenced()) return refuse(Verdict::kUnavailable, kContinuedElsewhere);
+  if (awaits_review()) return refuse(Verdict::kUnavailable, "the guest awaits its tenant's review");
   if (archive_.blocks_replies(now)) return refuse(Verdict::kUnavailable, kNotNow);
   if (pending_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
   if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
@@ -368,6 +371,12 @@ void GuestFrontend::tick(RealTime now) {
   }
   sequencer_.on_tick(now);
   egress_->on_tick(now);
+  if (sequencer_.can_seal()) {
+    protocol::HeldSpans& spans = sequencer_.held_spans();
+    const VirtualTime anchor = sequencer_.clock().anchor(now);
+    awaits_review() ? spans.begin(protocol::HoldCause::kReview, anchor)
+                    : spans.end(protocol::HoldCause::kReview, anchor);
+  }
   const bool was_free = sequencer_.can_seal() && sequencer_.tick_is_free(now);
   seal(now);
   if (was_free && !sequencer_.tick_is_free(now)) unsent_tick_ = tick;
@@ -479,9 +488,7 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
     case OutputKind::kReply:
       return reply(output, leave_at);
     case OutputKind::kCall:
-      return calls_.place(
-          output.id, output.payload.view(),
-          sequencer_.is_inherited(output.at) ? std::optional(output.at) : std::nullopt);
+      return awaits_review() ? review_.hold(output) : place_call(output);
     case OutputKind::kLog:
       return keep_log_line(output);
     case OutputKind::kUpgrade:
@@ -489,6 +496,21 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
     case OutputKind::kHalt:
       halt_reason_ = output.payload.view();
   }
+}
+
+void GuestFrontend::place_call(const Output& call) {
+  calls_.place(call.id, call.payload.view(),
+               sequencer_.is_inherited(call.at) ? std::optional(call.at) : std::nullopt);
+}
+
+ReviewStatus GuestFrontend::review() const {
+  return {awaits_review(), pending_.has_unsealed() || pending_.has_sealed(), review_.held()};
+}
+
+bool GuestFrontend::decide_call(uint64_t number, const std::optional<Response>& response) {
+  const std::optional<Output> call = review_.take(number);
+  if (call) response ? calls_.answer(number, *response) : place_call(*call);
+  return call.has_value();
 }
 
 bool GuestFrontend::is_current() const {

@@ -9,6 +9,7 @@
 
 #include "common/base/token_bucket.h"
 #include "gateway/core/calendar_doubt.h"
+#include "gateway/core/call_review.h"
 #include "gateway/core/egress.h"
 #include "gateway/core/host_links.h"
 #include "gateway/core/options.h"
@@ -39,6 +40,9 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void resume();
   // As PendingRequests::spare_for_backup().
   bool conclude_backup(Index snapshot);
+  ReviewStatus review() const;
+  // Sends a held call, or gives the guest `response` for it. False if it is not held.
+  bool decide_call(uint64_t number, const std::optional<Response>& response);
   const std::vector<Member>& members() const { return members_; }
   // Passes on the requests that no host has seen, and answers everybody else who still waits.
   void close(ByteView reason);
@@ -96,6 +100,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void watch_for_pauses(std::optional<RealTime> due, RealTime now);
   void notice_halt();
   void release(const Output& output, RealTime leave_at);
+  bool awaits_review() const { return spec_.archive.value.awaits_review; }
+  void place_call(const Output& call);
   // These two are CallHandler's is_current and is_confirmed.
   bool is_current() const;
   bool confirm();
@@ -120,6 +126,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   UsageMeter usage_{loop_};
   PendingRequests pending_{spec_, usage_};
   OutboundCalls calls_;
+  CallReview review_;
   const std::unique_ptr<Egress> egress_;
   std::vector<std::string> unlogged_tokens_;  // Their hashes.
   std::vector<KnownToken> known_tokens_;      // The assignment's.

@@ -47,6 +47,9 @@ class OutboundCalls {
   // Whether any has been voted whose result is not sealed.
   bool has_open() const { return voted_ > sealed_; }
 
+  // In place of that: the guest is given this response, and nothing is sent.
+  void answer(uint64_t number, const Response& response) { add_result(number, response); }
+
   bool has_results() const { return !results_.empty(); }
   size_t waiting_bytes() const { return record_->room().used(); }
   // Whether any arrived before this tick, and is within the allowance.

@@ -11,6 +11,7 @@
 #include "cluster/membership/store_proxy.h"
 #include "gateway/core/gateway.h"
 #include "gateway/front/outbound_caller.h"
+#include "gateway/main/review_routes.h"
 #include "gateway/relay/relay.h"
 #include "gateway/threads/client_threads.h"
 #include "node/core/node.h"
@@ -130,6 +131,10 @@ class GatewayRole final : public node::NodeRole {
                     [this](GuestId guest, const node::Exchange& exchange) {
                       exchange.reply(api::view(gateway_.usage_of(guest)));
                     });
+    add_guest_route("GET", "/v1/hosted/*/calls",
+                    std::bind_front(list_held_calls, std::cref(gateway_)));
+    add_guest_route("POST", "/v1/hosted/*/calls",
+                    std::bind_front(decide_held_call, std::ref(gateway_)));
     add_guest_route("POST", "/v1/hosted/*/snapshot",
                     std::bind_front(&GatewayRole::order_snapshot, this));
     add_guest_route("POST", "/v1/hosted/*/backed-up",

@@ -24,7 +24,7 @@ KeyTable::KeyTable(const GuestSpec& spec, const Memories& memories, State state)
       index_(count_),
       inherited_seed_(std::move(state.inherited_seed)),
       restored_at_(state.restored_at.value),
-      is_continuation_(spec.archive.value.generation > 0),
+      is_continuation_(spec.archive.value.is_continuation()),
       arrivals_(state.arrivals.value.begin(), state.arrivals.value.end()) {
   std::memcpy(&index_secret_, derive_secret(spec.seed, "key index").data(), sizeof index_secret_);
   static_assert(KeyIndex::kBytesPerKey <= ReplicaMemory::kIndexBytesPerKey);

@@ -263,7 +263,7 @@ class ExportReader {
 
   Result<> add(ContinuedCalls calls) {
     // A file could have the gateway send a call that no guest had made.
-    if (spec_.archive.value.generation == 0) return fail("only an archive continues calls");
+    if (!spec_.archive.value.is_continuation()) return fail("only an archive continues calls");
     continuation_ = std::move(calls);
     return {};
   }

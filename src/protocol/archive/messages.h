@@ -95,7 +95,9 @@ struct SuccessionSummary {
   WallTime born;                          // Its newest guest.
   uint64_t generation = 0;                // Older ones are refused.
   std::optional<ReplayPoint> replayable;  // Empty until this archiver has caught up.
-  TERCET_FIELDS(succession, tenant, born, generation, replayable)
+  bool has_the_time = false;              // That AskSuccessions names.
+
+  TERCET_FIELDS(succession, tenant, born, generation, replayable, has_the_time)
 };
 
 struct FeedLink {
@@ -116,7 +118,9 @@ struct AskHealth {
 struct AskSuccessions {
   using Answer = std::vector<SuccessionSummary>;
   std::string name;
-  TERCET_FIELDS(name)
+  std::optional<WallTime> until;
+
+  TERCET_FIELDS(name, until)
 };
 
 // Refuse every generation before this one. An archiver grants each number once.

@@ -72,7 +72,7 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, ByteVi
   if (assignment.takeover.is_clean) carried_over_ = tracker_.quorum().seats;
   tracker_.note_program(spec.program_size, /*has_origin=*/!spec.origin.empty());
   // A continuation starts with the calls that its predecessor had open, dated at time zero.
-  if (spec.archive.value.generation > 0) inherited_until_ = VirtualTime{};
+  if (spec.archive.value.is_continuation()) inherited_until_ = VirtualTime{};
   order_upgrade(spec.upgrade);
 }
 

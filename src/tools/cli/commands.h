@@ -20,6 +20,7 @@ void add_revoke(Command root);
 void add_deploy(Command root);
 void add_backup(Command root);
 void add_restore(Command root);
+void add_calls(Command root);
 void add_upgrade(Command root);
 void add_stop(Command root);
 void add_status(Command root);

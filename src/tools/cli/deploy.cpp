@@ -77,6 +77,8 @@ void add_deploy(Command root) {
   command
       .option("--archive", &guest.archive, "What waits for the archive: calls, or all replies too")
       .value_name("calls|all");
+  command.option("--retention-hours", &guest.retention_hours,
+                 "How far back `tercet restore --until` can go");
   command.flag("--protect", guest.protect, "Have `tercet stop` refuse it");
   add_json_flag(command, options.json);
   add_operator_options(command, guest);

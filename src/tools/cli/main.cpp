@@ -26,6 +26,7 @@ void add_commands(Command root) {
   add_upgrade(root);
   add_backup(root);
   add_restore(root);
+  add_calls(root);
   add_stop(root);
   add_status(root);
   add_page(root);

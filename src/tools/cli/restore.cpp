@@ -18,6 +18,7 @@ struct RestoreArguments {
   SecretFiles secrets;
   bool from_archive = false;
   bool site = false;
+  std::string until;
   api::ArchiveRestoreRequest archived;
   bool json = false;
 };
@@ -38,6 +39,8 @@ api::DeployRequest settings_for(const RestoreArguments& options, api::DeployRequ
   settings.timing = chosen.timing;
   settings.release = chosen.release;
   settings.archive = chosen.archive;
+  settings.retention_hours = chosen.retention_hours;
+  settings.continues = chosen.continues;
   static_cast<api::Pacing&>(settings) = chosen;
   settings.caller_token = chosen.caller_token;
   settings.protect = settings.protect || chosen.protect;
@@ -48,6 +51,11 @@ Result<> announce_restored(const api::GuestView& guest, bool json) {
   warn_if_without_standby(guest, stderr);
   if (json) {
     print_json(guest);
+  } else if (guest.awaits_review) {
+    fmt::print(
+        "{0} is restored, and may not know all calls that were made. It serves once you have "
+        "reviewed its own: see `tercet calls {0}`\n",
+        guest.name);
   } else if (guest.state == "halted") {
     fmt::print("{} is restored, and is halted as it was: it {}\n", guest.name,
                harmless(guest.reason));
@@ -77,7 +85,13 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
 }
 
 Result<> run_restore(const std::function<Result<client::Cluster>()>& open, const Command& command,
-                     const RestoreArguments& options) {
+                     RestoreArguments options) {
+  if (!options.until.empty()) {
+    const Result<double> time = parse_past_time(options.until);
+    TERCET_TRY(time);
+    options.archived.until = *time;
+    options.from_archive = true;
+  }
   const int ways = !options.file.empty() + options.from_archive + options.site;
   if (ways != 1 || options.chosen.name.empty() != options.site)
     return fail("give NAME and FILE, or NAME and --from-archive, or --site");
@@ -122,12 +136,20 @@ void add_restore(Command root) {
   command
       .option("--archive", &guest.archive, "What waits for the archive: calls, or all replies too")
       .value_name("calls|all");
+  command.option("--retention-hours", &guest.retention_hours,
+                 "How far back `tercet restore --until` can go");
+  command.flag("--continue", guest.continues,
+               "Review no calls: FILE is from `tercet stop --backup`, and was never restored");
   command.flag("--protect", guest.protect, "Have `tercet stop` refuse it");
   add_json_flag(command, options.json);
   add_operator_options(command, guest);
   Command archive = command.group("Instead of FILE");
   archive.flag("--from-archive", options.from_archive,
                "Fence the guest that last had NAME, and go on exactly where it was");
+  archive
+      .option("--until", &options.until,
+              "Go back to this time, as 2027-01-08T10:00:00Z, or so long ago, as 10m")
+      .value_name("TIME");
   archive.flag("--replace", options.archived.replace,
                "Even if this cluster still lists that guest");
   archive.flag("--site", options.site,

@@ -1,11 +1,25 @@
 #include "tools/cli/restore_archive.h"
 
+#include <absl/time/clock.h>
+#include <absl/time/time.h>
+
 #include <atomic>
 #include <thread>
 
 #include "tools/cli/common.h"
 
 namespace tercet::cli {
+
+Result<double> parse_past_time(const std::string& text) {
+  absl::Time time;
+  if (absl::Duration ago; absl::ParseDuration(text, &ago)) {
+    time = absl::Now() - ago;
+  } else if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) &&
+             !absl::ParseTime("%Y-%m-%d %H:%M:%E*S %Ez", text, &time, nullptr)) {
+    return fail("--until takes a time with its zone, as 2027-01-08T10:00:00Z, or an age, as 10m");
+  }
+  return absl::ToDoubleSeconds(time - absl::UnixEpoch());
+}
 
 Result<api::GuestView> restore_from_archive(const client::Cluster& cluster, const std::string& name,
                                             const api::ArchiveRestoreRequest& request) {

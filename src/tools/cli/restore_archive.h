@@ -6,6 +6,9 @@
 
 namespace tercet::cli {
 
+// In Unix time.
+Result<double> parse_past_time(const std::string& text);
+
 Result<api::GuestView> restore_from_archive(const client::Cluster& cluster, const std::string& name,
                                             const api::ArchiveRestoreRequest& request);
 

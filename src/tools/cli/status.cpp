@@ -104,6 +104,7 @@ void print_leaks(const api::ClusterView& status) {
 }
 
 std::string state_of(const api::GuestView& guest) {
+  if (guest.awaits_review && guest.state == "serving") return "in review";
   return guest.suspended && guest.state == "serving" ? "suspended" : guest.state;
 }
 

@@ -5,6 +5,7 @@
 
 #include "tools/cli/commands.h"
 #include "tools/cli/common.h"
+#include "tools/cli/review.h"
 
 namespace tercet::cli {
 namespace {
@@ -13,6 +14,7 @@ struct StopArguments {
   std::string name;
   bool yes = false;
   bool unprotect = false;
+  std::string backup;
 };
 
 Result<> confirm(const StopArguments& options) {
@@ -38,12 +40,20 @@ void add_stop(Command root) {
   auto& options = command.keep<StopArguments>();
   command.option("NAME", &options.name, "The guest").required();
   command.flag("--yes", options.yes, "Do not ask first. Needed where there is no terminal");
+  command
+      .option("--backup", &options.backup, "First hold it, and write a backup that lacks nothing")
+      .value_name("FILE");
   command.flag("--unprotect", options.unprotect, "Even if it was deployed with --protect");
 
   cluster_order(command, [&](const client::Cluster& cluster) -> Result<std::string> {
     TERCET_TRY(confirm(options));
-    TERCET_TRY(options.unprotect ? cluster.call(api::verbs::kStopProtected, options.name)
-                                 : cluster.stop(options.name));
+    const auto stop = [&] {
+      return options.unprotect ? cluster.call(api::verbs::kStopProtected, options.name)
+                               : cluster.stop(options.name);
+    };
+    TERCET_TRY(options.backup.empty()
+                   ? stop()
+                   : back_up_and_stop(cluster, options.name, options.backup, stop));
     return fmt::format("Stopped {}.", options.name);
   });
 }
