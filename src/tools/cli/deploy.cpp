@@ -27,7 +27,8 @@ std::string end_of_log(const client::Cluster& cluster, const std::string& name) 
 
 Result<> deploy(const client::Cluster& cluster, DeployArguments options) {
   TERCET_TRY(options.secrets.read_env(options.deployment.env));
-  TERCET_TRY(options.secrets.read_caller_token(options.deployment.caller_token));
+  TERCET_TRY(
+      options.secrets.read_caller_token(options.deployment.caller_token, "TERCET_CALLER_TOKEN"));
   const Result<Bytes> wasm = read_file(options.file);
   TERCET_TRY(wasm);
   const Result<api::GuestView> guest = cluster.deploy(options.deployment, *wasm);
@@ -67,16 +68,16 @@ void add_deploy(Command root) {
       .option("--idempotent-origin", &guest.idempotent_origins,
               "One of those that acts once for each key, so that calls to it may be sent again")
       .value_name("ORIGIN[=HEADER]");
-  command.option("--caller-token", &guest.caller_token, "A bearer token that callers must show")
-      .from_environment("TERCET_CALLER_TOKEN");
-  options.secrets.add_caller_token_option(command);
+  options.secrets.add_caller_token_options(
+      command, guest.caller_token,
+      "A bearer token that callers must show. Or set TERCET_CALLER_TOKEN");
   command.flag(
       "--restart-on-crash", guest.restart_on_crash,
       "After a crash that cannot be undone, start it again on its files, and lose its memory");
-  add_credential_options(command, guest.credential_headers, guest.ignored_headers);
   command
       .option("--archive", &guest.archive, "What waits for the archive: calls, or all replies too")
       .value_name("calls|all");
+  add_credential_options(command, guest.credential_headers, guest.ignored_headers, guest.key_scope);
   command.option("--retention-hours", &guest.retention_hours,
                  "How far back `tercet restore --until` can go");
   command.flag("--protect", guest.protect, "Have `tercet stop` refuse it");
