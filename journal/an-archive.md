@@ -29,3 +29,12 @@ Unless a figure is given, the other option was reasoned about and not built.
 - **A rebuilt etcd** does not know a guest's archivers at first. The spec names the set, and calls wait for it.
 - **A new gateway's log begins at a snapshot.** An archiver that was 250 ms behind would have a gap, so an entry with a snapshot is sent at once.
 - **A log may end in the middle of an upgrade.** The replay runs on, with no input, until that is over. No call of that time has left.
+- **A set with a member lost for good** is incomplete in a new cluster. The first version gave a continuation no archivers then, and its calls waited for ever: the simulator's `site-lost` found that in 4 of 54 seeds.
+- **A call's result** first went with the next batch. A restore under load then answered "unknown" for 4 orders that had had their 200. Results are now sent at once, which leaves a few milliseconds. Holding every reply that follows a result would close that, but is `--archive all` for any busy caller.
+
+## Forks
+
+A fork's review is one flag in its spec. The gateway then refuses requests and keeps voted calls, and replicas know nothing of it but a held span. So a new gateway needs no state, and `stop --backup` is the same flag, set before a backup.
+That mends the script `ordinary-key-pays-again-after-a-restore`. `restore --until` stays in the succession, so that it fences the original and the earlier history can still be reached.
+
+Not done: rehearsals and forecasts still run, and give a released fork its keys. A backup file still passes through the leader and etcd, so `encrypted-ledger-has-no-backup` still fails. Nothing copies closed files to S3 yet.

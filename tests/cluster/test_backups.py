@@ -67,7 +67,7 @@ class Backups(ClusterTest):
         issuer.answering.set()
         self.assertEqual(request("POST", url + "/", "L").status, 200)
         for name, order in (("copy", "X"), ("another", "Y")):
-            self.assertEqual(request("POST", self.restore(name, path)["url"] + "/", order).status, 200)
+            self.assertEqual(request("POST", self.restore(name, path, "--continue")["url"] + "/", order).status, 200)
         self.assertEqual(b"".join(sorted(order for order, _ in charges)), b"ABCLXY")
         self.assertEqual(len({key for _, key in charges}), 6)
 

@@ -25,6 +25,6 @@ class RestoredTimers(ClusterTest):
 
         cluster.run("stop", "shop", "--yes")
         charged = len(keys)
-        cluster.run("restore", "shop", backup)
+        cluster.run("restore", "shop", backup, "--continue")
         wait_until("the copy has charged", lambda: len(keys) > charged)
         self.assertEqual(len(set(keys)), 1, f"one renewal was charged under {len(set(keys))} keys")

@@ -64,7 +64,8 @@ struct DeployRequest : Pacing {
                 delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib,
                 rate_limit, key_limit, key_history, key_lifetime_s, allowed_calls,
                 idempotent_origins, caller_token, credential_headers, ignored_headers, key_scope,
-                bandwidth_mib, data_mib, data_path, host_name, protect, archive, retention_hours, continues)
+                bandwidth_mib, data_mib, data_path, host_name, protect, archive, retention_hours,
+                continues)
 };
 
 // What is left out stays as it is.

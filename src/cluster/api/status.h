@@ -165,7 +165,8 @@ struct GuestView : TenantGuestView {
                 batches, late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget,
                 debt_s, deadline_ms, rung, slowdown, suspended, leak_bound, divergences,
                 last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms, yields,
-                format, clock_format, crashes, data_used_percent, store_full, archive, awaits_review)
+                format, clock_format, crashes, data_used_percent, store_full, archive,
+                awaits_review)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.

@@ -5,8 +5,8 @@
 #include <fmt/format.h>
 
 #include "cluster/membership/keys.h"
-#include "common/model/caller_identity.h"
 #include "common/base/format_rules.h"
+#include "common/model/caller_identity.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {

@@ -256,12 +256,15 @@ void GuestFrontend::seal(RealTime now) {
   // While it quiesces, those who are already in may be waiting for these results.
   const bool had_token_news = has_token_news();
   if (move_.has_begun() || had_token_news) pending_.hold_back();
+  const bool has_results = results.count > 0;
   if (has_third_format()) results.count += tokens_.take(results.inputs);
   if (dismisses()) results.count += pending_.take_dismissals(results.inputs);
   auto batch = pending_.take_batch(tick, results.inputs, results.count);
   const protocol::Entry& entry = sequencer_.seal(std::move(batch), now);
   if (had_token_news) tokens_.on_news_sealed(entry.index);
   pending_.sealed_as(entry, now);
+  // A continuation that lacks a result must tell its guest that the outcome is unknown.
+  if (has_results) archive_.hurry(entry.index);
   calls_.on_sealed(entry.index);
 }
 
@@ -433,6 +436,7 @@ void GuestFrontend::on_voted(Output output) {
 }
 
 void GuestFrontend::release(const Output& output, RealTime leave_at) {
+  if (archive_.is_fenced()) return;  // The continuation may come to another answer.
   const protocol::Tracer& tracer = sequencer_.tracer();
   if (tracer.enabled() && !(output.kind == OutputKind::kReply && output.payload.empty())) {
     tracer.trace(trace::Released{protocol::describe(output)});

@@ -62,6 +62,11 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call,
   options_.place_call(as_it_was, number, *call, std::move(handler));
 }
 
+void OutboundCalls::answer(uint64_t number, const Response& response) {
+  add_result({number, SharedBytes(encode(Input(CallResult{number, response})))},
+             /*has_wasted_reading=*/false);
+}
+
 void OutboundCalls::add_result(Waiting result, bool has_wasted_reading) {
   const RealTime arrived = on_result_();
   results_.emplace(arrived, std::move(result));

@@ -48,7 +48,7 @@ class OutboundCalls {
   bool has_open() const { return voted_ > sealed_; }
 
   // In place of that: the guest is given this response, and nothing is sent.
-  void answer(uint64_t number, const Response& response) { add_result(number, response); }
+  void answer(uint64_t number, const Response& response);
 
   bool has_results() const { return !results_.empty(); }
   size_t waiting_bytes() const { return record_->room().used(); }

@@ -1,0 +1,104 @@
+#!/usr/bin/env python3
+"""What the archive costs a guest that makes no calls, and how long a site takes to come back.
+
+It needs `make` and the tests' guests. Clusters are made under TMPDIR.
+"""
+
+import argparse
+import concurrent.futures
+import contextlib
+import json
+import os
+import pathlib
+import shutil
+import subprocess
+import tempfile
+import time
+import urllib.request
+from typing import Iterator
+
+BUILD = pathlib.Path(__file__).resolve().parents[2] / "build"
+
+
+def tercet(*arguments: object) -> str:
+    command = [str(word) for word in (BUILD / "tercet", *arguments)]
+    return subprocess.run(command, check=True, text=True, stdout=subprocess.PIPE).stdout
+
+
+@contextlib.contextmanager
+def cluster(*flags: object) -> Iterator[pathlib.Path]:
+    with tempfile.TemporaryDirectory() as folder:
+        os.environ["TERCET_CLUSTER"] = folder + "/cluster.json"
+        tercet("up", "--dir", folder, "--detach", "--port", 0, *flags)
+        try:
+            yield pathlib.Path(folder)
+        finally:
+            tercet("down", "--dir", folder)
+
+
+def cpu_seconds(folder: pathlib.Path, nodes: str) -> float:
+    ticks = 0
+    for file in (folder / "run").glob(nodes):
+        stat = pathlib.Path(f"/proc/{json.loads(file.read_bytes())['pid']}/stat").read_bytes()
+        ticks += sum(map(int, stat.rsplit(b")", 1)[1].split()[11:13]))
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def measure_cost(options: argparse.Namespace) -> None:
+    for archivers in (0, 3) * options.rounds:
+        with cluster("--hosts", 7, "--archivers", archivers) as folder:
+            before = cpu_seconds(folder, "*"), cpu_seconds(folder, "a*")
+            report = json.loads(tercet("bench", "--json", "--guests", 2, "--rate", options.rate,
+                                       "--warmup", "0s", "--duration", f"{options.seconds}s"))
+            spent, archiving = cpu_seconds(folder, "*") - before[0], cpu_seconds(folder, "a*") - before[1]
+        print(f"{archivers} archivers: {report['counts']['verified'] / spent:.0f} replies per CPU-second, "
+              f"{archiving / spent:.1%} of the CPU in archivers", flush=True)
+
+
+def post(url: str) -> bytes:
+    with urllib.request.urlopen(url, b"", timeout=60) as reply:
+        return bytes(reply.read())
+
+
+def fill_guest(number: int, mib: int) -> bytes:
+    guest = json.loads(tercet("deploy", f"g{number}", next(BUILD.rglob("hoarder.wasm")), "--json",
+                              "--memory-mib", mib))
+    post(guest["url"] + "/memory/1")
+    return post(guest["url"] + "/sum")
+
+
+def measure_site(options: argparse.Namespace) -> None:
+    with cluster("--hosts", options.hosts, "--slots", 24, "--archivers", 0) as folder:
+        with concurrent.futures.ThreadPoolExecutor(2) as pool:
+            sums = list(pool.map(fill_guest, range(options.guests), [options.mib] * options.guests))
+        # They join now, so that they hold each state as a snapshot and not as the request that made it.
+        tercet("up", "--dir", folder, "--detach", "--archivers", options.archivers)
+        while any(guest["archive"]["behind"] or not guest["archive"]["archivers"]
+                  for guest in json.loads(tercet("status", "--json"))["guests"]):
+            time.sleep(2)
+        time.sleep(2)
+        tercet("down", "--dir", folder)
+        for part in ("hosts", "etcd", "controllers"):
+            shutil.rmtree(folder / part)
+        tercet("up", "--dir", folder, "--detach")
+
+        began = time.monotonic()
+        tercet("restore", "--site")
+        took = time.monotonic() - began
+        urls = {guest["name"]: guest["url"] for guest in json.loads(tercet("status", "--json"))["guests"]}
+        right = sum(post(urls[f"g{number}"] + "/sum") == each for number, each in enumerate(sums))
+        print(f"{right} of {options.guests} guests of {options.mib} MiB serve their state after {took:.1f} s")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("what", choices=("cost", "site"))
+    for name, default in (("rounds", 3), ("rate", 10000), ("seconds", 60),
+                          ("guests", 200), ("mib", 64), ("hosts", 60), ("archivers", 3)):
+        parser.add_argument("--" + name, type=int, default=default)
+    options = parser.parse_args()
+    (measure_cost if options.what == "cost" else measure_site)(options)
+
+
+if __name__ == "__main__":
+    main()
