@@ -63,7 +63,7 @@ def post(url: str) -> bytes:
 def fill_guest(number: int, mib: int) -> bytes:
     guest = json.loads(tercet("deploy", f"g{number}", next(BUILD.rglob("hoarder.wasm")), "--json",
                               "--memory-mib", mib))
-    post(guest["url"] + "/memory/1")
+    post(guest["url"] + "/memory/" + str(mib))
     return post(guest["url"] + "/sum")
 
 

@@ -224,7 +224,7 @@ class Forks(ShopTest):
 
     def test_a_forks_calls_are_sent_or_answered_as_its_tenant_decides(self):
         cluster = self.start(hosts=3, archivers=0)
-        self.open_shop("shop")
+        self.open_shop("shop", "--env=ATTEMPTS=3")
         keys = {card: {"Idempotency-Key": f"order-{card}"} for card in (1, 2)}
         self.bank.held.update(keys)
         for card, key in keys.items():

@@ -131,7 +131,7 @@ class Description(ClusterTest):
                      "getEtcdCredentials", "getUsage", "getHostedUsage", "getHeldCalls", "getHostedCalls"):
             wait_until(f"{name} lists something",
                        lambda: self.call(name, 200, guest="shop", id=guest["id"]).json)
-        self.call("decideHostedCall", 409, {"number": 1}, id=guest["id"])
+        self.call("decideHostedCall", 409, {"number": 1, "status": 200, "body": ""}, id=guest["id"])
         self.call("getPage", 200, file="index.html")
         for node in NODES.values():
             for name in ("getHealth", "getMetrics", "getCounters", "getCredentials", "getRoutes"):
@@ -167,7 +167,7 @@ class Description(ClusterTest):
         self.call("discardKept", 404, id="7")
         self.call("rebuild", 200, {"dry_run": True, "lost": [], "force": [], "guest": ""})
         self.call("restoreSite", 404)
-        self.call("restoreFromArchive", 404, {"succession": 0, "replace": False, "force": False}, guest="unknown")
+        self.call("restoreFromArchive", 404, {"succession": 0, "replace": False, "force": False, "until": 1}, guest="unknown")
         self.call("drainHost", 204, host="h7")
         self.call("undrainHost", 204, host="h7")
         self.call("forgetNode", 409, id="h7")
