@@ -28,6 +28,8 @@ constexpr Rule redelivers_results{Format::kFourth};
 
 // A request that a gateway passes on to another names the callers' token that was checked.
 constexpr Rule relays_checked_token{Format::kThird};
+// Nodes tell the controllers of hosts that they cannot reach, and of a leader that answers late.
+constexpr Rule reports_broken_paths{Format::kFourth};
 // An input's key names that token too, and gateways log the tokens that they check.
 constexpr Rule logs_checked_tokens{Format::kThird};
 // An input has a CallerIdentity, former tokens are in the key table, and a spec has KeyHeaders.

@@ -30,6 +30,8 @@ class StatusReporter {
         damaged_(damaged) {}
 
   Status status(const cluster::ControllerRecord& self) const;
+  // With that tenant's guests, and nothing else.
+  Status status_of(const Tenant& tenant) const;
   Outcome<GuestStatus> guest_status(const std::string& name) const;
   GuestStatus describe(const Guest& guest) const;
 

@@ -12,6 +12,7 @@
 #include <cstring>
 #include <optional>
 
+#include <sys/ioctl.h>
 #include "common/runtime/lifetime.h"
 #include "platform/net/address_race.h"
 #include "platform/net/poller.h"
@@ -116,6 +117,14 @@ class TcpStream final : public Stream, private Poller::Watcher {
     if (watch_) watch_->join(party);
   }
 
+  bool is_connecting() const override { return !connected_; }
+
+  bool is_acknowledged() const override {
+    int unacknowledged = 0;
+    return connected_ && backlog() == 0 && ::ioctl(socket_.get(), TIOCOUTQ, &unacknowledged) == 0 &&
+           unacknowledged == 0;
+  }
+
   void prefetch_for_writing() const override { prefetch_object(*this); }
 
   void finish() override {
@@ -149,6 +158,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
     if (!connected_) {
       connected_ = true;
       if (finishing_) finish();
+      reader_->on_connected();
       update_watch();
     }
     if (writable && backlog() > 0 && send_backlog()) {
