@@ -63,8 +63,7 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call,
 }
 
 void OutboundCalls::answer(uint64_t number, const Response& response) {
-  add_result({number, SharedBytes(encode(Input(CallResult{number, response})))},
-             /*has_wasted_reading=*/false);
+  handler_for(number, std::nullopt).on_end(response);
 }
 
 void OutboundCalls::add_result(Waiting result, bool has_wasted_reading) {
