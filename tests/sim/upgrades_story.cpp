@@ -1,5 +1,6 @@
 #include "sim/upgrades_story.h"
 
+#include "cluster/membership/env_encryption.h"
 #include "sim/scenes.h"
 
 namespace tercet::sim {
@@ -43,7 +44,8 @@ void crash_upgrade_and_strike(Simulation& run, Nemesis& nemesis, Random& random)
 void change_settings(Simulation& run, GuestId guest, Random& random) {
   Machine* leader = run.fleet.leader();
   if (!leader) return;
-  const GuestSpec& spec = run.census.find(guest)->spec;
+  const GuestSpec spec = run.spec_with_env(guest);
+  if (cluster::is_env_encrypted(spec)) return;
   controller::UpgradeOrder order{to_hex(random.bytes(4)), spec, {revision_of(spec)}};
   order.upgrade.terms.value.keeps_running = true;
   order.upgrade.to.memory_mib += random.below(2);

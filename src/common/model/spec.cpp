@@ -16,7 +16,7 @@ auto revisable_fields(Spec& spec) {
                   spec.memory_mib, spec.data_mib, spec.rate_limit, spec.bandwidth_mib,
                   spec.key_limit, spec.key_history, spec.key_lifetime, spec.key_headers,
                   spec.allowed_calls, spec.caller_token_hash, spec.restart_on_crash, spec.listen,
-                  spec.idempotent_origins);
+                  spec.idempotent_origins, spec.encrypted_env);
 }
 
 }  // namespace
