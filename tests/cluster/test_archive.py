@@ -193,6 +193,30 @@ class Archive(ShopTest):
         cluster.run("restore", "shop", "--from-archive", "--replace")
         self.assertEqual(self.charge(1, key).headers["Idempotent-Replayed"], "true")
 
+    def test_a_token_that_is_withdrawn_while_no_gateway_runs_stays_withdrawn(self):
+        cluster = self.start(hosts=3, archivers=1)
+        url = self.open_shop("shop", "--caller-token=first")
+        self.assertEqual(self.charge(9, fresh_key() | {"Authorization": "Bearer first"}).status, 200)
+        cluster.kill("g1")
+        stored = cluster.metrics("a1")["tercet_archiver_stored_bytes"]
+        cluster.admin(cluster.leader(), "PUT", "/v1/guests/shop/caller-token", {"token": "second"})
+        wait_until("the archiver has heard", lambda: cluster.status()["archivers"][0]["bytes"] > stored)
+        self.destroy_site()
+        cluster.up()
+        cluster.run("restore", "--site")
+        statuses = [request("POST", url + "/charge", {"card": 1, "amount": 5}, fresh_key(), token).status
+                    for token in ("first", "second")]
+        self.assertEqual(statuses, [401, 200])
+
+    def test_a_backup_keeps_the_setting_that_replies_wait(self):
+        cluster = self.start(hosts=3, archivers=1)
+        self.open_shop("shop", "--archive=all")
+        backup = cluster.folder / "backup"
+        cluster.run("backup", "shop", backup)
+        unarchived = self.start(hosts=3, archivers=0)
+        self.assertRefused(unarchived.run("restore", "shop", backup, check=False), "--archive calls")
+        unarchived.run("restore", "shop", backup, "--archive=calls")
+
     def test_a_damaged_archive_is_refused_with_the_reason(self):
         cluster = self.start(hosts=3, archivers=1)
         self.open_shop("shop")

@@ -10,8 +10,6 @@ namespace {
 namespace keys = cluster::keys;
 
 constexpr Duration kRegisterPeriod = 1s;
-// The whole list is written each time, so changes that come together share that.
-constexpr Duration kSiteRecordDelay = 100ms;
 
 }  // namespace
 
@@ -22,8 +20,7 @@ SiteWatcher::SiteWatcher(const cluster::Context& context, cluster::ArchiverRecor
       store_(store),
       seal_(std::move(seal)),
       mirror_(context, keys::kState, std::bind_front(&SiteWatcher::follow, this)),
-      register_timer_(context.loop.make_timer([this] { register_self(); })),
-      record_timer_(context.loop.make_timer([this] { record_site(); })) {
+      register_timer_(context.loop.make_timer([this] { register_self(); })) {
   self.incarnation = cluster::draw_incarnation(context.loop);
   self.started = context.loop.wall_time();
   self.formats = context.formats;
@@ -64,16 +61,26 @@ void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
     } else if (const auto spec = decode<GuestSpec>(*item.value)) {
       guests_[name] = {succession_of(*spec), spec->origin};
       seal_(succession_of(*spec), spec->archive.value.generation);
+      record_token(*spec);
     } else {
       guests_.try_emplace(name);
     }
   }
-  if (has_changed && !std::exchange(is_record_due_, true))
-    record_timer_->set(context_.loop.now() + kSiteRecordDelay);
+  // At once: a new guest may reply within milliseconds.
+  if (has_changed) record_site();
+}
+
+// Settings come from the guest's gateway. But a token can be withdrawn while it has none.
+void SiteWatcher::record_token(const GuestSpec& listed) {
+  const Succession* succession = store_.catalog().find(succession_of(listed));
+  if (!succession || succession->runs.empty()) return;
+  GuestSpec spec = succession->runs.back().spec;
+  if (spec.id != listed.id || spec.caller_token_hash == listed.caller_token_hash) return;
+  spec.caller_token_hash = listed.caller_token_hash;
+  store_.record(ReviseSpec{std::move(spec)});
 }
 
 void SiteWatcher::record_site() {
-  is_record_due_ = false;
   SiteRecords now{site(), mirror_.revision(), context_.loop.wall_time()};
   if (now.site.empty()) return;
   for (const std::string& prefix : {keys::kTenants, keys::kQuotas}) {

@@ -34,6 +34,7 @@ class SiteWatcher {
   void follow(const std::vector<Store::Item>& changes);
   void register_self();
   void record_site();
+  void record_token(const GuestSpec& listed);
   std::string site() const;
 
   const cluster::Context& context_;
@@ -45,8 +46,6 @@ class SiteWatcher {
   cluster::Mirror mirror_;
   Store::Revision last_revision_ = -1;  // When the register timer last fired.
   const std::unique_ptr<Timer> register_timer_;
-  const std::unique_ptr<Timer> record_timer_;
-  bool is_record_due_ = false;
 };
 
 }  // namespace tercet::archive

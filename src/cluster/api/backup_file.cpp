@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/api/archive.h"
 #include "common/base/codec.h"
 #include "common/base/compression.h"
 #include "common/base/hash.h"
@@ -67,6 +68,8 @@ BackupFile BackupFile::of(const GuestSpec& spec, Bytes wasm, Bytes state) {
   settings.restart_on_crash = spec.restart_on_crash;
   settings.listen = spec.listen;
   settings.protect = spec.protect;
+  settings.archive = kArchiveModes[spec.archive.value.holds_replies ? 1 : 0];
+  settings.retention_hours = spec.archive.value.retention / 1h;
   return {std::move(settings),
           {spec.tenant, spec.caller_token_hash},
           std::move(wasm),

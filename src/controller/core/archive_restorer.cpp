@@ -28,6 +28,12 @@ Outcome<> ArchiveRestorer::check(const ArchiveRestore& order) const {
                   "a guest named {} exists: --replace puts the restored one in its place",
                   order.name);
   }
+  if (listed && order.until && listed->record.spec.protect) {
+    return refuse(Refusal::Kind::kForbidden,
+                  "{0} was deployed with --protect: to give up its later state, `tercet stop {0} "
+                  "--unprotect` first",
+                  order.name);
+  }
   return {};
 }
 

@@ -216,8 +216,9 @@ void Controller::deploy(Deployment deployment, Done<GuestStatus> done) {
   }
   if (deployment.spec.archive.value.holds_replies &&
       !leader_->archivers().can_archive(deployment.spec))
-    return done(refuse(Refusal::Kind::kInvalid,
-                       "--archive all needs archivers, and this cluster has none for it"));
+    return done(refuse(
+        Refusal::Kind::kInvalid,
+        "--archive all needs archivers, and this cluster has none for it: give --archive calls"));
   leader_->commands().deploy(std::move(deployment), std::move(done));
 }
 

@@ -14,6 +14,8 @@ struct RestoreArguments {
   std::optional<uint32_t> mips;
   std::optional<uint32_t> memory_mib;
   std::optional<uint32_t> data_mib;
+  std::string archive;
+  std::optional<uint32_t> retention_hours;
   std::string file;
   SecretFiles secrets;
   bool from_archive = false;
@@ -38,8 +40,8 @@ api::DeployRequest settings_for(const RestoreArguments& options, api::DeployRequ
   settings.gateway = chosen.gateway;
   settings.timing = chosen.timing;
   settings.release = chosen.release;
-  settings.archive = chosen.archive;
-  settings.retention_hours = chosen.retention_hours;
+  if (!options.archive.empty()) settings.archive = options.archive;
+  settings.retention_hours = options.retention_hours.value_or(settings.retention_hours);
   settings.continues = chosen.continues;
   static_cast<api::Pacing&>(settings) = chosen;
   settings.caller_token = chosen.caller_token;
@@ -105,7 +107,8 @@ Result<> run_restore(const std::function<Result<client::Cluster>()>& open, const
 
   const api::DeployRequest unchanged{.name = options.chosen.name};
   if (json::print(options.chosen) != json::print(unchanged) || options.mips || options.memory_mib ||
-      options.data_mib || command.was_given("--caller-token-file")) {
+      options.data_mib || !options.archive.empty() || options.retention_hours ||
+      command.was_given("--caller-token-file")) {
     return fail("a guest from the archive keeps its settings: change them with `tercet upgrade`");
   }
   if (options.site) return restore_site(open, options.archived.force, options.json);
@@ -133,9 +136,10 @@ void add_restore(Command root) {
   command.option("--memory-mib", &options.memory_mib, "Likewise. What it has used must fit");
   command.option("--data-mib", &options.data_mib, "Likewise");
   command
-      .option("--archive", &guest.archive, "What waits for the archive: calls, or all replies too")
+      .option("--archive", &options.archive,
+              "What waits for the archive: calls, or all replies too")
       .value_name("calls|all");
-  command.option("--retention-hours", &guest.retention_hours,
+  command.option("--retention-hours", &options.retention_hours,
                  "How far back `tercet restore --until` can go");
   command.flag("--continue", guest.continues,
                "Review no calls: FILE is from `tercet stop --backup`, and was never restored");
