@@ -52,14 +52,15 @@ class HeaderHasher {
  public:
   void add(ByteView name, ByteView value) {
     if (name != "cookie") return lines_.push_back({Bytes(name), value});
-    while (!value.empty()) lines_.push_back({"cookie:" + Bytes(take_until(value, ';'))});
+    while (!value.empty()) cookies_.push_back(take_until(value, ';'));
   }
-  bool empty() const { return lines_.empty(); }
+  bool empty() const { return lines_.empty() && cookies_.empty(); }
 
   Bytes finish() {
     constexpr size_t kHashSize = 16;
     std::ranges::stable_sort(lines_, {}, &Line::name);
-    return sha256(encode(lines_)).erase(kHashSize);
+    std::ranges::sort(cookies_);
+    return sha256(encode(lines_, cookies_)).erase(kHashSize);
   }
 
  private:
@@ -71,6 +72,7 @@ class HeaderHasher {
   };
 
   std::vector<Line> lines_;
+  std::vector<ByteView> cookies_;
 };
 
 Result<> check_header_names(std::string_view option, const std::vector<std::string>& names) {
