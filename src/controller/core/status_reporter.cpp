@@ -13,6 +13,11 @@ namespace {
 
 using namespace cluster;
 
+void sort_by_name(std::vector<GuestStatus>& guests) {
+  std::ranges::sort(guests, {},
+                    [](const GuestStatus& guest) -> const std::string& { return guest.spec.name; });
+}
+
 GuestYields yields_of(const placement::Fleet& fleet, GuestId guest) {
   const auto named = [&](const std::vector<placement::Place>& places) {
     std::vector<HostId> hosts;
@@ -105,6 +110,17 @@ Outcome<GuestStatus> StatusReporter::guest_status(const std::string& name) const
   return no_such_guest(name);
 }
 
+Status StatusReporter::status_of(const Tenant& tenant) const {
+  Status status;
+  for (const Guest* guest : state_.list_guests_of(tenant))
+    status.guests.push_back(describe(*guest));
+  for (const auto& [name, guest] : state_.quarantined()) {
+    if (guest.spec.tenant == tenant) status.guests.push_back(describe_quarantined(guest));
+  }
+  sort_by_name(status.guests);
+  return status;
+}
+
 bool StatusReporter::is_up(Role role, const std::string& id) const {
   return detector_.status_of(role, id).liveness == Liveness::kUp;
 }
@@ -115,7 +131,9 @@ Status StatusReporter::status(const ControllerRecord& self) const {
                 .format = state_.format(),
                 .damaged_records = damaged_.all()};
   std::map<GatewayId, uint32_t> owned;
-  for (const auto& [id, guest] : state_.guests()) {
+  status.guests.reserve(state_.guests().size());
+  for (const auto& [name, id] : state_.names()) {
+    const Guest& guest = *state_.find(id);
     status.guests.push_back(describe(guest));
     const std::vector<placement::Place>& seats = state_.fleet().footprint(id).seats;
     status.guests_sharing_a_zone += count_zones(state_.fleet(), seats) < seats.size();
@@ -131,8 +149,7 @@ Status StatusReporter::status(const ControllerRecord& self) const {
     status.damaged_records.push_back(
         {keys::kGuests + name, guest.damage, fmt::format("run `tercet rebuild {}`", name)});
   }
-  std::ranges::sort(status.guests, {},
-                    [](const GuestStatus& guest) -> const std::string& { return guest.spec.name; });
+  if (!state_.quarantined().empty()) sort_by_name(status.guests);
 
   for (const auto& [id, record] : state_.hosts()) {
     const bool works = health_.is_up(id) && !health_.has_hung_disk(id);

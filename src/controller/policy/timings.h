@@ -31,6 +31,11 @@ constexpr Duration kWakingDoubt = 1s;
 constexpr Duration kIsolationLimit = 3s;
 // but only this often. If the nodes are really gone, all find so, and one had better stay.
 constexpr Duration kResignationGap = 20s;
+// For this long after many nodes were lost, the leader is busy with that. Another would be no less
+// so, and each election makes more work.
+constexpr Duration kMassRepair = 60s;
+// So a leader whose link is still open then has this long for each pulse.
+constexpr Duration kBusyLeaderTimeout = 5s;
 // Short, since etcd may be electing a leader of its own while guests wait.
 constexpr Duration kEtcdRetry = 50ms;
 // Callers are then told that the outcome of their change is unknown.
@@ -48,6 +53,8 @@ constexpr Duration kMaxEtcdLag = 2s;
 constexpr Duration kReconnectGrace = 80ms;
 // For each node. All dial a new controller at once, and each handshake waits for the earlier ones.
 constexpr Duration kHandshakeTime = 6ms;
+// Two messages that a host sends together reach their nodes this close in time, on sound paths.
+constexpr Duration kPathMargin = 50ms;
 // A link that has been silent for this long is closed, since its node has given it up.
 constexpr Duration kIdleLinkLimit = 10s;
 
@@ -76,6 +83,21 @@ constexpr Duration kSilenceOnALiveMachine = 1600ms;
 // A node that has been silent for this long is lost, and is no longer a sign of a storm. Its
 // guests have been paused for half a second by then.
 constexpr Duration kLost = 2500ms;
+
+// ---- The queue of repairs: see repair_queue.h
+
+// Fewer repairs are begun while most gateways' heartbeats are this late. A build takes a dozen
+// hops.
+constexpr Duration kLag = 50ms;
+// A repair that takes longer goes on, but gives up its place if a later one has succeeded,
+constexpr Duration kRepairTurn = 5s;
+// and after this in any case.
+constexpr Duration kLongestRepairTurn = 30s;
+// While repairs are congested, a gateway that is silent on a live machine has this long.
+constexpr Duration kSilenceInCongestion = 5s;
+// A learner whose host is alive has this long, where another would be no quicker. It doubles with
+// each that the guest has given up, and twice more in congestion.
+constexpr Duration kSlowLearnerPatience = 2s;
 
 // ---- Nodes' own measure of their load
 
