@@ -34,7 +34,7 @@ Backup back_up(Simulation& run, GuestId guest) {
     const Member& seat = run.random.pick(record.assignment.seats);
     HostNode* host = seat.is_vacated() ? nullptr : run.fleet.named(seat.host.value).host();
     if (host && progress->at_least != 0) {
-      host->process.loop.defer([=, at_least = progress->at_least, spec = record.spec] {
+      host->process.loop.defer([=, at_least = progress->at_least, spec = run.spec_with_env(guest)] {
         host->host().export_state(guest, at_least, spec.revision, [=](host::Exported state) {
           if (state) progress->backup = {spec, std::make_shared<const Bytes>(std::move(*state))};
           if (!state && state.error() == host::ExportFault::kUnsettled) progress->at_least = 0;

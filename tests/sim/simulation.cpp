@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/membership/env_encryption.h"
 #include "common/base/codec.h"
 #include "common/base/files.h"
 #include "common/base/hash.h"
@@ -30,7 +31,8 @@ const Bytes& tally_module() {
 // Of the upgrade that gave a guest this environment.
 uint64_t token_of(const std::vector<std::string>& env) {
   uint64_t token = 0;
-  if (!env.empty()) std::memcpy(&token, env[0].data() + std::strlen(TALLY_UPGRADE), sizeof token);
+  if (!env.empty() && env[0].starts_with(TALLY_UPGRADE))
+    std::memcpy(&token, env[0].data() + std::strlen(TALLY_UPGRADE), sizeof token);
   return token;
 }
 
@@ -147,10 +149,20 @@ void Simulation::start(controller::Deployment deployment) {
   });
 }
 
+GuestSpec Simulation::spec_with_env(GuestId guest) {
+  GuestSpec spec = census.find(guest)->spec;
+  for (Machine* machine : fleet.with_role(Role::kHost)) {
+    if (machine->node && cluster::decrypt_env(spec, machine->host()->host().env_keys()[guest]))
+      break;
+  }
+  return spec;
+}
+
 uint64_t Simulation::upgrade(GuestId guest, Random& choices, bool force) {
   Machine* leader = fleet.leader();
   if (!leader) return 0;
-  const GuestSpec& spec = census.find(guest)->spec;
+  const GuestSpec spec = spec_with_env(guest);
+  if (cluster::is_env_encrypted(spec)) return 0;
   controller::UpgradeOrder order{to_hex(choices.bytes(4)), spec, {revision_of(spec)}};
   const bool is_bad = choices.percent(25);
   if (is_bad) order.id[0] = TALLY_BAD_UPGRADE;
@@ -179,9 +191,7 @@ uint64_t Simulation::upgrade(GuestId guest, Random& choices, bool force) {
   return token;
 }
 
-uint64_t Simulation::revision_in_etcd(GuestId guest) const {
-  return token_of(census.find(guest)->spec.env);
-}
+uint64_t Simulation::revision_in_etcd(GuestId guest) { return token_of(spec_with_env(guest).env); }
 
 bool Simulation::upgrades_have_ended() {
   return std::ranges::none_of(
@@ -288,7 +298,11 @@ bool Simulation::disks_are_tidy() {
   }
   if (!retention.is_settled()) return false;
   for (Machine* host : fleet.with_role(Role::kHost)) {
-    const std::vector<GuestId> guests = storage::SnapshotFile::list(host->disk).value();
+    std::vector<GuestId> guests = storage::SnapshotFile::list(host->disk).value();
+    FakeDisk copy;
+    copy.restore(host->disk.image());
+    const auto keys = storage::ReplicaKey::read_all(copy).value().keys;
+    for (const auto& [guest, key] : keys) guests.push_back(guest);
     for (const GuestId guest : guests) {
       const cluster::GuestRecord* record = census.find(guest);
       if (!record || std::ranges::count(members_of(record->assignment), HostId{host->name}) == 0) {

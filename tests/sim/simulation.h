@@ -48,7 +48,9 @@ class Simulation {
   // Returns the token that the new program will find in its environment, or zero if nobody leads.
   uint64_t upgrade(GuestId guest, Random& choices, bool force = false);
   // The token of the last upgrade that etcd knows to have taken over.
-  uint64_t revision_in_etcd(GuestId guest) const;
+  uint64_t revision_in_etcd(GuestId guest);
+  // As etcd has it, and decrypted if any running host has the key.
+  GuestSpec spec_with_env(GuestId guest);
   // A few requests a second to each guest, in clumps.
   void send_traffic(Duration span);
 

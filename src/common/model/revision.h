@@ -6,6 +6,7 @@
 #include <vector>
 
 #include <optional>
+#include "common/base/bytes.h"
 #include "common/base/fields.h"
 #include "common/base/format.h"
 #include "common/base/time.h"
@@ -43,11 +44,12 @@ struct Revision {
   bool restart_on_crash = false;
   bool listen = false;
   Since<Format::kFourth, std::vector<std::string>> idempotent_origins;
+  Since<Format::kFourth, Bytes> encrypted_env;
 
   bool operator==(const Revision&) const = default;
   TERCET_FIELDS(format, number, module, program_size, env, mips, memory_mib, data_mib, rate_limit,
                 bandwidth_mib, key_limit, key_history, key_lifetime, key_headers, allowed_calls,
-                caller_token_hash, restart_on_crash, listen, idempotent_origins)
+                caller_token_hash, restart_on_crash, listen, idempotent_origins, encrypted_env)
 };
 
 // Whether a program that runs under `from` must be replaced for `to` to take effect.
