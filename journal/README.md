@@ -53,6 +53,9 @@ before any code.
 - [A replica's steps](replica-steps.md): why no horizon, budget or restore leaves a trace.
 - [The key table](key-table.md): 300,000 idempotency keys inside the replicated state.
 - [Five million keys in ten bytes each](key-history.md): refusing a repeat whose reply is gone, and what that costs.
+- [No key is forgotten early](no-key-is-forgotten-early.md): a full guest refuses ordinary keys, and stops its 202s first.
+- [Who is the caller?](who-is-the-caller.md): all headers but those that retries change, scopes, freeing a key, and empty tokens.
+- [Tokens live as long as their replies](tokens-live-as-long-as-their-replies.md): records in the key table, in place of two bounded lists.
 - [Whose key is it?](credentials-of-a-repeat.md): a repeat with other credentials is refused, since a space of keys for each caller could charge twice.
 - [The payments parser](payments-parser.md): a guest pays by the instruction, so it reads eight bytes at a time.
 
@@ -197,12 +200,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [Noise halves an honest heavy guest](noise-halves-a-heavy-guest.md): one stall counted as dozens. It still can if one host has most of the noise.
 - [Five more keys through one host](five-more-keys-through-one-host.md): a reset, overruns and a host a quarter as fast carry none any more. A pause and a start still do.
 - [Upgrades slowed an honest guest](upgrades-slow-an-honest-guest.md): the blame for a heavy start was worse than the key that it stopped, and is undone.
-- [A restored guest's secret reached no gateway](a-restored-guests-secret-reached-no-gateway.md), so its replies of format 2 got 422.
-- [A restored guest's secret reached no controller](a-restored-guests-secret-reached-no-controller.md), so they still did if the token was replaced first. They still can if the leader is lost too.
-- [An old restored guest forgot a token that a request had shown](an-old-restored-guest-forgot-a-shown-token.md): gateways now take its secret from etcd. It still can before that has reached them.
 - [A damaged secret in etcd gave a true repeat 422](a-damaged-secret-gave-422.md)
-- [A token that had replies was pushed out](a-token-with-replies-was-pushed-out.md): a replica now drops first those that have none. It cannot always tell.
-- [Four ways to forget a callers' token](known-tokens.md): by a rebuild, by many changes, and twice for replies of format 2. Narrower cases stand.
 - [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the SDKs now leave the timing to the gateway. A guest's own timer now [counts only a rung](a-clock-that-stands-in-a-pause.md).
 - [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.
 - [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. The core thread now takes guests in turn, but with almost no CPU they still wait.
@@ -216,7 +214,6 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU, and an overload in bursts was shed badly. The first bursts are still admitted whole.
 - [A stall halved a guest's speed](a-stall-halved-a-guests-speed.md). Noise that is taken for a straggler still can.
 - [A refusal hid an unknown outcome](a-refusal-hid-an-unknown-outcome.md): only a header told the guest that an earlier sending may have been carried out. A true refusal can now give status 0.
-- [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): a fault in the first mend of the rebuild, on disks of format 2. A callers' token can still be forged there.
 - [HAProxy refused a reply for its headers](haproxy-refuses-a-replys-headers.md): many now pass, but a name of over 255 bytes still does not.
 - [A tenant's start took another's standby](a-start-took-anothers-standby.md): now only from a tenant with more guests. Still open in a full cluster.
 
@@ -412,6 +409,12 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 ### Tokens
 
+- [A restored guest's secret reached no gateway](a-restored-guests-secret-reached-no-gateway.md): [mended for good later](tokens-live-as-long-as-their-replies.md).
+- [A restored guest's secret reached no controller](a-restored-guests-secret-reached-no-controller.md): [mended for good later](tokens-live-as-long-as-their-replies.md).
+- [An old restored guest forgot a token that a request had shown](an-old-restored-guest-forgot-a-shown-token.md): [mended for good later](tokens-live-as-long-as-their-replies.md).
+- [A token that had replies was pushed out](a-token-with-replies-was-pushed-out.md): [mended for good later](tokens-live-as-long-as-their-replies.md).
+- [Four ways to forget a callers' token](known-tokens.md): [mended for good later](tokens-live-as-long-as-their-replies.md).
+- [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): [mended for good later](tokens-live-as-long-as-their-replies.md).
 - [A gateway that was cut off took a revoked token](a-stale-gateway-took-a-revoked-token.md): only the first gateway checked it.
 - [Turning a callers' token on or off refused identical repeats](new-token-refuses-old-repeats.md): the credentials followed the settings.
 - [A token that was turned on and then replaced refused old repeats](replaced-token-refuses-old-repeats.md): gateways now log the tokens that they check.
