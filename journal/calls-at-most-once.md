@@ -37,6 +37,8 @@ The first run of `test_partners.py` gave 5 unknown outcomes at banks that honour
 And a connection's rest was counted from when its response was read, which after a freeze is long after the server began to count.
 A new gateway at first waited for a frozen one only until the call's timeout of 2 s. A freeze of 2.5 s then kept its approval, and one of 4 s lost it. It now waits 8 s, which is also how long "unknown" can take if that machine has lost its power.
 
+The first version judged an inherited call by the guest's present settings. So a call that left before `upgrade --idempotent-origin ORIGIN=HEADER` was repeated with a header that its first sending had lacked, and was charged twice. The spec now records when the declarations last changed.
+
 The older script `power-cut-loses-calls` demands that POSTs with no key succeed across a gateway's death, which is the behaviour that was taken away. Its scene is `test_after_a_power_cut_only_the_open_call_is_sent_again`, with the origin declared.
 It cannot pass beside `moved-call-charges-a-keyless-bank-twice`: the two guests make the same calls under the same settings, and one script demands a second sending that the other forbids. It now shows 129 unknown outcomes in 58,598 calls, each with exactly one result.
 For the same reason `FAULT=gateway pause-fails-orders-for-too-many-calls` has 19 unknown outcomes in 9,000.

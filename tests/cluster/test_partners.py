@@ -10,6 +10,7 @@ import time
 
 from banks import Bank, Shoppers, wrongs
 from harness import ClusterTest, wait_until
+from marks import quiet
 
 RATE = 1000
 # Each guest's bank reads keys from that header, and its tenant declares that after the origin.
@@ -90,3 +91,25 @@ class Partners(ClusterTest):
         for (name, (_, declared)), bank in zip(GUESTS.items(), self.banks):
             self.assertEqual(max(bank.charges.values()), 1, name)
             self.assertEqual(max(bank.sendings.values()) > 1, declared is not None, f"{name}: was any call repeated?")
+
+
+class TheOnlyGateway(ClusterTest):
+    async def run_shop(self):
+        cluster, bank = self.start(hosts=3), Bank(None)
+        shoppers = Shoppers([cluster.nodes["g1"]["url"]], ["shop"])
+        await bank.open()
+        cluster.deploy("shop", "go_between", f"--env=BANK={bank.origin}/", "--allow-call", bank.origin)
+
+        def restart():
+            wait_until("orders are answered", lambda: len(shoppers.answers) > 100)
+            cluster.kill("g1", how=signal.SIGTERM)
+            cluster.up()
+
+        cards = await shoppers.shop_during(restart, 100)
+        shoppers.close()
+        bank.server.close()
+        return [wrong for card in cards for wrong in wrongs(card, shoppers.answers[card], bank, may_be_unknown=False)]
+
+    @quiet
+    def test_finishes_its_calls_when_it_is_stopped_under_load(self):
+        self.assertEqual(asyncio.run(self.run_shop()), [])

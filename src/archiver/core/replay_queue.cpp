@@ -23,6 +23,9 @@ GuestSpec successor_of(const GuestSpec& newest, const ReplayedGuest& replayed) {
   spec.upgrade.reset();
   spec.retired.clear();
   for (FormerOrigin& former : spec.former_calls.value) former.until = VirtualTime(1ns);
+  if (spec.idempotent_since.value > VirtualTime{} ||
+      spec.idempotent_origins != newest.idempotent_origins)
+    spec.idempotent_since = {VirtualTime(1ns)};
   spec.inherited_key_seed = {to_hex(replayed.key_seed)};
   return spec;
 }

@@ -71,6 +71,7 @@ GuestSpec revised(GuestSpec spec, const Revision& revision) {
 GuestSpec upgraded(const GuestSpec& spec, const Revision& revision, VirtualTime at) {
   GuestSpec next = revised(spec, revision);
   if (revision.format < Format::kThird) return next;
+  if (next.idempotent_origins != spec.idempotent_origins) next.idempotent_since = {at};
   std::vector<FormerOrigin>& former = next.former_calls.value;
   if (former.size() > kOlderOrigins) former.resize(kOlderOrigins);
   for (const std::string& origin : spec.allowed_calls) {

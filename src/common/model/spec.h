@@ -160,6 +160,9 @@ struct GuestSpec {
   // List each whose manual promises it: the calls that are open when a gateway dies then get their
   // answers, and not "unknown". See journal/calls-at-most-once.md.
   Since<Format::kFourth, std::vector<std::string>> idempotent_origins;
+  // When an upgrade last changed those. An earlier call may have left with its key in another
+  // header.
+  Since<Format::kFourth, VirtualTime> idempotent_since;
   Since<Format::kFourth, ArchiveSettings> archive;
 
   TERCET_FIELDS(format, id, name, tenant, module, program_size, env, seed, born, timing, slip_debt,
@@ -167,7 +170,7 @@ struct GuestSpec {
                 allowed_calls, caller_token_hash, credential_headers, ignored_headers, key_headers,
                 bandwidth_mib, data_mib, data_path, host_name, restart_on_crash, revision,
                 first_revision, upgrade, retired, protect, origin, listen, former_calls,
-                inherited_key_seed, idempotent_origins, archive)
+                inherited_key_seed, idempotent_origins, idempotent_since, archive)
 };
 
 // The number of the last upgrade that is over: it took over, was undone, or was given up.

@@ -130,9 +130,9 @@ bool Gateway::may_have_call_news() const {
   });
 }
 
-bool Gateway::has_open_calls() const {
+bool Gateway::has_calls_ahead() const {
   return std::ranges::any_of(
-      guests_, [](const auto& each) { return each.second.frontend->has_open_calls(); });
+      guests_, [](const auto& each) { return each.second.frontend->has_calls_ahead(); });
 }
 
 void Gateway::set_cluster_deadline(Duration deadline) {
@@ -164,6 +164,8 @@ void Gateway::submit(GuestId guest, const ClientInput& input, Await await, Respo
   }
   if (!frontend)
     return respond({.verdict = Verdict::kUnavailable, .reason = "the guest is not here"});
+  if (refuses_callers_ && frontend->may_have_calls())
+    return respond({.verdict = Verdict::kUnavailable, .reason = "the gateway is stopping"});
   frontend->submit(input, await, std::move(respond), arrival);
 }
 

@@ -58,7 +58,10 @@ class Gateway {
   bool has_unclaimed_calls(RealTime since) const {
     return former_epochs_.any_awaits_a_successor(since);
   }
-  bool has_open_calls() const;
+  // For the last gateway, as it stops: from now on, guests that may call take no new request.
+  void refuse_requests_that_may_call() { refuses_callers_ = true; }
+  // Whether a call is open, or a request that may lead to one.
+  bool has_calls_ahead() const;
 
   std::vector<GuestReport> reports() const;
   // The guest's newest voted log output, oldest first.
@@ -115,6 +118,7 @@ class Gateway {
   trace::Sink* sink_ = nullptr;
   std::optional<Duration> cluster_deadline_;
 
+  bool refuses_callers_ = false;
   uint64_t shed_ = 0;
   size_t copies_since_look_ = 0;
   size_t eager_guests_ = 0;

@@ -51,7 +51,10 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool may_have_calls() const {
     return !spec_.allowed_calls.empty() || call_record()->has_sent_any();
   }
-  bool has_open_calls() const { return calls_.has_open(); }
+  bool has_calls_ahead() const {
+    return calls_.has_open() ||
+           (may_have_calls() && (pending_.has_unsealed() || pending_.has_sealed()));
+  }
 
   Duration tick_length() const { return spec_.timing.tick; }
   // Whether its next sealing is long enough to hold up another guest's.

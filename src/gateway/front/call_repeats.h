@@ -8,8 +8,8 @@ namespace tercet::front {
 
 // Whether a second sending can do no harm: the method is idempotent, the guest gave the call its
 // own Idempotency-Key, or the tenant has declared that the origin honours keys. `call` is as the
-// guest made it.
-bool may_send_again(const GuestSpec& spec, const Request& call);
+// guest made it, at `made`. No key counts if the declarations have changed since then.
+bool may_send_again(const GuestSpec& spec, const Request& call, VirtualTime made = kNever);
 
 // Adds the call's key to `headers`, wherever the guest has not put its own. Every sending of a call
 // has the same.

@@ -68,7 +68,7 @@ class OutboundCaller::PlacedCall {
         tenant_(spec.tenant),
         handler_(std::move(handler)),
         timeout_(std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout)),
-        may_repeat_(may_send_again(spec, call.request)) {}
+        may_repeat_(may_send_again(spec, call.request, handler_.inherited.value_or(kNever))) {}
 
   void start(std::list<PlacedCall>::iterator place, const GuestSpec& spec, const Call& call) {
     place_ = place;

@@ -29,7 +29,7 @@ constexpr Duration kLastReplies = 2s;
 // its guests ask ten times a second while a call is under way.
 constexpr Duration kLastInquiries = 2s;
 constexpr Duration kSlowTakeover = 8s;  // Until the first question about a call that it has sent.
-// The last gateway has nobody to hand calls to, so it waits this long for a moment with none open.
+// The last gateway has nobody to hand calls to, so it waits this long for them to end.
 constexpr Duration kLastCalls = 5s;
 constexpr Duration kLongestHop = 500ms;
 constexpr uint32_t kMaxThreads = 64;
@@ -152,8 +152,9 @@ class GatewayRole final : public node::NodeRole {
 
   void leave(Task done) override {
     routes_.is_leaving = true;
+    if (!agent_->knows_other_gateways()) gateway_.refuse_requests_that_may_call();
     const auto may_go = [this] {
-      return agent_->knows_other_gateways() || !gateway_.has_open_calls();
+      return agent_->knows_other_gateways() || !gateway_.has_calls_ahead();
     };
     wait_for(may_go, node_.loop().now() + kLastCalls, [this, done] {
       agent_->leave([this, done] {

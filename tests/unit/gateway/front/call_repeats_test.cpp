@@ -19,6 +19,18 @@ TEST(CallRepeats, AreSafeByMethodByTheGuestsKeyOrByDeclaration) {
   }
 }
 
+TEST(CallRepeats, AreNotSafeByADeclarationThatCameAfterTheCall) {
+  GuestSpec spec{.format = Format::kFourth};
+  Revision next = revision_of(spec);
+  next.idempotent_origins = {{"https://bank.test=Request-Id"}};
+  spec = upgraded(upgraded(spec, next, VirtualTime(5s)), next, VirtualTime(9s));
+  for (const char* headers : {"", "Idempotency-Key: 1\r\n"}) {
+    EXPECT_FALSE(may_send_again(spec, {"POST", "https://bank.test/", headers}, VirtualTime(4s)));
+    EXPECT_TRUE(may_send_again(spec, {"POST", "https://bank.test/", headers}, VirtualTime(5s)));
+  }
+  EXPECT_TRUE(may_send_again(spec, {"GET", "https://bank.test/"}, VirtualTime(4s)));
+}
+
 TEST(CallRepeats, AFailureIsTheOutcomeOnlyOfAReadOrAsAReplay) {
   for (uint16_t status = 400; status < 600; ++status) {
     EXPECT_NE(judge_repeat("POST", {status}), RepeatVerdict::kOutcome);
