@@ -39,6 +39,8 @@ constexpr Rule keeps_keys_for_their_lifetime{Format::kFourth};
 // A reply that says "nothing was done" is not recorded under its key.
 constexpr Rule frees_keys{Format::kFourth};
 
+// Hosts encrypt a replica's log and snapshots, and etcd has a new guest's environment encrypted.
+constexpr Rule encrypts_at_rest{Format::kFourth};
 // An assignment may name archivers, and a spec has ArchiveSettings.
 constexpr Rule has_archive{Format::kFourth};
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
