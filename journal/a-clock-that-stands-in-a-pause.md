@@ -37,6 +37,8 @@ A guest that puts each call off to a timer escapes the brake, since none is open
 
 Both scripts passed while the brake on calls was not yet connected, on the higher limit alone. `RequestBrake.*` found that, with backlogs of 1,500 and 5,000 calls.
 
+Of 2,000 seeds of `same-slips-with-calls`, seed 1332 fails, and is not mended. A host dies 0.6 ms before a tick in one run and 3.8 ms before it in the other. In the first, the gateway's tick comes 1 ms late, and so does a 504 that it gives. The slips are the same, and the guest's clock has no part in it.
+
 ## Tests
 
 `HeldSpans.*`, `HeldClock.*`, `RequestBrake.*`, `PausesOfACallingGuest.*`, which prove the bound for each kind of pause and both rules of release, `tests/languages/test_timeouts.py`, and the story `same-slips-with-calls`.

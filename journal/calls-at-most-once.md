@@ -39,10 +39,14 @@ A new gateway at first waited for a frozen one only until the call's timeout of 
 
 The first version judged an inherited call by the guest's present settings. So a call that left before `upgrade --idempotent-origin ORIGIN=HEADER` was repeated with a header that its first sending had lacked, and was charged twice. The spec now records when the declarations last changed.
 
+The only gateway of a cluster took new requests while it waited for its calls to end, so under load it never found such a moment. It now refuses them.
+
 The older script `power-cut-loses-calls` demands that POSTs with no key succeed across a gateway's death, which is the behaviour that was taken away. Its scene is `test_after_a_power_cut_only_the_open_call_is_sent_again`, with the origin declared.
 It cannot pass beside `moved-call-charges-a-keyless-bank-twice`: the two guests make the same calls under the same settings, and one script demands a second sending that the other forbids. It now shows 129 unknown outcomes in 58,598 calls, each with exactly one result.
 For the same reason `FAULT=gateway pause-fails-orders-for-too-many-calls` has 19 unknown outcomes in 9,000.
 
 ## Tests
+
+Four rounds of `test_partners.py` had 95,678 orders at 1,000 a second, and no card was charged twice or wrongly declined. Moves and faults of hosts left no outcome unknown. Kills, freezes and stops of gateways gave 515 unknown outcomes, and 456 calls were repeated at declared banks.
 
 `test_partners.py`, `test_calls.py`, the story `keyless-partner`, `OutboundCallerTest.*`, `CallRepeats.*`, `PartnerClient.*`, `LaxResponses.*` and `ContentCodings.*`.
