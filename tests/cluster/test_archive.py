@@ -2,6 +2,7 @@
 
 import collections
 import concurrent.futures
+import datetime
 import http.client
 import itertools
 import json
@@ -10,7 +11,7 @@ import shutil
 import signal
 import threading
 
-from harness import ClusterTest, Outside, fresh_key, is_running, request, wait_until
+from harness import ClusterTest, Outside, fresh_key, is_running, request, wait_until, wasm
 
 
 class Bank(Outside):
@@ -62,7 +63,7 @@ class Shoppers:
             thread.join()
 
 
-class Archive(ClusterTest):
+class ShopTest(ClusterTest):
     def setUp(self):
         self.bank = self.enterContext(Bank())
 
@@ -79,6 +80,8 @@ class Archive(ClusterTest):
             guest["state"] == "serving" and guest["archive"]["archivers"] and not guest["archive"]["behind"]
             for guest in self.cluster.status()["guests"]))
 
+
+class Archive(ShopTest):
     def destroy_site(self):
         """All but the archivers' folders and the operator's credentials."""
         cluster = self.cluster
@@ -190,6 +193,30 @@ class Archive(ClusterTest):
         cluster.run("restore", "shop", "--from-archive", "--replace")
         self.assertEqual(self.charge(1, key).headers["Idempotent-Replayed"], "true")
 
+    def test_a_token_that_is_withdrawn_while_no_gateway_runs_stays_withdrawn(self):
+        cluster = self.start(hosts=3, archivers=1)
+        url = self.open_shop("shop", "--caller-token=first")
+        self.assertEqual(self.charge(9, fresh_key() | {"Authorization": "Bearer first"}).status, 200)
+        cluster.kill("g1")
+        stored = cluster.metrics("a1")["tercet_archiver_stored_bytes"]
+        cluster.admin(cluster.leader(), "PUT", "/v1/guests/shop/caller-token", {"token": "second"})
+        wait_until("the archiver has heard", lambda: cluster.status()["archivers"][0]["bytes"] > stored)
+        self.destroy_site()
+        cluster.up()
+        cluster.run("restore", "--site")
+        statuses = [request("POST", url + "/charge", {"card": 1, "amount": 5}, fresh_key(), token).status
+                    for token in ("first", "second")]
+        self.assertEqual(statuses, [401, 200])
+
+    def test_a_backup_keeps_the_setting_that_replies_wait(self):
+        cluster = self.start(hosts=3, archivers=1)
+        self.open_shop("shop", "--archive=all")
+        backup = cluster.folder / "backup"
+        cluster.run("backup", "shop", backup)
+        unarchived = self.start(hosts=3, archivers=0)
+        self.assertRefused(unarchived.run("restore", "shop", backup, check=False), "--archive calls")
+        unarchived.run("restore", "shop", backup, "--archive=calls")
+
     def test_a_damaged_archive_is_refused_with_the_reason(self):
         cluster = self.start(hosts=3, archivers=1)
         self.open_shop("shop")
@@ -200,3 +227,72 @@ class Archive(ClusterTest):
         content[100] ^= 1
         module.write_bytes(content)
         self.assertRefused(cluster.run("restore", "shop", "--from-archive", check=False), module.name, "damaged")
+
+
+class Forks(ShopTest):
+    def post(self, card, key):
+        return request("POST", self.cluster.guest("shop")["url"] + "/charge", {"card": card, "amount": 5}, key)
+
+    def test_a_payment_from_after_the_backup_is_not_charged_again_before_a_review(self):
+        cluster = self.start(hosts=3, archivers=0)
+        self.open_shop("shop")
+        cluster.run("backup", "shop", cluster.folder / "backup")
+        key = {"Idempotency-Key": "order-1"}
+        self.assertEqual(self.charge(1, key).status, 200)
+        cluster.run("stop", "shop", "--yes")
+
+        self.assertIn("tercet calls shop", cluster.run("restore", "shop", cluster.folder / "backup").stdout)
+        self.assertEqual((self.post(1, key).status, self.bank.arrivals), (503, [1]))
+        cluster.run("calls", "shop", "--release")
+        self.assertEqual(self.charge(2).status, 200)
+
+    def test_a_forks_calls_are_sent_or_answered_as_its_tenant_decides(self):
+        cluster = self.start(hosts=3, archivers=0)
+        self.open_shop("shop", "--env=ATTEMPTS=3")
+        keys = {card: {"Idempotency-Key": f"order-{card}"} for card in (1, 2)}
+        self.bank.held.update(keys)
+        for card, key in keys.items():
+            self.post(card, key | {"Prefer": "respond-async"})
+        wait_until("the bank has both calls", lambda: len(self.bank.arrivals) == 2)
+        cluster.run("backup", "shop", cluster.folder / "backup")
+        cluster.run("stop", "shop", "--yes")
+        self.bank.answering.set()
+
+        cluster.run("restore", "shop", cluster.folder / "backup")
+        wait_until("the guest has tried both again", lambda: cluster.report("calls", "shop")["held"] == 2)
+        numbers = {json.loads(call["body"])["card"]: str(call["number"]) for call in cluster.report("calls", "shop")["calls"]}
+        self.assertRefused(cluster.run("calls", "shop", "--release", check=False), "2 calls are still held")
+        self.assertRefused(cluster.run("calls", "shop", "--send", "99", check=False), "no call of that number")
+        self.assertEqual(len(self.bank.arrivals), 2)
+
+        cluster.run("calls", "shop", "--send", numbers[1])
+        cluster.run("calls", "shop", "--answer", numbers[2], "--status", "200")
+        cluster.run("calls", "shop", "--release")
+        self.assertEqual([self.charge(card, key).status for card, key in keys.items()], [200, 200])
+        self.assertEqual(self.bank.arrivals[2:], [1])
+
+    def test_a_guest_that_was_stopped_into_a_backup_continues_with_no_review(self):
+        cluster = self.start(hosts=3, archivers=0)
+        self.open_shop("shop")
+        self.assertRefused(cluster.run("stop", "shop", "--yes", "--backup", cluster.folder / "no" / "folder", check=False))
+        key = fresh_key()
+        self.assertEqual(self.charge(1, key).status, 200)
+
+        cluster.run("stop", "shop", "--yes", "--backup", cluster.folder / "backup")
+        cluster.run("restore", "shop", cluster.folder / "backup", "--continue")
+        self.assertEqual((self.charge(1, key).status, self.bank.arrivals), (200, [1]))
+
+    def test_a_bad_release_is_undone_by_going_back_to_before_it(self):
+        cluster = self.start(hosts=3, archivers=1)
+        self.open_shop("shop", "--retention-hours=1")
+        module, key = cluster.guest("shop")["module"], fresh_key()
+        self.charge(1, key)
+        before = datetime.datetime.now(datetime.timezone.utc).isoformat()
+        cluster.run("upgrade", "shop", wasm("payments"), "--force")
+
+        self.assertRefused(cluster.run("restore", "shop", "--until", "30m", "--replace", check=False), "as of that time")
+        self.assertEqual(cluster.guest("shop")["state"], "serving")
+        cluster.run("restore", "shop", "--until", before, "--replace")
+        self.assertEqual((cluster.guest("shop")["module"], self.post(1, key).status), (module, 503))
+        cluster.run("calls", "shop", "--release")
+        self.assertEqual(self.charge(1, key).headers["Idempotent-Replayed"], "true")

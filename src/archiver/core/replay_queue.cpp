@@ -23,6 +23,9 @@ GuestSpec successor_of(const GuestSpec& newest, const ReplayedGuest& replayed) {
   spec.upgrade.reset();
   spec.retired.clear();
   for (FormerOrigin& former : spec.former_calls.value) former.until = VirtualTime(1ns);
+  if (spec.idempotent_since.value > VirtualTime{} ||
+      spec.idempotent_origins != newest.idempotent_origins)
+    spec.idempotent_since = {VirtualTime(1ns)};
   spec.inherited_key_seed = {to_hex(replayed.key_seed)};
   return spec;
 }
@@ -53,8 +56,8 @@ Result<ReplayRange> ReplayQueue::find_range(const AskReplay& asked) const {
   const Succession* succession = catalog.find(asked.succession);
   if (!succession) return fail("it has nothing of that guest");
   if (asked.until) {
-    if (const auto range = catalog.range_at(*succession, *asked.until)) return *range;
-    return fail("that time is before all that it keeps of the guest");
+    if (const auto range = catalog.range_through(*succession, *asked.until)) return *range;
+    return fail("it does not have the guest as of that time");
   }
   const auto range = catalog.best_range(*succession);
   if (!range || range->end < asked.at_least) return fail("it lacks the end of the guest's log");

@@ -62,6 +62,10 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call,
   options_.place_call(as_it_was, number, *call, std::move(handler));
 }
 
+void OutboundCalls::answer(uint64_t number, const Response& response) {
+  handler_for(number, std::nullopt).on_end(response);
+}
+
 void OutboundCalls::add_result(Waiting result, bool has_wasted_reading) {
   const RealTime arrived = on_result_();
   results_.emplace(arrived, std::move(result));
