@@ -32,9 +32,14 @@ Unless a figure is given, the other option was reasoned about and not built.
 - **A set with a member lost for good** is incomplete in a new cluster. The first version gave a continuation no archivers then, and its calls waited for ever: the simulator's `site-lost` found that in 4 of 54 seeds.
 - **A call's result** first went with the next batch. A restore under load then answered "unknown" for 4 orders that had had their 200. Results are now sent at once, which leaves a few milliseconds. Holding every reply that follows a result would close that, but is `--archive all` for any busy caller.
 
+## Measured
+
+On four cores of a machine with a load of 90, once: 26 guests of 64 MiB that do not compress served their state 32.8 s after `tercet restore --site` began, with 21 hosts and three archivers (`benchmarks/archive/run.py site`). Through files, 26 had taken 193 s on another day. 200 guests were not run.
+
 ## Forks
 
 A fork's review is one flag in its spec. The gateway then refuses requests and keeps voted calls, and replicas know nothing of it but a held span. So a new gateway needs no state, and `stop --backup` is the same flag, set before a backup.
+The design had a fork answer 503. But clients repeat that until the release, and then pay twice, so a keyed request gets 423.
 That mends the script `ordinary-key-pays-again-after-a-restore`. `restore --until` stays in the succession, so that it fences the original and the earlier history can still be reached.
 
 Not done: rehearsals and forecasts still run, and give a released fork its keys. A backup file still passes through the leader and etcd, so `encrypted-ledger-has-no-backup` still fails. Nothing copies closed files to S3 yet.

@@ -242,7 +242,8 @@ class Forks(ShopTest):
         cluster.run("stop", "shop", "--yes")
 
         self.assertIn("tercet calls shop", cluster.run("restore", "shop", cluster.folder / "backup").stdout)
-        self.assertEqual((self.post(1, key).status, self.bank.arrivals), (503, [1]))
+        self.assertEqual((self.post(1, key).status, self.bank.arrivals), (423, [1]))
+        self.assertEqual(self.post(3, {}).status, 503)
         cluster.run("calls", "shop", "--release")
         self.assertEqual(self.charge(2).status, 200)
 
@@ -293,6 +294,6 @@ class Forks(ShopTest):
         self.assertRefused(cluster.run("restore", "shop", "--until", "30m", "--replace", check=False), "as of that time")
         self.assertEqual(cluster.guest("shop")["state"], "serving")
         cluster.run("restore", "shop", "--until", before, "--replace")
-        self.assertEqual((cluster.guest("shop")["module"], self.post(1, key).status), (module, 503))
+        self.assertEqual((cluster.guest("shop")["module"], self.post(1, key).status), (module, 423))
         cluster.run("calls", "shop", "--release")
         self.assertEqual(self.charge(1, key).headers["Idempotent-Replayed"], "true")

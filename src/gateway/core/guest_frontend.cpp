@@ -6,6 +6,7 @@
 #include "common/base/codec.h"
 #include "common/base/probe.h"
 #include "common/model/format3_checked_key.h"
+#include "common/model/problems.h"
 #include "common/model/token_mark.h"
 
 namespace tercet::gateway {
@@ -25,6 +26,12 @@ constexpr size_t kBulkBytes = 64 << 10;
 
 // Whatever the hosts have to do with a refusal, its words are the same.
 constexpr ByteView kNotNow = "the guest cannot take requests just now";
+// Not 503: a client would repeat that until the review ends, and then pay for a second time.
+constexpr Response kForkInReview =
+    TERCET_PROBLEM(423, "Locked", "idempotency_error",
+                   "The guest was restored to an earlier state, and awaits review, so this request "
+                   "was not carried out now. It may have been before the restore: look up its "
+                   "outcome before you repeat it.");
 constexpr ByteView kContinuedElsewhere = "it has been restored from the archive, and goes on there";
 
 ByteView tell_client(protocol::Congestion why) {
@@ -102,6 +109,7 @@ void GuestFrontend::reassign(const GuestSpec& spec, const Assignment& assignment
   sequencer_.reassign(assignment, loop_.now());
   archive_.reassign(assignment);
   if (awaits_review()) return;
+  is_unreviewed_fork_ = false;
   for (const auto& [number, call] : review_.take_all()) place_call(call);
 }
 
@@ -154,6 +162,11 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
     return;
   }
   if (archive_.is_fenced()) return refuse(Verdict::kUnavailable, kContinuedElsewhere);
+  if (is_unreviewed_fork_ && !input.key.empty()) {
+    ++refused_;
+    usage_.count({Verdict::kUnavailable});
+    return respond({.verdict = Verdict::kReplied, .reply = {.response = kForkInReview}});
+  }
   if (awaits_review()) return refuse(Verdict::kUnavailable, "the guest awaits its tenant's review");
   if (archive_.blocks_replies(now)) return refuse(Verdict::kUnavailable, kNotNow);
   if (pending_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");

@@ -127,6 +127,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   PendingRequests pending_{spec_, usage_};
   OutboundCalls calls_;
   CallReview review_;
+  bool is_unreviewed_fork_ = spec_.archive.value.is_fork && awaits_review();
   const std::unique_ptr<Egress> egress_;
   TokenLog tokens_;
   PlannedMove move_{sequencer_};
