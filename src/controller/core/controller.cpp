@@ -122,13 +122,16 @@ void Controller::tick() {
   }
 }
 
+// A leader that is late for want of CPU is left to its pulse, since its work would follow the lead.
 Election::Incumbent Controller::judge_incumbent() const {
-  const std::optional<ControllerRecord> incumbent =
-      detector_.were_many_lost_lately() ? leader() : std::nullopt;
-  if (incumbent && !detector_.status_of(Role::kController, incumbent->id).hung_up)
-    return Election::Incumbent::kBusy;
-  if (detector_.do_most_find_late(mirror_.get(keys::kLeader).modified))
-    return Election::Incumbent::kLateForMost;
+  const bool is_late = detector_.do_most_find_late(mirror_.get(keys::kLeader).modified);
+  const bool is_repairing = detector_.were_many_lost_lately();
+  if (const auto incumbent = is_late || is_repairing ? leader() : std::nullopt) {
+    const NodeStatus status = detector_.status_of(Role::kController, incumbent->id);
+    if (is_repairing && !status.hung_up) return Election::Incumbent::kBusy;
+    if (is_late && status.load.stalled_at < context_.loop.now() - timings::kStrainMemory)
+      return Election::Incumbent::kLateForMost;
+  }
   return uplink_->hears_leader() ? Election::Incumbent::kAnswers : Election::Incumbent::kSilent;
 }
 

@@ -22,7 +22,8 @@ struct NodeLoad {
   // Of a gateway, over timings::kMissMemory: the share of samples in which it missed a tick.
   double misses = 0;
   RealTime missed_at = RealTime::min();
-  Duration delay{};  // Of its last heartbeat, beyond that of the quickest.
+  Duration delay{};                       // Of its last heartbeat, beyond that of the quickest.
+  RealTime stalled_at = RealTime::min();  // When it last skipped a heartbeat, by its own clock.
 };
 
 class LoadMeter {
@@ -33,6 +34,9 @@ class LoadMeter {
     const Duration gap = now - std::exchange(heard_at_, now) - cluster::heartbeat_period(role);
     if (last_ && std::max(delay, gap) > timings::kMessageDelay) load_.strained_at = now;
     load_.delay = delay;
+    const double between = to_seconds(heartbeat.sent_at) - to_seconds(sent_at_);
+    if (last_ && between > to_seconds(2 * cluster::heartbeat_period(role))) load_.stalled_at = now;
+    sent_at_ = heartbeat.sent_at;
     if (!last_) last_ = heartbeat;
     const double span = to_seconds(heartbeat.sent_at) - to_seconds(last_->sent_at);
     if (span < to_seconds(timings::kLoadSample)) return;
@@ -65,6 +69,7 @@ class LoadMeter {
   NodeLoad load_;
   std::optional<cluster::Heartbeat> last_;  // The one that began this sample.
   RealTime heard_at_;
+  Duration sent_at_{};
 };
 
 }  // namespace tercet::controller

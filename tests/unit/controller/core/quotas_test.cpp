@@ -107,6 +107,17 @@ TEST_F(Tenancy, DeploymentsAreRationedByTheMinute) {
   EXPECT_TRUE(leader().take_deployment("ann"));
 }
 
+TEST_F(Tenancy, ATenantsStatusDescribesNothingButItsOwnGuests) {
+  start_cluster(9);
+  for (const char* name : {"till", "shop", "gone"}) ASSERT_EQ(refusal_of({.name = name}), "");
+  ASSERT_EQ(refusal_of({.name = "bank", .tenant = "bob"}), "");
+  ASSERT_TRUE(stop("gone"));
+  const Status own = leader().status_of("ann").value();
+  ASSERT_EQ(own.guests.size(), 2u);
+  EXPECT_EQ(own.guests[0].spec.name + " " + own.guests[1].spec.name, "shop till");
+  EXPECT_TRUE(own.hosts.empty());
+}
+
 TEST_F(Tenancy, OnlyTheOperatorMayTakeTheLastSpareHost) {
   start_cluster(9);
   int guests = 0;

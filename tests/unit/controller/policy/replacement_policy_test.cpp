@@ -188,6 +188,21 @@ TEST(ReplacementPolicy, BuildsInAStormWhereThereIsHeadroomAndElsewhereWithinTheT
   });
 }
 
+TEST(ReplacementPolicy, GoesBackToAHostThatFailedOnlyAfterAWaitThatGrows) {
+  static constexpr auto kBothFailed = [](Shop& s, Duration age) {
+    s.seat(1, kDown);
+    s.learner(kStalled);
+    s.history.failed_hosts = {s.host(4), s.host(5)};
+    s.history.learner_added_at = s.now - age;
+  };
+  expect({
+      {"after a second",      "wait",           [](Shop& s) { kBothFailed(s, 1s); }},
+      {"after three",         "h5 for down h1", [](Shop& s) { kBothFailed(s, 3s); }},
+      {"but not twice",       "wait",           [](Shop& s) { kBothFailed(s, 3s); s.history.learners_given_up = 1; }},
+      {"its host is dead",    "h5 for down h1", [](Shop& s) { kBothFailed(s, 1s); s.kill_host(4); }},
+  });
+}
+
 TEST(ReplacementPolicy, ReplacesALateSeatWithinItsTenantsRation) {
   expect({
       {"late",                "h4 for late h2",    [](Shop& s) { s.late(2); }},

@@ -51,6 +51,14 @@ TEST_P(EitherLinkTest, MessagesOfEverySizeArriveWholeAndInOrder) {
   EXPECT_EQ(dialler.link->backlog(), 0);
 }
 
+TEST_P(EitherLinkTest, ALinkIsAcknowledgedOnceThePeersKernelHasAllThatWasSent) {
+  listen(node("h1"));
+  LinkEnd dialler(connect(node("g1")));
+  dialler.link->send("unanswered");
+  EXPECT_FALSE(dialler.link->is_acknowledged());
+  EXPECT_TRUE(eventually([&] { return dialler.link->is_acknowledged(); }));
+}
+
 TEST_P(EitherLinkTest, AMessageThatIsTooLongCostsItsLinkAndNoMore) {
   listen(node("h1"));
   LinkEnd dialler(connect(node("g1")));
