@@ -15,6 +15,7 @@ A leader was alive if it wrote to etcd, and a gateway if the leader heard it. So
 | Nodes tell the other controllers that it answers late | Chosen. One stands only if most nodes reach it and not the leader, so the successor is known to be better. |
 
 With the leader mute, deaf and both, the pause is now 0.8, 0.5 and 0.6 s. A leader that skips its own heartbeats is only short of CPU, and is not challenged.
+Lateness first had to last a second. Then 3 seeds of 400 missed the 2 s, so it is half a second.
 
 ## A gateway
 

@@ -10,7 +10,7 @@ constexpr int kSilentAfterBeats = 3;
 constexpr Duration kPatienceWithABusyController = 16s;
 // A failover takes several round trips to the leader.
 constexpr Duration kLateAnswer = 200ms;
-constexpr Duration kLateForTooLong = 1s;
+constexpr Duration kLateForTooLong = 500ms;
 constexpr Duration kSilentForTooLong = 600ms;
 constexpr size_t kMaxBacklog = 4 << 20;
 

@@ -35,7 +35,7 @@ class ControllerLink {
   bool is_silent() const;
   // Ask these just before a heartbeat. It has answered all the earlier ones,
   bool is_prompt() const { return answered_ && in_flight_ == 0; }
-  // or it has answered none for over half a second, or each too late for a whole second.
+  // or it has answered none for over half a second, or each too late for about as long.
   bool is_late() const;
 
  private:
