@@ -1015,7 +1015,6 @@ components:
         module: {type: string, description: The SHA-256 of its WebAssembly file.}
         revision: {type: integer, description: "The number of the upgrade that it runs, or 0."}
         upgrading: {type: boolean}
-        key_fill_percent: {type: integer, description: Of its room for idempotency keys that are no UUIDv7.}
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
         awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
 

@@ -20,6 +20,7 @@ Runs that format 3 filled with both kinds look like runs of UUIDv7s, and are dro
 A gateway acknowledges an input before any replica judges its key. So it stops doing that for ordinary keys at 90%. The input records whether it may have had a 202, and such inputs have a reserve of a million keys.
 
 The gateway learns the fill from a voted output, which leaves on the schedule. Replicas' progress reports were the easier way, but the moment at which 202s stop would then have shown the hosts' pace.
+For that reason a tenant's status does not have it either, though it did at first: a host's trouble makes the gateway report at once, and a tenant could watch its own figure for that. The tenant gets a line in its log.
 
 ## What was run
 

@@ -80,6 +80,7 @@ class Keys(ClusterTest):
         metrics = self.cluster.admin(self.cluster.guest("full")["gateway"], "GET", "/metrics").body
         self.assertRegex(metrics, rb'tercet_guest_key_fill_ratio\{.*guest="full".*\} 1\b')
 
+        wait_until("its log warns", lambda: "keys is 80% full" in self.cluster.run("logs", "full").stdout)
         refused = pay(url, "more", {"Prefer": "respond-async"})
         self.assertProblem(refused, 503)
         self.assertIn("--key-lifetime", refused.json["detail"])

@@ -87,16 +87,15 @@ struct TenantGuestView {
   std::string reason;
   std::string timing;
   std::string release;
-  std::string module;             // The SHA-256 of its WebAssembly file.
-  uint64_t revision = 0;          // The number of the upgrade that it runs, or 0.
-  uint32_t key_fill_percent = 0;  // Of its room for idempotency keys that are no UUIDv7.
+  std::string module;     // The SHA-256 of its WebAssembly file.
+  uint64_t revision = 0;  // The number of the upgrade that it runs, or 0.
   bool upgrading = false;
   bool slowed =
       false;  // Its work has taken longer than its clock says, so its speed is cut for now.
   bool awaits_review = false;
 
   TERCET_FIELDS(name, tenant, url, host_name, state, reason, timing, release, module, revision,
-                key_fill_percent, upgrading, slowed, awaits_review)
+                upgrading, slowed, awaits_review)
 };
 
 // Where placement has had to yield in keeping tenants apart. All are empty if it has not.
@@ -154,6 +153,7 @@ struct GuestView : TenantGuestView {
   YieldsView yields;
   uint8_t format = 0;             // Of its log, and of its snapshots from the next on.
   uint8_t clock_format = 0;       // Whose costs its clock has.
+  uint32_t key_fill_percent = 0;  // Of its room for idempotency keys that are no UUIDv7.
   uint64_t crashes = 0;           // Those that cost only their request, in all epochs.
   uint8_t data_used_percent = 0;  // Of its --data-mib.
   bool store_full = false;        // Only the reserve is left.

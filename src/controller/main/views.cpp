@@ -152,7 +152,6 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
       .release = std::string(api::kReleaseRules[static_cast<size_t>(spec.timing.release)]),
       .module = spec.module,
       .revision = spec.revision,
-      .key_fill_percent = guest.key_fill_percent,
       .upgrading = spec.upgrade.has_value(),
       .slowed = guest.slowed,
       .awaits_review = format_rules::has_archive(spec.format) && spec.archive.value.awaits_review};
@@ -199,6 +198,7 @@ api::GuestView view(const GuestStatus& guest) {
   status.counted_for_ms = to_milliseconds(counters.counted_for);
   status.format = number_of(guest.format);
   status.clock_format = number_of(guest.spec.format);
+  status.key_fill_percent = guest.key_fill_percent;
   status.crashes = guest.crashes;
   status.data_used_percent = guest.data_fill.used_percent;
   status.store_full = guest.data_fill.store_is_full;

@@ -777,6 +777,13 @@ void Engine::report_key_fill(VirtualTime at) {
   key_fill_ = {OutputKind::kKeyFill, key_fill_ ? key_fill_->id + 1 : 1, at,
                SharedBytes(encode(percent))};
   emit(*key_fill_);
+  constexpr uint8_t kWorthAWarning = 80;
+  if (reported >= kWorthAWarning || percent < kWorthAWarning) return;
+  tell_tenant(
+      fmt::format("[tercet: the room for idempotency keys is {}% full. At 100%, new keys get 503 "
+                  "unless they are UUIDv7s. Send those, or shorten --key-lifetime.]\n",
+                  percent),
+      at);
 }
 
 bool Engine::reply(uint64_t request, const Response& response) {
