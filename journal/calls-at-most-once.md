@@ -39,6 +39,9 @@ A new gateway at first waited for a frozen one only until the call's timeout of 
 
 The first version judged an inherited call by the guest's present settings. So a call that left before `upgrade --idempotent-origin ORIGIN=HEADER` was repeated with a header that its first sending had lacked, and was charged twice. The spec now records when the declarations last changed.
 
+A gateway took `Idempotent-Replayed` out of every answer to its own repeat. If that call was a guest's second attempt, the guest then doubted a true refusal: `tests/promises` showed four, with seed 971146582. A failure now keeps its mark if the key is the guest's own.
+The fifth finding of that run was by design: the first sending never arrived, so the repeat's 402 was no replay. `no-invented-failure` now allows just that case, and four forgeries guard its edges.
+
 The only gateway of a cluster took new requests while it waited for its calls to end, so under load it never found such a moment. It now refuses them.
 
 The older script `power-cut-loses-calls` demands that POSTs with no key succeed across a gateway's death, which is the behaviour that was taken away. Its scene is `test_after_a_power_cut_only_the_open_call_is_sent_again`, with the origin declared.

@@ -3,6 +3,8 @@
 import http.server
 import itertools
 import json
+import select
+import threading
 import time
 import urllib.request
 from time import monotonic
@@ -45,25 +47,33 @@ def churn(cluster, random, writer, stop):
         wait_for(lambda: cluster.stop(name) or stop.is_set(), 120)
 
 
+def _has_hung_up(connection):
+    poll = select.poll()
+    poll.register(connection, select.POLLRDHUP)
+    return bool(poll.poll(0))
+
+
 def issuer(writer):
     """The server that the checkout guests call. It declines odd amounts.
 
     At /flaky it fails the first time that it sees a card. It marks its answer to a key that it has seen.
     """
-    seen, keys = set(), set()
+    seen, keys, lock = set(), set(), threading.Lock()
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
             charge = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-            writer.write("call", {"time": monotonic(), "card": charge["card"],
-                                  "key": self.headers["Idempotency-Key"]})
+            card, key = charge["card"], self.headers["Idempotency-Key"]
+            with lock:
+                fails, is_replay = self.path == "/flaky" and card not in seen, key in keys
+                seen.add(card)
+                keys.add(key)
+                writer.write("call", {"time": monotonic(), "card": card, "key": key,
+                                      "hung_up": _has_hung_up(self.connection)})
             time.sleep(charge["amount"] / 10_000)  # So that faults find calls under way.
-            fails = self.path == "/flaky" and charge["card"] not in seen
-            seen.add(charge["card"])
             self.send_response(500 if fails else 402 if charge["amount"] % 2 else 200)
-            if self.headers["Idempotency-Key"] in keys:
+            if is_replay:
                 self.send_header("Idempotent-Replayed", "true")
-            keys.add(self.headers["Idempotency-Key"])
             self.send_header("Content-Length", "0")
             self.end_headers()
 

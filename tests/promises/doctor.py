@@ -245,6 +245,41 @@ def a_restart_fails_a_call(record):
     _plain(record.guests["till"])[0].reply.status = 502
 
 
+def _unknown_outcome(record, amount, copies, new_epochs):
+    request = _plain(record.guests["till"])[0]
+    request.body = json.dumps({"card": -1, "amount": amount})
+    request.reply.body = '{"outcome":"issuer_failed","issuer_status":0}'
+    request.reply.status = 502
+    call = {"time": request.made, "card": -1, "key": "forged", "hung_up": False}
+    record.events["call"] += [call] * copies
+    record.events["window"] = []
+    status = next(each for each in record.events["status"] if each["guests"])
+    view = next(each for each in status["guests"] if each["name"] == "till")
+    record.events["status"] = [
+        status | {"time": time, "guests": [view | {"epoch": epoch}]}
+        for time, epoch in ((request.made - 1, 1), (request.reply.ended, 1 + new_epochs))]
+
+
+@forges("no-invented-failure")
+def a_refusal_is_doubted_with_no_failover(record):
+    _unknown_outcome(record, amount=1, copies=1, new_epochs=0)
+
+
+@forges("no-invented-failure")
+def a_replayed_refusal_is_doubted(record):
+    _unknown_outcome(record, amount=1, copies=2, new_epochs=1)
+
+
+@forges("no-invented-failure")
+def an_approval_of_a_repeat_is_doubted(record):
+    _unknown_outcome(record, amount=2, copies=1, new_epochs=1)
+
+
+@forges("no-invented-failure")
+def a_call_to_a_declared_origin_is_not_repeated(record):
+    _unknown_outcome(record, amount=1, copies=0, new_epochs=1)
+
+
 def _call_again(record, delay):
     """Sends a charge's call once more, so long after its reply."""
     request = _plain(record.guests["till"])[0]

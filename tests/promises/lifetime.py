@@ -202,10 +202,10 @@ def _restore_damaged(faults, path):
 
 
 @contextmanager
-def copy_of(faults, original, path):
+def copy_of(faults, original, path, *options):
     """Yields its client."""
     guest = replace(original, name=f"copy-of-{original.name}", origin=original.name)
-    faults.cluster.tercet("restore", guest.name, path, check=True)
+    faults.cluster.tercet("restore", guest.name, path, *options, check=True)
     client = aimed.client_of(faults, guest)
     try:
         yield client

@@ -62,6 +62,7 @@ def flipped_log(faults):
 def restore_unfinished(whose_keys, faults):
     """A slow checkout has a queue of charges when it is backed up. It and its copy both work it off.
 
+    No review holds the copy's calls back, so only their keys prevent a second charge.
     The copy's gateway dies meanwhile, and then the copy is given new charges.
     """
     env = {"ISSUER_URL": faults.issuer + "/", "TIMEOUT_MS": 60_000,
@@ -74,7 +75,8 @@ def restore_unfinished(whose_keys, faults):
 
     async def play():
         async with aimed.own_guest(faults, "queued", "checkout", "--mips", 1, "--allow-call",
-                                   faults.issuer, env=env) as client:
+                                   faults.issuer, "--idempotent-origin", faults.issuer,
+                                   env=env) as client:
             guest, _ = aimed.once_whole(faults, client)
             path = faults.cluster.folder.parent / f"{guest['name']}.backup"
             queue = charges(client, 20)
@@ -83,7 +85,7 @@ def restore_unfinished(whose_keys, faults):
             await asyncio.gather(*map(client.insist, queue + charges(client, 2)))
             await client.insist(client.make(client.uuid7(), "GET", "/approved"))
             with faults.claim("restores", [guest["name"]]), \
-                    lifetime.copy_of(faults, client.guest, path) as copy:
+                    lifetime.copy_of(faults, client.guest, path, "--continue") as copy:
                 view = wait_for(lambda: faults.cluster.manage(f"/v1/guests/{copy.guest.name}"), 60)
                 faults.kill(view["gateway"])
                 faults.heal()

@@ -47,11 +47,14 @@ std::optional<std::time_t> parse_http_date(ByteView text) {
 
 }  // namespace
 
+bool has_own_key(const Request& call) {
+  return http::find_header(call.headers, IdempotentOrigin::kUsualHeader).has_value();
+}
+
 bool may_send_again(const GuestSpec& spec, const Request& call, VirtualTime made) {
   if (is_safe_method(call.method) || call.method == "PUT" || call.method == "DELETE") return true;
   return made >= spec.idempotent_since.value &&
-         (http::find_header(call.headers, IdempotentOrigin::kUsualHeader) ||
-          declared_key_header(spec, call));
+         (has_own_key(call) || declared_key_header(spec, call));
 }
 
 void add_call_keys(const GuestSpec& spec, const Call& call, Bytes& headers) {

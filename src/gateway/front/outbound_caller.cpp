@@ -68,6 +68,7 @@ class OutboundCaller::PlacedCall {
         tenant_(spec.tenant),
         handler_(std::move(handler)),
         timeout_(std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout)),
+        has_own_key_(has_own_key(call.request)),
         may_repeat_(may_send_again(spec, call.request, handler_.inherited.value_or(kNever))) {}
 
   void start(std::list<PlacedCall>::iterator place, const GuestSpec& spec, const Call& call) {
@@ -243,8 +244,11 @@ class OutboundCaller::PlacedCall {
 
   // A guest that asks for a coding by Accept-Encoding undoes it by itself.
   void take_outcome(const Response& response, bool has_room) {
+    // A call with the guest's own key may be its retry, whose failure it believes only if marked.
+    const bool needs_mark = has_own_key_ && response.status >= 400;
     Bytes headers;
-    http::append_end_to_end(headers, response.headers, is_repeat_ ? tells_of_a_repeat : nullptr);
+    http::append_end_to_end(headers, response.headers,
+                            is_repeat_ && !needs_mark ? tells_of_a_repeat : nullptr);
     if (headers.size() > kMaxHeaders) return end({.body = "the response's headers are too long"});
     const Response outcome{response.status, headers, response.body};
     const bool is_coded = !outcome.body.empty() && http::find_header(headers, "content-encoding") &&
@@ -297,6 +301,7 @@ class OutboundCaller::PlacedCall {
   const std::string tenant_;
   const gateway::CallHandler handler_;
   const Duration timeout_;
+  const bool has_own_key_;
   const bool may_repeat_;
   std::list<PlacedCall>::iterator place_;
   Bytes encoded_;

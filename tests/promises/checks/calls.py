@@ -38,16 +38,42 @@ def each_call_has_one_key(record):
                     yield "guests-own-key", f"{guest.name}: {call}"
 
 
+def _epochs(record, guest):
+    return [(status["time"], view["epoch"]) for status in record.events["status"]
+            for view in status["guests"] if view["name"] == guest.name]
+
+
+def _new_epochs(epochs, request):
+    """How many began around the time that it was open, and whether the samples reach past that."""
+    first = max(bisect_left(epochs, (request.made,)) - 1, 0)
+    last = bisect_left(epochs, (request.reply.ended + STATUS_AGE,))
+    seen = [epoch for _, epoch in epochs[first:last + 1]]
+    return max(seen, default=0) - min(seen, default=0), last < len(epochs)
+
+
+def _repeat_came_first(record, guest, request, copies):
+    """A new gateway's repeat was the first that the issuer saw, so its answer was no replay."""
+    new_epochs, _ = _new_epochs(_epochs(record, guest), request)
+    return copies and new_epochs and (all(call["hung_up"] for call in copies[1:])
+                                      or _gateway_was_held_up(record, request))
+
+
 def each_call_has_one_result(record):
-    """The issuer answers in the end and the guests wait a minute, so a 502 is Tercet's making."""
+    """The issuer answers in the end and the guests wait a minute, so a 502 is Tercet's making.
+
+    Only a refusal of a repeat that is not marked as a replay leaves the outcome unknown.
+    """
     calls = _calls(record)
     for guest in record.running("checkout"):
         approved = 0
         for request, charge in _charges(guest):
             verdict = 402 if charge["amount"] % 2 else 200
             if request.reply.status == 502:
+                is_unknown = (verdict == 402 and not _retries(guest)
+                              and json.loads(request.reply.body).get("issuer_status") == 0
+                              and _repeat_came_first(record, guest, request, calls[charge["card"]]))
                 # After a long pause, the guest may be given more charges than it may have calls.
-                if "cannot_call_issuer" not in request.reply.body:
+                if not is_unknown and "cannot_call_issuer" not in request.reply.body:
                     yield "no-invented-failure", f"{guest.name}: {request}"
                 continue
             approved += charge["amount"] * (verdict == 200)
@@ -91,19 +117,15 @@ def no_call_is_sent_again(record):
     calls = _calls(record)
     for guest in record.running("checkout"):
         restored = _restored_at(record, guest)
-        epochs = [(status["time"], view["epoch"]) for status in record.events["status"]
-                  for view in status["guests"] if view["name"] == guest.name]
+        epochs = _epochs(record, guest)
         for request, charge in _charges(guest):
             copies = [call for call in calls[charge["card"]] if call["time"] < restored]
             late = sum(call["time"] > request.reply.ended for call in copies)
             if len(copies) > 1 and late > _gateway_was_held_up(record, request):
                 yield "not-sent-again", f"{guest.name}: {copies} for {request}"
-            first = max(bisect_left(epochs, (request.made,)) - 1, 0)
-            last = bisect_left(epochs, (request.reply.ended + STATUS_AGE,))
-            seen = [epoch for _, epoch in epochs[first:last + 1]]
-            if not _retries(guest) and last < len(epochs) and \
-                    len(copies) > 1 + max(seen) - min(seen):
-                yield "one-copy-an-epoch", f"{guest.name}, epochs {set(seen)}: {copies}"
+            new_epochs, is_sampled = _new_epochs(epochs, request)
+            if not _retries(guest) and is_sampled and len(copies) > 1 + new_epochs:
+                yield "one-copy-an-epoch", f"{guest.name}, {new_epochs} new epochs: {copies}"
 
 
 CHECKS = [each_call_has_one_key, each_call_has_one_result, no_call_is_sent_again,

@@ -279,6 +279,14 @@ TEST_F(OutboundCallerTest, AGuestIsNotToldOfAReplayThatItsGatewayAskedFor) {
   EXPECT_THAT(place({"POST", url + "/again"}).headers, testing::Not(HasSubstr("Replayed")));
 }
 
+TEST_F(OutboundCallerTest, AReplayedRefusalKeepsItsMarkForAGuestThatMayHaveRetried) {
+  const ByteView own = "Idempotency-Key: 17\r\n";
+  may_have_been_sent = true;
+  EXPECT_THAT(place({"POST", url + "/sold", own}).headers, HasSubstr("Replayed"));
+  EXPECT_THAT(place({"POST", url + "/sold"}).headers, testing::Not(HasSubstr("Replayed")));
+  EXPECT_THAT(place({"POST", url + "/again", own}).headers, testing::Not(HasSubstr("Replayed")));
+}
+
 TEST_F(OutboundCallerTest, AGuestsOwnKeyIsSentAsWrittenInPlaceOfOurs) {
   place({"POST", url, "idempotency-key: Order 17\r\n"}, 1);
   EXPECT_EQ(key_of(0), "Order 17");
