@@ -15,13 +15,12 @@ HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_rep
       mirror_(context_, keys::replica_configs({self.id}),
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       publisher_(context_, {self.id}, mirror_),
-      modules_(context_),
       uplink_(context_, Uplink::identify(context_, Role::kHost, keys::kHosts, self), mirror_,
               {.on_want_holdings = std::bind_front(&HostAgent::answer, this),
                .on_want_chunk = std::bind_front(&HostAgent::send_chunk, this),
-               .on_transfers = [tell = std::move(on_transfers)](const TransferWeight& others) {
-                 tell(others.weight);
-               }}) {}
+               .on_module_order = [this](const ModuleOrder& order) { modules_.on_order(order); },
+               .on_transfers = [tell = std::move(on_transfers)](
+                                   const TransferWeight& others) { tell(others.weight); }}) {}
 
 bool HostAgent::ready() const { return mirror_.revision() != 0 && uplink_.accepted(); }
 
@@ -58,17 +57,24 @@ void HostAgent::follow_placement(const std::string& key) {
   if (record) placements_.emplace(key, std::move(*record));
 }
 
+bool HostAgent::has_seat_with(const HostId& host, const std::string& module) const {
+  return std::ranges::any_of(placements_, [&](const auto& entry) {
+    const auto& config = entry.second.config;
+    return config && std::ranges::count(config->seats, host) > 0 &&
+           std::ranges::count(modules_of(config->spec), module) > 0;
+  });
+}
+
 void HostAgent::answer(const WantHoldings& wanted) {
   auto holdings = disk_.holdings ? disk_.holdings() : std::nullopt;
   if (holdings) uplink_.send(Holdings{wanted.nonce, std::move(*holdings), disk_.modules()});
 }
 
 void HostAgent::send_chunk(const WantChunk& wanted) {
-  if (!disk_.read_module) return;
-  disk_.read_module(wanted.module, uint64_t{wanted.number} * kChunkSize, kChunkSize,
-                    lifetime_.guard([this, wanted](Bytes bytes) {
-                      uplink_.send(Chunk{wanted.module, wanted.number, std::move(bytes)});
-                    }));
+  disk_.shelf.read(wanted.module, uint64_t{wanted.number} * kChunkSize, kChunkSize,
+                   lifetime_.guard([this, wanted](Bytes bytes) {
+                     uplink_.send(Chunk{wanted.module, wanted.number, std::move(bytes)});
+                   }));
 }
 
 }  // namespace tercet::cluster

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "cluster/membership/module_messages.h"
 #include "common/base/identity.h"
 #include "common/model/assignment.h"
 #include "common/model/holding.h"
@@ -39,6 +40,11 @@ struct ProxyHello {
   std::string host;
 
   TERCET_FIELDS(format, host)
+};
+
+// Likewise, from a host that fetches a module that was just uploaded: see module_server.h.
+struct ModuleHello {
+  TERCET_FIELDS()
 };
 
 // A node's own measure of how hard it is pressed. The times are totals since it started.
@@ -158,7 +164,7 @@ struct Holdings {
   TERCET_FIELDS(nonce, replicas, modules)
 };
 
-// To a host: send one chunk of a module, as module_fetcher.h cuts them.
+// To a host: send one chunk of a module, as module_download.h cuts them.
 struct WantChunk {
   std::string module;
   uint32_t number = 0;
@@ -174,9 +180,10 @@ struct Chunk {
   TERCET_FIELDS(module, number, bytes)
 };
 
-using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello,
-                                  TransferWeight, LetGo, SavedMarks, Deaf, PingHosts>;
-using FromController =
-    std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight, LetGo, PingHosts>;
+using ToController =
+    std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello, TransferWeight,
+                 LetGo, SavedMarks, Deaf, PingHosts, ModuleHello, ModuleReport>;
+using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight,
+                                    LetGo, PingHosts, ModuleOrder>;
 
 }  // namespace tercet::cluster

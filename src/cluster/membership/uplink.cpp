@@ -135,14 +135,15 @@ void Uplink::beat() {
 void Uplink::receive(uint64_t from, const FromController& message) {
   if (links_.at(from).get() != leader()) return;
   std::visit(Overloaded{[this](const Echo& echo) { hear(echo); }, handler_.on_quiesce,
-                        handler_.on_want_holdings, handler_.on_want_chunk, handler_.on_transfers,
-                        handler_.on_let_go, handler_.on_reach,
+                        handler_.on_want_holdings, handler_.on_want_chunk, handler_.on_module_order,
+                        handler_.on_transfers, handler_.on_let_go, handler_.on_reach,
                         [this](const News& news) { followed_.foresee(news.records); }},
              message);
 }
 
 void Uplink::hear(const Echo& echo) {
   if (!context_.check_format(echo.format)) return;
+  format_ = Format{echo.format};
   beats_without_leader_ = 0;
   context_.on_leader(leader()->address(), echo.term);
   if (echo.behind) followed_.refresh();

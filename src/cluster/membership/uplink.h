@@ -31,6 +31,7 @@ class Uplink {
     std::function<void(const Quiesce&)> on_quiesce = [](const Quiesce&) {};
     std::function<void(const WantHoldings&)> on_want_holdings = [](const WantHoldings&) {};
     std::function<void(const WantChunk&)> on_want_chunk = [](const WantChunk&) {};
+    std::function<void(const ModuleOrder&)> on_module_order = [](const ModuleOrder&) {};
     std::function<void(const TransferWeight&)> on_transfers = [](const TransferWeight&) {};
     std::function<void(const LetGo&)> on_let_go = [](const LetGo&) {};
     std::function<void(const PingHosts&)> on_reach = [](const PingHosts&) {};
@@ -65,6 +66,10 @@ class Uplink {
   bool hears_leader() const;
   // The highest in which a controller now says that it leads, or zero.
   Store::Revision latest_term() const { return leader() ? leader()->term() : 0; }
+  // Empty if none says so.
+  Address leader_address() const { return leader() ? leader()->address() : Address(); }
+  // The cluster's, as a leader last gave it.
+  Format format() const { return format_; }
   uint64_t incarnation() const { return self_.hello.incarnation; }
   // It does this by itself at first, and whenever the leader does not know it.
   void register_self();
@@ -87,6 +92,7 @@ class Uplink {
   bool registering_ = false;
   Store::Revision registered_at_ = 0;
   Store::Revision accepted_in_ = 0;  // The leader's term.
+  Format format_ = Format::kFirst;
   bool leaving_ = false;
   int beats_without_leader_ = 0;
   std::map<uint64_t, std::unique_ptr<ControllerLink>> links_;  // By the controller's incarnation.

@@ -190,7 +190,7 @@ Guest& ClusterState::admit(GuestRecord record) {
   guest.epoch_since = context_.loop.now();
   guest.epoch_version = guest.assignment().version;
   names_[guest.name()] = guest.id();
-  count_modules(guest.record.spec, 1);
+  index_modules(guest.record.spec, true);
   enter(guest);
   return guest;
 }
@@ -258,8 +258,8 @@ void ClusterState::revise(GuestRecord record, Assignment assignment, ByteView to
     if (!is_printed && !token.empty() && !record.spec.origin.empty()) keep_unprinted(token, guest);
     note_change_of_tokens(guest.record.spec, record.spec, assignment.known_tokens);
   }
-  count_modules(record.spec, 1);
-  count_modules(guest.record.spec, -1);
+  index_modules(guest.record.spec, false);
+  index_modules(record.spec, true);
   advance(guest, std::move(record), std::move(assignment));
 }
 
@@ -294,15 +294,26 @@ void ClusterState::forget_saved_tokens(GuestId id) {
 
 bool ClusterState::uses_module(const std::string& hash) const {
   if (!quarantined_.empty()) return true;  // Nobody can be sure which those guests use.
-  return module_users_.contains(hash) || std::ranges::any_of(guests_, [&](const auto& each) {
-           return each.second.needs_origin() && each.second.record.spec.origin == hash;
-         });
+  return std::ranges::any_of(guests_naming(hash), [&](GuestId id) {
+    const Guest& guest = guests_.at(id);
+    return guest.needs_origin() || std::ranges::count(modules_of(guest.record.spec), hash) > 0;
+  });
 }
 
-void ClusterState::count_modules(const GuestSpec& spec, int change) {
-  for (const std::string& module : modules_of(spec)) {
-    module_users_[module] += change;
-    if (module_users_[module] == 0) module_users_.erase(module);
+const std::set<GuestId>& ClusterState::guests_naming(const std::string& hash) const {
+  static const std::set<GuestId> none;
+  const auto found = module_users_.find(hash);
+  return found == module_users_.end() ? none : found->second;
+}
+
+void ClusterState::index_modules(const GuestSpec& spec, bool is_listed) {
+  std::vector<std::string> hashes = modules_of(spec);
+  if (!spec.origin.empty()) hashes.push_back(spec.origin);
+  for (const std::string& hash : hashes) {
+    std::set<GuestId>& users = module_users_[hash];
+    users.erase(spec.id);
+    if (is_listed) users.insert(spec.id);
+    if (users.empty()) module_users_.erase(hash);
   }
 }
 
@@ -392,7 +403,7 @@ void ClusterState::remove(GuestId id) {
   const Guest guest = std::move(guests_.extract(id).mapped());
   withdraw(guest);
   names_.erase(guest.name());
-  count_modules(guest.record.spec, -1);
+  index_modules(guest.record.spec, false);
   write(&guest.record, nullptr);
 }
 

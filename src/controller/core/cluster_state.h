@@ -48,6 +48,8 @@ class ClusterState {
   void write_again(GuestId id);
   // A restored guest's origin counts as a module, for as long as a replica may start from it.
   bool uses_module(const std::string& hash) const;
+  // Those whose specs have it as a module, or as an origin whether or not that is still needed.
+  const std::set<GuestId>& guests_naming(const std::string& hash) const;
 
   const Guest& add(GuestSpec spec, Assignment assignment, std::optional<GatewayId> chosen_gateway,
                    bool chosen_hosts);
@@ -125,7 +127,7 @@ class ClusterState {
   void advance(Guest& guest, cluster::GuestRecord record, Assignment assignment,
                const Takeover& takeover = {});
   uint64_t draw_nonce() const;
-  void count_modules(const GuestSpec& spec, int change);
+  void index_modules(const GuestSpec& spec, bool is_listed);
   void enter(const Guest& guest);
   void withdraw(const Guest& guest);
   void displace_reserves(Guest& guest);
@@ -144,7 +146,7 @@ class ClusterState {
   std::set<HostId> draining_;
   std::map<GatewayId, cluster::GatewayRecord> gateways_;
   std::map<GatewayId, GatewayLoad> loads_;
-  std::map<std::string, int> module_users_;
+  std::map<std::string, std::set<GuestId>> module_users_;
   placement::Fleet fleet_;
   placement::Reserves reserves_{fleet_};
 };

@@ -44,9 +44,12 @@ class Stage : public testing::Test {
   struct Host : Node {
     using Node::Node;
     bool hosts(GuestId guest) const;
+    cluster::HostModules::Shelf shelf();
 
     std::vector<ReplicaConfig> configs;
     std::vector<Holding> holdings;
+    std::map<std::string, SharedBytes> modules;  // Its shelf.
+    bool disk_hangs = false;
     std::vector<KeptReplica> kept;
     uint32_t others_transfers = 0;
     size_t updates = 0;
