@@ -75,22 +75,17 @@ Result<> ModuleShelf::read_disk() {
 void ModuleShelf::put(const std::string& hash, SharedBytes wasm) {
   hashes_.insert(hash);
   const bool is_damaged = damaged_.contains(hash);
-  if (!is_damaged && durable_.contains(hash)) return;
-  durable_.erase(hash);
-  ++writes_;
-  enqueue(
-      {[&disk = disk_, hash, wasm = std::move(wasm), is_damaged]() mutable {
-         return write_module(disk, hash, std::exchange(wasm, {}).view(), is_damaged).map(nothing);
-       },
-       [this, hash](const Bytes&) {
-         --writes_;
-         durable_.insert(hash);
-       }});
+  if (!written_.insert(hash).second && !is_damaged) return;
+  auto work = [&disk = disk_, hash, wasm = std::move(wasm), is_damaged]() mutable {
+    return write_module(disk, hash, std::exchange(wasm, {}).view(), is_damaged).map(nothing);
+  };
+  const auto write = unsynced_.insert(hash);
+  enqueue({std::move(work), [this, write](const Bytes&) { unsynced_.erase(write); }});
   damaged_.erase(hash);
 }
 
 void ModuleShelf::when_durable(const std::string& hash, Task done) {
-  if (durable_.contains(hash)) return done();
+  if (!unsynced_.contains(hash)) return done();
   enqueue({nothing, [done = std::move(done)](const Bytes&) { done(); }});
 }
 
@@ -102,20 +97,18 @@ void ModuleShelf::load(const std::string& hash, std::function<void(SharedBytes)>
         .map([&](Bytes wasm) { return to_hex(sha256(wasm)) == hash ? std::move(wasm) : Bytes(); });
   };
   enqueue({work, [this, hash, done = std::move(done)](Bytes wasm) {
-             if (wasm.empty()) durable_.erase(hash);
+             if (wasm.empty()) written_.erase(hash);
              done(SharedBytes(share_large(std::move(wasm))));
            }});
 }
 
-// Not behind a write, whose end would be taken for that of a later one.
 void ModuleShelf::remove_unless(const std::function<bool(const std::string& hash)>& is_needed) {
-  if (writes_ > 0) return;
   for (auto next = hashes_.begin(); next != hashes_.end();) {
     const auto at = next++;
     if (is_needed(*at)) continue;
     enqueue({[&disk = disk_, name = name_of(*at)] { return disk.remove(name).map(nothing); }});
     damaged_.erase(*at);
-    durable_.erase(*at);
+    written_.erase(*at);
     hashes_.erase(at);
   }
 }

@@ -53,9 +53,9 @@ class ModuleShelf {
   Disk& disk_;
   const std::function<void(const Error&)> on_disk_failure_;
   std::set<std::string> hashes_;   // As the disk will be when the jobs are done.
-  std::set<std::string> durable_;  // Synced by this process, and not found damaged since.
+  std::set<std::string> written_;  // Those of them that this process has put().
+  std::multiset<std::string> unsynced_;  // The writes among the jobs.
   std::map<std::string, Lifetime> damaged_;
-  size_t writes_ = 0;     // Among the jobs.
   std::deque<Job> jobs_;  // One at a time, so that a removal cannot overtake a write.
   Lifetime lifetime_;
 };
