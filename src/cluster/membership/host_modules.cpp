@@ -23,7 +23,7 @@ HostModules::HostModules(const Context& context, Uplink& uplink, Shelf shelf,
 // The leader knows which hosts are up, so its answer is awaited at first. Seats can do without it.
 std::vector<ModuleSource> HostModules::locate(const std::string& hash, bool is_retry) {
   const bool are_on_hosts =
-      format_rules::keeps_modules_on_hosts(uplink_.format()) || storing_.contains(hash);
+      format_rules::keeps_modules_on_hosts(uplink_.cluster_format()) || storing_.contains(hash);
   if (are_on_hosts) uplink_.send(ModuleReport{hash, ModuleReport::State::kWanted});
   std::vector<ModuleSource> sources;
   if (!uplink_.hears_leader() || !are_on_hosts) sources.push_back({Role::kEtcd});
@@ -64,7 +64,7 @@ void HostModules::store(const std::string& hash) {
 
 bool HostModules::may_drop(const std::string& hash) {
   if (storing_.contains(hash) || !uplink_.hears_leader()) return false;
-  if (to_drop_.erase(hash) > 0 || !format_rules::keeps_modules_on_hosts(uplink_.format()))
+  if (to_drop_.erase(hash) > 0 || !format_rules::keeps_modules_on_hosts(uplink_.cluster_format()))
     return true;
   uplink_.send(ModuleReport{hash, ModuleReport::State::kUnused});
   return false;

@@ -122,6 +122,21 @@ struct PingHosts {
   TERCET_FIELDS(hosts)
 };
 
+// From a gateway, from format 4 on, ten times a second for as long as there are any: these hosts
+// have given it no timely answer: see kPingPatience.
+struct UnreachedHosts {
+  std::vector<HostId> hosts;
+
+  TERCET_FIELDS(hosts)
+};
+
+// From format 4 on, with each heartbeat to a controller that answers promptly: the leader does not.
+struct LeaderIsLate {
+  Store::Revision term = 0;
+
+  TERCET_FIELDS(term)
+};
+
 // The answer to a heartbeat. A new leader also sends one unasked.
 struct Echo {
   Store::Revision term = 0;  // Of its election, or zero. A new term begins with no reports.
@@ -180,9 +195,9 @@ struct Chunk {
   TERCET_FIELDS(module, number, bytes)
 };
 
-using ToController =
-    std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello, TransferWeight,
-                 LetGo, SavedMarks, Deaf, PingHosts, ModuleHello, ModuleReport>;
+using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello,
+                                  TransferWeight, LetGo, SavedMarks, Deaf, PingHosts,
+                                  UnreachedHosts, LeaderIsLate, ModuleHello, ModuleReport>;
 using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight,
                                     LetGo, PingHosts, ModuleOrder>;
 

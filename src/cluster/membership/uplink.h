@@ -66,10 +66,10 @@ class Uplink {
   bool hears_leader() const;
   // The highest in which a controller now says that it leads, or zero.
   Store::Revision latest_term() const { return leader() ? leader()->term() : 0; }
+  // As a leader last gave it.
+  Format cluster_format() const { return cluster_format_; }
   // Empty if none says so.
   Address leader_address() const { return leader() ? leader()->address() : Address(); }
-  // The cluster's, as a leader last gave it.
-  Format format() const { return format_; }
   uint64_t incarnation() const { return self_.hello.incarnation; }
   // It does this by itself at first, and whenever the leader does not know it.
   void register_self();
@@ -81,6 +81,7 @@ class Uplink {
   void follow_controllers();
   Heartbeat heartbeat() const;
   void beat();
+  void complain_of_a_late_leader();
   ControllerLink* leader() const;
   void receive(uint64_t from, const FromController& message);
   void hear(const Echo& echo);
@@ -92,8 +93,8 @@ class Uplink {
   bool registering_ = false;
   Store::Revision registered_at_ = 0;
   Store::Revision accepted_in_ = 0;  // The leader's term.
-  Format format_ = Format::kFirst;
   bool leaving_ = false;
+  Format cluster_format_ = Format::kFirst;
   int beats_without_leader_ = 0;
   std::map<uint64_t, std::unique_ptr<ControllerLink>> links_;  // By the controller's incarnation.
   Mirror controllers_;

@@ -34,6 +34,7 @@ class FailureDetector {
     std::function<void(const HostId&, const cluster::TransferWeight&)> on_transfers;
     std::function<void(const cluster::LetGo&)> on_let_go;
     std::function<void(const GatewayId& from, const cluster::PingHosts&)> on_reach;
+    std::function<void(const GatewayId& from, const cluster::UnreachedHosts&)> on_unreached;
   };
 
   // Links that are not for heartbeats go to `proxy`.
@@ -64,6 +65,10 @@ class FailureDetector {
   bool awaits_reports() const;
   // None of that role is heard, and not all were seen to go: the fault may be on this side.
   bool is_cut_off_from(Role role) const;
+  // Most of the gateways that are up, or of the hosts, say that the leader of `term` answers late.
+  bool do_most_find_late(Store::Revision term) const;
+  // Several machines' worth have gone down together: see timings::kMassRepair.
+  bool were_many_lost_lately() const { return ticked_at_ < mass_repair_until_; }
 
  private:
   using Name = std::pair<Role, std::string>;
@@ -94,7 +99,11 @@ class FailureDetector {
     RealTime owed_since;
     RealTime followed_since;
     Store::Revision of_former_etcd = 0;  // It counts for nothing while the node repeats it.
+    Duration
+        stuck_for{};  // As of its last heartbeat: how long it has been behind, and not advanced.
     RealTime next_nudge;
+    Store::Revision late_term = 0;  // Of its last LeaderIsLate,
+    RealTime complained_at;         // and when that came.
     bool reported = false;
     bool behind = false;
     bool lost_track = false;
@@ -115,6 +124,8 @@ class FailureDetector {
   void wake();
   void excuse_the_unheard();
   void excuse_common_silence();
+  void excuse_common_lag();
+  void count_a_loss(RealTime now);
   void judge(const Name& name, Member& member, bool changed = false);
   bool is_overdue(Role role, const Member& member) const;
   Member* member_on(const Connection& connection);
@@ -130,6 +141,9 @@ class FailureDetector {
   Handler handler_;
   RealTime ticked_at_;
   RealTime woke_at_;
+  std::deque<RealTime> losses_;  // The last few.
+  RealTime mass_repair_until_;
+  RealTime many_were_stuck_at_;
   RealTime all_greeted_at_;  // Until then, a node that dials joins a long queue.
 };
 

@@ -23,12 +23,6 @@ class ModulesOnHosts : public Stage {
   }
 
   bool holds(const std::string& id) { return hosts.at(id).modules.contains(hash); }
-  bool may_drop_within(const std::string& id, Duration patience) {
-    for (; patience > 0s; patience -= 1s, wait(1s)) {
-      if (hosts.at(id).agent->modules().may_drop(hash)) return true;
-    }
-    return false;
-  }
   bool fetches_within(const std::string& id, Duration patience) {
     Bytes fetched;
     const Lifetime asker;
@@ -50,7 +44,7 @@ TEST_F(ModulesOnHosts, EtcdNamesOneOnlyOnceTwoSeatsHaveStoredItAndNeverHoldsIt) 
   EXPECT_THAT(deploy("shop", {}, wasm).error().message,
               testing::HasSubstr("h2 and h3 did not store"));
   EXPECT_EQ(count_keys(cluster::keys::kGuests), 0u);
-  EXPECT_TRUE(may_drop_within("h1", 5s));
+  EXPECT_TRUE(may_drop("h1", hash, 5s));
 
   hosts.at("h2").disk_hangs = false;
   ASSERT_TRUE(deploy("shop", {}, wasm));
@@ -67,12 +61,12 @@ TEST_F(ModulesOnHosts, AHostWithNoSeatKeepsItsCopyForAGuestThatIsStartingUnderAN
   start_host("h4", /*slots=*/0);
   hosts.at("h4").modules[hash] = SharedBytes(wasm);
   listen_as("h4");
-  EXPECT_FALSE(may_drop_within("h4", 60s));
+  EXPECT_FALSE(may_drop("h4", hash, 60s));
   EXPECT_TRUE(fetches_within("h1", 1s));
 
   gateways.at("g1").unreachable.clear();
-  EXPECT_TRUE(may_drop_within("h4", 30s));
-  EXPECT_FALSE(may_drop_within("h1", 30s));
+  EXPECT_TRUE(may_drop("h4", hash, 30s));
+  EXPECT_FALSE(may_drop("h1", hash, 30s));
 }
 
 TEST_F(ModulesOnHosts, ASilentSeatAndALyingSeatCostLessThanHalfASecond) {

@@ -140,6 +140,13 @@ bool Stage::sits_on(const std::string& name, const std::string& host) {
   return std::ranges::count(seats, HostId{host}, &Member::host) != 0;
 }
 
+bool Stage::may_drop(const std::string& host, const std::string& module, Duration patience) {
+  for (; patience > 0s; patience -= 1s, wait(1s)) {
+    if (hosts.at(host).agent->modules().may_drop(module)) return true;
+  }
+  return false;
+}
+
 ReplicaState Stage::state_of(const Gateway& gateway, GuestId guest, const Member& member) const {
   const auto host = hosts.find(member.host.value);
   if (host == hosts.end() || member.is_vacated() || gateway.unreachable.contains(host->first))

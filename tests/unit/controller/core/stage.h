@@ -109,6 +109,8 @@ class Stage : public testing::Test {
   // As etcd has it.
   cluster::GuestRecord record(const std::string& name);
   bool sits_on(const std::string& name, const std::string& host);
+  // Whether the leader lets that host delete a module, when asked as a host does.
+  bool may_drop(const std::string& host, const std::string& module, Duration patience = 3s);
   size_t count_keys(const std::string& prefix) { return world.etcd.list(prefix).items.size(); }
 
   bool eventually(const std::function<bool()>& condition, Duration patience = 10s) {
