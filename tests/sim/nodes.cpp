@@ -52,12 +52,12 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
   };
   agent_ = std::make_unique<cluster::HostAgent>(
       context_, std::move(self), std::bind_front(&host::Host::set_replica_configs, host_.get()),
-      cluster::HostAgent::DiskReader{
-          std::bind_front(&host::Host::holdings, host_.get()),
-          std::bind_front(&host::ModuleShelf::hashes, &host_->modules()),
-          {std::bind_front(&host::ModuleShelf::read, &host_->modules()),
-           std::bind_front(&host::Host::store_module, host_.get()),
-           std::bind_front(&host::Host::peers_with_module, host_.get())}},
+      cluster::HostAgent::DiskReader{std::bind_front(&host::Host::holdings, host_.get()),
+                                     std::bind_front(&host::ModuleShelf::hashes, &host_->modules()),
+                                     {std::bind_front(&host::ModuleShelf::read, &host_->modules()),
+                                      std::bind_front(&host::Host::store_module, host_.get()),
+                                      std::bind_front(&host::Host::peers_with_module, host_.get())},
+                                     host_->env_keys()},
       std::bind_front(&host::TransferBudget::set_others_weight, &host_->transfers()));
   return {};
 }

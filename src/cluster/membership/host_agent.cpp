@@ -12,6 +12,9 @@ HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_rep
       disk_(std::move(disk)),
       disk_id_key_(keys::disk_id({self.id})),
       vouched_key_(keys::vouched({self.id})),
+      env_keys_(
+          context_.loop, [this](const EnvKeys& keys) { uplink_.send(keys); },
+          std::exchange(disk_.env_keys, {})),
       mirror_(context_, keys::replica_configs({self.id}),
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       publisher_(context_, {self.id}, mirror_),
@@ -20,7 +23,12 @@ HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_rep
                .on_want_chunk = std::bind_front(&HostAgent::send_chunk, this),
                .on_module_order = [this](const ModuleOrder& order) { modules_.on_order(order); },
                .on_transfers = [tell = std::move(on_transfers)](
-                                   const TransferWeight& others) { tell(others.weight); }}) {}
+                                   const TransferWeight& others) { tell(others.weight); },
+               .on_env_keys =
+                   [this](const EnvKeys& keys) {
+                     if (const auto readable = env_keys_.on_message(keys); !readable.empty())
+                       follow(readable);
+                   }}) {}
 
 bool HostAgent::ready() const { return mirror_.revision() != 0 && uplink_.accepted(); }
 
@@ -51,18 +59,16 @@ void HostAgent::follow_placement(const std::string& key) {
     if (const Result<> sound = check_runnable(*spec); !sound) {
       return context_.log(fmt::format("{} in etcd is ignored: {}", key, sound.error().message));
     }
+    if (!env_keys_.decrypt(*spec, key)) return;
     record->config->spec = std::move(*spec);
+    record->config->format =
+        std::max(record->config->spec.format, Format{record->config->log_format});
+  } else {
+    env_keys_.stop_asking(key);
+    if (record && record->tombstone) env_keys_.forget(record->tombstone->guest);
   }
   placements_.erase(key);
   if (record) placements_.emplace(key, std::move(*record));
-}
-
-bool HostAgent::has_seat_with(const HostId& host, const std::string& module) const {
-  return std::ranges::any_of(placements_, [&](const auto& entry) {
-    const auto& config = entry.second.config;
-    return config && std::ranges::count(config->seats, host) > 0 &&
-           std::ranges::count(modules_of(config->spec), module) > 0;
-  });
 }
 
 void HostAgent::answer(const WantHoldings& wanted) {

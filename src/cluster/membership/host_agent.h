@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/membership/context.h"
+#include "cluster/membership/env_key_ring.h"
 #include "cluster/membership/host_modules.h"
 #include "cluster/membership/inventory_publisher.h"
 #include "cluster/membership/mirror.h"
@@ -29,6 +30,7 @@ class HostAgent {
     std::function<std::optional<std::vector<Holding>>()> holdings;
     std::function<std::vector<std::string>()> modules;
     HostModules::Shelf shelf;
+    std::map<GuestId, Bytes> env_keys;  // As of the host's start.
   };
 
   // Destroy the agent if the host's disk fails: the controller then knows at once that it is gone.
@@ -57,21 +59,20 @@ class HostAgent {
  private:
   void follow(const std::vector<Store::Item>& changes);
   void follow_placement(const std::string& key);
-  bool has_seat_with(const HostId& host, const std::string& module) const;
   void answer(const WantHoldings& wanted);
   void send_chunk(const WantChunk& wanted);
 
   const Context context_;
   const SetReplicaConfigs set_replica_configs_;
-  const DiskReader disk_;
+  DiskReader disk_;
   const std::string disk_id_key_;
   const std::string vouched_key_;
   std::map<std::string, PlacementRecord> placements_;  // By key.
+  EnvKeyRing env_keys_;
   Mirror mirror_;
   InventoryPublisher publisher_;
   Uplink uplink_;
-  HostModules modules_{context_, uplink_, disk_.shelf,
-                       std::bind_front(&HostAgent::has_seat_with, this)};
+  HostModules modules_{context_, uplink_, disk_.shelf, placements_};
   Lifetime lifetime_;
 };
 

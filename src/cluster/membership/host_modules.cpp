@@ -1,6 +1,7 @@
 #include "cluster/membership/host_modules.h"
 
 #include "common/base/format_rules.h"
+#include "common/base/hash.h"
 #include "common/base/overloaded.h"
 
 namespace tercet::cluster {
@@ -9,15 +10,21 @@ namespace {
 // An order lapses if it is neither repeated nor made use of for this long.
 constexpr Duration kModuleOrderLife = 5s;
 
+// Only the guest's hosts know its seed, and a ticket is of no use to another host.
+Bytes module_ticket(const GuestSpec& spec, const std::string& host) {
+  return keyed_hash(spec.seed, "module ticket of " + host);
+}
+
 }  // namespace
 
 HostModules::HostModules(const Context& context, Uplink& uplink, Shelf shelf,
-                         ModuleServer::MayHave has_seat)
+                         const Placements& placements)
     : context_(context),
       uplink_(uplink),
       shelf_(std::move(shelf)),
-      has_seat_(std::move(has_seat)),
-      fetcher_(context, std::bind_front(&HostModules::locate, this)),
+      placements_(placements),
+      fetcher_(context, std::bind_front(&HostModules::locate, this),
+               std::bind_front(&HostModules::own_tickets, this)),
       server_(context.loop, shelf_.read, std::bind_front(&HostModules::may_have, this)) {}
 
 // The leader knows which hosts are up, so its answer is awaited at first. Seats can do without it.
@@ -76,10 +83,37 @@ void HostModules::allow(const HostId& host, const std::string& hash) {
   allowed_until_[{host, hash}] = now + kModuleOrderLife;
 }
 
-bool HostModules::may_have(const HostId& host, const std::string& hash) {
+std::vector<Bytes> HostModules::own_tickets() const {
+  std::vector<Bytes> tickets;
+  for (const auto& [key, placement] : placements_) {
+    if (placement.config) tickets.push_back(module_ticket(placement.config->spec, uplink_.id()));
+  }
+  return tickets;
+}
+
+// A seat that is cut off from the controllers serves on, and must supply its guest's learners. It
+// may have loaded an upgrade's module from the log alone, so that no config here names that.
+bool HostModules::shares_a_guest(const HostId& host, const ModuleRequest& request) const {
+  bool is_named = false, shares_any = false;
+  for (const auto& [key, placement] : placements_) {
+    if (!placement.config) continue;
+    const ReplicaConfig& config = *placement.config;
+    const bool names_it = std::ranges::count(modules_of(config.spec), request.module) > 0 ||
+                          config.spec.origin == request.module;
+    const bool is_shared =
+        std::ranges::count(config.seats, host) > 0 ||
+        std::ranges::count(request.tickets, module_ticket(config.spec, host.value)) > 0;
+    if (names_it && is_shared) return true;
+    is_named |= names_it;
+    shares_any |= is_shared;
+  }
+  return shares_any && !is_named && !uplink_.hears_leader();
+}
+
+bool HostModules::may_have(const HostId& host, const ModuleRequest& request) {
   const RealTime now = context_.loop.now();
-  const auto found = allowed_until_.find({host, hash});
-  if (found == allowed_until_.end() || found->second <= now) return has_seat_(host, hash);
+  const auto found = allowed_until_.find({host, request.module});
+  if (found == allowed_until_.end() || found->second <= now) return shares_a_guest(host, request);
   found->second = now + kModuleOrderLife;
   return true;
 }

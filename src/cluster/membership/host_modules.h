@@ -25,8 +25,9 @@ class HostModules {
     std::function<std::vector<Member>(const std::string& hash)> peers;
   };
 
-  // `has_seat` says whether a host has a seat of one of this host's guests with that module.
-  HostModules(const Context& context, Uplink& uplink, Shelf shelf, ModuleServer::MayHave has_seat);
+  using Placements = std::map<std::string, PlacementRecord>;
+
+  HostModules(const Context& context, Uplink& uplink, Shelf shelf, const Placements& placements);
 
   ModuleFetcher& fetcher() { return fetcher_; }
   ModuleServer& server() { return server_; }
@@ -43,12 +44,14 @@ class HostModules {
   std::vector<ModuleSource> locate(const std::string& hash, bool is_retry);
   void store(const std::string& hash);
   void allow(const HostId& host, const std::string& hash);
-  bool may_have(const HostId& host, const std::string& hash);
+  std::vector<Bytes> own_tickets() const;
+  bool shares_a_guest(const HostId& host, const ModuleRequest& request) const;
+  bool may_have(const HostId& host, const ModuleRequest& request);
 
   const Context& context_;
   Uplink& uplink_;
   const Shelf shelf_;
-  const ModuleServer::MayHave has_seat_;
+  const Placements& placements_;
   ModuleFetcher fetcher_;
   ModuleServer server_;
   std::map<std::string, Storing> storing_;

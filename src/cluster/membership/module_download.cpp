@@ -12,10 +12,11 @@
 namespace tercet::cluster {
 
 ModuleDownload::ModuleDownload(const Context& context, ModuleSource source, std::string hash,
-                               Handler handler)
+                               std::vector<Bytes> tickets, Handler handler)
     : context_(context),
       source_(std::move(source)),
       hash_(std::move(hash)),
+      tickets_(std::move(tickets)),
       handler_(std::move(handler)),
       silence_(context.loop.make_timer([this] { end(std::nullopt); })) {
   if (source_.role != Role::kEtcd) connect();
@@ -36,7 +37,7 @@ void ModuleDownload::connect() {
 void ModuleDownload::request_next() {
   const uint32_t number = requested_++;
   silence_->set(context_.loop.now() + kSilenceLimit);
-  if (link_) return link_->send(encode(WantChunk{hash_, number}));
+  if (link_) return link_->send(encode(ModuleRequest{hash_, number, tickets_}));
   context_.store.list(keys::chunk(hash_, number),
                       lifetime_.guard([this, number](Result<Store::Listing> listing) {
                         if (!listing || listing->items.size() != 1)

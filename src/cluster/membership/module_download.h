@@ -29,7 +29,8 @@ class ModuleDownload {
     std::function<void(std::optional<SharedBytes>)> on_end;
   };
 
-  ModuleDownload(const Context& context, ModuleSource source, std::string hash, Handler handler);
+  ModuleDownload(const Context& context, ModuleSource source, std::string hash,
+                 std::vector<Bytes> tickets, Handler handler);
 
   size_t bytes_received() const { return chunks_.size() * kChunkSize; }
 
@@ -44,6 +45,7 @@ class ModuleDownload {
   const Context& context_;
   const ModuleSource source_;
   const std::string hash_;
+  const std::vector<Bytes> tickets_;
   const Handler handler_;
   const std::unique_ptr<Timer> silence_;
   std::unique_ptr<Link> link_;  // Null if the source is etcd.

@@ -78,7 +78,7 @@ void ModuleFetcher::start_next(const std::string& hash) {
   fetch.last_started = context_.loop.now();
   fetch.next_source->set(fetch.last_started + kHeadStart);
   fetch.downloads.try_emplace(
-      source, context_, source, hash,
+      source, context_, source, hash, tickets_(),
       ModuleDownload::Handler{std::bind_front(&ModuleFetcher::on_chunk, this, hash),
                               std::bind_front(&ModuleFetcher::on_end, this, hash, source)});
 }

@@ -22,9 +22,12 @@ class ModuleFetcher {
   using Done = std::function<void(SharedBytes wasm)>;
   // Asked at the start of a fetch, and again whenever all of its sources have been tried.
   using Locate = std::function<std::vector<ModuleSource>(const std::string& hash, bool is_retry)>;
+  // See ModuleRequest. Only hosts need any.
+  using Tickets = std::function<std::vector<Bytes>()>;
 
-  ModuleFetcher(const Context& context, Locate locate)
-      : context_(context), locate_(std::move(locate)) {}
+  ModuleFetcher(
+      const Context& context, Locate locate, Tickets tickets = [] { return std::vector<Bytes>(); })
+      : context_(context), locate_(std::move(locate)), tickets_(std::move(tickets)) {}
 
   // Tries for as long as `asker` lives. Only the asker can tell whether it still needs the module,
   // for a guest's log may name one that this node has yet to hear of from etcd.
@@ -51,6 +54,7 @@ class ModuleFetcher {
 
   const Context& context_;
   const Locate locate_;
+  const Tickets tickets_;
   std::map<std::string, Fetch> fetches_;
 };
 

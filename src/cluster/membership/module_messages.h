@@ -24,6 +24,16 @@ struct ModuleSource {
   TERCET_FIELDS(role, id, address)
 };
 
+// To a ModuleServer.
+struct ModuleRequest {
+  std::string module;
+  uint32_t chunk = 0;
+  // From a host: each proves that it has a replica of some guest, to that guest's other hosts.
+  std::vector<Bytes> tickets;
+
+  TERCET_FIELDS(module, chunk, tickets)
+};
+
 struct ModuleReport {
   enum class State : uint8_t {
     kWanted,  // The leader answers with FetchFrom.

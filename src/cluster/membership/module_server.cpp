@@ -19,17 +19,17 @@ void ModuleServer::serve(std::unique_ptr<Link> link) {
 
 bool ModuleServer::on_request(Client& client, const SharedBytes& message) {
   constexpr size_t kWindow = ModuleDownload::kChunksInFlight;
-  const auto wanted = decode<WantChunk>(message);
+  const auto wanted = decode<ModuleRequest>(message);
   if (!wanted || client.unanswered == kWindow || client.link->backlog() > 2 * kWindow * kChunkSize)
     return false;
   const auto is_entitled = [&](const NodeIdentity& peer) {
     return peer.role == Role::kController || peer.role == Role::kArchiver ||
-           (peer.role == Role::kHost && may_have_(HostId{peer.id}, wanted->module));
+           (peer.role == Role::kHost && may_have_(HostId{peer.id}, *wanted));
   };
   if (!client.link->peer_may_be(is_entitled)) return false;
   client.idle->set(loop_.now() + ModuleDownload::kSilenceLimit);
   ++client.unanswered;
-  read_(wanted->module, uint64_t{wanted->number} * kChunkSize, kChunkSize,
+  read_(wanted->module, uint64_t{wanted->chunk} * kChunkSize, kChunkSize,
         client.lifetime.guard([&client](Bytes chunk) {
           --client.unanswered;
           client.link->send(std::move(chunk));

@@ -1,5 +1,5 @@
 // Gives modules to other nodes, on a host and on the leader. After its hello, a link carries
-// WantChunk one way, and the bare chunks in the same order the other way. A refusal closes it.
+// ModuleRequests one way, and the bare chunks in the same order the other. A refusal closes it.
 #pragma once
 
 #include <functional>
@@ -16,7 +16,7 @@ class ModuleServer {
   using Read = std::function<void(const std::string& hash, uint64_t offset, size_t size,
                                   std::function<void(Bytes)> done)>;
   // Controllers and archivers may have any module.
-  using MayHave = std::function<bool(const HostId&, const std::string& hash)>;
+  using MayHave = std::function<bool(const HostId&, const ModuleRequest&)>;
 
   ModuleServer(Loop& loop, Read read, MayHave may_have)
       : loop_(loop), read_(std::move(read)), may_have_(std::move(may_have)) {}

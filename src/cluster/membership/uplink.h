@@ -35,6 +35,7 @@ class Uplink {
     std::function<void(const TransferWeight&)> on_transfers = [](const TransferWeight&) {};
     std::function<void(const LetGo&)> on_let_go = [](const LetGo&) {};
     std::function<void(const PingHosts&)> on_reach = [](const PingHosts&) {};
+    std::function<void(const EnvKeys&)> on_env_keys = [](const EnvKeys&) {};
   };
 
   // Gives `record` its incarnation.
@@ -70,6 +71,7 @@ class Uplink {
   Format cluster_format() const { return cluster_format_; }
   // Empty if none says so.
   Address leader_address() const { return leader() ? leader()->address() : Address(); }
+  const std::string& id() const { return self_.hello.id; }
   uint64_t incarnation() const { return self_.hello.incarnation; }
   // It does this by itself at first, and whenever the leader does not know it.
   void register_self();

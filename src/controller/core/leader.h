@@ -8,6 +8,7 @@
 #include "controller/core/command_handler.h"
 #include "controller/core/deadline_keeper.h"
 #include "controller/core/deployer.h"
+#include "controller/core/env_key_keeper.h"
 #include "controller/core/format_raiser.h"
 #include "controller/core/gateway_reconciler.h"
 #include "controller/core/kept_replicas.h"
@@ -101,6 +102,7 @@ class Leader {
   DamagedRecords damaged_;
   SlipShares shares_;
   Stopper stopper_;
+  EnvKeyKeeper env_keys_;
   DeadlineKeeper deadlines_;
   KeptSpecs kept_specs_;
   Deployer deployer_;

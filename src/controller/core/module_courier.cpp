@@ -48,7 +48,9 @@ ModuleCourier::ModuleCourier(const cluster::Context& context, FailureDetector& d
             const ByteView whole = found->second.upload->view();
             done(Bytes(whole.substr(std::min<uint64_t>(offset, whole.size()), size)));
           },
-          std::bind_front(&ModuleCourier::may_have, this)) {}
+          [this](const HostId& host, const cluster::ModuleRequest& request) {
+            return may_have(host, request.module);
+          }) {}
 
 // Uploads.
 
@@ -214,12 +216,14 @@ bool ModuleCourier::may_have(const HostId& host, const std::string& hash) const 
   return !users_on(host, hash).empty() || std::ranges::any_of(deliveries_, is_told_to_store);
 }
 
-// A gateway sees a host die sooner than the leader does, so replicas that vote come first.
+// Replicas that vote come first, and count even if the leader does not hear their hosts. A gateway
+// sees a host die sooner, and may reach one that is cut off from the controllers.
 std::vector<HostId> ModuleCourier::find_holders(const HostId& asker,
                                                 const std::string& hash) const {
   std::vector<HostId> holders;
-  const auto add = [&](const HostId& host) {
-    if (holders.size() < kMaxHoldersNamed && host != asker && is_up(host) &&
+  const auto add = [&](const HostId& host, bool even_if_unheard = false) {
+    if (holders.size() < kMaxHoldersNamed && host != asker &&
+        (even_if_unheard ? state_.hosts().contains(host) : is_up(host)) &&
         std::ranges::count(holders, host) == 0) {
       holders.push_back(host);
     }
@@ -227,7 +231,8 @@ std::vector<HostId> ModuleCourier::find_holders(const HostId& asker,
   const std::vector<const Guest*> own = users_on(asker, hash);
   for (const Guest* guest : own) {
     for (const auto& [host, replica] : guest->replicas) {
-      if (replica.state == ReplicaState::kVoting) add(host);
+      if (replica.state == ReplicaState::kVoting || replica.state == ReplicaState::kSlow)
+        add(host, /*even_if_unheard=*/true);
     }
   }
   if (const auto found = transits_.find(hash); found != transits_.end()) {
@@ -239,6 +244,10 @@ std::vector<HostId> ModuleCourier::find_holders(const HostId& asker,
   for (const GuestId id : state_.guests_naming(hash)) {
     if (holders.size() == kMaxHoldersNamed) break;
     for (const Member& seat : state_.find(id)->assignment().seats) add(seat.host);
+  }
+  // No gateway may have reported lately.
+  for (const Guest* guest : own) {
+    for (const Member& seat : guest->assignment().seats) add(seat.host, /*even_if_unheard=*/true);
   }
   return holders;
 }

@@ -78,6 +78,7 @@ class Host {
 
   // For a rebuild. Empty until etcd has spoken.
   std::optional<std::vector<Holding>> holdings() const;
+  std::map<GuestId, Bytes> env_keys() const { return inventory_.env_keys(); }
   ModuleShelf& modules() { return modules_; }
   // Gives a module or an origin once the disk has a sound and durable copy.
   void store_module(const std::string& hash, std::function<void(SharedBytes)> done,

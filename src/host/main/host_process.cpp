@@ -77,7 +77,8 @@ class HostRole final : public node::NodeRole {
                                        std::bind_front(&ModuleShelf::hashes, &host_->modules()),
                                        {std::bind_front(&ModuleShelf::read, &host_->modules()),
                                         std::bind_front(&Host::store_module, host_.get()),
-                                        std::bind_front(&Host::peers_with_module, host_.get())}},
+                                        std::bind_front(&Host::peers_with_module, host_.get())},
+                                       host_->env_keys()},
         std::bind_front(&TransferBudget::set_others_weight, &host_->transfers()));
     node_.router().add("POST", "/v1/hosted/*/export",
                        std::bind_front(&HostRole::export_state, this));
