@@ -274,7 +274,8 @@ void ModuleCourier::on_unused(const HostId& from, const std::string& hash) {
   const std::vector<const Guest*> own = users_on(from, hash);
   const auto found = transits_.find(hash);
   const bool is_in_transit =
-      found != transits_.end() && (found->second.is_asked_for() || now < found->second.kept_until);
+      found != transits_.end() &&
+      (found->second.is_asked_for() || (now < found->second.kept_until && !own.empty()));
   const bool awaited = is_awaited(hash);
   if (!is_in_transit && !awaited && std::ranges::all_of(own, has_as_origin) &&
       state_.quarantined().empty()) {
