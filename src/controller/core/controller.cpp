@@ -216,13 +216,19 @@ void Controller::deploy(Deployment deployment, Done<GuestStatus> done) {
   }
   if (deployment.spec.archive.value.holds_replies &&
       !leader_->archivers().can_archive(deployment.spec))
-    return done(refuse(Refusal::Kind::kInvalid,
-                       "--archive all needs archivers, and this cluster has none for it"));
+    return done(refuse(
+        Refusal::Kind::kInvalid,
+        "--archive all needs archivers, and this cluster has none for it: give --archive calls"));
   leader_->commands().deploy(std::move(deployment), std::move(done));
 }
 
 void Controller::restore_from_archive(ArchiveRestore order, Done<GuestStatus> done) {
   if (takes_command(done)) leader_->archive_restorer().start(std::move(order), std::move(done));
+}
+
+void Controller::set_review(const std::string& name, bool awaits_review, Done<> done,
+                            const Actor& by) {
+  if (takes_command(done)) leader_->commands().set_review(name, awaits_review, std::move(done), by);
 }
 
 void Controller::restore_site(Done<std::vector<ArchivedGuest>> done) {

@@ -130,9 +130,9 @@ bool Gateway::may_have_call_news() const {
   });
 }
 
-bool Gateway::has_open_calls() const {
+bool Gateway::has_calls_ahead() const {
   return std::ranges::any_of(
-      guests_, [](const auto& each) { return each.second.frontend->has_open_calls(); });
+      guests_, [](const auto& each) { return each.second.frontend->has_calls_ahead(); });
 }
 
 void Gateway::set_cluster_deadline(Duration deadline) {
@@ -164,6 +164,8 @@ void Gateway::submit(GuestId guest, const ClientInput& input, Await await, Respo
   }
   if (!frontend)
     return respond({.verdict = Verdict::kUnavailable, .reason = "the guest is not here"});
+  if (refuses_callers_ && frontend->may_have_calls())
+    return respond({.verdict = Verdict::kUnavailable, .reason = "the gateway is stopping"});
   frontend->submit(input, await, std::move(respond), arrival);
 }
 
@@ -327,6 +329,16 @@ std::optional<Index> Gateway::order_snapshot(GuestId guest, Index at_least) {
 bool Gateway::conclude_backup(GuestId guest, Index snapshot) {
   GuestFrontend* frontend = frontend_of(guest);
   return frontend && frontend->conclude_backup(snapshot);
+}
+
+ReviewStatus Gateway::review_of(GuestId guest) const {
+  const GuestFrontend* frontend = frontend_of(guest);
+  return frontend ? frontend->review() : ReviewStatus{};
+}
+
+bool Gateway::decide_call(GuestId guest, uint64_t number, const std::optional<Response>& response) {
+  GuestFrontend* frontend = frontend_of(guest);
+  return frontend && frontend->decide_call(number, response);
 }
 
 DeadlineTrials Gateway::deadline_trials_of(GuestId guest) const {

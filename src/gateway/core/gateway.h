@@ -13,6 +13,7 @@
 #include "common/runtime/network.h"
 #include "gateway/core/answer.h"
 #include "gateway/core/archive_links.h"
+#include "gateway/core/call_review.h"
 #include "gateway/core/counters.h"
 #include "gateway/core/options.h"
 
@@ -58,7 +59,10 @@ class Gateway {
   bool has_unclaimed_calls(RealTime since) const {
     return former_epochs_.any_awaits_a_successor(since);
   }
-  bool has_open_calls() const;
+  // For the last gateway, as it stops: from now on, guests that may call take no new request.
+  void refuse_requests_that_may_call() { refuses_callers_ = true; }
+  // Whether a call is open, or a request that may lead to one.
+  bool has_calls_ahead() const;
 
   std::vector<GuestReport> reports() const;
   // The guest's newest voted log output, oldest first.
@@ -70,6 +74,9 @@ class Gateway {
   std::optional<Index> order_snapshot(GuestId guest, Index at_least);
   // As the GuestFrontend's. False too if the guest is not here.
   bool conclude_backup(GuestId guest, Index snapshot);
+  // These two likewise.
+  ReviewStatus review_of(GuestId guest) const;
+  bool decide_call(GuestId guest, uint64_t number, const std::optional<Response>& response);
   DeadlineTrials deadline_trials_of(GuestId guest) const;
 
   // Null to stop recording.
@@ -115,6 +122,7 @@ class Gateway {
   trace::Sink* sink_ = nullptr;
   std::optional<Duration> cluster_deadline_;
 
+  bool refuses_callers_ = false;
   uint64_t shed_ = 0;
   size_t copies_since_look_ = 0;
   size_t eager_guests_ = 0;

@@ -11,6 +11,7 @@
 #include "cluster/membership/store_proxy.h"
 #include "gateway/core/gateway.h"
 #include "gateway/front/outbound_caller.h"
+#include "gateway/main/review_routes.h"
 #include "gateway/relay/relay.h"
 #include "gateway/threads/client_threads.h"
 #include "node/core/node.h"
@@ -29,7 +30,7 @@ constexpr Duration kLastReplies = 2s;
 // its guests ask ten times a second while a call is under way.
 constexpr Duration kLastInquiries = 2s;
 constexpr Duration kSlowTakeover = 8s;  // Until the first question about a call that it has sent.
-// The last gateway has nobody to hand calls to, so it waits this long for a moment with none open.
+// The last gateway has nobody to hand calls to, so it waits this long for them to end.
 constexpr Duration kLastCalls = 5s;
 constexpr Duration kLongestHop = 500ms;
 constexpr uint32_t kMaxThreads = 64;
@@ -133,6 +134,10 @@ class GatewayRole final : public node::NodeRole {
                     [this](GuestId guest, const node::Exchange& exchange) {
                       exchange.reply(api::view(gateway_.usage_of(guest)));
                     });
+    add_guest_route("GET", "/v1/hosted/*/calls",
+                    std::bind_front(list_held_calls, std::cref(gateway_)));
+    add_guest_route("POST", "/v1/hosted/*/calls",
+                    std::bind_front(decide_held_call, std::ref(gateway_)));
     add_guest_route("POST", "/v1/hosted/*/snapshot",
                     std::bind_front(&GatewayRole::order_snapshot, this));
     add_guest_route("POST", "/v1/hosted/*/backed-up",
@@ -152,8 +157,9 @@ class GatewayRole final : public node::NodeRole {
 
   void leave(Task done) override {
     routes_.is_leaving = true;
+    if (!agent_->knows_other_gateways()) gateway_.refuse_requests_that_may_call();
     const auto may_go = [this] {
-      return agent_->knows_other_gateways() || !gateway_.has_open_calls();
+      return agent_->knows_other_gateways() || !gateway_.has_calls_ahead();
     };
     wait_for(may_go, node_.loop().now() + kLastCalls, [this, done] {
       agent_->leave([this, done] {
