@@ -47,6 +47,7 @@ before any code.
 - [Superinstructions](superinstructions.md): 58% fewer jumps bought 9%, so the guess about the bottleneck was wrong.
 - [Interpreting large programs](large-programs.md): Go's gotos and pointers, and half the jumps for little gain.
 - [Large modules](large-modules.md): a validator of our own, standbys, and a pause that turned out to be replay.
+- [Modules on hosts](modules-on-hosts.md): etcd has only hashes, and a host asks the leader before it deletes a copy.
 - [Charging for locality](charging-for-locality.md): the slowest guest went from 159 times its clock to 2.7, for a tenth of the interpreter's speed.
 - [A replica is always cold](cold-replicas.md): it learns which lines it uses, and fetches them all at once.
 - [Paged memory](paged-memory.md): state is hashed and saved by dirty page.
