@@ -27,3 +27,5 @@ What mended it: a host that wakes reports one long round trip, so the count now 
 ## What remains
 
 A gateway with no guests has no links, so it is not known to be cut off until it is given one. Each such gateway costs about a second more.
+
+`leader-out-of-reach` still misses its 2 s in 6 seeds of 800, such as 231, 622 and 661. In those three the new leader had replaced the seat within 1.1 s, and the guest's slip had ended. We take the rest for its rung, and have not traced it.

@@ -18,3 +18,7 @@ At 10,000 guests the idle leader took half of its thread, and a tenant's status 
 ## Listings
 
 etcd pages by items, and up to 3.4.16 refuses an answer of over 4 MiB. Sizing a page by the last one is not enough, since the large settings follow the small records. So a page that is refused is asked for again at an eighth. A listing that fails is now logged.
+
+## Measured
+
+With 10,000 guests on four busy cores, three calls of a tenant's status took under a second in all, and caused no election. While those guests were deployed, the starved controllers did change leader four times. Nothing has run with 20,000.

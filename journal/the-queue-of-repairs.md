@@ -23,6 +23,10 @@ Each row includes those above it, and is one run. The simulator's column is for 
 
 The avalanche script then had none of 169 untouched guests down, and 341 changes of gateway where about 340 were needed. Two slow spares cost 2.8 and 3.1 s, where they had cost 4.3. The large guest's script passed, at 0.05 s, though nothing was changed for it: its cause was never seen.
 
+With the planted bug `begin every repair at once`, the story does not recover in 30 s.
+
+On 90 hosts and the same four cores, one run each: a lost machine's 75 guests served again within 1.4 s, three machines' 60 within 1.5 s, and a cold start of 200 guests took 8.5 s. Nothing has run at 600 hosts.
+
 ## Wrong guesses
 
 - **A fixed window is enough.** The kernel is fair, so on real processes it was. The simulator's one queue is not: 96 builds made a second of backlog, every transfer timed out and dialled again, and none ever ended.
