@@ -46,6 +46,17 @@ function(tercet_unit_test name)
   endif()
 endfunction()
 
+# tercet_test_in_newest_format(NAME SHARDS [CASE...]) runs NAME_test once more, with its guests in the
+# newest format. Each CASE is left out. See tests/support/tested_format.h.
+function(tercet_test_in_newest_format name shards)
+  tercet_shards(newest-format.${name} ${name}_test ${shards} compute)
+  list(JOIN ARGN : left_out)
+  get_directory_property(tests TESTS)
+  list(FILTER tests INCLUDE REGEX ^newest-format)
+  set_property(TEST ${tests} APPEND PROPERTY ENVIRONMENT
+               TERCET_TEST_NEWEST_FORMAT=1 "GTEST_FILTER=-${left_out}")
+endfunction()
+
 # tercet_python_tests(PREFIX [PYTHON INTERPRETER]) adds the cases of the current folder's test_*.py
 # as PREFIX.module.Class.case. They are listed when CTest starts, so a new one needs no registration.
 function(tercet_python_tests prefix)

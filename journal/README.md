@@ -481,6 +481,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A fresh key got 400 after a drifting sleep](a-key-after-a-drifting-sleep.md): the hosts' votes were from before it. Such a key is now to be sent again.
 - [Two tests of Go servers failed on busy cores](a-burst-of-crashes-was-shed.md): their bursts were rightly shed.
 - [A review of every line that the tests had lost](a-review-of-what-the-tests-lost.md)
+- [The older unit tests never met format 4](old-tests-in-the-newest-format.md): they now run in it too, which showed that a rehearsal mounted the files.
 - [A last sweep of the simulator](a-last-sweep.md): one seed in 100,000 fails, for a drain that it never undid.
 - [Two long checks on an idle machine](two-long-checks-on-an-idle-machine.md): no wrong answer, and four bounds on time broken.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)

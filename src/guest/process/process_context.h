@@ -92,8 +92,11 @@ struct ProcessContext {
   // By WASI's number for it.
   uint64_t read_clock(uint32_t clock) const { return clock == 0 ? calendar_time() : uptime(); }
 
+  // Only a rehearsal has files that are not mounted. Its call never leaves, and to mount them would
+  // cost the guest milliseconds.
   bool is_store_full() const {
-    return format_rules::manages_store_space(format) && files::is_store_full(*files);
+    return format_rules::manages_store_space(format) && files.is_mounted() &&
+           files::is_store_full(*files);
   }
   bool is_socket(const files::OpenFile& open) const { return server && open.is_socket(); }
 

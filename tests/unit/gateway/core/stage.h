@@ -9,6 +9,7 @@
 #include "gateway/core/gateway.h"
 #include "host/core/host.h"
 #include "sim/fakes/world.h"
+#include "support/tested_format.h"
 
 namespace tercet::gateway {
 
@@ -33,6 +34,8 @@ class Stage : public testing::Test {
 
   static std::string name(size_t host) { return fmt::format("h{}", host); }
   static Member member(size_t host) { return {HostId{name(host)}, name(host) + ":1"}; }
+
+  Stage() { spec.format = assignment.format = test::tested_format(); }
 
   void SetUp() override {
     for (size_t host = 0; host < machines.size(); ++host) start_host(host);

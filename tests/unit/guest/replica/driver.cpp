@@ -34,7 +34,9 @@ std::shared_ptr<const Program> program_named(const std::string& name) {
 }
 
 GuestSpec usual_spec(std::vector<std::string> env) {
-  return {.name = "test", .env = std::move(env), .seed = "5eed", .born = kBorn};
+  GuestSpec spec{.name = "test", .env = std::move(env), .seed = "5eed", .born = kBorn};
+  spec.format = test::tested_format();
+  return spec;
 }
 
 std::string uuid_at(VirtualTime time, uint32_t distinction) {
@@ -59,7 +61,7 @@ void Driver::provide_modules(Replica& replica) const {
 }
 
 InputId Driver::park(const Sent& request) {
-  replica_->raise_format(Format::kThird);
+  replica_->raise_format(test::tested_format(Format::kThird));
   replica_->park(++last_batch_, now_, SharedBytes(encode(request.input())));
   return input_id(last_batch_, 0);
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "guest/replica/replica.h"
+#include "support/tested_format.h"
 
 namespace tercet::replica {
 
@@ -93,7 +94,7 @@ class Driver {
   VirtualTime now_;
   Index last_batch_ = 0;
   uint64_t last_upgrade_ = 0;
-  UpgradeTerms terms_;
+  UpgradeTerms terms_{.discards_memory = true};
   std::vector<Output> outputs_;
   std::vector<Delta> deltas_;
 };

@@ -232,7 +232,7 @@ TEST(Keys, OfParkedRequestsAreJudgedLikewiseByARestoredGuest) {
   driver.run_for(1min);
   driver.replica().skip_to(driver.now());
   GuestSpec third = spec;
-  third.format = Format::kThird;
+  third.format = test::tested_format(Format::kThird);
   Driver copy("puppet", third, driver.back_up());
   EXPECT_EQ(count(copy, "b").body, "4");
 }

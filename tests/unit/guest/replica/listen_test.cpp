@@ -153,7 +153,7 @@ TEST_P(ConcurrentServer, TakesARequestWhenItFirstReadsIt) {
 Driver withholding_server(const std::string& script, ByteView origin = {}) {
   GuestSpec spec = listening("close");
   spec.env.push_back("SCRIPT=" + script);
-  spec.format = Format::kThird;
+  spec.format = test::tested_format(Format::kThird);
   return Driver("server", spec, origin);
 }
 
@@ -606,7 +606,7 @@ class LargeResults : public testing::Test {
 
   static Server with_open_calls(const std::string& style) {
     GuestSpec spec = listening(style);
-    spec.format = Format::kThird;
+    spec.format = test::tested_format(Format::kThird);
     Server server(spec);
     server.send_many(kCalls, {"/forget"});
     return server;

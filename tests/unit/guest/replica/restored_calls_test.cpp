@@ -70,7 +70,7 @@ class RestoredCalls : public testing::TestWithParam<bool> {
   }
 
   std::vector<std::string> env_;
-  Format format_ = Format::kThird;
+  Format format_ = test::tested_format(Format::kThird);
   int lives_ = 0;
   std::map<Bytes, std::string> deeds_by_key_;
   std::multiset<std::string> deeds_;  // What the partner has carried out.
@@ -164,7 +164,7 @@ TEST_P(RestoredCalls, HoldANewRequestBackOnlySoLong) {
 
 // An open bug, so the promise is expected to fail. This test fails once the bug is gone.
 TEST_P(RestoredCalls, OpenBugThatAreSlowKeepNoNewRequestWaiting) {
-  format_ = Format::kThird;
+  format_ = test::tested_format(Format::kThird);
   Life original = start();
   original.order("A");
   Life copy = start(original.back_up());

@@ -92,7 +92,7 @@ class RestoredTimers : public testing::TestWithParam<int> {
 
   std::vector<std::string> env_;
   WallTime born_ = usual_spec().born;
-  Format format_ = Format::kThird;
+  Format format_ = test::tested_format(Format::kThird);
   int lives_ = 0;
   std::string said_ = "done";  // By the partner.
   std::map<Bytes, std::string> deeds_by_key_;
@@ -443,7 +443,7 @@ TEST_P(RestoredTimers, OfABackupOfTheSecondFormatKeepTheirKeysInTheThird) {
   format_ = Format::kSecond;
   Planner original = start();
   original.plan("2000 A");
-  format_ = Format::kThird;
+  format_ = test::tested_format(Format::kThird);
   restore_after(original, {});
   expect_charged("A");
 }

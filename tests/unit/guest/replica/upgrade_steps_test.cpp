@@ -303,6 +303,7 @@ TEST(UnsavedMemory, IsGuardedAfterARestoreAndInAGuestOfAnEarlierFormat) {
   raised.replica().raise_format(Format::kFourth);
   Driver restored("puppet", spec_with({}), raised.back_up());
   for (Driver* driver : {&raised, &restored}) {
+    driver->set_terms({});
     EXPECT_THAT(driver->upgrade(spec_with({"V=2"})), HasSubstr("--discard-memory"));
     driver->set_terms({.keeps_running = true});
     EXPECT_EQ(driver->upgrade(spec_with({})), "");

@@ -250,7 +250,7 @@ Received ask_during_a_refusal(Driver& driver, const Sent& request) {
 }
 
 TEST(Upgrade, ThatIsRefusedChangesNoAnsweredRequestInALaterReplay) {
-  Driver driver("puppet", in_format(Format::kThird));
+  Driver driver("puppet", in_format(test::tested_format(Format::kThird)));
   driver.ask({"/count"});
   const int64_t stamp = ask_during_a_refusal(driver, {"/stamp/100000"}).number();
   EXPECT_EQ(driver.ask({"/trap"}).status, 500);
@@ -298,7 +298,7 @@ TEST(Upgrade, InTheSecondFormatAReplayThatFailsLeavesNoOrphanToAnswer) {
 
 TEST(Upgrade, ByForceThatIsUndoneStillLetsACrashCostOnlyItsRequest) {
   for (const char* failing : {"START=mess,trap", "START=call,mess,sleep,trap"}) {
-    Driver driver("puppet", in_format(Format::kThird));
+    Driver driver("puppet", in_format(test::tested_format(Format::kThird)));
     driver.ask({"/append/10"});
     const InputId crash = driver.send({"/trap", "after a mess and a nap"});
     driver.run_for(10ms);
