@@ -44,8 +44,10 @@ ByteView bearer_token_in(ByteView name, ByteView value) {
 // AWS's version 4, or as keyid="KEY" in RFC 9421 and its drafts. Empty for any other header.
 ByteView signer_in(ByteView name, ByteView value) {
   const auto parameter = [&](ByteView opening, char end) {
-    const auto found = std::ranges::search(value, opening, {}, lower);
-    ByteView rest(found.end(), value.end());
+    const auto is_same = [](char given, char wanted) { return lower(given) == wanted; };
+    ByteView rest(std::search(value.begin(), value.end(), opening.begin(), opening.end(), is_same),
+                  value.end());
+    rest.remove_prefix(std::min(opening.size(), rest.size()));
     return take_until(rest, end);
   };
   const bool is_authorization = name == "authorization";
