@@ -48,7 +48,7 @@ def fingerprint(batch: Batch) -> str:
     rules = subprocess.run([batch.compiler, *batch.flags, "-M", *batch.sources],
                            capture_output=True, text=True).stdout
     included = [word for word in shlex.split(rules.replace("\\\n", "")) if not word.endswith(":")]
-    inputs = [__file__, ROOT / ".clang-tidy", *sorted(ROOT.glob("tests/**/.clang-tidy")),
+    inputs = [__file__, ROOT / ".clang-tidy",
               "/usr/bin/clang-tidy-19", batch.compiler, *batch.sources, *included]
     text = " ".join([*batch.flags, *(f"{path} {hash_of_file(str(path))}" for path in inputs)])
     return hashlib.sha256(text.replace(str(ROOT), "").encode()).hexdigest()

@@ -6,8 +6,9 @@
 //
 // The brake must not starve a guest whose calls have nothing to do with its requests, nor make all
 // of a guest wait for one partner that hangs. So near the limit on calls, a request waits only
-// - while the call that the last request led to is open, and
-// - if it is no part of a pause's backlog, only until many of the calls have been out for long.
+// - while the first call that the last request led to is open, and
+// - only until many of the calls have been out for long, unless it is part of a pause's backlog and
+//   earlier requests await their replies.
 //
 // At the limit on open requests it waits for as long as anything else can wake the guest.
 #pragma once
@@ -41,7 +42,7 @@ class RequestBrake {
   void on_request() { is_on_request_ = true, call_of_request_ = 0; }
   void on_result() { is_on_request_ = false; }
   void on_call(uint64_t number) {
-    if (is_on_request_) call_of_request_ = number;
+    if (is_on_request_ && call_of_request_ == 0) call_of_request_ = number;
   }
   // Parked inputs are delivered at this time.
   void on_recall(VirtualTime time) { recalled_at_ = time; }
@@ -53,7 +54,8 @@ class RequestBrake {
       return kNever;
     if (!now.calls.reaches(OpenCalls::kMany) || !now.calls.is_open(call_of_request_))
       return kNoWait;
-    if (now.oldest_input <= std::max(now.held_until, recalled_at_)) return kNever;
+    if (now.open_requests > 0 && now.oldest_input <= std::max(now.held_until, recalled_at_))
+      return kNever;
     const Output& typical = calls[std::min(calls.size(), OpenCalls::kMany.calls) / 2];
     return std::max(typical.at, now.held_until) + kPatience;
   }
