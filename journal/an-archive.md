@@ -36,6 +36,9 @@ Unless a figure is given, the other option was reasoned about and not built.
 
 On four cores of a machine with a load of 90, once: 26 guests of 64 MiB that do not compress served their state 32.8 s after `tercet restore --site` began, with 21 hosts and three archivers (`benchmarks/archive/run.py site`). Through files, 26 had taken 193 s on another day. 200 guests were not run.
 
+**The aim of 5% for a guest that makes no calls is missed.** Two guests took 6,000 requests a second for 10 s, alternately (`run.py cost`), on the same busy machine. With no archivers there were 8,826, 8,756 and 8,608 replies per CPU-second, and with three 6,620 (while profiled), 7,418 and 7,139.
+The archivers took 15% of all CPU, which is 4% of a core each. Their profile is flat: copying, page faults, wake-ups and TLS handshakes. Untested suspects are fixed costs, such as the leader's health question on a new link twice a second and the watch of all of etcd's state, and entries that stay in memory until the next catalog.
+
 ## Forks
 
 A fork's review is one flag in its spec. The gateway then refuses requests and keeps voted calls, and replicas know nothing of it but a held span. So a new gateway needs no state, and `stop --backup` is the same flag, set before a backup.
