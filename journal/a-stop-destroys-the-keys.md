@@ -25,6 +25,7 @@ A record whose key is gone voids its guest's earlier records. Otherwise a log th
 | In the replica configs on hosts' disks, passed on by the leader (chosen) | It lasts just as long as the guest's data does, and a rebuild finds it there. |
 
 The price: a leader that dies between its commit and telling anybody has had the only copy. That deployment was never confirmed, and the next leader removes it once all its seats have been up for 5 s without the key.
+The story `restores` fails if power is cut in that gap, since it does not ask again. That was seen in about one seed of 40 while modules were being moved to hosts, and in none of 200 afterwards. Storing the key on the seats before the commit would close the gap, and was not built.
 Each revision's variables are encrypted apart, so that a leader without the key can still end an upgrade. AES-SIV gives the same bytes each time, which the checksums and seals of stored specs need.
 
 A guest from before format 4 gets no such key. To give it one safely takes two steps, since a lost leader would there lose a running guest's key. The seed is not encrypted, since every guest's start would then wait for a key.
