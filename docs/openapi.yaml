@@ -1277,7 +1277,7 @@ components:
       type: object
       properties:
         awaits_review: {type: boolean}
-        has_clients: {type: boolean, description: "A request from before the review still waits."}
+        has_open_work: {type: boolean, description: "A request from before the review still waits, or a call has no result."}
         held: {type: integer}
         calls:
           type: array

@@ -282,6 +282,15 @@ class Forks(ShopTest):
         cluster.run("restore", "shop", cluster.folder / "backup", "--continue")
         self.assertEqual((self.charge(1, key).status, self.bank.arrivals), (200, [1]))
 
+    def test_a_stop_into_a_backup_under_load_leaves_no_outcome_unknown(self):
+        cluster = self.start(hosts=3, archivers=0)
+        with Shoppers({"shop": self.open_shop("shop", bank_honours_keys=False)}) as shoppers:
+            wait_until("the shop is busy", lambda: len(shoppers.replies) > 10)
+            cluster.run("stop", "shop", "--yes", "--backup", cluster.folder / "backup")
+        cluster.run("restore", "shop", cluster.folder / "backup", "--continue")
+        for card, (_, key) in shoppers.sent.items():
+            self.assertEqual((self.charge(card, key).status, self.bank.arrivals.count(card)), (200, 1))
+
     def test_a_bad_release_is_undone_by_going_back_to_before_it(self):
         cluster = self.start(hosts=3, archivers=1)
         self.open_shop("shop", "--retention-hours=1")

@@ -41,10 +41,10 @@ struct HeldCallView {
 
 struct HeldCallsView {
   bool awaits_review = false;
-  bool has_clients = false;
+  bool has_open_work = false;
   uint64_t held = 0;
   std::vector<HeldCallView> calls;  // The oldest of those.
-  TERCET_FIELDS(awaits_review, has_clients, held, calls)
+  TERCET_FIELDS(awaits_review, has_open_work, held, calls)
 };
 
 struct CallDecision {

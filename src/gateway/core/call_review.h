@@ -28,7 +28,7 @@ class CallReview {
 
 struct ReviewStatus {
   bool awaits_review = false;
-  bool has_clients = false;  // Some request from before the review still waits.
+  bool has_open_work = false;  // A client still waits, or a call has no result.
   std::map<uint64_t, Output> calls;
 };
 

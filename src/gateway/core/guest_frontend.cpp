@@ -463,7 +463,8 @@ void GuestFrontend::place_call(const Output& call) {
 }
 
 ReviewStatus GuestFrontend::review() const {
-  return {awaits_review(), pending_.has_unsealed() || pending_.has_sealed(), review_.held()};
+  return {awaits_review(), pending_.has_unsealed() || pending_.has_sealed() || calls_.has_open(),
+          review_.held()};
 }
 
 bool GuestFrontend::decide_call(uint64_t number, const std::optional<Response>& response) {

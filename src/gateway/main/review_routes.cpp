@@ -11,7 +11,7 @@ void list_held_calls(const Gateway& gateway, GuestId guest, const node::Exchange
   constexpr size_t kMostShown = 2 << 10;
 
   const ReviewStatus status = gateway.review_of(guest);
-  api::HeldCallsView view{status.awaits_review, status.has_clients, status.calls.size()};
+  api::HeldCallsView view{status.awaits_review, status.has_open_work, status.calls.size()};
   for (const auto& [number, output] : status.calls) {
     if (view.calls.size() == kMostListed) break;
     const Request request = decode<Call>(output.payload.view()).value_or(Call{}).request;

@@ -20,6 +20,16 @@ Result<bool> await_gateway(const client::Cluster& cluster, const std::string& na
   return false;
 }
 
+// Requests that the guest took just before it was held have yet to make their calls.
+Result<bool> send_calls_until_idle(const client::Cluster& cluster, const std::string& name) {
+  return await_gateway(cluster, name, [&](const api::HeldCallsView& view) {
+    // One that fails, as in a change of gateway, is listed again.
+    for (const api::HeldCallView& call : view.calls)
+      (void)cluster.call(api::verbs::kDecideCall, name, {call.number});
+    return !view.has_open_work;
+  });
+}
+
 }  // namespace
 
 Result<> end_review(const client::Cluster& cluster, const std::string& name) {
@@ -32,13 +42,14 @@ Result<> back_up_and_stop(const client::Cluster& cluster, const std::string& nam
                           const std::string& file, const std::function<Result<>()>& stop) {
   const Result<api::GuestView> before = cluster.call(api::verbs::kGuest, name);
   TERCET_TRY(before);
-  const Result<> done = [&]() -> Result<> {
+  Result<> done = [&]() -> Result<> {
     TERCET_TRY(cluster.call(api::verbs::kBeginReview, name));
     const Result<bool> is_held = await_gateway(cluster, name, &api::HeldCallsView::awaits_review);
     TERCET_TRY(is_held);
     if (!*is_held) return fail("the gateway of {} has not held it: see `tercet status`", name);
+    if (!before->awaits_review) TERCET_TRY(send_calls_until_idle(cluster, name));
     // A request that is still open then is in the backup, and goes on after the restore.
-    TERCET_TRY(await_gateway(cluster, name, [](const auto& view) { return !view.has_clients; }));
+    TERCET_TRY(await_gateway(cluster, name, [](const auto& view) { return !view.has_open_work; }));
     const Result<Bytes> backup = cluster.back_up(name);
     TERCET_TRY(backup);
     TERCET_TRY(write_private_file(file, *backup));
