@@ -1,4 +1,5 @@
 // A seat says that it keeps later settings than etcd has. Only the controllers' seal makes it so.
+#include "cluster/membership/env_encryption.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
 #include "controller/core/seal.h"
@@ -21,7 +22,7 @@ class LaterSettings : public Stage {
     spec.env = {"LATER=1"};
   }
   static void seal(const std::string& host, ReplicaConfig& config, Format format) {
-    config.seal = seal_of("", {host}, config, sha256(encode(config.spec)), format);
+    config.seal = seal_of("", {host}, config, sha256(cluster::stored_spec(config.spec)), format);
   }
   void keep(const std::string& id, const ReplicaConfig& config) {
     Host& host = hosts.at(id);
