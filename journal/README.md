@@ -122,6 +122,9 @@ before any code.
 - [When to give up a newcomer](giving-up-a-newcomer.md): it earns its time by what it receives and replays.
 - [A generator that never read](a-generator-that-never-read.md): clusters that seemed to stop answering for good, and where the requests were.
 - [Storms](storms.md): when many nodes look slow, repair only what is dead; and what a second of silence, a starved gateway and a hot host cost.
+- [The queue of repairs](the-queue-of-repairs.md): the avalanche was handshakes, and a fixed window was not enough.
+- [Judged by their answers](judged-by-their-answers.md): how a gateway or a leader that is mute or far gives way.
+- [The leader's work](the-leaders-work.md): indexes in place of scans, and listings paged by size.
 - [Short stalls, and late seats](short-stalls-and-late-seats.md): build at once, but swap only when the trouble has lasted.
 - [Slow or stalled](slow-or-stalled.md): hosts report processor time, and one judge replaced five limits. Where a Go module's second goes.
 
@@ -220,6 +223,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 ### Disks and memory
 
+- [A stopped guest's cards stayed on the disks](a-stop-destroys-the-keys.md), until a stop destroyed their keys.
 - [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
 - [A guest that had lost two disks could not be forced on](a-guest-that-could-not-be-recovered.md): its gateway lived, so it did not count as waiting.
 - [A forced recovery threw away a live gateway's log](a-forced-recovery-threw-away-a-live-log.md): it is now refused while that gateway can fill the seats.
@@ -482,6 +486,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A fresh key got 400 after a drifting sleep](a-key-after-a-drifting-sleep.md): the hosts' votes were from before it. Such a key is now to be sent again.
 - [Two tests of Go servers failed on busy cores](a-burst-of-crashes-was-shed.md): their bursts were rightly shed.
 - [A review of every line that the tests had lost](a-review-of-what-the-tests-lost.md)
+- [The older unit tests never met format 4](old-tests-in-the-newest-format.md): they now run in it too, which showed that a rehearsal mounted the files.
 - [A last sweep of the simulator](a-last-sweep.md): one seed in 100,000 fails, for a drain that it never undid.
 - [Two long checks on an idle machine](two-long-checks-on-an-idle-machine.md): no wrong answer, and four bounds on time broken.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
