@@ -48,7 +48,7 @@ To let the module's hash serve as the password would have been simpler, but `ter
 ## What is left
 
 - `own-modules-stretch-a-failover` has not been run, so the gain in a failover is not measured.
-- `own-modules-fill-etcd` took about 7 s for each module of 48 MiB, on four shared cores of a machine with a load of over 100. Where that time goes has not been traced.
+- `own-modules-fill-etcd` had all 1,920 MiB taken. An earlier run was cut off after 130 s. Each module of 48 MiB took 3 s or more, on four shared cores of a machine with a load of over 100. Where that time goes has not been traced.
 - Seed 35 of `restores` fails. A blackout just after the restore is listed loses the key of its environment with the leader, and the story does not restore again.
 - No simulated host lies about a module. Only the unit and cluster tests have one.
 - A host serves all its modules through one queue, so the write of a large one holds up the reads of others. The asker then turns to another seat.
