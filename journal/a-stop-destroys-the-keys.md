@@ -50,3 +50,8 @@ The links' AES-GCM is warm on that path and may cost less, but exists only for x
 - The scripts `rotted-snapshots-lose-a-guest`, `unseen-rot-destroys-a-guest` and `one-host-rolls-a-guest-back` read hosts' files, and can no longer set their scenes. `cluster.disks.Rot` and the story `scheming-host` have scenes of those kinds.
 
 **The tests.** `cluster.data_at_rest`, `ReplicaKeys.*` and `EnvKeysOfGuests.*`. Half of the simulator's guests have an environment, and no key may outlast its replica there.
+
+## The key leaves before the spec
+
+Seed 97 of `restores-with-a-seat-down` cut the leader's power between etcd's commit of a restore and its answer. The key was sent only on that answer, so the guest could never start.
+The leader now sends it to the seats and the gateway before it writes to etcd. 200 seeds each of that story and of `restores` pass. The key is still lost if all four messages are, so the known issue stays. To wait for a seat's answer would end it.

@@ -408,6 +408,7 @@ void Deployer::seat(const std::string& name) {
   if (const Guest* replaced = state_.find(name)) tenancy_.stopper.remove(*replaced);
   const Guest& guest = state_.add(std::move(spec), std::move(assignment), deployment.gateway,
                                   !deployment.on.empty());
+  tenancy_.env_keys.on_added(guest);
   actions_.note(deployment.by, {deployment.spec.origin.empty() ? "deploy" : "restore", name,
                                 guest.tenant(), "module " + deployment.spec.module});
   tenancy_.shares.take(guest);

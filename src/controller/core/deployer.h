@@ -10,6 +10,7 @@
 #include "controller/core/action_log.h"
 #include "controller/core/deadline_keeper.h"
 #include "controller/core/defragmenter.h"
+#include "controller/core/env_key_keeper.h"
 #include "controller/core/failure_detector.h"
 #include "controller/core/format_raiser.h"
 #include "controller/core/held_names.h"
@@ -33,6 +34,7 @@ class Deployer {
     const KeptSpecs& kept;
     FormatRaiser& formats;
     Stopper& stopper;
+    EnvKeyKeeper& env_keys;
   };
 
   Deployer(const cluster::Context& context, const FailureDetector& detector, ClusterState& state,

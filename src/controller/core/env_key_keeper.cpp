@@ -33,6 +33,13 @@ void EnvKeyKeeper::on_message(const Hello& from, const EnvKeys& message) {
   give(from.role, from.id, message.wanted);
 }
 
+void EnvKeyKeeper::on_added(const Guest& guest) {
+  if (guest.record.spec.env.empty()) return;
+  give(Role::kGateway, guest.assignment().gateway.value, {guest.id()});
+  for (const Member& seat : guest.assignment().seats)
+    give(Role::kHost, seat.host.value, {guest.id()});
+}
+
 void EnvKeyKeeper::on_commit(const std::vector<Store::Write>& writes) {
   for (const auto& [key, value] : writes) {
     if (!value) continue;

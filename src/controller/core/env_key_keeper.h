@@ -24,6 +24,8 @@ class EnvKeyKeeper {
       : context_(context), parts_(parts) {}
 
   void on_message(const cluster::Hello& from, const cluster::EnvKeys& message);
+  // Sends a new guest's key before etcd has its spec, since this leader may not live to hear that.
+  void on_added(const Guest& guest);
   // Sends the key ahead of each spec that was written, so that no failover waits for a question.
   void on_commit(const std::vector<Store::Write>& writes);
   void tick();
