@@ -49,3 +49,7 @@ The pieces with real processes were run four at once on four cores, twice as den
 | `--param=ggc-min-heapsize=1048576` | About 10% less, for a third to a half more memory |
 | Precompiled headers | Not tried with batches, which already read the headers once for ten sources. ccache would need its checks loosened. |
 | Giving clippy serde for every crate | 23 s a run. With only the crate's own dependencies, 2 s. |
+
+## Remembering what has passed the lint
+
+With a warm compiler cache the lint is most of CI: its largest batches take over 400 CPU-seconds each. So a pass is recorded under a hash of the flags, the tools, their settings and every included file.
