@@ -56,7 +56,7 @@ TEST_F(LaterSettings, AreTakenFromOneSeatUnderAWholeSeal) {
   upgrade(config.spec);
   seal("h1", config, Format::kThird);
   keep("h1", config);
-  EXPECT_EQ(record("shop").spec.env, config.spec.env);
+  EXPECT_EQ(status("shop").spec.env, config.spec.env);
 }
 
 TEST_F(LaterSettings, ThatOneSeatHasMadeUpAreNot) {
