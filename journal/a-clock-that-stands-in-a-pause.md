@@ -37,6 +37,11 @@ A guest that puts each call off to a timer escapes the brake, since none is open
 
 Both scripts passed while the brake on calls was not yet connected, on the higher limit alone. `RequestBrake.*` found that, with backlogs of 1,500 and 5,000 calls.
 
+**The brake failed its own queue.** On a busy machine `test_partners.py` had 319 orders refused a call. On one shared core it had 1,028, and showed why: the banks took seconds for each answer, requests queued behind 256 calls,
+and when those were 3 s old the brake took the bank for hung, and let the whole queue run into the limit. Age does not tell slow from hung, but answers do. So at 768 calls requests wait again, while the oldest calls are being answered.
+A longer patience, or no end to the wait at 768, would let a hung partner stop the guest. Counting every result would do so too, by that partner's timeouts or another's answers.
+The cost: a guest whose slow partner needs over 768 calls at once now queues all its requests, and a partner that hangs after being slow stops it for 10 s.
+
 Of 2,000 seeds of `same-slips-with-calls`, seed 1332 fails, and is not mended. A host dies 0.6 ms before a tick in one run and 3.8 ms before it in the other. In the first, the gateway's tick comes 1 ms late, and so does a 504 that it gives. The slips are the same, and the guest's clock has no part in it.
 
 ## Tests

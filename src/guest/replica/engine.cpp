@@ -671,6 +671,7 @@ void Engine::take_input(VirtualTime now) {
 void Engine::take_result(const CallResult& result, InputId id, SharedBytes encoded,
                          VirtualTime now) {
   const uint64_t call = result.call;
+  if (result.response.status != 0) plain_.brake.value.on_answer(plain_.calls, call, now);
   if (!plain_.calls.close(call)) return;
   if (is_halted() || call <= plain_.orphaned_calls) return streams_.drop_calls(call, call);
   // A server that replays its answer gives it new headers, such as the date.

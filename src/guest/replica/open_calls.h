@@ -19,6 +19,8 @@ class OpenCalls {
   static constexpr Limit kMany{256, 4 << 20};
   // The rest is for the requests that have been taken, each of which may need several calls.
   static constexpr Limit kMost{1024, 16 << 20};
+  // Here requests wait again, if the partner is slow but does not hang.
+  static constexpr Limit kNearlyFull{768, 12 << 20};
   static constexpr size_t kMaxCalls = kMost.calls;
 
   OpenCalls() = default;

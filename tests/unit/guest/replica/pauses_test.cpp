@@ -1,6 +1,7 @@
 // A pause of the cluster uses up no timer of a calling guest, and its backlog fails nothing.
 #include "guest/replica/open_calls.h"
 #include "guest/replica/open_requests.h"
+#include "guest/replica/request_brake.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {
@@ -112,6 +113,44 @@ TEST(RequestBrake, LetsAParkedBacklogThroughHoweverSlowThePartnerIs) {
   driver.restore();
   serve_all_calls(driver, 20s);
   for (const InputId order : orders) ASSERT_EQ(driver.reply_to(order).value().status, 200);
+}
+
+std::vector<InputId> send_orders(Driver& driver, size_t count) {
+  std::vector<InputId> orders(count);
+  for (InputId& order : orders) order = driver.send({"/charge", R"({"card":1,"amount":5})"});
+  return orders;
+}
+
+TEST(RequestBrake, FailsNoneOfItsOwnQueueWhileASlowPartnerAnswers) {
+  Driver driver("checkout", spec_for_pauses({"ISSUER_URL=http://a/"}));
+  driver.run_for(1min);
+  const std::vector<InputId> orders = send_orders(driver, 3000);
+  driver.run_for(1s);
+  driver.deliver(CallResult{1, {200}});
+  driver.run_for(1s);
+  driver.restore();
+  serve_all_calls(driver, 8s);
+  for (const InputId order : orders) ASSERT_EQ(driver.reply_to(order).value().status, 200);
+}
+
+TEST(RequestBrake, FailsNoRetryThatFollowsAPauseWhileAFormerGatewayIsAwaited) {
+  Driver driver("checkout", spec_for_pauses({"ISSUER_URL=http://a/"}));
+  run_held(driver, 1min);
+  driver.run_for(100ms);
+  const std::vector<InputId> orders = send_orders(driver, 1500);
+  serve_all_calls(driver, 8s);
+  for (const InputId order : orders) ASSERT_EQ(driver.reply_to(order).value().status, 200);
+}
+
+TEST(RequestBrake, TakesNeitherTimeoutsNorAnswersToNewerCallsForSignsOfLife) {
+  Driver driver("checkout", spec_for_pauses({"ISSUER_URL=http://a/"}));
+  driver.run_for(1min);
+  const std::vector<InputId> orders = send_orders(driver, 1500);
+  driver.run_for(1s);
+  driver.deliver(CallResult{1, {0}});
+  driver.deliver(CallResult{200, {200}});
+  driver.run_for(RequestBrake::kPatience);
+  EXPECT_TRUE(driver.reply_to(orders.back()));
 }
 
 TEST(RequestBrake, LeavesRoomForRequestsThatMakeManyCalls) {
