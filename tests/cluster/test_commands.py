@@ -187,11 +187,11 @@ class UpAndDown(ClusterTest):
         return set(pathlib.Path(f"/proc/{self.cluster.pid(node)}/cmdline").read_text().split("\0"))
 
     def test_no_flag_of_up_is_ignored_on_a_cluster_that_exists(self):
-        made_with = {"hosts": 3, "gateways": 2, "controllers": 2, "slots": 5, "deadline": "11ms"}
+        made_with = {"hosts": 3, "gateways": 2, "controllers": 2, "archivers": 1, "slots": 5, "deadline": "11ms"}
         cluster = self.start(**made_with)
         fixed = ["--slots=12", "--port=8080", "--etcd-members=3", "--machines=2", "--bind=127.0.0.2",
                  "--client-tls", "--no-tls", "--insecure", "--hosts=2", "--gateways=1",
-                 "--controllers=1", "--transfer-mib=50", "--zones=3", "--archivers=3"]
+                 "--controllers=1", "--transfer-mib=50", "--zones=3", "--archivers=0"]
         changing = ["--tenant-call=https://a.test", "--tenant-domain=b.test", "--tick=9ms",
                     "--delay=1ms", "--grace=30ms", "--deadline=12ms", "--slip-burst=400",
                     "--slip-refill=20000ms"]
