@@ -84,6 +84,8 @@ Result<> Layout::grow_to(const Size& size, const std::filesystem::path& folder) 
   const uint32_t archivers = size.archivers.value_or(places.empty() ? *kDefaultSize.archivers : 0);
   if (archivers > 1 && (archivers % 3 != 0 || all("archiver").size() == 1))
     return fail("a cluster has one archiver for good, or sets of three");
+  if (size.archivers == 0U && !all("archiver").empty())
+    return fail("`up` removes no archiver. Leave --archivers out, or use a new --dir");
   TERCET_TRY(grow("archiver", archivers, 0));
   if (added.empty()) return {};
 
