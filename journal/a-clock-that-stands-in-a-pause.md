@@ -50,3 +50,11 @@ Of 2,000 seeds of `same-slips-with-calls`, seed 1332 fails, and is not mended. A
 ## Tests
 
 `HeldSpans.*`, `HeldClock.*`, `RequestBrake.*`, `PausesOfACallingGuest.*`, which prove the bound for each kind of pause and both rules of release, `tests/languages/test_timeouts.py`, and the story `same-slips-with-calls`.
+
+## Three things that the standing clock broke
+
+- **A nap that could not end.** Every congestion was a held span, even one for the guest's own untaken inputs. A guest that slept on 16 MiB of results thus stopped its own clock. Those two causes now hold nothing.
+  The napping test then passed on four busy cores. On one, with only the first cause excluded, it hoarded 86 results in one run, where 40 are allowed, and had not ended after 70 s in another. Its bound depends on how soon the gateway hears, so it runs in the quiet phase.
+- **The brake waited for a request's last call.** For a request that begins 1,024 calls that is minutes. It now waits for the first, and without limit only while other requests are open.
+- **The leak trial's control.** The spy makes calls, so with one replica on a paused host its monotonic clock stood at random, and the distance that must show a leak fell from 0.92 to between 0.25 and 0.48. Channel (a) now reads the calendar, as an attacker would: 0.91 and 0.93 for one replica, and 0.03 and 0.04 for three.
+  The spy's other readings still use the monotonic clock, and may understate a leak where steps are over 64 ms late.

@@ -1,5 +1,7 @@
 // Both ends of the timing attack. It tells its client what its own clock saw, and on request does
 // work whose real cost is far above its count of instructions. See docs/payments.md for its routes.
+#include <time.h>
+
 #include "common/burn.h"
 #include "common/json_writer.h"
 #include "common/setting.h"
@@ -74,6 +76,16 @@ static void report(const Errand* errand, uint32_t call_status) {
   reply_json(errand->request, 200, reply, end);
 }
 
+// Never zero. The monotonic clock would not do, since it stands while a late step holds a call.
+static int64_t calendar_since_first_note(void) {
+  static int64_t origin;
+  struct timespec time;
+  clock_gettime(CLOCK_REALTIME, &time);
+  const int64_t now = time.tv_sec * 1000000000LL + time.tv_nsec;
+  if (origin == 0) origin = now - 1;
+  return now - origin;
+}
+
 static void report_notes(uint64_t request, size_t first) {
   if (first > note_capacity) first = note_capacity;
   const size_t left = note_capacity - first;
@@ -125,7 +137,7 @@ static void serve(const tercet_event* event, int64_t now) {
   Errand errand = {.request = event->id, .taken_at = now};
   uint64_t number;
   if (asks_for(event, "/note/", &number)) {
-    if (number < note_capacity) notes[number] = now;
+    if (number < note_capacity) notes[number] = calendar_since_first_note();
   } else if (asks_for(event, "/miss/", &number)) {
     miss_cache(number);
     errand.padding = padding;

@@ -55,6 +55,7 @@ class Fetching(Greed):
         self.assertLessEqual(answered, 2 + 2 * (time.monotonic() - began))
         self.assertLess(self.mebibytes("g1", "VmHWM"), 200)
 
+    @quiet
     def test_results_that_the_guest_leaves_untaken_wait_outside_its_hosts_and_none_is_lost(self):
         # The allowance alone would let 64 of them in during the nap. The bound is 16 MiB, and what
         # comes until the gateway has heard of that.

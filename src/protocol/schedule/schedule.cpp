@@ -90,7 +90,10 @@ void Schedule::stamp(Entry& entry) {
 // Call it wherever service may have stopped or resumed. The results that have waited are sealed on
 // the tick of a resumption, so that tick is still held.
 void Schedule::mark_service(VirtualTime now, VirtualTime from) {
-  if (can_seal_ && !congested_ && !budget_.is_suspended(now)) {
+  // A guest that leaves its inputs waiting may be asleep, and would not wake if its clock stood.
+  const bool is_held_up = congested_ && congested_->cause != Congestion::kUnread &&
+                          congested_->cause != Congestion::kBacklog;
+  if (can_seal_ && !is_held_up && !budget_.is_suspended(now)) {
     held_.end(HoldCause::kNoService, now + timing_.tick);
   } else {
     held_.begin(HoldCause::kNoService, from);
