@@ -9,6 +9,7 @@ import time
 
 import modules
 from harness import ClusterTest, Outside, request, wait_until, wasm
+from marks import quiet
 
 MIB = 1 << 20
 SMALL = ("--memory-mib=4", "--data-mib=1", "--key-limit=1")

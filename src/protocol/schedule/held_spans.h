@@ -22,7 +22,7 @@ namespace tercet::protocol {
 
 enum class HoldCause : uint8_t {
   kLateStep,
-  kNoService,  // Results cannot be sealed: there is no quorum, or the hosts are congested.
+  kNoService,  // Results cannot be sealed: there is no quorum, or the guest is congested.
   kArchive,
   kReview,
   kCount,
