@@ -29,7 +29,7 @@ Endpoints look_up(const HostPort& where, int flags) {
 }
 
 void put_first(const Endpoint& wanted, std::vector<Endpoint>& all) {
-  std::ranges::stable_partition(all, [&](const Endpoint& each) {
+  std::stable_partition(all.begin(), all.end(), [&](const Endpoint& each) {
     return each.size == wanted.size && std::memcmp(each.get(), wanted.get(), each.size) == 0;
   });
 }
