@@ -4,6 +4,7 @@
 
 #include "controller/placement/small_cluster.h"
 #include "controller/placement/tenant_rules.h"
+#include "controller/placement/triples.h"
 
 namespace tercet::placement {
 namespace {
