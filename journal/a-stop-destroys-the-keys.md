@@ -55,3 +55,8 @@ The links' AES-GCM is warm on that path and may cost less, but exists only for x
 
 Seed 97 of `restores-with-a-seat-down` cut the leader's power between etcd's commit of a restore and its answer. The key was sent only on that answer, so the guest could never start.
 The leader now sends it to the seats and the gateway before it writes to etcd. 200 seeds each of that story and of `restores` pass. The key is still lost if all four messages are, so the known issue stays. To wait for a seat's answer would end it.
+
+## A record that named another spec
+
+In seed 355 a guest's record in etcd named a checksum that its stored spec did not have, which the next leader would have quarantined. Whether to write the spec was judged by comparing two specs in memory, and their stored form depends on whether the leader has the key.
+It is now also judged by the checksum that was last written. By reading, an upgrade that is ordered before a new leader has the key still puts its variables into etcd unencrypted.

@@ -555,7 +555,9 @@ void ClusterState::rewrite(Guest& guest, GuestRecord record) {
 void ClusterState::write(const GuestRecord* before, GuestRecord* after) {
   const GuestSpec& spec = (after ? after : before)->spec;
   const std::optional<Bytes> stored = after ? std::optional(stored_spec(spec)) : std::nullopt;
-  const bool is_revised = !before || stored_spec(before->spec) != stored;
+  // A spec's stored form can also change by itself, when a new leader is given the guest's key.
+  const bool is_revised = !before || !stored || stored_spec(before->spec) != *stored ||
+                          before->spec_checksum != checksum(*stored);
   if (after) after->spec_checksum = checksum(*stored);
   const std::set<HostId> old_hosts = hosts_of(before);
   const std::set<HostId> new_hosts = hosts_of(after);
