@@ -53,3 +53,4 @@ The pieces with real processes were run four at once on four cores, twice as den
 ## Remembering what has passed the lint
 
 With a warm compiler cache the lint is most of CI: its largest batches take over 400 CPU-seconds each. So a pass is recorded under a hash of the flags, the tools, their settings and every included file.
+The slowest took about 800. With warm caches on 32 idle cores, the lint then took 41 s, and the three phases of tests 486, 196 and 120 s. One shard under ASan, which began late, made up half of the first. A run with cold caches has not been timed.
