@@ -1160,7 +1160,7 @@ components:
               id: {type: integer}
               name: {type: string}
               tenant: {type: string}
-              outcome: {enum: [rebuilt, pending, refused], description: "Pending in a dry run, or while modules are on their way into etcd."}
+              outcome: {enum: [rebuilt, pending, refused], description: "Pending in a dry run, or while its modules are being checked."}
               forced: {type: boolean, description: Acknowledged inputs may be missing.}
               seats: {type: array, items: {type: string}}
               reason: {type: string, description: "For a refusal, with what the operator can do."}

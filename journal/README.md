@@ -47,6 +47,7 @@ before any code.
 - [Superinstructions](superinstructions.md): 58% fewer jumps bought 9%, so the guess about the bottleneck was wrong.
 - [Interpreting large programs](large-programs.md): Go's gotos and pointers, and half the jumps for little gain.
 - [Large modules](large-modules.md): a validator of our own, standbys, and a pause that turned out to be replay.
+- [Modules on hosts](modules-on-hosts.md): etcd has only hashes, and a host asks the leader before it deletes a copy.
 - [Charging for locality](charging-for-locality.md): the slowest guest went from 159 times its clock to 2.7, for a tenth of the interpreter's speed.
 - [A replica is always cold](cold-replicas.md): it learns which lines it uses, and fetches them all at once.
 - [Paged memory](paged-memory.md): state is hashed and saved by dirty page.
@@ -122,7 +123,7 @@ before any code.
 - [A generator that never read](a-generator-that-never-read.md): clusters that seemed to stop answering for good, and where the requests were.
 - [Storms](storms.md): when many nodes look slow, repair only what is dead; and what a second of silence, a starved gateway and a hot host cost.
 - [The queue of repairs](the-queue-of-repairs.md): the avalanche was handshakes, and a fixed window was not enough.
-- [Modules on hosts](modules-on-hosts.md): built, and not yet applied.
+- [Modules on hosts](modules-on-hosts.md)
 - [Judged by their answers](judged-by-their-answers.md): how a gateway or a leader that is mute or far gives way.
 - [The leader's work](the-leaders-work.md): indexes in place of scans, and listings paged by size.
 - [Short stalls, and late seats](short-stalls-and-late-seats.md): build at once, but swap only when the trouble has lasted.

@@ -1,7 +1,5 @@
 # Modules on hosts
 
-**This is built, and not applied.** `git diff 7abbb0dd 1f1ba5c0 | git apply --3way` applies it.
-
 ## The problem
 
 Modules lived in etcd, and hosts read them in chunks through the leader's proxy, eight calls at a time for the whole cluster. Two scripts showed the cost.

@@ -77,6 +77,7 @@ class Link:
 
 
 SINGLE_PAGES = 2**64 - 1
+MODULE_CHUNKS = SINGLE_PAGES - 1
 
 
 def hello_to_host(host, snapshot_of=None, at_least=0):

@@ -114,6 +114,12 @@ class AnothersGuest(Intrusion):
             link.send(links.hello_to_host("h4", self.id, links.SINGLE_PAGES), links.encode(0))
             return link.receive()
 
+    def ask_for_module(self, credentials):
+        with self.dial("h4", credentials) as link:
+            link.send(links.hello_to_host("h4", 0, links.MODULE_CHUNKS),
+                      links.encode(self.cluster.guest("victim")["module"], 0, 1, "a made-up ticket"))
+            return link.receive()
+
     def test_it_cannot_read_the_guests_secrets(self):
         loot = self.everything_on("h1")
         for secret in (SECRET, self.cluster.token, sha256(f"viewer of {self.cluster.token}")):
@@ -129,7 +135,8 @@ class AnothersGuest(Intrusion):
         self.assertNotIn(SECRET.encode(), self.operators_etcd.read("/tercet/"))
         for way in (self.operators_etcd, *self.proxies(self.keys("h4"), "h4")):
             self.assertIn(b"victim", way.read("/tercet/tenancies/h4/"))
-            self.assertGreater(len(way.read(module)), 1000)
+        self.assertIsNone(self.ask_for_module(self.stolen))
+        self.assertGreater(len(self.ask_for_module(self.keys("h5"))), 1000)
 
         self.assertNoTokenOpens("h4", f"POST /v1/hosted/{self.id}/export")
         self.assertNoTokenOpens("g1", f"GET /v1/hosted/{self.id}/logs")

@@ -244,8 +244,9 @@ class WithAnUpgradeUnderWay(ClusterTest):
             stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
         self.addCleanup(self.command.communicate)
         self.addCleanup(self.command.kill)
+        # A host stores the module before the order is placed, and loads it once it has the order.
         wait_until("the hosts have both modules", lambda: all(
-            len(list(cluster.data_dir(host).glob("module-*"))) == 2 for host in cluster.ids("h")))
+            cluster.metrics(host)["tercet_host_modules"] == 2 for host in cluster.ids("h")))
 
     def switch_off_and_remove_etcd(self):
         self.cluster.kill("e1", *self.cluster.nodes)

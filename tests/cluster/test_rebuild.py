@@ -154,7 +154,7 @@ class AtRest(RebuildTest):
             command.kill()
         self.rebuild()
         self.pay()
-        # A new seat gets the module from etcd alone.
+        # A new seat gets the module from the others.
         self.cluster.run("drain", "h1")
         self.cluster.await_whole()
         self.pay()

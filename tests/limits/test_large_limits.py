@@ -147,17 +147,10 @@ class OfOneGuest(LimitTest):
 
 
 class OfACluster(LimitTest):
-    def test_an_etcd_that_is_full_of_modules_is_rebuilt(self):
-        self.start(hosts=15)
-        # Each tenant gets half of what is left. Its name sorts before those that came earlier.
-        shares = {"zoe": 12, "max": 6, "eve": 3, "bob": 1, "ann": 1}
-        names = [f"{tenant}-{number}" for tenant, count in shares.items() for number in range(count + 1)]
-        for seed, name in enumerate(names):
-            tenant, number = name.split("-")
-            done = self.cluster.run("deploy", name, self.write_module(64 * MIB, seed), "--tenant", tenant,
-                                    check=int(number) < shares[tenant])
-            if int(number) == shares[tenant]:
-                self.assertRefused(done, "share of etcd")
+    def test_more_modules_than_etcd_could_hold_are_deployed_and_rebuilt(self):
+        self.start(hosts=21)
+        for seed in range(33):
+            self.cluster.run("deploy", f"shop{seed}", self.write_module(64 * MIB, seed), "--tenant", "zoe")
         self.lose_etcd_and_rebuild()
         for guest in self.cluster.status()["guests"]:
             self.assertEqual(self.ask(guest["name"], "/arguments"), 1)

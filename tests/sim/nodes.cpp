@@ -27,9 +27,15 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
   options.on_warning = context_.log;
   options.listen = self.address;
   options.fetch = [this](const std::string& hash, auto done, std::weak_ptr<char> asker) {
-    agent_->fetch(hash, std::move(done), std::move(asker));
+    agent_->modules().fetcher().fetch(hash, std::move(done), std::move(asker));
   };
-  options.bytes_fetched = [this](const std::string& hash) { return agent_->bytes_fetched(hash); };
+  options.bytes_fetched = [this](const std::string& hash) {
+    return agent_->modules().fetcher().bytes_fetched(hash);
+  };
+  options.may_drop_module = [this](const std::string& hash) {
+    return agent_->modules().may_drop(hash);
+  };
+  options.serve_modules = [this](auto link) { agent_->modules().server().serve(std::move(link)); };
   options.on_inventory = [this](const InventoryReport& report) { agent_->publish(report); };
   options.on_disk_hangs = [this](bool hangs) { agent_->announce_hung_disk(hangs); };
   options.on_transfers = [this](uint32_t weight) { agent_->announce_transfers(weight); };
@@ -48,7 +54,9 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
       context_, std::move(self), std::bind_front(&host::Host::set_replica_configs, host_.get()),
       cluster::HostAgent::DiskReader{std::bind_front(&host::Host::holdings, host_.get()),
                                      std::bind_front(&host::ModuleShelf::hashes, &host_->modules()),
-                                     std::bind_front(&host::ModuleShelf::read, &host_->modules()),
+                                     {std::bind_front(&host::ModuleShelf::read, &host_->modules()),
+                                      std::bind_front(&host::Host::store_module, host_.get()),
+                                      std::bind_front(&host::Host::peers_with_module, host_.get())},
                                      host_->env_keys()},
       std::bind_front(&host::TransferBudget::set_others_weight, &host_->transfers()));
   return {};

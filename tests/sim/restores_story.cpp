@@ -72,8 +72,13 @@ GuestId restore(Simulation& run, Nemesis& nemesis, const Backup& backup) {
   return copy;
 }
 
-bool etcd_holds(Simulation& run, const std::string& origin) {
-  return !run.world.etcd.list(cluster::keys::chunk(origin, 0)).items.empty();
+bool is_kept_anywhere(Simulation& run, const std::string& origin) {
+  const auto keeps_it = [&](Machine* host) {
+    return std::ranges::count(host->disk.list().value_or(std::vector<std::string>()),
+                              "module-" + origin) > 0;
+  };
+  return std::ranges::any_of(run.fleet.with_role(Role::kHost), keeps_it) ||
+         !run.world.etcd.list(cluster::keys::chunk(origin, 0)).items.empty();
 }
 
 }  // namespace
@@ -112,7 +117,7 @@ uint64_t restores_among_faults(uint64_t seed, bool tracing) {
   if (run.random.percent(15)) {
     nemesis.heal();
     const std::string origin = run.census.find(copy)->spec.origin;
-    run.await("etcd to let go of the origin", 180s, [&] { return !etcd_holds(run, origin); });
+    run.await("the origin to be deleted", 180s, [&] { return !is_kept_anywhere(run, origin); });
     for (Machine& machine : run.fleet.machines()) nemesis.cut_power(machine, 100ms);
     send_burst(run, 6, 100ms);
     // A new replica cannot start from the origin now.

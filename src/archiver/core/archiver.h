@@ -69,7 +69,8 @@ class Archiver {
   const std::string id_;
   const Options options_;
   const std::unique_ptr<ArchiveStore> store_;
-  cluster::ModuleFetcher fetcher_{context_};
+  cluster::ModuleFetcher fetcher_{
+      context_, [this](const std::string& hash, bool) { return site_->sources_of(hash); }};
   ModuleKeeper modules_;
   FeedServer feeds_;
   ReplayQueue replays_;

@@ -1,8 +1,10 @@
 #include "archiver/core/site_watcher.h"
 
 #include "cluster/membership/keys.h"
+#include "cluster/membership/module_fetcher.h"
 #include "cluster/membership/uplink.h"
 #include "common/base/codec.h"
+#include "common/base/hash.h"
 
 namespace tercet::archive {
 namespace {
@@ -59,7 +61,7 @@ void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
     if (!item.value) {
       guests_.erase(name);
     } else if (const auto spec = decode<GuestSpec>(*item.value)) {
-      guests_[name] = {succession_of(*spec), spec->origin};
+      guests_[name] = {succession_of(*spec), spec->origin, modules_of(*spec)};
       seal_(succession_of(*spec), spec->archive.value.generation);
       record_token(*spec);
     } else {
@@ -108,6 +110,19 @@ std::vector<SiteRecords> SiteWatcher::former_sites() const {
     if (id != site()) former.push_back(records);
   }
   return former;
+}
+
+std::vector<cluster::ModuleSource> SiteWatcher::sources_of(const std::string& module) const {
+  std::vector<std::string> users;
+  for (const auto& [name, guest] : guests_) {
+    if (std::ranges::count(guest.modules, module) > 0) users.push_back(name);
+  }
+  if (users.empty()) return {{Role::kEtcd}};
+  // Drawn anew for each try, since one guest's hosts may all be down.
+  const std::string& user = users[checksum(context_.loop.random_bytes(8)) % users.size()];
+  const auto record = cluster::parse_record<cluster::GuestRecord>(
+      mirror_.get(keys::kGuests + user).value.value_or(""));
+  return cluster::module_sources_of(record ? record->assignment : Assignment{});
 }
 
 bool SiteWatcher::starts_from(const HostId& host, const std::string& origin) const {

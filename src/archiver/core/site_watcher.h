@@ -24,11 +24,13 @@ class SiteWatcher {
   std::vector<SiteRecords> former_sites() const;
   // Whether etcd gives that host a replica of a guest with this origin.
   bool starts_from(const HostId& host, const std::string& origin) const;
+  std::vector<cluster::ModuleSource> sources_of(const std::string& module) const;
 
  private:
   struct ListedGuest {
     GuestId succession;
     std::string origin;
+    std::vector<std::string> modules;
   };
 
   void follow(const std::vector<Store::Item>& changes);

@@ -18,10 +18,10 @@ HostAgent::HostAgent(Context context, HostRecord self, SetReplicaConfigs set_rep
       mirror_(context_, keys::replica_configs({self.id}),
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       publisher_(context_, {self.id}, mirror_),
-      modules_(context_),
       uplink_(context_, Uplink::identify(context_, Role::kHost, keys::kHosts, self), mirror_,
               {.on_want_holdings = std::bind_front(&HostAgent::answer, this),
                .on_want_chunk = std::bind_front(&HostAgent::send_chunk, this),
+               .on_module_order = [this](const ModuleOrder& order) { modules_.on_order(order); },
                .on_transfers = [tell = std::move(on_transfers)](
                                    const TransferWeight& others) { tell(others.weight); },
                .on_env_keys =
@@ -77,11 +77,10 @@ void HostAgent::answer(const WantHoldings& wanted) {
 }
 
 void HostAgent::send_chunk(const WantChunk& wanted) {
-  if (!disk_.read_module) return;
-  disk_.read_module(wanted.module, uint64_t{wanted.number} * kChunkSize, kChunkSize,
-                    lifetime_.guard([this, wanted](Bytes bytes) {
-                      uplink_.send(Chunk{wanted.module, wanted.number, std::move(bytes)});
-                    }));
+  disk_.shelf.read(wanted.module, uint64_t{wanted.number} * kChunkSize, kChunkSize,
+                   lifetime_.guard([this, wanted](Bytes bytes) {
+                     uplink_.send(Chunk{wanted.module, wanted.number, std::move(bytes)});
+                   }));
 }
 
 }  // namespace tercet::cluster

@@ -9,9 +9,9 @@
 
 #include "cluster/membership/context.h"
 #include "cluster/membership/env_key_ring.h"
+#include "cluster/membership/host_modules.h"
 #include "cluster/membership/inventory_publisher.h"
 #include "cluster/membership/mirror.h"
-#include "cluster/membership/module_fetcher.h"
 #include "cluster/membership/uplink.h"
 
 namespace tercet::cluster {
@@ -24,27 +24,21 @@ class HostAgent {
   // Of the other hosts on this machine: see TransferWeight.
   using OnTransfers = std::function<void(uint32_t weight)>;
 
-  // What the leader may ask of the host's disk when etcd is lost or old.
+  // What other nodes may ask of the host's disk.
   struct DiskReader {
     // Empty if the host cannot say yet.
     std::function<std::optional<std::vector<Holding>>()> holdings;
     std::function<std::vector<std::string>()> modules;
-    std::function<void(const std::string& hash, uint64_t offset, size_t size,
-                       std::function<void(Bytes)> done)>
-        read_module;
+    HostModules::Shelf shelf;
     std::map<GuestId, Bytes> env_keys;  // As of the host's start.
   };
 
   // Destroy the agent if the host's disk fails: the controller then knows at once that it is gone.
   HostAgent(
-      Context context, HostRecord self, SetReplicaConfigs set_replica_configs, DiskReader disk = {},
+      Context context, HostRecord self, SetReplicaConfigs set_replica_configs, DiskReader disk,
       OnTransfers on_transfers = [](uint32_t) {});
 
-  // A module, or a restored guest's origin. Calls `done` with verified bytes only.
-  void fetch(const std::string& hash, ModuleFetcher::Done done, std::weak_ptr<char> asker) {
-    modules_.fetch(hash, std::move(done), std::move(asker));
-  }
-  size_t bytes_fetched(const std::string& hash) const { return modules_.bytes_fetched(hash); }
+  HostModules& modules() { return modules_; }
 
   // For Host::Options::on_inventory.
   void publish(InventoryReport report) { publisher_.publish(std::move(report)); }
@@ -77,8 +71,8 @@ class HostAgent {
   EnvKeyRing env_keys_;
   Mirror mirror_;
   InventoryPublisher publisher_;
-  ModuleFetcher modules_;
   Uplink uplink_;
+  HostModules modules_{context_, uplink_, disk_.shelf, placements_};
   Lifetime lifetime_;
 };
 

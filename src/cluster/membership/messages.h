@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "cluster/membership/module_messages.h"
 #include "common/base/identity.h"
 #include "common/model/assignment.h"
 #include "common/model/holding.h"
@@ -39,6 +40,11 @@ struct ProxyHello {
   std::string host;
 
   TERCET_FIELDS(format, host)
+};
+
+// Likewise, from a host that fetches a module that was just uploaded: see module_server.h.
+struct ModuleHello {
+  TERCET_FIELDS()
 };
 
 // A node's own measure of how hard it is pressed. The times are totals since it started.
@@ -173,7 +179,7 @@ struct Holdings {
   TERCET_FIELDS(nonce, replicas, modules)
 };
 
-// To a host: send one chunk of a module, as module_fetcher.h cuts them.
+// To a host: send one chunk of a module, as module_download.h cuts them.
 struct WantChunk {
   std::string module;
   uint32_t number = 0;
@@ -205,10 +211,10 @@ struct EnvKeys {
   TERCET_FIELDS(given, wanted)
 };
 
-using ToController =
-    std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello, TransferWeight,
-                 LetGo, SavedMarks, Deaf, PingHosts, UnreachedHosts, LeaderIsLate, EnvKeys>;
+using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello,
+                                  TransferWeight, LetGo, SavedMarks, Deaf, PingHosts,
+                                  UnreachedHosts, LeaderIsLate, EnvKeys, ModuleHello, ModuleReport>;
 using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight,
-                                    LetGo, PingHosts, EnvKeys>;
+                                    LetGo, PingHosts, EnvKeys, ModuleOrder>;
 
 }  // namespace tercet::cluster

@@ -1,85 +1,104 @@
 #include "cluster/membership/module_fetcher.h"
 
-#include "cluster/membership/keys.h"
-#include "cluster/membership/packed_module.h"
-#include "common/base/large_buffer.h"
-#include "common/model/spec.h"
-#include "common/runtime/offload.h"
+#include <algorithm>
+
+#include "common/base/format_rules.h"
 
 namespace tercet::cluster {
 namespace {
 
-constexpr Duration kFetchRetry = 250ms;
-constexpr size_t kChunksAtOnce = 4;
+// A source runs alone for this long, and for a little longer with each chunk that it has given.
+constexpr Duration kHeadStart = 250ms;
+constexpr Duration kHeadStartPerChunk = 8ms;
+constexpr Duration kLongestHeadStart = 1s;
 
 }  // namespace
 
+std::vector<ModuleSource> module_sources_of(const Assignment& assignment) {
+  std::vector<ModuleSource> sources;
+  if (format_rules::keeps_modules_on_hosts(assignment.format)) {
+    for (const Member& member : assignment.members()) {
+      if (!member.is_vacated()) sources.push_back(ModuleSource::of(member));
+    }
+  }
+  sources.push_back({Role::kEtcd});
+  return sources;
+}
+
 void ModuleFetcher::fetch(const std::string& hash, Done done, std::weak_ptr<char> asker) {
   const auto [at, is_new] = fetches_.try_emplace(hash);
-  at->second.waiting.push_back(std::move(done));
-  at->second.askers.push_back(std::move(asker));
+  Fetch& fetch = at->second;
+  fetch.waiting.push_back(std::move(done));
+  fetch.askers.push_back(std::move(asker));
   if (!is_new) return;
-  at->second.retry = context_.loop.make_timer([this, hash] { read_next(hash); });
-  read_next(hash);
+  fetch.next_source = context_.loop.make_timer([this, hash] { on_timer(hash); });
+  fetch.next_source->set(context_.loop.now() + kHeadStart);
+  suggest(hash, locate_(hash, /*is_retry=*/false));
+}
+
+void ModuleFetcher::suggest(const std::string& hash, const std::vector<ModuleSource>& sources) {
+  const auto found = fetches_.find(hash);
+  if (found == fetches_.end()) return;
+  std::deque<ModuleSource>& untried = found->second.untried;
+  for (const ModuleSource& source : sources) std::erase(untried, source);
+  untried.insert(untried.begin(), sources.begin(), sources.end());
+  if (found->second.downloads.empty()) start_next(hash);
 }
 
 size_t ModuleFetcher::bytes_fetched(const std::string& hash) const {
   const auto found = fetches_.find(hash);
-  return found == fetches_.end() ? 0 : found->second.stored.size();
+  if (found == fetches_.end()) return 0;
+  size_t most = 0;
+  for (const auto& [source, download] : found->second.downloads)
+    most = std::max(most, download.bytes_received());
+  return most;
 }
 
-// Most modules have one chunk. The rest of a large one is asked for several at a time, perhaps
-// beyond its end.
-void ModuleFetcher::read_next(const std::string& hash) {
-  const size_t first = fetches_.at(hash).stored.size() / kChunkSize;
-  const size_t count = first == 0 ? 1 : kChunksAtOnce;
-  const auto round =
-      std::make_shared<Round>(Round{std::vector<std::optional<Bytes>>(count), count});
-  for (size_t i = 0; i < count; ++i) {
-    const auto note = [this, hash, round, i](const Result<Store::Listing>& listing) {
-      if (listing && listing->items.size() == 1) round->chunks[i] = listing->items.front().value;
-      if (--round->unanswered == 0) append(hash, *round);
-    };
-    context_.store.list(keys::chunk(hash, first + i), lifetime_.guard(note));
-  }
-}
-
-void ModuleFetcher::append(const std::string& hash, const Round& round) {
-  Bytes& stored = fetches_.at(hash).stored;
-  // Only address space. A buffer that grew by doubling would be copied on the loop.
-  if (stored.size() > 4 * kChunkSize) stored.reserve(kMaxExportedState);
-  for (const std::optional<Bytes>& chunk : round.chunks) {
-    if (!chunk || stored.size() + chunk->size() > kMaxExportedState) return start_over(hash);
-    stored += *chunk;
-    if (chunk->size() != kChunkSize) return verify(hash);
-  }
-  read_next(hash);
-}
-
-void ModuleFetcher::verify(const std::string& hash) {
-  const auto deliver = [this, hash](const std::optional<SharedBytes>& wasm) {
-    if (!wasm) {
-      context_.log(fmt::format("module {} in etcd does not match its hash", hash));
-      return start_over(hash);
-    }
-    const Fetch fetch = std::move(fetches_.extract(hash).mapped());
-    for (const Done& done : fetch.waiting) done(*wasm);
-  };
-  auto unpack = [hash, stored = std::exchange(fetches_.at(hash).stored, {})]() mutable {
-    return unpack_module({hash, SharedBytes(share_large(std::move(stored)))});
-  };
-  offload(context_.loop, Lane::kBulk, std::move(unpack), lifetime_.guard(deliver));
-}
-
-void ModuleFetcher::start_over(const std::string& hash) {
-  Fetch& fetch = fetches_.at(hash);
+void ModuleFetcher::on_timer(const std::string& hash) {
+  const auto at = fetches_.find(hash);
+  Fetch& fetch = at->second;
   std::erase_if(fetch.askers, [](const auto& asker) { return asker.expired(); });
   if (fetch.askers.empty()) {
-    fetches_.erase(hash);
+    fetches_.erase(at);
     return;
   }
-  fetch.stored.clear();
-  fetch.retry->set(context_.loop.now() + kFetchRetry);
+  fetch.next_source->set(context_.loop.now() + kHeadStart);
+  if (fetch.untried.empty())
+    std::ranges::copy(locate_(hash, /*is_retry=*/true), std::back_inserter(fetch.untried));
+  start_next(hash);
+}
+
+void ModuleFetcher::start_next(const std::string& hash) {
+  Fetch& fetch = fetches_.at(hash);
+  std::erase_if(fetch.untried,
+                [&](const auto& source) { return fetch.downloads.contains(source); });
+  if (fetch.untried.empty()) return;
+  const ModuleSource source = std::move(fetch.untried.front());
+  fetch.untried.pop_front();
+  fetch.last_started = context_.loop.now();
+  fetch.next_source->set(fetch.last_started + kHeadStart);
+  fetch.downloads.try_emplace(
+      source, context_, source, hash, tickets_(),
+      ModuleDownload::Handler{std::bind_front(&ModuleFetcher::on_chunk, this, hash),
+                              std::bind_front(&ModuleFetcher::on_end, this, hash, source)});
+}
+
+void ModuleFetcher::on_chunk(const std::string& hash) {
+  const Fetch& fetch = fetches_.at(hash);
+  const auto chunks = static_cast<int64_t>(bytes_fetched(hash) / kChunkSize);
+  const RealTime until =
+      fetch.last_started + std::min(kHeadStart + chunks * kHeadStartPerChunk, kLongestHeadStart);
+  if (until > context_.loop.now()) fetch.next_source->set(until);
+}
+
+void ModuleFetcher::on_end(const std::string& hash, const ModuleSource& source,
+                           const std::optional<SharedBytes>& wasm) {
+  if (!wasm) {
+    fetches_.at(hash).downloads.erase(source);
+    return start_next(hash);
+  }
+  const std::vector<Done> waiting = std::move(fetches_.extract(hash).mapped().waiting);
+  for (const Done& done : waiting) done(*wasm);
 }
 
 }  // namespace tercet::cluster

@@ -11,8 +11,10 @@ std::string hash_of(ByteView file) { return to_hex(sha256(file)); }
 
 }  // namespace
 
+PackedModule hash_module(SharedBytes file) { return {hash_of(file.view()), std::move(file)}; }
+
 PackedModule pack_module(SharedBytes file) {
-  PackedModule packed{hash_of(file.view()), std::move(file)};
+  PackedModule packed = hash_module(std::move(file));
   if (packed.stored.size() > kMaxModuleSize) return packed;
   Bytes frame = compress(packed.stored.view());
   if (frame.size() < packed.stored.size()) packed.stored = SharedBytes(std::move(frame));

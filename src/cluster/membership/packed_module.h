@@ -1,5 +1,4 @@
-// The form in which a module is kept in etcd. Code shrinks to about a quarter, and so do its share
-// of etcd and the time that it takes to write and to fetch.
+// A module with its hash, as it is sent and stored. Only etcd, up to format 3, has it compressed.
 #pragma once
 
 #include <optional>
@@ -14,7 +13,9 @@ struct PackedModule {
   SharedBytes stored;  // A Zstandard frame, or else the file itself.
 };
 
-// Both take too long for a loop. A backup's state, which may be far larger than any module, is
+// All three take too long for a loop.
+PackedModule hash_module(SharedBytes file);
+// Compresses it too. A backup's state, which may be far larger than any module, is
 // stored as it is.
 PackedModule pack_module(SharedBytes file);
 // Empty unless it has the hash that it should.

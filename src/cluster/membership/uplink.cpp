@@ -147,6 +147,7 @@ void Uplink::receive(uint64_t from, const FromController& message) {
   std::visit(Overloaded{[this](const Echo& echo) { hear(echo); }, handler_.on_quiesce,
                         handler_.on_want_holdings, handler_.on_want_chunk, handler_.on_transfers,
                         handler_.on_let_go, handler_.on_reach, handler_.on_env_keys,
+                        handler_.on_module_order,
                         [this](const News& news) { followed_.foresee(news.records); }},
              message);
 }

@@ -31,6 +31,7 @@ class Uplink {
     std::function<void(const Quiesce&)> on_quiesce = [](const Quiesce&) {};
     std::function<void(const WantHoldings&)> on_want_holdings = [](const WantHoldings&) {};
     std::function<void(const WantChunk&)> on_want_chunk = [](const WantChunk&) {};
+    std::function<void(const ModuleOrder&)> on_module_order = [](const ModuleOrder&) {};
     std::function<void(const TransferWeight&)> on_transfers = [](const TransferWeight&) {};
     std::function<void(const LetGo&)> on_let_go = [](const LetGo&) {};
     std::function<void(const PingHosts&)> on_reach = [](const PingHosts&) {};
@@ -68,6 +69,9 @@ class Uplink {
   Store::Revision latest_term() const { return leader() ? leader()->term() : 0; }
   // As a leader last gave it.
   Format cluster_format() const { return cluster_format_; }
+  // Empty if none says so.
+  Address leader_address() const { return leader() ? leader()->address() : Address(); }
+  const std::string& id() const { return self_.hello.id; }
   uint64_t incarnation() const { return self_.hello.incarnation; }
   // It does this by itself at first, and whenever the leader does not know it.
   void register_self();

@@ -43,6 +43,8 @@ constexpr Rule frees_keys{Format::kFourth};
 constexpr Rule encrypts_at_rest{Format::kFourth};
 // An assignment may name archivers, and a spec has ArchiveSettings.
 constexpr Rule has_archive{Format::kFourth};
+// Modules and origins are kept on hosts' disks, and etcd has only their hashes.
+constexpr Rule keeps_modules_on_hosts{Format::kFourth};
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
 // commits cost, so it goes by the format of the guest's settings.
 constexpr Rule manages_store_space{Format::kFourth};

@@ -202,7 +202,7 @@ Guest& ClusterState::admit(GuestRecord record) {
   guest.epoch_since = context_.loop.now();
   guest.epoch_version = guest.assignment().version;
   names_[guest.name()] = guest.id();
-  count_modules(guest.record.spec, 1);
+  index_modules(guest.record.spec, true);
   enter(guest);
   return guest;
 }
@@ -287,8 +287,8 @@ void ClusterState::revise(GuestRecord record, Assignment assignment, ByteView to
     if (!is_printed && !token.empty() && !record.spec.origin.empty()) keep_unprinted(token, guest);
     note_change_of_tokens(guest.record.spec, record.spec, assignment.known_tokens);
   }
-  count_modules(record.spec, 1);
-  count_modules(guest.record.spec, -1);
+  index_modules(guest.record.spec, false);
+  index_modules(record.spec, true);
   advance(guest, std::move(record), std::move(assignment));
 }
 
@@ -323,15 +323,26 @@ void ClusterState::forget_saved_tokens(GuestId id) {
 
 bool ClusterState::uses_module(const std::string& hash) const {
   if (!quarantined_.empty()) return true;  // Nobody can be sure which those guests use.
-  return module_users_.contains(hash) || std::ranges::any_of(restored_, [&](GuestId id) {
-           return guests_.at(id).needs_origin() && guests_.at(id).record.spec.origin == hash;
-         });
+  return std::ranges::any_of(guests_naming(hash), [&](GuestId id) {
+    const Guest& guest = guests_.at(id);
+    return guest.needs_origin() || std::ranges::count(modules_of(guest.record.spec), hash) > 0;
+  });
 }
 
-void ClusterState::count_modules(const GuestSpec& spec, int change) {
-  for (const std::string& module : modules_of(spec)) {
-    module_users_[module] += change;
-    if (module_users_[module] == 0) module_users_.erase(module);
+const std::set<GuestId>& ClusterState::guests_naming(const std::string& hash) const {
+  static const std::set<GuestId> none;
+  const auto found = module_users_.find(hash);
+  return found == module_users_.end() ? none : found->second;
+}
+
+void ClusterState::index_modules(const GuestSpec& spec, bool is_listed) {
+  std::vector<std::string> hashes = modules_of(spec);
+  if (!spec.origin.empty()) hashes.push_back(spec.origin);
+  for (const std::string& hash : hashes) {
+    std::set<GuestId>& users = module_users_[hash];
+    users.erase(spec.id);
+    if (is_listed) users.insert(spec.id);
+    if (users.empty()) module_users_.erase(hash);
   }
 }
 
@@ -421,7 +432,7 @@ void ClusterState::remove(GuestId id) {
   const Guest guest = std::move(guests_.extract(id).mapped());
   withdraw(guest);
   names_.erase(guest.name());
-  count_modules(guest.record.spec, -1);
+  index_modules(guest.record.spec, false);
   write(&guest.record, nullptr);
 }
 
@@ -491,7 +502,6 @@ void ClusterState::sample_rate(Guest& guest) {
 void ClusterState::enter(const Guest& guest) {
   by_tenant_[guest.tenant()].insert(guest.id());
   if (!guest.assignment().forgotten.empty()) with_forgotten_seats_.insert(guest.id());
-  if (!guest.record.spec.origin.empty()) restored_.insert(guest.id());
   fleet_.put(guest.id(), footprint_of(guest, fleet_));
   if (const auto& reserve = guest.assignment().reserve) {
     reserves_.put(guest.id(), fleet_.place_of(reserve->member.host));
@@ -506,7 +516,6 @@ void ClusterState::withdraw(const Guest& guest) {
   TERCET_CHECK(siblings.erase(guest.id()) == 1);
   if (siblings.empty()) by_tenant_.erase(guest.tenant());
   with_forgotten_seats_.erase(guest.id());
-  restored_.erase(guest.id());
   fleet_.erase(guest.id());
   reserves_.put(guest.id(), std::nullopt);
   const auto load = loads_.find(guest.assignment().gateway);

@@ -51,6 +51,8 @@ class ClusterState {
   void write_again(GuestId id);
   // A restored guest's origin counts as a module, for as long as a replica may start from it.
   bool uses_module(const std::string& hash) const;
+  // Those whose specs have it as a module, or as an origin whether or not that is still needed.
+  const std::set<GuestId>& guests_naming(const std::string& hash) const;
 
   const Guest& add(GuestSpec spec, Assignment assignment, std::optional<GatewayId> chosen_gateway,
                    bool chosen_hosts);
@@ -130,7 +132,7 @@ class ClusterState {
   void advance(Guest& guest, cluster::GuestRecord record, Assignment assignment,
                const Takeover& takeover = {});
   uint64_t draw_nonce() const;
-  void count_modules(const GuestSpec& spec, int change);
+  void index_modules(const GuestSpec& spec, bool is_listed);
   void enter(const Guest& guest);
   void withdraw(const Guest& guest);
   void displace_reserves(Guest& guest);
@@ -146,13 +148,12 @@ class ClusterState {
   std::map<std::string, GuestId> names_;
   std::map<Tenant, std::set<GuestId>> by_tenant_;
   std::set<GuestId> with_forgotten_seats_;
-  std::set<GuestId> restored_;  // Those that have an origin.
   std::map<std::string, QuarantinedGuest> quarantined_;
   std::map<HostId, cluster::HostRecord> hosts_;
   std::set<HostId> draining_;
   std::map<GatewayId, cluster::GatewayRecord> gateways_;
   std::map<GatewayId, GatewayLoad> loads_;
-  std::map<std::string, int> module_users_;
+  std::map<std::string, std::set<GuestId>> module_users_;
   placement::Fleet fleet_;
   placement::Reserves reserves_{fleet_};
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/base/hash.h"
-#include "common/runtime/offload.h"
 #include "controller/core/fair_share.h"
 #include "controller/core/spec_check.h"
 #include "controller/placement/room.h"
@@ -193,6 +192,7 @@ void Deployer::start(Deployment deployment, Done<GuestId> done) {
   pending.deployment = std::move(deployment);
   pending.done = std::move(done);
   pending.module_size = wasm.size();
+  pending.lot = checksum(context_.loop.random_bytes(8));
 
   const auto store_module = [this, name, wasm, &pending] {
     store(pending, wasm, pending.deployment.spec.module, [this, name, &pending] {
@@ -206,19 +206,31 @@ void Deployer::start(Deployment deployment, Done<GuestId> done) {
 }
 
 void Deployer::store(Pending& pending, SharedBytes bytes, std::string& hash, Task then) {
-  auto stored =
-      pending.lifetime.guard([this, &pending, then = std::move(then)](const Outcome<>& outcome) {
-        if (!outcome)
-          return finish(std::string(pending.deployment.spec.name), tl::unexpected(outcome.error()));
-        then();
-      });
-  offload(
-      context_.loop, Lane::kBulk,
-      [bytes = std::move(bytes)] { return cluster::pack_module(bytes); },
-      pending.lifetime.guard([this, stored, &pending, &hash](const cluster::PackedModule& packed) {
-        hash = packed.hash;
-        modules_.put(pending.deployment.spec.tenant, packed, stored);
-      }));
+  modules_.put(pending.deployment.spec.tenant, std::move(bytes), pending.lifetime,
+               [this, &pending, &hash, then = std::move(then)](const Outcome<std::string>& stored) {
+                 if (!stored)
+                   return finish(std::string(pending.deployment.spec.name),
+                                 tl::unexpected(stored.error()));
+                 hash = *stored;
+                 then();
+               });
+}
+
+// Nothing reserves the seats meanwhile. If the guest then gets others, they fetch from these.
+void Deployer::deliver(Pending& pending, std::vector<HostId> seats) {
+  const GuestSpec& spec = pending.deployment.spec;
+  std::vector<std::string> modules{spec.module};
+  if (!spec.origin.empty() && !spec.archive.value.origin_source) modules.push_back(spec.origin);
+  const size_t quorum = std::min(seats.size(), kQuorum);
+  pending.delivery = Pending::Delivery::kUnderWay;
+  modules_.courier().deliver({std::move(modules), std::move(seats), quorum}, pending.lifetime,
+                             [this, &pending, name = spec.name](const Outcome<>& delivered) {
+                               pending.delivery =
+                                   delivered ? Pending::Delivery::kDone : Pending::Delivery::kDue;
+                               if (delivered) return place(name);
+                               if (context_.loop.now() >= *pending.deadline)
+                                 finish(name, tl::unexpected(delivered.error()));
+                             });
 }
 
 Outcome<std::vector<placement::Place>> Deployer::find_seats(const Deployment& deployment,
@@ -228,7 +240,7 @@ Outcome<std::vector<placement::Place>> Deployer::find_seats(const Deployment& de
   const std::string& name = deployment.spec.name;
   if (deployment.on.empty()) {
     const Observation seen = state_.observe(health_);
-    if (!start.tenant.empty()) start.lot = checksum(context_.loop.random_bytes(8));
+    if (!start.tenant.empty()) start.lot = pending_.at(name).lot;
     if (const auto drawn = find_first_seats(seen, deployment.spec.tenant, start)) {
       const auto last = seats_to_go_back_to(seen, start, last_hosts, *drawn);
       return last && !takes_spare_room(state_.fleet(), GuestId{}, {start.demand, *last}) ? *last
@@ -271,7 +283,7 @@ bool Deployer::leaves_enough_room(const GuestSpec& spec,
 std::optional<std::vector<placement::Place>> Deployer::find_harmless_seats(const GuestSpec& spec) {
   constexpr size_t kMostLooks = 8192;
   placement::Start start = start_of(spec);
-  start.lot = checksum(context_.loop.random_bytes(8));
+  start.lot = pending_.at(spec.name).lot;
   const size_t looks_per_guest = are_losses_tried_on_paper(state_.fleet()) ? 16 : 1;
   const size_t tries = kMostLooks / looks_per_guest / (state_.guests().size() + 1);
   for (const auto& seats : list_seats(state_.fleet(), start, tries)) {
@@ -320,7 +332,7 @@ void Deployer::place(const std::string& name) {
 }
 
 void Deployer::seat(const std::string& name) {
-  const Pending& pending = pending_.at(name);
+  Pending& pending = pending_.at(name);
   const Deployment& deployment = pending.deployment;
   const bool may_wait = context_.loop.now() < *pending.deadline;
   const auto inherited = check_tenancy(deployment);
@@ -403,6 +415,10 @@ void Deployer::seat(const std::string& name) {
                          deployment.spec.origin.empty() ? "module needs" : "backup is of",
                          number_of(deployment.least_format), number_of(state_.format())));
   }
+  if (modules_.are_on_hosts() && pending.delivery != Pending::Delivery::kDone)
+    return deliver(pending, assignment.seat_hosts());
+  if (!modules_.are_on_hosts() && !modules_.has(spec.module))
+    return finish(name, refuse(Kind::kNotYet, "a rebuild has lowered the format: try again"));
   if (!spec.origin.empty() && state_.format() >= Format::kThird)
     note_text_of_token(spec, deployment.caller_token, assignment.known_tokens);
   if (const Guest* replaced = state_.find(name)) tenancy_.stopper.remove(*replaced);
@@ -439,7 +455,8 @@ void Deployer::tick() {
   for (const auto& [name, pending] : pending_) {
     // Asking keeps a restored state in etcd, however long its module then takes to be written.
     modules_.has(pending.deployment.spec.origin);
-    if (pending.deadline) waiting.push_back(name);
+    if (pending.deadline && pending.delivery != Pending::Delivery::kUnderWay)
+      waiting.push_back(name);
   }
   for (const std::string& name : waiting) {
     if (pending_.contains(name) && pending_.at(name).deadline) place(name);

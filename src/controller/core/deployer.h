@@ -53,7 +53,9 @@ class Deployer {
     Deployment deployment;  // Without its module.
     Done<GuestId> done;
     size_t module_size = 0;
-    std::optional<RealTime> deadline;  // Set once the module is in etcd.
+    std::optional<RealTime> deadline;  // Set once the ModuleStore has the module.
+    uint64_t lot = 0;  // Drawn once, so that it gets the seats to which its module was delivered.
+    enum class Delivery { kDue, kUnderWay, kDone } delivery = Delivery::kDue;
     Lifetime lifetime;
   };
 
@@ -65,6 +67,7 @@ class Deployer {
   Outcome<SlipShares::Inheritance> check_tenancy(const Deployment& deployment) const;
   // Sets `hash`, which is a part of `pending`.
   void store(Pending& pending, SharedBytes bytes, std::string& hash, Task then);
+  void deliver(Pending& pending, std::vector<HostId> seats);
   void place(const std::string& name);
   void seat(const std::string& name);
   Outcome<std::vector<placement::Place>> find_seats(const Deployment& deployment,

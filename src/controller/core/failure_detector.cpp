@@ -174,6 +174,8 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
     return proxy_.serve(std::move(connections_.extract(number).mapped().link),
                         std::get<ProxyHello>(*decoded));
   }
+  if (decoded && !connection.hello && std::holds_alternative<ModuleHello>(*decoded) && term_ != 0)
+    return handler_.on_module_link(std::move(connections_.extract(number).mapped().link));
   if (!decoded || std::holds_alternative<Hello>(*decoded) == connection.hello.has_value()) {
     return close(number);
   }
@@ -219,6 +221,8 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
   if (from.role == Role::kHost) {
     if (const auto* held = std::get_if<Holdings>(&*decoded)) handler_.on_holdings({from.id}, *held);
     if (const auto* chunk = std::get_if<Chunk>(&*decoded)) handler_.on_chunk({from.id}, *chunk);
+    if (const auto* report = std::get_if<ModuleReport>(&*decoded))
+      handler_.on_module_report({from.id}, *report);
     if (const auto* own = std::get_if<TransferWeight>(&*decoded))
       handler_.on_transfers({from.id}, *own);
   }

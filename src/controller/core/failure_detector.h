@@ -29,6 +29,8 @@ class FailureDetector {
     std::function<void(const cluster::Hello& from, const cluster::Quiesce&)> on_quiesced;
     std::function<void(const HostId& from, const cluster::Holdings&)> on_holdings;
     std::function<void(const HostId& from, const cluster::Chunk&)> on_chunk;
+    std::function<void(const HostId& from, const cluster::ModuleReport&)> on_module_report;
+    Network::OnAccept on_module_link;  // After its ModuleHello, from whichever node.
     std::function<void(const HostId&, const cluster::TransferWeight&)> on_transfers;
     std::function<void(const cluster::LetGo&)> on_let_go;
     std::function<void(const GatewayId& from, const cluster::PingHosts&)> on_reach;

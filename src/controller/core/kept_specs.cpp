@@ -50,7 +50,7 @@ void KeptSpecs::tick() {
   has_news_ |= weigh_again_at_ && context_.loop.now() >= *weigh_again_at_;
   if (std::exchange(has_news_, false)) weigh();
   retriever_.tick();
-  if (context_.loop.now() >= next_retrieval_) retrieve_modules();
+  if (!modules_.are_on_hosts() && context_.loop.now() >= next_retrieval_) retrieve_modules();
 }
 
 void KeptSpecs::ask_hosts() {
@@ -248,10 +248,10 @@ void KeptSpecs::retrieve_modules() {
         holders.push_back(seat);
     }
     for (const std::string& module : modules_of(guest.record.spec)) {
-      lacks_one |= !retriever_.require(module, guest.tenant(), holders).value_or(false);
+      lacks_one |= !retriever_.require(module, guest.record.spec, holders).value_or(false);
     }
   }
-  retriever_.forget_failures();
+  retriever_.forget_results();
   next_retrieval_ =
       context_.loop.now() + (lacks_one ? timings::kKeptQuestionGap : timings::kModuleRetention / 2);
 }

@@ -29,7 +29,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       seats_(context, state_, health_, defragmenter_, standbys_, repairs_),
       transfers_(context.loop, state_, detector),
       gateways_(context, state_, health_, detector, repairs_),
-      modules_(context, mirror, chain_, state_, term),
+      modules_(context, mirror, detector, chain_, state_, term),
       quotas_(context, mirror, chain_, state_),
       names_(context, mirror, chain_),
       quarantine_(context, {mirror, chain_, state_, health_, names_, actions_}),
@@ -52,18 +52,20 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       upgrader_(context, chain_, state_, modules_, quotas_, reporter_, actions_),
       commands_(context, {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_,
                           stopper_, kept_, quotas_, waiters_, actions_, quarantine_}) {
-  detector.begin_term(term,
-                      {.on_change = std::bind_front(&Leader::follow_node, this),
-                       .on_reports = std::bind_front(&Leader::take_reports, this),
-                       .on_mark = std::bind_front(&ClusterState::note_saved, &state_),
-                       .on_quiesced = std::bind_front(&Leader::take_quiesced, this),
-                       .on_holdings = std::bind_front(&Leader::take_holdings, this),
-                       .on_chunk = std::bind_front(&Leader::take_chunk, this),
-                       .on_transfers = std::bind_front(&TransferTally::hear, &transfers_),
-                       .on_let_go = std::bind_front(&Leader::pass_on, this),
-                       .on_reach = std::bind_front(&GatewayReconciler::on_reach, &gateways_),
-                       .on_unreached = std::bind_front(&Leader::take_unreached, this),
-                       .on_env_keys = std::bind_front(&EnvKeyKeeper::on_message, &env_keys_)});
+  detector.begin_term(
+      term, {.on_change = std::bind_front(&Leader::follow_node, this),
+             .on_reports = std::bind_front(&Leader::take_reports, this),
+             .on_mark = std::bind_front(&ClusterState::note_saved, &state_),
+             .on_quiesced = std::bind_front(&Leader::take_quiesced, this),
+             .on_holdings = std::bind_front(&Leader::take_holdings, this),
+             .on_chunk = std::bind_front(&Leader::take_chunk, this),
+             .on_module_report = std::bind_front(&ModuleCourier::on_report, &modules_.courier()),
+             .on_module_link = std::bind_front(&ModuleCourier::serve, &modules_.courier()),
+             .on_transfers = std::bind_front(&TransferTally::hear, &transfers_),
+             .on_let_go = std::bind_front(&Leader::pass_on, this),
+             .on_reach = std::bind_front(&GatewayReconciler::on_reach, &gateways_),
+             .on_unreached = std::bind_front(&Leader::take_unreached, this),
+             .on_env_keys = std::bind_front(&EnvKeyKeeper::on_message, &env_keys_)});
   for (const Store::Item& item : mirror.under(keys::kHosts)) {
     follow_node(Role::kHost, item.key.substr(keys::kHosts.size()));
   }

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/membership/module_fetcher.h"
+#include "cluster/membership/module_download.h"
+#include "common/base/format_rules.h"
 #include "common/base/probe.h"
 #include "common/runtime/offload.h"
 #include "controller/policy/timings.h"
@@ -21,15 +22,30 @@ Error no_copy_of(const std::string& hash) {
 
 }  // namespace
 
-Result<bool> ModuleRetriever::require(const std::string& hash, const std::string& tenant,
+Result<bool> ModuleRetriever::require(const std::string& hash, const GuestSpec& user,
                                       std::vector<HostId> holders) {
-  if (store_.has(hash)) return true;
+  if (store_.has(hash) || checked_.contains(hash)) return true;
   if (failures_.contains(hash)) return tl::unexpected(failures_.at(hash));
   if (holders.empty()) return tl::unexpected(no_copy_of(hash));
   if (std::ranges::count(wanted_, hash, &Wanted::hash) > 0) return false;
-  wanted_.push_back({hash, tenant, std::move(holders)});
-  if (wanted_.size() == 1) try_holder();
+  // A new etcd has the lowest format until its guests are back. A spec shows what the old one had.
+  const Format format = user.upgrade ? user.upgrade->to.format : user.format;
+  wanted_.push_back({hash, user.tenant, std::move(holders),
+                     store_.are_on_hosts() || format_rules::keeps_modules_on_hosts(format)});
+  if (wanted_.size() == 1) start_next();
   return false;
+}
+
+void ModuleRetriever::start_next() {
+  const Wanted& wanted = wanted_.front();
+  if (!wanted.stays_on_hosts) return try_holder();
+  store_.courier().deliver(
+      {{wanted.hash}, wanted.holders, 1}, checking_,
+      [this, hash = wanted.hash](const Outcome<>& stored) {
+        checking_.renew();
+        if (stored) checked_.insert(hash);
+        finish(stored.map_error([&](const Refusal&) { return no_copy_of(hash); }));
+      });
 }
 
 void ModuleRetriever::try_holder() {
@@ -62,9 +78,10 @@ void ModuleRetriever::verify() {
       TERCET_PROBE("rebuild: a copy of a module was damaged");
       return give_up_holder();
     }
-    store_.put_back(wanted_.front().tenant, packed, lifetime_.guard([this](const Outcome<>& put) {
-      finish(put.map_error([](const Refusal& refusal) { return Error{refusal.message}; }));
-    }));
+    store_.etcd().put_back(
+        wanted_.front().tenant, packed, lifetime_.guard([this](const Outcome<>& put) {
+          finish(put.map_error([](const Refusal& refusal) { return Error{refusal.message}; }));
+        }));
   };
   offload(
       context_.loop, Lane::kBulk, [wasm] { return pack_module(wasm); }, lifetime_.guard(store));
@@ -83,7 +100,7 @@ void ModuleRetriever::give_up_holder() {
 void ModuleRetriever::finish(const Result<>& outcome) {
   if (!outcome) failures_.insert_or_assign(wanted_.front().hash, outcome.error());
   wanted_.pop_front();
-  if (!wanted_.empty()) try_holder();
+  if (!wanted_.empty()) start_next();
 }
 
 }  // namespace tercet::controller

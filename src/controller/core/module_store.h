@@ -1,69 +1,42 @@
-// Puts modules into etcd, in the form that cluster/membership/module_fetcher.h reads, and takes
-// them out again when no guest has used them for a while.
-//
-// etcd takes no more writes at 2 GiB, and keeps what was deleted until its next compaction. So
-// tenants must be able neither to fill it nor to churn through it, and one that tries is the only
-// one to be refused. One rule does both: a module counts against its tenant's share from before it
-// is written until etcd has forgotten it. The operator counts as a tenant with no name.
+// Takes uploaded modules to where the cluster's format keeps them: to hosts, or up to format 3 into
+// etcd. Once the format has risen, it moves out those that etcd still has.
 #pragma once
 
-#include <deque>
-#include <map>
-#include <memory>
-#include <string>
-#include <vector>
-
-#include "cluster/membership/packed_module.h"
-#include "common/runtime/lifetime.h"
-#include "controller/core/cluster_state.h"
+#include "controller/core/format3_modules.h"
+#include "controller/core/module_courier.h"
 
 namespace tercet::controller {
 
 class ModuleStore {
  public:
   // `term` is the revision at which this leader wrote the leader key.
-  ModuleStore(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain,
-              const ClusterState& state, Store::Revision term);
+  ModuleStore(const cluster::Context& context, const cluster::Mirror& mirror,
+              FailureDetector& detector, CommitChain& chain, const ClusterState& state,
+              Store::Revision term);
 
-  // After `done`, the module stays for long enough to start a guest with it.
-  void put(const std::string& tenant, const cluster::PackedModule& packed, Done<> done);
-  // The same for a rebuild, but regardless of the tenant's share. A share depends on who came
-  // first, so modules that all had room before might not have it in another order.
-  void put_back(const std::string& tenant, const cluster::PackedModule& packed, Done<> done);
-  // If it is in etcd, it now stays for as long.
+  // If so, etcd may name a module that was put() only once the courier has delivered it.
+  bool are_on_hosts() const;
+  ModuleCourier& courier() { return courier_; }
+  EtcdModules& etcd() { return etcd_; }
+
+  // Gives the module's hash, later, if `asker` still lives.
+  void put(const std::string& tenant, SharedBytes wasm, const Lifetime& asker,
+           Done<std::string> done);
+  // It is in etcd, and now stays there for a while, or a listed guest's hosts keep it.
   bool has(const std::string& hash);
   void tick();
 
  private:
-  struct Module {
-    cluster::ModuleRecord record;
-    RealTime wanted_at;
-    std::vector<Done<>> waiting;  // Not empty while it is being written.
-  };
-
-  struct Deletion {
-    cluster::ModuleRecord record;
-    RealTime compacted_by;
-  };
-  struct Usage {
-    uint64_t all = 0;
-    uint64_t own = 0;
-  };
-
-  Usage usage_of(const std::string& tenant) const;
-  void write(const std::string& tenant, const cluster::PackedModule& packed, Done<> done);
-  void write_chunk(const cluster::PackedModule& packed, size_t number);
-  void erase(const std::string& hash, cluster::ModuleRecord record);
-  void finish(const std::string& hash, const Outcome<>& outcome);
+  std::vector<HostId> seats_to_move_to(const std::string& hash) const;
+  void move_one_out();
 
   const cluster::Context& context_;
-  CommitChain& chain_;
   const ClusterState& state_;
-  const Store::Revision term_;
-  std::map<std::string, Module> modules_;
-  std::deque<Deletion> deletions_;  // That etcd may still hold, oldest first.
-  RealTime next_sweep_;
-  Lifetime lifetime_;
+  EtcdModules etcd_;
+  ModuleCourier courier_;
+  std::string last_moved_;
+  std::optional<Lifetime> move_;
+  RealTime next_move_;
 };
 
 }  // namespace tercet::controller

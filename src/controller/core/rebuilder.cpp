@@ -146,7 +146,7 @@ void Rebuilder::conclude(Round round) {
     revivals.emplace(guest, *revival);
   }
   if (may_write) {
-    retriever_.forget_failures();
+    retriever_.forget_results();
     under_way_until_ = RealTime::min();
   } else {
     expect_another_round(report);
@@ -309,7 +309,7 @@ Result<bool> Rebuilder::has_modules(Round& round, const GuestSpec& spec) {
   if (round.order.dry_run) return false;
   bool has_all = true;
   for (const std::string& module : modules_of(spec)) {
-    const Result<bool> has = retriever_.require(module, spec.tenant, round.module_holders[module]);
+    const Result<bool> has = retriever_.require(module, spec, round.module_holders[module]);
     // A retired one that no host has is one that no replica has had to load.
     const bool is_current =
         module == spec.module || (spec.upgrade && module == spec.upgrade->to.module);
@@ -326,7 +326,7 @@ void Rebuilder::drop_unbegun_upgrade(Round& round, GuestSpec& spec) {
   const Revision& next = spec.upgrade->to;
   const auto has_begun = [&](const auto& item) { return item.second.last_upgrade >= next.number; };
   const std::vector<HostId>& holders = round.module_holders[next.module];
-  const bool is_to_be_had = retriever_.require(next.module, spec.tenant, holders).has_value();
+  const bool is_to_be_had = retriever_.require(next.module, spec, holders).has_value();
   if (is_to_be_had || holders.size() >= kQuorum) return;
   if (std::ranges::any_of(round.guests.at(spec.id).holdings, has_begun)) return;
   TERCET_PROBE("rebuild: dropped an upgrade that had not begun");

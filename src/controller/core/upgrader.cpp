@@ -3,7 +3,6 @@
 #include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "common/model/slips.h"
-#include "common/runtime/offload.h"
 #include "controller/core/spec_check.h"
 #include "controller/placement/room.h"
 #include "controller/placement/spare_room.h"
@@ -20,6 +19,8 @@ using Kind = Refusal::Kind;
 constexpr ptrdiff_t kMaxCallersOfGuest = 4;
 constexpr size_t kMaxRetiredModules = 64;
 constexpr size_t kNoncesKept = 16;
+// To store the module, once two seats have. It could be the only one to outlive the upgrade.
+constexpr Duration kPatienceForLastSeat = 2s;
 
 void retire(GuestSpec& spec, const std::string& module, uint64_t by_upgrade) {
   std::erase_if(spec.retired, [&](const RetiredModule& old) { return old.module == module; });
@@ -99,15 +100,26 @@ void Upgrader::start(UpgradeOrder order, Done<GuestStatus> done) {
   // A module is stored only for an order that could be placed.
   if (!check(caller->order)) return place_order(caller);
 
-  auto stored = caller->lifetime.guard([this, caller](const Outcome<>& outcome) {
-    outcome ? place_order(caller) : finish(caller, tl::unexpected(outcome.error()));
-  });
-  offload(
-      context_.loop, Lane::kBulk, [wasm] { return cluster::pack_module(wasm); },
-      caller->lifetime.guard([this, caller, stored](const cluster::PackedModule& packed) {
-        caller->order.upgrade.to.module = packed.hash;
-        modules_.put(caller->order.from.tenant, packed, stored);
-      }));
+  modules_.put(caller->order.from.tenant, wasm, caller->lifetime,
+               [this, caller](const Outcome<std::string>& hash) {
+                 if (!hash) return finish(caller, tl::unexpected(hash.error()));
+                 caller->order.upgrade.to.module = *hash;
+                 deliver_module(caller);
+               });
+}
+
+void Upgrader::deliver_module(Place caller) {
+  const Guest* guest = state_.find(caller->order.from.id);
+  if (!guest || !modules_.are_on_hosts()) return place_order(caller);
+  const std::vector<HostId> seats = guest->assignment().seat_hosts();
+  modules_.courier().deliver({{caller->order.upgrade.to.module},
+                              seats,
+                              std::min(seats.size(), kQuorum),
+                              kPatienceForLastSeat},
+                             caller->lifetime, [this, caller](const Outcome<>& delivered) {
+                               delivered ? place_order(caller)
+                                         : finish(caller, tl::unexpected(delivered.error()));
+                             });
 }
 
 // Hosts may notice a restored etcd later than the gateway does. Once their settings are back,

@@ -50,6 +50,7 @@ class Upgrader {
   Outcome<> check_slips(const Guest& guest) const;
   Outcome<> check_room(const Guest& guest, const GuestSpec& next, bool by_tenant) const;
   void place_unless_behind(Place caller);
+  void deliver_module(Place caller);
   void place_order(Place caller);
   void conclude(const Guest& guest, const UpgradeOutcome& outcome);
   void answer_if_ended(Place caller);

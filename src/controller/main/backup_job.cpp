@@ -33,7 +33,7 @@ BackupJob::BackupJob(node::Node& node, const Controller& controller, http::Clien
       nodes_(nodes),
       done_(std::move(done)),
       context_(node.context()),
-      modules_(context_),
+      modules_(context_, [this](const std::string& hash, bool) { return locate_module(hash); }),
       guest_{.spec = guest},
       retry_(node.loop().make_timer([this] { order_snapshot(); })),
       ask_again_(node.loop().make_timer([this] { ask_witnesses(); })),
@@ -175,10 +175,20 @@ void BackupJob::conclude() {
 }
 
 void BackupJob::fetch_module() {
-  trouble_ = "its module could not be read from etcd";
-  modules_.fetch(
-      guest_.spec.module, [this](SharedBytes wasm) { assemble(std::move(wasm)); },
-      lifetime_.observe());
+  trouble_ = "no sound copy of its module could be read";
+  modules_.fetch(guest_.spec.module,
+                 fetching_module_.guard([this](SharedBytes wasm) { assemble(std::move(wasm)); }),
+                 fetching_module_.observe());
+}
+
+std::vector<cluster::ModuleSource> BackupJob::locate_module(const std::string& hash) {
+  const GuestStatus now = controller_.guest_status(guest_.spec.name).value_or(guest_);
+  if (std::ranges::count(modules_of(now.spec), hash) > 0)
+    return cluster::module_sources_of(now.assignment);
+  fetching_module_.renew();
+  order_.at_least = 0;
+  try_again("it was upgraded meanwhile");
+  return {};
 }
 
 void BackupJob::post_export(const AdminPort& host, bool digest_only,

@@ -52,6 +52,7 @@ class BackupJob {
   void compare();
   void conclude();
   void fetch_module();
+  std::vector<cluster::ModuleSource> locate_module(const std::string& hash);
   void assemble(SharedBytes wasm);
   void send(const AdminPort& to, const char* method, const std::string& path, ByteView body,
             Duration timeout, std::function<void(const Response&)> on_answer);
@@ -86,6 +87,7 @@ class BackupJob {
   const std::unique_ptr<Timer> ask_again_;
   const std::unique_ptr<Timer> no_witness_;
   const std::unique_ptr<Timer> patience_;
+  Lifetime fetching_module_;
   Lifetime lifetime_;
 };
 

@@ -6,7 +6,7 @@
 // of a guest's disks, and the first drain or loss of power would find no sound copy.
 //
 // This only sets the pace. Each kind of file checks and mends itself, from what the host holds
-// elsewhere: a snapshot from the running replica, the log from the followers, a module from etcd.
+// elsewhere: a snapshot from the running replica, the log from the followers, a module from a seat.
 #pragma once
 
 #include <deque>

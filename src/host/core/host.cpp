@@ -35,7 +35,8 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                 },
             .on_failure = [this](const Error& error) { stop(error); }}),
       modules_(loop, disk, [this](const Error& error) { stop(error); }),
-      programs_(loop, std::bind_front(&Host::fetch_module, this), options_.bytes_fetched),
+      programs_(loop, std::bind_front(&Host::fetch_module, this), options_.bytes_fetched,
+                std::bind_front(&ModuleShelf::when_durable, &modules_)),
       transfers_(loop, options_.transfer_bytes_per_second,
                  [this](uint32_t weight) {
                    if (!stopped_ && options_.on_transfers) options_.on_transfers(weight);
@@ -45,7 +46,7 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                .log = log_,
                .programs = programs_,
                .transfers = transfers_,
-               .fetch_origin = options_.fetch,
+               .fetch_origin = std::bind_front(&Host::store_module, this),
                .pages_at_once = options_.checkpoint_pages_at_once,
                .request_poll = [this](HostedReplica& hosted) { request_poll(hosted); },
                .write_notice = std::bind_front(&Inventory::write_notice, &inventory_),
@@ -161,8 +162,7 @@ void Host::promise_soon(GuestId guest, Epoch epoch) {
   due.timer->set(loop_.now() + kGrace);
 }
 
-// From its own disk if that has a sound copy. When all hosts restart together, etcd would take
-// minutes to give each of them its modules.
+// From its own disk if that has a sound copy.
 void Host::fetch_module(const std::string& hash, std::function<void(SharedBytes)> done,
                         std::weak_ptr<char> asker) {
   const auto keep = [this, hash, done = std::move(done)](SharedBytes wasm) {
@@ -172,6 +172,21 @@ void Host::fetch_module(const std::string& hash, std::function<void(SharedBytes)
   modules_.load(hash, [this, hash, keep, asker = std::move(asker)](SharedBytes own) {
     own.empty() ? options_.fetch(hash, lifetime_.guard(keep), asker) : keep(std::move(own));
   });
+}
+
+void Host::store_module(const std::string& hash, std::function<void(SharedBytes)> done,
+                        std::weak_ptr<char> asker) {
+  const auto await_disk = [this, hash, done = std::move(done)](SharedBytes wasm) {
+    modules_.when_durable(hash, std::bind_front(done, std::move(wasm)));
+  };
+  fetch_module(hash, await_disk, std::move(asker));
+}
+
+std::vector<Member> Host::peers_with_module(const std::string& hash) const {
+  std::vector<Member> peers = inventory_.peers_with_module(hash);
+  std::erase_if(
+      peers, [this](const Member& peer) { return peer.host == options_.id || peer.is_vacated(); });
+  return peers;
 }
 
 std::optional<std::vector<Holding>> Host::holdings() const {
@@ -228,6 +243,10 @@ bool Host::greet(Connections::iterator connection, const SharedBytes& message) {
     if (!connection->link->peer_may_be(any_node(Role::kGateway))) return false;
     connection->gateway.emplace(loop_, *connection->link, counters_.frames_sent);
     return true;
+  }
+  if (hello->snapshot->at_least == protocol::kModuleChunks) {
+    options_.serve_modules(std::move(connection->link));
+    return false;
   }
   connection->supplier.emplace(supplies_, *connection->link,
                                [this, connection] { close(connection); });
@@ -383,7 +402,8 @@ void Host::do_housekeeping() {
   for (auto& [id, hosted] : replicas_) hosted->do_housekeeping(now);
   programs_.sweep();
   modules_.remove_unless([this](const std::string& hash) {
-    return inventory_.needs_module(hash) || programs_.is_in_use(hash);
+    return inventory_.needs_module(hash) || programs_.is_in_use(hash) ||
+           !options_.may_drop_module(hash);
   });
   for (auto next = connections_.begin(); next != connections_.end();) {
     const auto connection = next++;

@@ -45,6 +45,12 @@ class Host {
     Programs::Fetch fetch;
     // How far either has come. Optional.
     Programs::BytesFetched bytes_fetched;
+    // Whether a module that no replica here needs may be deleted.
+    std::function<bool(const std::string& hash)> may_drop_module = [](const std::string&) {
+      return true;
+    };
+    // Takes over a link whose peer asks for modules.
+    Network::OnAccept serve_modules = [](std::unique_ptr<Link>) {};
     // The disk failed. The host has closed its links and will do nothing more.
     std::function<void(const Error&)> on_failure;
     // The disk has begun to hang, or has ceased to. Optional.
@@ -75,6 +81,11 @@ class Host {
   std::optional<std::vector<Holding>> holdings() const;
   std::map<GuestId, Bytes> env_keys() const { return inventory_.env_keys(); }
   ModuleShelf& modules() { return modules_; }
+  // Gives a module or an origin once the disk has a sound and durable copy.
+  void store_module(const std::string& hash, std::function<void(SharedBytes)> done,
+                    std::weak_ptr<char> asker);
+  // The other seats that should have it.
+  std::vector<Member> peers_with_module(const std::string& hash) const;
 
   TransferBudget& transfers() { return transfers_; }
 

@@ -163,9 +163,24 @@ bool Inventory::has_seat(GuestId guest, const HostId& host) const {
 
 bool Inventory::needs_module(const std::string& hash) const {
   return std::ranges::any_of(replicas_, [&](const auto& item) {
-    return item.second.config &&
-           std::ranges::count(modules_of(item.second.config->spec), hash) != 0;
+    const Replica& replica = item.second;
+    if (!replica.config) return false;
+    const GuestSpec& spec = replica.config->spec;
+    return std::ranges::count(modules_of(spec), hash) != 0 ||
+           (spec.origin == hash && !replica.snapshots->reader());
   });
+}
+
+// A log may name a module that no config here does yet. It could then be any guest's.
+std::vector<Member> Inventory::peers_with_module(const std::string& hash) const {
+  const bool is_named = needs_module(hash);
+  std::vector<Member> peers;
+  for (const auto& [guest, replica] : replicas_) {
+    if (!is_named ||
+        (replica.config && std::ranges::count(modules_of(replica.config->spec), hash) != 0))
+      std::ranges::copy(replica.peers, std::back_inserter(peers));
+  }
+  return peers;
 }
 
 // The log.

@@ -54,6 +54,7 @@ class Inventory {
   bool has_seat(GuestId guest, const HostId& host) const;
   // Whether any replica here may need this module.
   bool needs_module(const std::string& hash) const;
+  std::vector<Member> peers_with_module(const std::string& hash) const;
 
   // For the log's next commit.
   size_t log_weight() const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/hash.h"
+#include "common/base/large_buffer.h"
 #include "common/base/sha256_stream.h"
 #include "common/model/spec.h"
 #include "common/runtime/offload.h"
@@ -11,7 +12,7 @@ namespace tercet::host {
 namespace {
 
 constexpr std::string_view kPrefix = "module-";
-constexpr size_t kMaxJobsAheadOfARead = 16;
+constexpr size_t kMaxJobsAheadOfARead = 64;
 
 std::string name_of(const std::string& hash) { return fmt::format("{}{}", kPrefix, hash); }
 
@@ -74,20 +75,31 @@ Result<> ModuleShelf::read_disk() {
 void ModuleShelf::put(const std::string& hash, SharedBytes wasm) {
   hashes_.insert(hash);
   const bool is_damaged = damaged_.contains(hash);
-  enqueue({[&disk = disk_, hash, wasm = std::move(wasm), is_damaged]() mutable {
+  if (!written_.insert(hash).second && !is_damaged) return;
+  auto work = [&disk = disk_, hash, wasm = std::move(wasm), is_damaged]() mutable {
     return write_module(disk, hash, std::exchange(wasm, {}).view(), is_damaged).map(nothing);
-  }});
+  };
+  const auto write = unsynced_.insert(hash);
+  enqueue({std::move(work), [this, write](const Bytes&) { unsynced_.erase(write); }});
   damaged_.erase(hash);
+}
+
+void ModuleShelf::when_durable(const std::string& hash, Task done) {
+  if (!unsynced_.contains(hash)) return done();
+  enqueue({nothing, [done = std::move(done)](const Bytes&) { done(); }});
 }
 
 void ModuleShelf::load(const std::string& hash, std::function<void(SharedBytes)> done) {
   if (!hashes_.contains(hash)) return done({});
   const auto work = [&disk = disk_, hash] {
     return disk.open(name_of(hash))
-        .map([](const auto& file) { return read_part(*file, 0, kMaxModuleSize).value_or(""); })
+        .map([](const auto& file) { return read_part(*file, 0, kMaxExportedState).value_or(""); })
         .map([&](Bytes wasm) { return to_hex(sha256(wasm)) == hash ? std::move(wasm) : Bytes(); });
   };
-  enqueue({work, [done = std::move(done)](Bytes wasm) { done(SharedBytes(std::move(wasm))); }});
+  enqueue({work, [this, hash, done = std::move(done)](Bytes wasm) {
+             if (wasm.empty()) written_.erase(hash);
+             done(SharedBytes(share_large(std::move(wasm))));
+           }});
 }
 
 void ModuleShelf::remove_unless(const std::function<bool(const std::string& hash)>& is_needed) {
@@ -96,6 +108,7 @@ void ModuleShelf::remove_unless(const std::function<bool(const std::string& hash
     if (is_needed(*at)) continue;
     enqueue({[&disk = disk_, name = name_of(*at)] { return disk.remove(name).map(nothing); }});
     damaged_.erase(*at);
+    written_.erase(*at);
     hashes_.erase(at);
   }
 }
@@ -123,9 +136,9 @@ void ModuleShelf::read(const std::string& hash, uint64_t offset, size_t size,
                        std::function<void(Bytes)> done) {
   if (!hashes_.contains(hash) || jobs_.size() > kMaxJobsAheadOfARead) return done({});
   const auto work = [&disk = disk_, hash, offset, size] {
-    return disk.open(name_of(hash)).and_then([&](const auto& file) {
-      return read_part(*file, offset, size);
-    });
+    return disk.open(name_of(hash))
+        .and_then([&](const auto& file) { return read_part(*file, offset, size); })
+        .value_or("");
   };
   enqueue({work, std::move(done)});
 }

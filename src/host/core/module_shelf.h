@@ -1,5 +1,5 @@
-// Copies of the modules that this host's replicas run, one file each. They are read after a
-// restart, and to put them back into an etcd that has been lost.
+// The modules that this host's replicas run, and restored guests' origins, one file each. From
+// format 4 these are the cluster's only copies: see controller/core/module_courier.h.
 #pragma once
 
 #include <deque>
@@ -26,6 +26,8 @@ class ModuleShelf {
 
   // Mends a copy that is torn or damaged.
   void put(const std::string& hash, SharedBytes wasm);
+  // Calls `done` once the last put() of that module is durable, perhaps at once.
+  void when_durable(const std::string& hash, Task done);
   // Gives all of the module, or nothing unless its copy has that hash.
   void load(const std::string& hash, std::function<void(SharedBytes)> done);
   void remove_unless(const std::function<bool(const std::string& hash)>& is_needed);
@@ -50,7 +52,9 @@ class ModuleShelf {
   Loop& loop_;
   Disk& disk_;
   const std::function<void(const Error&)> on_disk_failure_;
-  std::set<std::string> hashes_;  // As the disk will be when the jobs are done.
+  std::set<std::string> hashes_;         // As the disk will be when the jobs are done.
+  std::set<std::string> written_;        // Those of them that this process has put().
+  std::multiset<std::string> unsynced_;  // The writes among the jobs.
   std::map<std::string, Lifetime> damaged_;
   std::deque<Job> jobs_;  // One at a time, so that a removal cannot overtake a write.
   Lifetime lifetime_;

@@ -56,7 +56,9 @@ void Programs::translate(const std::string& hash) {
         TERCET_PROBE("host: loaded a module");
         return replica::load_program(std::exchange(wasm, {}).view());
       },
-      lifetime_.guard([this, hash](const Result<SharedProgram>& loaded) { finish(hash, loaded); }));
+      lifetime_.guard([this, hash](const Result<SharedProgram>& loaded) {
+        when_durable_(hash, lifetime_.guard([this, hash, loaded] { finish(hash, loaded); }));
+      }));
 }
 
 void Programs::finish(const std::string& hash, const Result<SharedProgram>& program) {

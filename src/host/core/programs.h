@@ -1,5 +1,6 @@
 // Fetches and translates each module once, for all the replicas here that run it. None of that
-// work, nor freeing a module, is done on the loop.
+// work, nor freeing a module, is done on the loop. No replica is given a module until this host's
+// disk has it.
 #pragma once
 
 #include <functional>
@@ -21,18 +22,24 @@ using SharedProgram = std::shared_ptr<const replica::Program>;
 
 class Programs {
  public:
-  // Seeks what has this hash in etcd, for as long as `asker` lives.
+  // Seeks what has this hash, for as long as `asker` lives.
   using Fetch = std::function<void(const std::string& hash, std::function<void(SharedBytes)> done,
                                    std::weak_ptr<char> asker)>;
   using BytesFetched = std::function<size_t(const std::string& hash)>;
+  using WhenDurable = std::function<void(const std::string& hash, Task done)>;
   using Ready = std::function<void(Result<SharedProgram>)>;
 
   // Modules of this size take turns, so that they leave threads for small ones and for snapshots.
   static constexpr size_t kLargeModule = 2 << 20;
   static constexpr size_t kLargeAtOnce = 2;
 
-  Programs(Loop& loop, Fetch fetch, BytesFetched bytes_fetched = {})
-      : loop_(loop), fetch_(std::move(fetch)), bytes_fetched_(std::move(bytes_fetched)) {}
+  Programs(
+      Loop& loop, Fetch fetch, BytesFetched bytes_fetched = {},
+      WhenDurable when_durable = [](const std::string&, const Task& done) { done(); })
+      : loop_(loop),
+        fetch_(std::move(fetch)),
+        bytes_fetched_(std::move(bytes_fetched)),
+        when_durable_(std::move(when_durable)) {}
 
   // Calls `ready` later, if `asker` still lives.
   void get(const std::string& hash, const Lifetime& asker, Ready ready);
@@ -78,6 +85,7 @@ class Programs {
   Loop& loop_;
   const Fetch fetch_;
   const BytesFetched bytes_fetched_;
+  const WhenDurable when_durable_;
   std::map<std::string, Module> modules_;
   uint64_t tickets_ = 0;
   Lifetime lifetime_;

@@ -33,9 +33,17 @@ class HostRole final : public node::NodeRole {
 
     Host::Options options{.id = HostId{options_.id}, .listen = options_.listen};
     options.fetch = [this](const std::string& hash, auto done, std::weak_ptr<char> asker) {
-      agent_->fetch(hash, std::move(done), std::move(asker));
+      agent_->modules().fetcher().fetch(hash, std::move(done), std::move(asker));
     };
-    options.bytes_fetched = [this](const std::string& hash) { return agent_->bytes_fetched(hash); };
+    options.bytes_fetched = [this](const std::string& hash) {
+      return agent_->modules().fetcher().bytes_fetched(hash);
+    };
+    options.may_drop_module = [this](const std::string& hash) {
+      return agent_->modules().may_drop(hash);
+    };
+    options.serve_modules = [this](auto link) {
+      agent_->modules().server().serve(std::move(link));
+    };
     options.on_warning = [this](const std::string& warning) { node_.log().warning(warning); };
     options.on_inventory = [this](const InventoryReport& report) { agent_->publish(report); };
     options.transfer_bytes_per_second = uint64_t{options_.transfer_mib} << 20;
@@ -63,12 +71,15 @@ class HostRole final : public node::NodeRole {
                               .testify = std::bind_front(&HostRole::testify, this),
                               .is_heard_by_leader = [this] { return agent_->ready(); },
                               .is_vouched_for = [this] { return agent_->is_vouched_for(); }});
-    agent_.emplace(context, self(), std::bind_front(&HostRole::adopt_when_safe, this),
-                   cluster::HostAgent::DiskReader{
-                       std::bind_front(&Host::holdings, host_.get()),
-                       std::bind_front(&ModuleShelf::hashes, &host_->modules()),
-                       std::bind_front(&ModuleShelf::read, &host_->modules()), host_->env_keys()},
-                   std::bind_front(&TransferBudget::set_others_weight, &host_->transfers()));
+    agent_.emplace(
+        context, self(), std::bind_front(&HostRole::adopt_when_safe, this),
+        cluster::HostAgent::DiskReader{std::bind_front(&Host::holdings, host_.get()),
+                                       std::bind_front(&ModuleShelf::hashes, &host_->modules()),
+                                       {std::bind_front(&ModuleShelf::read, &host_->modules()),
+                                        std::bind_front(&Host::store_module, host_.get()),
+                                        std::bind_front(&Host::peers_with_module, host_.get())},
+                                       host_->env_keys()},
+        std::bind_front(&TransferBudget::set_others_weight, &host_->transfers()));
     node_.router().add("POST", "/v1/hosted/*/export",
                        std::bind_front(&HostRole::export_state, this));
     node_.router().add("GET", "/v1/exports/*",

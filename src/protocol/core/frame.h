@@ -15,10 +15,12 @@ constexpr uint32_t kWireVersion = 7;
 
 // See host/core/page_exchange.h. A host of an earlier release has no such snapshot, and says no.
 constexpr Index kSinglePages = std::numeric_limits<Index>::max();
+// Likewise, for cluster/membership/module_server.h. No guest is named.
+constexpr Index kModuleChunks = kSinglePages - 1;
 
 struct SnapshotRequest {
   GuestId guest;
-  Index at_least = 0;  // Or kSinglePages.
+  Index at_least = 0;  // Or one of those two.
 
   TERCET_FIELDS(guest, at_least)
 };

@@ -44,6 +44,8 @@ T sample(int place = 1) {
     value = ByteView("abcdefghijklmnopqrstuvwxyz").substr(place % 24, 3);
   } else if constexpr (kIs<T, std::vector> || kIs<T, std::optional>) {
     value = T{sample<typename T::value_type>(place)};
+  } else if constexpr (kIs<T, std::variant>) {
+    value = sample<std::variant_alternative_t<1, T>>(place);
   } else if constexpr (std::tuple_size_v<decltype(value.fields())> == 1) {
     auto& only = std::get<0>(value.fields());
     only = sample<std::remove_reference_t<decltype(only)>>(place);

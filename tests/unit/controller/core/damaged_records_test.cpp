@@ -61,7 +61,7 @@ TEST_F(DamageInEtcd, AQuarantinedGuestKeepsItsNameHostsAndModuleUntilItIsRepaire
     EXPECT_THAT(deploy("shop").error().message, HasSubstr("already exists"));
     EXPECT_EQ(deploy("neighbour", {{"h1"}, {"h2"}, {"h4"}}).error().kind, Refusal::Kind::kNoRoom);
     wait(2 * timings::kModuleRetention);
-    EXPECT_EQ(count_keys(keys::kModules + sound.spec.module), 1);
+    EXPECT_FALSE(may_drop("h1", sound.spec.module));
     ASSERT_TRUE(repair(true));
     ASSERT_TRUE(status("shop").is_quarantined);
 

@@ -103,6 +103,7 @@ TEST_F(Failover, ARecoveryCanBeForcedUnderALiveGatewayOnlyIfThatIsStranded) {
 }
 
 TEST_F(Failover, AGatewayThatCannotFollowEtcdLosesItsGuestsOnceThatMatters) {
+  wait(1s);  // For the last writes that follow from the deployment.
   cut_from_etcd("g1");
   EXPECT_FALSE(reaches("g2", 5s));
   kill("h1");
@@ -172,6 +173,7 @@ TEST_F(Failover, ANewEpochIsExcusedOnlyIfNoHostCanHaveBroughtItAbout) {
   ASSERT_TRUE(reaches("g1", 2s));
   EXPECT_FALSE(is_excused()) << "hosts can shut a gateway out";
 
+  ASSERT_TRUE(eventually([&] { return gateways.at("g2").guests.empty(); }));
   gateways.at("g2").unreachable = {};
   kill("g1");
   ASSERT_TRUE(reaches("g2", 1s));

@@ -172,7 +172,8 @@ using AHost = Pressed;
 TEST_F(AHost, ThatStaysHotGivesUpItsBusiestGuestUnlessTheOperatorPutItThere) {
   ASSERT_TRUE(add("busy"));
   const std::string hot = record("busy").assignment.seats[0].host.value;
-  ASSERT_TRUE(add("neighbour", {HostId{hot}, host(7), host(9)}));
+  // The first was placed by lot, so the placement rule may bar some pairs.
+  for (int n = 7; !add("neighbour", {HostId{hot}, host(n), host(n + 2)}); n += 4) ASSERT_LT(n, 27);
   hosts.at(hot).busy = node(1).busy = 2;
   hosts.at(hot).effort.busiest = record("busy").spec.id;
   node(1).effort.busiest = record("guest1").spec.id;

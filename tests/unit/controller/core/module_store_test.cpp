@@ -8,6 +8,7 @@ namespace {
 
 using testing::HasSubstr;
 
+// In etcd, up to format 3.
 class ModulesOfTenants : public Stage {
  protected:
   // An earlier leader had begun to write a module of eve's, which takes all but 40 MiB of her
@@ -15,6 +16,7 @@ class ModulesOfTenants : public Stage {
   ModulesOfTenants() {
     const cluster::ModuleRecord record{.size = 728 << 20, .tenant = "eve"};
     world.etcd.commit({{}, {{cluster::keys::kModules + "earlier", cluster::print_record(record)}}});
+    formats_of_hosts.newest = number_of(Format::kThird);
     start_cluster(7);
   }
 

@@ -13,6 +13,24 @@ bool Stage::Host::hosts(GuestId guest) const {
   return std::ranges::any_of(configs, [&](const auto& one) { return one.spec.id == guest; });
 }
 
+HostModules::Shelf Stage::Host::shelf() {
+  const auto read = [this](const std::string& hash, uint64_t offset, size_t size,
+                           const auto& done) {
+    const ByteView whole = modules.contains(hash) ? modules.at(hash).view() : ByteView();
+    done(Bytes(whole.substr(std::min<uint64_t>(offset, whole.size()), size)));
+  };
+  const auto store = [this](const std::string& hash, const auto& done, const auto& asker) {
+    if (disk_hangs) {
+      process.loop.after(100ms, [=, this] { shelf().store(hash, done, asker); });
+      return;
+    }
+    const auto keep = [this, hash, done](const SharedBytes& wasm) { done(modules[hash] = wasm); };
+    modules.contains(hash) ? keep(modules.at(hash))
+                           : agent->modules().fetcher().fetch(hash, keep, asker);
+  };
+  return {read, store, [](const std::string&) { return std::vector<Member>(); }};
+}
+
 Stage::Stage() { world.etcd.on_revision = std::bind_front(&Stage::check_revision, this); }
 
 void Stage::start_cluster(int host_count, int gateway_count, int controller_count, uint32_t slots) {
@@ -42,7 +60,7 @@ void Stage::start_host(const std::string& id, uint32_t slots, const std::string&
         host.agent->publish({host.kept, tombstones});
       },
       cluster::HostAgent::DiskReader{[&host] { return host.holdings; },
-                                     [] { return std::vector<std::string>(); }},
+                                     [] { return std::vector<std::string>(); }, host.shelf()},
       [&host](uint32_t weight) { host.others_transfers = weight; });
 }
 
@@ -120,6 +138,13 @@ GuestRecord Stage::record(const std::string& name) { return records_.at(keys::kG
 bool Stage::sits_on(const std::string& name, const std::string& host) {
   const std::vector<Member>& seats = records_.at(keys::kGuests + name).assignment.seats;
   return std::ranges::count(seats, HostId{host}, &Member::host) != 0;
+}
+
+bool Stage::may_drop(const std::string& host, const std::string& module, Duration patience) {
+  for (; patience > 0s; patience -= 1s, wait(1s)) {
+    if (hosts.at(host).agent->modules().may_drop(module)) return true;
+  }
+  return false;
 }
 
 ReplicaState Stage::state_of(const Gateway& gateway, GuestId guest, const Member& member) const {

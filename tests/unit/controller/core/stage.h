@@ -44,9 +44,12 @@ class Stage : public testing::Test {
   struct Host : Node {
     using Node::Node;
     bool hosts(GuestId guest) const;
+    cluster::HostModules::Shelf shelf();
 
     std::vector<ReplicaConfig> configs;
     std::vector<Holding> holdings;
+    std::map<std::string, SharedBytes> modules;  // Its shelf.
+    bool disk_hangs = false;
     std::vector<KeptReplica> kept;
     uint32_t others_transfers = 0;
     size_t updates = 0;
@@ -106,6 +109,8 @@ class Stage : public testing::Test {
   // As etcd has it.
   cluster::GuestRecord record(const std::string& name);
   bool sits_on(const std::string& name, const std::string& host);
+  // Whether the leader lets that host delete a module, when asked as a host does.
+  bool may_drop(const std::string& host, const std::string& module, Duration patience = 3s);
   size_t count_keys(const std::string& prefix) { return world.etcd.list(prefix).items.size(); }
 
   bool eventually(const std::function<bool()>& condition, Duration patience = 10s) {

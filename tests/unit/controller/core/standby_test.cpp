@@ -262,16 +262,21 @@ TEST_F(Standbys, MakeWayForAForgottenSeatWhoseHostHasComeBack) {
   start_cluster(5);
   deploy_sized("big", kLarge, {{"h1"}, {"h2"}, {"h3"}});
   deploy_sized("shop", 0, {{"h3"}, {"h4"}, {"h5"}});
-  kill("h5");
-  wait(1s);
-  ASSERT_TRUE(ask([&](auto done) { leader().forget("h5", done); }));
-  // The other guest's id is the lower, so it is the first to be given the host that comes back.
-  swaps_held = hosts.at("h1").slow = true;
-  wait(200ms);
-  start_host("h5");
-  ASSERT_TRUE(eventually([&] { return record("big").assignment.learner.has_value(); }));
-  hosts.at("h1").slow = false;
-  EXPECT_TRUE(eventually([&] { return status("shop").state == GuestState::kServing; }));
+  // Either guest may be the first to get the host that comes back. It ends once the other has been.
+  bool other_was_first = false;
+  for (Duration phase = 0ms; !other_was_first; phase += 5ms) {
+    ASSERT_LT(phase, 200ms);
+    kill("h5");
+    wait(1s);
+    ASSERT_TRUE(ask([&](auto done) { leader().forget("h5", done); }));
+    wait(phase);
+    swaps_held = hosts.at("h1").slow = true;
+    wait(200ms);
+    start_host("h5");
+    other_was_first = eventually([&] { return record("big").assignment.learner.has_value(); });
+    hosts.at("h1").slow = false;
+    ASSERT_TRUE(eventually([&] { return status("shop").state == GuestState::kServing; }));
+  }
 }
 
 TEST_F(Standbys, ThatNoQuotaCountsMakeWayForATenantsNewGuests) {

@@ -95,6 +95,7 @@ TEST_F(Starting, ANewGuestOfAnOldNameIsAnother) {
 }
 
 TEST_F(Starting, AHostGetsALargeModuleOnlyIfItMatchesItsHash) {
+  formats_of_hosts.newest = number_of(Format::kThird);
   start_cluster(3);
   const Bytes wasm = world.random.bytes(4 * cluster::kChunkSize);
   const std::string hash = deploy("shop", {}, wasm)->spec.module;
@@ -105,7 +106,7 @@ TEST_F(Starting, AHostGetsALargeModuleOnlyIfItMatchesItsHash) {
   world.etcd.commit({{}, {{key, Bytes(chunk.size(), 'x')}}});
   std::optional<Bytes> fetched;
   const Lifetime asker;
-  hosts.at("h1").agent->fetch(
+  hosts.at("h1").agent->modules().fetcher().fetch(
       hash, [&](const SharedBytes& bytes) { fetched = bytes.view(); }, asker.observe());
   EXPECT_FALSE(eventually([&] { return fetched.has_value(); }, 1s));
   world.etcd.commit({{}, {{key, chunk}}});
@@ -114,6 +115,7 @@ TEST_F(Starting, AHostGetsALargeModuleOnlyIfItMatchesItsHash) {
 }
 
 TEST_F(Starting, AModuleIsCompressedInEtcdAndReachesAHostAsItWas) {
+  formats_of_hosts.newest = number_of(Format::kThird);
   start_cluster(3);
   const Bytes wasm = to_hex(world.random.bytes(4 * cluster::kChunkSize));
   const std::string hash = deploy("shop", {}, wasm)->spec.module;
@@ -122,19 +124,21 @@ TEST_F(Starting, AModuleIsCompressedInEtcdAndReachesAHostAsItWas) {
 
   Bytes fetched;
   const Lifetime asker;
-  hosts.at("h1").agent->fetch(
+  hosts.at("h1").agent->modules().fetcher().fetch(
       hash, [&](const SharedBytes& got) { fetched = got.view(); }, asker.observe());
   EXPECT_TRUE(eventually([&] { return fetched == wasm; }));
 }
 
 // A host may find an upgrade in its guest's log before etcd has told it of that.
 TEST_F(Starting, AHostSeeksAModuleThatItHasNotHeardOfForAsLongAsItIsAskedTo) {
+  formats_of_hosts.newest = number_of(Format::kThird);
   start_cluster(3);
   std::vector<Bytes> fetched;
   const auto take = [&](const SharedBytes& wasm) { fetched.emplace_back(wasm.view()); };
   const Lifetime asker;
-  hosts.at("h1").agent->fetch(to_hex(sha256("wanted")), take, asker.observe());
-  hosts.at("h1").agent->fetch(to_hex(sha256("given up")), take, Lifetime().observe());
+  hosts.at("h1").agent->modules().fetcher().fetch(to_hex(sha256("wanted")), take, asker.observe());
+  hosts.at("h1").agent->modules().fetcher().fetch(to_hex(sha256("given up")), take,
+                                                  Lifetime().observe());
   wait(1s);
   for (const Bytes wasm : {"wanted", "given up"}) {
     world.etcd.commit({{}, {{cluster::keys::chunk(to_hex(sha256(wasm)), 0), wasm}}});

@@ -1,0 +1,97 @@
+#include "cluster/membership/module_download.h"
+
+#include "cluster/membership/keys.h"
+#include "cluster/membership/packed_module.h"
+#include "common/base/codec.h"
+#include "common/base/large_buffer.h"
+#include "common/base/probe.h"
+#include "common/model/spec.h"
+#include "common/runtime/offload.h"
+#include "protocol/core/frame.h"
+
+namespace tercet::cluster {
+
+ModuleDownload::ModuleDownload(const Context& context, ModuleSource source, std::string hash,
+                               std::vector<Bytes> tickets, Handler handler)
+    : context_(context),
+      source_(std::move(source)),
+      hash_(std::move(hash)),
+      tickets_(std::move(tickets)),
+      handler_(std::move(handler)),
+      silence_(context.loop.make_timer([this] { end(std::nullopt); })) {
+  if (source_.role != Role::kEtcd) connect();
+  request_next();
+}
+
+void ModuleDownload::connect() {
+  const bool is_host = source_.role == Role::kHost;
+  link_ = context_.network.connect(
+      source_.address, is_host ? the_node(Role::kHost, source_.id) : any_node(Role::kController));
+  link_->start({[this](SharedBytes chunk) { on_answer(chunks_.size(), std::move(chunk)); },
+                [this] { end(std::nullopt); }});
+  const protocol::SnapshotRequest for_modules{.at_least = protocol::kModuleChunks};
+  link_->send(is_host ? protocol::encode_hello({HostId{source_.id}, for_modules})
+                      : encode(ToController(ModuleHello{})));
+}
+
+void ModuleDownload::request_next() {
+  const uint32_t number = requested_++;
+  silence_->set(context_.loop.now() + kSilenceLimit);
+  if (link_) return link_->send(encode(ModuleRequest{hash_, number, tickets_}));
+  context_.store.list(keys::chunk(hash_, number),
+                      lifetime_.guard([this, number](Result<Store::Listing> listing) {
+                        if (!listing || listing->items.size() != 1)
+                          return on_answer(number, std::nullopt);
+                        on_answer(number, SharedBytes(std::move(*listing->items.front().value)));
+                      }));
+}
+
+// Most modules have one chunk. The rest of a large one is asked for several at a time, perhaps
+// beyond its end.
+void ModuleDownload::on_answer(size_t number, std::optional<SharedBytes> chunk) {
+  early_[number] = std::move(chunk);
+  while (const auto next = early_.extract(chunks_.size())) {
+    const std::optional<SharedBytes>& bytes = next.mapped();
+    if (!bytes || bytes->size() > kChunkSize ||
+        bytes_received() + bytes->size() > kMaxExportedState)
+      return end(std::nullopt);
+    chunks_.push_back(*bytes);
+    if (bytes->size() < kChunkSize) return verify();
+    handler_.on_chunk();
+  }
+  while (requested_ < chunks_.size() + kChunksInFlight) request_next();
+}
+
+void ModuleDownload::stop_reading() {
+  lifetime_.renew();
+  link_.reset();
+  silence_->cancel();
+}
+
+void ModuleDownload::verify() {
+  stop_reading();
+  const bool had_a_copy = !chunks_.front().empty();
+  auto unpack = [hash = hash_, chunks = std::exchange(chunks_, std::vector<SharedBytes>(
+                                                                   chunks_.size() - 1))]() mutable {
+    Bytes whole;
+    whole.reserve((chunks.size() - 1) * kChunkSize + chunks.back().size());
+    for (SharedBytes& chunk : chunks) whole += std::exchange(chunk, {}).view();
+    return unpack_module({hash, SharedBytes(share_large(std::move(whole)))});
+  };
+  offload(context_.loop, Lane::kBulk, std::move(unpack),
+          lifetime_.guard([this, had_a_copy](std::optional<SharedBytes> wasm) {
+            if (!wasm && had_a_copy) {
+              context_.log(fmt::format("module {} from {} does not match its hash", hash_,
+                                       source_.id.empty() ? name_of(source_.role) : source_.id));
+            }
+            if (wasm && source_.role == Role::kHost) TERCET_PROBE("modules: one came from a host");
+            end(std::move(wasm));
+          }));
+}
+
+void ModuleDownload::end(std::optional<SharedBytes> wasm) const {
+  const auto on_end = handler_.on_end;
+  on_end(std::move(wasm));
+}
+
+}  // namespace tercet::cluster

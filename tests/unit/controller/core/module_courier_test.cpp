@@ -1,0 +1,113 @@
+#include "cluster/membership/keys.h"
+#include "common/base/hash.h"
+#include "unit/controller/core/stage.h"
+
+namespace tercet::controller {
+namespace {
+
+class ModulesOnHosts : public Stage {
+ protected:
+  // As a real host's listener does, after the hello.
+  void listen_as(const std::string& id, Network::OnAccept serve = nullptr) {
+    if (!serve)
+      serve = [this, id](auto link) {
+        hosts.at(id).agent->modules().server().serve(std::move(link));
+      };
+    const auto accept = [this, serve](std::unique_ptr<Link> link) {
+      std::unique_ptr<Link>& held = links.emplace_back(std::move(link));
+      held->start(
+          {[&held, serve](const SharedBytes&) { Network::OnAccept{serve}(std::move(held)); },
+           [] {}});
+    };
+    listeners.push_back(hosts.at(id).process.network.listen(id + ":1", accept).value());
+  }
+
+  bool holds(const std::string& id) { return hosts.at(id).modules.contains(hash); }
+  bool fetches_within(const std::string& id, Duration patience) {
+    Bytes fetched;
+    const Lifetime asker;
+    const auto take = [&](const SharedBytes& got) { fetched = got.view(); };
+    hosts.at(id).agent->modules().fetcher().fetch(hash, asker.guard(take), asker.observe());
+    return eventually([&] { return !fetched.empty(); }, patience) && fetched == wasm;
+  }
+
+  const Bytes wasm = world.random.bytes(6 * cluster::kChunkSize);
+  const std::string hash = to_hex(sha256(wasm));
+  const std::vector<HostId> first_three{{"h1"}, {"h2"}, {"h3"}};
+  std::list<std::unique_ptr<Link>> links;
+  std::vector<std::unique_ptr<Listener>> listeners;
+};
+
+TEST_F(ModulesOnHosts, EtcdNamesOneOnlyOnceTwoSeatsHaveStoredItAndNeverHoldsIt) {
+  start_cluster(3);
+  hosts.at("h2").disk_hangs = hosts.at("h3").disk_hangs = true;
+  EXPECT_THAT(deploy("shop", {}, wasm).error().message,
+              testing::HasSubstr("h2 and h3 did not store"));
+  EXPECT_EQ(count_keys(cluster::keys::kGuests), 0u);
+  EXPECT_TRUE(may_drop("h1", hash, 5s));
+
+  hosts.at("h2").disk_hangs = false;
+  ASSERT_TRUE(deploy("shop", {}, wasm));
+  EXPECT_TRUE(holds("h1") && holds("h2"));
+  EXPECT_EQ(count_keys(cluster::keys::kChunks) + count_keys(cluster::keys::kModules), 0u);
+}
+
+TEST_F(ModulesOnHosts, AHostWithNoSeatKeepsItsCopyForAGuestThatIsStartingUnderANewLeader) {
+  start_cluster(3, 1);
+  gateways.at("g1").unreachable = {"h3", "h4"};
+  leader().deploy({{.name = "shop"}, wasm, first_three}, [](const auto&) {});
+  ASSERT_TRUE(eventually([&] { return count_keys(cluster::keys::kGuests) == 1; }));
+  kill(leader_id());
+  start_host("h4", /*slots=*/0);
+  hosts.at("h4").modules[hash] = SharedBytes(wasm);
+  listen_as("h4");
+  EXPECT_FALSE(may_drop("h4", hash, 60s));
+  EXPECT_TRUE(fetches_within("h1", 1s));
+
+  gateways.at("g1").unreachable.clear();
+  EXPECT_TRUE(may_drop("h4", hash, 30s));
+  EXPECT_FALSE(may_drop("h1", hash, 30s));
+}
+
+TEST_F(ModulesOnHosts, ASilentSeatAndALyingSeatCostLessThanHalfASecond) {
+  start_cluster(4);
+  ASSERT_TRUE(deploy("shop", first_three, wasm));
+  wait(5s);
+  listen_as("h1", [this](std::unique_ptr<Link> link) {
+    links.emplace_back(std::move(link))->start({[](const SharedBytes&) {}, [] {}});
+  });
+  hosts.at("h2").modules[hash] = SharedBytes(Bytes(wasm.size(), 'x'));
+  listen_as("h2");
+  listen_as("h3");
+  EXPECT_FALSE(fetches_within("h4", 2s)) << "It has no replica, so it is told of no source.";
+
+  swaps_held = true;
+  ASSERT_TRUE(ask([&](auto done) { leader().drain({"h1"}, true, done); }));
+  ASSERT_TRUE(eventually([&] { return !hosts.at("h4").configs.empty(); }));
+  EXPECT_TRUE(fetches_within("h4", 500ms));
+}
+
+TEST_F(ModulesOnHosts, OneLeavesEtcdOnceTheFormatHasRisenAndEverySeatHasASoundCopy) {
+  formats_of_hosts.newest = number_of(Format::kThird);
+  start_cluster(3);
+  ASSERT_TRUE(deploy("shop", {}, wasm));
+  wait(60s);
+  EXPECT_EQ(count_keys(cluster::keys::kChunks), 7u);
+  EXPECT_FALSE(holds("h1"));
+
+  formats_of_hosts = known_formats();
+  for (const HostId& id : first_three) {
+    kill(id.value);
+    start_host(id.value);
+  }
+  hosts.at("h3").disk_hangs = true;
+  wait(60s);
+  EXPECT_EQ(count_keys(cluster::keys::kChunks), 7u);
+
+  hosts.at("h3").disk_hangs = false;
+  EXPECT_TRUE(eventually([&] { return count_keys(cluster::keys::kChunks) == 0; }, 30s));
+  EXPECT_TRUE(holds("h1") && holds("h2") && holds("h3"));
+}
+
+}  // namespace
+}  // namespace tercet::controller
