@@ -46,15 +46,13 @@ function(tercet_unit_test name)
   endif()
 endfunction()
 
-# tercet_test_in_newest_format(NAME SHARDS [CASE...]) runs NAME_test once more, with its guests in the
-# newest format. Each CASE is left out. See tests/support/tested_format.h.
-function(tercet_test_in_newest_format name shards)
-  tercet_shards(newest-format.${name} ${name}_test ${shards} compute)
-  list(JOIN ARGN : left_out)
+# tercet_test_in_oldest_format(NAME SHARDS) runs NAME_test once more, with its guests in the oldest
+# format that runs. See tests/support/tested_format.h.
+function(tercet_test_in_oldest_format name shards)
+  tercet_shards(oldest-format.${name} ${name}_test ${shards} compute)
   get_directory_property(tests TESTS)
-  list(FILTER tests INCLUDE REGEX ^newest-format)
-  set_property(TEST ${tests} APPEND PROPERTY ENVIRONMENT
-               TERCET_TEST_NEWEST_FORMAT=1 "GTEST_FILTER=-${left_out}")
+  list(FILTER tests INCLUDE REGEX ^oldest-format)
+  set_property(TEST ${tests} APPEND PROPERTY ENVIRONMENT TERCET_TEST_OLDEST_FORMAT=1)
 endfunction()
 
 # tercet_python_tests(PREFIX [PYTHON INTERPRETER]) adds the cases of the current folder's test_*.py

@@ -5,15 +5,11 @@ add_library(calendar_ahead MODULE EXCLUDE_FROM_ALL calendar_ahead.c)
 add_library(slow_reads MODULE EXCLUDE_FROM_ALL slow_reads.c)
 add_dependencies(tests calendar_ahead slow_reads)
 
-# Each stands for an earlier release: it neither reads nor writes the formats that came after it.
-set(formats_unknown 0)
-foreach(release last second first)
-  math(EXPR formats_unknown "${formats_unknown} + 1")
-  tercet_program(${release}_release ${PROJECT_BINARY_DIR}/${release}-release EXCLUDE_FROM_ALL
-                 ${PROJECT_SOURCE_DIR}/src/common/base/format.cpp)
-  target_compile_definitions(${release}_release PRIVATE TERCET_FORMATS_UNKNOWN=${formats_unknown})
-  add_dependencies(tests ${release}_release)
-endforeach()
+# It stands for the last release: it neither reads nor writes the newest format.
+tercet_program(last_release ${PROJECT_BINARY_DIR}/last-release EXCLUDE_FROM_ALL
+               ${PROJECT_SOURCE_DIR}/src/common/base/format.cpp)
+target_compile_definitions(last_release PRIVATE TERCET_FORMATS_UNKNOWN=1)
+add_dependencies(tests last_release)
 
 tercet_python_tests(cluster)
 

@@ -83,9 +83,10 @@ class Subject {
     return files_ != nullptr;
   }
   FileSystem& files() { return *files_; }
-  Digest hash() {
+  Bytes hash() {
     Delta ignored;
-    return memory_->commit(ignored);
+    memory_->commit(ignored);
+    return memory_->strong_hash();
   }
 
   // Its first records are those that are in use.
@@ -209,7 +210,7 @@ size_t run_trial(ByteView bytes) {
       continue;
     }
     TERCET_CHECK(remounted.mount());
-    const Digest before = steady.hash();
+    const Bytes before = steady.hash();
     const Outcome<> outcome = steady.take(step, now);
     TERCET_CHECK(errno_of(remounted.take(step, now)) == errno_of(outcome));
     TERCET_CHECK(remounted.files().take_cost() == steady.files().take_cost());

@@ -1,4 +1,4 @@
-// Tests that hold in several formats run twice: in their own, and in the newest.
+// Tests that hold in every format run twice: in the newest, and in the oldest.
 #pragma once
 
 #include <cstdlib>
@@ -7,9 +7,8 @@
 
 namespace tercet::test {
 
-// `usual`, or the newest format if TERCET_TEST_NEWEST_FORMAT is set.
-inline Format tested_format(Format usual = Format::kFirst) {
-  return std::getenv("TERCET_TEST_NEWEST_FORMAT") ? Format{known_formats().newest} : usual;
+inline Format tested_format() {
+  return std::getenv("TERCET_TEST_OLDEST_FORMAT") ? kOldestFormat : Format{known_formats().newest};
 }
 
 }  // namespace tercet::test

@@ -92,7 +92,10 @@ void Sandbox::survey() {
   instance_->watch();
 }
 
-Bytes Sandbox::fingerprint() { return encode(instance_->save(), memory_->commit(history_)); }
+Bytes Sandbox::fingerprint() {
+  memory_->commit(history_);
+  return encode(instance_->save(), memory_->strong_hash());
+}
 
 void Sandbox::note(std::string what, std::span<const Value> values) {
   events_.push_back({std::move(what),

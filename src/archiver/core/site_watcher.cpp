@@ -52,7 +52,7 @@ void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
   for (const Store::Item& item : changes) {
     if (item.key == keys::kFormat) {
       if (const auto format = cluster::parse_record<cluster::FormatRecord>(item.value.value_or("")))
-        context_.check_format(format->number);
+        context_.check_format(cluster_format_from(format->number));
     }
     has_changed |= item.key == keys::kSite || item.key.starts_with(keys::kTenants) ||
                    item.key.starts_with(keys::kQuotas) || item.key.starts_with(keys::kSpecs);

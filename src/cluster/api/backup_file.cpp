@@ -13,7 +13,8 @@ namespace tercet::api {
 namespace {
 
 constexpr ByteView kMagic = "TercetBk";
-constexpr uint32_t kOldestFormat = number_of(Format::kSecond);
+// A backup of format 2 is one of format 3 that lacks some optional parts.
+constexpr uint32_t kOldestBackupFormat = number_of(Format::kSecond);
 constexpr uint32_t kNewestFormat = number_of(Format::kFourth);
 constexpr size_t kChecksumSize = 32;
 constexpr size_t kMaxSettingsSize = 512 << 10;
@@ -88,20 +89,19 @@ Result<BackupFile> BackupFile::parse(ByteView file) {
   }
   Decoder decoder(covered.substr(kMagic.size()));
   const auto format = decoder.take<uint32_t>();
-  if (format < kOldestFormat || format > kNewestFormat) {
+  if (format < kOldestBackupFormat || format > kNewestFormat) {
     return fail("it is of format {}, and this build reads {} to {}: use the build that wrote it",
-                format, kOldestFormat, kNewestFormat);
+                format, kOldestBackupFormat, kNewestFormat);
   }
-  return unpack(decoder.rest(), static_cast<Format>(format)).map_error([](const Error& error) {
-    return Error{"it is malformed: " + error.message};
-  });
+  return unpack(decoder.rest(), std::max(static_cast<Format>(format), kOldestFormat))
+      .map_error([](const Error& error) { return Error{"it is malformed: " + error.message}; });
 }
 
 // The state is a BackupBody's last field, so all else goes in front of it.
 Bytes BackupFile::print() && {
   Bytes head(kMagic);
-  encode_to(head, std::max<uint32_t>(kOldestFormat, number_of(format)), json::print(settings),
-            json::print(provenance), compress(wasm), state.size());
+  encode_to(head, number_of(format), json::print(settings), json::print(provenance), compress(wasm),
+            state.size());
   Bytes file = std::move(state);
   file.insert(0, head);
   file += sha256(file);

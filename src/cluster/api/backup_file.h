@@ -27,9 +27,8 @@ struct BackupFile {
   DeployRequest settings;  // It names no tenant, and holds no caller's token:
   Provenance provenance;   // this stands for both.
   Bytes wasm;
-  Bytes state;  // From Replica::export_state().
-  // That its state needs. The first two are alike in a backup.
-  Format format = Format::kSecond;
+  Bytes state;                    // From Replica::export_state().
+  Format format = kOldestFormat;  // That its state needs.
 };
 
 }  // namespace tercet::api

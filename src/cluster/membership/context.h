@@ -59,10 +59,9 @@ struct Context {
   // False, after a call of `on_unfit`, if it does not know that format.
   bool check_format(uint8_t in_use) const {
     if (formats.contains(in_use)) return true;
-    on_unfit(
-        {fmt::format("the cluster uses format {}, and this release knows {} to {}: run {}", in_use,
-                     formats.oldest, formats.newest,
-                     in_use > formats.newest ? "a later one" : "each release in between first")});
+    on_unfit({fmt::format("the cluster uses format {}, and this release knows {} to {}: {}", in_use,
+                          formats.oldest, formats.newest,
+                          in_use > formats.newest ? "run a later one" : kMigrationStep)});
     return false;
   }
 

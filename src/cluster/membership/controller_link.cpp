@@ -81,7 +81,7 @@ void ControllerLink::receive(const SharedBytes& message) {
     term_ = echo->term;
     in_flight_ = std::max(in_flight_ - 1, 0);
     unanswered_ = 0;
-    tells_of_deafness_ = hello_.role == Role::kGateway && echo->format >= number_of(Format::kThird);
+    tells_of_deafness_ = hello_.role == Role::kGateway;
   }
   handler_.on_message(*decoded);
 }

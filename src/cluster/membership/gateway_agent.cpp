@@ -111,7 +111,7 @@ GatewayAgent::Route GatewayAgent::route_of(const GuestRecord& guest) const {
               .epoch = guest.assignment.epoch,
               .format = guest.assignment.format,
               .version = guest.assignment.version};
-  // A damaged one would make true repeats look like strangers'. Without any, the replicas tell it.
+  // A damaged one would make true repeats look like strangers'.
   if (is_a_secret_in_hex(guest.key_seed)) route.key_seed = guest.key_seed;
   const auto relay = relays_.find(guest.assignment.gateway);
   if (guest.assignment.gateway != id_ && relay != relays_.end()) route.owner_relay = relay->second;

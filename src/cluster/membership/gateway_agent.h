@@ -44,7 +44,7 @@ class GatewayAgent {
     bool local = false;               // This process owns it.
     std::string_view owner_relay;     // Else its gateway's. Empty while it is between gateways.
     Epoch epoch;
-    Format format = Format::kFirst;  // These two are the assignment's.
+    Format format = kOldestFormat;  // These two are the assignment's.
     uint64_t version = 0;
     std::string_view key_seed;  // See GuestRecord::key_seed.
   };

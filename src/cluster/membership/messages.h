@@ -76,7 +76,7 @@ struct Reports {
   TERCET_FIELDS(guests, sent_at)
 };
 
-// From a gateway, from format 3 on: these logs are saved so far, but on two seats alone. It goes
+// From a gateway: these logs are saved so far, but on two seats alone. It goes
 // to every controller, since the leader may be lost with the gateway. Nothing waits for it.
 struct SavedMarks {
   struct Of {
@@ -90,7 +90,7 @@ struct SavedMarks {
   TERCET_FIELDS(guests)
 };
 
-// From a gateway, from format 3 on: its last kDeafAfterBeats heartbeats have had no answer, so it
+// From a gateway: its last kDeafAfterBeats heartbeats have had no answer, so it
 // falls silent. It has been of no use to its guests since the first of them.
 struct Deaf {
   TERCET_FIELDS()
@@ -105,7 +105,7 @@ struct Quiesce {
   TERCET_FIELDS(guest, epoch)
 };
 
-// From format 3 on. From a gateway: it has seen the planned move that begins this epoch, and no
+// From a gateway: it has seen the planned move that begins this epoch, and no
 // client of the guest waits for it any more. The leader passes that on to the new gateway.
 struct LetGo {
   GuestId guest;
@@ -114,7 +114,7 @@ struct LetGo {
   TERCET_FIELDS(guest, epoch)
 };
 
-// From format 3 on. To a gateway that was cut off from these hosts, every second: ping them.
+// To a gateway that was cut off from these hosts, every second: ping them.
 // From that gateway: each has answered since it was last asked.
 struct PingHosts {
   std::vector<Member> hosts;
@@ -142,7 +142,7 @@ struct Echo {
   Store::Revision term = 0;  // Of its election, or zero. A new term begins with no reports.
   bool registered = false;   // The controller has seen this very process's record.
   bool behind = false;       // The node should have seen a change in etcd by now.
-  uint8_t format = number_of(Format::kFirst);  // The cluster's.
+  uint8_t format = number_of(kOldestFormat);  // The cluster's.
 
   TERCET_FIELDS(term, registered, behind, format)
 };

@@ -92,7 +92,7 @@ struct PulseRecord {
 
 // Every node knows this format. It never falls.
 struct FormatRecord {
-  uint8_t number = number_of(Format::kFirst);
+  uint8_t number = number_of(kOldestFormat);
 
   TERCET_FIELDS(number)
 };
@@ -124,7 +124,9 @@ struct GuestRecord {
   std::vector<uint64_t> upgrade_nonces;
   // What its disks had at a rebuild, if all of its seats answered then.
   std::optional<Lineage> rebuilt_from;
-  std::string key_seed;  // Secret, in hex: see GuestReport::key_seed. It is set from format 3.
+  // GuestSpec::inherited_key_seed, for a guest that was restored when specs had no such field. Only
+  // the last release sets it.
+  std::string key_seed;
   uint64_t spec_checksum = 0;
 
   TERCET_FIELDS(spec_checksum, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway,

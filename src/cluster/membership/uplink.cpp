@@ -153,8 +153,9 @@ void Uplink::receive(uint64_t from, const FromController& message) {
 }
 
 void Uplink::hear(const Echo& echo) {
-  if (!context_.check_format(echo.format)) return;
-  cluster_format_ = Format{echo.format};
+  const uint8_t format = cluster_format_from(echo.format);
+  if (!context_.check_format(format)) return;
+  cluster_format_ = Format{format};
   beats_without_leader_ = 0;
   context_.on_leader(leader()->address(), echo.term);
   if (echo.behind) followed_.refresh();

@@ -96,7 +96,7 @@ class Uplink {
   Store::Revision registered_at_ = 0;
   Store::Revision accepted_in_ = 0;  // The leader's term.
   bool leaving_ = false;
-  Format cluster_format_ = Format::kFirst;
+  Format cluster_format_ = kOldestFormat;
   int beats_without_leader_ = 0;
   std::map<uint64_t, std::unique_ptr<ControllerLink>> links_;  // By the controller's incarnation.
   Mirror controllers_;

@@ -207,7 +207,7 @@ class Decoder {
 
   void get(Format& format) {
     const auto number = take<uint8_t>();
-    if (!known_formats().contains(number)) reject();
+    if (!is_readable_format(number)) reject();
     format_ = format = Format{number};
   }
   template <Format First, class T>

@@ -11,11 +11,16 @@ namespace tercet {
 // As a field of a struct, it says how the fields after it are encoded, down to any depth. Decoding
 // refuses one that this program does not know.
 enum class Format : uint8_t {
+  // These two no longer run, but they still label data. A log's first entry is of kFirst, as are
+  // reports on a log that has no other. A guest's settings keep the format of their deployment.
   kFirst = 1,
-  kSecond,  // Replicas count their guest's crashes, and random bytes cost more.
-  kThird,   // docs/rolling-upgrades.md lists what it added.
-  kFourth,  // Likewise.
+  kSecond,
+  kThird,
+  kFourth,  // docs/rolling-upgrades.md lists what it added.
 };
+
+// The oldest in which a cluster and its replicas run.
+constexpr Format kOldestFormat = Format::kThird;
 
 // Plain numbers, since they may be those of a later release.
 struct FormatRange {
@@ -26,9 +31,25 @@ struct FormatRange {
   TERCET_FIELDS(oldest, newest)
 };
 
+// Those that run.
 FormatRange known_formats();
 
 constexpr uint8_t number_of(Format format) { return static_cast<uint8_t>(format); }
+
+inline bool is_readable_format(uint8_t number) {
+  return number >= number_of(Format::kFirst) && number <= known_formats().newest;
+}
+
+// The last release calls a cluster's format kFirst while its etcd is new, or is being rebuilt.
+constexpr uint8_t cluster_format_from(uint8_t number) {
+  return number == number_of(Format::kFirst) ? number_of(kOldestFormat) : number;
+}
+
+// Ends the error for a cluster or a disk of a format that no longer runs.
+constexpr const char* kMigrationStep =
+    "run the last release (377a8be6) on every node first, until `tercet status --json` shows "
+    "format 3 for every guest and `tercet backup --all` has succeeded. See "
+    "docs/rolling-upgrades.md";
 
 // A field that earlier formats lack. They leave it out, and read it as T{}.
 template <Format First, class T>

@@ -13,6 +13,35 @@ struct Rule {
   constexpr bool operator()(Format format) const { return format >= first; }
 };
 
+// A replica's state can be of this format.
+constexpr Rule runs{kOldestFormat};
+
+// Asked of entries, and of reports on them. A log's first entry is of Format::kFirst.
+
+// An entry's MAC withstands an epoch that is given out twice.
+constexpr Rule conceals_entry_tags{Format::kThird};
+constexpr Rule parks_batches{Format::kThird};
+constexpr Rule reports_acknowledgements{Format::kThird};
+
+// Asked of a guest's settings. One that was deployed before format 3 keeps the costs and the host
+// calls that its program was started with, until its next upgrade.
+
+constexpr Rule charges_random_bytes_in_full{Format::kSecond};
+// A branch pays for the values that it moves.
+constexpr Rule charges_for_moves{Format::kThird};
+// A reply may have Idempotent-Replayed.
+constexpr Rule allows_replayed_header{Format::kThird};
+// A process remembers that its server has blocked for a request.
+constexpr Rule remembers_blocking{Format::kThird};
+// A server that only polls its sockets loses no result of a call by that.
+constexpr Rule keeps_results_for_polls{Format::kThird};
+// A server that has read one byte of a request, and closes its connection, is given it again.
+constexpr Rule redelivers_barely_read_requests{Format::kThird};
+// A spec keeps the origins that its upgrades took away.
+constexpr Rule keeps_former_origins{Format::kThird};
+
+// What format 4 added.
+
 // Entries say when outputs were held, and a guest with an open call does not count that time.
 constexpr Rule marks_held_spans{Format::kFourth};
 // Requests wait while a guest is near its limit of open calls or of open requests.
@@ -26,12 +55,8 @@ constexpr Rule upgrades_by_stated_steps{Format::kFourth};
 // A crash is undone though the guest has taken results since the request, and it gets those again.
 constexpr Rule redelivers_results{Format::kFourth};
 
-// A request that a gateway passes on to another names the callers' token that was checked.
-constexpr Rule relays_checked_token{Format::kThird};
 // Nodes tell the controllers of hosts that they cannot reach, and of a leader that answers late.
 constexpr Rule reports_broken_paths{Format::kFourth};
-// An input's key names that token too, and gateways log the tokens that they check.
-constexpr Rule logs_checked_tokens{Format::kThird};
 // An input has a CallerIdentity, former tokens are in the key table, and a spec has KeyHeaders.
 constexpr Rule identifies_callers{Format::kFourth};
 // No idempotency key is forgotten within its lifetime. A full guest refuses new ones.

@@ -109,7 +109,7 @@ Result<> from_value(const Value& from, T& into) {
   } else if constexpr (Enumeration<T>) {
     std::underlying_type_t<T> number{};
     TERCET_TRY(from_value(from, number));
-    if (std::same_as<T, Format> && !known_formats().contains(number)) {
+    if (std::same_as<T, Format> && !is_readable_format(number)) {
       return fail("format {} is not one that this release knows", number);
     }
     into = static_cast<T>(number);

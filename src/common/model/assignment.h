@@ -57,8 +57,7 @@ struct SavedMark {
   TERCET_FIELDS(epoch, index)
 };
 
-// What the controller tells an epoch's gateway of how the guest came to it. It is set from
-// format 3.
+// What the controller tells an epoch's gateway of how the guest came to it.
 struct Takeover {
   // No host or tenant can have brought it about, so the guest's debt does not grow by it.
   bool is_excused = false;
@@ -109,14 +108,14 @@ struct Assignment {
   // a recovery takes them for empty disks.
   std::vector<HostId> forgotten;
   // Every node knows it, so the log and the state may use it.
-  Format format = Format::kFirst;
+  Format format = kOldestFormat;
   Takeover takeover;
   // The `named_in` of a learner that other guests' learners are waiting for. It takes its seat as
-  // soon as it is ready, although the leaver may yet recover. It is set from format 3.
+  // soon as it is ready, although the leaver may yet recover.
   uint64_t hurried_learner = 0;
-  // A second standby, beside the first or the learner. It is set from format 3.
+  // A second standby, beside the first or the learner.
   std::optional<Learner> reserve;
-  std::vector<KnownToken> known_tokens;    // It is set from format 3.
+  std::vector<KnownToken> known_tokens;
   std::vector<ArchiverAddress> archivers;  // None if the guest is not archived. From format 4.
 
   std::vector<HostId> seat_hosts() const {
@@ -194,7 +193,7 @@ struct GuestCounters {
 
 // A gateway's view of one of its guests. It states facts, not events, so any may be lost.
 struct GuestReport {
-  Format format = Format::kFirst;  // The log's.
+  Format format = kOldestFormat;  // The log's.
   GuestId guest;
   uint64_t version = 0;  // Of the assignment that this speaks of.
   GuestState state = GuestState::kRecovering;
@@ -242,9 +241,7 @@ struct GuestReport {
   // The gateway can build no replica, and the seat that is left has all that it can be given. So
   // a recovery that is forced loses nothing that this gateway could have kept.
   Since<Format::kThird, bool> is_stranded;
-  // The secret of its keys, by the word of two seats, if it was restored in a format whose
-  // settings had no place for that. See KnownToken::print.
-  Since<Format::kThird, Bytes> key_seed;
+  Since<Format::kThird, Bytes> unused;  // Format 3 has a field here.
   Since<Format::kFourth, ArchiveReport> archive;
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby,
@@ -252,7 +249,7 @@ struct GuestReport {
                 straggler_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
                 settled_upgrade, crashes, data_fill, has_saved_tokens, key_fill_percent, saved,
                 is_handed_over, upgraded_at, has_acknowledged, reserve, is_slow_to_repeat,
-                is_stranded, key_seed, archive)
+                is_stranded, unused, archive)
 };
 
 }  // namespace tercet

@@ -93,7 +93,7 @@ struct CallResult {
 // An input's batch and its place in that batch, as one number that sorts in delivery order.
 using InputId = uint64_t;
 
-// From Format::kThird on, a halted guest keeps its requests for the program that revives it. With
+// A halted guest keeps its requests for the program that revives it. With
 // this its gateway says that one of them has had no 202 and will get none, so it may get 503.
 struct Dismissal {
   static constexpr InputId kWholeBatch = 0;  // Every request of the batch that it ends.
@@ -103,7 +103,7 @@ struct Dismissal {
   TERCET_FIELDS(request)
 };
 
-// From Format::kThird on, a gateway says that it checks this callers' token, or has done so. A
+// A gateway says that it checks this callers' token, or has done so. A
 // replica could not tell from its settings, which change outside the log. See CheckedKey.
 struct CheckedToken {
   ByteView hash;  // And perhaps its print.

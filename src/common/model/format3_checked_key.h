@@ -6,13 +6,7 @@
 // Earlier formats recorded an unchecked token by a fingerprint of its header, which a replica
 // cannot make from that hash. So if the guest may have such records, the gateway appends that
 // print.
-//
-// A guest that was restored in an earlier format has that print's secret in its state alone. So a
-// replica that refuses a key with no print tells the secret in its 422. The gateway keeps it, and
-// has the client try again. That is needed only until the guest's record in etcd has the secret.
 #pragma once
-
-#include <optional>
 
 #include "common/base/bytes.h"
 #include "common/base/hash.h"
@@ -21,16 +15,6 @@
 
 namespace tercet {
 
-// What such a 422 tells.
-struct ToldSeed {
-  Bytes own_seed;  // See first_key_seed(). No other guest's hosts could name it.
-  Bytes inherited_seed;
-
-  // No guest may send that header, and no gateway passes it on.
-  Bytes as_header() const;
-  static std::optional<ToldSeed> in(const Reply& reply);
-};
-
 struct CheckedKey {
   static constexpr size_t kHashSize = 32, kPrintSize = 8;
 
@@ -38,7 +22,7 @@ struct CheckedKey {
   ByteView token;  // Its hash, and perhaps its print. Empty unless the gateway has checked one.
 
   // Of the Authorization in `headers`. Empty if the guest needs none, or a gateway cannot make it.
-  static Bytes print_of(const GuestSpec& spec, ByteView headers, ByteView told_seed = {});
+  static Bytes print_of(const GuestSpec& spec, ByteView headers);
   static bool lacks_token(const ClientInput& input) {
     return !input.caller && !input.key.empty() && split(input.key).token.empty();
   }

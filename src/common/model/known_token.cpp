@@ -63,13 +63,10 @@ Result<> check_room_for_token(const std::string& hash, const std::vector<KnownTo
       known.size());
 }
 
-bool note_text_of_token(const GuestSpec& spec, ByteView text, std::vector<KnownToken>& known,
-                        ByteView told_seed) {
-  if (text.empty()) return false;
-  const Bytes print =
-      CheckedKey::print_of(spec, "Authorization: Bearer " + Bytes(text) + "\r\n", told_seed);
+void note_text_of_token(const GuestSpec& spec, ByteView text, std::vector<KnownToken>& known) {
+  if (text.empty()) return;
+  const Bytes print = CheckedKey::print_of(spec, "Authorization: Bearer " + Bytes(text) + "\r\n");
   if (!print.empty()) note({to_hex(sha256(text)), to_hex(print)}, known);
-  return !print.empty();
 }
 
 }  // namespace tercet

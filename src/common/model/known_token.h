@@ -39,9 +39,7 @@ void note_former_token(const GuestSpec& spec, const std::string& hash,
 // Refuses a token that would push another out of the queue. A guest can always be closed or opened.
 Result<> check_room_for_token(const std::string& hash, const std::vector<KnownToken>& known,
                               Format format);
-// The controller sees a token's text only when a tenant gives it, and stores none. False if no
-// print can be made, or none is needed. `told_seed` is as in CheckedKey::print_of().
-bool note_text_of_token(const GuestSpec& spec, ByteView text, std::vector<KnownToken>& known,
-                        ByteView told_seed = {});
+// The controller sees a token's text only when a tenant gives it, and stores none.
+void note_text_of_token(const GuestSpec& spec, ByteView text, std::vector<KnownToken>& known);
 
 }  // namespace tercet

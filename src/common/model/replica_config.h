@@ -48,16 +48,13 @@ struct ReplicaConfig {
   std::vector<HostId> seats;  // So that the disks alone say where a guest lives.
   bool suspended = false;     // Some host has a later replica than etcd knows of: serve nothing.
   std::string seal;           // See controller/core/seal.h.
-  Format format = Format::kFirst;  // The assignment's. It is neither sealed nor written to a disk.
+  Format format = kOldestFormat;  // The assignment's. It is neither sealed nor written to a disk.
 
-  // So it was written in format 3 or later: see controller/core/seal.h.
-  bool has_two_half_seals() const { return seal.size() > kDigitsInAHalfSeal; }
   // Such settings would have the host delete a module that the replica runs, or that its log may
-  // call for. A leader of an earlier format keeps no count of the upgrades that were undone.
+  // call for.
   bool forgets_an_upgrade_of(const ReplicaConfig& earlier) const {
     if (lineage.forced_recoveries != earlier.lineage.forced_recoveries) return false;
-    return spec.revision < earlier.spec.revision ||
-           (earlier.has_two_half_seals() && !knows_upgrades_of(spec, earlier.spec));
+    return spec.revision < earlier.spec.revision || !knows_upgrades_of(spec, earlier.spec);
   }
   // Whether a replica that has served under `earlier` may serve under this.
   bool follows(const ReplicaConfig& earlier) const {

@@ -25,7 +25,7 @@ struct KeyHeaders {
 
 // GuestSpec explains the members.
 struct Revision {
-  Format format = Format::kFirst;
+  Format format = kOldestFormat;
   uint64_t number = 0;  // Zero for what was deployed. An upgrade that fails uses one up.
   std::string module;
   uint64_t program_size = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "common/base/format_rules.h"
+
 namespace tercet {
 namespace {
 
@@ -70,7 +72,7 @@ GuestSpec revised(GuestSpec spec, const Revision& revision) {
 
 GuestSpec upgraded(const GuestSpec& spec, const Revision& revision, VirtualTime at) {
   GuestSpec next = revised(spec, revision);
-  if (revision.format < Format::kThird) return next;
+  if (!format_rules::keeps_former_origins(revision.format)) return next;
   if (next.idempotent_origins != spec.idempotent_origins) next.idempotent_since = {at};
   std::vector<FormerOrigin>& former = next.former_calls.value;
   if (former.size() > kOlderOrigins) former.resize(kOlderOrigins);

@@ -90,7 +90,7 @@ struct GuestSpec {
   static constexpr uint32_t kUsualBandwidthMib = 16;
 
   // The cluster's, when the guest was deployed or last upgraded. It fixes its clock's costs.
-  Format format = Format::kFirst;
+  Format format = kOldestFormat;
   GuestId id;
   std::string name;
   std::string tenant;

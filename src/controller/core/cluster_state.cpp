@@ -63,22 +63,13 @@ Lineage lineage_after(const GuestRecord& record, const Assignment& next) {
   return lineage;
 }
 
-// As among its KnownTokens, the first few stay.
-void keep_unprinted(ByteView token, Guest& guest) {
-  std::vector<Bytes>& tokens = guest.unprinted_tokens;
-  if (std::ranges::count(tokens, token) > 0) return;
-  if (tokens.size() == KnownToken::kMost) tokens.erase(tokens.begin() + KnownToken::kMostFirsts);
-  tokens.emplace_back(token);
-}
-
 ConfigRecord replica_config_of(const GuestRecord& record, const HostId& host, ByteView seal_key,
                                ByteView spec_hash) {
   const Assignment& assignment = record.assignment;
   ReplicaConfig config{record.spec,        assignment.epoch, assignment.version,
                        record.epoch_nonce, record.lineage,   assignment.seat_hosts(),
                        record.suspended};
-  config.seal =
-      seal_of(seal_key, host, config, spec_hash, assignment.format, assignment.known_tokens);
+  config.seal = seal_of(seal_key, host, config, spec_hash, assignment.known_tokens);
   const bool names_format = format_rules::encrypts_at_rest(assignment.format);
   return {std::move(config), record.spec_checksum,
           names_format ? number_of(assignment.format) : uint8_t{0}};
@@ -90,7 +81,8 @@ ClusterState::ClusterState(const Context& context, const Mirror& mirror, CommitC
     : context_(context), chain_(chain) {
   auto format = context.read<FormatRecord>(mirror.get(keys::kFormat));
   const bool is_format_damaged = format.is_damaged();
-  format_ = Format{std::move(format).if_sound().value_or(FormatRecord{}).number};
+  format_ =
+      Format{cluster_format_from(std::move(format).if_sound().value_or(FormatRecord{}).number)};
   for (const Store::Item& item : mirror.under(keys::kDrains)) {
     draining_.insert({item.key.substr(keys::kDrains.size())});
   }
@@ -281,28 +273,12 @@ void ClusterState::revise(GuestRecord record, Assignment assignment, ByteView to
   }
   // Or its hosts would take this etcd for an old one.
   note_ended_upgrade(record.spec, last_ended_upgrade(guest.record.spec));
-  if (assignment.format >= Format::kThird) {
-    const bool is_printed =
-        note_text_of_token(record.spec, token, assignment.known_tokens, from_hex(record.key_seed));
-    if (!is_printed && !token.empty() && !record.spec.origin.empty()) keep_unprinted(token, guest);
-    note_change_of_tokens(guest.record.spec, record.spec, assignment.known_tokens);
-  }
+  GuestSpec seeded = record.spec;
+  if (!record.key_seed.empty()) seeded.inherited_key_seed = {record.key_seed};
+  note_text_of_token(seeded, token, assignment.known_tokens);
+  note_change_of_tokens(guest.record.spec, record.spec, assignment.known_tokens);
   index_modules(guest.record.spec, false);
   index_modules(record.spec, true);
-  advance(guest, std::move(record), std::move(assignment));
-}
-
-void ClusterState::note_key_seed(GuestId id) {
-  Guest& guest = guests_.at(id);
-  if (!guest.report || guest.report->key_seed.value.empty() || !guest.record.key_seed.empty())
-    return;
-  const Bytes seed = guest.report->key_seed.value;
-  GuestRecord record = guest.record;
-  record.key_seed = to_hex(seed);
-  Assignment assignment = record.assignment;
-  for (const Bytes& token : std::exchange(guest.unprinted_tokens, {})) {
-    note_text_of_token(record.spec, token, assignment.known_tokens, seed);
-  }
   advance(guest, std::move(record), std::move(assignment));
 }
 
@@ -392,15 +368,13 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
     guest.standby = {.since = context_.loop.now()};
   }
   if (assignment.epoch != record.assignment.epoch) {
-    if (assignment.format >= Format::kThird) {
-      assignment.takeover = takeover;
-      if (!assignment.forced) assignment.takeover.saved = guest.saved();
-      if (guest.ladder) {
-        assignment.takeover.slips = guest.ladder->slips;
-        assignment.takeover.slip_debt = std::max(0ns, guest.ladder->paid_at - context_.loop.now());
-        assignment.takeover.straggler_debt =
-            std::max(0ns, guest.ladder->stragglers_paid_at - context_.loop.now());
-      }
+    assignment.takeover = takeover;
+    if (!assignment.forced) assignment.takeover.saved = guest.saved();
+    if (guest.ladder) {
+      assignment.takeover.slips = guest.ladder->slips;
+      assignment.takeover.slip_debt = std::max(0ns, guest.ladder->paid_at - context_.loop.now());
+      assignment.takeover.straggler_debt =
+          std::max(0ns, guest.ladder->stragglers_paid_at - context_.loop.now());
     }
     record.epoch_nonce = draw_nonce();
     record.rebuilds_before_epoch = record.rebuilds;

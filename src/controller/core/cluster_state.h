@@ -75,8 +75,6 @@ class ClusterState {
   // For a record whose spec has changed. Hosts and the gateway are told. `token` is the text of a
   // callers' token that came with the change.
   void revise(cluster::GuestRecord record, Assignment assignment, ByteView token = {});
-  // Records the one that its gateway reports, and makes the prints that have waited for that.
-  void note_key_seed(GuestId id);
   // Empties the guest's queue of callers' tokens, if its gateway reports that the log has them.
   void forget_saved_tokens(GuestId id);
   // Either way the guest begins a new epoch.

@@ -98,7 +98,8 @@ void Controller::follow(const std::vector<Store::Item>& changes) {
 void Controller::follow_format(const Store::Item& item) {
   auto reading = context_.read<FormatRecord>(item);
   if (reading.is_damaged()) return;  // The leader writes it again.
-  const uint8_t format = std::move(reading).if_sound().value_or(FormatRecord{}).number;
+  const uint8_t format =
+      cluster_format_from(std::move(reading).if_sound().value_or(FormatRecord{}).number);
   detector_.set_format(format);
   is_fit_ = context_.check_format(format);
 }

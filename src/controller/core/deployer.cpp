@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "controller/core/fair_share.h"
 #include "controller/core/spec_check.h"
@@ -36,8 +37,9 @@ bool is_uncounted(const Guest& guest) { return !has_raised_limits(guest.record.s
 // gateway gives no more once it reports the halt, but it knows only of its own epoch.
 bool may_hold_inputs(const Guest& guest) {
   const GuestReport& report = *guest.report;
-  const bool may_have_acknowledged = report.format >= Format::kThird ? report.has_acknowledged.value
-                                                                     : report.counters.requests > 0;
+  const bool may_have_acknowledged = format_rules::reports_acknowledgements(report.format)
+                                         ? report.has_acknowledged.value
+                                         : report.counters.requests > 0;
   return may_have_acknowledged || guest.assignment().epoch > Epoch{1} ||
          !guest.record.spec.origin.empty() || guest.record.spec.revision > 0;
 }
@@ -419,7 +421,7 @@ void Deployer::seat(const std::string& name) {
     return deliver(pending, assignment.seat_hosts());
   if (!modules_.are_on_hosts() && !modules_.has(spec.module))
     return finish(name, refuse(Kind::kNotYet, "a rebuild has lowered the format: try again"));
-  if (!spec.origin.empty() && state_.format() >= Format::kThird)
+  if (!spec.origin.empty())
     note_text_of_token(spec, deployment.caller_token, assignment.known_tokens);
   if (const Guest* replaced = state_.find(name)) tenancy_.stopper.remove(*replaced);
   const Guest& guest = state_.add(std::move(spec), std::move(assignment), deployment.gateway,

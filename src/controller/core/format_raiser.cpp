@@ -17,7 +17,7 @@ FormatRaiser::FormatRaiser(const Context& context, const Mirror& mirror, Cluster
 void FormatRaiser::tick() {
   if (may_await_old_hosts()) {
     // A new host may have joined first. No guest has used what it raised the format to.
-    if (state_.format() > Format::kFirst && rebuilder_.is_open()) state_.set_format(Format::kFirst);
+    if (state_.format() > kOldestFormat && rebuilder_.is_open()) state_.set_format(kOldestFormat);
     return;
   }
   if (context_.loop.now() >= next_look_) raise_now();
@@ -66,7 +66,7 @@ Format FormatRaiser::newest_known_to_all() const {
 // An old copy of etcd may list a node that was retired before the format rose. A gateway has
 // checked each entry of the log that it reports on, so no host can make this up.
 Format FormatRaiser::newest_in_a_log() const {
-  Format newest = Format::kFirst;
+  Format newest = kOldestFormat;
   for (const auto& [id, guest] : state_.guests()) {
     if (guest.report) newest = std::max(newest, guest.report->format);
   }

@@ -126,7 +126,7 @@ void GatewayReconciler::finish_overdue_moves() {
 
 // A gateway with no guest has no link to any host, so nothing else would show that it is mended.
 void GatewayReconciler::ask_those_cut_off() {
-  if (context_.loop.now() < ask_at_ || state_.format() < Format::kThird) return;
+  if (context_.loop.now() < ask_at_) return;
   ask_at_ = context_.loop.now() + timings::kReachPeriod;
   for (const auto& [id, hosts] : missed_) {
     const cluster::PingHosts question{hosts_to_reach(id)};

@@ -138,8 +138,7 @@ void KeptSpecs::catch_up(const Guest& guest, ReplicaConfig config) {
   if (is_later(config.spec, guest.record)) restore(guest, std::move(config.spec));
 
   // Its host waits until etcd tells of all its upgrades, if only to say that they are over.
-  if (!config.has_two_half_seals() || kept.revision > guest.record.spec.revision ||
-      knows_upgrades_of(guest.record.spec, kept)) {
+  if (kept.revision > guest.record.spec.revision || knows_upgrades_of(guest.record.spec, kept)) {
     return;
   }
   if (is_open && !has_not_begun(kept, guest)) {
@@ -174,12 +173,10 @@ bool KeptSpecs::shows_that_it_may_have_begun(const HostId& host, const GuestSpec
                      witnesses_.at(host).modules_of_upgrades.contains(next.module));
 }
 
-// An upgrade whose module is nowhere has not begun, and never could. A rebuild of an earlier format
-// left no count of one that it dropped. One seat's word displaces no order that etcd has.
+// An upgrade whose module is nowhere has not begun, and never could.
+// One seat's word displaces no order that etcd has.
 bool KeptSpecs::may_go_on(const ReplicaConfig& config, const Guest& guest) {
   const GuestSpec& spec = config.spec;
-  if (!config.has_two_half_seals() && guest.record.lineage.swaps >= config.lineage.swaps + kLeap)
-    return false;
   const std::vector<HostId> seats = guest.assignment().seat_hosts();
   const auto has_order = [&](const HostId& seat) { return find_order(seat, spec) != nullptr; };
   if (guest.record.spec.upgrade && std::ranges::count_if(seats, has_order) < quorum_of(guest))

@@ -219,7 +219,6 @@ void Leader::take_reports(const Hello& from, const Reports& reports, RealTime ma
   for (const GuestId id : reported) gateways_.review(*state_.find(id));
   seats_.review(reported);
   for (const GuestId id : reported) upgrader_.review(id);
-  for (const GuestId id : reported) state_.note_key_seed(id);
   for (const GuestId id : reported) state_.forget_saved_tokens(id);
   waiters_.poll();
 }

@@ -60,7 +60,7 @@ void Quarantine::take_survey(const Store::Listing& placements) {
     const std::optional<GuestSpec> spec = spec_named(config->spec_checksum, stored->value);
     if (!spec || !guests.contains(spec->name)) continue;
     config->spec = *spec;
-    if (how_sealed(context_.seal_key, host, *config) != SealCovers::kWhole) continue;
+    if (!is_wholly_sealed(context_.seal_key, host, *config)) continue;
     QuarantinedGuest& guest = guests.at(spec->name);
     if (guest.config && guest.config->version >= config->version) continue;
     guest.spec = *spec;

@@ -111,7 +111,6 @@ void Rebuilder::weigh(Round& round) {
       context_.log(
           fmt::format("what {} says of guest {} is false: it counts as lost", host, guest));
     }
-    testimony.is_proven |= testimony.sole_witness && round.order.forced.contains(guest);
     if (!testimony.is_proven) continue;
     const GuestSpec& spec = newest_config(testimony.holdings).spec;
     round.namesakes[spec.name].push_back({guest, spec.born});
@@ -175,13 +174,6 @@ void Rebuilder::expect_another_round(const RebuildReport& report) {
 
 Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
   const Testimony& testimony = round.guests.at(guest);
-  if (!testimony.is_proven && testimony.sole_witness) {
-    return fail(
-        "only {0} has its last settings, and no seal covers them. They differ from the other "
-        "disks' in {1}. If that change was made, and you trust {0}, `tercet rebuild --force {2}` "
-        "takes them. If you doubt {0}, add --lost {0}",
-        *testimony.sole_witness, fmt::join(testimony.unattested, ", "), guest);
-  }
   std::set<HostId> lost = round.order.lost;
   lost.insert(testimony.discredited.begin(), testimony.discredited.end());
   const Evidence evidence{testimony.holdings, round.answered, lost};

@@ -43,8 +43,7 @@ struct Deployment {
   std::vector<HostId> on;               // Empty to let the controller choose,
   std::optional<GatewayId> gateway;     // and likewise.
   std::shared_ptr<const Bytes> origin;  // For a restore, the backup's state. It is checked too.
-  Format least_format =
-      Format::kFirst;        // That the cluster must have for that state and the module.
+  Format least_format = kOldestFormat;  // That the cluster must have for that state and the module.
   Actor by;                  // The operator is held to no quota but a tenant's number of guests.
   std::string caller_token;  // The text of a new one. It is not stored.
 };
@@ -71,8 +70,8 @@ struct UpgradeOrder {
   Upgrade upgrade;  // The controller fills in its number and, with `wasm`, its module.
   Bytes wasm;       // Empty to keep the module. The caller has checked that it loads.
   Actor by;
-  std::string caller_token;              // The text of a new one. It is not stored.
-  Format least_format = Format::kFirst;  // That the cluster must have for the module.
+  std::string caller_token;             // The text of a new one. It is not stored.
+  Format least_format = kOldestFormat;  // That the cluster must have for the module.
 };
 
 // To the token of a tenant, or of a guest's callers. At most two work at a time.
@@ -190,7 +189,7 @@ struct GuestStatus {
   bool slowed = false;
   Duration slip_debt{};
   GuestYields yields;
-  Format format = Format::kFirst;  // Of its log.
+  Format format = kOldestFormat;  // Of its log.
   uint8_t key_fill_percent = 0;
   uint64_t crashes = 0;
   DataFill data_fill;
@@ -227,7 +226,7 @@ struct Status {
   // Guests with a seat that no host could take over now. Above zero, the cluster lacks spare room.
   uint32_t guests_without_spare = 0;
   Duration etcd_silence{};  // See CommitChain::silence().
-  Format format = Format::kFirst;
+  Format format = kOldestFormat;
   uint32_t spare_machines = 0;  // See placement::SpareRoom.
   uint32_t spare_zones = 0;
   uint32_t zones = 0;

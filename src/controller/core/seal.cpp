@@ -23,9 +23,8 @@ Bytes first_half(ByteView key, ByteView place) { return half_of(keyed_hash(key, 
 }  // namespace
 
 Bytes seal_of(ByteView key, const HostId& host, const ReplicaConfig& config, ByteView spec_hash,
-              Format format, const std::vector<KnownToken>& tokens) {
+              const std::vector<KnownToken>& tokens) {
   const Bytes place = place_of(host, KeptReplica::under(config));
-  if (format < Format::kThird) return half_of(key, place);
   const Bytes rest = encode(config.epoch_nonce, config.seats, config.suspended, spec_hash);
   const Bytes carried = tokens.empty() ? Bytes() : to_hex(encode(tokens));
   return first_half(key, place) + half_of(keyed_hash(key, "whole"), place + rest + carried) +
@@ -41,15 +40,12 @@ std::vector<KnownToken> tokens_in(const ReplicaConfig& config) {
 }
 
 bool is_sealed(ByteView key, const HostId& host, const KeptReplica& replica) {
-  const Bytes place = place_of(host, replica);
-  return replica.seal == half_of(key, place) || replica.seal.starts_with(first_half(key, place));
+  return replica.seal.starts_with(first_half(key, place_of(host, replica)));
 }
 
-SealCovers how_sealed(ByteView key, const HostId& host, const ReplicaConfig& config) {
-  if (config.seal == seal_of(key, host, config, {}, Format::kFirst)) return SealCovers::kPlaceOnly;
-  const Bytes whole = seal_of(key, host, config, sha256(cluster::stored_spec(config.spec)),
-                              Format::kThird, tokens_in(config));
-  return config.seal == whole ? SealCovers::kWhole : SealCovers::kNothing;
+bool is_wholly_sealed(ByteView key, const HostId& host, const ReplicaConfig& config) {
+  return config.seal ==
+         seal_of(key, host, config, sha256(cluster::stored_spec(config.spec)), tokens_in(config));
 }
 
 }  // namespace tercet::controller

@@ -3,8 +3,7 @@
 // hands back. A host can then claim only what it was once told.
 //
 // A seal's first half covers the config's place in its guest's history, which is all that a report
-// of kept replicas holds. Since format 3 a second half covers the rest: the settings and the seats.
-// The first half then differs too, so that the second cannot be left off.
+// of kept replicas holds. A second half covers the rest: the settings and the seats.
 //
 // Behind the two, and covered by the second, come the guest's KnownTokens. Only a rebuild reads
 // them. They are not in the settings, since those of an older guest can have no new field.
@@ -16,14 +15,12 @@
 
 namespace tercet::controller {
 
-enum class SealCovers { kNothing, kPlaceOnly, kWhole };
-
 // `spec_hash` is the SHA-256 of the config's encoded spec.
 Bytes seal_of(ByteView key, const HostId& host, const ReplicaConfig& config, ByteView spec_hash,
-              Format format, const std::vector<KnownToken>& tokens = {});
+              const std::vector<KnownToken>& tokens = {});
 // What its seal says, be that true or not.
 std::vector<KnownToken> tokens_in(const ReplicaConfig& config);
 bool is_sealed(ByteView key, const HostId& host, const KeptReplica& replica);
-SealCovers how_sealed(ByteView key, const HostId& host, const ReplicaConfig& config);
+bool is_wholly_sealed(ByteView key, const HostId& host, const ReplicaConfig& config);
 
 }  // namespace tercet::controller

@@ -344,7 +344,6 @@ void SeatReconciler::hurry_learners_ahead_of(const Guest& guest, const SeatNeed&
     const Guest& ahead = *state_.find(id);
     const std::optional<Learner>& learner = ahead.assignment().learner;
     if (!learner || learner->replaces != wanted.seat ||
-        ahead.assignment().format < Format::kThird ||
         ahead.assignment().hurried_learner == learner->named_in) {
       continue;
     }

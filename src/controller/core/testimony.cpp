@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <ranges>
 #include <tuple>
 
 #include "common/base/codec.h"
@@ -13,7 +12,7 @@ namespace tercet::controller {
 namespace {
 
 using Holdings = std::map<HostId, Holding>;
-using Seals = std::map<HostId, SealCovers>;
+using Seals = std::set<HostId>;  // The hosts whose replica configs bear true ones.
 
 // An old copy of etcd hands out high epochs for a lineage that has been left behind.
 auto age_of(const ReplicaConfig& config) {
@@ -31,7 +30,7 @@ auto identity_of(const GuestSpec& spec) {
   return std::tie(spec.name, spec.tenant, spec.host_name, spec.seed, spec.born);
 }
 
-// Without a whole seal, settings are only as new as the second newest disk that has them.
+// Without a seal, settings are only as new as the second newest disk that has them.
 std::optional<ReplicaConfig> newest_attested(const Holdings& holdings, const Seals& seals) {
   std::map<Bytes, std::vector<const ReplicaConfig*>> by_spec;
   const ReplicaConfig* newest = nullptr;
@@ -40,7 +39,7 @@ std::optional<ReplicaConfig> newest_attested(const Holdings& holdings, const Sea
   };
   for (const auto& [host, holding] : holdings) {
     by_spec[encode(holding.config.spec)].push_back(&holding.config);
-    if (seals.at(host) == SealCovers::kWhole) consider(&holding.config);
+    if (seals.contains(host)) consider(&holding.config);
   }
   for (auto& [spec, configs] : by_spec) {
     std::ranges::sort(configs, std::greater(), [](const auto* each) { return age_of(*each); });
@@ -54,72 +53,11 @@ std::vector<KnownToken> attested_tokens(const Holdings& holdings, const Seals& s
   for (const auto& [host, holding] : holdings) {
     const std::vector<KnownToken> tokens = tokens_in(holding.config);
     const auto agrees = [&](const auto& other) { return tokens_in(other.second.config) == tokens; };
-    const bool is_attested =
-        seals.at(host) == SealCovers::kWhole || std::ranges::count_if(holdings, agrees) > 1;
+    const bool is_attested = seals.contains(host) || std::ranges::count_if(holdings, agrees) > 1;
     if (!tokens.empty() && is_attested && (!newest || age_of(holding.config) > age_of(*newest)))
       newest = &holding.config;
   }
   return newest ? tokens_in(*newest) : std::vector<KnownToken>{};
-}
-
-struct SoleWitness {
-  HostId host;
-  ReplicaConfig config;
-  ReplicaConfig before;  // The newest that another disk has.
-};
-
-// An older seal still proves that a later config existed. If a single seat has it, both others have
-// missed it. To go by those would bring back a revoked token.
-std::optional<SoleWitness> heard_by_one_seat(const Holdings& holdings, const Seals& seals) {
-  const auto newest = std::ranges::max_element(
-      holdings, {}, [](const auto& item) { return age_of(item.second.config); });
-  const ReplicaConfig& config = newest->second.config;
-  const ReplicaConfig* before = nullptr;
-  for (const auto& [host, holding] : holdings) {
-    const ReplicaConfig& other = holding.config;
-    if (host == newest->first) continue;
-    if (age_of(other) == age_of(config)) return std::nullopt;
-    const bool knows_the_seat = identity_of(other.spec) == identity_of(config.spec) &&
-                                std::ranges::count(other.seats, newest->first) > 0;
-    if (knows_the_seat && (!before || age_of(other) > age_of(*before))) before = &other;
-  }
-  if (!before || seals.at(newest->first) == SealCovers::kNothing) return std::nullopt;
-  return SoleWitness{newest->first, config, *before};
-}
-
-// Some fields can be encoded only after a format.
-template <class Field>
-struct InFormat {
-  Format format;
-  std::remove_cvref_t<Field> field;
-
-  TERCET_FIELDS(format, field)
-};
-
-std::vector<std::string> settings_that_differ(const GuestSpec& one, const GuestSpec& other) {
-  const auto encoded = [](const auto&... fields) {
-    return std::vector{encode(InFormat<decltype(fields)>{Format::kThird, fields})...};
-  };
-  const std::vector<Bytes> ones = std::apply(encoded, one.fields());
-  const std::vector<Bytes> others = std::apply(encoded, other.fields());
-  std::vector<std::string> differing;
-  size_t at = 0;
-  for (const auto name : std::views::split(GuestSpec::kFieldNames, std::string_view(", "))) {
-    if (ones[at] != others[at]) differing.emplace_back(name.begin(), name.end());
-    ++at;
-  }
-  return differing;
-}
-
-// A callers' token is in no log, so no second disk could ever vouch for a new one. The seal shows
-// that a config was written within one epoch and lineage, as it is for such a change. But the token
-// may be forged, and the one before it revoked, so the guest comes back closed.
-bool has_only_a_new_token(const SoleWitness& witness) {
-  const auto& [host, config, before] = witness;
-  GuestSpec spec = before.spec;
-  spec.caller_token_hash = config.spec.caller_token_hash;
-  return encode(spec) == encode(config.spec) && !spec.caller_token_hash.empty() &&
-         config.epoch == before.epoch && config.lineage == before.lineage;
 }
 
 bool is_disputed(const ReplicaConfig& config, const Holdings& holdings) {
@@ -169,9 +107,9 @@ void put_former_seats_in_their_place(Holdings& holdings) {
 
 Testimony weigh_claims(ByteView seal_key, Holdings claims) {
   Seals seals;
-  for (const auto& [host, claim] : claims) seals[host] = how_sealed(seal_key, host, claim.config);
-  const bool has_a_seal = std::ranges::any_of(
-      seals, [](const auto& item) { return item.second != SealCovers::kNothing; });
+  for (const auto& [host, claim] : claims) {
+    if (is_wholly_sealed(seal_key, host, claim.config)) seals.insert(host);
+  }
 
   Testimony testimony{.holdings = claims};
   const auto discredit_unless = [&](const auto& holds) {
@@ -179,23 +117,13 @@ Testimony weigh_claims(ByteView seal_key, Holdings claims) {
       return !holds(item.first, item.second) && testimony.discredited.insert(item.first).second;
     });
   };
-  discredit_unless([&](const HostId& host, const Holding&) {
-    return !has_a_seal || seals.at(host) != SealCovers::kNothing;
-  });
-  std::optional<ReplicaConfig> believed = newest_attested(testimony.holdings, seals);
+  discredit_unless(
+      [&](const HostId& host, const Holding&) { return seals.empty() || seals.contains(host); });
+  const std::optional<ReplicaConfig> believed = newest_attested(testimony.holdings, seals);
   discredit_unless([&](const HostId&, const Holding& holding) {
     return !believed || identity_of(holding.config.spec) == identity_of(believed->spec);
   });
-  bool is_proven = believed && !is_disputed(*believed, testimony.holdings);
-  if (const auto later = is_proven ? std::nullopt : heard_by_one_seat(testimony.holdings, seals)) {
-    believed = later->config;
-    is_proven = has_only_a_new_token(*later);
-    if (is_proven) believed->spec.caller_token_hash = kClosedToCallers;
-    if (!is_proven) {
-      testimony.sole_witness = later->host;
-      testimony.unattested = settings_that_differ(later->config.spec, later->before.spec);
-    }
-  }
+  const bool is_proven = believed && !is_disputed(*believed, testimony.holdings);
   if (believed) {
     for (auto& [host, holding] : testimony.holdings) holding.config.spec = believed->spec;
   }

@@ -165,7 +165,7 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   spec.upgrade->to.number =
       std::max({record.upgraded.number, last_ended_upgrade(spec), reported}) + 1;
   spec.upgrade->to.format = std::max(
-      {state_.format(), spec.format, guest->report ? guest->report->format : Format::kFirst});
+      {state_.format(), spec.format, guest->report ? guest->report->format : kOldestFormat});
   TERCET_TRY(fit_to_format(*spec.upgrade, order.least_format, *guest));
   spec.upgrade->nonce = nonce_of(order);
   if (!spec.first_revision) spec.first_revision = revision_of(spec);

@@ -359,6 +359,7 @@ Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
   // The module that it has was tried when it came. The replicas find out whether it still fits.
   if (order.wasm.empty()) return order;
   GuestSpec alone = revised(guest, *next);
+  alone.format = std::max(alone.format, kOldestFormat);
   alone.first_revision.reset();
   alone.origin.clear();
   const Outcome<CheckedModule> checked = check_module(order.wasm, alone);

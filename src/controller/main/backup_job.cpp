@@ -151,7 +151,7 @@ void BackupJob::compare() {
     host_.reset();
     digest_.reset();
     no_witness_->cancel();
-    return replica::format_of_export(state_) >= Format::kThird ? conclude() : fetch_module();
+    return conclude();
   }
   const auto has_answered = [&](const AdminPort& host) {
     return host.node != giver && witnesses_[host.node].has_answered;

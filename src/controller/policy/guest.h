@@ -44,8 +44,6 @@ struct Guest {
   std::optional<Ladder> ladder;              // These three outlast an epoch.
   std::optional<HostId> former_seat;         // The last that became its standby.
   std::string halt_reason;
-  // Callers' tokens that came before its `key_seed`, oldest first. Their texts are never stored.
-  std::vector<Bytes> unprinted_tokens;
   bool was_slow_to_build = false;  // Some standby was. See timings::kSlowBuild.
   bool is_being_stopped = false;   // See Stopper.
   uint32_t requests_per_second = 0;

@@ -250,9 +250,8 @@ Failings judge_learner(const Observation& seen, const Guest& guest,
 SeatAction decide_race(const Observation& seen, const Guest& guest,
                        const ReplacementHistory& history) {
   const Assignment& assignment = guest.assignment();
-  if (!guest.is(GuestState::kPaused) || guest.report->format < Format::kThird ||
-      votes(guest, assignment.learner->member.host) || !has_a_voting_seat(guest) ||
-      seen.now < history.learner_alone_until) {
+  if (!guest.is(GuestState::kPaused) || votes(guest, assignment.learner->member.host) ||
+      !has_a_voting_seat(guest) || seen.now < history.learner_alone_until) {
     return Wait{};
   }
   if (!assignment.reserve)

@@ -78,7 +78,7 @@ bool is_large(const Guest& guest) {
 }
 
 bool needs_reserve(const Guest& guest) {
-  if (!needs_standby(guest) || !guest.report || guest.report->format < Format::kThird) return false;
+  if (!needs_standby(guest) || !guest.report) return false;
   const uint64_t size =
       (uint64_t{guest.report->snapshot_mib} << 20) + guest.record.spec.program_size;
   return size >= kSmallestGuestWithReserve / (guest.assignment().reserve ? 2 : 1) ||

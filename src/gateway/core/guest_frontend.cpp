@@ -39,19 +39,11 @@ ByteView tell_client(protocol::Congestion why) {
   return why == kBacklog || why == kUnread || why == kSuspended ? explain(why) : kNotNow;
 }
 
-// A gateway that has yet to hear that a guest has the third format checks its token, and does not
-// say so in the key. If it passes the request on, it does not name the token either.
+// A key that does not name its checked token would be recorded as open to any caller. It comes from
+// a gateway or a thread whose view of the guest is out of date.
 bool may_lack_its_token(const GuestSpec& spec, const ClientInput& input, uint64_t token) {
   return (token == 0 ? !spec.caller_token_hash.empty() : is_mark_of_a_token(token)) &&
          CheckedKey::lacks_token(input);
-}
-
-// The key that it would have sent. Empty if that cannot be told.
-Bytes checked_key_for(const GuestSpec& spec, const ClientInput& input, uint64_t token) {
-  for (const std::string& hash : caller_token_hashes(spec)) {
-    if (mark_of_token(hash) == token) return Bytes(input.key) + '\n' + from_hex(hash);
-  }
-  return {};
 }
 
 }  // namespace
@@ -139,11 +131,8 @@ protocol::CalendarVote GuestFrontend::calendar_vote(const Assignment& assignment
 // Inbound.
 
 void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
-  const bool lacks_token = has_third_format() && may_lack_its_token(spec_, sent, arrival.token);
-  const Bytes checked = lacks_token ? checked_key_for(spec_, sent, arrival.token) : Bytes();
   if (await == Await::kSaved && !key_fill_.allows_acknowledging(sent.key)) await = Await::kReply;
-  const ClientInput input{checked.empty() ? sent.key : checked, sent.request, sent.caller,
-                          await == Await::kSaved};
+  const ClientInput input{sent.key, sent.request, sent.caller, await == Await::kSaved};
   const RealTime now = loop_.now();
   const auto refuse = [&](Verdict verdict, ByteView reason) {
     ++refused_;
@@ -155,7 +144,7 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   }
   ++requests_;
   if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, "the guest has moved");
-  if (lacks_token && checked.empty()) return refuse(Verdict::kUnavailable, kNotNow);
+  if (may_lack_its_token(spec_, sent, arrival.token)) return refuse(Verdict::kUnavailable, kNotNow);
   pending_.note_overdue(round_down(now, spec_.timing.tick) - OverdueRequests::kAge);
   if (pending_.join_original(input, await, respond)) {
     TERCET_PROBE("gateway: a retry joined its original");
@@ -173,7 +162,7 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
   // What a held guest keeps is a backlog that no wait would end. A request adds nothing to it, as
   // it is dismissed with its batch, and a repeat must get its reply or its 409.
-  const bool is_held = halt_reason_ && dismisses();
+  const bool is_held = halt_reason_ && halt_voted_;
   if (const auto why = sequencer_.refusal(now);
       why && !(is_held && why == protocol::Congestion::kBacklog)) {
     return refuse(Verdict::kUnavailable, tell_client(*why));
@@ -183,23 +172,7 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   arrival.time = note_arrival(arrival.time == RealTime::max() ? now : arrival.time);
   if (!pending_.has_unsealed() || arrival.time < round_down(now, spec_.timing.tick))
     request_poll_();
-  has_inputs_of_older_format_ |= !has_third_format();
   pending_.add(input, await, std::move(respond), arrival);
-}
-
-// The format has risen while they waited. Or only the log has told it, since etcd had forgotten.
-void GuestFrontend::put_tokens_in_waiting_keys() {
-  if (!has_third_format() || !std::exchange(has_inputs_of_older_format_, false)) return;
-  pending_.give_up_unsealed(
-      [this](const ClientInput& input, Await await, Respond respond, Arrival arrival) {
-        if (!may_lack_its_token(spec_, input, arrival.token))
-          return pending_.add(input, await, std::move(respond), arrival);
-        if (const Bytes key = checked_key_for(spec_, input, arrival.token); !key.empty())
-          return pending_.add({key, input.request}, await, std::move(respond), arrival);
-        ++refused_;
-        usage_.count({Verdict::kUnavailable});
-        respond({.verdict = Verdict::kUnavailable, .reason = kNotNow});
-      });
 }
 
 void GuestFrontend::refuse_keys_in_doubt(RealTime now) {
@@ -240,16 +213,9 @@ bool GuestFrontend::takes_results(RealTime now) const {
          (why == protocol::Congestion::kLogFull && sequencer_.has_parked());
 }
 
-// In an older format the replicas refuse every request to a halted guest by themselves.
-bool GuestFrontend::dismisses() const { return halt_voted_ && has_third_format(); }
-
-bool GuestFrontend::has_third_format() const {
-  return std::max(spec_.format, sequencer_.format()) >= Format::kThird;
-}
-
 bool GuestFrontend::has_inputs_for(RealTime tick) const {
   return (!move_.has_begun() && pending_.has_inputs_for(tick)) || has_dismissals() ||
-         has_token_news() || (calls_.has_results_for(tick) && takes_results(tick));
+         tokens_.has_news() || (calls_.has_results_for(tick) && takes_results(tick));
 }
 
 bool GuestFrontend::is_eager() const {
@@ -258,7 +224,6 @@ bool GuestFrontend::is_eager() const {
 }
 
 void GuestFrontend::seal(RealTime now) {
-  put_tokens_in_waiting_keys();
   refuse_keys_in_doubt(now);
   // What else wakes this frontend may depend on a host. So it must not bring an input's tick
   // forward.
@@ -267,11 +232,11 @@ void GuestFrontend::seal(RealTime now) {
 
   auto results = takes_results(tick) ? calls_.take_results(tick) : OutboundCalls::Results{};
   // While it quiesces, those who are already in may be waiting for these results.
-  const bool had_token_news = has_token_news();
+  const bool had_token_news = tokens_.has_news();
   if (move_.has_begun() || had_token_news) pending_.hold_back();
   const bool has_results = results.count > 0;
-  if (has_third_format()) results.count += tokens_.take(results.inputs);
-  if (dismisses()) results.count += pending_.take_dismissals(results.inputs);
+  results.count += tokens_.take(results.inputs);
+  if (halt_voted_) results.count += pending_.take_dismissals(results.inputs);
   auto batch = pending_.take_batch(tick, results.inputs, results.count);
   const protocol::Entry& entry = sequencer_.seal(std::move(batch), now);
   if (had_token_news) tokens_.on_news_sealed(entry.index);
@@ -289,8 +254,7 @@ bool GuestFrontend::has_work_in_flight() const {
 // token, so the state must know that one.
 bool GuestFrontend::conclude_backup(Index snapshot) {
   return sequencer_.can_seal() && snapshot > sequencer_.epoch_start() &&
-         (!has_third_format() || tokens_.is_logged_before(snapshot)) &&
-         pending_.spare_for_backup(snapshot);
+         tokens_.is_logged_before(snapshot) && pending_.spare_for_backup(snapshot);
 }
 
 void GuestFrontend::close(ByteView reason) {
@@ -384,7 +348,7 @@ std::optional<RealTime> GuestFrontend::next_tick(std::optional<RealTime> for_egr
 
   RealTime next = sequencer_.next_wake(now).value_or(RealTime::max());
   const auto by = [&](RealTime time) { next = std::min(next, time); };
-  if (pending_.has_unsealed() || calls_.has_results() || has_dismissals() || has_token_news())
+  if (pending_.has_unsealed() || calls_.has_results() || has_dismissals() || tokens_.has_news())
     by(now);
   if (calls_.has_open() && !sequencer_.deposed()) by(now + kTickBesideCalls);
   if (for_egress) by(*for_egress);

@@ -92,12 +92,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool takes_results(RealTime now) const;
   // What a planned move waits for.
   bool has_work_in_flight() const;
-  bool dismisses() const;
-  bool has_dismissals() const { return pending_.has_dismissals() && dismisses(); }
-  bool has_third_format() const;
-  bool has_token_news() const { return tokens_.has_news() && has_third_format(); }
+  bool has_dismissals() const { return pending_.has_dismissals() && halt_voted_; }
   bool has_saved_tokens() const { return tokens_.is_logged_before(sequencer_.commit_index() + 1); }
-  void put_tokens_in_waiting_keys();
   void refuse_keys_in_doubt(RealTime now);
   bool has_inputs_for(RealTime tick) const;
   void seal(RealTime now);
@@ -136,7 +132,6 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   PlannedMove move_{sequencer_};
   GuestLog log_;
   KeyFill key_fill_;
-  bool has_inputs_of_older_format_ = false;  // Perhaps, among those that are not sealed.
 
   CalendarDoubt calendar_doubt_;
   RealTime last_tick_;

@@ -10,7 +10,6 @@
 #include "common/model/caller_identity.h"
 #include "common/model/format3_checked_key.h"
 #include "common/model/token_mark.h"
-#include "gateway/front/format3_keys.h"
 #include "gateway/front/idempotency_key.h"
 #include "platform/http/headers.h"
 
@@ -70,10 +69,6 @@ bool is_gateways_to_say(const http::Header& header) {
 
 void send_reply(const http::Responder& responder, const gateway::Answer& answer) {
   const Reply& reply = answer.reply;
-  if (format3::take_told_seed(reply)) {
-    return responder.send_problem(503, "The gateway could not yet compare this key's credentials",
-                                  kRetrySoon);
-  }
   const Response& response = reply.response;
   if (response.status < 200 || response.status > 599) {
     return responder.send_problem(502, "The guest replied with a status that HTTP does not allow");
@@ -216,10 +211,10 @@ void Front::submit(const Directory::Here& guest, const Request& request, uint64_
   if (!input.key.empty() && format_rules::identifies_callers(format)) {
     input.caller = identify_caller(spec, headers_, is_checked ? sha256(checked) : "", caller_);
     if (input.caller->is_token_checked)
-      input.caller->format2_print = print_ =
-          CheckedKey::print_of(spec, request.headers, guest.key_seed);
-  } else if (is_checked && format_rules::logs_checked_tokens(format)) {
-    input.key = caller_ = format3::checked_key(guest, input.key, checked, request.headers);
+      input.caller->format2_print = print_ = CheckedKey::print_of(spec, request.headers);
+  } else if (is_checked) {
+    input.key = caller_ =
+        CheckedKey::join(input.key, checked, CheckedKey::print_of(spec, request.headers));
   }
   submit_(spec.id, input, early ? gateway::Await::kSaved : gateway::Await::kReply,
           {std::move(responder)}, arrival);

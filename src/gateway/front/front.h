@@ -18,8 +18,7 @@ class Directory {
   // Its requests are taken here, whichever gateway owns it.
   struct Here {
     const GuestSpec* spec;
-    Format format = Format::kFirst;  // Its assignment's, which may be later than its spec's.
-    ByteView key_seed;  // Empty unless the controller has recorded one: see GuestReport::key_seed.
+    Format format = kOldestFormat;  // Its assignment's, which may be later than its spec's.
   };
   struct Misdirected {};  // This gateway is dedicated to another tenant (421).
   struct Unknown {};      // There is no such guest (404).

@@ -257,9 +257,9 @@ class GatewayRole final : public node::NodeRole {
       }
       std::shared_ptr<RouteTable::Route> route;
       if (found.spec) {
-        route = std::make_shared<RouteTable::Route>(
-            RouteTable::Route{*found.spec, found.local, !self_.may_serve(found.spec->tenant),
-                              found.format, from_hex(found.key_seed)});
+        route = std::make_shared<RouteTable::Route>(RouteTable::Route{
+            *found.spec, found.local, !self_.may_serve(found.spec->tenant), found.format});
+        if (!found.key_seed.empty()) route->spec.inherited_key_seed.value = found.key_seed;
         // The controller refuses such a name, but this gateway may have come later.
         if (route->spec.host_name == self_.host_name()) route->spec.host_name.clear();
       }
@@ -304,7 +304,6 @@ class GatewayRole final : public node::NodeRole {
   size_t inquire(const CallId& call, const HearCallNews& hear) {
     // This gateway may have had the guest before, too.
     node_.loop().defer([this, call, hear] { hear(gateway_.news_of(call)); });
-    if (agent_->find(call.guest).format < Format::kThird) return 1;
     return 1 + std::ranges::count_if(agent_->former_relays(call.guest), [&](const Address& relay) {
              return relay_->inquire(relay, call, hear);
            });

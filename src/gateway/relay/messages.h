@@ -62,15 +62,13 @@ struct AcceptedToken {
   TERCET_FIELDS(mark, version)
 };
 
-// From format 3 on, so that the owner checks the callers' token too.
+// So that the owner checks the callers' token too.
 struct RequestWithToken {
   PassedRequest request;
   AcceptedToken token;
 
   TERCET_FIELDS(request, token)
 };
-
-// The rest are from format 3 on as well.
 
 // One large reply for a request and the retries that joined it.
 struct SharedAnswer {

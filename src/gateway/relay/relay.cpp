@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
-#include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "common/model/format3_checked_key.h"
 #include "common/model/token_mark.h"
@@ -65,7 +64,7 @@ void Relay::take(const PassedRequest& request, AcceptedToken token, Respond resp
   }
   // Of two gateways that disagree about the token, the one that has heard more is right.
   const std::optional<Owner> known = token.mark == 0 ? std::nullopt : handler_.find(request.guest);
-  // But a key that was made before it heard of the third format needs the mark of its token.
+  // But the mark stays on a key that lacks its token, so that the guest's frontend refuses it.
   const bool needs_mark = is_mark_of_a_token(token.mark) && CheckedKey::lacks_token(request.input);
   if (known && known->version < token.version && !needs_mark) token.mark = kNewerToken;
   Errand errand{.guest = request.guest,
@@ -89,11 +88,8 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
     errand.respond({.verdict = Verdict::kUnavailable, .reason = "the guest has stopped"});
     return true;
   }
-  // A gateway that knows only of an older format names no token, and may have checked none.
   const uint64_t token = errand.arrival.token;
-  const bool is_judged =
-      token == 0 ? format_rules::relays_checked_token(owner->format) : token != kNewerToken;
-  if (is_judged && !handler_.accepts(errand.guest, token)) {
+  if (token != kNewerToken && !handler_.accepts(errand.guest, token)) {
     errand.respond(
         {.verdict = Verdict::kUnavailable,
          .reason =
@@ -116,9 +112,7 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
                 .due = errand.arrival.time,
                 .await = errand.await,
                 .input = input},
-               {format_rules::relays_checked_token(owner->format) ? errand.arrival.token : 0,
-                owner->version},
-               owner->bandwidth_mib, std::move(errand.respond));
+               {token, owner->version}, owner->bandwidth_mib, std::move(errand.respond));
   return true;
 }
 

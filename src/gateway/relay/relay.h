@@ -24,7 +24,7 @@ class Relay {
     Epoch epoch;
     bool is_local = false;
     ByteView address;  // Else of its gateway's relay. Empty while it is between gateways.
-    Format format = Format::kFirst;  // These two are its assignment's.
+    Format format = kOldestFormat;  // These two are its assignment's.
     uint64_t version = 0;
     uint32_t bandwidth_mib = GuestSpec::kUsualBandwidthMib;
   };

@@ -88,7 +88,7 @@ void RelayListener::answer(uint64_t caller, GuestId guest, uint64_t number, cons
   const Terms terms = terms_of_(guest);
   if (answer.leave_at)
     passed.due = link.allow_for(guest, terms.bandwidth_mib, size, *answer.leave_at);
-  if (size <= kLargestUnshared || !answer.owner || terms.format < Format::kThird) {
+  if (size <= kLargestUnshared || !answer.owner) {
     return link.send(guest, passed);
   }
   to.gathered = {guest, *answer.owner, {passed}};

@@ -18,10 +18,9 @@ class RouteTable {
  public:
   struct Route {
     GuestSpec spec;
-    bool local = false;              // This process owns it.
-    bool is_barred = false;          // This gateway is dedicated to another tenant.
-    Format format = Format::kFirst;  // Its assignment's.
-    Bytes key_seed;                  // See front::Directory::Here.
+    bool local = false;             // This process owns it.
+    bool is_barred = false;         // This gateway is dedicated to another tenant.
+    Format format = kOldestFormat;  // Its assignment's.
   };
   // The tick of each guest that this process owns.
   using LocalGuests = absl::flat_hash_map<GuestId, Duration, std::hash<GuestId>>;

@@ -246,14 +246,13 @@ void PagedMemory::read_page(PageId id, bool is_lost, Delta& present) {
   present.data.append(data_ + page * kPageSize, kPageSize);
 }
 
-Digest PagedMemory::commit(Delta& delta) {
+void PagedMemory::commit(Delta& delta) {
   size_t pages = freeze(true);
   thaw(pages);
   for (const Delta& copy : std::exchange(copies_, {})) {
     delta.pages.insert(delta.pages.end(), copy.pages.begin(), copy.pages.end());
     delta.data += copy.data;
   }
-  return hash_;
 }
 
 Result<size_t> PagedMemory::apply(const Delta& delta) {
@@ -334,10 +333,7 @@ bool PagedMemory::record(size_t page, const char* content) {
   const PageSum term =
       is_zero_page(content) ? 0 : term_of_page(first_page_ + page, checksum({content, kPageSize}));
   sum_ += term - std::exchange(terms_[page], term);
-  const Digest digest = digest_of(page, content);
-  hash_.low += digest.low - digests_[page].low;
-  hash_.high += digest.high - digests_[page].high;
-  digests_[page] = digest;
+  digests_[page] = digest_of(page, content);
   const PageTree::Leaf leaf = tree_.leaf_of(content);
   if (std::exchange(leaves_[page], leaf) == leaf) return false;
   tree_.note_change(page);

@@ -93,10 +93,9 @@ class PagedMemory {
   bool thaw(size_t& budget);
   // Moves out the copies that have been made so far.
   void take_copies(std::vector<Delta>& into);
-  // All three at once: appends the copies to `delta`, and returns the new hash().
-  Digest commit(Delta& delta);
+  // All three at once: appends the copies to `delta`.
+  void commit(Delta& delta);
   // As of the last apply(), or of the last freeze() once all is thawed.
-  Digest hash() const { return hash_; }
   Bytes strong_hash() { return tree_.root({leaves_, page_count()}); }
   PageSum sum() const { return sum_; }
 
@@ -161,7 +160,6 @@ class PagedMemory {
   Watcher* watcher_ = nullptr;
   PageId first_page_;
   PageHasher hasher_;
-  Digest hash_;
   PageSum sum_ = 0;
   PageTree tree_;
   size_t frozen_ = 0;       // How many pages are,

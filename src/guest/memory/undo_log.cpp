@@ -11,7 +11,7 @@ constexpr size_t kLeastSparePages = 64;
 }  // namespace
 
 Result<> UndoLog::restore(State state) {
-  if (state.pages_in_use < state.outer.value.copied.size() + state.copied.size() ||
+  if (state.pages_in_use < state.outer.copied.size() + state.copied.size() ||
       state.pages_in_use > UINT32_MAX) {
     return fail("the undo log is malformed");
   }
@@ -47,13 +47,13 @@ void UndoLog::end() {
 }
 
 void UndoLog::nest() {
-  state_.outer.value = {std::exchange(state_.copied, {}), std::exchange(state_.zeros, {})};
+  state_.outer = {std::exchange(state_.copied, {}), std::exchange(state_.zeros, {})};
   watch(this);
 }
 
 void UndoLog::unnest() {
-  state_.copied = std::exchange(state_.outer.value.copied, {});
-  state_.zeros = std::exchange(state_.outer.value.zeros, {});
+  state_.copied = std::exchange(state_.outer.copied, {});
+  state_.zeros = std::exchange(state_.outer.zeros, {});
   keep_only(std::max(kLeastSparePages, state_.copied.size()));
   state_.is_recording = true;
   watch_again();

@@ -25,7 +25,7 @@ class UndoLog final : private PagedMemory::Watcher {
     std::vector<PageId> copied;  // In the order of their copies.
     std::vector<PageId> zeros;   // These need none.
     uint64_t pages_in_use = 0;   // By copies, stale ones included.
-    Since<Format::kThird, Outer> outer;
+    Outer outer;
 
     TERCET_FIELDS(is_recording, copied, zeros, pages_in_use, outer)
   };
@@ -65,7 +65,7 @@ class UndoLog final : private PagedMemory::Watcher {
   void make_room(size_t pages);
   Result<> note_watched(const State& state);
   // Where the copy of the next page to be listed would lie.
-  size_t next_copy() const { return state_.outer.value.copied.size() + state_.copied.size(); }
+  size_t next_copy() const { return state_.outer.copied.size() + state_.copied.size(); }
   PagedMemory* owner_of(PageId page) const;
 
   const std::vector<PagedMemory*> watched_;

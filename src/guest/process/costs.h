@@ -8,6 +8,7 @@
 
 #include "common/base/bytes.h"
 #include "common/base/format.h"
+#include "common/base/format_rules.h"
 #include "common/base/time.h"
 
 namespace tercet::guest::cost {
@@ -17,7 +18,7 @@ constexpr uint64_t kHostCall = 50;
 constexpr uint64_t kInput = 500;
 constexpr uint64_t of_bytes(size_t size) { return size / 4; }
 constexpr uint64_t of_random(size_t size, Format format) {
-  return 200 + size / (format >= Format::kSecond ? 4 : 8);
+  return 200 + size / (format_rules::charges_random_bytes_in_full(format) ? 4 : 8);
 }
 // With `--listen`. A call may go through the whole table of connections.
 constexpr uint64_t of_socket_call(size_t connections) { return 150 + 6 * connections; }

@@ -21,7 +21,7 @@ struct HostFunction {
   std::string_view results;
   wasm::Value (*call)(ProcessContext&, Arguments);
   Format since =
-      Format::kFirst;  // Hosts of an earlier release cannot load a module that imports it.
+      kOldestFormat;  // Hosts of an earlier release cannot load a module that imports it.
 };
 
 // Of the module "tercet": see sdk/tercet.h.

@@ -94,12 +94,11 @@ bool may_be_in_reply(ByteView name) {
   return !is_reserved(name) && !same_name(name, "idempotency-key");
 }
 
-MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body, Format format) {
+MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body, bool may_be_replayed) {
   const bool bodiless = status == 204 || status == 304;
   if (status < 200 || status > 599 || (bodiless && !body.empty()))
     return MessageVerdict::kBadStatus;
-  return check_headers_and_body(headers, body, /*may_have_key=*/false,
-                                /*may_be_replayed=*/format >= Format::kThird);
+  return check_headers_and_body(headers, body, /*may_have_key=*/false, may_be_replayed);
 }
 
 MessageVerdict check_call(const Call& call) {

@@ -35,10 +35,10 @@ bool same_name(ByteView left, ByteView right);
 // False for the name of a header that only Tercet may give a reply.
 bool may_be_in_reply(ByteView name);
 
-// From Format::kThird on a reply may have Idempotent-Replayed, which its gateway takes out. A guest
+// With `may_be_replayed` it may have Idempotent-Replayed, which its gateway takes out. A guest
 // that passes on a call's result finds that header there only after a change of gateway.
 MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body,
-                           Format format = Format::kFirst);
+                           bool may_be_replayed = false);
 MessageVerdict check_call(const Call& call);
 
 }  // namespace tercet::guest

@@ -69,7 +69,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
   auto instance = fresh ? wasm::Instance::create(executable.module, memory)
                         : wasm::Instance::restore(executable.module, memory, past->machine);
   TERCET_TRY(instance);
-  if (spec.format >= Format::kThird) instance->charge_for_moves();
+  if (format_rules::charges_for_moves(spec.format)) instance->charge_for_moves();
   MountedFiles mounted([&files, quota = spec.data_mib, held = past->state.descriptors.nodes()] {
     return files::FileSystem::mount(files, quota, held);
   });

@@ -6,6 +6,8 @@
 // accept and each garbage collection.
 #include "guest/process/socket_calls.h"
 
+#include "common/base/format_rules.h"
+
 namespace tercet::guest {
 namespace {
 
@@ -21,8 +23,8 @@ void block(ProcessContext& context, Phase phase, VirtualTime deadline,
   blocked.since = present ? present->since : context.uptime();
   blocked.waits = deadline > context.now();
   present = blocked;
-  context.server->can_wait |=
-      blocked.waits && (blocked.taker || context.checks_input) && context.format >= Format::kThird;
+  context.server->can_wait |= blocked.waits && (blocked.taker || context.checks_input) &&
+                              format_rules::remembers_blocking(context.format);
   context.state.has_waited |= phase == Phase::kWaiting;
   context.block(phase, deadline);
 }
@@ -53,7 +55,8 @@ bool block_for(ProcessContext& context, const Interest& interest, VirtualTime de
 
   // The next input may be a result, which would push out one that the guest has had no turn to
   // take.
-  if (!waits && context.format >= Format::kThird && !server.sockets.has_room_for_event()) {
+  if (!waits && format_rules::keeps_results_for_polls(context.format) &&
+      !server.sockets.has_room_for_event()) {
     if (interest.minds_events) return false;
     if (server.glances < ServerState::kGlancesOfNeglect) {
       ++server.glances;

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "common/base/codec.h"
+#include "common/base/format_rules.h"
 #include "common/base/overloaded.h"
 #include "guest/files/transaction.h"
 #include "guest/process/host_functions.h"
@@ -103,7 +104,8 @@ void charge_for_checking(ProcessContext& context, size_t size) {
 Value reply(ProcessContext& context, Arguments arguments) {
   const ByteView headers = context.view(arguments[2], arguments[3]);
   const ByteView body = context.view(arguments[4], arguments[5]);
-  MessageVerdict verdict = check_reply(arguments[1], headers, body, context.format);
+  MessageVerdict verdict = check_reply(arguments[1], headers, body,
+                                       format_rules::allows_replayed_header(context.format));
   if (verdict == MessageVerdict::kAccepted &&
       !context.outside.reply(arguments[0], {static_cast<uint16_t>(arguments[1]), headers, body})) {
     verdict = MessageVerdict::kUnknownRequest;

@@ -1,4 +1,5 @@
 // The WASI functions for sockets. Only a guest with `--listen` has any.
+#include "common/base/format_rules.h"
 #include "common/model/problems.h"
 #include "guest/process/message_rules.h"
 #include "guest/process/socket_calls.h"
@@ -167,7 +168,8 @@ Outcome<> write_socket(ProcessContext& context, Arguments arguments) {
 void close_socket(ProcessContext& context, Socket socket) {
   SocketTable& sockets = context.server->sockets;
   context.instance.charge(cost::of_socket_call(sockets.size()));
-  if (context.format >= Format::kThird) sockets.forget_a_first_byte(socket);
+  if (format_rules::redelivers_barely_read_requests(context.format))
+    sockets.forget_a_first_byte(socket);
   answer(context, sockets.close(socket));
 }
 

@@ -34,7 +34,7 @@ std::map<InputId, InputId> dismissed_in(const std::vector<Inbox::Batch>& batches
 
 std::vector<RandomStreams::Interrupted> export_interrupted(const ExportSource& source,
                                                            const RandomStreams& streams) {
-  const auto& heritage = streams.state().heritage.value;
+  const auto& heritage = streams.state().heritage;
   std::vector<RandomStreams::Interrupted> all;
   const std::vector<Output>& calls = source.plain.calls.outputs();
   for (const RandomStreams::OpenCall& open : streams.state().calls) {
@@ -88,8 +88,7 @@ void export_inbox(ExportSource& source, RandomStreams streams, ExportedCore& cor
       const Inbox::Taken taken = *inbox.take();
       const auto* token = std::get_if<CheckedToken>(&taken.input);
       const bool keeps_token = token && format_rules::identifies_callers(source.format);
-      if (token && !keeps_token && format_rules::logs_checked_tokens(source.format))
-        format3.renew(token->hash);
+      if (token && !keeps_token) format3.renew(token->hash);
       if (!is_for_the_guest(taken.input) && !keeps_token) continue;
       if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
         const Seed seed = streams.seed_of(streams.next_request());
@@ -137,7 +136,7 @@ ExportedCore core_for_backup(ExportSource source, std::optional<TimerWork::Forec
   core.requests.forget_clients();
   RandomStreams streams = source.streams;
   core.streams = streams.export_begun_work(source.supervisor.process().now());
-  if (source.format >= Format::kThird) core.interrupted = export_interrupted(source, streams);
+  core.interrupted = export_interrupted(source, streams);
   if (source.keys_timers) core.timers = streams.export_timers(std::move(forecast));
   export_inbox(source, std::move(streams), core);
   return core;
@@ -155,20 +154,19 @@ ContinuedCalls continuation_of(const std::vector<Output>& open_outputs, VirtualT
 Bytes import_core(ExportedCore exported, KeyTable::State keys, Format format) {
   const std::vector<uint64_t> open_calls = exported.streams.call_numbers();
   const RandomStreams::State fresh_streams{.calls = exported.streams.open_calls};
-  // The release that knew two formats began every restored guest in the first.
-  EngineState core{.format = format >= Format::kThird ? format : Format::kFirst,
-                   .supervisor = {.plain = {.was_ready = exported.was_ready},
-                                  .process = std::move(exported.process)},
-                   .requests = std::move(exported.requests),
-                   .keys = std::move(keys),
-                   .streams = RandomStreams::import_state(std::move(exported.streams),
-                                                          std::move(exported.interrupted),
-                                                          std::move(exported.timers), format),
-                   .plain = {.calls = OpenCalls(exported.last_call, open_calls),
-                             .crashed = exported.crashed,
-                             .has_orphans = exported.has_orphans,
-                             .orphaned_calls = exported.orphaned_calls}};
-  core.checked_tokens.value = std::move(exported.checked_tokens);
+  EngineState core{
+      .format = format,
+      .supervisor = {.plain = {.was_ready = exported.was_ready},
+                     .process = std::move(exported.process)},
+      .requests = std::move(exported.requests),
+      .keys = std::move(keys),
+      .streams = RandomStreams::import_state(
+          std::move(exported.streams), std::move(exported.interrupted), std::move(exported.timers)),
+      .plain = {.calls = OpenCalls(exported.last_call, open_calls),
+                .crashed = exported.crashed,
+                .has_orphans = exported.has_orphans,
+                .orphaned_calls = exported.orphaned_calls}};
+  core.checked_tokens = std::move(exported.checked_tokens);
   const std::vector<Output> continued = exported.continuation.value_or(ContinuedCalls{}).calls;
   if (exported.continuation) core.streams = fresh_streams;
   for (const Output& call : continued) core.plain.calls.restore(call);

@@ -33,6 +33,8 @@ Result<std::unique_ptr<Engine>> Engine::open(Executables& executables, const Gue
   if (!past) return fail("the snapshot's core is malformed");
   const GuestSpec in_force = Supervisor::spec_in(past->supervisor.plain, spec);
   if (core.empty()) past->format = in_force.format;
+  if (!format_rules::runs(past->format))
+    return fail("it would begin in format {}, which no longer runs", number_of(past->format));
   TERCET_TRY(
       memories.make_room_for_keys(in_force, ByteQueue::memory_in_use(past->keys.records),
                                   ByteQueue::memory_in_use(past->keys.history.fingerprints)));
@@ -56,15 +58,15 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       bandwidth_mib_(spec.bandwidth_mib),
       supervisor_(spec, executables, memories, *this),
       inbox_(core.inbox),
-      parked_(std::move(core.parked.value)),
-      kept_(core.kept.value),
+      parked_(std::move(core.parked)),
+      kept_(core.kept),
       requests_(core.requests),
       keys_(supervisor_.spec(), format_, memories, std::move(core.keys),
-            std::move(core.checked_tokens.value)),
+            std::move(core.checked_tokens)),
       key_fill_(std::move(core.key_fill.value)),
       streams_(spec.seed, std::move(core.streams), requests_),
       plain_(std::move(core.plain)),
-      withheld_(std::move(core.withheld.value)),
+      withheld_(std::move(core.withheld)),
       memories_(memories) {
   streams_.put_off_expiry(has_parked());
   look_ahead();
@@ -79,19 +81,15 @@ Bytes Engine::save(bool with_kept_requests) const {
                             streams_.state(),
                             plain_,
                             {key_fill_},
-                            {keys_.format3().tokens()},
-                            {withheld_},
-                            {with_kept_requests ? kept_.state() : kept_.state_without_requests()},
-                            {parked_}});
+                            keys_.format3().tokens(),
+                            withheld_,
+                            with_kept_requests ? kept_.state() : kept_.state_without_requests(),
+                            parked_});
 }
 
 void Engine::raise_format(Format format) {
-  // The older formats' journals may lack what a refused upgrade charged.
-  if (format_ < Format::kThird && format >= Format::kThird) {
-    supervisor_.note_interruption();
-    streams_.timers() = {};  // No snapshot has held it.
-  }
-  if (!format_rules::holds_requests_near_limits(format_)) plain_.brake = {};  // Nor this.
+  // No snapshot of that format has held the brake.
+  if (!format_rules::holds_requests_near_limits(format_)) plain_.brake = {};
   format_ = std::max(format_, format);
   keys_.raise_format(format_, process().now());
   look_ahead();
@@ -164,7 +162,7 @@ std::optional<VirtualTime> Engine::oldest_waiting() const {
 
 void Engine::set_clocks(const ClockSetting& clocks) {
   supervisor_.set_clocks(clocks);
-  keys_.table().set_clocks(clocks, format_);
+  keys_.table().set_clocks(clocks);
 }
 
 Lifecycle Engine::lifecycle() const {
@@ -274,7 +272,7 @@ bool Engine::takes_requests() const {
   if (streams_.timers_come_first() && keys_timers() && process().deadline() <= process().now())
     return false;
   return process().takes_requests() && !is_braked() &&
-         (!streams_.holds_requests_back() || (is_halted() && format_ >= Format::kThird));
+         (!streams_.holds_requests_back() || is_halted());
 }
 
 // A guest that has no use for a request may need the result that is queued behind one.
@@ -347,7 +345,7 @@ void Engine::wake(VirtualTime time) {
   if (has_waited && requests_.size() == 0) streams_.begin_new_work();
   if (keys_timers() && !process().looks_in_passing())
     streams_.timers().note_timeout(time, has_waited, requests_.size() > 0);
-  if (format_ >= Format::kThird && process().request_about_to_be_read()) withheld_.begin_turn();
+  if (process().request_about_to_be_read()) withheld_.begin_turn();
   supervisor_.time_out();
 }
 
@@ -574,7 +572,7 @@ void Engine::on_contained(uint64_t request) {
   plain_.crashed = request;
   withheld_ = {};
   // What a snapshot would leave out must not be in the state, or a restored replica would differ.
-  if (format_ >= plain_.crashes.kFormat) ++plain_.crashes.value;
+  ++plain_.crashes;
 }
 
 void Engine::on_memory_lost() {
@@ -693,7 +691,6 @@ void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes
   if (key && !(is_halted() && repeats_an_untried(*key, encoded.view())) &&
       settle_by_key(id, *key, encoded.view(), is_judged, now))
     return;
-  if (is_halted() && format_ < Format::kThird) return send(id, problem::kHalted, now);
   if (is_halted()) return kept_.add({id, key, stream, std::move(encoded)});
   streams_.begin(stream, now);
   plain_.brake.value.on_request();

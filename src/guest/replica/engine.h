@@ -45,9 +45,8 @@ class Engine final : private Supervisor::Effects {
   void upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits);
   Lifecycle lifecycle() const;
   Format format() const override { return format_; }
-  uint64_t crashes() const { return plain_.crashes.value; }
+  uint64_t crashes() const { return plain_.crashes; }
   std::optional<DataFill> data_fill() const;
-  const Bytes& inherited_key_seed() const { return keys_.table().inherited_seed(); }
   const Supervisor& supervisor() const { return supervisor_; }
 
   uint64_t instructions() const { return process().instructions(); }
@@ -93,9 +92,7 @@ class Engine final : private Supervisor::Effects {
   // The inbox, and behind it what is parked.
   Inbox::State untaken() const;
   // Whether a restore could repeat a timer's call, so that TimerWork must be told of timers.
-  bool keys_timers() const {
-    return format_ >= Format::kThird && !supervisor_.spec().allowed_calls.empty();
-  }
+  bool keys_timers() const { return !supervisor_.spec().allowed_calls.empty(); }
   bool has_answers_due() const;
   bool withholds_replies() const;
   bool has_withheld_due() const;

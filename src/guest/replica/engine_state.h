@@ -47,7 +47,7 @@ struct EngineState {
     // Two digests, as how deliveries and outputs interleave depends on real time.
     Digest deliveries;
     Digest outputs;
-    Since<Format::kSecond, uint64_t> crashes;
+    uint64_t crashes = 0;
     Since<Format::kFourth, HeldClock> held_clock;
     Since<Format::kFourth, RequestBrake> brake;
 
@@ -56,18 +56,18 @@ struct EngineState {
                   held_clock, brake)
   };
 
-  Format format = Format::kFirst;
+  Format format = kOldestFormat;
   Supervisor::State supervisor;
   Inbox::State inbox;
   OpenRequests::State requests;
   KeyTable::State keys;
   RandomStreams::State streams;
   Plain plain;
-  Since<Format::kFourth, std::optional<Output>> key_fill;    // The last such output.
-  Since<Format::kThird, std::vector<Bytes>> checked_tokens;  // See Format3Callers.
-  Since<Format::kThird, WithheldReplies> withheld;
-  Since<Format::kThird, KeptRequests::State> kept;
-  Since<Format::kThird, std::vector<Inbox::Batch>> parked;
+  Since<Format::kFourth, std::optional<Output>> key_fill;  // The last such output.
+  std::vector<Bytes> checked_tokens;                       // See Format3Callers.
+  WithheldReplies withheld;
+  KeptRequests::State kept;
+  std::vector<Inbox::Batch> parked;
 
   TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, plain, key_fill, checked_tokens,
                 withheld, kept, parked)

@@ -44,7 +44,7 @@ struct ExportedCore {
   uint64_t last_call = 0;
   uint64_t orphaned_calls = 0;
   RandomStreams::Exported streams;  // It lists the open calls too.
-  // Each is a part of its own in a backup, and only from Format::kThird on.
+  // Each is a part of its own in a backup, and may be absent.
   std::vector<RandomStreams::Interrupted> interrupted;
   std::vector<Bytes> checked_tokens;
   std::optional<TimerWork> timers;

@@ -5,7 +5,6 @@
 #include <absl/strings/ascii.h>
 #include <cstring>
 #include "common/base/codec.h"
-#include "common/base/format_rules.h"
 #include "common/model/format3_checked_key.h"
 #include "common/model/known_token.h"
 #include "common/model/problems.h"
@@ -49,9 +48,8 @@ Format3Callers::Parts Format3Callers::parts_of(ByteView headers) const {
   return found;
 }
 
-uint64_t Format3Callers::credentials_of(const ClientInput& input, Format format) const {
+uint64_t Format3Callers::credentials_of(const ClientInput& input) const {
   const Parts shown = parts_of(input.request.headers);
-  if (!format_rules::logs_checked_tokens(format)) return shown.headers + shown.plain_token;
   const bool is_checked = compares_tokens_ && !CheckedKey::of(input).token.empty();
   return shown.headers + hasher_.of_token(shown.token_hash) +
          (is_checked ? hasher_.of_checked_token() : 0);
@@ -77,11 +75,10 @@ bool Format3Callers::were_once(uint64_t recorded, const ClientInput& input) cons
 
 Bytes Format3Callers::refusal_of(const ClientInput& input, const GuestSpec& spec) const {
   Response refusal = problem::kOtherCaller;
-  // With a print it might have been known.
   if (spec.origin.empty() || CheckedKey::of(input).token.size() != CheckedKey::kHashSize)
     return encode(refusal);
-  const Bytes headers =
-      ToldSeed{first_key_seed(spec), keys_.inherited_seed()}.as_header() + Bytes(refusal.headers);
+  const Bytes headers = "Upgrade: tercet-seed/" + to_hex(first_key_seed(spec)) +
+                        to_hex(keys_.inherited_seed()) + "\r\n" + Bytes(refusal.headers);
   refusal.headers = headers;
   return encode(refusal);
 }

@@ -24,11 +24,12 @@ class Format3Callers {
 
   Parts parts_of(ByteView headers) const;
   // For Key::credentials.
-  uint64_t credentials_of(const ClientInput& input, Format format) const;
+  uint64_t credentials_of(const ClientInput& input) const;
   // Whether the same caller's credentials may have been recorded so: in format 2, or before the
   // check of its token was turned on or off.
   bool were_once(uint64_t recorded, const ClientInput& input) const;
-  // The encoded 422 for another caller, which may tell the gateway a secret: see ToldSeed.
+  // The encoded 422 for another caller. It may have a header with a secret, which only a gateway of
+  // the last release reads, and none passes on. Seats of both releases must give the same bytes.
   Bytes refusal_of(const ClientInput& input, const GuestSpec& spec) const;
 
   // The callers' tokens that gateways have checked, each as in CheckedKey, oldest first. The list

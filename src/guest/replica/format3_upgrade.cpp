@@ -29,13 +29,13 @@ bool may_run_threads(const guest::Process& process) {
 
 bool may_poll_at_work(const Format3Upgrade& upgrade) {
   const guest::Process& process = upgrade.process;
-  return upgrade.format >= Format::kThird && process.only_glances() &&
-         (has_ever_blocked(process) || may_run_threads(process)) && !upgrade.pace.has_slept;
+  return process.only_glances() && (has_ever_blocked(process) || may_run_threads(process)) &&
+         !upgrade.pace.has_slept;
 }
 
 bool polls_in_passing(const Format3Upgrade& upgrade) {
   const guest::Process& process = upgrade.process;
-  if (upgrade.format < Format::kThird || !may_run_threads(process)) return false;
+  if (!may_run_threads(process)) return false;
   if (upgrade.is_saving) return process.looks_in_passing();
   const bool has_had_time = process.deadline() >= upgrade.until - kLastPartOfATrial;
   if (process.only_glances() && !process.context().server->blocked->taker)
@@ -45,8 +45,8 @@ bool polls_in_passing(const Format3Upgrade& upgrade) {
 
 }  // namespace
 
-void Format3Pace::on_timeout(const guest::Process& process, Format format) {
-  if (format < Format::kThird || !process.is_server()) return;
+void Format3Pace::on_timeout(const guest::Process& process) {
+  if (!process.is_server()) return;
   const uint64_t count = process.instructions();
   if (count - std::exchange(last_look, count) > kInstructionsOfASpin) spins_since = count;
   has_slept |= process.phase() == Phase::kSleeping && !process.only_glances();

@@ -15,7 +15,7 @@ struct Format3Pace {
   bool has_slept = false;
 
   // As a call that has blocked times out.
-  void on_timeout(const guest::Process& process, Format format);
+  void on_timeout(const guest::Process& process);
 
   TERCET_FIELDS(last_look, spins_since, has_slept)
 };
@@ -28,7 +28,6 @@ struct Format3Upgrade {
   static constexpr const char* kLateStart = "the new program did not wait for an event within 10 s";
 
   const guest::Process& process;
-  Format format;  // The engine's.
   uint32_t mips;
   VirtualTime until;
   bool is_saving;

@@ -53,7 +53,7 @@ Key KeyJudge::key_of(const ClientInput& input) const {
           .fingerprint = hasher_.fingerprint({request.method, request.target, request.body}),
           .stamp = stamp_of(text)};
   if (!format_rules::identifies_callers(format_)) {
-    key.credentials = format3_.credentials_of(input, format_);
+    key.credentials = format3_.credentials_of(input);
     return key;
   }
   const CallerIdentity caller = caller_of(input);
@@ -95,8 +95,7 @@ KeyJudge::Verdict KeyJudge::judge(const Attempt& attempt, const OpenRequests& op
   // A stranger is told nothing of the first try, not even whether its body was the same.
   if (first.key.credentials != attempt.key.credentials &&
       !is_same_caller(first.key.credentials, attempt.encoded)) {
-    if (format_rules::identifies_callers(format_) || !format_rules::logs_checked_tokens(format_))
-      return refusal(problem::kOtherCaller);
+    if (format_rules::identifies_callers(format_)) return refusal(problem::kOtherCaller);
     return {.action = Action::kRefuse,
             .response = format3_.refusal_of(client_input_in(attempt.encoded), spec_)};
   }
@@ -117,8 +116,7 @@ KeyTable::Finding KeyJudge::admit(const Attempt& attempt) {
 
 bool KeyJudge::is_same_caller(uint64_t recorded, ByteView encoded) const {
   const ClientInput input = client_input_in(encoded);
-  if (!format_rules::identifies_callers(format_))
-    return format_rules::logs_checked_tokens(format_) && format3_.were_once(recorded, input);
+  if (!format_rules::identifies_callers(format_)) return format3_.were_once(recorded, input);
 
   const CallerIdentity caller = caller_of(input);
   const uint64_t shown = hasher_.of_token(caller.token);
@@ -151,7 +149,7 @@ Result<> KeyJudge::check_fits(const Revision& next) const {
 }
 
 uint64_t KeyJudge::on_request(const ClientInput& request, VirtualTime now) {
-  if (request.key.empty() || !format_rules::logs_checked_tokens(format_)) return 0;
+  if (request.key.empty()) return 0;
   if (!format_rules::identifies_callers(format_))
     return format3_.add(CheckedKey::of(request).token);
   const CallerIdentity caller = caller_of(request);
@@ -164,7 +162,6 @@ uint64_t KeyJudge::on_request(const ClientInput& request, VirtualTime now) {
 }
 
 uint64_t KeyJudge::on_logged_token(const CheckedToken& token, VirtualTime now) {
-  if (!format_rules::logs_checked_tokens(format_)) return 0;
   if (!format_rules::identifies_callers(format_)) return format3_.renew(token.hash);
   if (!CheckedKey::is_token(token.hash)) return 0;
   for (const uint64_t form : format3_.unchecked_credentials(token.hash)) {

@@ -25,9 +25,9 @@ KeyTable::KeyTable(const GuestSpec& spec, Format format, const Memories& memorie
       forgotten_(state.forgotten),
       index_(count_),
       inherited_seed_(std::move(state.inherited_seed)),
-      restored_at_(state.restored_at.value),
+      restored_at_(state.restored_at),
       is_continuation_(spec.archive.value.is_continuation()),
-      arrivals_(state.arrivals.value.begin(), state.arrivals.value.end()) {
+      arrivals_(state.arrivals.begin(), state.arrivals.end()) {
   std::memcpy(&index_secret_, derive_secret(spec.seed, "key index").data(), sizeof index_secret_);
   static_assert(KeyIndex::kBytesPerKey <= ReplicaMemory::kIndexBytesPerKey);
   TERCET_CHECK(byte_limit_ <= std::numeric_limits<KeyIndex::Place>::max());
@@ -89,10 +89,9 @@ bool KeyTable::predates_restore(Stamp stamp, VirtualTime now) const {
           clocks_.measured(now) < 2 * lifetime_);
 }
 
-void KeyTable::set_clocks(const ClockSetting& clocks, Format format) {
+void KeyTable::set_clocks(const ClockSetting& clocks) {
   clocks_ = clocks;
-  if (format >= Format::kThird && !inherited_seed_.empty() && !restored_at_)
-    restored_at_ = stamp_at({});
+  if (!inherited_seed_.empty() && !restored_at_) restored_at_ = stamp_at({});
 }
 
 void KeyTable::note_parked(Index batch, VirtualTime now) {

@@ -47,8 +47,8 @@ class KeyTable {
     ForgottenKeys::State forgotten;
     std::optional<ClockSetting> clocks;  // Empty for a new guest.
     Bytes inherited_seed;                // Empty unless the guest was restored: see KeyHasher.
-    Since<Format::kThird, std::optional<Stamp>> restored_at;  // By the first calendar to be voted.
-    Since<Format::kThird, std::vector<Arrival>> arrivals;
+    std::optional<Stamp> restored_at;    // By the first calendar to be voted.
+    std::vector<Arrival> arrivals;
 
     TERCET_FIELDS(records, count, history, forgotten, clocks, inherited_seed, restored_at, arrivals)
   };
@@ -68,14 +68,13 @@ class KeyTable {
   // `memories` must outlive the table, and hold the pages that go with `state`.
   KeyTable(const GuestSpec& spec, Format format, const Memories& memories, State state);
   State state() const {
-    return {records_.state(), count_,
-            history_.state(), forgotten_.state(),
-            clocks_,          inherited_seed_,
-            {restored_at_},   {{arrivals_.begin(), arrivals_.end()}}};
+    return {
+        records_.state(), count_,          history_.state(), forgotten_.state(),
+        clocks_,          inherited_seed_, restored_at_,     {arrivals_.begin(), arrivals_.end()}};
   }
 
   void set_format(Format format) { history_.set_format(format); }
-  void set_clocks(const ClockSetting& clocks, Format format);
+  void set_clocks(const ClockSetting& clocks);
 
   // A request that is parked is judged as of when it came, however long it waits. So no key grows
   // older than it was then, until the guest has come to a later batch.

@@ -100,14 +100,10 @@ PageSum Memories::sum(ByteView core) const {
   return sum;
 }
 
-Digest Memories::hash(ByteView core, Format format) const {
-  if (format >= Format::kThird) {
-    Bytes parts = sha256(core);
-    for (memory::PagedMemory* memory : all()) parts += memory->strong_hash();
-    return strong_digest(parts);
-  }
-  return hasher.bytes(encode(hasher.bytes(core), guest->hash(), keys->hash(), key_history->hash(),
-                             files->hash(), undo->hash()));
+Digest Memories::hash(ByteView core) const {
+  Bytes parts = sha256(core);
+  for (memory::PagedMemory* memory : all()) parts += memory->strong_hash();
+  return strong_digest(parts);
 }
 
 bool StateHasher::add(const Delta& piece) {
@@ -124,10 +120,6 @@ bool StateHasher::add(const Delta& piece) {
     tree.note_change(page);
   }
   return true;
-}
-
-bool StateHasher::is_of_an_earlier_format() const {
-  return Decoder(ByteView(core_)).take<Format>() < Format::kThird;
 }
 
 Digest StateHasher::finish() {

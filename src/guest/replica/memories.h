@@ -37,8 +37,7 @@ struct Memories {
 
   Result<> apply(const Delta& delta);
   // Of the whole state: `core`, and the pages as their memories last hashed them.
-  // From the third format on it is cryptographic.
-  Digest hash(ByteView core, Format format) const;
+  Digest hash(ByteView core) const;
   // Of the same.
   PageSum sum(ByteView core) const;
 
@@ -50,14 +49,12 @@ struct Memories {
   std::unique_ptr<memory::PagedMemory> undo;  // See UndoLog.
 };
 
-// Memories::hash() of the third format, for a state that is read piece by piece and not kept.
+// Memories::hash() for a state that is read piece by piece and not kept.
 class StateHasher {
  public:
   // False if it has a page that no memory could.
   bool add(const Delta& piece);
   Digest finish();
-  // Its core says so. Its agreed hash is then of another kind than this.
-  bool is_of_an_earlier_format() const;
 
  private:
   struct Memory {

@@ -189,23 +189,19 @@ RandomStreams::Exported RandomStreams::export_begun_work(VirtualTime now) {
 
 RandomStreams::State RandomStreams::import_state(Exported exported,
                                                  std::vector<Interrupted> interrupted,
-                                                 std::optional<TimerWork> timers, Format format) {
-  std::optional<Heritage> heritage;
-  if (format >= Format::kThird) {
-    heritage = Heritage{.ends_at = VirtualTime(kLongestInheritance),
-                        .is_in_hand = true,
-                        .calls = exported.call_numbers(),
-                        .interrupted = std::move(interrupted)};
-  }
-  if (format < Format::kThird) timers.reset();
+                                                 std::optional<TimerWork> timers) {
+  Heritage heritage{.ends_at = VirtualTime(kLongestInheritance),
+                    .is_in_hand = true,
+                    .calls = exported.call_numbers(),
+                    .interrupted = std::move(interrupted)};
   std::ranges::reverse(exported.waiting);
   return {.current = {.seed = exported.seed, .draws = exported.draws, .calls = exported.calls},
           .calls = std::move(exported.open_calls),
           .inherited = std::move(exported.waiting),
           .inherits_until = VirtualTime(kInheritanceLimit),
           .awaits_first_input = true,
-          .heritage = {std::move(heritage)},
-          .timers = {TimerWork::imported(std::move(timers))}};
+          .heritage = std::move(heritage),
+          .timers = TimerWork::imported(std::move(timers))};
 }
 
 Seed RandomStreams::seed_of(const Stream& stream) const {

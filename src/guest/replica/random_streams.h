@@ -48,7 +48,7 @@ class RandomStreams {
   // last request is taken. A large guest is given no input for many seconds, while its hosts write
   // their first snapshots.
   static constexpr Duration kInheritanceLimit = 5s;
-  // From Format::kThird on it has this long, while one of its calls or requests is open. New
+  // It has this long while one of its calls or requests is open. New
   // requests wait for its calls, so there must be an end even for a guest that polls a partner for
   // ever.
   static constexpr Duration kLongestInheritance = 2min;
@@ -80,7 +80,7 @@ class RandomStreams {
 
     TERCET_FIELDS(call, likeness, has_ended)
   };
-  // Of a guest that was restored in Format::kThird or later.
+  // Of a guest that was restored.
   struct Heritage {
     VirtualTime ends_at;
     bool is_in_hand = false;      // `current` has an inherited seed,
@@ -98,8 +98,8 @@ class RandomStreams {
     // Empty unless `current` or `calls` may have inherited seeds.
     std::optional<VirtualTime> inherits_until;
     bool awaits_first_input = false;  // It has been restored, and has heard nothing since.
-    Since<Format::kThird, std::optional<Heritage>> heritage;
-    Since<Format::kThird, TimerWork> timers;
+    std::optional<Heritage> heritage;
+    TimerWork timers;
 
     TERCET_FIELDS(current, calls, requests, inherited, inherits_until, awaits_first_input, heritage,
                   timers)
@@ -129,8 +129,8 @@ class RandomStreams {
   // For work that no event has begun, such as a timer's. It only matters after a restore.
   void begin_new_work();
 
-  TimerWork& timers() { return state_.timers.value; }
-  const TimerWork& timers() const { return state_.timers.value; }
+  TimerWork& timers() { return state_.timers; }
+  const TimerWork& timers() const { return state_.timers; }
   // Call it before each draw. If so, rehearse with stand_in() if that is allowed, and then call
   // take_lead().
   bool needs_rehearsal(VirtualTime now);
@@ -142,8 +142,8 @@ class RandomStreams {
   // `likeness` is needed only while needs_likeness().
   Digest open_call(uint64_t number, uint64_t content, const Likeness& likeness, VirtualTime now);
   bool needs_likeness() const {
-    return (state_.heritage.value && !state_.heritage.value->interrupted.empty()) ||
-           timers().is_in_hand() || timers().has_forecast();
+    return (state_.heritage && !state_.heritage->interrupted.empty()) || timers().is_in_hand() ||
+           timers().has_forecast();
   }
   // For calls whose results the guest will not be given.
   void drop_calls(uint64_t first, uint64_t last);
@@ -187,10 +187,10 @@ class RandomStreams {
     return timers().exported(secret_, std::move(forecast));
   }
   static State import_state(Exported exported, std::vector<Interrupted> interrupted,
-                            std::optional<TimerWork> timers, Format format);
+                            std::optional<TimerWork> timers);
 
  private:
-  Heritage* heritage() { return state_.heritage.value ? &*state_.heritage.value : nullptr; }
+  Heritage* heritage() { return state_.heritage ? &*state_.heritage : nullptr; }
   void inherit_from(VirtualTime now);
   std::optional<Seed> take_interrupted(const Likeness& likeness);
   const Seed& current_seed(VirtualTime now);

@@ -26,8 +26,6 @@ struct Replica::Parts {
   bool copying = false;
   PageSum sum = 0;
   bool is_imported = false;
-  Format hashes_as = Format::kFirst;
-  bool rests_on_a_weak_hash = false;
   // Of the core at the last checkpoint or restore, until the guest does something. One that does
   // has another checkpoint soon, at which the seats compare their cores.
   std::optional<Digest> idle_core;
@@ -262,16 +260,9 @@ uint64_t Replica::crashes() const { return parts_->engine->crashes(); }
 
 std::optional<DataFill> Replica::data_fill() const { return parts_->engine->data_fill(); }
 
-Bytes Replica::unlisted_key_seed() const {
-  return spec().inherited_key_seed.value.empty() ? parts_->engine->inherited_key_seed() : Bytes();
-}
-
 void Replica::raise_format(Format format) {
   change_idly([&] { parts_->engine->raise_format(format); });
-  parts_->hashes_as = std::max(parts_->hashes_as, format);
 }
-
-bool Replica::rests_on_a_weak_hash() const { return parts_->rests_on_a_weak_hash; }
 
 void Replica::set_clocks(const ClockSetting& clocks) {
   change_idly([&] { parts_->engine->set_clocks(clocks); });
@@ -300,7 +291,7 @@ Replica::Snapshot Replica::snapshot() {
   Delta delta{.core = parts_->engine->save()};
   parts_->idle_core = parts_->digest_of_core(delta.core);
   for (memory::PagedMemory* memory : parts_->memories.all()) memory->commit(delta);
-  return {parts_->memories.hash(delta.core, parts_->hashes_as), std::move(delta)};
+  return {parts_->memories.hash(delta.core), std::move(delta)};
 }
 
 size_t Replica::begin_checkpoint(bool copying) {
@@ -323,7 +314,7 @@ std::optional<Digest> Replica::continue_checkpoint(size_t most_pages, std::vecto
 
   Bytes core = std::exchange(parts_->core, {});
   if (parts_->copying) parts_->sum = memories.sum(core);
-  const Digest hash = memories.hash(core, parts_->hashes_as);
+  const Digest hash = memories.hash(core);
   if (parts_->copying) pieces.push_back({.core = std::move(core)});
   return hash;
 }
@@ -432,7 +423,7 @@ Result<> Restorer::apply(const Delta& delta) {
 }
 
 bool Restorer::has_hash(const Digest& expected) {
-  return parts_ && !core_.empty() && (*parts_)->memories.hash(core_, Format::kThird) == expected;
+  return parts_ && !core_.empty() && (*parts_)->memories.hash(core_) == expected;
 }
 
 Result<std::unique_ptr<Replica>> Restorer::finish(std::shared_ptr<const Program> program,
@@ -442,10 +433,7 @@ Result<std::unique_ptr<Replica>> Restorer::finish(std::shared_ptr<const Program>
   // The hash comes first, so that nothing below need doubt what it decodes.
   const Memories& memories = (*parts)->memories;
   (*parts)->sum = memories.sum(core_);
-  const bool is_strong = memories.hash(core_, Format::kThird) == expected;
-  (*parts)->rests_on_a_weak_hash = !is_strong;
-  if (is_strong) (*parts)->hashes_as = Format::kThird;
-  if (core_.empty() || (!is_strong && memories.hash(core_, Format::kSecond) != expected)) {
+  if (core_.empty() || memories.hash(core_) != expected) {
     had_another_hash_ = true;
     return fail("the snapshot does not have the agreed hash");
   }

@@ -68,12 +68,8 @@ class Replica {
   void hold(const HeldSpan& span);
   // Corrects its calendar and the age of its keys. Only at a reached horizon.
   void set_clocks(const ClockSetting& clocks);
-  // For its state and its hash, from now on. An earlier one than it has changes nothing.
+  // For its state, from now on. An earlier one than it has changes nothing.
   void raise_format(Format format);
-
-  // It was restored under a hash of the kind that came before the third format, which a seat can
-  // forge. Only the log knows whether the agreed hash was of that kind.
-  bool rests_on_a_weak_hash() const;
 
   // From `time` on, the guest finishes what it has taken and is replaced, or else goes on. An
   // output says which. Only at a reached horizon. An order that it has had before does nothing.
@@ -90,12 +86,10 @@ class Replica {
   // Whether an upgrade has been ordered, and has not ended.
   bool is_upgrading() const;
   Lifecycle lifecycle() const;
-  // Those that cost only their request, since its format began to count them.
+  // Those that cost only their request.
   uint64_t crashes() const;
   // Empty during an upgrade or the undoing of a crash, when its files may be taken back.
   std::optional<DataFill> data_fill() const;
-  // The secret of a restored guest's keys, if its settings lack that. Otherwise it is empty.
-  Bytes unlisted_key_seed() const;
   // When it next has something to do, given no more deliveries. Empty if never.
   std::optional<VirtualTime> next_activity() const;
 

@@ -97,7 +97,7 @@ class Savepoint::Player final : public guest::Outside {
 Result<> Savepoint::restore(State state) {
   process_ = std::move(state.process);
   journal_ = std::move(state.journal);
-  outer_ = std::move(state.outer.value);
+  outer_ = std::move(state.outer);
   return undo_.restore(std::move(state.undo));
 }
 

@@ -40,7 +40,7 @@ class Savepoint final : private memory::PagedMemory::Watcher {
     Bytes process;
     Journal journal;
     memory::UndoLog::State undo;
-    Since<Format::kThird, std::optional<Outer>> outer;
+    std::optional<Outer> outer;
 
     TERCET_FIELDS(process, journal, undo, outer)
   };
@@ -48,7 +48,7 @@ class Savepoint final : private memory::PagedMemory::Watcher {
   explicit Savepoint(Memories& memories)
       : memories_(memories), undo_(memories.undoable(), *memories.undo) {}
 
-  State state() const { return {process_, journal_, undo_.state(), {outer_}}; }
+  State state() const { return {process_, journal_, undo_.state(), outer_}; }
   Result<> restore(State state);
 
   // The process as it is now, with no journal.

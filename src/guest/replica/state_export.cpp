@@ -56,7 +56,7 @@ struct ExportedRun {
 };
 
 // The core comes last, so a state that is cut off has none. Runs and then keys come oldest first.
-// From the third format on, the Format comes first. An earlier release does not know that part.
+// The Format comes first. A backup of format 2 lacks that part, and is read as one of format 3.
 using ExportedPart = std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore,
                                   ExportedRun, std::vector<RandomStreams::Interrupted>,
                                   std::vector<Bytes>, TimerWork, Format, ContinuedCalls>;
@@ -132,8 +132,9 @@ bool is_valid(const ExportedKey& key) {
   if (!is_valid(key.key) || key.age < 0ns || key.age > kMaxAge) return false;
   if (KeyTable::is_token(key.key, key.response)) return true;
   const auto response = decode<Response>(key.response);
-  return response && guest::check_reply(response->status, response->headers, response->body,
-                                        Format::kThird) == guest::MessageVerdict::kAccepted;
+  return response &&
+         guest::check_reply(response->status, response->headers, response->body,
+                            /*may_be_replayed=*/true) == guest::MessageVerdict::kAccepted;
 }
 
 bool is_valid(const ExportedRun& part) {
@@ -331,7 +332,7 @@ class ExportReader {
 std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
                                   ExportedCore core) {
   ExportWriter writer(consuming);
-  if (engine.format() >= Format::kThird) writer.add(engine.format());
+  writer.add(engine.format());
   writer.add_pages(*memories.guest, false, [](size_t) { return true; });
   const files::Volume volume(*memories.files);
   writer.add_pages(*memories.files, true, [&](size_t page) { return volume.is_in_use(page); });
@@ -348,7 +349,9 @@ Format format_of_export(ByteView state) {
   constexpr size_t kMostForAFormat = 8;
   const Result<Bytes> first = decompress(Decoder(state).take<ByteView>(), kMostForAFormat);
   const std::optional<ExportedPart> part = decode<ExportedPart>(first.value_or(""));
-  return part && std::holds_alternative<Format>(*part) ? std::get<Format>(*part) : Format::kFirst;
+  return part && std::holds_alternative<Format>(*part)
+             ? std::max(std::get<Format>(*part), kOldestFormat)
+             : kOldestFormat;
 }
 
 Bytes key_seed_of_export(ByteView state) {

@@ -130,8 +130,7 @@ void Supervisor::time_out() {
     TERCET_PROBE("replica: a server read a request after other work");
     make_suspect(*read);
   }
-  if (plain_.order && plain_.order->is_of_format3())
-    plain_.order->pace.value.on_timeout(*process_, effects_.format());
+  if (plain_.order && plain_.order->is_of_format3()) plain_.order->pace.on_timeout(*process_);
   savepoint_.note_waking(*process_, nullptr);
   // A guest that lives on its timers must not keep a copy of all that it writes.
   if (plain_.suspect == 0 && !savepoint_.has_journal()) savepoint_.drop();
@@ -224,12 +223,9 @@ void Supervisor::go_back(VirtualTime at) {
   const Result<Bytes> saved =
       savepoint_.replay(std::bind_front(&Supervisor::open_process, this, spec_of_savepoint()));
   const uint64_t suspect = std::exchange(plain_.suspect, 0);
-  if (!saved && effects_.format() >= Format::kThird) {
-    return give_up_going_back(saved.error().message, at);
-  }
+  if (!saved) return give_up_going_back(saved.error().message, at);
   savepoint_.keep_files();
-  const Result<> is_back = saved.and_then(
-      [&](const Bytes& process) { return replace_process(spec_, process, suspect); });
+  const Result<> is_back = replace_process(spec_, *saved, suspect);
   const Stage stage = std::exchange(plain_.stage, Stage::kServing);
   plain_.runs_successor = false;
   set_speed();
@@ -282,12 +278,11 @@ bool Supervisor::order(Upgrade upgrade, VirtualTime at) {
 
 Format3Upgrade Supervisor::as_format3() const {
   return {.process = *process_,
-          .format = effects_.format(),
           .mips = spec_.mips,
           .until = plain_.order->until,
           .is_saving = plain_.stage == Stage::kSaving,
-          .pace = plain_.order->pace.value,
-          .looks = plain_.looks.value};
+          .pace = plain_.order->pace,
+          .looks = plain_.looks};
 }
 
 bool Supervisor::is_at_rest() const {
@@ -333,7 +328,7 @@ void Supervisor::change_settings(VirtualTime at) {
 void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
   plain_.order->failure = std::move(why);
   // The process may be running, and is charged for the outputs that tell of the refusal.
-  if (effects_.format() >= Format::kThird) note_interruption();
+  note_interruption();
   end_upgrade(at);
 }
 
@@ -348,11 +343,11 @@ void Supervisor::begin_upgrade(VirtualTime at) {
   const uint64_t suspect = std::exchange(plain_.suspect, 0);
   plain_.is_trial = true;
   plain_.pages_charged = 0;
-  plain_.looks = {};
+  plain_.looks = 0;
   plain_.order->from = process_->now();
   plain_.order->until = process_->now() + plain_.order->limit_or(kTrialLimit);
   // If a forced upgrade is undone, the request in hand may still crash the old program.
-  if (suspect != 0 && effects_.format() >= Format::kThird) {
+  if (suspect != 0) {
     savepoint_.nest(*process_, suspect);
   } else {
     savepoint_.set(*process_);
@@ -403,8 +398,8 @@ void Supervisor::step_trial(VirtualTime time, VirtualTime horizon, uint64_t limi
     abort(why_trial_is_late());
   } else if (phase == Phase::kSleeping) {
     if (plain_.order->is_of_format3()) {
-      plain_.looks = {as_format3().looks_after_timeout()};
-      plain_.order->pace.value.on_timeout(*process_, effects_.format());
+      plain_.looks = as_format3().looks_after_timeout();
+      plain_.order->pace.on_timeout(*process_);
     }
     process_->time_out();
   } else {

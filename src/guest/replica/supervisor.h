@@ -54,7 +54,7 @@ class Supervisor {
     VirtualTime from;
     VirtualTime until;  // For what it is doing now.
     std::string failure;
-    Since<Format::kThird, Format3Pace> pace;
+    Format3Pace pace;
     // The save, and then the start. Empty if the order came before format 4.
     Since<Format::kFourth, std::optional<UpgradeStep>> step;
 
@@ -72,7 +72,7 @@ class Supervisor {
   struct ReplaySettings {
     uint32_t memory_mib = 0;
     uint32_t data_mib = 0;
-    Format format = Format::kFirst;
+    Format format = kOldestFormat;
 
     TERCET_FIELDS(memory_mib, data_mib, format)
   };
@@ -85,11 +85,11 @@ class Supervisor {
     bool runs_successor = false;
     bool was_ready = false;  // Some earlier process has waited for an event.
     uint32_t slowdown = 0;
-    uint64_t cleared = 0;                   // Bytes.
-    uint64_t pages_charged = 0;             // Of those that the trial has kept.
-    std::optional<Revision> revision;       // Empty until the first upgrade.
-    UpgradeOutcome outcome;                 // Of the last upgrade.
-    Since<Format::kThird, uint32_t> looks;  // See Format3Upgrade.
+    uint64_t cleared = 0;              // Bytes.
+    uint64_t pages_charged = 0;        // Of those that the trial has kept.
+    std::optional<Revision> revision;  // Empty until the first upgrade.
+    UpgradeOutcome outcome;            // Of the last upgrade.
+    uint32_t looks = 0;                // See Format3Upgrade.
     Since<Format::kFourth, TakenResults> results;
     // The program is known to have taken no input, so its memory holds nothing that a start lacks.
     Since<Format::kFourth, bool> is_unused;

@@ -56,23 +56,28 @@ bool replay(std::map<GuestId, GroupLog::Records>& guests, GuestId guest,
 
 }  // namespace
 
-Result<std::map<GuestId, GroupLog::Records>> GroupLog::open(Disk& disk) {
+Result<std::map<GuestId, GroupLog::Records>> GroupLog::open(Disk& disk, const Accept& accept) {
   std::map<GuestId, Records> guests;
   disk_ = &disk;
   TERCET_TRY(
       storage::ReplicaKey::read_all(disk).map([&](auto found) { keys_ = std::move(found); }));
   bool understood = true;
   auto log = storage::WriteAheadLog::open(
-      disk, {.segment_size = segment_size_}, [&](storage::Segment segment, SharedBytes block) {
+      disk, {.segment_size = segment_size_},
+      [&](storage::Segment segment, SharedBytes block) {
         note_segment(segment, ticket_);
         for (Decoder decoder(block); understood && !decoder.at_end();) {
           const auto guest = decoder.take<GuestId>();
           understood = replay(guests, guest, key_of(guest).get(), decoder, ticket_);
         }
         ++ticket_;
+      },
+      [&]() -> Result<> {
+        if (!understood)
+          return fail("the log was written by another release: run that one, or wipe it");
+        return accept ? accept(guests) : Result<>();
       });
   TERCET_TRY(log);
-  if (!understood) return fail("the log was written by another release: run that one, or wipe it");
   log_ = std::move(*log);
   for (const auto& [guest, key] : keys_.keys) guests.try_emplace(guest);
   return guests;

@@ -37,8 +37,9 @@ class GroupLog {
   GroupLog(Loop& loop, size_t segment_size, Handler handler)
       : loop_(loop), segment_size_(segment_size), handler_(std::move(handler)) {}
 
-  // Blocks.
-  Result<std::map<GuestId, Records>> open(Disk& disk);
+  using Accept = std::function<Result<>(const std::map<GuestId, Records>&)>;
+  // Blocks. If `accept` refuses what was read, the log is left as it was.
+  Result<std::map<GuestId, Records>> open(Disk& disk, const Accept& accept = nullptr);
 
   // From now on the guest's records are encrypted. Its key is drawn if it has none, and is stored
   // by the next commit.

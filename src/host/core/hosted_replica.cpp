@@ -75,7 +75,8 @@ void HostedReplica::receive(GatewayLink& from, protocol::Session session,
              !snapshots_->is_busy()) {
     follower_.take_snapshot_back(snapshots_->checkpoint());
     const protocol::FollowerLog& log = follower_.log();
-    if (log.format() >= Format::kThird && snapshots_->checkpoint().index < log.first()) {
+    const bool is_past_first_entry = !log.empty() && log.last() > 1;
+    if (is_past_first_entry && snapshots_->checkpoint().index < log.first()) {
       send(session, protocol::NoSnapshot{});
     }
   }
@@ -298,13 +299,12 @@ void HostedReplica::restore_from(SharedBytes origin) {
 
 void HostedReplica::adopt(std::unique_ptr<replica::Replica> replica) {
   if (const auto module = replica->missing_module()) return complete(*module, std::move(replica));
-  const bool rests_on_a_weak_hash = replica->rests_on_a_weak_hash();
   executor_ = std::make_shared<Executor>(std::move(replica), context_.loop.make_stopwatch(),
                                          context_.pages_at_once);
   scrubbed_at_ = context_.loop.now();
   failed_restores_ = 0;
   note_snapshot();
-  follower_.on_replica_ready(rests_on_a_weak_hash);
+  follower_.on_replica_ready();
   context_.request_poll(*this);
 }
 
@@ -454,9 +454,6 @@ void HostedReplica::install_snapshot(const protocol::Rebuild& order) {
 }
 
 void HostedReplica::download(protocol::Rebuild order) {
-  // Or the forger would be asked first again.
-  std::vector<Member>& suppliers = order.suppliers;
-  std::ranges::rotate(suppliers, suppliers.begin() + follower_.forgeries() % suppliers.size());
   const auto end = [this] {
     installing_ = false;
     download_.reset();

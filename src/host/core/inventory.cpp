@@ -6,11 +6,13 @@
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
 #include "common/base/probe.h"
+#include "host/core/disk_format.h"
 
 namespace tercet::host {
 
 Result<> Inventory::read_disk() {
-  auto found = log_.open(disk_);
+  auto found =
+      log_.open(disk_, [&](const auto& logs) { return check_disk_format(disk_, log_, logs); });
   TERCET_TRY(found);
   const auto guests = storage::SnapshotFile::list(disk_);
   TERCET_TRY(guests);

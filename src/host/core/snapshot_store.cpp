@@ -39,8 +39,7 @@ Verdict judge_by_hash(storage::SnapshotReader& reader) {
     if (!*piece) break;
     if (!hasher.add(**piece)) return Verdict::kNotAgreed;
   }
-  if (hasher.finish() == reader.checkpoint().hash) return Verdict::kAgreed;
-  return hasher.is_of_an_earlier_format() ? Verdict::kUnknown : Verdict::kNotAgreed;
+  return hasher.finish() == reader.checkpoint().hash ? Verdict::kAgreed : Verdict::kNotAgreed;
 }
 
 // A restore checks the hash anyway, so it proves the file as well.

@@ -75,6 +75,10 @@ Result<std::optional<Delta>> SnapshotReader::next() {
   return piece;
 }
 
+Result<Bytes> SnapshotReader::read_start_of_core() const {
+  return core_size() == 0 ? Bytes() : read(layout_->core().first(1));
+}
+
 Result<Bytes> SnapshotReader::read(std::span<const StoredPage> pages) const {
   Result<Bytes> content = stand_ins_.empty() ? layout_->read(pages) : read_with_stand_ins(pages);
   for (size_t at = 0; seen_ && content && at < pages.size(); ++at) {
@@ -296,7 +300,6 @@ Result<> SnapshotFile::offer(const HostId& giver, ByteView pages) {
 Result<> SnapshotFile::mend_from(const HostId& giver, const Judge& judge) {
   if (damaged_.empty()) return {};
   SnapshotReader::StandIns chosen;
-  bool all_are_seconded = true;
   for (const auto& [slot, page] : damaged_) {
     const auto found = offers_.find(slot);
     if (found == offers_.end() && is_doubted_) continue;  // It may well be sound.
@@ -304,12 +307,10 @@ Result<> SnapshotFile::mend_from(const HostId& giver, const Judge& judge) {
     const std::vector<Offer>& offers = found->second;
     const auto own = std::ranges::find(offers, giver, &Offer::giver);
     chosen[slot] = (own != offers.end() ? *own : offers.back()).content;
-    all_are_seconded &= std::ranges::count(offers, chosen[slot], &Offer::content) > 1;
   }
   SecretChecksums seen;
   SnapshotReader mended(layout_, chosen, &seen);
-  const Verdict verdict = judge(mended);
-  if (verdict != Verdict::kAgreed && (verdict != Verdict::kUnknown || !all_are_seconded)) return {};
+  if (judge(mended) != Verdict::kAgreed) return {};
   layout_->secret_checksums->note(seen);
   is_proven_ = true;
   is_doubted_ = false;

@@ -31,6 +31,8 @@ class SnapshotReader {
   size_t core_size() const { return layout_->root.core_size; }
   uint64_t size() const { return layout_->live_bytes(); }
   std::span<const StoredPage> pages() const { return layout_->pages(); }
+  // The first page of the core. Empty for genesis.
+  Result<Bytes> read_start_of_core() const;
   // The next piece: up to 128 KiB of pages, and in the first the core. Empty after the last. Each
   // page comes once, and one of zeros not at all.
   Result<std::optional<Delta>> next();
@@ -81,7 +83,6 @@ class SnapshotFile {
     kUnreadable,
     kAgreed,
     kNotAgreed,  // Though each page has its checksum.
-    kUnknown,    // Its hash is of the old kind, which proves nothing.
   };
   using Judge = std::function<Verdict(SnapshotReader&)>;
   // Whether its pages have SecretChecksums. Those of a file that was opened get them from prove().

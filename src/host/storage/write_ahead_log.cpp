@@ -48,20 +48,21 @@ uint64_t SegmentScrub::step() {
   return size;
 }
 
-Result<std::unique_ptr<WriteAheadLog>> WriteAheadLog::open(Disk& disk, Options options,
-                                                           const Visitor& visit) {
+Result<std::unique_ptr<WriteAheadLog>> WriteAheadLog::open(
+    Disk& disk, Options options, const Visitor& visit, const std::function<Result<>()>& accept) {
   const auto segments = list_numbers(disk, kPrefix);
   TERCET_TRY(segments);
   std::unique_ptr<WriteAheadLog> log(new WriteAheadLog(disk, options));
-  if (segments->empty()) return log;
-
-  log->oldest_ = segments->front();
-  log->current_ = log->oldest_ - 1;
+  if (!segments->empty()) {
+    log->oldest_ = segments->front();
+    log->current_ = log->oldest_ - 1;
+  }
   for (const Segment segment : *segments) {
     const Result<bool> continues = log->replay(segment, visit);
     TERCET_TRY(continues);
     if (!*continues) break;
   }
+  if (accept) TERCET_TRY(accept());
 
   // Newest first, so that a crash in here cannot leave a later segment looking like the oldest.
   for (auto lost = segments->rbegin(); lost != segments->rend(); ++lost) {

@@ -49,8 +49,10 @@ class WriteAheadLog {
 
   // Replays the blocks in order, up to the first that is torn or damaged. That one and all after
   // it are gone for good, so a damaged log is merely an old one. All that was replayed is durable.
-  static Result<std::unique_ptr<WriteAheadLog>> open(Disk& disk, Options options,
-                                                     const Visitor& visit);
+  // `accept` is asked after the last block. If it fails, nothing has been written.
+  static Result<std::unique_ptr<WriteAheadLog>> open(
+      Disk& disk, Options options, const Visitor& visit,
+      const std::function<Result<>()>& accept = nullptr);
 
   // Writes one block of any size and syncs it. After one failure, every commit fails.
   Result<Segment> commit(ByteView block);

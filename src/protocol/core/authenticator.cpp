@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "common/base/codec.h"
+#include "common/base/format_rules.h"
 
 namespace tercet::protocol {
 namespace {
@@ -70,7 +71,7 @@ bool LogAuthenticator::is_agreed(const Checkpoint& checkpoint) const {
 Digest LogAuthenticator::mac_of(const Entry& entry) const {
   const Bytes header = header_of(entry);
   const Digest tag = mac_of(header, entry.inputs.view());
-  return entry.format < Format::kThird ? tag : conceal(tag, header);
+  return format_rules::conceals_entry_tags(entry.format) ? conceal(tag, header) : tag;
 }
 
 Digest LogAuthenticator::mac_of(const Checkpoint& checkpoint) const {
@@ -103,8 +104,9 @@ Digest LogAuthenticator::conceal(const Digest& tag, ByteView header) const {
 
 // No checksum covers the fields that an entry's format lacks.
 bool is_damaged(const Entry& entry) {
-  if (entry.format < Format::kThird && (entry.parked.value > 0 || entry.recalls.value)) return true;
-  if (entry.format < entry.held.kFormat && !entry.held.value.empty()) return true;
+  if (!format_rules::parks_batches(entry.format) && (entry.parked.value > 0 || entry.recalls.value))
+    return true;
+  if (!format_rules::marks_held_spans(entry.format) && !entry.held.value.empty()) return true;
   return entry.checksum != checksum_of(entry);
 }
 

@@ -35,7 +35,7 @@ struct Decision {
 // Two logs that hold an entry of the same index and epoch are the same up to it.
 struct Entry {
   // It never falls. Replicas take it for their state at a checkpoint.
-  Format format = Format::kFirst;
+  Format format = kOldestFormat;
   Index index = 0;
   Epoch epoch;
   // No proposal for this entry is earlier, and the next entry's anchor is at least a tick later.

@@ -106,21 +106,21 @@ struct Rewind {
   TERCET_FIELDS()
 };
 
-// From the third format on. A host mends its snapshot from these, even with no gateway.
+// A host mends its snapshot from these, even with no gateway.
 struct Peers {
   std::vector<Member> seats;
 
   TERCET_FIELDS(seats)
 };
 
-// From the third format on. By the word of two seats, rounded down.
+// By the word of two seats, rounded down.
 struct SnapshotSize {
   uint16_t mib = 0;
 
   TERCET_FIELDS(mib)
 };
 
-// From the third format on. For some of the entries just before this one: see SpareFetcher.
+// For some of the entries just before this one: see SpareFetcher.
 struct FetchEarlier {
   Index before = 0;
 
@@ -202,17 +202,17 @@ struct GuestDemand {
   // since then says 0.
   uint32_t snapshot_pages = 0;
   Since<Format::kSecond, uint64_t> crashes;
-  Since<Format::kThird, Bytes> key_seed;  // See GuestReport::key_seed.
+  Since<Format::kThird, Bytes> unused;  // Format 3 has a field here.
   Since<Format::kFourth, std::optional<DataFill>> data_fill;
 
   TERCET_FIELDS(next_activity, backlog, has_run, lifecycle, replay_is_long, snapshot_pages, crashes,
-                key_seed, data_fill)
+                unused, data_fill)
 };
 
 // Whatever it carries rests on synced entries alone, but for the offer. That need not outlive the
 // session, since a decision that rests on it is logged in one piece with its batch.
 struct Progress {
-  Format format = Format::kFirst;  // That of the follower's last entry.
+  Format format = kOldestFormat;  // That of the follower's last entry.
   Index synced = 0;
   Index executed = 0;       // The replica has reached the horizon that this entry gives.
   Index stored = 0;         // The checkpoint on its disk,
@@ -266,7 +266,7 @@ struct Noted {
   TERCET_FIELDS(version)
 };
 
-// From the third format on. The LogStatus that follows names no snapshot because the disk has none
+// The LogStatus that follows names no snapshot because the disk has none
 // for that log, and none is on its way. It has not only been set aside.
 struct NoSnapshot {
   TERCET_FIELDS()

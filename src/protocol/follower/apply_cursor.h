@@ -32,7 +32,7 @@ struct Mark {
   trace::EntryId entry;
   VirtualTime time;
   bool compares_only = false;
-  Format format = Format::kFirst;
+  Format format = kOldestFormat;
 };
 
 // Run to `time`, then give the replica this encoded Upgrade.

@@ -16,7 +16,7 @@ constexpr size_t kMaxEarlierWeight = 256 << 10;
 // has been agreed and stored, that is a sign of a seat that is down.
 bool waits_from(const FollowerLog& log, Index index) {
   while (index <= log.last() && !log[index].is_batch()) ++index;
-  if (index > log.last() || log[index].format < Format::kThird) return false;
+  if (index > log.last()) return false;
   for (Index later = index; later <= log.last(); ++later) {
     const std::vector<Decision>& decisions = log[later].decisions;
     if (!decisions.empty() && decisions.back().batch >= index) return false;

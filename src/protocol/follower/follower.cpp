@@ -247,8 +247,7 @@ void Follower::trace_logged() const {
 
 // The replica.
 
-void Follower::on_replica_ready(bool rests_on_a_weak_hash) {
-  rests_on_a_weak_hash_ = rests_on_a_weak_hash;
+void Follower::on_replica_ready() {
   cursor_.emplace(log_.snapshot()->index, timing_.tick);
   tracer_.trace(trace::Restarted{log_.snapshot()->index});
 }
@@ -264,7 +263,7 @@ std::optional<ApplyPlan> Follower::next_plan() {
   while (cursor_ && held_.empty() && cursor_->read() < last_to_plan()) {
     const Index through = std::min(last_to_plan(), cursor_->read() + kMaxPlanEntries);
     const Index first_read = cursor_->read() + 1, first_played = cursor_->next_to_play();
-    if (!check_entries(first_read, through) || !check_snapshot(log()[first_read])) break;
+    if (!check_entries(first_read, through)) break;
     ApplyPlan plan = cursor_->read_to(through, log());
     // A batch may have waited long for its decision since it was read. The one that still waits is
     // checked too: it sets the horizon, and damage may be why no decision fits it.
@@ -341,16 +340,6 @@ void Follower::on_memory_corrupt() {
   TERCET_PROBE("follower: rebuilt its replica from its own snapshot");
   give_up_session(Lost::Cause::kDiverged);
   if (log_.snapshot()) restart_replica();
-}
-
-// A supplier could make up a state whose hash of the old, weak kind equals the agreed one, and say
-// that it is of the old format. The checkpoint's entry, which is from the gateway, shows that it is
-// not.
-bool Follower::check_snapshot(const Entry& first) {
-  if (!std::exchange(rests_on_a_weak_hash_, false) || first.format < Format::kThird) return true;
-  ++forgeries_;
-  on_snapshot_lost();
-  return false;
 }
 
 bool Follower::check_numbering() {

@@ -91,7 +91,7 @@ class Follower {
   void rewrite_log() { log_.rewrite(); }
 
   // The replica.
-  void on_replica_ready(bool rests_on_a_weak_hash = false);
+  void on_replica_ready();
   // Only once the last one is finished. Its entries may be yet to be synced.
   std::optional<ApplyPlan> next_plan();
   void on_outcome(Outcome outcome);
@@ -108,8 +108,6 @@ class Follower {
   // No other is on its way, and the disk holds `stored`. If the snapshot was set aside for an order
   // to rebuild, it counts again, as it would after a restart: a log may yet come that reaches it.
   void take_snapshot_back(const Checkpoint& stored);
-  // How many of its snapshots the log has shown to be made up.
-  size_t forgeries() const { return forgeries_; }
   // While it is, the follower asks for a new one.
   void set_snapshot_damaged(bool is_damaged);
   void set_snapshot_size(uint64_t bytes) { stored_mib_ = static_cast<uint16_t>(bytes >> 20); }
@@ -143,7 +141,6 @@ class Follower {
   void learn_agreements(Index first);
   void relearn_agreements();
   void verify_checkpoints();
-  bool check_snapshot(const Entry& first);
   bool check_numbering();
   bool check_entries(Index first, Index last);
   void forget_replica();
@@ -184,8 +181,6 @@ class Follower {
   bool strained_ = false;
   uint64_t prepared_ = 0;
   uint16_t stored_mib_ = 0;
-  bool rests_on_a_weak_hash_ = false;  // Until its first entry has shown whether that may be.
-  size_t forgeries_ = 0;
   size_t wrong_results_ = 0;
   bool is_snapshot_damaged_ = false;
   // By an order to rebuild, until there is a replica again or the snapshot is lost. The replica is

@@ -24,7 +24,7 @@ class Checkpointer {
 
   // Guests that start together must not all write their snapshots together, so each interval is
   // cut short by up to half, by a draw that depends on the guest and its log alone.
-  Checkpointer(GuestId guest, Ages ages, Format first_format = Format::kFirst)
+  Checkpointer(GuestId guest, Ages ages, Format first_format = kOldestFormat)
       : guest_(guest), ages_(ages), format_(first_format) {}
 
   // Each entry of the log in order.

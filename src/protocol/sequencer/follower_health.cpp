@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/format_rules.h"
 #include "common/base/probe.h"
 
 namespace tercet::protocol {
@@ -205,14 +206,14 @@ Rebuild FollowerHealth::rebuild_order(Slot slot, RealTime now) const {
     std::rotate(able.begin(), able.begin() + tracker_.learners_given_up() % best,
                 able.begin() + best);
   }
-  // A snapshot from before the third format has a hash that a seat can forge. A liar can keep that
-  // one within the log's reach, by saying that it lags.
+  // Once a quorum has snapshots, no replica starts from genesis or from a format that no longer
+  // runs. A liar can keep those within the log's reach, by saying that it lags.
   const SequencerLog& log = tracker_.log();
-  const auto is_weak = [&](Index index) {
-    return !log.contains(index) || log[index].format < Format::kThird;
+  const auto is_too_early = [&](Index index) {
+    return !log.contains(index) || !format_rules::runs(log[index].format);
   };
-  if (!able.empty() && !is_weak(tracker_.reached(tracker_.quorum(), &Replicator::stored))) {
-    while (is_weak(order.at_least)) ++order.at_least;
+  if (!able.empty() && !is_too_early(tracker_.reached(tracker_.quorum(), &Replicator::stored))) {
+    while (is_too_early(order.at_least)) ++order.at_least;
   }
   for (const Slot other : able) order.suppliers.push_back(tracker_[other].member());
   // A snapshot that comes too slowly is also in vain, since the log after it is gone by then.

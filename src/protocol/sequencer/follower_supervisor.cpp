@@ -35,7 +35,7 @@ void FollowerSupervisor::presume_carried_over_seats_vote(RealTime now) {
   if (carried_over_.any()) tracker_.trace_seats(parts_.timing, parts_.tracer);
 }
 
-void FollowerSupervisor::supervise(Slot slot, Format format, RealTime now) {
+void FollowerSupervisor::supervise(Slot slot, RealTime now) {
   Replicator& follower = tracker_[slot];
   if (tracker_.presumes_any() &&
       (now - tracker_.presumed_since() > kMaxGap || parts_.health.is_held_up(now)))
@@ -44,7 +44,7 @@ void FollowerSupervisor::supervise(Slot slot, Format format, RealTime now) {
     stop_presuming(slot);
     follower.mark_down();
   }
-  if (format >= Format::kThird && parts_.timing.seats() > 1) follower.name_peers(parts_.assignment);
+  if (parts_.timing.seats() > 1) follower.name_peers(parts_.assignment);
   switch (parts_.health.supervise(slot, now)) {
     case Replicator::Due::kNothing:
       return;
@@ -55,7 +55,7 @@ void FollowerSupervisor::supervise(Slot slot, Format format, RealTime now) {
         return;
       stop_presuming(slot);
       if (tracker_.is_seat(slot)) follower.mark_rebuilding();
-      if (format >= Format::kThird) follower.send(SnapshotSize{tracker_.snapshot_mib()});
+      follower.send(SnapshotSize{tracker_.snapshot_mib()});
       return follower.order_rebuild(parts_.health.rebuild_order(slot, now), now);
     case Replicator::Due::kCaughtUp:
       if (!tracker_.is_standby(slot)) return admit(slot, now);

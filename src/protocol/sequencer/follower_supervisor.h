@@ -43,7 +43,7 @@ class FollowerSupervisor {
   // False if the follower must be marked down instead.
   bool tolerate_link_reset(Slot slot, RealTime now);
   // Takes the follower's next step, if one is due. `format` is that of new entries.
-  void supervise(Slot slot, Format format, RealTime now);
+  void supervise(Slot slot, RealTime now);
   // Enough seats know of a later epoch.
   bool is_deposed() const { return deposed_; }
 

@@ -19,9 +19,6 @@ void GuestReporter::hear_demand(const Progress& progress, RealTime now) {
   const std::optional<DataFill> fill = progress.demand.data_fill.value;
   const auto is_as_full = [&](const GuestDemand& demand) { return demand.data_fill.value == fill; };
   if (fill && fill != data_fill_ && tracker_.seats_agree(is_as_full)) data_fill_ = *fill;
-  const Bytes& seed = progress.demand.key_seed.value;
-  const auto has_it = [&](const GuestDemand& demand) { return demand.key_seed.value == seed; };
-  if (key_seed_.empty() && !seed.empty() && tracker_.seats_agree(has_it)) key_seed_ = seed;
 }
 
 bool GuestReporter::time_pauses(GuestState state, RealTime now) {
@@ -55,7 +52,6 @@ uint64_t GuestReporter::signature(const Standing& standing, RealTime now) const 
   signature |= parts_.swap.is_wanted(now);
   signature = signature << 1 | parts_.health.is_held_up(now);
   signature = signature << 1 | standing.is_restoring;
-  signature = signature << 1 | !key_seed_.empty();
   signature = signature << 1 | standing.is_stranded;
   signature = signature << 1 | standing.is_handed_over;
   signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
@@ -83,7 +79,6 @@ GuestReport GuestReporter::report(const Standing& standing, const Details& detai
       .settled_upgrade = parts_.upgrades.settled()};
   report.crashes = {crashes_};
   report.data_fill = {data_fill_};
-  report.key_seed = {key_seed_};
   report.saved = {details.saved};
   report.is_handed_over = {standing.is_handed_over};
   report.is_stranded = {!details.is_recovering && standing.is_stranded};

@@ -58,7 +58,6 @@ class GuestReporter {
   Lifecycle lifecycle_ = Lifecycle::kStartingUp;
   DataFill data_fill_;
   uint64_t crashes_ = 0;
-  Bytes key_seed_;
   std::optional<RealTime> slow_to_repeat_until_;
   std::optional<RealTime> paused_since_;
 };

@@ -161,7 +161,7 @@ std::optional<RealTime> Sequencer::holds_tick_until(RealTime now) const {
 void Sequencer::poll(Now now) {
   if (deposed()) return;
   if (recovery_ && recovery_->advance(assignment_, now.real)) begin_epoch(now);
-  for (const Slot slot : tracker_.slots()) supervisor_.supervise(slot, format(), now.real);
+  for (const Slot slot : tracker_.slots()) supervisor_.supervise(slot, now.real);
   tracker_.monitor_catch_ups(now.real);
   if (spare_fetcher_ && synced_by_absent_seats(tracker_, now.real) >= log_.first()) {
     spare_fetcher_.reset();
@@ -313,7 +313,7 @@ std::optional<RealTime> Sequencer::parks_from() const {
   const Decider::Batch* undecided = decider_.first_undecided();
   const Format of_oldest =
       undecided ? log_[std::max(undecided->id.index, log_.first())].format : format();
-  return of_oldest >= Format::kThird ? from : std::nullopt;
+  return format_rules::parks_batches(of_oldest) ? from : std::nullopt;
 }
 
 bool Sequencer::is_recall_due() const {
@@ -390,7 +390,9 @@ WallTime Sequencer::voted_calendar(RealTime now) const {
 }
 
 // A copy of etcd may be older than the log.
-Format Sequencer::format() const { return std::max(assignment_.format, log_.format()); }
+Format Sequencer::format() const {
+  return std::max({kOldestFormat, assignment_.format, log_.format()});
+}
 
 Entry Sequencer::next_entry(VirtualTime anchor) const {
   return {
@@ -434,8 +436,6 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   if (!follower.is_following()) return;
   if (!follower.is_possible(progress)) return supervisor_.convict(slot, now);
   keep_times_in_range(progress);
-  // It is kept, and a host may send one of any length.
-  if (Bytes& seed = progress.demand.key_seed.value; seed.size() != sizeof(Secret)) seed.clear();
   const Decider::Batch* undecided = decider_.first_undecided();
   follower.on_progress(progress, undecided ? undecided->anchor : log_[log_.last()].anchor, now);
   // Nothing below may hear of a standby, whose pace would then show in the guest's.

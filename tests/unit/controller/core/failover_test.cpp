@@ -95,7 +95,6 @@ TEST_F(Failover, ARecoveryCanBeForcedUnderALiveGatewayOnlyIfThatIsStranded) {
   kill("h2");
   wait(1s);
   EXPECT_FALSE(force());
-  format_of_logs = Format::kThird;
   stranded.insert(gateways.at("g1").guests.begin()->first);
   wait(1s);
   EXPECT_TRUE(force());

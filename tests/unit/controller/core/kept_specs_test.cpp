@@ -21,8 +21,8 @@ class LaterSettings : public Stage {
     spec.revision = 1;
     spec.env = {"LATER=1"};
   }
-  static void seal(const std::string& host, ReplicaConfig& config, Format format) {
-    config.seal = seal_of("", {host}, config, sha256(cluster::stored_spec(config.spec)), format);
+  static void seal(const std::string& host, ReplicaConfig& config) {
+    config.seal = seal_of("", {host}, config, sha256(cluster::stored_spec(config.spec)));
   }
   void keep(const std::string& id, const ReplicaConfig& config) {
     Host& host = hosts.at(id);
@@ -37,7 +37,7 @@ class LaterSettings : public Stage {
 class LaterFormat : public Stage {};
 
 TEST_F(LaterFormat, IsTakenFromAGuestsLogThoughEtcdListsAnOldHost) {
-  formats_of_hosts.newest = number_of(Format::kSecond);
+  formats_of_hosts.newest = number_of(Format::kThird);
   start_cluster(1, 1, 1);
   formats_of_hosts = known_formats();
   for (const char* host : {"h2", "h3", "h4"}) start_host(host);
@@ -45,16 +45,16 @@ TEST_F(LaterFormat, IsTakenFromAGuestsLogThoughEtcdListsAnOldHost) {
   ASSERT_TRUE(deploy("shop", {{"h2"}, {"h3"}, {"h4"}}));
   kill("h1");
   wait(3s);
-  ASSERT_EQ(record("shop").assignment.format, Format::kSecond);
-  format_of_logs = Format::kThird;
+  ASSERT_EQ(record("shop").assignment.format, Format::kThird);
+  format_of_logs = Format::kFourth;
   wait(3s);
-  EXPECT_EQ(record("shop").assignment.format, Format::kThird);
+  EXPECT_EQ(record("shop").assignment.format, Format::kFourth);
 }
 
 TEST_F(LaterSettings, AreTakenFromOneSeatUnderAWholeSeal) {
   ReplicaConfig config = hosts.at("h1").configs.at(0);
   upgrade(config.spec);
-  seal("h1", config, Format::kThird);
+  seal("h1", config);
   keep("h1", config);
   EXPECT_EQ(status("shop").spec.env, config.spec.env);
 }
@@ -66,29 +66,18 @@ TEST_F(LaterSettings, ThatOneSeatHasMadeUpAreNot) {
   EXPECT_EQ(revision(), 0u);
 }
 
-TEST_F(LaterSettings, UnderTheOlderSealNeedTwoSeats) {
-  ReplicaConfig config = hosts.at("h1").configs.at(0);
-  upgrade(config.spec);
-  seal("h1", config, Format::kSecond);
-  keep("h1", config);
-  EXPECT_EQ(revision(), 0u);
-  seal("h2", config, Format::kSecond);
-  keep("h2", config);
-  EXPECT_EQ(revision(), 1u);
-}
-
 TEST_F(LaterSettings, BringBackAnUpgradeUnderWayOnlyIfItsModuleIsToBeHad) {
   ReplicaConfig config = hosts.at("h1").configs.at(0);
   config.spec.first_revision = revision_of(config.spec);
   Revision& next = config.spec.upgrade.emplace(revision_of(config.spec)).to;
   next.number = 1;
   next.module = to_hex(sha256("nowhere"));
-  seal("h1", config, Format::kThird);
+  seal("h1", config);
   keep("h1", config);
   EXPECT_FALSE(record("shop").spec.upgrade);
   next.module = config.spec.module;
   ++config.version;
-  seal("h1", config, Format::kThird);
+  seal("h1", config);
   keep("h1", config);
   EXPECT_TRUE(record("shop").spec.upgrade);
 }
@@ -97,7 +86,7 @@ TEST_F(LaterSettings, DoNotBringBackACallersTokenThatWasRevokedMeanwhile) {
   ReplicaConfig config = hosts.at("h1").configs.at(0);
   config.spec.caller_token_hash = "revoked";
   upgrade(config.spec);
-  seal("h1", config, Format::kThird);
+  seal("h1", config);
   ASSERT_TRUE(ask([&](auto done) {
     leader().set_caller_token("shop", {TokenChange::Kind::kReplace, "new"}, done, {});
   }));
@@ -116,7 +105,7 @@ class AnOpenOrder : public LaterSettings {
     next.number = 1;
     next.module = to_hex(sha256(module));
     next.caller_token_hash = "ordered";
-    seal(host, config, Format::kThird);
+    seal(host, config);
     return config;
   }
   // Whether that host would serve in a later epoch of what etcd now has.
@@ -191,7 +180,7 @@ TEST_F(AnOpenOrder, ThatWasUndoneHoldsUpNoHostThatMissedItsEnd) {
 TEST_F(AnOpenOrder, ThatWasUndoneSinceTheCopyKeepsItsModule) {
   ReplicaConfig kept = with_order("h1", "tried");
   kept.spec.retired = {{std::exchange(kept.spec.upgrade, std::nullopt)->to.module, 1}};
-  seal("h1", kept, Format::kThird);
+  seal("h1", kept);
   EXPECT_FALSE(is_followed("h1", kept));
   keep("h1", kept);
   EXPECT_TRUE(is_followed("h1", kept));
@@ -206,7 +195,7 @@ TEST_F(LaterSettings, HaveAnUpgradeThatCameFirstTriedAgain) {
     upgrade(config.spec);
     config.spec.revision = before.revision + 1;
     config.spec.env = {fmt::format("REVISION={}", config.spec.revision)};
-    seal("h1", config, Format::kThird);
+    seal("h1", config);
     if (gateway_knows) upgrade_outcomes[before.id] = {config.spec.revision};
     wait(100ms);
     std::optional<Outcome<GuestStatus>> answer;

@@ -180,7 +180,6 @@ TEST_F(AGuestThatFailedToStart, MakesWayOnlyForADeploymentThatIsTaken) {
 }
 
 TEST_F(AGuestThatFailedToStart, MakesWayForNoDeploymentIfAnyGatewayMayHaveGivenA202) {
-  format_of_logs = Format::kThird;
   leave_one(/*protect=*/false);
   acknowledged.insert(failed);
   wait(100ms);

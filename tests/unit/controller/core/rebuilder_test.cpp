@@ -51,7 +51,7 @@ TEST_F(RebuildOfAnEmptyEtcd, TakesBackTheFormatButStartsNoGuestInAnOldOne) {
   hosts.at("h6").holdings.clear();
   ASSERT_EQ(rebuild().at(0).kind, Verdict::kRefused);
   wait(2s);
-  EXPECT_EQ(leader().status().value().format, Format::kFirst);
+  EXPECT_EQ(leader().status().value().format, kOldestFormat);
   EXPECT_EQ(number_of(deploy("shop", {{"h1"}, {"h2"}, {"h3"}}).value().spec.format),
             known_formats().newest);
 }
@@ -314,7 +314,7 @@ TEST_F(Rebuild, StopsLettingUnknownDisksInAfterAWhileEvenUnderAnotherLeader) {
 }
 
 // Bob's guest is on h4 to h6. The intruder has h7, and a guest of its own there.
-class Forgery : public Rebuild, public testing::WithParamInterface<Format> {
+class Forgery : public Rebuild {
  protected:
   void SetUp() override {
     Rebuild::SetUp();
@@ -326,7 +326,7 @@ class Forgery : public Rebuild, public testing::WithParamInterface<Format> {
   }
 
   static void seal(const HostId& host, ReplicaConfig& config) {
-    config.seal = seal_of("", host, config, sha256(encode(config.spec)), GetParam());
+    config.seal = seal_of("", host, config, sha256(encode(config.spec)));
   }
   Holding& intruders() { return hosts.at("h7").holdings.at(0); }
   static void take_bobs_name(GuestSpec& spec) {
@@ -349,22 +349,20 @@ class Forgery : public Rebuild, public testing::WithParamInterface<Format> {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Seals, Forgery, testing::Values(Format::kSecond, Format::kThird));
-
-TEST_P(Forgery, OfANameUnderALaterVersionCountsAsALostDisk) {
+TEST_F(Forgery, OfANameUnderALaterVersionCountsAsALostDisk) {
   take_bobs_name(intruders().config.spec);
   ++intruders().config.version;
   expect_both_back();
 }
 
-TEST_P(Forgery, OfANameInTheNewestConfigThatAnyDiskHasIsNotBelieved) {
+TEST_F(Forgery, OfANameInTheNewestConfigThatAnyDiskHasIsNotBelieved) {
   ++intruders().config.version;
   seal({"h7"}, intruders().config);
   take_bobs_name(intruders().config.spec);
   expect_both_back();
 }
 
-TEST_P(Forgery, OfAWholeGuestTakesNoNameAndNoIds) {
+TEST_F(Forgery, OfAWholeGuestTakesNoNameAndNoIds) {
   GuestSpec spec{.id = {UINT64_MAX}, .timing = {.rule = TimingRule::kNone}};
   take_bobs_name(spec);
   keep(spec, {{"h7"}});
@@ -372,51 +370,45 @@ TEST_P(Forgery, OfAWholeGuestTakesNoNameAndNoIds) {
   EXPECT_GT(deploy("later")->spec.id.value, 8u);
 }
 
-TEST_P(Forgery, OfANoticeNeitherSeatsAHostTwiceNorUsesUpTheEpochs) {
+TEST_F(Forgery, OfANoticeNeitherSeatsAHostTwiceNorUsesUpTheEpochs) {
   const ReplicaConfig& config = intruders().config;
   intruders().notice = {{UINT64_MAX - kLeap - 1}, config.version, config.seats, {"h1"}, {"h7"}};
   expect_both_back();
   EXPECT_LT(record("evil").assignment.epoch.value, UINT64_MAX / 2);
 }
 
-TEST_P(Forgery, CannotBeRuledOutIfOneSeatHeardOfANewCallersTokenSoTheGuestIsClosed) {
+TEST_F(Forgery, OfANewCallersTokenIsRuledOutByItsSeal) {
   ++intruders().config.version;
   intruders().config.spec.caller_token_hash = "new";
   seal({"h7"}, intruders().config);
   expect_both_back();
-  EXPECT_EQ(record("evil").spec.caller_token_hash,
-            GetParam() == Format::kSecond ? kClosedToCallers : "new");
+  EXPECT_EQ(record("evil").spec.caller_token_hash, "new");
 }
 
-TEST_P(Forgery, OfAFormerCallersTokenIsNotBelievedThoughATrueOneIs) {
+TEST_F(Forgery, OfAFormerCallersTokenIsNotBelievedThoughATrueOneIs) {
   const std::vector<KnownToken> ours{{.hash = "ours", .was_in_force = true}};
   const std::vector<KnownToken> forged{{.hash = "forged", .was_in_force = true}};
   ReplicaConfig& honest = hosts.at("h1").holdings.at(0).config;
   ++honest.version;
-  honest.seal = seal_of("", {"h1"}, honest, sha256(encode(honest.spec)), GetParam(), ours);
+  honest.seal = seal_of("", {"h1"}, honest, sha256(encode(honest.spec)), ours);
   ReplicaConfig& config = intruders().config;
   config.version += 2;
   seal({"h7"}, config);
   config.seal.resize(2 * ReplicaConfig::kDigitsInAHalfSeal, '0');
   config.seal += to_hex(encode(forged));
   expect_both_back();
-  EXPECT_EQ(record("evil").assignment.known_tokens,
-            GetParam() == Format::kThird ? ours : std::vector<KnownToken>{});
+  EXPECT_EQ(record("evil").assignment.known_tokens, ours);
 }
 
-TEST_P(Forgery, OfOtherSettingsIsRuledOutByAWholeSealOrByTheOperator) {
+TEST_F(Forgery, OfOtherSettingsIsRuledOutByTheirSeal) {
   ++intruders().config.version;
   intruders().config.spec.env = {"LATER=1"};
   seal({"h7"}, intruders().config);
-  if (GetParam() == Format::kSecond) {
-    expect_only_bobs_back("differ from the other disks' in env. ");
-    EXPECT_FALSE(rebuild({.forced = {{8}}}).at(0).forced) << "no input is given up";
-  }
   expect_both_back();
   EXPECT_EQ(record("evil").spec.env, std::vector<std::string>{"LATER=1"});
 }
 
-TEST_P(Forgery, OfSettingsByTheOneSeatThatHeardOfTheLastEpochIsNotBelieved) {
+TEST_F(Forgery, OfSettingsByTheOneSeatThatHeardOfTheLastEpochIsNotBelieved) {
   ReplicaConfig& config = intruders().config;
   ++config.epoch.value;
   seal({"h7"}, config);
@@ -427,7 +419,7 @@ TEST_P(Forgery, OfSettingsByTheOneSeatThatHeardOfTheLastEpochIsNotBelieved) {
   EXPECT_EQ(record("evil").spec.caller_token_hash, "");
 }
 
-TEST_P(Forgery, OfAnUpgradeByTheOneSeatThatHeardOfTheLastChangeIsNotBelieved) {
+TEST_F(Forgery, OfAnUpgradeByTheOneSeatThatHeardOfTheLastChangeIsNotBelieved) {
   ReplicaConfig& config = intruders().config;
   ++config.version;
   seal({"h7"}, config);
@@ -439,39 +431,28 @@ TEST_P(Forgery, OfAnUpgradeByTheOneSeatThatHeardOfTheLastChangeIsNotBelieved) {
   EXPECT_FALSE(record("evil").spec.upgrade);
 }
 
-// In format 2, the intruder's disk
-// is byte for byte that of an honest seat which alone heard of that token.
-TEST_P(Forgery, OfACallersTokenIsNotBelievedOfTheOneSeatThatHeardOfAnother) {
+TEST_F(Forgery, OfACallersTokenIsNotBelievedOfTheOneSeatThatHeardOfAnother) {
   ++intruders().config.version;
   seal({"h7"}, intruders().config);
   intruders().config.spec.caller_token_hash = "forged";
   rebuild();
   const std::string token = record("evil").spec.caller_token_hash;
-  if (GetParam() == Format::kSecond) {
-    EXPECT_EQ(token, kClosedToCallers);
-  } else {
-    EXPECT_NE(token, "forged");
-  }
+  EXPECT_NE(token, "forged");
 }
 
-TEST_P(Forgery, OfSettingsByOneOfThreeSeatsThatHeardTheSameIsOutvoted) {
+TEST_F(Forgery, OfSettingsByOneOfThreeSeatsThatHeardTheSameIsOutvoted) {
   intruders().config.spec.env = {"FORGED=1"};
   expect_both_back();
   EXPECT_TRUE(record("evil").spec.env.empty());
 }
 
 // The intruder shows the settings that a stale seat has, under the latest seal that it was given.
-TEST_P(Forgery, OfOldSettingsDoesNotOutvoteTheSeatThatHasTheLatest) {
+TEST_F(Forgery, OfOldSettingsDoesNotOutvoteTheSeatThatHasTheLatest) {
   ReplicaConfig& honest = hosts.at("h1").holdings.at(0).config;
   honest.spec.env = {"LATER=1"};
   intruders().config.version = ++honest.version;
   seal({"h1"}, honest);
-  intruders().config.seal = seal_of("", {"h7"}, honest, sha256(encode(honest.spec)), GetParam());
-  if (GetParam() == Format::kSecond) {
-    expect_only_bobs_back("do not agree on its settings");
-    EXPECT_THAT(rebuild({.lost = {{"h7"}}}).at(0).reason, HasSubstr("only h1 has its last"));
-    rebuild({.lost = {{"h7"}}, .forced = {{8}}});
-  }
+  intruders().config.seal = seal_of("", {"h7"}, honest, sha256(encode(honest.spec)));
   rebuild({.lost = {{"h7"}}});
   expect_both_back();
   EXPECT_EQ(record("evil").spec.env, std::vector<std::string>{"LATER=1"});

@@ -193,7 +193,6 @@ void Stage::play_gateway(Gateway& gateway) {
     report.snapshot_mib = snapshot_mib[guest];
     if (failed_to_start.contains(guest)) report.lifecycle = Lifecycle::kFailedToStart;
     report.is_slow_to_repeat = {slow_to_repeat.contains(guest)};
-    report.key_seed = {key_seeds[guest]};
     report.is_stranded = {stranded.contains(guest)};
     report.has_acknowledged = {acknowledged.contains(guest)};
     if (report.state != GuestState::kRecovering) report.slip_debt = slip_debts[guest];

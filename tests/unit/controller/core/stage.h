@@ -130,14 +130,13 @@ class Stage : public testing::Test {
   std::map<std::string, std::string> zone_of;
   std::map<GuestId, UpgradeOutcome> upgrade_outcomes;
   std::map<GuestId, uint16_t> snapshot_mib;
-  std::map<GuestId, Bytes> key_seeds;
   std::set<GuestId> failed_to_start;
   std::set<GuestId> stranded;
   std::set<GuestId> slow_to_repeat;
   std::set<GuestId> acknowledged;  // An input of theirs has had a 202.
   uint64_t settled_upgrade = 0;
   FormatRange formats_of_hosts = known_formats();
-  Format format_of_logs = Format::kFirst;
+  Format format_of_logs = kOldestFormat;
   uint32_t mips_of_hosts = 0;  // Their budgets.
   uint32_t memory_of_hosts = 0;
   bool swaps_held = false;       // Learners never become ready.

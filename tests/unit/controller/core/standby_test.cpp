@@ -69,8 +69,6 @@ TEST_F(Standbys, ComeWhenAGuestHasGrownAndGoWhenItHasShrunkToHalf) {
 
 class Reserves : public Standbys {
  protected:
-  Reserves() { format_of_logs = Format::kThird; }
-
   void deploy_huge(const std::string& name, std::vector<HostId> on = {}) {
     deploy_sized(name, kSmallestGuestWithReserve, std::move(on));
   }
@@ -103,14 +101,6 @@ TEST_F(Reserves, ComeForASmallerGuestThatIsSlowToRepeatAndGoWithItsStandby) {
   slow_to_repeat.clear();
   wait(2s);
   EXPECT_EQ(record("shop").assignment.members().size(), kSeats);
-}
-
-TEST_F(Reserves, WaitUntilEveryNodeKnowsThem) {
-  format_of_logs = Format::kSecond;
-  start_cluster(6);
-  deploy_huge("shop");
-  EXPECT_NE(standby_of("shop"), "");
-  EXPECT_EQ(reserve_of("shop"), "");
 }
 
 TEST_F(Reserves, TakeTheSecondLostSeatWithTheReplicaThatTheyHave) {

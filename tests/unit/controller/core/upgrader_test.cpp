@@ -58,7 +58,7 @@ TEST_F(Upgrading, KeepsTheOldModuleUntilNoReplicaCanNeedIt) {
 // As for a moment after a rebuild, when the cluster has yet to take its format again.
 TEST_F(Upgrading, NeverLowersTheFormatOfAGuestsSettings) {
   ASSERT_EQ(shop.format, Format{known_formats().newest});
-  formats_of_hosts.newest = number_of(Format::kFirst);
+  formats_of_hosts.newest = number_of(kOldestFormat);
   for (const char* id : {"c1", "c2", "h5"}) kill(id);
   sim::Process operators(world, "operator");
   operators.store.commit({{}, {{cluster::keys::kFormat, std::nullopt}}}, [](const auto&) {});
@@ -66,7 +66,7 @@ TEST_F(Upgrading, NeverLowersTheFormatOfAGuestsSettings) {
   start_host("h5");
   start_controller("c1");
   wait(5s);
-  ASSERT_EQ(leader().status().value().format, Format::kFirst);
+  ASSERT_EQ(leader().status().value().format, kOldestFormat);
   order("one", "new module");
   EXPECT_EQ(record("shop").spec.upgrade.value().to.format, shop.format);
 }

@@ -44,7 +44,7 @@ TEST_F(Halts, ANewGatewayAcknowledgesNothingThoughTheReplicasAreSlowToRepeatTheH
 // A held guest keeps whatever its gateway does not dismiss.
 class HaltsInTheThirdFormat : public Halts {
  protected:
-  HaltsInTheThirdFormat() { spec.format = assignment.format = test::tested_format(Format::kThird); }
+  HaltsInTheThirdFormat() { spec.format = assignment.format = test::tested_format(); }
 };
 
 TEST_F(HaltsInTheThirdFormat, TheInputsOfTheFatalBatchGetTheirTrueOutcomes) {

@@ -6,7 +6,7 @@ namespace {
 
 class Handovers : public Stage {
  protected:
-  Handovers() { assignment.format = test::tested_format(Format::kThird); }
+  Handovers() { assignment.format = test::tested_format(); }
 
   GuestReport quiesce() {
     bool has_drained = false;

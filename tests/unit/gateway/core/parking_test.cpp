@@ -13,7 +13,7 @@ class Parking : public Stage, public testing::WithParamInterface<ReleaseRule> {
 
   Parking() {
     spec.timing.release = GetParam();
-    spec.format = assignment.format = test::tested_format(Format::kThird);
+    spec.format = assignment.format = test::tested_format();
   }
 
   void lose_a_seat() {

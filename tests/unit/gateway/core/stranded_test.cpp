@@ -8,7 +8,7 @@ namespace {
 
 class TwoSeatsLost : public Stage {
  protected:
-  TwoSeatsLost() { spec.format = assignment.format = test::tested_format(Format::kThird); }
+  TwoSeatsLost() { spec.format = assignment.format = test::tested_format(); }
 
   void lose_two_disks() {
     for (size_t host = 0; host < 2; ++host) {

@@ -307,10 +307,6 @@ TEST_F(RelayTest, TheOwnerChecksTheCallersTokenTooEvenAfterASecondHop) {
   tell(c, "c", 2);
   EXPECT_EQ(verdict_of(send()), Verdict::kUnavailable);
   EXPECT_TRUE(b.submitted.empty() && c.submitted.empty());
-
-  format = Format::kSecond;
-  send();
-  EXPECT_TRUE(gets(c, 1)) << "An older gateway would not understand a request with its token";
 }
 
 TEST_F(RelayTest, TheOwnerOfAGuestWithATokenRefusesWhatAGatewayOfAnOlderFormatPassesOn) {

@@ -28,10 +28,10 @@ Delta changes(PagedMemory& memory) {
   return delta;
 }
 
-Digest hash_with(size_t offset, ByteView bytes, std::unique_ptr<PagedMemory> memory = make()) {
+Bytes hash_with(size_t offset, ByteView bytes, std::unique_ptr<PagedMemory> memory = make()) {
   memory->write(offset, bytes);
   changes(*memory);
-  return memory->hash();
+  return memory->strong_hash();
 }
 
 TEST(PagedMemory, DeltaHoldsOnlyThePagesThatDiffer) {
@@ -51,27 +51,17 @@ TEST(PagedMemory, PageThatReturnsToZerosIsReportedAndCountsForNothing) {
   changes(*memory);
   memory->write(5, Bytes(1, '\0'));
   EXPECT_THAT(changes(*memory).pages, ElementsAre(0));
-  EXPECT_EQ(memory->hash(), Digest{});
-}
-
-TEST(PagedMemory, HashDependsOnContentPlaceAndSeedButNotOnSize) {
-  const Digest hash = hash_with(0, "x");
-  EXPECT_EQ(hash, hash_with(0, "x", make(2 * kPages)));
-  EXPECT_NE(hash, hash_with(0, "y"));
-  EXPECT_NE(hash, hash_with(kPageSize, "x"));
-  EXPECT_NE(hash, hash_with(0, "x", make(kPages, 1)));
-  EXPECT_NE(hash, hash_with(0, "x", make(kPages, 0, "another seed")));
+  EXPECT_EQ(memory->strong_hash(), make()->strong_hash());
 }
 
 TEST(PagedMemory, AChangeThatKeepsThePagesDigestIsCopiedAndChangesTheStrongHash) {
   const auto memory = make(kPages, 0, "seed");
-  const Digest weak = hash_with(0, "x");
   Delta first, second;
   memory->write(0, "x");
   memory->commit(first);
   const Bytes strong = memory->strong_hash();
   plant_in_page(memory->write(0, kPageSize), 7, "seed");
-  EXPECT_EQ(memory->commit(second), weak);
+  memory->commit(second);
   EXPECT_EQ(second.pages.size(), 1);
   EXPECT_NE(memory->strong_hash(), strong);
 }
@@ -106,8 +96,8 @@ TEST(PagedMemory, DeltasRebuildItAndHashIgnoresWhenTheyWereTaken) {
   }
   ASSERT_TRUE(copy->apply(changes(*often)));
   changes(*once);
-  EXPECT_EQ(often->hash(), once->hash());
-  EXPECT_EQ(copy->hash(), once->hash());
+  EXPECT_EQ(often->strong_hash(), once->strong_hash());
+  EXPECT_EQ(copy->strong_hash(), once->strong_hash());
   EXPECT_EQ(often->strong_hash(), once->strong_hash());
   EXPECT_EQ(copy->strong_hash(), once->strong_hash());
   EXPECT_TRUE(copy->read(0, copy->size()) == once->read(0, once->size()));
@@ -134,11 +124,11 @@ TEST(PagedMemory, WritesAfterAFreezeChangeNeitherItsHashNorItsCopies) {
       write();
       ASSERT_TRUE(running->scrub(0.1));
     }
-    ASSERT_EQ(running->hash(), waiting->hash());
+    ASSERT_EQ(running->strong_hash(), waiting->strong_hash());
     std::vector<Delta> copies;
     running->take_copies(copies);
     for (const Delta& delta : copies) copy->apply(delta).value();
-    ASSERT_TRUE(copying ? copy->hash() == waiting->hash() : copies.empty());
+    ASSERT_TRUE(copying ? copy->strong_hash() == waiting->strong_hash() : copies.empty());
   }
 }
 
@@ -162,9 +152,9 @@ TEST(PagedMemory, APageThatIsWrittenAndDiscardedWhileFrozenIsZerosAtTheNextCheck
   memory->write(0, "y");
   memory->discard(0);
   ASSERT_TRUE(memory->thaw(pages));
-  EXPECT_EQ(memory->hash(), hash_with(0, "x"));
+  EXPECT_EQ(memory->strong_hash(), hash_with(0, "x"));
   changes(*memory);
-  EXPECT_EQ(memory->hash(), Digest{});
+  EXPECT_EQ(memory->strong_hash(), make()->strong_hash());
   EXPECT_EQ(memory->sum(), 0);
 }
 
@@ -173,10 +163,10 @@ TEST(PagedMemory, ABitThatFlipsBetweenAPagesHashAndItsCopyChangesTheHash) {
   memory->write(0, "x");
   size_t pages = memory->freeze(false);
   ASSERT_TRUE(memory->thaw(pages));
-  const Digest before = memory->hash();
+  const Bytes before = memory->strong_hash();
   memory->corrupt(100);
   changes(*memory);
-  EXPECT_NE(memory->hash(), before);
+  EXPECT_NE(memory->strong_hash(), before);
 }
 
 TEST(PagedMemory, AppliesOnlyItsOwnPagesAndRefusesAMalformedDelta) {
@@ -190,7 +180,7 @@ TEST(PagedMemory, AppliesARunThatStartsBeforeItAndEndsAfterIt) {
   const auto wide = make(3 * kPages), middle = make(kPages, kPages);
   wide->write(0, Bytes(wide->size(), 'x'));
   EXPECT_EQ(middle->apply(changes(*wide)).value(), kPages);
-  EXPECT_EQ(middle->hash(), hash_with(0, Bytes(middle->size(), 'x'), make(kPages, kPages)));
+  EXPECT_EQ(middle->strong_hash(), hash_with(0, Bytes(middle->size(), 'x'), make(kPages, kPages)));
 }
 
 TEST(PagedMemory, OneRoundOfScrubbingFindsAFlippedBitInAnyPage) {

@@ -11,9 +11,10 @@ class Undoing : public testing::Test {
 
   Undoing() { memory->grow_to(kSize); }
 
-  Digest hash_of(PagedMemory& which) {
+  Bytes hash_of(PagedMemory& which) {
     Delta delta;
-    return which.commit(delta);
+    which.commit(delta);
+    return which.strong_hash();
   }
 
   const PageHasher hasher{"seed"};
@@ -27,7 +28,7 @@ TEST_F(Undoing, PutsBackWhatWasThereAtTheBeginningEvenAcrossACheckpoint) {
   memory->write(10, "before");
   log.begin();
   memory->write(10, "second");
-  const Digest changed = hash_of(*memory);
+  const Bytes changed = hash_of(*memory);
   memory->write(10, "third!");
   memory->write(5 * kPageSize, "on zeros");
   EXPECT_EQ(log.state().copied, std::vector<PageId>{0});

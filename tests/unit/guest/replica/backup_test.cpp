@@ -100,7 +100,7 @@ TEST_F(Backups, GiveANewRandomStreamAndAClockThatHasGoneOn) {
 
 TEST_F(Backups, GiveARequestThatComputesForLongTheBytesThatItDrewInTheOriginal) {
   GuestSpec spec = later_spec();
-  spec.format = test::tested_format(Format::kThird);
+  spec.format = test::tested_format();
   spec.mips = 1;
   const Sent slow{"/ponder/12000000", "", "key"};
   original_.send(slow);
@@ -131,7 +131,7 @@ TEST_F(Backups, RefuseAnUnknownUuidFromBeforeTheRestore) {
 
 TEST_F(Backups, GoOnRefusingItWhenTheCalendarStepsBack) {
   GuestSpec spec = later_spec();
-  spec.format = test::tested_format(Format::kThird);
+  spec.format = test::tested_format();
   Driver copy("puppet", spec, state());
   const auto status_after = [&](Duration step, Duration dated) {
     copy.replica().set_clocks({spec.born + step});
@@ -163,12 +163,12 @@ TEST_F(Backups, HoldRequestsThatWereTakenOrWaitingAndAnswerThemUnderTheirKeys) {
 
 TEST_F(Backups, HoldMoreParkedBatchesThanTheyMayHaveBatches) {
   constexpr Index kParked = 70'000;
-  original_.replica().raise_format(test::tested_format(Format::kThird));
+  original_.replica().raise_format(test::tested_format());
   const SharedBytes input(encode(Input(ClientInput{.request = {"GET", "/count"}})));
   for (Index batch = 1; batch <= kParked; ++batch) original_.replica().park(batch, {}, input);
   original_.restore();
   GuestSpec spec = later_spec();
-  spec.format = test::tested_format(Format::kThird);
+  spec.format = test::tested_format();
   Driver copy("puppet", spec, state());
   copy.run_for(1min);
   EXPECT_EQ(copy.ask({"/count"}).number(), kParked + 1);
@@ -180,7 +180,7 @@ TEST_F(Backups, HoldAllThatAPauseCanPark) {
   for (int request = 0; request < kParked; ++request) original_.park(large);
   GuestSpec spec = later_spec();
   spec.memory_mib = 512;
-  spec.format = test::tested_format(Format::kThird);
+  spec.format = test::tested_format();
   Driver copy("puppet", spec, original_.back_up());
   copy.run_for(1min);
   EXPECT_EQ(copy.ask({"/count"}).number(), kParked + 1);
@@ -382,7 +382,7 @@ TEST_F(SmallBackups, HoldAllThatAGatewayLetsWait) {
 TEST_F(SmallBackups, OpenBugHoldAllThatAPauseCanPark) {
   for (int count = 0; count < 40; ++count) original_.park({"/count", Bytes(kMaxBody, 'x')});
   GuestSpec spec = smallest(later_spec());
-  spec.format = test::tested_format(Format::kThird);
+  spec.format = test::tested_format();
   const Result<> fits = check_fits(*program_named("puppet"), spec, original_.back_up());
   const std::string refusal = fits ? "" : fits.error().message;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, ""), "too much for so small a guest");

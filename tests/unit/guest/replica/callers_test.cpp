@@ -10,6 +10,7 @@
 #include "common/model/known_token.h"
 #include "common/model/problems.h"
 #include "unit/guest/replica/driver.h"
+#include "unit/guest/replica/format2_guest.h"
 
 namespace tercet::replica {
 namespace {
@@ -376,10 +377,7 @@ TEST_F(KeysOfCallers, ATokenInUseOutlastsEveryTurnOfTheTableAndTakesNoRepliesPla
 }
 
 TEST_F(KeysOfCallers, AReplyOfTheSecondFormatIsOpenedOnceItsTenantNamesItsToken) {
-  start(Format::kSecond);
-  driver.ask({.target = "/count", .key = "ours", .headers = bearer("first")});
-  driver.ask({.target = "/count", .key = "foreign", .headers = bearer("theirs")});
-  driver.replica().raise_format(Format::kFourth);
+  driver = restore_format2_guest(spec);
   log_token("first");
   ASSERT_EQ(pay("ours", "", "second").status, 422);
 

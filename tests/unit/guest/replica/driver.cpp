@@ -5,6 +5,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/files.h"
+#include "guest/replica/memories.h"
 
 namespace tercet::replica {
 namespace {
@@ -61,7 +62,7 @@ void Driver::provide_modules(Replica& replica) const {
 }
 
 InputId Driver::park(const Sent& request) {
-  replica_->raise_format(test::tested_format(Format::kThird));
+  replica_->raise_format(test::tested_format());
   replica_->park(++last_batch_, now_, SharedBytes(encode(request.input())));
   return input_id(last_batch_, 0);
 }
@@ -124,6 +125,14 @@ Bytes Driver::back_up() {
   if (Replica::is_incomplete(forecast))
     forecast = or_throw(rebuild(deltas_, hash))->complete(forecast);
   return replica_->export_state(/*consuming=*/false, forecast).value();
+}
+
+void Driver::edit_core(const std::function<void(Bytes&)>& edit) {
+  snapshot();
+  edit(deltas_.back().core);
+  StateHasher hasher;
+  for (const Delta& delta : deltas_) hasher.add(delta);
+  replica_ = or_throw(rebuild(deltas_, hasher.finish()));
 }
 
 Digest Driver::snapshot() {

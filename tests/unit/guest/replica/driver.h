@@ -77,6 +77,8 @@ class Driver {
   Bytes back_up();
   Digest snapshot();
   // Takes a snapshot, and goes on with a replica built from it and the earlier ones.
+  // Goes on from a snapshot whose core has been changed so.
+  void edit_core(const std::function<void(Bytes&)>& edit);
   Digest restore();
   Result<std::unique_ptr<Replica>> rebuild(const std::vector<Delta>& deltas,
                                            const Digest& hash) const;

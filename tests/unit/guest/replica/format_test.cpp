@@ -4,6 +4,7 @@
 #include "common/model/known_token.h"
 #include "guest/replica/state_export.h"
 #include "unit/guest/replica/driver.h"
+#include "unit/guest/replica/format2_guest.h"
 #include "wasm_kit/text.h"
 
 namespace tercet::replica {
@@ -22,39 +23,28 @@ uint64_t cost_of_a_draw(Driver& driver) {
   return driver.replica().instructions() - before;
 }
 
-TEST(Format, AStateKeepsWhatIsNewOnlyOnceItsFormatHasBeenRaised) {
-  Driver driver("puppet", spec_of(Format::kFirst));
-  driver.ask({"/trap"});
-  EXPECT_EQ(driver.replica().crashes(), 0);
-  const Digest before = driver.restore();
-
-  driver.replica().raise_format(Format::kSecond);
-  EXPECT_NE(driver.restore(), before);
-  driver.replica().raise_format(Format::kFirst);
-  driver.ask({"/trap"});
+// Like one that was deployed in that format, and has had no upgrade since.
+Driver with_settings_of(Format format) {
+  Driver driver("puppet");
+  EXPECT_EQ(driver.upgrade(spec_of(format)), "");
   driver.restore();
-  EXPECT_EQ(driver.replica().crashes(), 1);
+  return driver;
 }
 
-TEST(Format, AGuestKeepsItsCostsUntilItIsUpgraded) {
-  Driver old("puppet", spec_of(Format::kFirst));
-  Driver raised("puppet", spec_of(Format::kFirst));
-  Driver fresh("puppet", spec_of(Format::kSecond));
-  raised.replica().raise_format(Format::kSecond);
-  raised.restore();
-  const uint64_t old_cost = cost_of_a_draw(old);
-  EXPECT_EQ(cost_of_a_draw(raised), old_cost);
-  EXPECT_EQ(cost_of_a_draw(fresh), old_cost + 1);
+TEST(Format, NoGuestBeginsInOneThatNoLongerRuns) {
+  const auto replica = Replica::start(program_named("puppet"), spec_of(Format::kSecond));
+  ASSERT_FALSE(replica);
+  EXPECT_EQ(replica.error().message, "it would begin in format 2, which no longer runs");
+}
 
-  ASSERT_EQ(old.upgrade(spec_of(Format::kFirst)), "");
-  ASSERT_EQ(raised.upgrade(spec_of(Format::kSecond)), "");
-  raised.restore();
-  EXPECT_EQ(cost_of_a_draw(raised), cost_of_a_draw(old) + 1);
+TEST(Format, AGuestKeepsTheCostsOfItsSettings) {
+  Driver first = with_settings_of(Format::kFirst), second = with_settings_of(Format::kSecond);
+  EXPECT_EQ(cost_of_a_draw(second), cost_of_a_draw(first) + 1);
 }
 
 TEST(Format, FromTheThirdOnAGuestMayPassOnAResultThatWasReplayed) {
   const Sent relay{"/headers/201", "Idempotent-Replayed: true\r\n", "key"};
-  EXPECT_EQ(Driver("puppet", spec_of(Format::kSecond)).ask(relay).status, 200) << "it was refused";
+  EXPECT_EQ(with_settings_of(Format::kSecond).ask(relay).status, 200) << "it was refused";
   Driver driver("puppet", spec_of(Format::kThird));
   EXPECT_EQ(driver.ask(relay).status, 201);
   Driver copy("puppet", spec_of(Format::kThird), driver.replica().export_state().value());
@@ -106,12 +96,12 @@ TEST(CallersToken, ABackupHasOneThatTheGuestHasYetToTake) {
   EXPECT_EQ(copy.ask(checked("second", "foreign")).status, 422);
 }
 
-TEST(Format, ABackupOfTheThirdStartsNoGuestOfAnEarlierOne) {
-  Driver driver("puppet", spec_of(Format::kSecond));
-  EXPECT_TRUE(check_fits(*program_named("puppet"), spec_of(Format::kFirst), driver.back_up()));
-  driver.replica().raise_format(Format::kThird);
-  EXPECT_FALSE(check_fits(*program_named("puppet"), spec_of(Format::kSecond), driver.back_up()));
-  EXPECT_TRUE(check_fits(*program_named("puppet"), spec_of(Format::kThird), driver.back_up()));
+TEST(Format, ABackupStartsNoGuestOfAnEarlierOne) {
+  Driver driver("puppet", spec_of(Format::kThird));
+  EXPECT_TRUE(check_fits(*program_named("puppet"), spec_of(Format::kFourth), driver.back_up()));
+  driver.replica().raise_format(Format::kFourth);
+  EXPECT_FALSE(check_fits(*program_named("puppet"), spec_of(Format::kThird), driver.back_up()));
+  EXPECT_TRUE(check_fits(*program_named("puppet"), spec_of(Format::kFourth), driver.back_up()));
 }
 
 TEST(CallersToken, ARestoredGuestKnowsWhichWereChecked) {
@@ -131,19 +121,16 @@ TEST(CallersToken, IsNotComparedIfItsHeaderIsIgnored) {
 }
 
 TEST(CallersToken, ARepeatGetsTheReplyThatWasRecordedInTheSecondFormat) {
-  Driver driver("puppet", spec_of(Format::kSecond));
-  driver.ask(bearing("ours", "unchecked"));
-  driver.ask({.target = "/count", .key = "checked"});
-  driver.replica().raise_format(Format::kThird);
-  EXPECT_TRUE(driver.ask(bearing("ours", "unchecked")).replayed);
-  EXPECT_EQ(driver.ask(bearing("theirs", "unchecked")).status, 422);
+  GuestSpec spec = spec_of(Format::kThird);
+  Driver driver = restore_format2_guest(spec);
+  EXPECT_TRUE(driver.ask(bearing("first", "ours")).replayed);
+  EXPECT_EQ(driver.ask(bearing("theirs", "ours")).status, 422);
   EXPECT_TRUE(driver.ask(checked("ours", "checked")).replayed);
 }
 
 TEST(CallersToken, AReplyOfTheSecondFormatCanBeFetchedOnceTheCheckIsTurnedOff) {
-  Driver driver("puppet", spec_of(Format::kSecond));
-  driver.ask({.target = "/count", .key = "checked"});
-  driver.replica().raise_format(Format::kThird);
+  GuestSpec spec = spec_of(Format::kThird);
+  Driver driver = restore_format2_guest(spec);
   driver.deliver(CheckedToken{sha256("ours")});
   EXPECT_TRUE(driver.ask(bearing("ours", "checked")).replayed);
   EXPECT_EQ(driver.ask(bearing("theirs", "checked")).status, 422);
@@ -152,12 +139,7 @@ TEST(CallersToken, AReplyOfTheSecondFormatCanBeFetchedOnceTheCheckIsTurnedOff) {
 // The guest has answered "ours" and "foreign" in the second format, when nobody checked tokens.
 class UncheckedTokens : public testing::Test {
  protected:
-  void answer_and_turn_on() {
-    driver.ask(bearing("first", "ours"));
-    driver.ask(bearing("theirs", "foreign"));
-    driver.replica().raise_format(Format::kThird);
-    driver.deliver(CheckedToken{sha256("first")});
-  }
+  UncheckedTokens() { driver.deliver(CheckedToken{sha256("first")}); }
   Received ask(const std::string& token, const std::string& key) {
     const Bytes print = CheckedKey::print_of(spec, bearing(token, key).headers);
     return driver.ask({.target = "/count", .key = CheckedKey::join(key, token, print)});
@@ -179,14 +161,14 @@ class UncheckedTokens : public testing::Test {
   void change_token(const std::string& token) {
     const GuestSpec before = spec;
     spec.caller_token_hash = to_hex(sha256(token));
-    note_text_of_token(spec, token, known, driver.replica().unlisted_key_seed());
+    note_text_of_token(spec, token, known);
     note_change_of_tokens(before, spec, known);
     log_known_tokens();
   }
   // The same for `tercet caller-token --former`.
   void name_former(const std::string& token) {
     note_former_token(spec, to_hex(sha256(token)), known);
-    note_text_of_token(spec, token, known, driver.replica().unlisted_key_seed());
+    note_text_of_token(spec, token, known);
     log_known_tokens();
   }
   void log_known_tokens() {
@@ -204,46 +186,40 @@ class UncheckedTokens : public testing::Test {
   }
 
   std::vector<KnownToken> known;
-  GuestSpec spec = spec_of(Format::kSecond);
-  Driver driver{"puppet", spec};
+  GuestSpec spec = spec_of(Format::kThird);
+  Driver driver = restore_format2_guest(spec);
 };
 
 TEST_F(UncheckedTokens, OpenTheirRepliesOnceTheyAreChecked) {
-  answer_and_turn_on();
   EXPECT_TRUE(ask("first", "ours").replayed);
   EXPECT_EQ(ask("first", "foreign").status, 422);
 }
 
 TEST_F(UncheckedTokens, AreRememberedForTheirSuccessorsAndInABackup) {
-  answer_and_turn_on();
   ask("first", "another");
   driver.deliver(CheckedToken{sha256("first")});
   driver.restore();
   EXPECT_TRUE(ask("second", "ours").replayed);
 
-  spec = spec_of(Format::kThird);
   spec.seed = "other";
-  driver = Driver("puppet", spec, driver.back_up());
+  driver = restore_format2_guest(spec, driver.back_up());
   EXPECT_TRUE(ask("second", "ours").replayed);
   EXPECT_EQ(ask("second", "foreign").status, 422);
   EXPECT_TRUE(driver.ask(bearing("first", "another")).replayed) << "the check is off again";
 }
 
 TEST_F(UncheckedTokens, AreRememberedThoughAnotherSpellingCameFirst) {
-  answer_and_turn_on();
   misspell("first", 1);
   ask("first", "another");
   driver.restore();
   EXPECT_TRUE(ask("second", "ours").replayed);
   EXPECT_EQ(ask("second", "foreign").status, 422);
 
-  spec = spec_of(Format::kThird);
-  driver = Driver("puppet", spec, driver.back_up());
+  driver = restore_format2_guest(spec, driver.back_up());
   EXPECT_TRUE(ask("second", "ours").replayed);
 }
 
 TEST_F(UncheckedTokens, AreNotPushedOutByTheSpellingsOfAnother) {
-  answer_and_turn_on();
   ask("first", "another");
   misspell("second", 64);  // One more than there is room for.
   for (int token = 3; token <= 64; ++token) {
@@ -253,7 +229,6 @@ TEST_F(UncheckedTokens, AreNotPushedOutByTheSpellingsOfAnother) {
 }
 
 TEST_F(UncheckedTokens, AreRememberedHoweverManySpellingsAndTokensFollow) {
-  answer_and_turn_on();
   change_token("first");
   misspell("first", 63);
   for (int later = 0; later < 100; ++later) change_token(std::to_string(later));
@@ -263,27 +238,12 @@ TEST_F(UncheckedTokens, AreRememberedHoweverManySpellingsAndTokensFollow) {
 }
 
 TEST_F(UncheckedTokens, AreRememberedThoughSevenOtherSpellingsCameFirst) {
-  answer_and_turn_on();
   misspell("first", 7);
   ask("first", "another");
   EXPECT_TRUE(ask("second", "ours").replayed);
 }
 
-TEST_F(UncheckedTokens, OpenTheirRepliesInAGuestThatIsRestoredInTheThirdFormat) {
-  driver.ask(bearing("first", "ours"));
-  driver.ask(bearing("theirs", "foreign"));
-  const Bytes backup = driver.back_up();
-  spec = spec_of(Format::kThird);
-  spec.seed = "other";
-  spec.origin = "a backup";
-  spec.inherited_key_seed = {to_hex(key_seed_of_export(backup))};
-  driver = Driver("puppet", spec, backup);
-  EXPECT_TRUE(ask("first", "ours").replayed);
-  EXPECT_EQ(ask("first", "foreign").status, 422);
-}
-
 TEST_F(UncheckedTokens, AreRememberedThoughTheCheckIsTurnedOnAgainWithManyOthers) {
-  answer_and_turn_on();
   change_token("first");
   driver.ask(bearing("7", "of the third format"));
   turn_on_with_many_others();
@@ -293,7 +253,6 @@ TEST_F(UncheckedTokens, AreRememberedThoughTheCheckIsTurnedOnAgainWithManyOthers
 }
 
 TEST_F(UncheckedTokens, ThatAllHaveRepliesLeaveRoomForTheNewest) {
-  answer_and_turn_on();
   for (int later = 0; later < 100; ++later) {
     driver.ask(bearing(std::to_string(later), std::to_string(later)));
   }
@@ -304,7 +263,6 @@ TEST_F(UncheckedTokens, ThatAllHaveRepliesLeaveRoomForTheNewest) {
 }
 
 TEST_F(UncheckedTokens, AreRememberedThoughTheirRepliesHaveOtherCredentialsToo) {
-  answer_and_turn_on();
   const Bytes cookie = "Cookie: a=b\r\n";
   auto first_try = bearing("0", "key");
   first_try.headers += cookie;
@@ -322,76 +280,26 @@ TEST_F(UncheckedTokens, AreRememberedThoughTheirRepliesHaveOtherCredentialsToo) 
 
 // The check was turned on in the second format, which kept only the hash.
 TEST_F(UncheckedTokens, ThatNoKeyCameWithWhileCheckedOpenTheirRepliesOnceNamedAsFormer) {
-  answer_and_turn_on();
   EXPECT_EQ(ask("second", "ours").status, 422);
   name_former("first");
   EXPECT_TRUE(ask("second", "ours").replayed);
   EXPECT_EQ(ask("second", "foreign").status, 422);
 }
 
-class UncheckedTokensOfAGuestRestoredInTheSecondFormat : public UncheckedTokens {
- protected:
-  UncheckedTokensOfAGuestRestoredInTheSecondFormat() {
-    spec.seed = "other";
-    spec.origin = "a backup";
-    driver = Driver("puppet", spec, driver.back_up());
-    answer_and_turn_on();
-  }
-  // As a gateway and its client do.
-  Received insist(const std::string& token, const std::string& key) {
-    Received first = ask(token, key);
-    const std::optional<ToldSeed> told = told_in(first);
-    if (!told) return first;
-    EXPECT_EQ(told->own_seed, first_key_seed(spec));
-    const Bytes print =
-        CheckedKey::print_of(spec, bearing(token, key).headers, told->inherited_seed);
-    Received second = driver.ask({.target = "/count", .key = CheckedKey::join(key, token, print)});
-    EXPECT_FALSE(told_in(second));
-    return second;
-  }
-  static std::optional<ToldSeed> told_in(const Received& received) {
-    return ToldSeed::in({received.replayed, {received.status, received.headers}});
-  }
-};
-
-TEST_F(UncheckedTokensOfAGuestRestoredInTheSecondFormat, OpenTheirRepliesAndAreRemembered) {
-  EXPECT_TRUE(insist("first", "ours").replayed);
-  EXPECT_EQ(insist("first", "foreign").status, 422);
-  EXPECT_TRUE(ask("second", "ours").replayed);
-  EXPECT_FALSE(told_in(driver.ask(bearing("theirs", "ours")))) << "its token was not checked";
-}
-
-TEST_F(UncheckedTokensOfAGuestRestoredInTheSecondFormat, AreRememberedIfReplacedBeforeARepeat) {
-  change_token("first");
-  change_token("second");
-  EXPECT_TRUE(insist("second", "ours").replayed);
-  EXPECT_EQ(insist("second", "foreign").status, 422);
-}
-
-// The check was turned on in the second format, and the gateway has the secret from the controller.
-TEST_F(UncheckedTokensOfAGuestRestoredInTheSecondFormat, AreRememberedIfShownWithAnotherKey) {
-  const Bytes print = CheckedKey::print_of(spec, bearing("first", "another").headers,
-                                           driver.replica().unlisted_key_seed());
-  driver.ask({.target = "/count", .key = CheckedKey::join("another", "first", print)});
-  EXPECT_TRUE(insist("second", "ours").replayed);
-  EXPECT_EQ(insist("second", "foreign").status, 422);
-}
-
-// The same, but the secret has yet to reach that gateway.
-TEST_F(UncheckedTokensOfAGuestRestoredInTheSecondFormat,
-       ThatAreReplacedBeforeARepeatOpenTheirRepliesOnceNamedAsFormer) {
-  ask("first", "another");
-  name_former("first");
-  EXPECT_TRUE(insist("second", "ours").replayed);
-  EXPECT_EQ(insist("second", "foreign").status, 422);
+// Seats of the last release give these bytes, and vote with ours.
+TEST_F(UncheckedTokens, ThatComeWithNoPrintAreRefusedAsInTheLastRelease) {
+  const Received refusal = driver.ask(checked("first", "ours"));
+  EXPECT_EQ(refusal.status, 422);
+  EXPECT_TRUE(refusal.headers.starts_with("Upgrade: tercet-seed/" + to_hex(first_key_seed(spec)) +
+                                          spec.inherited_key_seed.value + "\r\n"));
 }
 
 TEST(CallersToken, ARequestThatWaitsWhileTheFormatIsRaisedHasOneKeyOnEveryReplica) {
   std::vector<Digest> hashes;
   for (const bool restores : {false, true}) {
-    Driver driver("puppet", spec_of(Format::kSecond));
+    Driver driver("puppet", spec_of(Format::kThird));
     driver.send(bearing("ours", "key"));
-    driver.replica().raise_format(Format::kThird);
+    driver.replica().raise_format(Format::kFourth);
     if (restores) driver.restore();
     driver.run_for(10ms);
     hashes.push_back(driver.snapshot());
@@ -413,12 +321,19 @@ TEST(Format, FromTheThirdOnABranchPaysForTheValuesThatItMoves) {
              drop {2}))))",
               types, values, drops)))
           .value();
-  const auto cost_in = [&](Format format) {
-    Driver driver(program, spec_of(format), {});
+  // The program exits, which ends the upgrade to it.
+  const auto exits_at = [&](Format format) {
+    Upgrade order{revision_of(spec_of(format)), /*force=*/true};
+    order.to.number = 1;
+    order.to.module = "mover";
+    Driver driver("puppet");
+    driver.replica().upgrade(order, {});
+    EXPECT_TRUE(driver.replica().provide("mover", program));
     driver.run_for(1s);
-    return driver.replica().instructions();
+    return driver.outputs_of(OutputKind::kUpgrade).at(0).at;
   };
-  EXPECT_EQ(cost_in(Format::kThird) - cost_in(Format::kSecond), 1000 * 256 / 4);
+  const Duration longer = exits_at(Format::kThird) - exits_at(Format::kSecond);
+  EXPECT_EQ(longer * usual_spec().mips / 1us, 1000 * 256 / 4);
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace {
 
 GuestSpec third() {
   GuestSpec spec = usual_spec();
-  spec.format = test::tested_format(Format::kThird);
+  spec.format = test::tested_format();
   spec.key_lifetime = 1h;
   return spec;
 }

@@ -232,7 +232,7 @@ TEST(Keys, OfParkedRequestsAreJudgedLikewiseByARestoredGuest) {
   driver.run_for(1min);
   driver.replica().skip_to(driver.now());
   GuestSpec third = spec;
-  third.format = test::tested_format(Format::kThird);
+  third.format = test::tested_format();
   Driver copy("puppet", third, driver.back_up());
   EXPECT_EQ(count(copy, "b").body, "4");
 }
@@ -341,7 +341,7 @@ TEST(Uuids, AreNeverNewTwiceWhateverTheCalendarDoes) {
     now += 1us * (random() % 2000);
     if (random() % 50 == 0) {
       error = 1s * (random() % 2000) - 1000s;
-      table.set_clocks({spec.born + error}, Format::kThird);
+      table.set_clocks({spec.born + error});
     }
     const Key key = key_named(hasher, uuid_at(now + error, i));
     if (table.find(key, now, first) == KeyTable::Finding::kNew) {

@@ -153,7 +153,7 @@ TEST_P(ConcurrentServer, TakesARequestWhenItFirstReadsIt) {
 Driver withholding_server(const std::string& script, ByteView origin = {}) {
   GuestSpec spec = listening("close");
   spec.env.push_back("SCRIPT=" + script);
-  spec.format = test::tested_format(Format::kThird);
+  spec.format = test::tested_format();
   return Driver("server", spec, origin);
 }
 
@@ -441,19 +441,6 @@ TEST(Listening, ARuntimesLooksForRequestsDoNotEndAStart) {
   EXPECT_EQ(server.upgrade(spec), "");
 }
 
-TEST(Listening, TheLooksOfAJobCountAsBeforeUntilTheFormatIsRaised) {
-  GuestSpec spec = slow_server("close", {"STDIN_NEVER_BLOCKS=1"});
-  spec.format = Format::kSecond;
-  for (const bool is_raised : {false, true}) {
-    Server server(spec);
-    server.run_for(100ms);
-    server.ask({"/collect/3000"});
-    if (is_raised) server.replica().raise_format(Format::kThird);
-    EXPECT_EQ(server.upgrade(spec), "");
-    EXPECT_EQ(server.ask({"/count"}).number(), is_raised ? 2 : 1);
-  }
-}
-
 TEST(Listening, AnUpgradeCanBeginOrEndIt) {
   Driver driver("payments");
   GuestSpec next = listening("close");
@@ -606,7 +593,7 @@ class LargeResults : public testing::Test {
 
   static Server with_open_calls(const std::string& style) {
     GuestSpec spec = listening(style);
-    spec.format = test::tested_format(Format::kThird);
+    spec.format = test::tested_format();
     Server server(spec);
     server.send_many(kCalls, {"/forget"});
     return server;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/base/codec.h"
+#include "common/base/compression.h"
 #include "driver.h"
 #include "guest/replica/random_streams.h"
 
@@ -70,7 +71,7 @@ class RestoredCalls : public testing::TestWithParam<bool> {
   }
 
   std::vector<std::string> env_;
-  Format format_ = test::tested_format(Format::kThird);
+  Format format_ = test::tested_format();
   int lives_ = 0;
   std::map<Bytes, std::string> deeds_by_key_;
   std::multiset<std::string> deeds_;  // What the partner has carried out.
@@ -147,24 +148,19 @@ TEST_P(RestoredCalls, OfANewRequestThatQueuesInsideTheGuestHaveNewKeys) {
 }
 
 TEST_P(RestoredCalls, HoldANewRequestBackOnlySoLong) {
-  for (const auto& [format, limit] :
-       {std::pair(Format::kSecond, RandomStreams::kInheritanceLimit),
-        std::pair(Format::kThird, RandomStreams::kLongestInheritance)}) {
-    format_ = format;
-    Life original = start();
-    original.order("A");
-    Life copy = start(original.back_up());
-    copy.order("X");
-    copy.driver.run_for(limit - 1ms);
-    EXPECT_EQ(copy.driver.outputs_of(OutputKind::kCall).size(), 1);
-    copy.driver.run_for(10ms);
-    EXPECT_EQ(copy.driver.outputs_of(OutputKind::kCall).size(), 2);
-  }
+  Life original = start();
+  original.order("A");
+  Life copy = start(original.back_up());
+  copy.order("X");
+  copy.driver.run_for(RandomStreams::kLongestInheritance - 1ms);
+  EXPECT_EQ(copy.driver.outputs_of(OutputKind::kCall).size(), 1);
+  copy.driver.run_for(10ms);
+  EXPECT_EQ(copy.driver.outputs_of(OutputKind::kCall).size(), 2);
 }
 
 // An open bug, so the promise is expected to fail. This test fails once the bug is gone.
 TEST_P(RestoredCalls, OpenBugThatAreSlowKeepNoNewRequestWaiting) {
-  format_ = test::tested_format(Format::kThird);
+  format_ = test::tested_format();
   Life original = start();
   original.order("A");
   Life copy = start(original.back_up());
@@ -244,17 +240,23 @@ TEST_P(RestoredCalls, OfTheNextOrderNeverHaveTheKeyOfALikeCallThatWasOpen) {
   EXPECT_EQ(deeds_.count("authorize A"), 2);
 }
 
-TEST_P(RestoredCalls, OfABackupOfTheSecondFormatKeepTheirKeysInTheThird) {
-  format_ = Format::kSecond;
+// Only the first four kinds of part were in a backup of format 2.
+Bytes without_later_parts(ByteView state) {
+  Bytes kept;
+  for (Decoder frames(state); !frames.at_end();) {
+    const auto frame = frames.take<ByteView>();
+    if (decompress(frame, decompressed_size(frame)).value().front() < 4) encode_to(kept, frame);
+  }
+  return kept;
+}
+
+TEST_P(RestoredCalls, OfABackupOfTheSecondFormatKeepTheirKeys) {
   Life original = start();
   original.order("A");
-  const Bytes backup = original.back_up();
+  const Bytes backup = without_later_parts(original.back_up());
   answer_all(original);
-  for (const Format format : {Format::kSecond, Format::kThird}) {
-    format_ = format;
-    Life copy = start(backup);
-    answer_all(copy);
-  }
+  Life copy = start(backup);
+  answer_all(copy);
   expect_charged_once("A");
 }
 

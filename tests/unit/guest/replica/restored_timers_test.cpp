@@ -92,7 +92,7 @@ class RestoredTimers : public testing::TestWithParam<int> {
 
   std::vector<std::string> env_;
   WallTime born_ = usual_spec().born;
-  Format format_ = test::tested_format(Format::kThird);
+  Format format_ = test::tested_format();
   int lives_ = 0;
   std::string said_ = "done";  // By the partner.
   std::map<Bytes, std::string> deeds_by_key_;
@@ -376,14 +376,6 @@ TEST_P(RestoredTimers, NeverGiveARequestsJobTheKeyOfALikeOrder) {
   EXPECT_EQ(deeds_.count("capture J"), 2);
 }
 
-TEST_P(RestoredTimers, OfTheSecondFormatNeverGiveALaterCallTheKeyOfALikeOrder) {
-  if (GetParam() != 1) return;
-  format_ = Format::kSecond;
-  env_ = {"RETRY=1", "BRIEF=1"};
-  restore_after_a_like_order("50 J1");
-  EXPECT_EQ(deeds_.count("capture J"), 2);
-}
-
 TEST_P(RestoredTimers, NeverGetTheKeyOfAnotherOrderThatAResultNames) {
   if (GetParam() != 1) return;
   env_ = {"TOKEN=1", "NAMED=1"};
@@ -436,15 +428,6 @@ TEST_P(RestoredTimers, KeepTheirKeysThroughABackupOfTheCopy) {
   Planner copy = start(start(backup).driver.back_up());
   run(copy);
   EXPECT_EQ(copy.answered, 2);
-  expect_charged("A");
-}
-
-TEST_P(RestoredTimers, OfABackupOfTheSecondFormatKeepTheirKeysInTheThird) {
-  format_ = Format::kSecond;
-  Planner original = start();
-  original.plan("2000 A");
-  format_ = test::tested_format(Format::kThird);
-  restore_after(original, {});
   expect_charged("A");
 }
 

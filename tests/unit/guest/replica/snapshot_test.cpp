@@ -104,7 +104,7 @@ TEST(Scrubbing, FindsAFlippedBitOutsideThePagesOfAnIdleGuest) {
   driver.snapshot();
   driver.run_for(1ms);
   driver.replica().skip_to(driver.now());
-  driver.replica().raise_format(test::tested_format(Format::kThird));
+  driver.replica().raise_format(test::tested_format());
   EXPECT_TRUE(driver.replica().scrub(1));
 
   const_cast<char&>(waiting.view().back()) ^= 1;

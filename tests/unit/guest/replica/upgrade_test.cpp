@@ -1,5 +1,6 @@
 #include <map>
 
+#include "guest/replica/engine_state.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {
@@ -231,12 +232,6 @@ TEST(Upgrade, ThatFailsTakesThatRoomBack) {
   EXPECT_EQ(driver.ask({"/allocate/8000000"}).number(), 0);
 }
 
-GuestSpec in_format(Format format, std::vector<std::string> env = {}) {
-  GuestSpec spec = usual_spec(std::move(env));
-  spec.format = format;
-  return spec;
-}
-
 // Has an upgrade refused while the guest works on this request.
 Received ask_during_a_refusal(Driver& driver, const Sent& request) {
   GuestSpec impossible = usual_spec();
@@ -250,19 +245,22 @@ Received ask_during_a_refusal(Driver& driver, const Sent& request) {
 }
 
 TEST(Upgrade, ThatIsRefusedChangesNoAnsweredRequestInALaterReplay) {
-  Driver driver("puppet", in_format(test::tested_format(Format::kThird)));
+  Driver driver("puppet", usual_spec());
   driver.ask({"/count"});
   const int64_t stamp = ask_during_a_refusal(driver, {"/stamp/100000"}).number();
   EXPECT_EQ(driver.ask({"/trap"}).status, 500);
   EXPECT_EQ(driver.ask({"/count"}).number(), stamp + 1);
 }
 
-// In the second format a refusal spoils the journal, which is one way to make a replay fail.
-InputId crash_with_a_spoilt_journal(Driver& driver) {
-  driver.ask({"/wary/100000"});
-  const int64_t undisturbed = driver.ask({"/wary/100000"}).number();
-  ask_during_a_refusal(driver, {"/wary/100000", std::to_string(undisturbed + 2000)});
+InputId crash_with_a_spoilt_savepoint(Driver& driver) {
+  driver.ask({"/count"});
   EXPECT_EQ(driver.ask({"/append/10"}).number(), 10);
+  driver.edit_core([](Bytes& core) {
+    EngineState state = decode<EngineState>(core).value();
+    EXPECT_NE(state.supervisor.savepoint.journal.records, "");
+    state.supervisor.savepoint.process = "spoilt";
+    core = encode(state);
+  });
   const InputId crash = driver.send({"/trap", "after a nap"});
   driver.run_for(1ms);
   return crash;
@@ -270,11 +268,10 @@ InputId crash_with_a_spoilt_journal(Driver& driver) {
 
 TEST(Upgrade, AReplayThatFailsLeavesTheFilesAsTheyWereAtTheCrash) {
   for (const bool restarts : {false, true}) {
-    GuestSpec spec = in_format(Format::kSecond);
+    GuestSpec spec = usual_spec();
     spec.restart_on_crash = restarts;
     Driver driver("puppet", spec);
-    const InputId crash = crash_with_a_spoilt_journal(driver);
-    driver.replica().raise_format(Format::kThird);
+    const InputId crash = crash_with_a_spoilt_savepoint(driver);
     driver.run_for(1s);
     driver.restore();
     EXPECT_EQ(driver.reply_to(crash).value().status, 502);
@@ -286,19 +283,9 @@ TEST(Upgrade, AReplayThatFailsLeavesTheFilesAsTheyWereAtTheCrash) {
   }
 }
 
-TEST(Upgrade, InTheSecondFormatAReplayThatFailsLeavesNoOrphanToAnswer) {
-  GuestSpec spec = in_format(Format::kSecond);
-  spec.restart_on_crash = true;
-  Driver driver("puppet", spec);
-  const InputId crash = crash_with_a_spoilt_journal(driver);
-  driver.run_for(1s);
-  EXPECT_EQ(driver.reply_to(crash).value().status, 500);
-  EXPECT_EQ(driver.ask({"/count"}).number(), 1);
-}
-
 TEST(Upgrade, ByForceThatIsUndoneStillLetsACrashCostOnlyItsRequest) {
   for (const char* failing : {"START=mess,trap", "START=call,mess,sleep,trap"}) {
-    Driver driver("puppet", in_format(test::tested_format(Format::kThird)));
+    Driver driver("puppet", usual_spec());
     driver.ask({"/append/10"});
     const InputId crash = driver.send({"/trap", "after a mess and a nap"});
     driver.run_for(10ms);

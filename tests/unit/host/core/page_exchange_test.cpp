@@ -75,8 +75,8 @@ class PageExchange : public testing::Test {
     return file;
   }
 
-  void store_and_rot(Format format = Format::kThird) {
-    auto file = store(format);
+  void store_and_rot() {
+    auto file = store();
     const auto reader = file->read();
     ASSERT_GE(reader->pages().size(), 128);
     for (const storage::StoredPage& page : reader->pages()) {
@@ -175,26 +175,8 @@ TEST_F(PageExchange, EachSeatMayHaveOnlyAPart) {
   EXPECT_TRUE(is_mended());
 }
 
-TEST_F(PageExchange, AHashOfTheOldKindNeedsTwoSeats) {
-  store_and_rot(Format::kSecond);
-  ask("h2", state);
-  EXPECT_FALSE(is_mended());
-  ask("h3", state);
-  EXPECT_TRUE(is_mended());
-}
-
-TEST_F(PageExchange, AHashOfTheOldKindNeedsTwoSeatsAfterARestartToo) {
-  store_and_rot(Format::kSecond);
-  restart();
-  scrub();
-  ask("h2", state);
-  EXPECT_FALSE(is_mended());
-  ask("h3", state);
-  EXPECT_TRUE(is_mended());
-}
-
 TEST_F(PageExchange, ASoundFileOfAnyFormatIsNotDoubtedAfterARestart) {
-  for (const Format format : {Format::kFirst, Format::kSecond, Format::kThird}) {
+  for (const Format format : {Format::kThird, Format::kFourth}) {
     disk.restore({});
     store(format);
     restart();
@@ -253,7 +235,7 @@ TEST(StateHasher, AgreesWithTheMemoriesOnEachOfThem) {
   ASSERT_TRUE(memories.apply(state));
   replica::StateHasher hasher;
   ASSERT_TRUE(hasher.add(state));
-  EXPECT_EQ(hasher.finish(), memories.hash(state.core, Format::kThird));
+  EXPECT_EQ(hasher.finish(), memories.hash(state.core));
 }
 
 }  // namespace

@@ -145,7 +145,7 @@ TEST_F(Race, AfterASnapshotThatCameToNothingTheFirstSupplierHasLonger) {
   EXPECT_FALSE(is_second_asked(10, true, {0, /*fruitless=*/1}));
 }
 
-TEST(Restorer, TakesAForgedStateOnlyUnderTheOldHashAndThenSaysSo) {
+TEST(Restorer, RefusesAForgedPageThatHasTheRightDigest) {
   const GuestSpec spec{.id = {1}, .name = "probe", .seed = "seed", .memory_mib = 1};
   const SharedProgram program =
       read_file(BUILD_FOLDER "/guests/probe.wasm").and_then(replica::load_program).value();
@@ -154,15 +154,10 @@ TEST(Restorer, TakesAForgedStateOnlyUnderTheOldHashAndThenSaysSo) {
     EXPECT_TRUE(restorer.apply(state));
     return restorer.finish(program, hash);
   };
-  for (const Format format : {Format::kSecond, Format::kThird}) {
-    const auto original = replica::Replica::start(program, spec).value();
-    original->raise_format(format);
-    auto [hash, state] = original->snapshot();
-    const bool is_old = format < Format::kThird;
-    EXPECT_EQ(restore(state, hash).value()->rests_on_a_weak_hash(), is_old);
-    plant_in_page(state.data.data(), 999'999'999'999, spec.seed);
-    EXPECT_EQ(restore(state, hash).has_value(), is_old);
-  }
+  auto [hash, state] = replica::Replica::start(program, spec).value()->snapshot();
+  EXPECT_TRUE(restore(state, hash));
+  plant_in_page(state.data.data(), 999'999'999'999, spec.seed);
+  EXPECT_FALSE(restore(state, hash));
 }
 
 // A supplier that sends `part(0)`, `part(1)` and so on, for as long as it is listened to.

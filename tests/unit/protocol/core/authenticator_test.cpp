@@ -52,7 +52,7 @@ TEST_F(LogAuthenticatorTest, IsNotForgedByWhoeverHasSeenOneHeaderSignedTwice) {
     const __uint128_t wanted = tag_of("pay 900");
     return wanted == guess - 5 || wanted == guess || wanted == guess + 5;
   };
-  EXPECT_TRUE(can_forge(Format::kSecond));
+  EXPECT_TRUE(can_forge(Format::kFirst));
   EXPECT_FALSE(can_forge(Format::kThird));
 }
 

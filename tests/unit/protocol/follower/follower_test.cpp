@@ -62,29 +62,6 @@ TEST_F(FencedFollower, DoesNotFollowOnceItHasGivenUpItsSnapshot) {
   EXPECT_TRUE(has_given_up());
 }
 
-// Its snapshot has the agreed hash only if that is of the weak kind.
-class FollowerOnAWeakHash : public FencedFollower {
- protected:
-  bool runs_after_a_checkpoint_of(Format format) {
-    seat.on_installed({.index = 5, .epoch = kSession.epoch});
-    seat.on_replica_ready(/*rests_on_a_weak_hash=*/true);
-    seat.receive(kSession, Fence{}, {});
-    seat.receive(kSession, Follow{.keep = 4, .end = 5}, {});
-    append({.format = format, .index = 5, .checkpoint = true});
-    return seat.next_plan().has_value();
-  }
-};
-
-TEST_F(FollowerOnAWeakHash, RunsIfTheCheckpointIsOfAnOldFormat) {
-  EXPECT_TRUE(runs_after_a_checkpoint_of(Format::kSecond));
-}
-
-TEST_F(FollowerOnAWeakHash, GivesItsSnapshotUpIfTheCheckpointHadAStrongHash) {
-  EXPECT_FALSE(runs_after_a_checkpoint_of(Format::kThird));
-  EXPECT_EQ(std::get<Lost>(sent.back()).cause, Lost::Cause::kSnapshotLost);
-  EXPECT_EQ(seat.forgeries(), 1);
-}
-
 // It has logged a batch that waits for its decision.
 class FollowerWithABatch : public FencedFollower {
  protected:

@@ -1,0 +1,17 @@
+// A host refuses a disk on which some replica would have to run in format 1 or 2.
+//
+// Only the state from which a replica starts decides that. A disk that the last release has
+// migrated still has settings of format 2, and may have its entries from before the snapshot.
+#pragma once
+
+#include <map>
+
+#include "host/core/group_log.h"
+
+namespace tercet::host {
+
+// Blocks. `records` is what `log` has read.
+Result<> check_disk_format(Disk& disk, const GroupLog& log,
+                           const std::map<GuestId, GroupLog::Records>& records);
+
+}  // namespace tercet::host
