@@ -17,6 +17,7 @@ include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 
 tercet_add_folders(src)
+tercet_add_folders(lab)
 add_subdirectory(guests)
 add_subdirectory(packaging)
 if(BUILD_TESTING)

@@ -11,10 +11,12 @@ function(tercet_add_folders parent)
   endforeach()
 endfunction()
 
-# tercet_library(DEPENDENCY...) makes the current folder, src/A/B, the library tercet::A::B.
+# tercet_library(DEPENDENCY...) makes the current folder, src/A/B, the library tercet::A::B,
+# and lab/A the library tercet::lab::A.
 # Optimise all of it: the linker may pick any one file's copy of std::string for the whole program.
 function(tercet_library)
-  file(RELATIVE_PATH folder ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR})
+  get_filename_component(root ../.. ABSOLUTE)
+  file(RELATIVE_PATH folder ${root} ${CMAKE_CURRENT_SOURCE_DIR})
   string(REPLACE / _ name ${folder})
   string(REPLACE / :: alias ${folder})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
@@ -22,7 +24,7 @@ function(tercet_library)
   add_library(tercet_${name} STATIC ${sources})
   add_library(tercet::${alias} ALIAS tercet_${name})
   set_target_properties(tercet_${name} PROPERTIES LINKER_LANGUAGE CXX)
-  target_include_directories(tercet_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(tercet_${name} PUBLIC ${root})
   target_link_libraries(tercet_${name} PUBLIC ${ARGN})
 endfunction()
 

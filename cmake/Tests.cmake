@@ -20,7 +20,7 @@ function(tercet_shards name program count label)
     set_tests_properties(${name}.${shard} PROPERTIES LABELS "${label};on_disk"
                          ENVIRONMENT "GTEST_TOTAL_SHARDS=${count};GTEST_SHARD_INDEX=${shard}")
     if(TERCET_SANITIZE MATCHES thread)
-      # This sanitizer takes the helper process of platform/net/cpu_denial.h for a fork, and breaks.
+      # This sanitizer takes the helper process of platform/faults/cpu_denial.h for a fork, and breaks.
       set_property(TEST ${name}.${shard} APPEND PROPERTY ENVIRONMENT
                    "GTEST_FILTER=-FaultsTest.DeniedCpu*:FaultsTest.APause*")
     endif()

@@ -2,7 +2,7 @@
 include(GNUInstallDirs)
 set(data ${CMAKE_INSTALL_DATADIR}/tercet)
 
-install(TARGETS tercet)
+install(TARGETS tercet tercet-lab)
 foreach(guest payments probe spinner spy checkout)
   install(FILES ${PROJECT_BINARY_DIR}/guests/${guest}.wasm DESTINATION ${data}/guests)
 endforeach()

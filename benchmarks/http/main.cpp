@@ -9,7 +9,7 @@
 #include "common/base/check.h"
 #include "gateway/front/front.h"
 #include "platform/http/client.h"
-#include "platform/net/credentials.h"
+#include "platform/tls/credentials.h"
 
 namespace tercet {
 namespace {

@@ -6,7 +6,7 @@ tercet_guest(library_kernel kernels/library.c)
 
 add_executable(interpreter_benchmark EXCLUDE_FROM_ALL main.cpp)
 target_compile_definitions(interpreter_benchmark PRIVATE KERNELS="${CMAKE_CURRENT_BINARY_DIR}")
-target_link_libraries(interpreter_benchmark PRIVATE tercet::guest::wasm)
+target_link_libraries(interpreter_benchmark PRIVATE tercet::guest::translator)
 add_dependencies(interpreter_benchmark ledger_kernel_wasm hash_kernel_wasm sort_kernel_wasm
                  library_kernel_wasm)
 add_dependencies(benchmarks interpreter_benchmark)

@@ -9,6 +9,7 @@
 
 #include "common/base/check.h"
 #include "common/base/files.h"
+#include "guest/translator/decoder.h"
 #include "guest/wasm/instance.h"
 
 namespace tercet::wasm {
@@ -34,7 +35,7 @@ double cpu_seconds(int whose) {
 // Loading is timed too, as it is for wabt. Every import does nothing and returns zero.
 Run run_ours(const std::string& path) {
   const double start = cpu_seconds(RUSAGE_SELF);
-  const Module module = Module::load(read_file(path).value()).value();
+  const Module module = load_module(read_file(path).value()).value();
   const auto memory = memory::PagedMemory::reserve(128 << 20, 0, memory::PageHasher("")).value();
   Instance instance = Instance::create(module, *memory).value();
   instance.begin_call(module.find_export("run", ExternalKind::kFunction).value());

@@ -1,6 +1,6 @@
 add_library(shop STATIC EXCLUDE_FROM_ALL shop.cpp)
 target_compile_definitions(shop PRIVATE GUESTS="${PROJECT_BINARY_DIR}/guests")
-target_link_libraries(shop PUBLIC tercet::guest::replica tercet::tools::lab::bench)
+target_link_libraries(shop PUBLIC tercet::guest::replica tercet::lab::bench)
 add_dependencies(shop guests)
 
 add_executable(replica_benchmark EXCLUDE_FROM_ALL cold_host.cpp main.cpp)

@@ -17,7 +17,7 @@
 #include "common/base/clock.h"
 #include "common/base/codec.h"
 #include "host/storage/snapshot_file.h"
-#include "platform/net/folder_disk.h"
+#include "platform/disk/folder_disk.h"
 #include "shop.h"
 
 namespace tercet::benchmark {

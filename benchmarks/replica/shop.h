@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "guest/replica/replica.h"
-#include "tools/lab/bench/bodies.h"
+#include "lab/bench/bodies.h"
 
 namespace tercet::benchmark {
 

@@ -8,7 +8,7 @@
 #include "common/base/clock.h"
 #include "host/storage/snapshot_file.h"
 #include "host/storage/write_ahead_log.h"
-#include "platform/net/folder_disk.h"
+#include "platform/disk/folder_disk.h"
 
 namespace tercet {
 namespace {

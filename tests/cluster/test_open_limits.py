@@ -1,4 +1,4 @@
-"""Open bugs and standing limits of the README's known issues that belong to no larger group."""
+"""Open bugs and standing limits of the known issues that belong to no larger group."""
 
 import time
 

@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "common/base/check.h"
-#include "guest/wasm/cycles.h"
+#include "guest/binary/cycles.h"
 #include "wasm_kit/text.h"
 
 namespace tercet::wasm::differential {

@@ -13,6 +13,7 @@
 #include "fuzz/module_mutator.h"
 #include "fuzz/second_opinion.h"
 #include "go_shapes.h"
+#include "guest/translator/decoder.h"
 #include "oracle.h"
 #include "wasm_kit/sandbox.h"
 
@@ -78,7 +79,7 @@ void compare(const Program& program, const std::vector<kit::Invocation>& plan,
 }
 
 kit::Sandbox check(const Program& program, uint64_t seed) {
-  const Result<Module> module = Module::load(program.binary);
+  const Result<Module> module = load_module(program.binary);
   EXPECT_TRUE(module) << module.error().message;
   const std::vector<kit::Invocation> plan = plan_for(module.value(), seed);
 
@@ -121,7 +122,7 @@ TEST(MutatedPrograms, AreAcceptedJustIfWabtAcceptsThem) {
     Bytes parent = seed % 10 == 0 ? generate(seed / 10).binary : Bytes();
     for (int mutation = 0; mutation < 300; ++mutation) {
       const Bytes mutant = fuzz::mutate_module(parent, random);
-      const Result<Module> module = Module::load(mutant);
+      const Result<Module> module = load_module(mutant);
       const Result<> agreed = fuzz::compare_with_wabt(mutant, module);
       ASSERT_TRUE(agreed) << agreed.error().message << ": " << to_hex(mutant);
       ++(module ? accepted : refused);

@@ -1,6 +1,6 @@
 // Reads any bytes as all that can arrive on a link between nodes. What decodes must encode to
 // something that decodes to the same.
-#include "cluster/membership/messages.h"
+#include "cluster/records/messages.h"
 #include "common/base/check.h"
 #include "protocol/core/frame.h"
 #include "protocol/follower/log_record.h"

@@ -5,7 +5,7 @@
 #include <wabt/validator.h>
 
 #include "common/base/codec.h"
-#include "guest/wasm/screening.h"
+#include "guest/binary/screening.h"
 
 namespace tercet::fuzz {
 namespace {

@@ -7,6 +7,7 @@
 #include "fuzz/module_mutator.h"
 #include "fuzz/second_opinion.h"
 #include "guest/replica/replica.h"
+#include "guest/translator/decoder.h"
 #include "wasm_kit/sandbox.h"
 
 namespace tercet::wasm {
@@ -37,7 +38,7 @@ void run_damaged(const Module& module, const kit::Invocation& invocation, uint64
 }
 
 void fuzz(ByteView bytes) {
-  const Result<Module> module = Module::load(bytes);
+  const Result<Module> module = load_module(bytes);
   TERCET_CHECK(tercet::fuzz::compare_with_wabt(bytes, module));
   if (!module) return;
   if (const auto program = replica::load_program(bytes)) {

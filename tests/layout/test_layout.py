@@ -26,13 +26,23 @@ def drawn():
     return {folder: set(re.findall(r"[\w/]+", uses)) for folder, uses in rows}
 
 
+def libraries():
+    """Each library's name, with its folder."""
+    lists = [*SOURCE.rglob("CMakeLists.txt"), *(ROOT / "lab").rglob("CMakeLists.txt")]
+    return {"/".join(path.parts[-3:-1]): path.parent for path in lists}
+
+
+def sources(folder):
+    return [*folder.glob("*.h"), *folder.glob("*.cpp")]
+
+
 def declared():
     """Each library's folder, with those that it links."""
     links = {}
-    for path in SOURCE.rglob("CMakeLists.txt"):
-        call = re.search(r"tercet_library\(([^)]*)", path.read_text())
+    for library, folder in libraries().items():
+        call = re.search(r"tercet_library\(([^)]*)", (folder / "CMakeLists.txt").read_text())
         names = re.findall(r"tercet::([\w:]+)", call[1])
-        links[str(path.parent.relative_to(SOURCE))] = {name.replace("::", "/") for name in names}
+        links[library] = {name.replace("::", "/") for name in names}
     return links
 
 
@@ -93,9 +103,13 @@ class Layout(unittest.TestCase):
         for folder, uses in drawn().items():
             self.assertLessEqual(uses, reach.keys(), folder)
             reach[folder] = {folder}.union(*(reach[used] for used in uses))
-            for path in [*(SOURCE / folder).glob("*.h"), *(SOURCE / folder).glob("*.cpp")]:
+            for path in sources(libraries()[folder]):
                 included = set(re.findall(r'#include "(.+)/\w+\.h"', path.read_text()))
                 self.assertLessEqual(included, reach[folder], path)
+
+    def test_no_library_of_src_has_over_forty_files(self):
+        self.assertFalse([name for name, folder in libraries().items()
+                          if folder.is_relative_to(SOURCE) and len(list(folder.iterdir())) > 40])
 
     def test_the_files_on_a_requests_way_exist(self):
         for name in re.findall(r"`([\w/]+\.(?:h|cpp))`", PAGE):

@@ -6,8 +6,8 @@ tercet_guest(late_spy tally/late_spy.c)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(simulate EXCLUDE_FROM_ALL ${sources})
-target_link_libraries(simulate PRIVATE tercet::fakes tercet::tools::lab::audit tercet::controller::core
-                                       tercet::gateway::front tercet::host::core tercet::tools::lab::key
+target_link_libraries(simulate PRIVATE tercet::fakes tercet::lab::audit tercet::controller::core
+                                       tercet::gateway::front tercet::host::core tercet::lab::key
                                        tercet::archiver::core
                                        CLI11::CLI11)
 set_property(SOURCE simulation.cpp PROPERTY COMPILE_DEFINITIONS

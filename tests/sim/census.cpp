@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/membership/keys.h"
+#include "cluster/records/keys.h"
 #include "common/base/probe.h"
 #include "sim/describe.h"
 

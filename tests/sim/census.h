@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/membership/records.h"
+#include "cluster/records/records.h"
 #include "sim/fleet.h"
 
 namespace tercet::sim {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/model/problems.h"
+#include "common/exchange/problems.h"
 
 namespace tercet::sim {
 

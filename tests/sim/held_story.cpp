@@ -1,7 +1,7 @@
 #include "sim/held_story.h"
 
 #include "common/base/probe.h"
-#include "common/model/problems.h"
+#include "common/exchange/problems.h"
 #include "sim/scenes.h"
 
 namespace tercet::sim {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "common/base/ids.h"
-#include "common/model/exchange.h"
+#include "common/exchange/exchange.h"
 #include "sim/narration.h"
 #include "sim/tally/tally.h"
 

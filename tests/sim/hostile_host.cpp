@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/membership/keys.h"
+#include "cluster/records/keys.h"
 #include "sim/intruder.h"
 #include "sim/nemesis.h"
 #include "sim/scenes.h"

@@ -1,6 +1,6 @@
 #include "sim/intruder.h"
 
-#include "cluster/membership/keys.h"
+#include "cluster/records/keys.h"
 #include "protocol/core/authenticator.h"
 #include "protocol/core/frame.h"
 

@@ -5,11 +5,11 @@
 
 #include "common/base/check.h"
 #include "common/base/files.h"
-#include "common/model/ladder.h"
+#include "common/spec/ladder.h"
+#include "lab/key/attack.h"
+#include "lab/key/dialogue.h"
+#include "lab/key/frame_player.h"
 #include "sim/simulation.h"
-#include "tools/lab/key/attack.h"
-#include "tools/lab/key/dialogue.h"
-#include "tools/lab/key/frame_player.h"
 
 namespace tercet::sim {
 namespace {

@@ -1,6 +1,6 @@
 #include "sim/restores_story.h"
 
-#include "cluster/membership/keys.h"
+#include "cluster/records/keys.h"
 #include "sim/scenes.h"
 
 namespace tercet::sim {

@@ -2,15 +2,15 @@
 
 #include <algorithm>
 
-#include "cluster/membership/env_encryption.h"
+#include "cluster/records/env_encryption.h"
 #include "common/base/codec.h"
 #include "common/base/files.h"
 #include "common/base/hash.h"
 #include "controller/policy/standby_policy.h"
 #include "host/storage/snapshot_file.h"
+#include "lab/audit/audit.h"
 #include "sim/archive_stories.h"
 #include "sim/describe.h"
-#include "tools/lab/audit/audit.h"
 
 namespace tercet::sim {
 namespace {

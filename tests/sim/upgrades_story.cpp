@@ -1,6 +1,6 @@
 #include "sim/upgrades_story.h"
 
-#include "cluster/membership/env_encryption.h"
+#include "cluster/records/env_encryption.h"
 #include "sim/scenes.h"
 
 namespace tercet::sim {

@@ -6,6 +6,7 @@
 
 #include "common/base/files.h"
 #include "common/base/json.h"
+#include "guest/translator/decoder.h"
 #include "world.h"
 
 namespace tercet::wasm::spec {
@@ -72,7 +73,7 @@ class Runner {
  public:
   Result<> carry_out(const Command& command, const std::filesystem::path& folder) {
     if (!command.filename.empty()) {
-      return with_module(command, Module::load(read_file(folder / command.filename).value()));
+      return with_module(command, load_module(read_file(folder / command.filename).value()));
     }
     if (command.type == "register") {
       world_.publish(command.as, *named_.at(command.name));

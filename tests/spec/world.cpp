@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "guest/wasm/limits.h"
+#include "guest/binary/limits.h"
 
 namespace tercet::wasm::spec {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
-#include "platform/net/event_loop.h"
-#include "platform/net/tcp_stream.h"
+#include "platform/loop/event_loop.h"
+#include "platform/streams/tcp_stream.h"
 
 namespace tercet::test {
 

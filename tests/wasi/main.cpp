@@ -8,8 +8,8 @@
 #include <set>
 
 #include "common/base/files.h"
+#include "guest/keys/memories.h"
 #include "guest/process/process.h"
-#include "guest/replica/memories.h"
 
 namespace tercet {
 namespace {

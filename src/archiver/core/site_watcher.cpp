@@ -1,8 +1,8 @@
 #include "archiver/core/site_watcher.h"
 
-#include "cluster/membership/keys.h"
 #include "cluster/membership/module_fetcher.h"
 #include "cluster/membership/uplink.h"
+#include "cluster/records/keys.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
 

@@ -1,8 +1,8 @@
 #include "archiver/core/snapshot_fetch.h"
 
 #include "common/runtime/offload.h"
-#include "host/core/snapshot_parts.h"
-#include "host/core/transfer.h"
+#include "host/snapshots/snapshot_parts.h"
+#include "host/snapshots/transfer.h"
 #include "protocol/core/frame.h"
 
 namespace tercet::archive {

@@ -1,4 +1,4 @@
-// Brings one host's snapshot of a guest into a closed file. See host/core/transfer.h for the
+// Brings one host's snapshot of a guest into a closed file. See host/snapshots/transfer.h for the
 // messages. The host is not believed: the state must have the hash that it names, and the caller
 // must find that hash agreed in the log. No guest's code is loaded here.
 

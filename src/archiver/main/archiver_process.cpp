@@ -5,7 +5,7 @@
 #include "archiver/core/archiver.h"
 #include "archiver/main/replay_process.h"
 #include "node/core/node.h"
-#include "platform/net/folder_disk.h"
+#include "platform/disk/folder_disk.h"
 
 namespace tercet::archive {
 namespace {

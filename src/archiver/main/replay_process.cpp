@@ -7,8 +7,8 @@
 
 #include "common/base/codec.h"
 #include "common/base/sanitizer.h"
-#include "platform/net/child_process.h"
-#include "platform/net/process_limits.h"
+#include "platform/os/child_process.h"
+#include "platform/os/process_limits.h"
 #include "platform/sandbox/system_calls.h"
 
 namespace tercet::archive {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 
 namespace tercet::api {
 

@@ -8,7 +8,7 @@
 
 #include "cluster/api/archive.h"
 #include "common/base/fields.h"
-#include "common/model/slips.h"
+#include "common/spec/slips.h"
 
 namespace tercet::api {
 

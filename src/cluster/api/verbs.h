@@ -14,7 +14,7 @@
 #include "cluster/api/status.h"
 #include "cluster/api/usage.h"
 #include "common/base/bytes.h"
-#include "common/model/quota.h"
+#include "common/spec/quota.h"
 
 namespace tercet::api {
 

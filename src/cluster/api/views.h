@@ -8,8 +8,8 @@
 #include "cluster/api/usage.h"
 #include "common/model/assignment.h"
 #include "common/model/trace.h"
-#include "common/model/trial_deadlines.h"
 #include "common/model/usage.h"
+#include "common/spec/trial_deadlines.h"
 
 namespace tercet::api {
 

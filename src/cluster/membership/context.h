@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/membership/messages.h"
-#include "cluster/membership/records.h"
+#include "cluster/records/messages.h"
+#include "cluster/records/records.h"
 #include "common/runtime/loop.h"
 #include "common/runtime/network.h"
 #include "common/runtime/store.h"

@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "cluster/membership/context.h"
-#include "cluster/membership/messages.h"
+#include "cluster/records/messages.h"
 
 namespace tercet::cluster {
 

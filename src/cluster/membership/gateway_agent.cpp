@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/membership/keys.h"
 #include "cluster/membership/record_checks.h"
+#include "cluster/records/keys.h"
 #include "common/base/format_rules.h"
 #include "common/model/secret.h"
 

@@ -16,9 +16,9 @@
 #include <vector>
 
 #include "cluster/membership/context.h"
-#include "cluster/membership/env_key_ring.h"
 #include "cluster/membership/mirror.h"
 #include "cluster/membership/uplink.h"
+#include "cluster/records/env_key_ring.h"
 #include "common/runtime/lifetime.h"
 
 namespace tercet::cluster {

@@ -1,7 +1,7 @@
 #include "cluster/membership/host_agent.h"
 
-#include "cluster/membership/keys.h"
 #include "cluster/membership/record_checks.h"
+#include "cluster/records/keys.h"
 
 namespace tercet::cluster {
 

@@ -8,11 +8,11 @@
 #include <vector>
 
 #include "cluster/membership/context.h"
-#include "cluster/membership/env_key_ring.h"
 #include "cluster/membership/host_modules.h"
 #include "cluster/membership/inventory_publisher.h"
 #include "cluster/membership/mirror.h"
 #include "cluster/membership/uplink.h"
+#include "cluster/records/env_key_ring.h"
 
 namespace tercet::cluster {
 
@@ -27,7 +27,7 @@ class HostAgent {
   // What other nodes may ask of the host's disk.
   struct DiskReader {
     // Empty if the host cannot say yet.
-    std::function<std::optional<std::vector<Holding>>()> holdings;
+    std::function<std::optional<std::vector<ReplicaOnDisk>>()> holdings;
     std::function<std::vector<std::string>()> modules;
     HostModules::Shelf shelf;
     std::map<GuestId, Bytes> env_keys;  // As of the host's start.

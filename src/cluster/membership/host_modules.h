@@ -1,6 +1,6 @@
 // A host's part in keeping modules: it fetches them, stores them when the leader says so, gives
 // them to the nodes that may have them, and asks the leader before it deletes one.
-// controller/core/module_courier.h is the other side.
+// controller/modules/module_courier.h is the other side.
 #pragma once
 
 #include <map>

@@ -1,6 +1,6 @@
 #include "cluster/membership/inventory_publisher.h"
 
-#include "cluster/membership/keys.h"
+#include "cluster/records/keys.h"
 
 namespace tercet::cluster {
 namespace {

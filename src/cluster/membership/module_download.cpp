@@ -1,12 +1,12 @@
 #include "cluster/membership/module_download.h"
 
-#include "cluster/membership/keys.h"
-#include "cluster/membership/packed_module.h"
+#include "cluster/records/keys.h"
+#include "cluster/records/packed_module.h"
 #include "common/base/codec.h"
 #include "common/base/large_buffer.h"
 #include "common/base/probe.h"
-#include "common/model/spec.h"
 #include "common/runtime/offload.h"
+#include "common/spec/spec.h"
 #include "protocol/core/frame.h"
 
 namespace tercet::cluster {

@@ -3,7 +3,7 @@
 // gateway that is given the guest, and end it again after each restart.
 //
 // These must pass whatever any readable release has admitted. Stricter rules for new guests belong
-// in controller/core/spec_check.h.
+// in controller/commands/spec_check.h.
 #pragma once
 
 #include <vector>

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/membership/messages.h"
+#include "cluster/records/messages.h"
 #include "common/base/check.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"

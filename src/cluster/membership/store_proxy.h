@@ -11,10 +11,10 @@
 #include <vector>
 
 #include "cluster/membership/context.h"
-#include "cluster/membership/host_rights.h"
-#include "cluster/membership/messages.h"
 #include "cluster/membership/proxy_messages.h"
 #include "cluster/membership/shared_watch.h"
+#include "cluster/records/host_rights.h"
+#include "cluster/records/messages.h"
 #include "common/base/token_bucket.h"
 #include "common/runtime/lifetime.h"
 

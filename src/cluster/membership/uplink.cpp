@@ -1,7 +1,7 @@
 #include "cluster/membership/uplink.h"
 
-#include "cluster/membership/keys.h"
 #include "cluster/membership/record_checks.h"
+#include "cluster/records/keys.h"
 #include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "common/base/overloaded.h"

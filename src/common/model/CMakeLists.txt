@@ -1,1 +1,1 @@
-tercet_library(PkgConfig::sodium tercet::common::base)
+tercet_library(PkgConfig::sodium tercet::common::exchange tercet::common::spec)

@@ -9,14 +9,14 @@
 #include "common/base/format.h"
 #include "common/base/ids.h"
 #include "common/base/time.h"
-#include "common/model/archive_settings.h"
 #include "common/model/data_fill.h"
 #include "common/model/known_token.h"
 #include "common/model/latency.h"
 #include "common/model/lifecycle.h"
-#include "common/model/revision.h"
-#include "common/model/slips.h"
-#include "common/model/spec.h"
+#include "common/spec/archive_settings.h"
+#include "common/spec/revision.h"
+#include "common/spec/slips.h"
+#include "common/spec/spec.h"
 
 namespace tercet {
 

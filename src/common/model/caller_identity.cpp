@@ -4,8 +4,8 @@
 
 #include <sodium.h>
 #include "common/base/codec.h"
-#include "common/model/header_lines.h"
-#include "common/model/retry_rules.h"
+#include "common/exchange/header_lines.h"
+#include "common/exchange/retry_rules.h"
 
 namespace tercet {
 namespace {

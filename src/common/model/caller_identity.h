@@ -7,8 +7,8 @@
 #pragma once
 
 #include "common/base/result.h"
-#include "common/model/exchange.h"
-#include "common/model/spec.h"
+#include "common/exchange/exchange.h"
+#include "common/spec/spec.h"
 
 namespace tercet {
 

@@ -16,8 +16,8 @@
 
 #include "common/base/bytes.h"
 #include "common/base/hash.h"
-#include "common/model/exchange.h"
-#include "common/model/spec.h"
+#include "common/exchange/exchange.h"
+#include "common/spec/spec.h"
 
 namespace tercet {
 

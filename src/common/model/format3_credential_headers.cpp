@@ -1,7 +1,7 @@
 #include "common/model/format3_credential_headers.h"
 
 #include <algorithm>
-#include "common/model/header_lines.h"
+#include "common/exchange/header_lines.h"
 
 namespace tercet {
 namespace {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "common/base/bytes.h"
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 
 namespace tercet {
 

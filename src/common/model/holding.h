@@ -22,7 +22,7 @@ struct SwapNotice {
 };
 
 // A replica that is kept. No gateway can add to it.
-struct Holding {
+struct ReplicaOnDisk {
   ReplicaConfig config;
   std::optional<SwapNotice> notice;  // The last that it was given.
   Epoch last_epoch;                  // Of the last entry in its log,

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "common/base/result.h"
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 
 namespace tercet {
 

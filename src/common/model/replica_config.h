@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "common/base/ids.h"
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 
 namespace tercet {
 
@@ -47,10 +47,10 @@ struct ReplicaConfig {
   Lineage lineage;
   std::vector<HostId> seats;  // So that the disks alone say where a guest lives.
   bool suspended = false;     // Some host has a later replica than etcd knows of: serve nothing.
-  std::string seal;           // See controller/core/seal.h.
+  std::string seal;           // See controller/state/seal.h.
   Format format = Format::kFirst;  // The assignment's. It is neither sealed nor written to a disk.
 
-  // So it was written in format 3 or later: see controller/core/seal.h.
+  // So it was written in format 3 or later: see controller/state/seal.h.
   bool has_two_half_seals() const { return seal.size() > kDigitsInAHalfSeal; }
   // Such settings would have the host delete a module that the replica runs, or that its log may
   // call for. A leader of an earlier format keeps no count of the upgrades that were undone.

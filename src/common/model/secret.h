@@ -4,7 +4,7 @@
 #include <array>
 
 #include "common/base/bytes.h"
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 
 namespace tercet {
 

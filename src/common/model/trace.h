@@ -9,8 +9,8 @@
 
 #include "common/base/ids.h"
 #include "common/base/time.h"
-#include "common/model/exchange.h"
-#include "common/model/slips.h"
+#include "common/exchange/exchange.h"
+#include "common/spec/slips.h"
 
 namespace tercet::trace {
 

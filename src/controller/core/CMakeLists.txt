@@ -1,1 +1,1 @@
-tercet_library(tercet::cluster::archive tercet::controller::policy)
+tercet_library(tercet::controller::commands)

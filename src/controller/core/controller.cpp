@@ -1,7 +1,7 @@
 #include "controller/core/controller.h"
 
-#include "cluster/membership/keys.h"
 #include "cluster/membership/record_checks.h"
+#include "cluster/records/keys.h"
 #include "controller/core/leader.h"
 #include "controller/policy/timings.h"
 

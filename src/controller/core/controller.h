@@ -12,9 +12,9 @@
 #include "cluster/membership/mirror.h"
 #include "cluster/membership/uplink.h"
 #include "controller/core/election.h"
-#include "controller/core/failure_detector.h"
-#include "controller/core/lineage_memory.h"
-#include "controller/core/requests.h"
+#include "controller/state/failure_detector.h"
+#include "controller/state/lineage_memory.h"
+#include "controller/state/requests.h"
 
 namespace tercet::controller {
 

@@ -1,6 +1,6 @@
 #include "controller/core/election.h"
 
-#include "cluster/membership/keys.h"
+#include "cluster/records/keys.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {

@@ -4,5 +4,6 @@ tercet_library(
   tercet::guest::replica
   tercet::node::assets
   tercet::node::core
+  tercet::platform::disk
   tercet::platform::sandbox
 )

@@ -12,13 +12,13 @@
 #include "common/base/compression.h"
 #include "common/base/json.h"
 #include "common/model/caller_identity.h"
-#include "controller/core/host_name.h"
-#include "controller/core/quotas.h"
+#include "controller/commands/host_name.h"
 #include "controller/main/module_check.h"
+#include "controller/state/quotas.h"
 #include "guest/replica/state_export.h"
 #include "node/core/credentials.h"
 #include "platform/http/idempotent_origin.h"
-#include "platform/net/address.h"
+#include "platform/os/address.h"
 
 namespace tercet::controller {
 namespace {

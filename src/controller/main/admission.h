@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cluster/api/requests.h"
-#include "controller/core/requests.h"
+#include "controller/state/requests.h"
 
 namespace tercet::controller {
 

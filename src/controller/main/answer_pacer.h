@@ -8,8 +8,8 @@
 #include <optional>
 #include <string>
 
-#include "common/model/spec.h"
 #include "common/runtime/loop.h"
+#include "common/spec/spec.h"
 
 namespace tercet::controller {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "cluster/api/backup_file.h"
-#include "common/model/replica_memory.h"
 #include "common/runtime/offload.h"
+#include "common/spec/replica_memory.h"
 #include "guest/replica/state_export.h"
 
 namespace tercet::controller {

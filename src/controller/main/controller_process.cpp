@@ -4,8 +4,8 @@
 #include <algorithm>
 
 #include "cluster/membership/module_fetcher.h"
+#include "controller/commands/host_name.h"
 #include "controller/core/controller.h"
-#include "controller/core/host_name.h"
 #include "controller/main/archive_verbs.h"
 #include "controller/main/credential_verbs.h"
 #include "controller/main/etcd_certificates.h"
@@ -15,7 +15,7 @@
 #include "controller/main/query_verbs.h"
 #include "controller/main/views.h"
 #include "node/core/node.h"
-#include "platform/net/folder_disk.h"
+#include "platform/disk/folder_disk.h"
 
 namespace tercet::controller {
 namespace {

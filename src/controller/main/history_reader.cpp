@@ -4,7 +4,7 @@
 #include <absl/time/time.h>
 
 #include "cluster/api/history.h"
-#include "cluster/membership/keys.h"
+#include "cluster/records/keys.h"
 
 namespace tercet::controller {
 namespace {

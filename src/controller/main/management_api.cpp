@@ -1,6 +1,6 @@
 #include "controller/main/management_api.h"
 
-#include "cluster/membership/env_encryption.h"
+#include "cluster/records/env_encryption.h"
 
 #include "platform/http/headers.h"
 

@@ -14,8 +14,8 @@
 #include "common/base/sanitizer.h"
 #include "guest/replica/replica.h"
 #include "guest/replica/state_export.h"
-#include "platform/net/child_process.h"
-#include "platform/net/process_limits.h"
+#include "platform/os/child_process.h"
+#include "platform/os/process_limits.h"
 #include "platform/sandbox/system_calls.h"
 
 namespace tercet::controller {
@@ -25,7 +25,7 @@ using Kind = Refusal::Kind;
 
 constexpr int kSanitizerCost = kIsSanitized ? 4 : 1;
 
-// The largest modules that guest/wasm/limits.h allows take about 900 MiB, 200 KiB and 1.5 s.
+// The largest modules that guest/binary/limits.h allows take about 900 MiB, 200 KiB and 1.5 s.
 constexpr net::ProcessLimits kLimits{.memory = (size_t{1536} << 20) * kSanitizerCost,
                                      .stack = net::kThreadStack / 8 * kSanitizerCost,
                                      .cpu_time = 10s * kSanitizerCost};

@@ -6,8 +6,8 @@
 #pragma once
 
 #include "common/base/bytes.h"
-#include "common/model/spec.h"
-#include "controller/core/requests.h"
+#include "common/spec/spec.h"
+#include "controller/state/requests.h"
 
 namespace tercet::controller {
 

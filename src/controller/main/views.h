@@ -7,8 +7,8 @@
 #include "cluster/api/rebuild.h"
 #include "cluster/api/status.h"
 #include "cluster/api/usage.h"
-#include "controller/core/requests.h"
 #include "controller/main/answer_pacer.h"
+#include "controller/state/requests.h"
 
 namespace tercet::controller {
 

@@ -49,7 +49,7 @@ std::vector<Place> list_fitting(const Fleet& fleet, const Demand& demand, const 
 std::vector<Place> list_for(const Fleet& fleet, const Start& start, const Avoid& avoid,
                             size_t limit) {
   if (!start.lot) return list_fitting(fleet, start.demand, avoid, limit);
-  const Lot lot(fleet, start.lot);
+  const TieBreaker lot(fleet, start.lot);
   std::vector<std::pair<double, Place>> drawn;
   for (const Place place : list_fitting(fleet, start.demand, avoid, kAll)) {
     drawn.emplace_back(lot.pressure(place), place);
@@ -94,7 +94,7 @@ std::optional<Triple> best_small_triple(const Fleet& fleet, const Start& start, 
   std::vector<Triple> triples = cluster.free_triples_of_blueprint(places);
   std::erase_if(triples, [&](const Triple& one) { return !has_spread(fleet, one, spread); });
   if (triples.empty()) triples = list_triples(fleet, places, spread, kCompared);
-  return cluster.safest(triples, TenantCost(fleet, start.tenant), Lot(fleet, start.lot));
+  return cluster.safest(triples, TenantCost(fleet, start.tenant), TieBreaker(fleet, start.lot));
 }
 
 std::optional<Place> best_single_seat(const Fleet& fleet, const Start& start, const Avoid& avoid) {

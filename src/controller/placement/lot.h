@@ -13,10 +13,10 @@
 
 namespace tercet::placement {
 
-class Lot {
+class TieBreaker {
  public:
   // With no seed, nothing is drawn.
-  Lot(const Fleet& fleet, std::optional<uint64_t> seed) : fleet_(fleet), seed_(seed) {
+  TieBreaker(const Fleet& fleet, std::optional<uint64_t> seed) : fleet_(fleet), seed_(seed) {
     if (fleet.vacancies().empty()) return;
     const Fleet::Host& emptiest = fleet.host(std::get<Place>(*fleet.vacancies().begin()));
     if (emptiest.guests.size() + kLastSlots < emptiest.capacity->slots) replicas_ = kReplicas;

@@ -73,7 +73,7 @@ bool SmallCluster::is_in_blueprint(const std::vector<Place>& seats) const {
 }
 
 std::optional<Triple> SmallCluster::safest(const std::vector<Triple>& triples,
-                                           const TenantCost& cost, const Lot& lot) const {
+                                           const TenantCost& cost, const TieBreaker& lot) const {
   Set vacant = 0, last_slot = 0, empty = 0;
   for (const auto& [pressure, scrambled, place] : fleet_.vacancies()) {
     const Fleet::Host& host = fleet_.host(place);

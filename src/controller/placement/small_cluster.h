@@ -27,7 +27,7 @@ class SmallCluster {
   // host empty, since that is a spare for everybody; among those, the one that best keeps tenants
   // apart; and then the emptiest, after the lot.
   std::optional<Triple> safest(const std::vector<Triple>& triples, const TenantCost& cost,
-                               const Lot& lot) const;
+                               const TieBreaker& lot) const;
   bool is_in_blueprint(const std::vector<Place>& seats) const;
 
  private:

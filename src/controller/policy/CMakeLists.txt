@@ -1,1 +1,1 @@
-tercet_library(tercet::cluster::membership tercet::controller::placement)
+tercet_library(tercet::cluster::records tercet::controller::placement)

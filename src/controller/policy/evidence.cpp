@@ -132,7 +132,7 @@ Result<> check_members(const Evidence& evidence) {
 
 }  // namespace
 
-const ReplicaConfig& newest_config(const std::map<HostId, Holding>& holdings) {
+const ReplicaConfig& newest_config(const std::map<HostId, ReplicaOnDisk>& holdings) {
   const auto age = [](const auto& item) { return age_of(item.second.config); };
   return std::ranges::max_element(holdings, {}, age)->second.config;
 }

@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "cluster/membership/records.h"
+#include "cluster/records/records.h"
 #include "common/base/result.h"
 #include "common/model/holding.h"
 
@@ -16,9 +16,9 @@ namespace tercet::controller {
 constexpr uint64_t kLeap = 1 << 20;
 
 struct Evidence {
-  const std::map<HostId, Holding>& holdings;  // Of one guest. Not empty.
-  const std::set<HostId>& answered;           // Whether or not they hold it.
-  const std::set<HostId>& lost;               // The operator says that their disks are gone.
+  const std::map<HostId, ReplicaOnDisk>& holdings;  // Of one guest. Not empty.
+  const std::set<HostId>& answered;                 // Whether or not they hold it.
+  const std::set<HostId>& lost;                     // The operator says that their disks are gone.
 };
 
 // What etcd is to say of the guest. Its numbers are beyond all that the lost etcd gave out.
@@ -32,7 +32,7 @@ struct Revival {
   std::optional<Lineage> rebuilt_from;  // See GuestRecord.
 };
 
-const ReplicaConfig& newest_config(const std::map<HostId, Holding>& holdings);
+const ReplicaConfig& newest_config(const std::map<HostId, ReplicaOnDisk>& holdings);
 
 // Whether a controller that remembers this lineage of a guest knows of nothing that its record
 // lacks. A recovery that was forced on the seats from which the guest was then rebuilt, and was on

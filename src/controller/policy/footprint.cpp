@@ -1,6 +1,6 @@
 #include "controller/policy/footprint.h"
 
-#include "common/model/replica_memory.h"
+#include "common/spec/replica_memory.h"
 
 namespace tercet::controller {
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/membership/records.h"
+#include "cluster/records/records.h"
 
 namespace tercet::controller {
 

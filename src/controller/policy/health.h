@@ -10,7 +10,7 @@
 #include <set>
 #include <string>
 
-#include "cluster/membership/messages.h"
+#include "cluster/records/messages.h"
 #include "controller/placement/fleet.h"
 #include "controller/policy/accusations.h"
 #include "controller/policy/broken_paths.h"

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "cluster/membership/messages.h"
+#include "cluster/records/messages.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {

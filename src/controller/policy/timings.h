@@ -1,6 +1,6 @@
 // Every duration that the controller goes by, with its reason. docs/placement.md says what they
 // add up to. The periods of heartbeats, which nodes must know too, are in
-// cluster/membership/messages.h.
+// cluster/records/messages.h.
 #pragma once
 
 #include "common/base/time.h"

@@ -1,2 +1,1 @@
-tercet_library(tercet::common::runtime tercet::protocol::archive tercet::protocol::follower
-               tercet::protocol::sequencer)
+tercet_library(tercet::gateway::archive tercet::gateway::calls)

@@ -8,7 +8,7 @@
 
 #include <algorithm>
 
-#include "common/model/key_stamp.h"
+#include "common/exchange/key_stamp.h"
 #include "protocol/sequencer/timekeeper.h"
 
 namespace tercet::gateway {

@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "common/runtime/loop.h"
-#include "gateway/core/archive_queue.h"
-#include "gateway/core/pending_requests.h"
+#include "gateway/archive/archive_queue.h"
+#include "gateway/requests/pending_requests.h"
 #include "protocol/sequencer/sequencer.h"
 
 namespace tercet::gateway {

@@ -7,15 +7,15 @@
 #include <vector>
 
 #include "common/model/trace.h"
-#include "common/model/trial_deadlines.h"
 #include "common/model/usage.h"
 #include "common/runtime/loop.h"
 #include "common/runtime/network.h"
-#include "gateway/core/answer.h"
-#include "gateway/core/archive_links.h"
-#include "gateway/core/call_review.h"
+#include "common/spec/trial_deadlines.h"
+#include "gateway/archive/archive_links.h"
+#include "gateway/calls/call_review.h"
 #include "gateway/core/counters.h"
 #include "gateway/core/options.h"
+#include "gateway/requests/answer.h"
 
 namespace tercet::gateway {
 

@@ -5,8 +5,8 @@
 
 #include "common/base/codec.h"
 #include "common/base/probe.h"
+#include "common/exchange/problems.h"
 #include "common/model/format3_checked_key.h"
-#include "common/model/problems.h"
 #include "common/model/token_mark.h"
 
 namespace tercet::gateway {

@@ -8,17 +8,17 @@
 #include <tuple>
 
 #include "common/base/token_bucket.h"
+#include "gateway/calls/call_review.h"
 #include "gateway/core/calendar_doubt.h"
-#include "gateway/core/call_review.h"
 #include "gateway/core/egress.h"
 #include "gateway/core/guest_log.h"
 #include "gateway/core/host_links.h"
 #include "gateway/core/key_fill.h"
 #include "gateway/core/options.h"
 #include "gateway/core/outbound_calls.h"
-#include "gateway/core/pending_requests.h"
 #include "gateway/core/planned_move.h"
 #include "gateway/core/token_log.h"
+#include "gateway/requests/pending_requests.h"
 #include "protocol/sequencer/sequencer.h"
 
 namespace tercet::gateway {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <deque>
 
-#include "common/model/exchange.h"
-#include "gateway/core/number_set.h"
+#include "common/exchange/exchange.h"
+#include "gateway/calls/number_set.h"
 
 namespace tercet::gateway {
 

@@ -7,8 +7,8 @@
 #pragma once
 
 #include "common/base/codec.h"
-#include "common/model/exchange.h"
-#include "common/model/key_stamp.h"
+#include "common/exchange/exchange.h"
+#include "common/exchange/key_stamp.h"
 
 namespace tercet::gateway {
 

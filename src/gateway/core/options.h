@@ -3,13 +3,13 @@
 
 #include <functional>
 
+#include "common/exchange/exchange.h"
 #include "common/model/assignment.h"
-#include "common/model/exchange.h"
-#include "common/model/spec.h"
 #include "common/runtime/loop.h"
-#include "gateway/core/answer.h"
-#include "gateway/core/call_record.h"
-#include "protocol/sequencer/checkpointer.h"
+#include "common/spec/spec.h"
+#include "gateway/calls/call_record.h"
+#include "gateway/requests/answer.h"
+#include "protocol/replication/checkpointer.h"
 
 namespace tercet::gateway {
 

@@ -14,7 +14,7 @@
 
 #include "common/base/byte_allowance.h"
 #include "common/runtime/lifetime.h"
-#include "gateway/core/number_set.h"
+#include "gateway/calls/number_set.h"
 #include "gateway/core/options.h"
 
 namespace tercet::gateway {

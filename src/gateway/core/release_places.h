@@ -6,7 +6,7 @@
 // depends on nothing but the guest and the step.
 #pragma once
 
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 
 namespace tercet::gateway {
 

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "common/base/codec.h"
-#include "common/model/exchange.h"
+#include "common/exchange/exchange.h"
 
 namespace tercet::gateway {
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "gateway/core/call_news.h"
+#include "gateway/calls/call_news.h"
 
 namespace tercet::front {
 

@@ -1,8 +1,8 @@
 // The rules for sending a guest's call more than once. All are pure functions.
 #pragma once
 
-#include "common/model/exchange.h"
-#include "common/model/spec.h"
+#include "common/exchange/exchange.h"
+#include "common/spec/spec.h"
 
 namespace tercet::front {
 

@@ -3,7 +3,7 @@
 #include <unordered_map>
 
 #include "platform/http/server.h"
-#include "platform/net/poller.h"
+#include "platform/loop/poller.h"
 
 namespace tercet::front {
 namespace {
@@ -61,7 +61,7 @@ class HttpTransport final : public CallTransport {
   const size_t most_connections_ = std::min(http::descriptors_for_calls(), kMostConnections);
   size_t connections_ = 0;  // The clients count them, so it must outlive those.
   size_t under_way_ = 0;
-  std::optional<net::Poller::Vigil> vigil_;  // While any is.
+  std::optional<net::Poller::StayAwake> vigil_;  // While any is.
   // Tenants share no connection, or one could confuse a server into giving it another's response.
   std::unordered_map<std::string, http::Client> clients_;
 };

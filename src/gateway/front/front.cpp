@@ -26,13 +26,13 @@ constexpr ByteView kUnlisted =
     "No such guest is listed yet: this cluster is new, or its guests await a rebuild";
 
 // What a request's headers ask of the gateway.
-struct Wishes {
+struct RequestOptions {
   ByteView key;
   bool respond_async = false;
 };
 
-Result<Wishes> read_wishes(ByteView headers, Bytes& scratch) {
-  Wishes wishes;
+Result<RequestOptions> read_wishes(ByteView headers, Bytes& scratch) {
+  RequestOptions wishes;
   while (const auto header = http::take_header(headers)) {
     if (header->is("prefer")) {
       wishes.respond_async |= http::lists_token(header->value, "respond-async");
@@ -199,7 +199,7 @@ void Front::refuse(http::Responder responder, uint16_t status, ByteView detail, 
 void Front::submit(const Directory::Here& guest, const Request& request, uint64_t token,
                    http::Responder responder) {
   const GuestSpec& spec = *guest.spec;
-  const Result<Wishes> wishes = read_wishes(request.headers, key_);
+  const Result<RequestOptions> wishes = read_wishes(request.headers, key_);
   if (!wishes) return refuse(responder, 400, wishes.error().message);
 
   headers_.clear();

@@ -6,8 +6,8 @@
 #include <string>
 #include <variant>
 
-#include "common/model/spec.h"
-#include "gateway/core/answer.h"
+#include "common/spec/spec.h"
+#include "gateway/requests/answer.h"
 #include "platform/http/server.h"
 
 namespace tercet::front {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/model/exchange.h"
+#include "common/exchange/exchange.h"
 
 namespace tercet::front {
 namespace {

@@ -10,7 +10,7 @@
 #include "gateway/front/call_repeats.h"
 #include "platform/http/content_coding.h"
 #include "platform/http/headers.h"
-#include "platform/net/address.h"
+#include "platform/os/address.h"
 
 namespace tercet::front {
 namespace {

@@ -14,8 +14,8 @@
 #include <list>
 #include <memory>
 
-#include "common/model/spec.h"
-#include "gateway/core/call_news.h"
+#include "common/spec/spec.h"
+#include "gateway/calls/call_news.h"
 #include "gateway/core/options.h"
 #include "gateway/front/call_transport.h"
 #include "gateway/front/call_turns.h"

@@ -7,7 +7,7 @@
 #include <unordered_map>
 
 #include "common/base/byte_allowance.h"
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 
 namespace tercet::front {
 

@@ -16,10 +16,10 @@
 #include "gateway/threads/client_threads.h"
 #include "node/core/node.h"
 #include "node/core/recording.h"
-#include "platform/net/address.h"
-#include "platform/net/poller.h"
-#include "platform/net/process_limits.h"
-#include "platform/net/site_certificates.h"
+#include "platform/loop/poller.h"
+#include "platform/os/address.h"
+#include "platform/os/process_limits.h"
+#include "platform/tls/site_certificates.h"
 
 namespace tercet::gateway {
 namespace {
@@ -472,7 +472,7 @@ class GatewayRole final : public node::NodeRole {
   RouteTable routes_;
   std::unique_ptr<net::SiteCertificates> certificates_;
   std::unique_ptr<ClientThreads> clients_;
-  std::optional<net::Poller::Vigil> vigil_;
+  std::optional<net::Poller::StayAwake> vigil_;
   std::optional<Relay> relay_;
   std::optional<cluster::GatewayAgent> agent_;
   cluster::StoreProxy proxy_{node_.context()};

@@ -1,1 +1,1 @@
-tercet_library(tercet::gateway::core)
+tercet_library(tercet::gateway::calls tercet::gateway::requests)

@@ -5,8 +5,8 @@
 #include <variant>
 
 #include "common/base/fields.h"
-#include "gateway/core/answer.h"
-#include "gateway/core/call_news.h"
+#include "gateway/calls/call_news.h"
+#include "gateway/requests/answer.h"
 
 namespace tercet::gateway {
 

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "common/base/format.h"
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 #include "gateway/relay/relay_listener.h"
 #include "gateway/relay/relay_peer.h"
 

@@ -1,7 +1,7 @@
 #include "gateway/relay/relay_link.h"
 
 #include "common/base/codec.h"
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 
 namespace tercet::gateway {
 namespace {

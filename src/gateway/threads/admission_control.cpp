@@ -1,6 +1,6 @@
 #include "gateway/threads/admission_control.h"
 
-#include "gateway/core/answer.h"
+#include "gateway/requests/answer.h"
 
 namespace tercet::gateway {
 namespace {

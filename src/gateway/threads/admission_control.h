@@ -1,8 +1,8 @@
 // Which requests a client thread takes when it is out of CPU.
 //
-// Each guest's clients are read in a line of their own (platform/net/fair_queue.h), so only a guest
-// that asks for more than its share has a queue. When that queue stands, whatever has waited too
-// long in it is refused. No host has a say in this, and nor has another guest's queue.
+// Each guest's clients are read in a line of their own (platform/loop/fair_queue.h), so only a
+// guest that asks for more than its share has a queue. When that queue stands, whatever has waited
+// too long in it is refused. No host has a say in this, and nor has another guest's queue.
 //
 // A refusal costs two thirds of a reply, since most of both is the kernel's read and write. Sent at
 // once, it would free its connection for the next request, and a gateway at twice its capacity
@@ -22,8 +22,8 @@
 #include <utility>
 
 #include "common/base/token_bucket.h"
-#include "common/model/exchange.h"
-#include "platform/net/fair_queue.h"
+#include "common/exchange/exchange.h"
+#include "platform/loop/fair_queue.h"
 
 namespace tercet::gateway {
 

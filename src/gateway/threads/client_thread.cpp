@@ -19,7 +19,7 @@ constexpr size_t kPrefetchedAtOnce = 32;
 
 }  // namespace
 
-ClientThread::ClientThread(Surroundings surroundings)
+ClientThread::ClientThread(Dependencies surroundings)
     : routes_(surroundings.routes),
       batcher_(loop_, routes_, channel_,
                {std::move(surroundings.wake_core),

@@ -12,14 +12,14 @@
 #include "gateway/threads/admission_control.h"
 #include "gateway/threads/departures.h"
 #include "gateway/threads/request_batcher.h"
-#include "platform/net/poller.h"
+#include "platform/loop/poller.h"
 
 namespace tercet::gateway {
 
 class ClientThread {
  public:
   // All of it outlives the thread, and may be used by several.
-  struct Surroundings {
+  struct Dependencies {
     http::SharedPort& port;
     std::shared_ptr<net::Tls> tls;
     const RouteTable& routes;
@@ -31,7 +31,7 @@ class ClientThread {
   };
 
   // It does not accept until it is told to.
-  explicit ClientThread(Surroundings surroundings);
+  explicit ClientThread(Dependencies surroundings);
   ~ClientThread();
   void start();
   void stop();
@@ -49,7 +49,7 @@ class ClientThread {
   // The longest that a request was lately found to wait for its reading.
   Duration queue() const { return queue_; }
 
-  // Only from Surroundings::on_accepted.
+  // Only from Dependencies::on_accepted.
   void stop_accepting() { server_->set_accepting(false); }
 
  private:

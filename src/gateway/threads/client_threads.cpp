@@ -42,7 +42,7 @@ Result<std::unique_ptr<ClientThreads>> ClientThreads::start(net::EventLoop& loop
   self.port_ = std::move(*port);
   for (Worker& worker : self.workers_) {
     worker.thread = std::make_unique<ClientThread>(
-        ClientThread::Surroundings{.port = *self.port_,
+        ClientThread::Dependencies{.port = *self.port_,
                                    .tls = options.tls,
                                    .routes = routes,
                                    .uploads = self.uploads_,

@@ -8,7 +8,7 @@
 #include <memory>
 #include <vector>
 
-#include "gateway/core/answer.h"
+#include "gateway/requests/answer.h"
 #include "gateway/threads/client_thread.h"
 #include "gateway/threads/leftovers.h"
 

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <vector>
 
-#include "gateway/core/answer.h"
+#include "gateway/requests/answer.h"
 
 namespace tercet::gateway {
 

@@ -6,7 +6,7 @@
 
 #include "common/runtime/loop.h"
 #include "gateway/threads/secret_draws.h"
-#include "platform/net/hold.h"
+#include "platform/loop/hold.h"
 
 namespace tercet::gateway {
 

@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "common/base/time.h"
-#include "platform/net/priority.h"
+#include "platform/loop/priority.h"
 
 namespace tercet::gateway {
 

@@ -9,7 +9,7 @@
 #include <mutex>
 #include <string>
 
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 
 namespace tercet::gateway {
 

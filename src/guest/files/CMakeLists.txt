@@ -1,1 +1,1 @@
-tercet_library(absl::btree tercet::common::model tercet::guest::memory)
+tercet_library(absl::btree tercet::guest::memory)

@@ -1,8 +1,1 @@
-tercet_library(
-  absl::strings
-  PkgConfig::sodium
-  tercet::common::model
-  tercet::guest::files
-  tercet::guest::memory
-  tercet::guest::wasm
-)
+tercet_library(absl::strings PkgConfig::sodium tercet::guest::files tercet::guest::translator)

@@ -1,4 +1,5 @@
 #include "guest/process/executable.h"
+#include "guest/translator/decoder.h"
 
 #include <absl/strings/escaping.h>
 
@@ -43,7 +44,7 @@ Result<const HostFunction*> bind(const wasm::Module& module, const wasm::Import&
 }  // namespace
 
 Result<Executable> Executable::load(ByteView binary) {
-  auto module = wasm::Module::load(binary);
+  auto module = wasm::load_module(binary);
   TERCET_TRY(module);
   Executable executable{*module};
   for (const wasm::Import& import : module->imports()) {

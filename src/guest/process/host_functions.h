@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "common/base/format.h"
-#include "guest/wasm/types.h"
+#include "guest/binary/types.h"
 
 namespace tercet::guest {
 

@@ -8,7 +8,7 @@
 #include <cstdint>
 
 #include "common/base/format.h"
-#include "common/model/exchange.h"
+#include "common/exchange/exchange.h"
 
 namespace tercet::guest {
 

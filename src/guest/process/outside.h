@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "common/model/exchange.h"
+#include "common/exchange/exchange.h"
 #include "common/model/secret.h"
 
 namespace tercet::guest {

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 #include "guest/process/executable.h"
 #include "guest/process/process_context.h"
 
@@ -71,11 +71,11 @@ class Process {
   // This is `crashed`, taken back to before it took the request `culprit`. As the SocketTable's.
   Result<> recover_sockets_from(const Process& crashed, uint64_t culprit);
   // While waiting or sleeping: whether it has stopped only to be given what has already come.
-  bool looks_in_passing() const {
+  bool polls_for_ready_input() const {
     return blocked() && (blocked()->first_read || (blocked()->is_in_wait && !blocked()->waits));
   }
   // While waiting or sleeping: whether it is a server whose call returns at once.
-  bool only_glances() const { return blocked() && !blocked()->waits; }
+  bool is_nonblocking_poll() const { return blocked() && !blocked()->waits; }
   // While waiting. If so, an event would not end the call that it is in.
   bool waits_on_sockets() const { return blocked() && !blocked()->is_in_wait; }
 

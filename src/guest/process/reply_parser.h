@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "common/model/exchange.h"
+#include "common/exchange/exchange.h"
 
 namespace tercet::guest {
 

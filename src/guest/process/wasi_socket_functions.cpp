@@ -1,5 +1,5 @@
 // The WASI functions for sockets. Only a guest with `--listen` has any.
-#include "common/model/problems.h"
+#include "common/exchange/problems.h"
 #include "guest/process/message_rules.h"
 #include "guest/process/socket_calls.h"
 

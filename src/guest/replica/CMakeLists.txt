@@ -1,1 +1,1 @@
-tercet_library(absl::flat_hash_map PkgConfig::sodium tercet::guest::process)
+tercet_library(tercet::guest::lifecycle)

@@ -4,7 +4,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
-#include "common/model/problems.h"
+#include "common/exchange/problems.h"
 #include "guest/replica/core_export.h"
 
 namespace tercet::replica {
@@ -213,7 +213,8 @@ VirtualTime Engine::next_plain_step() const {
 
 VirtualTime Engine::next_step_of_serving() const {
   const VirtualTime now = process().now();
-  if (process().phase() == Phase::kRunning || takes_up_kept() || takes_up_aside()) return now;
+  if (process().phase() == Phase::kRunning || takes_up_kept() || resumes_deferred_request())
+    return now;
   VirtualTime event = takes_input_next() ? inbox_.next_time() : process().deadline();
   if (const VirtualTime until = braked_until(); until > now) event = std::min(event, until);
   return std::max(now, std::min(event, streams_.inherits_until()));
@@ -282,7 +283,7 @@ bool Engine::takes_input_next() const {
   return has_input_in_time() && (takes_requests() || !plain_.calls.outputs().empty());
 }
 
-bool Engine::takes_up_aside() const {
+bool Engine::resumes_deferred_request() const {
   return inbox_.has_aside() && process().phase() != Phase::kSleeping && takes_requests();
 }
 
@@ -326,7 +327,7 @@ void Engine::serve(VirtualTime time, VirtualTime horizon, uint64_t limit) {
     run_guest(horizon, limit);
   } else if (takes_up_kept()) [[unlikely]] {
     take_kept(time);
-  } else if (takes_up_aside()) [[unlikely]] {
+  } else if (resumes_deferred_request()) [[unlikely]] {
     inbox_.put_back_first();
     look_ahead();
     take_input(time);
@@ -345,7 +346,7 @@ void Engine::wake(VirtualTime time) {
   if (finishes_as_format3()) return supervisor_.time_out();
   // A timer that was overdue at a restore is inherited work, and so is a pause in a request.
   if (has_waited && requests_.size() == 0) streams_.begin_new_work();
-  if (keys_timers() && !process().looks_in_passing())
+  if (keys_timers() && !process().polls_for_ready_input())
     streams_.timers().note_timeout(time, has_waited, requests_.size() > 0);
   if (format_ >= Format::kThird && process().request_about_to_be_read()) withheld_.begin_turn();
   supervisor_.time_out();

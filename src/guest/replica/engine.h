@@ -10,11 +10,11 @@
 #include <vector>
 
 #include "common/model/lifecycle.h"
+#include "guest/keys/memories.h"
+#include "guest/lifecycle/finishing.h"
 #include "guest/replica/engine_state.h"
 #include "guest/replica/exported_core.h"
-#include "guest/replica/finishing.h"
 #include "guest/replica/key_judge.h"
-#include "guest/replica/memories.h"
 #include "guest/replica/output_arena.h"
 
 namespace tercet::replica {
@@ -108,7 +108,7 @@ class Engine final : private Supervisor::Effects {
   }
   bool takes_requests() const;
   bool takes_input_next() const;
-  bool takes_up_aside() const;
+  bool resumes_deferred_request() const;
   bool takes_up_kept() const;
 
   // False if others should have the thread now, whatever is left of the budget.

@@ -5,17 +5,17 @@
 #include <vector>
 
 #include "common/base/byte_allowance.h"
-#include "guest/replica/held_clock.h"
-#include "guest/replica/inbox.h"
-#include "guest/replica/kept_requests.h"
-#include "guest/replica/key_table.h"
+#include "guest/keys/key_table.h"
+#include "guest/lifecycle/supervisor.h"
 #include "guest/replica/log_tail.h"
-#include "guest/replica/open_calls.h"
-#include "guest/replica/open_requests.h"
-#include "guest/replica/random_streams.h"
-#include "guest/replica/request_brake.h"
-#include "guest/replica/supervisor.h"
-#include "guest/replica/withheld_replies.h"
+#include "guest/work/held_clock.h"
+#include "guest/work/inbox.h"
+#include "guest/work/kept_requests.h"
+#include "guest/work/open_calls.h"
+#include "guest/work/open_requests.h"
+#include "guest/work/random_streams.h"
+#include "guest/work/request_brake.h"
+#include "guest/work/withheld_replies.h"
 
 namespace tercet::replica {
 

@@ -7,9 +7,9 @@
 #include <optional>
 #include <vector>
 
-#include "guest/replica/forgotten_keys.h"
-#include "guest/replica/open_requests.h"
-#include "guest/replica/random_streams.h"
+#include "guest/keys/forgotten_keys.h"
+#include "guest/work/open_requests.h"
+#include "guest/work/random_streams.h"
 
 namespace tercet::replica {
 

@@ -6,9 +6,9 @@
 #include <cstring>
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
+#include "common/exchange/problems.h"
 #include "common/model/format3_checked_key.h"
 #include "common/model/known_token.h"
-#include "common/model/problems.h"
 #include "guest/process/message_rules.h"
 #include "guest/replica/exported_core.h"
 

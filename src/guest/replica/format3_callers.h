@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/model/format3_credential_headers.h"
-#include "guest/replica/key_table.h"
+#include "guest/keys/key_table.h"
 
 namespace tercet::replica {
 

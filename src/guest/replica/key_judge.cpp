@@ -2,9 +2,9 @@
 
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
+#include "common/exchange/problems.h"
 #include "common/model/caller_identity.h"
 #include "common/model/format3_checked_key.h"
-#include "common/model/problems.h"
 
 namespace tercet::replica {
 namespace {

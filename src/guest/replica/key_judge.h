@@ -8,10 +8,10 @@
 
 #include <vector>
 
+#include "guest/keys/key_table.h"
 #include "guest/replica/format3_callers.h"
-#include "guest/replica/kept_requests.h"
-#include "guest/replica/key_table.h"
-#include "guest/replica/open_requests.h"
+#include "guest/work/kept_requests.h"
+#include "guest/work/open_requests.h"
 
 namespace tercet::replica {
 

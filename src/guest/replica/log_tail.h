@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "common/model/exchange.h"
+#include "common/exchange/exchange.h"
 
 namespace tercet::replica {
 

@@ -2,7 +2,7 @@
 
 #include "common/base/codec.h"
 #include "common/model/caller_identity.h"
-#include "common/model/replica_memory.h"
+#include "common/spec/replica_memory.h"
 #include "guest/replica/core_export.h"
 #include "guest/replica/engine.h"
 #include "guest/replica/state_export.h"

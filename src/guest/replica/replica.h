@@ -13,14 +13,14 @@
 #include <vector>
 
 #include "common/base/result.h"
+#include "common/exchange/exchange.h"
 #include "common/model/clock_setting.h"
 #include "common/model/data_fill.h"
-#include "common/model/exchange.h"
 #include "common/model/held_span.h"
 #include "common/model/lifecycle.h"
 #include "common/model/page_sum.h"
 #include "common/model/snapshot.h"
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 #include "guest/replica/prefetcher.h"
 
 namespace tercet::replica {

@@ -7,7 +7,7 @@
 #include "common/base/compression.h"
 #include "common/base/format_rules.h"
 #include "common/model/format3_checked_key.h"
-#include "common/model/replica_memory.h"
+#include "common/spec/replica_memory.h"
 #include "guest/process/message_rules.h"
 #include "guest/replica/core_export.h"
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "guest/wasm/costs.h"
-#include "guest/wasm/limits.h"
+#include "guest/binary/costs.h"
+#include "guest/binary/limits.h"
 #include "guest/wasm/machine.h"
 
 namespace tercet::wasm::bulk {

@@ -7,7 +7,7 @@
 
 #include <cstdint>
 
-#include "guest/wasm/types.h"
+#include "guest/binary/types.h"
 
 namespace tercet::wasm {
 struct Machine;

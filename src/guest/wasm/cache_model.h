@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "common/base/fields.h"
+#include "guest/binary/costs.h"
 #include "guest/memory/working_set.h"
-#include "guest/wasm/costs.h"
 
 namespace tercet::wasm {
 

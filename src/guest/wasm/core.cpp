@@ -6,7 +6,7 @@
 
 #include "common/base/check.h"
 #include "common/base/codec.h"
-#include "guest/wasm/limits.h"
+#include "guest/binary/limits.h"
 #include "guest/wasm/machine.h"
 
 namespace tercet::wasm {

@@ -5,7 +5,7 @@
 // or, when several steps are fused into one handler, no jump at all.
 #pragma once
 
-#include "guest/wasm/code.h"
+#include "guest/binary/code.h"
 #include "guest/wasm/machine.h"
 #include "guest/wasm/numeric.h"
 

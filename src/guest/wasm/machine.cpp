@@ -4,7 +4,7 @@
 #include <bit>
 #include <limits>
 
-#include "guest/wasm/limits.h"
+#include "guest/binary/limits.h"
 
 namespace tercet::wasm {
 

@@ -5,11 +5,11 @@
 #include <memory>
 #include <vector>
 
+#include "guest/binary/definition.h"
+#include "guest/binary/limits.h"
 #include "guest/memory/paged_memory.h"
 #include "guest/memory/working_set.h"
 #include "guest/wasm/cache_model.h"
-#include "guest/wasm/definition.h"
-#include "guest/wasm/limits.h"
 #include "guest/wasm/linkage.h"
 #include "guest/wasm/module.h"
 #include "guest/wasm/survey.h"

@@ -1,7 +1,6 @@
 #include "guest/wasm/module.h"
 
-#include "guest/wasm/decoder.h"
-#include "guest/wasm/definition.h"
+#include "guest/binary/definition.h"
 
 namespace tercet::wasm {
 namespace {
@@ -18,13 +17,6 @@ size_t size_of(const Vectors&... vectors) {
 }
 
 }  // namespace
-
-Result<Module> Module::load(ByteView binary) {
-  Result<Definition> definition = decode_module(binary);
-  TERCET_TRY(definition);
-  definition->names = {binary, definition->function_signatures.size()};
-  return Module(std::make_shared<const Definition>(std::move(*definition)));
-}
 
 std::span<const Import> Module::imports() const { return definition_->imports; }
 

@@ -7,7 +7,7 @@
 
 #include "common/base/bytes.h"
 #include "common/base/result.h"
-#include "guest/wasm/types.h"
+#include "guest/binary/types.h"
 
 namespace tercet::wasm {
 
@@ -16,8 +16,9 @@ struct Definition;
 // Immutable, cheap to copy, and safe to share between threads.
 class Module {
  public:
-  // The error says what is malformed, or which limit of guest/wasm/limits.h is exceeded.
-  static Result<Module> load(ByteView binary);
+  // See load_module() in guest/translator/decoder.h.
+  explicit Module(std::shared_ptr<const Definition> definition)
+      : definition_(std::move(definition)) {}
 
   std::span<const Import> imports() const;
   std::span<const Export> exports() const;
@@ -44,9 +45,6 @@ class Module {
   const Definition& definition() const { return *definition_; }
 
  private:
-  explicit Module(std::shared_ptr<const Definition> definition)
-      : definition_(std::move(definition)) {}
-
   std::shared_ptr<const Definition> definition_;
 };
 

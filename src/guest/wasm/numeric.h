@@ -11,7 +11,7 @@
 #include <limits>
 #include <type_traits>
 
-#include "guest/wasm/types.h"
+#include "guest/binary/types.h"
 
 namespace tercet::wasm::numeric {
 

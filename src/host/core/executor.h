@@ -10,8 +10,8 @@
 #include "common/runtime/stopwatch.h"
 #include "guest/replica/replica.h"
 #include "host/core/overrun_meter.h"
-#include "host/core/programs.h"
-#include "host/core/snapshot_feed.h"
+#include "host/snapshots/programs.h"
+#include "host/snapshots/snapshot_feed.h"
 #include "protocol/follower/follower.h"
 
 namespace tercet::host {

@@ -189,7 +189,7 @@ std::vector<Member> Host::peers_with_module(const std::string& hash) const {
   return peers;
 }
 
-std::optional<std::vector<Holding>> Host::holdings() const {
+std::optional<std::vector<ReplicaOnDisk>> Host::holdings() const {
   if (!reported_ || stopped_) return std::nullopt;
   return inventory_.holdings();
 }

@@ -10,16 +10,16 @@
 #include <vector>
 
 #include "common/model/assignment.h"
-#include "common/model/spec.h"
 #include "common/model/trace.h"
 #include "common/runtime/disk.h"
+#include "common/spec/spec.h"
 #include "host/core/disk_watch.h"
-#include "host/core/exporter.h"
 #include "host/core/hosted_replica.h"
 #include "host/core/inventory.h"
 #include "host/core/module_shelf.h"
 #include "host/core/rot_mender.h"
 #include "host/core/snapshot_supplier.h"
+#include "host/snapshots/exporter.h"
 
 namespace tercet::host {
 
@@ -78,7 +78,7 @@ class Host {
                            std::vector<Tombstone> tombstones = {});
 
   // For a rebuild. Empty until etcd has spoken.
-  std::optional<std::vector<Holding>> holdings() const;
+  std::optional<std::vector<ReplicaOnDisk>> holdings() const;
   std::map<GuestId, Bytes> env_keys() const { return inventory_.env_keys(); }
   ModuleShelf& modules() { return modules_; }
   // Gives a module or an origin once the disk has a sound and durable copy.

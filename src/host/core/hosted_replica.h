@@ -10,9 +10,9 @@
 #include "host/core/executor.h"
 #include "host/core/gateway_link.h"
 #include "host/core/group_log.h"
-#include "host/core/snapshot_store.h"
-#include "host/core/transfer.h"
 #include "host/core/work_reporter.h"
+#include "host/snapshots/snapshot_store.h"
+#include "host/snapshots/transfer.h"
 #include "protocol/follower/follower.h"
 
 namespace tercet::host {

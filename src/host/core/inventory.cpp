@@ -242,12 +242,12 @@ std::map<GuestId, Bytes> Inventory::env_keys() const {
   return keys;
 }
 
-std::vector<Holding> Inventory::holdings() const {
-  std::vector<Holding> holdings;
+std::vector<ReplicaOnDisk> Inventory::holdings() const {
+  std::vector<ReplicaOnDisk> holdings;
   for (const auto& [guest, replica] : replicas_) {
     if (replica.accepted || !replica.config) continue;
     const protocol::FollowerLog& log = *replica.log;
-    Holding& holding = holdings.emplace_back(Holding{*replica.config, replica.notice});
+    ReplicaOnDisk& holding = holdings.emplace_back(ReplicaOnDisk{*replica.config, replica.notice});
     holding.whole = log.whole;
     if (log.empty()) continue;
     holding.last_epoch = log[log.last()].epoch;

@@ -11,7 +11,7 @@
 
 #include "common/model/replica_config.h"
 #include "host/core/group_log.h"
-#include "host/core/snapshot_store.h"
+#include "host/snapshots/snapshot_store.h"
 
 namespace tercet::host {
 
@@ -66,7 +66,7 @@ class Inventory {
   bool has_tombstones() const { return !erasures_.empty(); }
   InventoryReport report() const;
   // Of the kept replicas whose replica config is known.
-  std::vector<Holding> holdings() const;
+  std::vector<ReplicaOnDisk> holdings() const;
   // See GuestSpec::env_key.
   std::map<GuestId, Bytes> env_keys() const;
 

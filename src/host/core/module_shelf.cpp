@@ -5,8 +5,8 @@
 #include "common/base/hash.h"
 #include "common/base/large_buffer.h"
 #include "common/base/sha256_stream.h"
-#include "common/model/spec.h"
 #include "common/runtime/offload.h"
+#include "common/spec/spec.h"
 
 namespace tercet::host {
 namespace {

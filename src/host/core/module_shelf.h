@@ -1,5 +1,5 @@
 // The modules that this host's replicas run, and restored guests' origins, one file each. From
-// format 4 these are the cluster's only copies: see controller/core/module_courier.h.
+// format 4 these are the cluster's only copies: see controller/modules/module_courier.h.
 #pragma once
 
 #include <deque>

@@ -8,8 +8,8 @@
 #include "host/core/disk_scrubber.h"
 #include "host/core/inventory.h"
 #include "host/core/module_shelf.h"
-#include "host/core/page_exchange.h"
-#include "host/core/programs.h"
+#include "host/snapshots/page_exchange.h"
+#include "host/snapshots/programs.h"
 
 namespace tercet::host {
 

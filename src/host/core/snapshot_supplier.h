@@ -6,8 +6,8 @@
 
 #include "host/core/hosted_replica.h"
 #include "host/core/inventory.h"
-#include "host/core/page_exchange.h"
-#include "host/core/transfer.h"
+#include "host/snapshots/page_exchange.h"
+#include "host/snapshots/transfer.h"
 
 namespace tercet::host {
 

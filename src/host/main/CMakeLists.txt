@@ -1,1 +1,6 @@
-tercet_library(tercet::host::core tercet::node::core tercet::platform::sandbox)
+tercet_library(
+  tercet::host::core
+  tercet::node::core
+  tercet::platform::disk
+  tercet::platform::sandbox
+)

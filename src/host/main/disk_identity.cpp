@@ -1,6 +1,6 @@
 #include "host/main/disk_identity.h"
 
-#include "cluster/membership/keys.h"
+#include "cluster/records/keys.h"
 #include "common/base/files.h"
 #include "common/base/hash.h"
 

@@ -2,7 +2,7 @@
 // they have waited for a core. The controller goes by that in placing replicas.
 #pragma once
 
-#include "cluster/membership/messages.h"
+#include "cluster/records/messages.h"
 
 namespace tercet::host {
 

@@ -4,7 +4,7 @@
 #include <absl/strings/numbers.h>
 
 #include "cluster/membership/host_agent.h"
-#include "cluster/membership/host_rights.h"
+#include "cluster/records/host_rights.h"
 #include "host/core/host.h"
 #include "host/main/confinement.h"
 #include "host/main/disk_identity.h"
@@ -14,7 +14,7 @@
 #include "node/core/node.h"
 #include "node/core/recording.h"
 #include "node/core/transfers.h"
-#include "platform/net/folder_disk.h"
+#include "platform/disk/folder_disk.h"
 
 namespace tercet::host {
 namespace {

@@ -4,7 +4,8 @@
 #include <string_view>
 
 #include "common/base/clock.h"
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
+#include "guest/translator/decoder.h"
 #include "guest/wasm/instance.h"
 
 namespace tercet::host {
@@ -35,7 +36,7 @@ constexpr double kLeastMips = 2 * kMipsPerCore;
 }  // namespace
 
 Result<> check_speed() {
-  const Result<wasm::Module> module = wasm::Module::load(kModule);
+  const Result<wasm::Module> module = wasm::load_module(kModule);
   TERCET_TRY(module);
   const memory::PageHasher hasher("speed");
   const auto memory = memory::PagedMemory::reserve(kMemorySize, 0, hasher);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/runtime/offload.h"
-#include "platform/net/certificate.h"
+#include "platform/tls/certificate.h"
 
 namespace tercet::node {
 namespace {

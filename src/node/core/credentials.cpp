@@ -6,11 +6,11 @@
 #include <sys/random.h>
 
 #include "cluster/api/tokens.h"
-#include "cluster/membership/records.h"
+#include "cluster/records/records.h"
 #include "common/base/check.h"
 #include "common/base/files.h"
 #include "common/base/hash.h"
-#include "platform/net/credentials.h"
+#include "platform/tls/credentials.h"
 
 namespace tercet::node {
 namespace {

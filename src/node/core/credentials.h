@@ -6,7 +6,7 @@
 //     ca.crt, node.crt, node.key      the certificate says who it is
 //     operator.hashes, viewer.hashes  of the tokens that its admin port takes, one on each line
 //     nodes.key, seal.key             only a controller's: see cluster/api/tokens.h and
-//                                     controller/core/seal.h
+//                                     controller/state/seal.h
 //     log.key                         only a gateway's: see protocol/core/authenticator.h
 //     archive.key                     only an archiver's: see archiver/store/sealed_file.h
 //     revoked                         is there once `tercet revoke` has been run
@@ -20,7 +20,7 @@
 #include "common/base/bytes.h"
 #include "common/base/identity.h"
 #include "common/base/result.h"
-#include "platform/net/tls.h"
+#include "platform/tls/tls.h"
 
 namespace tercet::node {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/api/requests.h"
-#include "platform/net/faults.h"
+#include "platform/faults/faults.h"
 
 namespace tercet::node {
 

@@ -7,15 +7,15 @@
 #include <fstream>
 
 #include "cluster/api/tokens.h"
-#include "cluster/membership/keys.h"
 #include "cluster/membership/uplink.h"
+#include "cluster/records/keys.h"
 #include "node/core/credentials.h"
 #include "node/core/injection.h"
 #include "node/core/restart.h"
 #include "platform/etcd/etcd_store.h"
 #include "platform/http/headers.h"
-#include "platform/net/address.h"
 #include "platform/net/link_register.h"
+#include "platform/os/address.h"
 
 namespace tercet::node {
 namespace {

@@ -17,9 +17,9 @@
 #include "node/core/metrics.h"
 #include "node/core/options.h"
 #include "node/core/router.h"
+#include "platform/faults/faults.h"
 #include "platform/http/server.h"
-#include "platform/net/event_loop.h"
-#include "platform/net/faults.h"
+#include "platform/loop/event_loop.h"
 #include "platform/net/tcp_network.h"
 
 namespace tercet::node {

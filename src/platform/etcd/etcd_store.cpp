@@ -6,7 +6,7 @@
 #include "platform/etcd/hedged_call.h"
 #include "platform/etcd/messages.h"
 #include "platform/etcd/watches.h"
-#include "platform/net/address.h"
+#include "platform/os/address.h"
 
 namespace tercet::etcd {
 namespace {

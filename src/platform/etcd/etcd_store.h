@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "common/runtime/store.h"
-#include "platform/net/event_loop.h"
-#include "platform/net/faults.h"
-#include "platform/net/tls.h"
+#include "platform/faults/faults.h"
+#include "platform/loop/event_loop.h"
+#include "platform/tls/tls.h"
 
 namespace tercet::etcd {
 

@@ -8,5 +8,12 @@ set_target_properties(llhttp PROPERTIES UNITY_BUILD OFF)
 # Otherwise it lets control characters into URLs, and any two bytes end a chunk.
 target_compile_definitions(llhttp PUBLIC LLHTTP_STRICT_MODE=1)
 
-tercet_library(absl::strings llhttp PkgConfig::brotli PkgConfig::nghttp2 PkgConfig::zlib
-               tercet::common::model tercet::platform::net)
+tercet_library(
+  absl::strings
+  llhttp
+  PkgConfig::brotli
+  PkgConfig::nghttp2
+  PkgConfig::zlib
+  tercet::common::exchange
+  tercet::platform::net
+)

@@ -4,9 +4,8 @@
 
 #include "platform/http/client_connection.h"
 #include "platform/http/connection_pool.h"
-#include "platform/http/http2_pool.h"
-#include "platform/net/tcp_stream.h"
-#include "platform/net/tls_stream.h"
+#include "platform/streams/tcp_stream.h"
+#include "platform/streams/tls_stream.h"
 
 namespace tercet::http {
 namespace {
@@ -86,8 +85,8 @@ struct Client::Parts {
     if (const auto found = pools.find(origin); found != pools.end()) return *found->second;
     if (pools.empty()) tidying->set(loop.now() + options.idle / 2);
     std::unique_ptr<OriginPool>& pool = pools[std::string(origin)];
-    if (options.http2) {
-      pool = std::make_unique<Http2Pool>(loop, options, dialler(origin, "h2"));
+    if (options.protocol != nullptr) {
+      pool = options.protocol->make_pool(loop, options, dialler(origin, options.protocol->name));
     } else {
       pool = std::make_unique<ConnectionPool>(loop, options, dialler(origin),
                                               /*is_secure=*/origin.starts_with("https:"));

@@ -8,14 +8,16 @@
 #include <string>
 
 #include "common/base/result.h"
-#include "common/model/exchange.h"
+#include "common/exchange/exchange.h"
 #include "common/runtime/running_clock.h"
-#include "platform/net/event_loop.h"
-#include "platform/net/faults.h"
-#include "platform/net/priority.h"
-#include "platform/net/tls.h"
+#include "platform/faults/faults.h"
+#include "platform/loop/event_loop.h"
+#include "platform/loop/priority.h"
+#include "platform/tls/tls.h"
 
 namespace tercet::http {
+
+struct ClientProtocol;
 
 // Destroying it drops whatever is under way, with no callback. That is allowed inside a callback.
 // No callback is made from inside the call that asked for it.
@@ -44,12 +46,8 @@ class Client {
     // For servers that are not ours: responses are taken as tidy_head() describes.
     bool is_lenient = false;
     RunningClock* clock = nullptr;  // If not null, timeouts of HTTP/1.1 run on this.
-    // By prior knowledge, for send() alone. The server then says how many requests share a
-    // connection.
-    // It saves about a seventh of the CPU for busy guests, and nothing for quiet ones
-    // (docs/performance.md; it has no journal entry). It is off because not every server speaks it.
-    // Turn it on to measure a gateway, with `tercet bench --http2`.
-    bool http2 = false;
+    // For send() alone. If null, it speaks HTTP/1.1.
+    const ClientProtocol* protocol = nullptr;
 
     net::Faults* faults = nullptr;
     std::string peer;  // What `faults` knows the servers as.

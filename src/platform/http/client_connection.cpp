@@ -2,7 +2,7 @@
 
 #include "platform/http/headers.h"
 #include "platform/http/text.h"
-#include "platform/net/address.h"
+#include "platform/os/address.h"
 
 namespace tercet::http {
 namespace {

@@ -4,10 +4,10 @@
 #include <memory>
 
 #include "common/base/result.h"
-#include "common/model/exchange.h"
+#include "common/exchange/exchange.h"
 #include "common/runtime/lifetime.h"
 #include "platform/http/parser.h"
-#include "platform/net/stream.h"
+#include "platform/streams/stream.h"
 
 namespace tercet::http {
 

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "platform/http/server.h"
-#include "platform/net/stream.h"
+#include "platform/streams/stream.h"
 
 namespace tercet::http {
 

@@ -8,7 +8,7 @@
 #include "common/runtime/lifetime.h"
 #include "platform/http/call_timer.h"
 #include "platform/http/client.h"
-#include "platform/net/stream.h"
+#include "platform/streams/stream.h"
 
 namespace tercet::http {
 
@@ -23,6 +23,12 @@ class OriginPool {
   virtual void open_ahead(size_t /*count*/) {}
   // Closes the connections that have been unused for too long. True if nothing is left.
   virtual bool tidy(RealTime now) = 0;
+};
+
+// What a Client speaks in place of HTTP/1.1.
+struct ClientProtocol {
+  const char* name;  // As TLS negotiates it.
+  std::unique_ptr<OriginPool> (*make_pool)(Loop&, const Client::Options&, OriginPool::Dial);
 };
 
 // For HTTP/1.1.

@@ -1,8 +1,8 @@
 #include "platform/http/http2_connection.h"
 
 #include "platform/http/text.h"
-#include "platform/net/shared_buffer.h"
-#include "platform/net/sliced_stream.h"
+#include "platform/streams/shared_buffer.h"
+#include "platform/streams/sliced_stream.h"
 
 namespace tercet::http {
 namespace {

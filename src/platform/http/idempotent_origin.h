@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "platform/net/address.h"
+#include "platform/os/address.h"
 
 namespace tercet::http {
 

@@ -5,7 +5,7 @@
 #include "platform/http/headers.h"
 #include "platform/http/lax_response.h"
 #include "platform/http/text.h"
-#include "platform/net/shared_buffer.h"
+#include "platform/streams/shared_buffer.h"
 
 namespace tercet::http {
 namespace {

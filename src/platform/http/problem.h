@@ -8,7 +8,7 @@
 namespace tercet::http {
 
 // An RFC 9457 problem. It has an `error` object too, since payment SDKs take any JSON without one
-// for success, whatever the status. common/model/problems.h has the same form.
+// for success, whatever the status. common/exchange/problems.h has the same form.
 Bytes print_problem(uint16_t status, ByteView detail);
 
 }  // namespace tercet::http

@@ -9,7 +9,7 @@
 #include "platform/http/http2_connection.h"
 #include "platform/http/server_connection.h"
 #include "platform/net/acceptor.h"
-#include "platform/net/sliced_stream.h"
+#include "platform/streams/sliced_stream.h"
 
 namespace tercet::http {
 namespace {

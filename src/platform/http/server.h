@@ -10,12 +10,12 @@
 
 #include "common/base/ids.h"
 #include "common/base/result.h"
-#include "common/model/exchange.h"
-#include "platform/net/descriptor.h"
-#include "platform/net/event_loop.h"
-#include "platform/net/hold.h"
-#include "platform/net/priority.h"
-#include "platform/net/tls.h"
+#include "common/exchange/exchange.h"
+#include "platform/loop/event_loop.h"
+#include "platform/loop/hold.h"
+#include "platform/loop/priority.h"
+#include "platform/os/descriptor.h"
+#include "platform/tls/tls.h"
 
 namespace tercet::http {
 

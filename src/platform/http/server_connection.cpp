@@ -8,8 +8,8 @@
 #include "platform/http/http2_session.h"
 #include "platform/http/problem.h"
 #include "platform/http/text.h"
-#include "platform/net/address.h"
-#include "platform/net/shared_buffer.h"
+#include "platform/os/address.h"
+#include "platform/streams/shared_buffer.h"
 
 namespace tercet::http {
 namespace {

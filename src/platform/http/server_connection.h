@@ -9,7 +9,7 @@
 #include "platform/http/parser.h"
 #include "platform/http/small_queue.h"
 #include "platform/http/stall_watch.h"
-#include "platform/net/stream.h"
+#include "platform/streams/stream.h"
 
 namespace tercet::http {
 

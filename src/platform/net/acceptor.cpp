@@ -3,9 +3,9 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
-#include "platform/net/resolver.h"
-#include "platform/net/tcp_stream.h"
-#include "platform/net/tls_stream.h"
+#include "platform/loop/resolver.h"
+#include "platform/streams/tcp_stream.h"
+#include "platform/streams/tls_stream.h"
 
 namespace tercet::net {
 namespace {

@@ -6,12 +6,12 @@
 #include "common/base/ids.h"
 #include "common/base/result.h"
 #include "common/runtime/lifetime.h"
-#include "platform/net/descriptor.h"
-#include "platform/net/event_loop.h"
-#include "platform/net/handshake_queue.h"
-#include "platform/net/poller.h"
-#include "platform/net/stream.h"
-#include "platform/net/tls.h"
+#include "platform/loop/event_loop.h"
+#include "platform/loop/poller.h"
+#include "platform/os/descriptor.h"
+#include "platform/streams/handshake_queue.h"
+#include "platform/streams/stream.h"
+#include "platform/tls/tls.h"
 
 namespace tercet::net {
 

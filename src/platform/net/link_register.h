@@ -8,7 +8,7 @@
 #include <string>
 
 #include "common/runtime/loop.h"
-#include "platform/net/certified_peer.h"
+#include "platform/tls/certified_peer.h"
 
 namespace tercet::net {
 

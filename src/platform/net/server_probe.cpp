@@ -2,10 +2,10 @@
 
 #include <openssl/ssl.h>
 
-#include "platform/net/certificate.h"
-#include "platform/net/subject.h"
-#include "platform/net/tcp_stream.h"
-#include "platform/net/tls_stream.h"
+#include "platform/streams/tcp_stream.h"
+#include "platform/streams/tls_stream.h"
+#include "platform/tls/certificate.h"
+#include "platform/tls/subject.h"
 
 namespace tercet::net {
 namespace {

@@ -6,10 +6,10 @@
 #include <set>
 #include <string>
 
-#include "platform/net/address.h"
-#include "platform/net/event_loop.h"
-#include "platform/net/stream.h"
-#include "platform/net/tls.h"
+#include "platform/loop/event_loop.h"
+#include "platform/os/address.h"
+#include "platform/streams/stream.h"
+#include "platform/tls/tls.h"
 
 namespace tercet::net {
 

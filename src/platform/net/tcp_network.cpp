@@ -9,12 +9,12 @@
 #include <cstring>
 #include <list>
 
+#include "platform/loop/poller.h"
 #include "platform/net/acceptor.h"
 #include "platform/net/link_register.h"
-#include "platform/net/poller.h"
-#include "platform/net/sliced_stream.h"
-#include "platform/net/tcp_stream.h"
-#include "platform/net/tls_stream.h"
+#include "platform/streams/sliced_stream.h"
+#include "platform/streams/tcp_stream.h"
+#include "platform/streams/tls_stream.h"
 
 namespace tercet::net {
 namespace {

@@ -5,9 +5,9 @@
 #include <string>
 
 #include "common/runtime/network.h"
-#include "platform/net/event_loop.h"
-#include "platform/net/faults.h"
-#include "platform/net/tls.h"
+#include "platform/faults/faults.h"
+#include "platform/loop/event_loop.h"
+#include "platform/tls/tls.h"
 
 namespace tercet::net {
 

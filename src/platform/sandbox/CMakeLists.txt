@@ -1,1 +1,1 @@
-tercet_library(PkgConfig::seccomp tercet::platform::net)
+tercet_library(PkgConfig::seccomp tercet::platform::os)

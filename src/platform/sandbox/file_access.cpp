@@ -8,7 +8,7 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
-#include "platform/net/descriptor.h"
+#include "platform/os/descriptor.h"
 
 namespace tercet::sandbox {
 namespace {

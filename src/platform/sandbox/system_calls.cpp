@@ -13,7 +13,7 @@
 #include <initializer_list>
 #include <memory>
 
-#include "platform/net/descriptor.h"
+#include "platform/os/descriptor.h"
 
 namespace tercet::sandbox {
 namespace {

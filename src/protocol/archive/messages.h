@@ -18,7 +18,7 @@
 #include <variant>
 
 #include "common/model/assignment.h"
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 #include "protocol/core/entry.h"
 
 namespace tercet::archive {

@@ -10,9 +10,9 @@
 #include "common/base/time.h"
 #include "common/model/clock_setting.h"
 #include "common/model/held_span.h"
-#include "common/model/ladder.h"
 #include "common/model/snapshot.h"
 #include "common/model/trace.h"
+#include "common/spec/ladder.h"
 
 namespace tercet::protocol {
 

@@ -13,7 +13,8 @@ namespace tercet::protocol {
 
 constexpr uint32_t kWireVersion = 7;
 
-// See host/core/page_exchange.h. A host of an earlier release has no such snapshot, and says no.
+// See host/snapshots/page_exchange.h. A host of an earlier release has no such snapshot, and says
+// no.
 constexpr Index kSinglePages = std::numeric_limits<Index>::max();
 // Likewise, for cluster/membership/module_server.h. No guest is named.
 constexpr Index kModuleChunks = kSinglePages - 1;

@@ -1,4 +1,4 @@
-// The protocol's fixed bounds. What a tenant may choose is in common/model/spec.h.
+// The protocol's fixed bounds. What a tenant may choose is in common/spec/spec.h.
 #pragma once
 
 #include <cstddef>

@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "common/model/ladder.h"
+#include "common/spec/ladder.h"
 
 namespace tercet::protocol {
 

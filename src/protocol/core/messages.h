@@ -27,8 +27,8 @@
 #include <variant>
 #include <vector>
 
+#include "common/exchange/exchange.h"
 #include "common/model/assignment.h"
-#include "common/model/exchange.h"
 #include "common/model/holding.h"
 #include "protocol/core/entry.h"
 #include "protocol/core/limits.h"

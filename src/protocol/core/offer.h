@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 #include "protocol/core/entry.h"
 
 namespace tercet::protocol {

@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "common/model/exchange.h"
-#include "common/model/spec.h"
+#include "common/exchange/exchange.h"
+#include "common/spec/spec.h"
 
 namespace tercet::protocol {
 

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 #include "protocol/core/offer.h"
 #include "protocol/core/tracer.h"
 #include "protocol/follower/durable_log.h"

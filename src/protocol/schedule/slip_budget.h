@@ -14,7 +14,7 @@
 
 #include <array>
 
-#include "common/model/slips.h"
+#include "common/spec/slips.h"
 #include "protocol/core/tracer.h"
 
 namespace tercet::protocol {

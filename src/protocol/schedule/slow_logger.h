@@ -15,7 +15,7 @@
 
 #include <algorithm>
 
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 
 namespace tercet::protocol {
 

@@ -30,7 +30,7 @@
 #include <vector>
 
 #include "common/base/ids.h"
-#include "common/model/ladder.h"
+#include "common/spec/ladder.h"
 
 namespace tercet::protocol {
 

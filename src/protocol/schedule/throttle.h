@@ -34,7 +34,7 @@
 #include <deque>
 #include <optional>
 
-#include "common/model/slips.h"
+#include "common/spec/slips.h"
 #include "protocol/schedule/burst_watch.h"
 
 namespace tercet::protocol {

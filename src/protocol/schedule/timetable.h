@@ -9,7 +9,7 @@
 #include <algorithm>
 #include <map>
 
-#include "common/model/ladder.h"
+#include "common/spec/ladder.h"
 
 namespace tercet::protocol {
 

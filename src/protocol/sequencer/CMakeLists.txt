@@ -1,2 +1,1 @@
-tercet_library(absl::flat_hash_map absl::inlined_vector tercet::protocol::core
-               tercet::protocol::schedule)
+tercet_library(absl::flat_hash_map absl::inlined_vector tercet::protocol::replication)

@@ -5,9 +5,9 @@
 
 #include <optional>
 
+#include "protocol/meters/overload.h"
+#include "protocol/replication/progress_tracker.h"
 #include "protocol/schedule/congestion.h"
-#include "protocol/sequencer/overload.h"
-#include "protocol/sequencer/progress_tracker.h"
 
 namespace tercet::protocol {
 

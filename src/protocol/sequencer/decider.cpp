@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/base/check.h"
-#include "common/model/exchange.h"
+#include "common/exchange/exchange.h"
 #include "protocol/core/median.h"
 
 namespace tercet::protocol {

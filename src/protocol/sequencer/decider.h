@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 #include "protocol/core/entry.h"
 #include "protocol/core/offer.h"
 #include "protocol/core/quorum.h"

@@ -59,7 +59,7 @@ bool FollowerHealth::owes_a_sync(Slot slot) const {
 
 // The wait begins when the other seat is heard, so a gateway's own pause is blamed on nobody.
 void FollowerHealth::note_arrears(Slot slot, RealTime now) {
-  Arrears& arrears = arrears_[slot];
+  OverdueSync& arrears = arrears_[slot];
   const Index synced = tracker_[slot].synced();
   if (!owes_a_sync(slot)) {
     arrears = {};

@@ -4,10 +4,10 @@
 
 #include <optional>
 
-#include "protocol/sequencer/hold_up_watch.h"
-#include "protocol/sequencer/parking_watch.h"
-#include "protocol/sequencer/progress_tracker.h"
-#include "protocol/sequencer/stall_meter.h"
+#include "protocol/meters/hold_up_watch.h"
+#include "protocol/meters/parking_watch.h"
+#include "protocol/meters/stall_meter.h"
+#include "protocol/replication/progress_tracker.h"
 
 namespace tercet::protocol {
 
@@ -51,7 +51,7 @@ class FollowerHealth {
 
  private:
   // A seat owes a sync that another seat has made.
-  struct Arrears {
+  struct OverdueSync {
     Index synced = 0;
     RealTime hung_at = RealTime::max();  // Unless it syncs something by then.
   };
@@ -66,7 +66,7 @@ class FollowerHealth {
   ProgressTracker& tracker_;
   RealTime held_up_from_ = RealTime::max();
   PerSlot<StallMeter> stalls_;
-  PerSlot<Arrears> arrears_;
+  PerSlot<OverdueSync> arrears_;
   HoldUpWatch hold_ups_;
   bool has_origin_ = false;
   std::optional<bool> is_learner_light_;  // It is judged when the guest first waits for it.

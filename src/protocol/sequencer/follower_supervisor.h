@@ -4,12 +4,12 @@
 
 #include <optional>
 
-#include "protocol/sequencer/checkpointer.h"
+#include "protocol/replication/checkpointer.h"
+#include "protocol/replication/recovery.h"
+#include "protocol/replication/spare_fetcher.h"
 #include "protocol/sequencer/decider.h"
 #include "protocol/sequencer/epoch_clock.h"
-#include "protocol/sequencer/recovery.h"
 #include "protocol/sequencer/seat_swap.h"
-#include "protocol/sequencer/spare_fetcher.h"
 #include "protocol/sequencer/vote.h"
 
 namespace tercet::protocol {

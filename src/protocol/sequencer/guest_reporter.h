@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "protocol/sequencer/checkpointer.h"
+#include "protocol/replication/checkpointer.h"
 #include "protocol/sequencer/release_policy.h"
 #include "protocol/sequencer/seat_swap.h"
 #include "protocol/sequencer/upgrade_tracker.h"

@@ -1,6 +1,6 @@
 #include "protocol/sequencer/release_policy.h"
 
-#include "protocol/sequencer/deadline_meter.h"
+#include "protocol/meters/deadline_meter.h"
 
 namespace tercet::protocol {
 namespace {

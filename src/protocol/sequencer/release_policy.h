@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "common/model/assignment.h"
-#include "common/model/trial_deadlines.h"
+#include "common/spec/trial_deadlines.h"
 #include "protocol/schedule/schedule.h"
 #include "protocol/sequencer/backpressure.h"
 #include "protocol/sequencer/epoch_clock.h"

@@ -12,7 +12,7 @@
 #include "common/model/secret.h"
 #include "protocol/core/limits.h"
 #include "protocol/core/median.h"
-#include "protocol/sequencer/log_comparison.h"
+#include "protocol/replication/log_comparison.h"
 
 namespace tercet::protocol {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <optional>
 
-#include "common/model/revision.h"
+#include "common/spec/revision.h"
 #include "protocol/core/entry.h"
-#include "protocol/sequencer/progress_tracker.h"
+#include "protocol/replication/progress_tracker.h"
 
 namespace tercet::protocol {
 

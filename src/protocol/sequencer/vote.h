@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-#include "common/model/exchange.h"
+#include "common/exchange/exchange.h"
 #include "protocol/core/quorum.h"
 
 namespace tercet::protocol {

@@ -1,19 +1,10 @@
 tercet_library(
-  CLI11::CLI11
   tercet::archiver::main
   tercet::gateway::main
   tercet::host::main
-  tercet::node::assets
-  tercet::tools::client
-  tercet::tools::lab::audit
-  tercet::tools::lab::bench
-  tercet::tools::lab::deadline
-  tercet::tools::lab::leak
-  tercet::tools::lab::plan
   tercet::tools::launch
   tercet::tools::rotation
-  tercet::tools::scaffold
-  tercet::tools::solo
+  tercet::tools::tenant
 )
 
 # tercet_program(TARGET FOLDER [ARGUMENT...]) links the command as FOLDER/tercet.

@@ -1,7 +1,7 @@
 // Each is defined in the file of its name, and listed in main.cpp.
 #pragma once
 
-#include "tools/cli/command.h"
+#include "tools/command/command.h"
 
 namespace tercet::cli {
 
@@ -17,17 +17,9 @@ void add_rotate(Command root);
 void add_revoke(Command root);
 
 // Using one.
-void add_deploy(Command root);
-void add_backup(Command root);
-void add_restore(Command root);
-void add_calls(Command root);
-void add_upgrade(Command root);
-void add_stop(Command root);
 void add_status(Command root);
 void add_page(Command root);
 void add_prometheus(Command root);
-void add_logs(Command root);
-void add_usage(Command root);
 void add_quota(Command root);
 void add_inject(Command root);
 void add_drain(Command root);
@@ -37,18 +29,6 @@ void add_forget(Command root);
 void add_discard(Command root);
 void add_rebuild(Command root);
 void add_token(Command root);
-void add_caller_token(Command root);
 void add_history(Command root);
-
-// Without a cluster.
-void add_new(Command root);
-void add_run(Command root);
-void add_plan(Command root);
-
-// Measuring.
-void add_bench(Command root);
-void add_audit(Command root);
-void add_leak(Command root);
-void add_deadline(Command root);
 
 }  // namespace tercet::cli

@@ -1,7 +1,7 @@
 #include "controller/main/controller_process.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/common.h"
 #include "tools/cli/node_options.h"
+#include "tools/command/common.h"
 
 namespace tercet::cli {
 

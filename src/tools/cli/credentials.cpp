@@ -2,10 +2,10 @@
 
 #include <absl/strings/str_split.h>
 
-#include "cluster/membership/records.h"
-#include "platform/net/address.h"
+#include "cluster/records/records.h"
+#include "platform/os/address.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/common.h"
+#include "tools/command/common.h"
 #include "tools/launch/local_cluster.h"
 
 namespace tercet::cli {

@@ -1,5 +1,5 @@
 #include "tools/cli/commands.h"
-#include "tools/cli/common.h"
+#include "tools/command/common.h"
 #include "tools/launch/local_cluster.h"
 
 namespace tercet::cli {

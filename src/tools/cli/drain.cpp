@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "tools/cli/commands.h"
-#include "tools/cli/common.h"
+#include "tools/command/common.h"
 
 #include "common/base/clock.h"
 

@@ -1,4 +1,4 @@
-#include "common/model/spec.h"
+#include "common/spec/spec.h"
 #include "host/main/host_process.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/node_options.h"

@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "tools/cli/commands.h"
-#include "tools/cli/common.h"
+#include "tools/command/common.h"
 
 namespace tercet::cli {
 namespace {

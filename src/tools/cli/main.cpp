@@ -1,10 +1,18 @@
-#include <csignal>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <filesystem>
 #include <string_view>
+#include <system_error>
 
 #include "archiver/main/replay_process.h"
 #include "controller/main/module_check.h"
+#include "platform/os/child_process.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/memory_setup.h"
+#include "tools/command/lab_commands.h"
+#include "tools/tenant/commands.h"
 
 namespace tercet::cli {
 namespace {
@@ -48,13 +56,18 @@ void add_commands(Command root) {
   // Without a cluster.
   add_new(root);
   add_run(root);
-  add_plan(root);
 
-  // Measuring.
-  add_bench(root);
-  add_audit(root);
-  add_leak(root);
-  add_deadline(root);
+  // For --help. They are run by run_lab().
+  for (const LabCommand& command : kLabCommands) command.add_to(root);
+}
+
+// Returns only if the program cannot be run.
+int run_lab(char** argv) {
+  const auto lab = std::filesystem::read_symlink(net::kThisProgram).replace_filename("tercet-lab");
+  ::execv(lab.c_str(), argv);
+  fmt::print(stderr, "tercet {}: cannot run {}: {}. It is built and installed with tercet.\n",
+             argv[1], lab.string(), std::generic_category().message(errno));
+  return 1;
 }
 
 }  // namespace
@@ -68,8 +81,9 @@ int main(int argc, char** argv) {
   if (argc == 2 && command == tercet::archive::kReplayCommand) tercet::archive::run_replay_child();
   if (command == "gateway") tercet::cli::restart_with_mimalloc(argv);
   if (command == "gateway" || command == "host") tercet::cli::map_code_in_huge_pages();
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);  // So that a limit on the size of files is reported as an error.
+  for (const auto& lab_command : tercet::cli::kLabCommands) {
+    if (command == lab_command.name) return tercet::cli::run_lab(argv);
+  }
   return tercet::cli::Command::main(
       argc, argv, "Runs each guest as three replicas that agree on when everything happens.",
       TERCET_VERSION, tercet::cli::add_commands);

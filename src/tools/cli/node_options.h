@@ -2,7 +2,7 @@
 #pragma once
 
 #include "node/core/options.h"
-#include "tools/cli/command.h"
+#include "tools/command/command.h"
 
 namespace tercet::cli {
 

@@ -1,6 +1,6 @@
 #include "cluster/api/tokens.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/common.h"
+#include "tools/command/common.h"
 
 namespace tercet::cli {
 namespace {

@@ -2,7 +2,7 @@
 #include "common/base/files.h"
 #include "node/assets/assets.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/common.h"
+#include "tools/command/common.h"
 
 namespace tercet::cli {
 namespace {

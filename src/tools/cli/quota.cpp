@@ -1,5 +1,5 @@
 #include "tools/cli/commands.h"
-#include "tools/cli/common.h"
+#include "tools/command/common.h"
 
 namespace tercet::cli {
 

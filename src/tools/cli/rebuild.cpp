@@ -7,7 +7,7 @@
 
 #include "common/base/clock.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/common.h"
+#include "tools/command/common.h"
 #include "tools/launch/local_cluster.h"
 
 namespace tercet::cli {

@@ -2,7 +2,7 @@
 
 #include "node/core/credentials.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/common.h"
+#include "tools/command/common.h"
 
 namespace tercet::cli {
 namespace {

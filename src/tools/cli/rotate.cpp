@@ -3,9 +3,9 @@
 #include <thread>
 
 #include "common/base/clock.h"
-#include "platform/net/credentials.h"
+#include "platform/tls/credentials.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/common.h"
+#include "tools/command/common.h"
 #include "tools/launch/command_lines.h"
 #include "tools/launch/local_cluster.h"
 #include "tools/rotation/laggards.h"

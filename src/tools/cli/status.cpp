@@ -5,7 +5,7 @@
 
 #include "cluster/api/names.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/common.h"
+#include "tools/command/common.h"
 
 namespace tercet::cli {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "common/base/json.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/common.h"
 #include "tools/cli/node_options.h"
+#include "tools/command/common.h"
 #include "tools/launch/local_cluster.h"
 
 namespace tercet::cli {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "node/core/node.h"
-#include "platform/net/address.h"
+#include "platform/os/address.h"
 
 namespace tercet::launch {
 namespace {

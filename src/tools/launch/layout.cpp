@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/membership/records.h"
+#include "cluster/records/records.h"
 #include "tools/launch/ports.h"
 
 namespace tercet::launch {

@@ -11,10 +11,10 @@
 
 #include "common/base/files.h"
 #include "common/base/json.h"
-#include "controller/core/host_name.h"
+#include "controller/commands/host_name.h"
 #include "controller/main/admission.h"
 #include "node/core/node.h"
-#include "platform/net/address.h"
+#include "platform/os/address.h"
 #include "tools/client/cluster.h"
 #include "tools/launch/command_lines.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "platform/net/certificate.h"
+#include "platform/tls/certificate.h"
 
 namespace tercet::rotation {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "common/base/files.h"
 #include "common/base/json.h"
-#include "platform/net/credentials.h"
+#include "platform/tls/credentials.h"
 
 namespace tercet::rotation {
 namespace {

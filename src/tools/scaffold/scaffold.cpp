@@ -6,7 +6,7 @@
 #include <fstream>
 #include <map>
 
-#include "cluster/membership/records.h"
+#include "cluster/records/records.h"
 
 namespace tercet::scaffold {
 namespace {

@@ -1,5 +1,5 @@
 // What goes into etcd. It is JSON, so its golden file is too.
-#include "cluster/membership/records.h"
+#include "cluster/records/records.h"
 #include "golden/checker/listing.h"
 #include "support/expected_file.h"
 
@@ -13,7 +13,7 @@ void check_records(const std::string& path) {
   const json::Object written = {
       {name_of(typeid(Records)), json::parse_value(print_record(sample<Records>())).value()}...};
   test::expect_file(path, json::print_value({written}, true) + "\n",
-                    advice("kFormat in src/cluster/membership/records.cpp"));
+                    advice("kFormat in src/cluster/records/records.cpp"));
   if (testing::Test::HasFailure()) return;
 
   const json::Value golden = json::parse_value(test::read_text(path)).value();

@@ -1,8 +1,8 @@
 // What goes over links: between gateways and hosts, among gateways, and to the controller.
 #include <gtest/gtest.h>
 
-#include "cluster/membership/messages.h"
 #include "cluster/membership/proxy_messages.h"
+#include "cluster/records/messages.h"
 #include "gateway/relay/messages.h"
 #include "golden/checker/listing.h"
 #include "protocol/core/frame.h"
@@ -14,7 +14,7 @@ namespace {
 using namespace protocol;
 
 const std::string kWire = "kWireVersion in src/protocol/core/frame.h";
-const std::string kControl = "kLinkFormat in src/cluster/membership/messages.h";
+const std::string kControl = "kLinkFormat in src/cluster/records/messages.h";
 const std::string kWireAndDisk = kWire + ", and those of the log and the snapshots";
 
 template <class Message>

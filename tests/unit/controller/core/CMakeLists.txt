@@ -1,1 +1,1 @@
-tercet_unit_test(controller tercet::controller::core tercet::fakes tercet::tools::lab::plan)
+tercet_unit_test(controller tercet::controller::core tercet::fakes tercet::lab::plan)

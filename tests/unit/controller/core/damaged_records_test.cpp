@@ -1,5 +1,5 @@
 // A record in etcd that cannot be read is not an absent one, whatever its kind.
-#include "cluster/membership/keys.h"
+#include "cluster/records/keys.h"
 #include "controller/policy/timings.h"
 #include "unit/controller/core/stage.h"
 

@@ -1,6 +1,6 @@
 // A guest's environment is in etcd only under a key that etcd never has.
-#include "cluster/membership/env_encryption.h"
-#include "cluster/membership/keys.h"
+#include "cluster/records/env_encryption.h"
+#include "cluster/records/keys.h"
 #include "common/base/codec.h"
 #include "unit/controller/core/stage.h"
 

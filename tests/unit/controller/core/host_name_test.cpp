@@ -1,4 +1,4 @@
-#include "controller/core/host_name.h"
+#include "controller/commands/host_name.h"
 
 #include <gtest/gtest.h>
 

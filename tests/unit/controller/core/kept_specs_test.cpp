@@ -1,8 +1,8 @@
 // A seat says that it keeps later settings than etcd has. Only the controllers' seal makes it so.
-#include "cluster/membership/env_encryption.h"
+#include "cluster/records/env_encryption.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
-#include "controller/core/seal.h"
+#include "controller/state/seal.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {

@@ -1,5 +1,5 @@
 // etcd is restored from an old copy, and no host that knows better says a word.
-#include "cluster/membership/keys.h"
+#include "cluster/records/keys.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {

@@ -1,6 +1,6 @@
-#include "cluster/membership/keys.h"
-#include "controller/core/fair_share.h"
+#include "cluster/records/keys.h"
 #include "controller/policy/timings.h"
+#include "controller/state/fair_share.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {

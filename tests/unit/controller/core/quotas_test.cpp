@@ -1,12 +1,12 @@
 // What a tenant may take: its quota, no room that replacements need, and no name of another's.
-#include "controller/core/quotas.h"
+#include "controller/state/quotas.h"
 
 #include <random>
 
-#include "cluster/membership/keys.h"
-#include "controller/core/held_names.h"
+#include "cluster/records/keys.h"
 #include "controller/placement/room.h"
 #include "controller/placement/spare_room.h"
+#include "controller/state/held_names.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {

@@ -1,11 +1,11 @@
 #include <gtest/gtest-spi.h>
 
-#include "cluster/membership/keys.h"
+#include "cluster/records/keys.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
-#include "controller/core/seal.h"
 #include "controller/policy/evidence.h"
 #include "controller/policy/timings.h"
+#include "controller/state/seal.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {
@@ -321,14 +321,14 @@ class Forgery : public Rebuild, public testing::WithParamInterface<Format> {
     keep({.id = {7}, .name = "shop", .tenant = "bob"}, kFree);
     keep({.id = {8}, .name = "evil", .tenant = "mal"}, {{"h7"}, {"h1"}, {"h4"}});
     for (auto& [id, host] : hosts) {
-      for (Holding& holding : host.holdings) seal({id}, holding.config);
+      for (ReplicaOnDisk& holding : host.holdings) seal({id}, holding.config);
     }
   }
 
   static void seal(const HostId& host, ReplicaConfig& config) {
     config.seal = seal_of("", host, config, sha256(encode(config.spec)), GetParam());
   }
-  Holding& intruders() { return hosts.at("h7").holdings.at(0); }
+  ReplicaOnDisk& intruders() { return hosts.at("h7").holdings.at(0); }
   static void take_bobs_name(GuestSpec& spec) {
     spec.name = "shop";
     spec.tenant = "bob";
@@ -480,7 +480,7 @@ TEST_P(Forgery, OfOldSettingsDoesNotOutvoteTheSeatThatHasTheLatest) {
 // It missed its tombstone, and then started under an old copy of etcd.
 TEST_F(Rebuild, AFormerSeatWithTheHighestEpochIsLeftOutUnlessItHasLoggedUnderIt) {
   keep({.id = {7}, .name = "shop"}, kFree);
-  Holding& former = hosts.at("h7").holdings.emplace_back(hosts.at("h4").holdings.at(0));
+  ReplicaOnDisk& former = hosts.at("h7").holdings.emplace_back(hosts.at("h4").holdings.at(0));
   former.config.seats[0] = {"h7"};
   former.config.epoch = former.last_epoch = {9};
   for (const HostId& seat : kFree) ++hosts.at(seat.value).holdings.at(0).config.lineage.swaps;

@@ -1,7 +1,7 @@
 // A tenant's budget of slips is in shares that outlive its guests.
-#include "controller/core/slip_shares.h"
+#include "controller/state/slip_shares.h"
 
-#include "cluster/membership/keys.h"
+#include "cluster/records/keys.h"
 #include "controller/policy/timings.h"
 #include "unit/controller/core/stage.h"
 

@@ -11,9 +11,9 @@
 #include "cluster/membership/gateway_agent.h"
 #include "cluster/membership/host_agent.h"
 #include "controller/core/controller.h"
+#include "lab/plan/referee.h"
 #include "sim/fakes/disk.h"
 #include "sim/fakes/world.h"
-#include "tools/lab/plan/referee.h"
 
 namespace tercet::controller {
 
@@ -47,7 +47,7 @@ class Stage : public testing::Test {
     cluster::HostModules::Shelf shelf();
 
     std::vector<ReplicaConfig> configs;
-    std::vector<Holding> holdings;
+    std::vector<ReplicaOnDisk> holdings;
     std::map<std::string, SharedBytes> modules;  // Its shelf.
     bool disk_hangs = false;
     std::vector<KeptReplica> kept;

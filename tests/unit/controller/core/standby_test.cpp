@@ -1,6 +1,6 @@
 #include <gtest/gtest-spi.h>
 
-#include "common/model/replica_memory.h"
+#include "common/spec/replica_memory.h"
 #include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
 #include "unit/controller/core/stage.h"

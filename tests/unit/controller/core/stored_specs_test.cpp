@@ -1,4 +1,4 @@
-#include "cluster/membership/keys.h"
+#include "cluster/records/keys.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
 #include "unit/controller/core/stage.h"

@@ -1,4 +1,4 @@
-#include "cluster/membership/keys.h"
+#include "cluster/records/keys.h"
 #include "controller/policy/timings.h"
 #include "unit/controller/core/stage.h"
 

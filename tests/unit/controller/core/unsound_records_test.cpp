@@ -1,6 +1,6 @@
 // A guest's record that breaks the rules costs at most that guest, whoever wrote it.
-#include "cluster/membership/env_encryption.h"
-#include "cluster/membership/keys.h"
+#include "cluster/records/env_encryption.h"
+#include "cluster/records/keys.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
 #include "unit/controller/core/stage.h"

@@ -1,1 +1,1 @@
-tercet_unit_test(placement tercet::controller::placement tercet::tools::lab::plan)
+tercet_unit_test(placement tercet::controller::placement tercet::lab::plan)

@@ -6,7 +6,7 @@
 
 #include "controller/placement/room.h"
 #include "controller/placement/steiner.h"
-#include "tools/lab/plan/referee.h"
+#include "lab/plan/referee.h"
 
 namespace tercet::placement {
 namespace {
@@ -39,7 +39,7 @@ TEST(Steiner, UsesEveryPairOnceWhereThatIsPossibleAndNoneTwiceElsewhere) {
   }
 }
 
-TEST(Lot, AGuestThatIsDeployedAgainSeldomGetsTheHostsThatItLeft) {
+TEST(TieBreaker, AGuestThatIsDeployedAgainSeldomGetsTheHostsThatItLeft) {
   for (const size_t hosts : {40, 600}) {
     Fleet fleet = make_fleet(hosts, 10);
     for (uint64_t id = 1; id <= hosts; ++id) fleet.put({id}, {.seats = *choose_seats(fleet, {})});

@@ -1,9 +1,9 @@
-#include "tools/lab/plan/plan.h"
+#include "lab/plan/plan.h"
 
 #include <gtest/gtest.h>
 
-#include "tools/lab/plan/referee.h"
-#include "tools/lab/plan/tenant_referee.h"
+#include "lab/plan/referee.h"
+#include "lab/plan/tenant_referee.h"
 
 namespace tercet::plan {
 namespace {

@@ -16,7 +16,7 @@ class EvidenceTest : public testing::Test {
     for (const HostId& seat : config.seats) hold(seat, 10);
   }
 
-  Holding& hold(const HostId& host, Index last) {
+  ReplicaOnDisk& hold(const HostId& host, Index last) {
     answered.insert(host);
     return holdings[host] = {config, std::nullopt, config.epoch, last, true};
   }
@@ -32,7 +32,7 @@ class EvidenceTest : public testing::Test {
 
   ReplicaConfig config{
       .epoch = {3}, .version = 5, .lineage = {.first_seats = {kA, kB, kC}}, .seats = {kA, kB, kC}};
-  std::map<HostId, Holding> holdings;
+  std::map<HostId, ReplicaOnDisk> holdings;
   std::set<HostId> answered;
   std::set<HostId> lost;
 };

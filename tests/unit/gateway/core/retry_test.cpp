@@ -1,8 +1,8 @@
 // A client tries again while its first try is still owed a reply.
 #include <ranges>
 
-#include "common/model/problems.h"
-#include "gateway/core/overdue_requests.h"
+#include "common/exchange/problems.h"
+#include "gateway/requests/overdue_requests.h"
 #include "stage.h"
 
 namespace tercet::gateway {

@@ -1,7 +1,7 @@
 // A tenant's counts follow what its clients are answered, and nothing of the hosts.
 #include <gmock/gmock.h>
 
-#include "gateway/core/usage_meter.h"
+#include "gateway/requests/usage_meter.h"
 #include "unit/gateway/core/stage.h"
 
 namespace tercet::gateway {

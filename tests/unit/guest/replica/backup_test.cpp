@@ -4,11 +4,11 @@
 #include "common/base/codec.h"
 #include "common/base/compression.h"
 #include "common/base/files.h"
-#include "common/model/replica_memory.h"
+#include "common/spec/replica_memory.h"
 #include "driver.h"
+#include "guest/keys/key_history.h"
 #include "guest/process/socket_table.h"
 #include "guest/replica/exported_core.h"
-#include "guest/replica/key_history.h"
 #include "guest/wasm/cache_model.h"
 
 namespace tercet::replica {

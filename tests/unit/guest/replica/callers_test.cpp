@@ -5,10 +5,10 @@
 #include <random>
 
 #include "common/base/codec.h"
+#include "common/exchange/problems.h"
 #include "common/model/caller_identity.h"
 #include "common/model/format3_checked_key.h"
 #include "common/model/known_token.h"
-#include "common/model/problems.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {

@@ -1,4 +1,4 @@
-#include "guest/replica/fifo_index.h"
+#include "guest/keys/fifo_index.h"
 
 #include <gtest/gtest.h>
 

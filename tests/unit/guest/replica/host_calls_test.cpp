@@ -1,6 +1,6 @@
 #include "common/base/codec.h"
 #include "guest/process/message_rules.h"
-#include "guest/replica/open_requests.h"
+#include "guest/work/open_requests.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {

@@ -1,4 +1,4 @@
-#include "guest/replica/kept_requests.h"
+#include "guest/work/kept_requests.h"
 
 #include <gtest/gtest.h>
 

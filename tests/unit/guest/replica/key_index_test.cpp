@@ -1,4 +1,4 @@
-#include "guest/replica/key_index.h"
+#include "guest/keys/key_index.h"
 
 #include <gtest/gtest.h>
 

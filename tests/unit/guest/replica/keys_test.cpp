@@ -1,8 +1,8 @@
 #include <random>
 
-#include "guest/replica/key_table.h"
-#include "guest/replica/memories.h"
-#include "guest/replica/open_requests.h"
+#include "guest/keys/key_table.h"
+#include "guest/keys/memories.h"
+#include "guest/work/open_requests.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {

@@ -1,7 +1,7 @@
 // A pause of the cluster uses up no timer of a calling guest, and its backlog fails nothing.
-#include "guest/replica/open_calls.h"
-#include "guest/replica/open_requests.h"
-#include "guest/replica/request_brake.h"
+#include "guest/work/open_calls.h"
+#include "guest/work/open_requests.h"
+#include "guest/work/request_brake.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {

@@ -6,7 +6,7 @@
 
 #include "common/base/codec.h"
 #include "driver.h"
-#include "guest/replica/random_streams.h"
+#include "guest/work/random_streams.h"
 
 namespace tercet::replica {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "common/base/codec.h"
 #include "driver.h"
-#include "guest/replica/timer_work.h"
+#include "guest/work/timer_work.h"
 
 namespace tercet::replica {
 namespace {

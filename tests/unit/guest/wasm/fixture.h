@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "guest/translator/decoder.h"
 #include "wasm_kit/sandbox.h"
 #include "wasm_kit/text.h"
 
@@ -9,7 +10,7 @@ namespace tercet::wasm {
 
 constexpr uint64_t kForEver = std::numeric_limits<uint64_t>::max();
 
-inline Module compile(std::string_view text) { return Module::load(kit::assemble(text)).value(); }
+inline Module compile(std::string_view text) { return load_module(kit::assemble(text)).value(); }
 
 // An instance that is about to run its export "main".
 struct Started {

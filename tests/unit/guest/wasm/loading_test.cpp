@@ -2,7 +2,8 @@
 
 #include "common/base/codec.h"
 #include "fixture.h"
-#include "guest/wasm/limits.h"
+#include "guest/binary/limits.h"
+#include "guest/translator/decoder.h"
 
 namespace tercet::wasm {
 namespace {
@@ -11,7 +12,7 @@ using namespace std::string_literals;
 using testing::HasSubstr;
 
 std::string refusal_of_binary(ByteView binary) {
-  const Result<Module> module = Module::load(binary);
+  const Result<Module> module = load_module(binary);
   if (!module) return module.error().message;
   const auto memory = kit::fresh_memory();
   const Result<Instance> instance = Instance::create(*module, *memory);

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "fixture.h"
-#include "guest/wasm/costs.h"
-#include "guest/wasm/limits.h"
+#include "guest/binary/costs.h"
+#include "guest/binary/limits.h"
 
 namespace tercet::wasm {
 namespace {

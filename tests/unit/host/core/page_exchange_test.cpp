@@ -1,9 +1,9 @@
-#include "host/core/page_exchange.h"
+#include "host/snapshots/page_exchange.h"
 
 #include <gtest/gtest.h>
 
 #include "common/base/codec.h"
-#include "guest/replica/memories.h"
+#include "guest/keys/memories.h"
 #include "host/storage/file_name.h"
 #include "sim/fakes/world.h"
 #include "support/collision.h"

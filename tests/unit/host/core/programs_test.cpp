@@ -1,4 +1,4 @@
-#include "host/core/programs.h"
+#include "host/snapshots/programs.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "host/core/snapshot_feed.h"
+#include "host/snapshots/snapshot_feed.h"
 
 #include <gmock/gmock.h>
 

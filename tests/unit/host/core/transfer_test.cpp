@@ -1,4 +1,4 @@
-#include "host/core/transfer.h"
+#include "host/snapshots/transfer.h"
 
 #include <gtest/gtest.h>
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "platform/net/acceptor.h"
-#include "platform/net/credentials.h"
+#include "platform/tls/credentials.h"
 #include "support/loop_test.h"
 #include "support/temporary_folder.h"
 

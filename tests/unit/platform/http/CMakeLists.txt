@@ -1,1 +1,1 @@
-tercet_unit_test(http REAL_TIME tercet::platform::http)
+tercet_unit_test(http REAL_TIME tercet::lab::load)

@@ -8,9 +8,9 @@
 
 #include "platform/http/server.h"
 #include "platform/net/acceptor.h"
-#include "platform/net/credentials.h"
-#include "platform/net/tcp_stream.h"
-#include "platform/net/tls_stream.h"
+#include "platform/streams/tcp_stream.h"
+#include "platform/streams/tls_stream.h"
+#include "platform/tls/credentials.h"
 #include "support/loop_test.h"
 #include "support/temporary_folder.h"
 

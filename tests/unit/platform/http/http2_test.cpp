@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "lab/load/http2_pool.h"
 #include "platform/http/client.h"
 #include "platform/http/connection.h"
 #include "platform/http/frame_allowance.h"
@@ -86,7 +87,7 @@ class Http2Test : public test::LoopTest {
   std::vector<Responder> unanswered;
   std::deque<RawPeer> peers;
   std::deque<std::optional<OwnedResponse>> outcomes;
-  Client client{loop, {.http2 = true}};
+  Client client{loop, {.protocol = &kHttp2}};
 };
 
 TEST_F(Http2Test, AHandlerSeesWhatItWouldInHttp1) {

@@ -8,8 +8,8 @@
 #include "platform/http/content_coding.h"
 #include "platform/http/parser.h"
 #include "platform/net/acceptor.h"
-#include "platform/net/address_race.h"
-#include "platform/net/tcp_stream.h"
+#include "platform/streams/address_race.h"
+#include "platform/streams/tcp_stream.h"
 #include "support/loop_test.h"
 
 namespace tercet::http {

@@ -4,9 +4,9 @@
 #include <deque>
 
 #include "platform/http/server.h"
-#include "platform/net/credentials.h"
-#include "platform/net/openssl.h"
 #include "platform/net/tcp_network.h"
+#include "platform/tls/credentials.h"
+#include "platform/tls/openssl.h"
 #include "support/loop_test.h"
 #include "support/temporary_folder.h"
 

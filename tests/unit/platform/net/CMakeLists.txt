@@ -1,1 +1,1 @@
-tercet_unit_test(net REAL_TIME tercet::platform::net)
+tercet_unit_test(net REAL_TIME tercet::platform::disk tercet::platform::net)

@@ -1,11 +1,11 @@
-#include "platform/net/child_process.h"
+#include "platform/os/child_process.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <csignal>
 
-#include "platform/net/descriptor.h"
+#include "platform/os/descriptor.h"
 
 namespace tercet::net {
 namespace {

@@ -1,4 +1,4 @@
-#include "platform/net/fair_queue.h"
+#include "platform/loop/fair_queue.h"
 
 #include <gtest/gtest.h>
 

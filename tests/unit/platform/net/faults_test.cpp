@@ -2,7 +2,7 @@
 #include <thread>
 
 #include "link_test.h"
-#include "platform/net/folder_disk.h"
+#include "platform/disk/folder_disk.h"
 #include "support/temporary_folder.h"
 
 namespace tercet::net {

@@ -1,4 +1,4 @@
-#include "platform/net/folder_disk.h"
+#include "platform/disk/folder_disk.h"
 
 #include <gmock/gmock.h>
 

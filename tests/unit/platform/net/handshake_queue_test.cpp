@@ -1,4 +1,4 @@
-#include "platform/net/handshake_queue.h"
+#include "platform/streams/handshake_queue.h"
 
 #include "support/loop_test.h"
 

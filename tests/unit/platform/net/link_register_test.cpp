@@ -2,9 +2,9 @@
 
 #include "common/base/files.h"
 #include "link_test.h"
-#include "platform/net/credentials.h"
-#include "platform/net/tcp_stream.h"
-#include "platform/net/tls_stream.h"
+#include "platform/streams/tcp_stream.h"
+#include "platform/streams/tls_stream.h"
+#include "platform/tls/credentials.h"
 #include "support/temporary_folder.h"
 
 namespace tercet::net {

@@ -1,4 +1,4 @@
-#include "platform/net/poller.h"
+#include "platform/loop/poller.h"
 
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "common/base/clock.h"
-#include "platform/net/event_loop.h"
+#include "platform/loop/event_loop.h"
 
 namespace tercet::net {
 namespace {
@@ -71,7 +71,7 @@ TEST(PollerTest, AWakeEndsADozeWhetherItComesBeforeOrDuring) {
 
 TEST(PollerTest, AVigilForbidsDozingWhileItLasts) {
   Poller poller;
-  std::optional<Poller::Vigil> vigil(std::in_place, poller);
+  std::optional<Poller::StayAwake> vigil(std::in_place, poller);
   EXPECT_FALSE(poller.may_doze(real_now()));
   vigil.reset();
   EXPECT_TRUE(poller.may_doze(real_now()));

@@ -1,4 +1,4 @@
-#include "platform/net/process_limits.h"
+#include "platform/os/process_limits.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>

@@ -1,8 +1,8 @@
 #include <thread>
 
 #include "platform/net/acceptor.h"
-#include "platform/net/credentials.h"
-#include "platform/net/tls_stream.h"
+#include "platform/streams/tls_stream.h"
+#include "platform/tls/credentials.h"
 #include "support/loop_test.h"
 #include "support/temporary_folder.h"
 

@@ -1,11 +1,11 @@
-#include "platform/net/site_certificates.h"
+#include "platform/tls/site_certificates.h"
 
 #include <deque>
 #include <fstream>
 
 #include "platform/net/acceptor.h"
-#include "platform/net/credentials.h"
-#include "platform/net/tls_stream.h"
+#include "platform/streams/tls_stream.h"
+#include "platform/tls/credentials.h"
 #include "support/loop_test.h"
 #include "support/temporary_folder.h"
 

@@ -1,4 +1,4 @@
-#include "platform/net/sliced_stream.h"
+#include "platform/streams/sliced_stream.h"
 
 #include "support/loop_test.h"
 

@@ -1,7 +1,7 @@
 #include <random>
 
 #include "link_test.h"
-#include "platform/net/credentials.h"
+#include "platform/tls/credentials.h"
 #include "support/temporary_folder.h"
 
 namespace tercet::net {

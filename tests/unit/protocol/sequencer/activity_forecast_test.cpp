@@ -1,4 +1,4 @@
-#include "protocol/sequencer/activity_forecast.h"
+#include "protocol/meters/activity_forecast.h"
 
 #include <gtest/gtest.h>
 

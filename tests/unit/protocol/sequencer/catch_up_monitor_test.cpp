@@ -1,4 +1,4 @@
-#include "protocol/sequencer/catch_up_monitor.h"
+#include "protocol/meters/catch_up_monitor.h"
 
 #include <gtest/gtest.h>
 

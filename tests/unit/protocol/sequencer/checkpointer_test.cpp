@@ -1,4 +1,4 @@
-#include "protocol/sequencer/checkpointer.h"
+#include "protocol/replication/checkpointer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/sequencer/deadline_meter.h"
+#include "protocol/meters/deadline_meter.h"
 
 #include <gtest/gtest.h>
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/sequencer/progress_tracker.h"
+#include "protocol/replication/progress_tracker.h"
 #include "support/times.h"
 
 namespace tercet::protocol {

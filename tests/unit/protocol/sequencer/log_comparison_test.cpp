@@ -1,10 +1,10 @@
-#include "protocol/sequencer/log_comparison.h"
+#include "protocol/replication/log_comparison.h"
 
 #include <gtest/gtest.h>
 
 #include <array>
 
-#include "protocol/sequencer/sequencer_log.h"
+#include "protocol/replication/sequencer_log.h"
 
 namespace tercet::protocol {
 namespace {

@@ -1,4 +1,4 @@
-#include "protocol/sequencer/overload.h"
+#include "protocol/meters/overload.h"
 
 #include <gtest/gtest.h>
 

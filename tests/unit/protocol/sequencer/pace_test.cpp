@@ -1,4 +1,4 @@
-#include "protocol/sequencer/pace.h"
+#include "protocol/meters/pace.h"
 
 #include <gtest/gtest.h>
 

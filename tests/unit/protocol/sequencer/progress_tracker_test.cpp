@@ -1,4 +1,4 @@
-#include "protocol/sequencer/progress_tracker.h"
+#include "protocol/replication/progress_tracker.h"
 
 #include "fixture.h"
 #include "protocol/sequencer/seat_swap.h"

@@ -1,4 +1,4 @@
-#include "protocol/sequencer/recovery.h"
+#include "protocol/replication/recovery.h"
 
 #include "fixture.h"
 

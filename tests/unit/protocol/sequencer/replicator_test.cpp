@@ -1,4 +1,4 @@
-#include "protocol/sequencer/replicator.h"
+#include "protocol/replication/replicator.h"
 
 #include "fixture.h"
 #include "protocol/core/limits.h"

@@ -1,4 +1,4 @@
-#include "protocol/sequencer/spare_fetcher.h"
+#include "protocol/replication/spare_fetcher.h"
 
 #include "fixture.h"
 

@@ -1,4 +1,4 @@
-#include "protocol/sequencer/stall_meter.h"
+#include "protocol/meters/stall_meter.h"
 
 #include <gtest/gtest.h>
 

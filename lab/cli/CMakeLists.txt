@@ -1,0 +1,13 @@
+tercet_library(
+  tercet::lab::audit
+  tercet::lab::deadline
+  tercet::lab::leak
+  tercet::lab::plan
+  tercet::tools::command
+)
+
+add_executable(tercet-lab main.cpp)
+target_link_libraries(tercet-lab PRIVATE tercet::lab::cli)
+target_compile_definitions(tercet-lab PRIVATE TERCET_VERSION="${PROJECT_VERSION}")
+set_target_properties(tercet-lab PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+add_dependencies(tercet tercet-lab)

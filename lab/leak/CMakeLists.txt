@@ -1,0 +1,1 @@
+tercet_library(tercet::lab::bench tercet::lab::key)

@@ -1,0 +1,159 @@
+#include "lab/load/guest_client.h"
+
+#include <fmt/compile.h>
+
+#include <charconv>
+
+#include "platform/http/headers.h"
+#include "platform/os/address.h"
+
+namespace tercet::load {
+namespace {
+
+constexpr Duration kFirstBackoff = 10ms;
+constexpr Duration kLongestBackoff = 160ms;
+constexpr int kTriesBeforeDoubt = 4;
+constexpr size_t kHandshakesAtOnce = 4;  // To each gateway.
+
+bool is_problem(const Response& response) {
+  return http::find_header(response.headers, "Content-Type") == "application/problem+json";
+}
+
+http::Client::Options patient(http::Client::Options options) {
+  options.excuses_waiting = true;
+  return options;
+}
+
+http::Client::Options paced(http::Client::Options options) {
+  options.handshakes = kHandshakesAtOnce;
+  return options;
+}
+
+http::Client::Options unpipelined(http::Client::Options options) {
+  options.pipeline = 1;
+  return options;
+}
+
+}  // namespace
+
+void Gateways::set(std::vector<std::string> origins) {
+  const std::lock_guard lock(mutex_);
+  origins_ = std::move(origins);
+}
+
+std::string Gateways::next_after(ByteView failed) {
+  demanded_ = true;
+  const std::lock_guard lock(mutex_);
+  if (origins_.empty()) return "";
+  if (origins_[turn_ % origins_.size()] == failed) ++turn_;
+  return origins_[turn_++ % origins_.size()];
+}
+
+GuestClient::GuestClient(net::EventLoop& loop, ByteView guest_url, Gateways& gateways,
+                         Options options)
+    : loop_(loop),
+      gateways_(gateways),
+      options_(std::move(options)),
+      origin_(net::split_url(guest_url).origin),
+      prefix_(net::split_url(guest_url).target),
+      agenda_(loop),
+      client_(loop, paced(patient(options_.http))),
+      one_shot_client_(loop, unpipelined(patient(options_.http))) {}
+
+void GuestClient::call(std::shared_ptr<const Message> message, Done done) {
+  try_once(
+      std::make_shared<Errand>(Errand{std::move(message), std::move(done),
+                                      loop_.now() + options_.patience, options_.accept_refusal}));
+}
+
+void GuestClient::insist(std::shared_ptr<const Message> message, Done done) {
+  try_once(std::make_shared<Errand>(
+      Errand{std::move(message), std::move(done), loop_.now() + options_.patience}));
+}
+
+void GuestClient::try_once(std::shared_ptr<Errand> errand) {
+  const Message& message = *errand->message;
+  ++errand->tries;
+  errand->route = route_;
+  url_.assign(origin_).append(prefix_).append(message.path);
+  auto done = [this, errand = std::move(errand)](const Result<Response>& response) {
+    on_response(errand, response);
+  };
+  if (random_.chance(options_.new_connections)) {
+    const Bytes headers = message.headers + "Connection: close\r\n";
+    return one_shot_client_.send({message.method, url_, headers, message.body},
+                                 options_.try_timeout, std::move(done));
+  }
+  client_.send({message.method, url_, message.headers, message.body}, options_.try_timeout,
+               std::move(done));
+}
+
+void GuestClient::on_response(std::shared_ptr<Errand> errand, const Result<Response>& response) {
+  // A last try may wait for a connection, and then for its reply. But the client's queue excuses
+  // any wait while others are answered, and that must not outlast the patience.
+  const bool is_in_time = loop_.now() <= errand->deadline + 2 * options_.try_timeout;
+  const int status = response && is_in_time ? response->status : 0;
+  if (status == 0 || status == 504) {
+    errand->maybe_saved = true;
+    if (status == 0) reroute(*errand, gateways_.next_after(origin_));
+  } else if (status == 307) {
+    // From the gateways of older releases, which benchmarks compare with.
+    const ByteView location = http::find_header(response->headers, "Location").value_or("");
+    reroute(*errand, net::split_url(location).origin);
+  } else if ((status == 404 || status == 421) && is_problem(*response)) {
+    // This one may not have heard of the guest yet, or may be another tenant's.
+    reroute(*errand, gateways_.next_after(origin_));
+  } else if (status != 429 && status != 503) {
+    if (options_.goes_direct) {
+      reroute(*errand, http::find_header(response->headers, "Tercet-Gateway").value_or(""));
+    }
+    return errand->done(Ending::kAnswered, *response);
+  } else if (errand->accept_refusal && !errand->maybe_saved) {
+    return errand->done(Ending::kRefused, {});
+  } else if (status == 503 && errand->tries >= kTriesBeforeDoubt) {
+    // A gateway that is cut off does not know it is deposed.
+    reroute(*errand, gateways_.next_after(origin_));
+  }
+  const bool at_once = status == 307 && errand->tries == 1;
+  try_again(std::move(errand), at_once);
+}
+
+void GuestClient::reroute(const Errand& errand, ByteView origin) {
+  // News from a route that we have already left is stale.
+  if (errand.route != route_ || origin.empty()) return;
+  origin_ = origin;
+  ++route_;
+}
+
+void GuestClient::try_again(std::shared_ptr<Errand> errand, bool at_once) {
+  if (loop_.now() >= errand->deadline) {
+    return errand->done(errand->maybe_saved ? Ending::kUnknown : Ending::kRefused, {});
+  }
+  ++retries_;
+  if (at_once) return try_once(std::move(errand));
+  // Retry-After counts whole seconds, which would hide how soon a guest is back.
+  const Duration backoff =
+      std::min(kFirstBackoff * (1 << std::min(errand->tries - 1, 8)), kLongestBackoff);
+  agenda_.after(backoff / 2 + random_.up_to(backoff), [this, errand] { try_once(errand); });
+}
+
+Bytes fresh_key_header(WallTime now, Random& random) {
+  const uint64_t milliseconds = now.time_since_epoch() / 1ms;
+  const uint64_t high = random.bits();
+  return fmt::format(FMT_COMPILE("Idempotency-Key: {:08x}-{:04x}-7{:03x}-{:04x}-{:012x}\r\n"),
+                     milliseconds >> 16, milliseconds & 0xffff, high & 0xfff, 0x8000 | (high >> 50),
+                     random.bits() >> 16);
+}
+
+std::optional<int64_t> integer_field(ByteView json, ByteView name) {
+  const std::string label = fmt::format(FMT_COMPILE("\"{}\":"), name);
+  const size_t at = json.find(label);
+  if (at == ByteView::npos) return std::nullopt;
+  int64_t value = 0;
+  if (std::from_chars(json.begin() + at + label.size(), json.end(), value).ec != std::errc{}) {
+    return std::nullopt;
+  }
+  return value;
+}
+
+}  // namespace tercet::load

@@ -1,0 +1,108 @@
+// A well-behaved client of one guest. It follows the guest from gateway to gateway, and repeats a
+// request, with the same key, until it has the guest's answer.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lab/load/agenda.h"
+#include "lab/load/random.h"
+#include "platform/http/client.h"
+
+namespace tercet::load {
+
+// Where to ask for a guest whose gateway has stopped answering. Any thread may use it.
+class Gateways {
+ public:
+  void set(std::vector<std::string> origins);
+  // Each in turn. Empty if none is known.
+  std::string next_after(ByteView failed);
+  // Whether anyone has asked since this was last called, so that the list is worth renewing.
+  bool take_demand() { return demanded_.exchange(false); }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::string> origins_;
+  size_t turn_ = 0;
+  std::atomic<bool> demanded_ = false;
+};
+
+struct Message {
+  std::string method = "GET";
+  std::string path;
+  Bytes headers;
+  Bytes body;
+};
+
+enum class Ending {
+  kAnswered,
+  kRefused,  // Every try was turned away unsaved, so the guest must never see it.
+  kUnknown,
+};
+
+class GuestClient {
+ public:
+  struct Options {
+    http::Client::Options http = {.connections = 256, .pipeline = 32, .idle = 100s};
+    Duration try_timeout = 2s;
+    Duration patience = 30s;  // For all tries together.
+    // Give up at a 429 or 503, unless an earlier try may have counted.
+    bool accept_refusal = false;
+    double new_connections = 0;  // The share of tries that have a connection to themselves.
+    // After a reply that was passed on, it calls the guest's own gateway instead.
+    bool goes_direct = true;
+  };
+  // The response is empty unless the request was answered. This must not destroy the caller.
+  using Done = std::function<void(Ending, const Response&)>;
+
+  GuestClient(net::EventLoop& loop, ByteView guest_url, Gateways& gateways, Options options);
+
+  void call(std::shared_ptr<const Message> message, Done done);
+  // Does not take a refusal for an answer, whatever the options say.
+  void insist(std::shared_ptr<const Message> message, Done done);
+
+  // The next `count` calls each open a connection, and leave it for later ones.
+  void open_ahead(size_t count) { client_.open_ahead(origin_, count); }
+
+  uint64_t retries() const { return retries_; }
+
+ private:
+  struct Errand {
+    std::shared_ptr<const Message> message;
+    Done done;
+    RealTime deadline;
+    bool accept_refusal = false;
+    bool maybe_saved = false;
+    int tries = 0;
+    uint64_t route = 0;  // The value of route_ at the last try.
+  };
+
+  void try_once(std::shared_ptr<Errand> errand);
+  void on_response(std::shared_ptr<Errand> errand, const Result<Response>& response);
+  void reroute(const Errand& errand, ByteView origin);
+  void try_again(std::shared_ptr<Errand> errand, bool at_once);
+
+  net::EventLoop& loop_;
+  Gateways& gateways_;
+  Options options_;
+  std::string origin_;
+  std::string prefix_;
+  std::string url_;     // Reused for each try.
+  uint64_t route_ = 0;  // Counts changes of origin_.
+  uint64_t retries_ = 0;
+  Random random_{Random::fresh_seed()};
+  Agenda agenda_;
+  http::Client client_;
+  http::Client one_shot_client_;  // The server closes each of its connections after one reply.
+};
+
+// The header line of a fresh idempotency key: a UUIDv7, which can never be charged twice.
+Bytes fresh_key_header(WallTime now, Random& random);
+
+// The value of a field that is a plain integer, in JSON without white space.
+std::optional<int64_t> integer_field(ByteView json, ByteView name);
+
+}  // namespace tercet::load

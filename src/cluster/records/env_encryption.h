@@ -1,0 +1,28 @@
+// Keeps a guest's environment, which holds its tenant's secrets, out of etcd.
+//
+// etcd's files keep old values long after they are deleted and compacted. So neither the
+// environment nor its key may ever be there. The leader draws the key at the deployment, and nodes
+// pass it over their links: see EnvKeyRing. It is durable only as part of the replica configs on
+// hosts' disks, which a stop destroys. So it lasts exactly as long as the guest's data does.
+#pragma once
+
+#include "common/spec/spec.h"
+
+namespace tercet::cluster {
+
+constexpr size_t kEnvKeySize = 32;
+
+// Requires that the environment is not encrypted. An empty key takes the guest's away.
+void set_env_key(GuestSpec& spec, Bytes key);
+// What etcd holds of a spec: it has no key, and each revision's environment is encrypted. The same
+// spec always gives the same bytes, whether or not decrypt_env() has been applied.
+Bytes stored_spec(const GuestSpec& spec);
+
+// The guest has a key, which this copy of its spec lacks.
+bool lacks_env_key(const GuestSpec& spec);
+// And needs it: no replica may run under this copy.
+bool is_env_encrypted(const GuestSpec& spec);
+// False, with nothing changed, unless that is the guest's key.
+bool decrypt_env(GuestSpec& spec, ByteView key);
+
+}  // namespace tercet::cluster

@@ -1,0 +1,107 @@
+// Where everything lives in etcd. The prefixes nest, so that each kind of node follows exactly
+// what concerns it with one watch. docs/placement.md has the table.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cctype>
+#include <cstdlib>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "cluster/records/messages.h"
+#include "common/base/ids.h"
+#include "common/model/action.h"
+
+namespace tercet::cluster::keys {
+
+// Controllers follow all of this.
+inline const std::string kState = "/tercet/state/";
+inline const std::string kPulse = kState + "pulse";
+inline const std::string kFormat = kState + "format";
+inline const std::string kHosts = kState + "hosts/";
+inline const std::string kControllers = kState + "controllers/";  // Every node follows this.
+inline const std::string kDrains = kState + "drains/";
+inline const std::string kArchivers = kState + "archivers/";
+inline const std::string kSite = kState + "site";  // See archiver/core/site_watcher.h.
+inline const std::string kRestoredSites = kState + "restored-sites/";
+inline const std::string kModules = kState + "modules/";
+inline const std::string kKept = kState + "kept/";              // Each host writes its own.
+inline const std::string kRemembered = kState + "remembered/";  // Each controller writes its own.
+inline const std::string kTenants = kState + "tenants/";
+inline const std::string kShares = kState + "shares/";
+inline const std::string kBooks = kState + "books/";
+inline const std::string kRevoked = kState + "revoked/";  // Every node follows this.
+inline const std::string kQuotas = kState + "quotas/";
+inline const std::string kHeldNames = kState + "held/";
+// While it is there, a host may bring a disk that this etcd does not know.
+inline const std::string kRebuilding = kState + "rebuilding";
+
+// Gateways follow this part of it.
+inline const std::string kRoutes = kState + "routes/";
+inline const std::string kLeader = kRoutes + "leader";
+inline const std::string kDeadline = kRoutes + "deadline";
+inline const std::string kGateways = kRoutes + "gateways/";
+inline const std::string kGuests = kRoutes + "guests/";
+inline const std::string kSpecs = kRoutes + "specs/";  // By the same names.
+// Until it is there, this etcd may be the successor of a lost one, whose guests are still to come
+// back. See Rebuilder.
+inline const std::string kAllListed = kRoutes + "all-listed";
+
+// Where each kind of node registers.
+inline const std::pair<Role, std::string> kRegisters[] = {
+    {Role::kHost, kHosts}, {Role::kGateway, kGateways}, {Role::kController, kControllers}};
+
+// Each host follows its own. The prefix has nothing to do with tenants.
+inline const std::string kReplicaConfigs = "/tercet/tenancies/";
+inline std::string replica_configs(const HostId& host) {
+  return kReplicaConfigs + host.value + "/";
+}
+inline std::optional<HostId> host_of_replica_config(const std::string& key) {
+  if (!key.starts_with(kReplicaConfigs)) return std::nullopt;
+  return HostId{key.substr(kReplicaConfigs.size(), key.rfind('/') - kReplicaConfigs.size())};
+}
+inline std::string replica_config(const HostId& host, GuestId guest) {
+  return fmt::format("{}{}", replica_configs(host), guest);
+}
+inline GuestId guest_of_replica_config(const std::string& key) {
+  return {std::strtoull(&key[key.rfind('/') + 1], nullptr, 10)};
+}
+inline bool is_replica_config(const std::string& key) { return std::isdigit(key.back()) != 0; }
+// After the key of a replica config, it makes that of the config's spec.
+inline const std::string kSpecSuffix = ".spec";
+// The host's copy of its record under kKept, which it does not follow.
+inline std::string own_kept(const HostId& host) { return replica_configs(host) + "kept"; }
+// Written by the host itself: see host/main/disk_identity.h.
+inline std::string disk_id(const HostId& host) { return replica_configs(host) + "deed"; }
+// Written by the leader, once the host has shown a replica config with this cluster's seal.
+inline std::string vouched(const HostId& host) { return replica_configs(host) + "vouched"; }
+
+// Nobody follows these: they are read when needed.
+inline const std::string kChunks = "/tercet/chunks/";
+inline std::string chunk(const std::string& module, size_t number) {
+  return fmt::format("{}{}/{:04}", kChunks, module, number);
+}
+// Empty unless `key` is the whole key of one chunk.
+inline std::optional<std::string> module_of_chunk(const std::string& key) {
+  const size_t end = key.find('/', kChunks.size());
+  if (!key.starts_with(kChunks) || end == std::string::npos) return std::nullopt;
+  std::string module = key.substr(kChunks.size(), end - kChunks.size());
+  return key.size() == chunk(module, 0).size() ? std::optional(module) : std::nullopt;
+}
+inline std::string actions_of(const std::string& book) { return "/tercet/actions/" + book + "/"; }
+inline std::string page_of_book(const std::string& book, uint64_t page) {
+  return fmt::format("{}{}/", actions_of(book), page);
+}
+inline std::string action(const std::string& book, uint64_t number) {
+  return fmt::format("{}{:02}", page_of_book(book, number / books::kPageSize),
+                     number % books::kPageSize);
+}
+inline uint64_t number_of_action(const std::string& key) {
+  const size_t line = key.rfind('/'), page = key.rfind('/', line - 1);
+  return std::strtoull(&key[page + 1], nullptr, 10) * books::kPageSize +
+         std::strtoull(&key[line + 1], nullptr, 10);
+}
+
+}  // namespace tercet::cluster::keys

@@ -1,0 +1,55 @@
+// How much of a host's memory one replica can take. Placement counts this, and the code that
+// allocates takes its limits from here. docs/placement.md compares it with a real, full replica.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+
+#include "common/spec/spec.h"
+
+namespace tercet {
+
+struct ReplicaMemory {
+  // A slot of the index, at the lowest load that a growing hash table has.
+  static constexpr size_t kIndexBytesPerKey = 64;
+  // A key whose reply is gone has 10 bytes in the state and 8 in an index. The ninth and the
+  // eleventh are for the few keys that are kept beyond the limit: see KeyHistory.
+  static constexpr size_t kHistoryBytesPerKey = 11;
+  static constexpr size_t kHistoryIndexBytesPerKey = 9;
+  // The log since the last checkpoint, unsent outputs, the interpreter's stacks and tables.
+  static constexpr size_t kBuffers = 32 << 20;
+  // For each MiB of the quota of files: their blocks and tables, and the index over those.
+  static constexpr size_t kFilePagesPerMib = 1120 << 10;
+  static constexpr size_t kFileIndexPerMib = 64 << 10;
+
+  explicit ReplicaMemory(const GuestSpec& spec)
+      : guest(size_t{spec.memory_mib} << 20),
+        key_records(std::max(size_t{spec.key_limit} << 10, size_t{16} << 20)),
+        key_history(spec.key_history * kHistoryBytesPerKey),
+        key_index(spec.key_limit * kIndexBytesPerKey + spec.key_history * kHistoryIndexBytesPerKey),
+        files(spec.data_mib * kFilePagesPerMib),
+        file_index(spec.data_mib * kFileIndexPerMib),
+        program(spec.program_size) {}
+
+  // What it held before a request or an upgrade that may have to be undone.
+  size_t undo() const { return guest + files; }
+  // A checkpoint copies the pages that changed, and that may be all of them.
+  size_t checkpoint() const { return guest + key_records + key_history + files; }
+
+  uint32_t total_mib() const {
+    const size_t bytes = guest + key_records + key_history + key_index + files + file_index +
+                         program + undo() + checkpoint() + kBuffers;
+    return static_cast<uint32_t>(std::min<size_t>(((bytes - 1) >> 20) + 1, UINT32_MAX));
+  }
+
+  size_t guest;        // Its linear memory.
+  size_t key_records;  // Idempotency keys and their replies.
+  size_t key_history;  // The fingerprints of older keys.
+  size_t key_index;    // Over both.
+  size_t files;
+  size_t file_index;
+  size_t program;  // Counted for each replica, though those of one module on one host share it.
+};
+
+}  // namespace tercet

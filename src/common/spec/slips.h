@@ -1,0 +1,111 @@
+// Every way in which the hosts' pace can show, and the most that all of them can tell.
+//
+// A slip is one item in a guest's list: a tick, a kind, and one of that kind's sizes. Whatever the
+// guest and its clients observe follows from that list. So the number of possible lists bounds what
+// a neighbour can signal. The bound is computed from the table below, and protocol::SlipBudget
+// checks each slip's size against the same table.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "common/spec/ladder.h"
+
+namespace tercet {
+
+enum class SlipKind : uint8_t {
+  kLateStep,     // Outputs wait.
+  kLateSave,     // Acknowledgements wait.
+  kResumption,   // Sealing begins or resumes, and outputs wait. Or a pause's hold is cut short.
+  kLateMedian,   // An input is delivered after its anchor.
+  kCongestion,   // Inputs are refused, or the guest is frozen, or both.
+  kLongEnd,      // One of those five, or a late archive, outlasted its sizes and ends now.
+  kQuorumLost,   // Sealing stops.
+  kNewGateway,   // Another gateway has the log.
+  kClockJump,    // The guest's clock skips time in which it had work.
+  kOverflow,     // Too many outputs are held, and some are dropped.
+  kUpgrade,      // It begins, once two hosts have loaded the module.
+  kOverrun,      // The guest is slowed, since its work takes longer than its clock says.
+  kStraggler,    // A step was late in which its computation kept one seat behind the others.
+  kNewDeadline,  // The guest takes up the deadline that its cluster has measured.
+  kOverload,     // A limit on its requests is cut to what its hosts can run, or lifted.
+  kLateArchive,  // Calls wait for the archive, and so do replies if the guest asks for that.
+};
+
+// A congestion is looked at again after each stride.
+constexpr uint32_t kCongestionCauses = 4;
+constexpr uint32_t kCongestionLengths = 5;  // One to four strides, or longer.
+
+// What is left of the admitted rate after a cut. A first cut may be deep, and later ones are fine.
+constexpr std::array kCutShares = {0.09, 0.2, 0.31, 0.44, 0.57, 0.68, 0.77, 0.84, 0.91};
+// The one other size of such a slip: the limit is lifted.
+constexpr uint32_t kLifted = kCutShares.size();
+
+struct SlipType {
+  SlipKind kind;
+  std::string_view name;
+  uint32_t (*sizes)(const Timing&);
+};
+
+// The rung on which a wait ends, or that it outlasted the top one.
+uint32_t sizes_of_a_wait(const Timing& timing);
+// See size_of_late_median().
+uint32_t sizes_of_a_late_median(const Timing& timing);
+template <uint32_t kCount>
+constexpr uint32_t fixed_sizes(const Timing&) {
+  return kCount;
+}
+
+// In the order of SlipKind.
+constexpr std::array kSlipTypes = {
+    SlipType{SlipKind::kLateStep, "late-step", sizes_of_a_wait},
+    SlipType{SlipKind::kLateSave, "late-save", sizes_of_a_wait},
+    SlipType{SlipKind::kResumption, "resumption", sizes_of_a_wait},
+    SlipType{SlipKind::kLateMedian, "late-median", sizes_of_a_late_median},
+    SlipType{SlipKind::kCongestion, "congestion",
+             fixed_sizes<kCongestionCauses * kCongestionLengths>},
+    SlipType{SlipKind::kLongEnd, "long-end", fixed_sizes<6>},  // The kind that ends.
+    SlipType{SlipKind::kQuorumLost, "quorum-lost", fixed_sizes<1>},
+    SlipType{SlipKind::kNewGateway, "new-gateway", fixed_sizes<1>},
+    SlipType{SlipKind::kClockJump, "clock-jump", fixed_sizes<1>},
+    SlipType{SlipKind::kOverflow, "overflow", fixed_sizes<1>},
+    SlipType{SlipKind::kUpgrade, "upgrade", fixed_sizes<1>},
+    SlipType{SlipKind::kOverrun, "overrun", fixed_sizes<1>},
+    SlipType{SlipKind::kStraggler, "straggler", fixed_sizes<2>},
+    SlipType{SlipKind::kNewDeadline, "new-deadline", fixed_sizes<kDeadlines.size()>},
+    SlipType{SlipKind::kOverload, "overload", fixed_sizes<kLifted + 1>},
+    SlipType{SlipKind::kLateArchive, "late-archive", sizes_of_a_wait},
+};
+constexpr size_t kSlipKinds = kSlipTypes.size();
+
+constexpr const SlipType& type_of(SlipKind kind) {
+  return kSlipTypes.at(static_cast<size_t>(kind));
+}
+
+// A late seat proposes a time on a grid that is about as coarse as it is late. So after any anchor
+// there are few such times, and this numbers them. Empty for any other time.
+std::optional<uint32_t> size_of_late_median(const Timing& timing, VirtualTime anchor,
+                                            VirtualTime time);
+
+// A guest's whole debt is one duration: how long its slips will yet take to pay off, one after
+// another. It may owe `slip_burst` of them. It is suspended while it owes this many more: 12 by
+// default. A suspension lasts a refill, so a longer refill leaves more room to find a rung first.
+uint32_t slips_to_suspension(const Timing& timing);
+int64_t slips_owed(const Timing& timing, Duration debt);
+uint32_t slips_left(const Timing& timing, Duration debt);
+// The most that a guest can owe, and not be suspended.
+Duration most_debt(const Timing& timing);
+
+// The most that a guest's slips can tell anybody in a time t is `burst_bits + bits_per_second * t`.
+// That holds even against an attacker who chooses the moment and the size of each.
+struct LeakBound {
+  double burst_bits = 0;
+  double bits_per_second = 0;
+
+  TERCET_FIELDS(burst_bits, bits_per_second)
+};
+LeakBound leak_bound(const Timing& timing);
+// The bits a second that slips can tell if they come at this rate. The budget is left aside.
+double leak_at(const Timing& timing, double slips_per_second);
+
+}  // namespace tercet

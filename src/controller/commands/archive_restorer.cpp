@@ -1,0 +1,215 @@
+#include "controller/commands/archive_restorer.h"
+
+#include "common/base/format_rules.h"
+
+namespace tercet::controller {
+namespace {
+
+using archive::ArchiverPoll;
+
+constexpr Duration kArchiverAnswerPatience = 3s;
+constexpr Duration kReplayPatience = 10s;  // Between two signs of life.
+constexpr Duration kArchivedModulePatience = 1min;
+
+}  // namespace
+
+Outcome<> ArchiveRestorer::check(const ArchiveRestore& order) const {
+  if (jobs_.contains(order.name))
+    return refuse(Refusal::Kind::kConflict, "{} is being restored already", order.name);
+  if (archivers_.all().empty())
+    return refuse(Refusal::Kind::kInvalid, "this cluster has no archivers: see docs/archive.md");
+  if (!format_rules::has_archive(state_.format()))
+    return refuse(Refusal::Kind::kNotYet, "not every node has joined with this release: try again");
+  const Guest* listed = state_.find(order.name);
+  const bool may_replace =
+      listed && order.replace && (order.by.tenant.empty() || order.by.tenant == listed->tenant());
+  if (listed && !may_replace) {
+    return refuse(Refusal::Kind::kConflict,
+                  "a guest named {} exists: --replace puts the restored one in its place",
+                  order.name);
+  }
+  if (listed && order.until && listed->record.spec.protect) {
+    return refuse(Refusal::Kind::kForbidden,
+                  "{0} was deployed with --protect: to give up its later state, `tercet stop {0} "
+                  "--unprotect` first",
+                  order.name);
+  }
+  return {};
+}
+
+void ArchiveRestorer::start(ArchiveRestore order, Done<GuestStatus> done) {
+  if (const Outcome<> checked = check(order); !checked)
+    return done(tl::unexpected(checked.error()));
+  if (const Guest* listed = state_.find(order.name))
+    order.succession = succession_of(listed->record.spec);
+  Job& job = jobs_[order.name];
+  job.order = std::move(order);
+  job.done = std::move(done);
+  job.poll = ArchiverPoll::ask(context_.loop, context_.network, archivers_.all(),
+                               archive::AskSuccessions{job.order.name, job.order.until},
+                               kArchiverAnswerPatience,
+                               [this, &job](const auto& all) { choose_succession(job, all); });
+}
+
+// Of several guests that have had the name, it is the one that had it last.
+void ArchiveRestorer::choose_succession(
+    Job& job, const ArchiverPoll::Answers<archive::AskSuccessions>& answers) {
+  const ArchiveRestore& order = job.order;
+  const archive::SuccessionSummary* newest = nullptr;
+  ArchiverAddress holder;
+  for (const auto& [archiver, summaries] : answers) {
+    for (const archive::SuccessionSummary& each : summaries) {
+      if ((!order.by.tenant.empty() && each.tenant != order.by.tenant) ||
+          each.succession != order.succession.value_or(each.succession) ||
+          (newest && each.born <= newest->born)) {
+        continue;
+      }
+      newest = &each;
+      holder = archiver;
+    }
+  }
+  if (!newest) {
+    return finish(job, refuse(Refusal::Kind::kNotFound,
+                              "no archiver that answered has a guest named {}", order.name));
+  }
+
+  std::vector<ArchiverAddress> answered;
+  size_t witnesses = 0;
+  job.replay.succession = newest->succession;
+  job.replay.until = order.until;
+  bool has_the_time = !order.until;
+  for (const auto& [name, set] : archivers_.sets()) {
+    if (std::ranges::count(set.members, holder) == 0) continue;
+    job.set = name;
+    job.set_size = std::max(set.size, set.members.size());
+    for (const auto& [archiver, summaries] : answers) {
+      if (std::ranges::count(set.members, archiver) == 0) continue;
+      answered.push_back(archiver);
+      const auto own =
+          std::ranges::find(summaries, newest->succession, &archive::SuccessionSummary::succession);
+      if (own == summaries.end()) continue;
+      job.generation = std::max(job.generation, own->generation + 1);
+      witnesses += own->replayable.has_value();
+      has_the_time |= own->has_the_time;
+    }
+  }
+  // Before any seal, so that a restore that cannot succeed stops no original.
+  if (const Outcome<> enough = check_witnesses(job, witnesses); !enough)
+    return finish(job, tl::unexpected(enough.error()));
+  if (!has_the_time) {
+    return finish(job, refuse(Refusal::Kind::kInvalid,
+                              "the archive does not have {} as of that time: see --retention-hours",
+                              order.name));
+  }
+  seal(job, answered);
+}
+
+Outcome<> ArchiveRestorer::check_witnesses(const Job& job, size_t count) const {
+  if (count >= (job.order.force ? 1 : archive_quorum(job.set_size))) return {};
+  return refuse(Refusal::Kind::kUndone,
+                "{} of the {} archivers of {} can vouch for its last calls, and {} must: start the "
+                "others and try again. With --force the operator goes on from one, and a call may "
+                "then be made twice",
+                count, job.set_size, job.order.name, archive_quorum(job.set_size));
+}
+
+void ArchiveRestorer::seal(Job& job, const std::vector<ArchiverAddress>& archivers) {
+  job.poll = ArchiverPoll::ask(context_.loop, context_.network, archivers,
+                               archive::AskSeal{job.replay.succession, job.generation},
+                               kArchiverAnswerPatience, [this, &job](const auto& answers) {
+                                 Witnesses witnesses;
+                                 for (const auto& [archiver, granted] : answers) {
+                                   if (granted && granted->replayable)
+                                     witnesses.emplace_back(archiver, *granted->replayable);
+                                 }
+                                 choose_replayers(job, std::move(witnesses));
+                               });
+}
+
+void ArchiveRestorer::choose_replayers(Job& job, Witnesses witnesses) {
+  if (const Outcome<> enough = check_witnesses(job, witnesses.size()); !enough)
+    return finish(job, tl::unexpected(enough.error()));
+  // Among equals, each guest prefers another, so that a whole site's replays are spread.
+  std::ranges::sort(witnesses, std::greater(), [&](const auto& witness) {
+    return std::pair(witness.second, checksum(encode(witness.first.id, job.replay.succession)));
+  });
+  // What a quorum has confirmed is on at least so many of the witnesses.
+  const size_t absent = job.set_size - witnesses.size();
+  const size_t quorum = archive_quorum(job.set_size);
+  const size_t copies = quorum > absent ? quorum - absent : 1;
+  job.replay.at_least = witnesses.at(copies - 1).second;
+  for (const auto& [archiver, point] : witnesses) {
+    if (job.order.until || point >= job.replay.at_least)
+      job.replayers.insert(job.replayers.begin(), archiver);
+  }
+  replay(job);
+}
+
+void ArchiveRestorer::replay(Job& job) {
+  if (job.replayers.empty()) {
+    return finish(job, refuse(Refusal::Kind::kUndone, "{} cannot be replayed{}", job.order.name,
+                              job.failures));
+  }
+  const ArchiverAddress archiver = job.replayers.back();
+  job.replayers.pop_back();
+  job.poll = ArchiverPoll::ask(
+      context_.loop, context_.network, {archiver}, job.replay, kReplayPatience,
+      [this, &job, archiver](const auto& answers) {
+        const std::string failure = answers.empty() ? "no answer" : answers[0].second.failure;
+        if (failure.empty()) return fetch_module(job, archiver, answers[0].second.spec);
+        context_.log(fmt::format("{} cannot replay {}: {}", archiver.id, job.order.name, failure));
+        job.failures += fmt::format(". {}: {}", archiver.id, failure);
+        replay(job);
+      });
+}
+
+void ArchiveRestorer::fetch_module(Job& job, const ArchiverAddress& source, const GuestSpec& spec) {
+  Deployment deployment{.spec = spec, .by = job.order.by};
+  ArchiveSettings& settings = deployment.spec.archive.value;
+  settings.succession = job.replay.succession;
+  settings.generation = job.generation;
+  settings.set = job.set;
+  settings.origin_source = source;
+  settings.is_fork = job.order.until.has_value();
+  settings.awaits_review |= settings.is_fork && !spec.allowed_calls.empty();
+
+  job.patience = context_.loop.make_timer([this, &job, source] {
+    job.download.reset();
+    job.failures += fmt::format(". {}: its module cannot be read", source.id);
+    replay(job);
+  });
+  job.patience->set(context_.loop.now() + kArchivedModulePatience);
+  job.download = std::make_unique<archive::BlobDownload>(
+      context_.loop, context_.network, source, spec.module,
+      [this, &job, deployment](const SharedBytes& wasm) mutable {
+        job.patience.reset();
+        deployment.wasm = wasm.view();
+        deploy(job, std::move(deployment));
+      });
+}
+
+void ArchiveRestorer::deploy(Job& job, Deployment deployment) {
+  const auto done =
+      job.lifetime.guard(std::bind_front(&ArchiveRestorer::finish, this, std::ref(job)));
+  const Guest* original = state_.find(job.order.name);
+  if (!original || succession_of(original->record.spec) != job.replay.succession)
+    return commands_.deploy(std::move(deployment), done);
+  commands_.stop(job.order.name, std::nullopt,
+                 job.lifetime.guard([this, &job, deployment, done](const Outcome<>& stopped) {
+                   stopped ? commands_.deploy(deployment, done)
+                           : finish(job, tl::unexpected(stopped.error()));
+                 }),
+                 job.order.by);
+}
+
+void ArchiveRestorer::finish(Job& job, Outcome<GuestStatus> outcome) {
+  const Done<GuestStatus> done = std::move(job.done);
+  jobs_.erase(std::string(job.order.name));
+  done(std::move(outcome));
+}
+
+void ArchiveRestorer::cancel_all(const Refusal& why) {
+  while (!jobs_.empty()) finish(jobs_.begin()->second, tl::unexpected(why));
+}
+
+}  // namespace tercet::controller

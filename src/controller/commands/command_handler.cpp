@@ -1,0 +1,251 @@
+#include "controller/commands/command_handler.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "cluster/records/keys.h"
+#include "common/base/format_rules.h"
+#include "common/model/caller_identity.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+
+using namespace cluster;
+using Kind = Refusal::Kind;
+
+// Every node keeps the list.
+constexpr size_t kMaxRevoked = 4096;
+
+tl::unexpected<Refusal> CommandHandler::why_not_found(const std::string& name,
+                                                      const Actor& by) const {
+  const auto found = parts_.state.quarantined().find(name);
+  const bool is_visible = found != parts_.state.quarantined().end() &&
+                          (by.tenant.empty() || by.tenant == found->second.spec.tenant);
+  return is_visible ? is_quarantined(name) : no_such_guest(name);
+}
+
+void CommandHandler::deploy(Deployment deployment, Done<GuestStatus> done) {
+  parts_.deployer.start(std::move(deployment), [this, done](const Outcome<GuestId>& guest) {
+    guest ? parts_.waiters.add(*guest, {}, done, timings::kStartUpPatience)
+          : done(tl::unexpected(guest.error()));
+  });
+}
+
+void CommandHandler::stop(const std::string& name, const std::optional<std::string>& tenant,
+                          Done<> done, const Actor& by) {
+  const Guest* guest = parts_.state.find(name);
+  if (parts_.deployer.cancel(name, tenant) && !guest) return done({});
+  if (const auto found = parts_.state.quarantined().find(name);
+      found != parts_.state.quarantined().end() &&
+      (!tenant || *tenant == found->second.spec.tenant)) {
+    Action action{"stop", name, found->second.spec.tenant};
+    guest = parts_.quarantine.release_for_stop(name);
+    if (!guest) return note(std::move(action), std::move(done), by);
+  }
+  if (!guest || (tenant && *tenant != guest->tenant())) {
+    return done(no_such_guest(name));
+  }
+  parts_.stopper.start(*guest, std::move(done), by);
+}
+
+void CommandHandler::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
+                          const Actor& by) {
+  const Guest* found = parts_.state.find(name);
+  if (!found) return done(why_not_found(name, by));
+  const Guest& guest = *found;
+  if (guest.is_being_stopped) return done(is_being_stopped(name));
+  if (!parts_.state.observe(parts_.health).takes_guests(gateway)) {
+    return done(refuse(Kind::kNotFound, "no gateway {} is up: see `tercet status`", gateway));
+  }
+  if (!parts_.state.gateways().at(gateway).may_serve(guest.tenant())) {
+    return done(dedicated_to_another(gateway));
+  }
+  parts_.state.choose_gateway(guest.id(), gateway);
+  parts_.actions.note(by, {.verb = "move", .subject = name, .detail = "to " + gateway.value});
+  if (guest.assignment().gateway == gateway)
+    return parts_.waiters.add(guest.id(), {}, std::move(done));
+  parts_.gateways.move(guest, gateway, Handover::Cause::kOrdered);
+  parts_.waiters.add(guest.id(), {guest.assignment().epoch.value + 1}, std::move(done));
+}
+
+void CommandHandler::force_recovery(const std::string& name, Done<> done, const Actor& by) {
+  const Guest* found = parts_.state.find(name);
+  if (!found) return done(why_not_found(name, by));
+  const Guest& guest = *found;
+  if (!guest.report || parts_.health.is_orphan(guest)) {
+    return done(
+        refuse(Kind::kNotYet, "no gateway has tried to recover {} yet: see that one is up", name));
+  }
+  // A new epoch would throw away the gateway's log, which may be the only copy of some inputs.
+  if (guest.is(GuestState::kPaused) && !guest.report->is_stranded.value) {
+    return done(refuse(Kind::kConflict,
+                       "the gateway of {} still has its log, which this would throw away. Start "
+                       "the hosts that are left, add others, and keep that gateway running: it "
+                       "fills the seats if it can, and if it cannot this is then accepted. If no "
+                       "host has any of its files, only a backup can bring it back",
+                       name));
+  }
+  if (!guest.is(GuestState::kRecovering) && !guest.is(GuestState::kPaused)) {
+    return done(
+        refuse(Kind::kConflict, "{} is not waiting for its hosts, so there is no need", name));
+  }
+  context_.log(fmt::format("{}: an operator forces its recovery", name));
+  parts_.state.force_recovery(guest.id(), parts_.kept.most_forced_recoveries(guest.id()));
+  note({"recover", name}, std::move(done), by);
+}
+
+void CommandHandler::drain(const HostId& host, bool draining, Done<> done, const Actor& by) {
+  if (!parts_.state.hosts().contains(host)) {
+    return done(refuse(Kind::kNotFound, "there is no host {}: see `tercet status`", host));
+  }
+  if (draining && parts_.state.is_draining(host))
+    return parts_.chain.when_committed(std::move(done));
+  parts_.state.set_draining(host, draining, parts_.health.is_up(host));
+  parts_.actions.note(by,
+                      {.verb = "drain", .subject = host.value, .detail = draining ? "" : "undone"});
+  parts_.seats.review(parts_.state.fleet().guests_on(host));
+  parts_.chain.when_committed(std::move(done));
+}
+
+Outcome<> CommandHandler::check_majorities_outlast(const HostId& host) const {
+  for (const GuestId id : parts_.state.guests_on(host)) {
+    const Guest& guest = *parts_.state.find(id);
+    const Assignment& assignment = guest.assignment();
+    if (std::ranges::count(assignment.seats, host, &Member::host) == 0 ||
+        assignment.forgotten.size() < assignment.seats.size() / 2)
+      continue;
+    return refuse(
+        Kind::kConflict,
+        "{} has a seat of {}, and most of that guest's seats would then be forgotten, with "
+        "inputs that may be on no other disk. Bring one of them back, or wait until the "
+        "first is replaced. If their disks are gone for good, add --force",
+        host, guest.name());
+  }
+  return {};
+}
+
+void CommandHandler::forget(const std::string& node, Done<> done, const Actor& by, bool is_forced) {
+  for (const auto& [role, prefix] : keys::kRegisters) {
+    const Store::Item item = parts_.mirror.get(prefix + node);
+    if (!item.value) continue;
+    if (parts_.detector.status_of(role, node).liveness != Liveness::kDown) {
+      return done(refuse(Kind::kConflict, "{} is not down: stop it first", node));
+    }
+    if (role == Role::kHost) {
+      if (const Outcome<> safe = check_majorities_outlast({node}); !safe && !is_forced)
+        return done(safe);
+      parts_.state.forget_host({node});
+    } else {
+      parts_.chain.append({{item.key, std::nullopt}});
+      // Only that controller could have written it again.
+      const Store::Item memory = parts_.mirror.get(keys::kRemembered + node);
+      if (context_.read<KeptRecord>(memory).is_damaged())
+        parts_.chain.amend({{memory.key, std::nullopt}});
+    }
+    return note({.verb = "forget", .subject = node, .detail = is_forced ? "by force" : ""},
+                std::move(done), by);
+  }
+  // One that is alive registers again.
+  if (parts_.mirror.get(keys::kArchivers + node).value) {
+    parts_.chain.append({{keys::kArchivers + node, std::nullopt}});
+    return note({"forget", node}, std::move(done), by);
+  }
+  done(refuse(Kind::kNotFound, "there is no node {}: see `tercet status`", node));
+}
+
+void CommandHandler::set_review(const std::string& name, bool awaits_review, Done<> done,
+                                const Actor& by) {
+  const Guest* guest = parts_.state.find(name);
+  if (!guest) return done(no_such_guest(name));
+  if (guest->is_being_stopped) return done(is_being_stopped(name));
+  if (awaits_review && !format_rules::has_archive(guest->record.spec.format))
+    return done(
+        refuse(Kind::kInvalid, "{} was deployed by an earlier release: upgrade it first", name));
+  GuestRecord record = guest->record;
+  record.spec.archive.value.awaits_review = awaits_review;
+  parts_.state.revise(std::move(record), guest->assignment());
+  note({awaits_review ? "hold" : "release", name, guest->tenant()}, std::move(done), by);
+}
+
+void CommandHandler::discard(GuestId guest, Done<> done, const Actor& by) {
+  if (const Outcome<> ordered = parts_.kept.discard(guest); !ordered) return done(ordered);
+  context_.log(fmt::format("an operator discards what hosts keep of guest {}", guest));
+  note({"discard", std::to_string(guest.value)}, std::move(done), by);
+}
+
+void CommandHandler::set_token(const std::string& tenant, const TenantRecord& tokens,
+                               const std::string& change, Done<> done, const Actor& by) {
+  if (const Result<> named = check_name("tenant", tenant); !named) {
+    return done(refuse(Kind::kInvalid, "{}", named.error().message));
+  }
+  Store::Write write{keys::kTenants + tenant};
+  if (!tokens.token_hash.empty()) write.value = print_record(tokens);
+  parts_.chain.append({std::move(write)});
+  note({"token", tenant, tenant, change}, std::move(done), by);
+}
+
+void CommandHandler::set_caller_token(const std::string& name, const TokenChange& change,
+                                      Done<> done, const Actor& by) {
+  const Guest* guest = parts_.state.find(name);
+  if (!guest || (!by.tenant.empty() && by.tenant != guest->tenant())) {
+    return done(why_not_found(name, by));
+  }
+  const auto changed = [&](const GuestSpec& spec) {
+    return fmt::to_string(fmt::join(change.applied_to(caller_token_hashes(spec)), ","));
+  };
+  GuestRecord record = guest->record;
+  // The upgrade's end would bring back the token that it was ordered with. Nor can the change wait
+  // for that end, which never comes while the guest is paused.
+  if (std::optional<Upgrade>& upgrade = record.spec.upgrade) {
+    upgrade->to.caller_token_hash = changed(revised(record.spec, upgrade->to));
+  }
+  record.spec.caller_token_hash = changed(record.spec);
+  const Result<> fits = check_key_headers(
+      record.spec.upgrade ? revised(record.spec, record.spec.upgrade->to) : record.spec);
+  if (!fits) return done(refuse(Kind::kInvalid, "{}", fits.error().message));
+  Assignment& assignment = record.assignment;
+  if (const Result<> room =
+          check_room_for_token(change.hash, assignment.known_tokens, assignment.format);
+      !room)
+    return done(refuse(Kind::kConflict, "{}", room.error().message));
+  if (change.kind == TokenChange::Kind::kFormer)
+    note_former_token(record.spec, change.hash, assignment.known_tokens);
+  parts_.state.revise(record, assignment, change.text);
+  note({"caller-token", name, guest->tenant(), change.describe()}, std::move(done), by);
+}
+
+void CommandHandler::revoke(const std::string& node, Done<> done, const Actor& by) {
+  if (const Result<> named = check_name("node", node); !named) {
+    return done(refuse(Kind::kInvalid, "{}", named.error().message));
+  }
+  if (parts_.mirror.under(keys::kRevoked).size() >= kMaxRevoked) {
+    return done(refuse(
+        Kind::kConflict,
+        "{} nodes are revoked, and no more can be: `tercet rotate authority` shuts one out too",
+        kMaxRevoked));
+  }
+  const auto could_lead = [&](const Store::Item& item) {
+    const std::string id = item.key.substr(keys::kControllers.size());
+    return id != node && !parts_.mirror.get(keys::kRevoked + id).value;
+  };
+  if (std::ranges::none_of(parts_.mirror.under(keys::kControllers), could_lead)) {
+    return done(refuse(Kind::kConflict, "{} is the only controller: start another first", node));
+  }
+  context_.log(fmt::format("an operator revokes {}", node));
+  parts_.chain.append({{keys::kRevoked + node, "{}"}});
+  note({"revoke", node}, std::move(done), by);
+}
+
+void CommandHandler::set_quota(const std::string& tenant, const Quota& changes, Done<> done,
+                               const Actor& by) {
+  if (const Outcome<> set = parts_.quotas.change(tenant, changes); !set) return done(set);
+  note({"quota", tenant, tenant, changes.describe()}, std::move(done), by);
+}
+
+void CommandHandler::note(Action action, Done<> done, const Actor& by) {
+  parts_.actions.note(by, std::move(action));
+  parts_.chain.when_committed(std::move(done));
+}
+
+}  // namespace tercet::controller

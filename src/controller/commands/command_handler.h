@@ -1,0 +1,66 @@
+// What an operator or a tenant can have the leader do. Controller has the contracts.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "controller/commands/deployer.h"
+#include "controller/commands/serving_waiters.h"
+#include "controller/commands/stopper.h"
+#include "controller/reconcile/gateway_reconciler.h"
+#include "controller/reconcile/seat_reconciler.h"
+#include "controller/recovery/kept_replicas.h"
+#include "controller/recovery/quarantine.h"
+
+namespace tercet::controller {
+
+class CommandHandler {
+ public:
+  // The parts of the leader that commands act on.
+  struct Parts {
+    const cluster::Mirror& mirror;
+    const FailureDetector& detector;
+    CommitChain& chain;
+    ClusterState& state;
+    const Health& health;
+    SeatReconciler& seats;
+    GatewayReconciler& gateways;
+    Deployer& deployer;
+    Stopper& stopper;
+    KeptReplicas& kept;
+    Quotas& quotas;
+    ServingWaiters& waiters;
+    ActionLog& actions;
+    Quarantine& quarantine;
+  };
+
+  CommandHandler(const cluster::Context& context, const Parts& parts)
+      : context_(context), parts_(parts) {}
+
+  void deploy(Deployment deployment, Done<GuestStatus> done);
+  void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done,
+            const Actor& by);
+  void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
+            const Actor& by);
+  void force_recovery(const std::string& name, Done<> done, const Actor& by);
+  void drain(const HostId& host, bool draining, Done<> done, const Actor& by);
+  void forget(const std::string& node, Done<> done, const Actor& by, bool is_forced);
+  void discard(GuestId guest, Done<> done, const Actor& by);
+  void set_token(const std::string& tenant, const cluster::TenantRecord& tokens,
+                 const std::string& change, Done<> done, const Actor& by);
+  void set_caller_token(const std::string& name, const TokenChange& change, Done<> done,
+                        const Actor& by);
+  void revoke(const std::string& node, Done<> done, const Actor& by);
+  void set_review(const std::string& name, bool awaits_review, Done<> done, const Actor& by);
+  void note(Action action, Done<> done, const Actor& by);
+  void set_quota(const std::string& tenant, const Quota& changes, Done<> done, const Actor& by);
+
+ private:
+  tl::unexpected<Refusal> why_not_found(const std::string& name, const Actor& by) const;
+  Outcome<> check_majorities_outlast(const HostId& host) const;
+
+  const cluster::Context& context_;
+  const Parts parts_;
+};
+
+}  // namespace tercet::controller

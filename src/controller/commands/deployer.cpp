@@ -1,0 +1,466 @@
+#include "controller/commands/deployer.h"
+
+#include <algorithm>
+
+#include "common/base/hash.h"
+#include "controller/commands/spec_check.h"
+#include "controller/placement/room.h"
+#include "controller/placement/spare_room.h"
+#include "controller/placement/triples.h"
+#include "controller/policy/footprint.h"
+#include "controller/policy/gateway_policy.h"
+#include "controller/policy/host_ranking.h"
+#include "controller/policy/standby_policy.h"
+#include "controller/policy/timings.h"
+#include "controller/state/fair_share.h"
+
+namespace tercet::controller {
+namespace {
+
+using Kind = Refusal::Kind;
+
+// Of all tenants together. One alone may have half.
+constexpr size_t kMaxPending = 2048;
+constexpr size_t kMaxPendingBytes = 512 << 20;
+
+tl::unexpected<Refusal> name_is_taken(const std::string& name) {
+  return refuse(Kind::kConflict, "a guest named {} already exists: stop it, or choose another name",
+                name);
+}
+
+// A guest with raised limits was admitted only if it could have a standby. Others have one because
+// they have grown, and no quota has counted it.
+bool is_uncounted(const Guest& guest) { return !has_raised_limits(guest.record.spec); }
+
+// An input may have had its 202 while the guest was starting, and an upgrade would deliver it. A
+// gateway gives no more once it reports the halt, but it knows only of its own epoch.
+bool may_hold_inputs(const Guest& guest) {
+  const GuestReport& report = *guest.report;
+  const bool may_have_acknowledged = report.format >= Format::kThird ? report.has_acknowledged.value
+                                                                     : report.counters.requests > 0;
+  return may_have_acknowledged || guest.assignment().epoch > Epoch{1} ||
+         !guest.record.spec.origin.empty() || guest.record.spec.revision > 0;
+}
+
+bool has_failed_to_start(const Guest* guest, const Tenant& tenant) {
+  return guest && guest->tenant() == tenant && guest->report &&
+         guest->report->lifecycle == Lifecycle::kFailedToStart;
+}
+
+// A forgotten seat reserves no pair of hosts, and its guest may be unable to take a learner just
+// yet. A new guest must not use up the last room for that, or the old one would be paused for good.
+bool would_strand_a_guest(const Observation& seen, const std::set<GuestId>& with_forgotten_seats,
+                          const placement::Start& start,
+                          const std::vector<placement::Place>& seats) {
+  std::optional<placement::Fleet> after;
+  for (const GuestId id : with_forgotten_seats) {
+    if (seen.guests.at(id).assignment().learner) continue;
+    const placement::Replacement repair{id};
+    if (!can_replace(seen.fleet, repair)) continue;
+    if (!after) {
+      after = seen.fleet;
+      after->put(GuestId{}, {.demand = start.demand, .seats = seats, .tenant = start.tenant});
+    }
+    if (!can_replace(*after, repair)) return true;
+  }
+  return false;
+}
+
+// Empty unless `hosts` are as fit for the guest as those that were `drawn`. The tenant's own
+// complaints of them do not count, or it could have a draw at will.
+std::optional<std::vector<placement::Place>> seats_to_go_back_to(
+    const Observation& seen, const placement::Start& start, const std::vector<HostId>& hosts,
+    const std::vector<placement::Place>& drawn) {
+  if (hosts.size() != kSeats) return std::nullopt;
+  std::vector<placement::Place> seats;
+  for (const HostId& host : hosts) {
+    const auto place = seen.fleet.find(host);
+    if (!place || seen.health.is_confirmed_bad(host, seen.now)) return std::nullopt;
+    seats.push_back(*place);
+  }
+  if (!check_seats(seen.fleet, start, seats)) return std::nullopt;
+  const placement::TenantCost cost(seen.fleet, start.tenant);
+  const auto yields = [&](const std::vector<placement::Place>& places) {
+    return cost_of(cost, {places[0], places[1], places[2]}) > 0;
+  };
+  return yields(seats) && !yields(drawn) ? std::nullopt : std::optional(seats);
+}
+
+}  // namespace
+
+Deployer::Deployer(const cluster::Context& context, const FailureDetector& detector,
+                   ClusterState& state, ModuleStore& modules, const Tenancy& tenancy,
+                   const Health& health, Defragmenter& defragmenter, StandbyKeeper& standbys,
+                   ActionLog& actions)
+    : context_(context),
+      detector_(detector),
+      state_(state),
+      modules_(modules),
+      tenancy_(tenancy),
+      health_(health),
+      defragmenter_(defragmenter),
+      standbys_(standbys),
+      actions_(actions) {}
+
+// A guest that failed to start and holds no input has nothing to lose. It was kept for its log.
+const Guest* Deployer::find_replaced(const GuestSpec& spec) const {
+  const Guest* guest = state_.find(spec.name);
+  const bool is_spent = has_failed_to_start(guest, spec.tenant) && !may_hold_inputs(*guest) &&
+                        !guest->record.spec.protect && !guest->record.spec.upgrade;
+  return is_spent ? guest : nullptr;
+}
+
+bool Deployer::is_taken(const std::string& host_name, const Guest* replaced) const {
+  const auto of_guest = [&](const auto& each) {
+    return each.second.record.spec.host_name == host_name && &each.second != replaced;
+  };
+  const auto of_pending = [&](const auto& each) {
+    return each.second.deployment.spec.host_name == host_name;
+  };
+  const auto of_gateway = [&](const auto& each) { return each.second.host_name() == host_name; };
+  const auto of_quarantined = [&](const auto& each) {
+    return each.second.spec.host_name == host_name;
+  };
+  return std::ranges::any_of(state_.guests(), of_guest) ||
+         std::ranges::any_of(state_.quarantined(), of_quarantined) ||
+         std::ranges::any_of(pending_, of_pending) ||
+         std::ranges::any_of(state_.gateways(), of_gateway);
+}
+
+Outcome<> Deployer::check(const Deployment& deployment) const {
+  const GuestSpec& spec = deployment.spec;
+  if (const Result<> valid = check_spec(spec); !valid) {
+    return refuse(Kind::kInvalid, "{}", valid.error().message);
+  }
+  if (deployment.wasm.size() > kMaxModuleSize) {
+    return refuse(Kind::kInvalid, "the module is larger than {} MiB: strip or optimise it",
+                  kMaxModuleSize >> 20);
+  }
+  if (pending_.contains(spec.name)) return name_is_taken(spec.name);
+  TERCET_TRY(check_tenancy(deployment));
+  if (!spec.host_name.empty() && is_taken(spec.host_name, find_replaced(spec))) {
+    return refuse(Kind::kConflict, "a guest or a gateway has the host name {}: choose another",
+                  spec.host_name);
+  }
+  size_t own = 1, own_bytes = deployment.wasm.size(), all_bytes = own_bytes;
+  for (const auto& [name, pending] : pending_) {
+    all_bytes += pending.module_size;
+    if (pending.deployment.spec.tenant != spec.tenant) continue;
+    ++own;
+    own_bytes += pending.module_size;
+  }
+  if (!is_fair_share(own, pending_.size() + 1, kMaxPending) ||
+      !is_fair_share(own_bytes, all_bytes, kMaxPendingBytes)) {
+    return refuse(Kind::kUnavailable, "too many guests are starting: try again shortly");
+  }
+  return {};
+}
+
+Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deployment) const {
+  const GuestSpec& spec = deployment.spec;
+  if (state_.quarantined().contains(spec.name)) return name_is_taken(spec.name);
+  const Guest* replaced = find_replaced(spec);
+  if (const Guest* namesake = state_.find(spec.name); namesake != replaced) {
+    if (!has_failed_to_start(namesake, spec.tenant) || !may_hold_inputs(*namesake))
+      return name_is_taken(spec.name);
+    return refuse(
+        Kind::kUndone,
+        "{0} already exists. It failed to start, but may hold inputs that have had their "
+        "202, or a 504. `tercet upgrade {0} FILE --force` delivers them, and `tercet stop {0}` "
+        "deletes them",
+        spec.name);
+  }
+  if (!deployment.by.tenant.empty()) {
+    if (tenancy_.names.is_held_from(spec.name, spec.tenant)) {
+      return refuse(Kind::kConflict, "another tenant has only just given up {}", spec.name);
+    }
+    if (tenancy_.kept.is_held_from(spec)) {
+      return refuse(Kind::kConflict, "hosts keep another tenant's guest of that name");
+    }
+    TERCET_TRY(tenancy_.quotas.check(spec, replaced));
+  }
+  return tenancy_.shares.inheritance_of(spec, replaced);
+}
+
+void Deployer::start(Deployment deployment, Done<GuestId> done) {
+  if (const Outcome<> checked = check(deployment); !checked) {
+    return done(tl::unexpected(checked.error()));
+  }
+  const std::string name = deployment.spec.name;
+  const SharedBytes wasm(std::move(deployment.wasm));
+  Pending& pending = pending_[name];
+  pending.deployment = std::move(deployment);
+  pending.done = std::move(done);
+  pending.module_size = wasm.size();
+  pending.lot = checksum(context_.loop.random_bytes(8));
+
+  const auto store_module = [this, name, wasm, &pending] {
+    store(pending, wasm, pending.deployment.spec.module, [this, name, &pending] {
+      pending.deadline = context_.loop.now() + timings::kRoomLimit;
+      place(name);
+    });
+  };
+  const auto origin = std::move(pending.deployment.origin);
+  origin ? store(pending, SharedBytes(origin), pending.deployment.spec.origin, store_module)
+         : store_module();
+}
+
+void Deployer::store(Pending& pending, SharedBytes bytes, std::string& hash, Task then) {
+  modules_.put(pending.deployment.spec.tenant, std::move(bytes), pending.lifetime,
+               [this, &pending, &hash, then = std::move(then)](const Outcome<std::string>& stored) {
+                 if (!stored)
+                   return finish(std::string(pending.deployment.spec.name),
+                                 tl::unexpected(stored.error()));
+                 hash = *stored;
+                 then();
+               });
+}
+
+// Nothing reserves the seats meanwhile. If the guest then gets others, they fetch from these.
+void Deployer::deliver(Pending& pending, std::vector<HostId> seats) {
+  const GuestSpec& spec = pending.deployment.spec;
+  std::vector<std::string> modules{spec.module};
+  if (!spec.origin.empty() && !spec.archive.value.origin_source) modules.push_back(spec.origin);
+  const size_t quorum = std::min(seats.size(), kQuorum);
+  pending.delivery = Pending::Delivery::kUnderWay;
+  modules_.courier().deliver({std::move(modules), std::move(seats), quorum}, pending.lifetime,
+                             [this, &pending, name = spec.name](const Outcome<>& delivered) {
+                               pending.delivery =
+                                   delivered ? Pending::Delivery::kDone : Pending::Delivery::kDue;
+                               if (delivered) return place(name);
+                               if (context_.loop.now() >= *pending.deadline)
+                                 finish(name, tl::unexpected(delivered.error()));
+                             });
+}
+
+Outcome<std::vector<placement::Place>> Deployer::find_seats(const Deployment& deployment,
+                                                            const std::vector<HostId>& last_hosts) {
+  const placement::Fleet& fleet = state_.fleet();
+  placement::Start start = start_of(deployment.spec);
+  const std::string& name = deployment.spec.name;
+  if (deployment.on.empty()) {
+    const Observation seen = state_.observe(health_);
+    if (!start.tenant.empty()) start.lot = pending_.at(name).lot;
+    if (const auto drawn = find_first_seats(seen, deployment.spec.tenant, start)) {
+      const auto last = seats_to_go_back_to(seen, start, last_hosts, *drawn);
+      return last && !takes_spare_room(state_.fleet(), GuestId{}, {start.demand, *last}) ? *last
+                                                                                         : *drawn;
+    }
+    return refuse(Kind::kNoRoom, "cannot place {}: {}", name, explain(fleet, start));
+  }
+  std::vector<placement::Place> seats;
+  for (const HostId& host : deployment.on) {
+    if (!state_.hosts().contains(host)) {
+      return refuse(Kind::kInvalid, "there is no host {}: see `tercet status`", host);
+    }
+    seats.push_back(*fleet.find(host));
+  }
+  // So that one command line serves for a guest and for its single-copy control.
+  if (seats.size() == kSeats) seats.resize(start.seats);
+  if (const Result<> allowed = check_seats(fleet, start, seats); !allowed) {
+    return refuse(Kind::kNoRoom, "cannot place {}: {}", name, allowed.error().message);
+  }
+  return seats;
+}
+
+// A standby makes way for any replacement, so the room of one that no quota counts is spare room.
+bool Deployer::takes_room_for_replacements(placement::Demand demand,
+                                           const std::vector<placement::Place>& seats) {
+  const auto takes = [&] { return takes_spare_room(state_.fleet(), GuestId{}, {demand, seats}); };
+  return takes() && standbys_.holds_without(is_uncounted, takes);
+}
+
+bool Deployer::leaves_enough_room(const GuestSpec& spec,
+                                  const std::vector<placement::Place>& seats) {
+  const placement::Demand demand = start_of(spec).demand;
+  return !takes_room_for_replacements(demand, seats) &&
+         !(has_raised_limits(spec) &&
+           lacks_room_for_standby(state_.fleet(), GuestId{}, {demand, seats}));
+}
+
+// The hosts that are best for the guest may be the last that could step in for another. That is no
+// reason to refuse it, if others would do. Each try looks at every guest.
+std::optional<std::vector<placement::Place>> Deployer::find_harmless_seats(const GuestSpec& spec) {
+  constexpr size_t kMostLooks = 8192;
+  placement::Start start = start_of(spec);
+  start.lot = pending_.at(spec.name).lot;
+  const size_t looks_per_guest = are_losses_tried_on_paper(state_.fleet()) ? 16 : 1;
+  const size_t tries = kMostLooks / looks_per_guest / (state_.guests().size() + 1);
+  for (const auto& seats : list_seats(state_.fleet(), start, tries)) {
+    if (leaves_enough_room(spec, seats)) return seats;
+  }
+  return std::nullopt;
+}
+
+// Or one tenant's guests, by growing, would take a third more than its quota, and shut others out.
+// No standby is given up for a guest that would be refused all the same, nor for a tenant that
+// would then have as many guests as the standby's: it could deploy in order to take them away.
+std::optional<std::vector<placement::Place>> Deployer::take_room_of_uncounted_standbys(
+    const GuestSpec& spec, const StandbyKeeper::Search& search) {
+  placement::Fleet& fleet = state_.fleet();
+  const placement::Demand demand = start_of(spec).demand;
+  std::vector<placement::Place> seats;
+  const auto find_all_places = [&] {
+    std::vector<placement::Place> places = seats = search();
+    if (seats.empty() || takes_room_for_replacements(demand, seats)) places.clear();
+    if (places.empty() || !has_raised_limits(spec)) return places;
+    fleet.put(GuestId{}, {demand, seats});
+    const auto standby = choose_learner(fleet, {GuestId{}});
+    fleet.erase(GuestId{});
+    standby ? places.push_back(*standby) : places.clear();
+    return places;
+  };
+  std::map<Tenant, size_t> guests_of{{spec.tenant, state_.find(spec.name) ? 0 : 1}};
+  for (const auto& [id, guest] : state_.guests()) ++guests_of[guest.tenant()];
+  const auto yields = [&](const Guest& guest) {
+    return is_uncounted(guest) &&
+           (guest.tenant() == spec.tenant || guests_of[guest.tenant()] > guests_of[spec.tenant]);
+  };
+  if (!standbys_.make_way({demand}, find_all_places, yields)) return std::nullopt;
+  return seats;
+}
+
+// A guest that is replaced lends its room to the search, and is deleted only if that succeeds.
+void Deployer::place(const std::string& name) {
+  const Guest* replaced = find_replaced(pending_.at(name).deployment.spec);
+  if (!replaced) return seat(name);
+  const GuestId id = replaced->id();
+  placement::Fleet& fleet = state_.fleet();
+  fleet.put(id, {});
+  seat(name);
+  if (const Guest* kept = state_.find(id)) fleet.put(id, footprint_of(*kept, fleet));
+}
+
+void Deployer::seat(const std::string& name) {
+  Pending& pending = pending_.at(name);
+  const Deployment& deployment = pending.deployment;
+  const bool may_wait = context_.loop.now() < *pending.deadline;
+  const auto inherited = check_tenancy(deployment);
+  if (!inherited) return finish(name, tl::unexpected(inherited.error()));
+  auto seats = find_seats(deployment, inherited->hosts);
+  const placement::Demand demand = start_of(deployment.spec).demand;
+  const auto search = [&] {
+    return find_seats(deployment, inherited->hosts).value_or(std::vector<placement::Place>());
+  };
+  // The operator may use up the room of standbys, like any other spare room.
+  if (!seats && deployment.by.tenant.empty() && !detector_.awaits(Role::kHost) &&
+      standbys_.make_way({demand}, search)) {
+    seats = find_seats(deployment, inherited->hosts);
+  }
+  if (!deployment.by.tenant.empty() && !detector_.awaits(Role::kHost) &&
+      !(seats && leaves_enough_room(deployment.spec, *seats))) {
+    auto others =
+        seats && deployment.on.empty() ? find_harmless_seats(deployment.spec) : std::nullopt;
+    if (!others) others = take_room_of_uncounted_standbys(deployment.spec, search);
+    if (others) seats = *others;
+  }
+  if (!seats) {
+    if (may_wait && detector_.awaits(Role::kHost)) return;
+    // No replica may be moved into room that is only lent.
+    if (may_wait && deployment.on.empty() && !state_.find(name) &&
+        defragmenter_.work_towards(deployment.spec.tenant, start_of(deployment.spec))) {
+      return;
+    }
+    return finish(name, tl::unexpected(seats.error()));
+  }
+  if (!deployment.by.tenant.empty() && takes_room_for_replacements(demand, *seats)) {
+    if (may_wait && detector_.awaits(Role::kHost)) return;
+    return finish(name, room_is_spare());
+  }
+  if (!deployment.by.tenant.empty() && has_raised_limits(deployment.spec) &&
+      lacks_room_for_standby(state_.fleet(), GuestId{}, {demand, *seats})) {
+    if (may_wait && detector_.awaits(Role::kHost)) return;
+    return finish(name, no_room_for_standby());
+  }
+  const Observation seen = state_.observe(health_);
+  if (would_strand_a_guest(seen, state_.with_forgotten_seats(), start_of(deployment.spec),
+                           *seats)) {
+    if (may_wait) return;
+    return finish(
+        name,
+        refuse(Kind::kNoRoom,
+               "cannot place {}: a guest that has lost a seat needs that room: add a host", name));
+  }
+  Assignment assignment;
+  for (const placement::Place seat : *seats) {
+    assignment.seats.push_back(state_.member_on(seen.fleet.host(seat).id));
+  }
+  const auto gateway = deployment.gateway
+                           ? deployment.gateway
+                           : choose_gateway(seen, deployment.spec.tenant, assignment.seats);
+  if (!gateway || !seen.takes_guests(*gateway)) {
+    if (may_wait && detector_.awaits(Role::kGateway)) return;
+    return finish(name, refuse(Kind::kNoRoom, "cannot place {}: {} gateway is up: start one", name,
+                               gateway ? "no such" : "no"));
+  }
+  if (!seen.takes_guests_of(*gateway, deployment.spec.tenant)) {
+    return finish(name, dedicated_to_another(*gateway));
+  }
+
+  GuestSpec spec = deployment.spec;
+  spec.born = context_.loop.wall_time();
+  spec.slip_debt = inherited->debt;
+  spec.straggler_debt = inherited->straggler_debt;
+  if (!spec.timing.deadline_is_fixed) spec.timing.deadline = tenancy_.deadlines.deadline();
+  if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));
+  assignment = state_.handed_to(*gateway, std::move(assignment));
+  tenancy_.formats.raise_now();
+  if (const Result<> fits = check_fits_format(spec, state_.format()); !fits)
+    return finish(name, refuse(Kind::kConflict, "{}", fits.error().message));
+  if (deployment.least_format > state_.format()) {
+    return finish(name,
+                  refuse(Kind::kConflict,
+                         "the {} format {}, and this cluster still uses {}: finish "
+                         "its upgrade first. `tercet status` names the nodes that it waits for",
+                         deployment.spec.origin.empty() ? "module needs" : "backup is of",
+                         number_of(deployment.least_format), number_of(state_.format())));
+  }
+  if (modules_.are_on_hosts() && pending.delivery != Pending::Delivery::kDone)
+    return deliver(pending, assignment.seat_hosts());
+  if (!modules_.are_on_hosts() && !modules_.has(spec.module))
+    return finish(name, refuse(Kind::kNotYet, "a rebuild has lowered the format: try again"));
+  if (!spec.origin.empty() && state_.format() >= Format::kThird)
+    note_text_of_token(spec, deployment.caller_token, assignment.known_tokens);
+  if (const Guest* replaced = state_.find(name)) tenancy_.stopper.remove(*replaced);
+  const Guest& guest = state_.add(std::move(spec), std::move(assignment), deployment.gateway,
+                                  !deployment.on.empty());
+  tenancy_.env_keys.on_added(guest);
+  actions_.note(deployment.by, {deployment.spec.origin.empty() ? "deploy" : "restore", name,
+                                guest.tenant(), "module " + deployment.spec.module});
+  tenancy_.shares.take(guest);
+  tenancy_.names.release(name);
+  finish(name, guest.id());
+}
+
+void Deployer::finish(const std::string& name, Outcome<GuestId> outcome) {
+  const Done<GuestId> done = std::move(pending_.extract(name).mapped().done);
+  done(std::move(outcome));
+}
+
+bool Deployer::cancel(const std::string& name, const std::optional<std::string>& tenant) {
+  const auto found = pending_.find(name);
+  if (found == pending_.end() || (tenant && *tenant != found->second.deployment.spec.tenant)) {
+    return false;
+  }
+  finish(name, refuse(Kind::kConflict, "{} was stopped before it started", name));
+  return true;
+}
+
+void Deployer::cancel_all(const Refusal& why) {
+  while (!pending_.empty()) finish(std::string(pending_.begin()->first), tl::unexpected(why));
+}
+
+void Deployer::tick() {
+  std::vector<std::string> waiting;
+  for (const auto& [name, pending] : pending_) {
+    // Asking keeps a restored state in etcd, however long its module then takes to be written.
+    modules_.has(pending.deployment.spec.origin);
+    if (pending.deadline && pending.delivery != Pending::Delivery::kUnderWay)
+      waiting.push_back(name);
+  }
+  for (const std::string& name : waiting) {
+    if (pending_.contains(name) && pending_.at(name).deadline) place(name);
+  }
+}
+
+}  // namespace tercet::controller

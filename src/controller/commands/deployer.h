@@ -1,0 +1,95 @@
+// A deployment's way to the cluster's state: check it, store its module, and find it hosts and a
+// gateway.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "common/runtime/lifetime.h"
+#include "controller/commands/env_key_keeper.h"
+#include "controller/commands/format_raiser.h"
+#include "controller/commands/stopper.h"
+#include "controller/modules/module_store.h"
+#include "controller/policy/health.h"
+#include "controller/reconcile/deadline_keeper.h"
+#include "controller/reconcile/defragmenter.h"
+#include "controller/reconcile/standby_keeper.h"
+#include "controller/recovery/kept_specs.h"
+#include "controller/state/action_log.h"
+#include "controller/state/failure_detector.h"
+#include "controller/state/held_names.h"
+#include "controller/state/slip_shares.h"
+
+namespace tercet::controller {
+
+class Deployer {
+ public:
+  // What says whether a tenant may have another guest.
+  struct Tenancy {
+    const Quotas& quotas;
+    HeldNames& names;
+    SlipShares& shares;
+    const DeadlineKeeper& deadlines;
+    const KeptSpecs& kept;
+    FormatRaiser& formats;
+    Stopper& stopper;
+    EnvKeyKeeper& env_keys;
+  };
+
+  Deployer(const cluster::Context& context, const FailureDetector& detector, ClusterState& state,
+           ModuleStore& modules, const Tenancy& tenancy, const Health& health,
+           Defragmenter& defragmenter, StandbyKeeper& standbys, ActionLog& actions);
+
+  // Done once the guest is in the cluster's state.
+  void start(Deployment deployment, Done<GuestId> done);
+  // False if no such guest, of that tenant if one is given, is on its way.
+  bool cancel(const std::string& name, const std::optional<std::string>& tenant);
+  void cancel_all(const Refusal& why);
+  void tick();
+
+ private:
+  struct Pending {
+    Deployment deployment;  // Without its module.
+    Done<GuestId> done;
+    size_t module_size = 0;
+    std::optional<RealTime> deadline;  // Set once the ModuleStore has the module.
+    uint64_t lot = 0;  // Drawn once, so that it gets the seats to which its module was delivered.
+    enum class Delivery { kDue, kUnderWay, kDone } delivery = Delivery::kDue;
+    Lifetime lifetime;
+  };
+
+  // The guest of that name, if the deployment is to take its place.
+  const Guest* find_replaced(const GuestSpec& spec) const;
+  bool is_taken(const std::string& host_name, const Guest* replaced) const;
+  Outcome<> check(const Deployment& deployment) const;
+  // What the guest would inherit, if its tenant may have it.
+  Outcome<SlipShares::Inheritance> check_tenancy(const Deployment& deployment) const;
+  // Sets `hash`, which is a part of `pending`.
+  void store(Pending& pending, SharedBytes bytes, std::string& hash, Task then);
+  void deliver(Pending& pending, std::vector<HostId> seats);
+  void place(const std::string& name);
+  void seat(const std::string& name);
+  Outcome<std::vector<placement::Place>> find_seats(const Deployment& deployment,
+                                                    const std::vector<HostId>& last_hosts);
+  bool takes_room_for_replacements(placement::Demand demand,
+                                   const std::vector<placement::Place>& seats);
+  bool leaves_enough_room(const GuestSpec& spec, const std::vector<placement::Place>& seats);
+  std::optional<std::vector<placement::Place>> find_harmless_seats(const GuestSpec& spec);
+  std::optional<std::vector<placement::Place>> take_room_of_uncounted_standbys(
+      const GuestSpec& spec, const StandbyKeeper::Search& search);
+  void finish(const std::string& name, Outcome<GuestId> outcome);
+
+  const cluster::Context& context_;
+  const FailureDetector& detector_;
+  ClusterState& state_;
+  ModuleStore& modules_;
+  const Tenancy tenancy_;
+  const Health& health_;
+  Defragmenter& defragmenter_;
+  StandbyKeeper& standbys_;
+  ActionLog& actions_;
+  std::map<std::string, Pending> pending_;
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,46 @@
+#include "controller/commands/serving_waiters.h"
+
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+
+void ServingWaiters::add(GuestId guest, Epoch epoch, Done<GuestStatus> done,
+                         Duration start_up_patience) {
+  waiters_.push_back({guest, epoch, loop_.now(), std::move(done), start_up_patience});
+}
+
+void ServingWaiters::poll() {
+  for (auto next = waiters_.begin(); next != waiters_.end();) {
+    const auto waiter = next++;
+    if (auto outcome = outcome_for(*waiter)) {
+      const Done<GuestStatus> done = std::move(waiter->done);
+      waiters_.erase(waiter);
+      done(std::move(*outcome));
+    }
+  }
+}
+
+void ServingWaiters::fail_all(const Refusal& why) {
+  for (const Waiter& waiter : std::exchange(waiters_, {})) waiter.done(tl::unexpected(why));
+}
+
+std::optional<Outcome<GuestStatus>> ServingWaiters::outcome_for(Waiter& waiter) const {
+  const RealTime now = loop_.now();
+  const Guest* guest = state_.find(waiter.guest);
+  if (!guest) return refuse(Refusal::Kind::kConflict, "it was stopped before it served");
+  const bool runs = guest->is(GuestState::kServing) || guest->is(GuestState::kHalted);
+  if (runs && !guest->report->is_restoring && !guest->assignment().fresh &&
+      guest->assignment().epoch >= waiter.epoch) {
+    waiter.serving_since = waiter.serving_since.value_or(now);
+    const bool settled =
+        guest->is(GuestState::kHalted) || guest->report->lifecycle == Lifecycle::kReady;
+    if (!settled && now - *waiter.serving_since < waiter.start_up_patience) return std::nullopt;
+    return reporter_.describe(*guest);
+  }
+  const Duration limit = guest->needs_origin() ? timings::kRestoreLimit : timings::kServeLimit;
+  if (now - waiter.began < limit) return std::nullopt;
+  return refuse(Refusal::Kind::kUnavailable,
+                "{} does not serve yet: see `tercet status`, and wait or stop it", guest->name());
+}
+
+}  // namespace tercet::controller

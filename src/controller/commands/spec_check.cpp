@@ -1,0 +1,48 @@
+#include "controller/commands/spec_check.h"
+
+#include "cluster/membership/record_checks.h"
+#include "common/base/codec.h"
+#include "common/base/format_rules.h"
+#include "controller/commands/host_name.h"
+
+namespace tercet::controller {
+namespace {
+
+// A spec is written five times in one transaction, and during an upgrade it holds three revisions.
+constexpr size_t kMaxSpecSize = 24 << 10;
+
+}  // namespace
+
+Result<> check_spec(const GuestSpec& spec) {
+  TERCET_TRY(cluster::check_name("guest", spec.name));
+  if (!spec.tenant.empty()) TERCET_TRY(cluster::check_name("tenant", spec.tenant));
+  if (!spec.host_name.empty()) TERCET_TRY(check_host_name(spec.host_name));
+  TERCET_TRY(cluster::check_runnable(spec));
+  for (const std::string& setting : spec.env) {
+    const size_t equals = setting.find('=');
+    if (equals == 0 || equals == std::string::npos || setting.find('\0') != std::string::npos) {
+      return fail("--env takes KEY=VALUE, and \"{:.40}\" is not of that form", setting);
+    }
+  }
+  if (encode(spec).size() > kMaxSpecSize) {
+    return fail("its settings take more than {} KiB: shorten --env", kMaxSpecSize >> 10);
+  }
+  return {};
+}
+
+Result<> check_fits_format(const GuestSpec& spec, Format format) {
+  if (spec.key_headers.value && !format_rules::identifies_callers(format)) {
+    return fail(
+        "--key-scope, and a change of the headers that are compared, need format {}, and this "
+        "cluster still uses {}: finish its upgrade first",
+        number_of(format_rules::identifies_callers.first), number_of(format));
+  }
+  if (spec.idempotent_origins.value.empty() || format_rules::has_idempotent_origins(format))
+    return {};
+  return fail(
+      "--idempotent-origin needs format {}, and this cluster still uses {}: finish its upgrade "
+      "first",
+      number_of(format_rules::has_idempotent_origins.first), number_of(format));
+}
+
+}  // namespace tercet::controller

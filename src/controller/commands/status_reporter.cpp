@@ -1,0 +1,173 @@
+#include "controller/commands/status_reporter.h"
+
+#include <algorithm>
+
+#include "cluster/records/keys.h"
+#include "controller/placement/spare_room.h"
+#include "controller/placement/tenant_rules.h"
+#include "controller/placement/triples.h"
+#include "controller/policy/standby_policy.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace cluster;
+
+void sort_by_name(std::vector<GuestStatus>& guests) {
+  std::ranges::sort(guests, {},
+                    [](const GuestStatus& guest) -> const std::string& { return guest.spec.name; });
+}
+
+GuestYields yields_of(const placement::Fleet& fleet, GuestId guest) {
+  const auto named = [&](const std::vector<placement::Place>& places) {
+    std::vector<HostId> hosts;
+    hosts.reserve(places.size());
+    for (const placement::Place place : places) hosts.push_back(fleet.host(place).id);
+    return hosts;
+  };
+  const placement::Yields yields = find_yields(fleet, guest);
+  return {named(yields.meets_own_on), yields.covered_by, named(yields.shares_gateway_on)};
+}
+
+GuestStatus describe_quarantined(const QuarantinedGuest& guest) {
+  return {.spec = guest.spec,
+          .reason = is_quarantined(guest.spec.name).value().message,
+          .is_quarantined = true};
+}
+
+}  // namespace
+
+GuestStatus StatusReporter::describe(const Guest& guest) const {
+  const Assignment& assignment = guest.assignment();
+  GuestStatus status{.spec = guest.record.spec,
+                     .assignment = assignment,
+                     .yields = yields_of(state_.fleet(), guest.id())};
+  const auto gateway = state_.gateways().find(assignment.gateway);
+  if (gateway != state_.gateways().end()) {
+    status.gateway_url = gateway->second.url;
+    status.gateway_admin = {gateway->second.id, gateway->second.admin};
+    status.displaced = !guest.tenant().empty() && gateway->second.tenant.empty() &&
+                       std::ranges::any_of(state_.gateways(), [&](const auto& entry) {
+                         return entry.second.tenant == guest.tenant();
+                       });
+  }
+
+  GuestReport report{.reason = fmt::format("waiting to hear from gateway {}", assignment.gateway)};
+  if (guest.is_being_stopped) {
+    report.reason = "it is being stopped";
+  } else if (health_.is_orphan(guest)) {
+    report.reason = fmt::format("gateway {} is down: start it, or another", assignment.gateway);
+  } else if (guest.report) {
+    report = *guest.report;
+  }
+  status.state = report.state;
+  status.reason = report.reason;
+  status.halt_reason = guest.halt_reason;
+  if (const std::string obstacle = seats_.obstacle(guest); !obstacle.empty()) {
+    status.reason += (status.reason.empty() ? "" : "; ") + obstacle;
+  }
+  if (guest.record.suspended) status.reason = kept_.explain_suspension(guest);
+  status.format = report.format;
+  status.key_fill_percent = report.key_fill_percent.value;
+  status.crashes = report.crashes.value;
+  status.data_fill = report.data_fill.value;
+  status.archive = report.archive.value;
+  status.counters = report.counters;
+  status.counters.rebuilds = guest.record.rebuilds;
+  if (guest.ladder && status.spec.timing.is_scheduled()) {
+    status.counters.slips = guest.ladder->slips;
+    status.slip_debt = std::max(0ns, guest.ladder->paid_at - context_.loop.now());
+    status.deadline = report.deadline == 0ns ? status.spec.timing.deadline : report.deadline;
+    status.rung = report.rung;
+    status.slowdown = report.slowdown;
+    status.slowed = context_.loop.now() < guest.ladder->slowed_until;
+  }
+  status.needs_standby = needs_standby(guest);
+  status.lacks_standby_host =
+      status.needs_standby && !assignment.extra() && !can_replace(state_.fleet(), {guest.id()});
+  status.standby = guest.standby.state;
+  status.reserve = guest.reserve.state;
+  status.snapshot_mib = report.snapshot_mib;
+  for (const Member& member : assignment.members()) {
+    if (assignment.standby && member == assignment.standby->member) continue;
+    if (assignment.reserve && member == assignment.reserve->member) continue;
+    if (member.is_vacated() || guest.has_forgotten(member.host)) continue;
+    const auto replica = std::ranges::find(report.replicas, member.host, &ReplicaReport::host);
+    status.replicas.push_back(replica == report.replicas.end() ? ReplicaReport{member.host}
+                                                               : *replica);
+    const auto host = state_.hosts().find(member.host);
+    if (host != state_.hosts().end() && status.replicas.back().state == ReplicaState::kVoting) {
+      status.voter_admins.push_back({host->second.id, host->second.admin});
+    }
+  }
+  return status;
+}
+
+Outcome<GuestStatus> StatusReporter::guest_status(const std::string& name) const {
+  if (const Guest* guest = state_.find(name)) return describe(*guest);
+  const auto quarantined = state_.quarantined().find(name);
+  if (quarantined != state_.quarantined().end()) return describe_quarantined(quarantined->second);
+  return no_such_guest(name);
+}
+
+Status StatusReporter::status_of(const Tenant& tenant) const {
+  Status status;
+  for (const Guest* guest : state_.list_guests_of(tenant))
+    status.guests.push_back(describe(*guest));
+  for (const auto& [name, guest] : state_.quarantined()) {
+    if (guest.spec.tenant == tenant) status.guests.push_back(describe_quarantined(guest));
+  }
+  sort_by_name(status.guests);
+  return status;
+}
+
+bool StatusReporter::is_up(Role role, const std::string& id) const {
+  return detector_.status_of(role, id).liveness == Liveness::kUp;
+}
+
+Status StatusReporter::status(const ControllerRecord& self) const {
+  Status status{.quotas = shares_.status(),
+                .etcd_silence = chain_.silence(),
+                .format = state_.format(),
+                .damaged_records = damaged_.all()};
+  std::map<GatewayId, uint32_t> owned;
+  status.guests.reserve(state_.guests().size());
+  for (const auto& [name, id] : state_.names()) {
+    const Guest& guest = *state_.find(id);
+    status.guests.push_back(describe(guest));
+    const std::vector<placement::Place>& seats = state_.fleet().footprint(id).seats;
+    status.guests_sharing_a_zone += count_zones(state_.fleet(), seats) < seats.size();
+    ++owned[guest.assignment().gateway];
+  }
+  const placement::SpareRoom spare = measure_spare_room(state_.fleet());
+  status.guests_without_spare = spare.guests_without_spare;
+  status.spare_machines = spare.machines;
+  status.spare_zones = spare.zones;
+  status.zones = state_.fleet().zones();
+  for (const auto& [name, guest] : state_.quarantined()) {
+    status.guests.push_back(describe_quarantined(guest));
+    status.damaged_records.push_back(
+        {keys::kGuests + name, guest.damage, fmt::format("run `tercet rebuild {}`", name)});
+  }
+  if (!state_.quarantined().empty()) sort_by_name(status.guests);
+
+  for (const auto& [id, record] : state_.hosts()) {
+    const bool works = health_.is_up(id) && !health_.has_hung_disk(id);
+    status.hosts.push_back({record, works, state_.is_draining(id),
+                            static_cast<uint32_t>(state_.guests_on(id).size()), kept_.on(id)});
+  }
+  for (const auto& [id, record] : state_.gateways()) {
+    status.gateways.push_back({record, is_up(Role::kGateway, id.value), owned[id]});
+  }
+  // Not from the mirror, which may not yet show the record that its election wrote.
+  status.controllers.push_back({self, true, true});
+  for (const Store::Item& item : mirror_.under(keys::kControllers)) {
+    if (const auto record = context_.read<ControllerRecord>(item).if_sound();
+        record && record->id != self.id) {
+      status.controllers.push_back({*record, is_up(Role::kController, record->id), false});
+    }
+  }
+  return status;
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,78 @@
+// Stops guests, and deletes none that may still serve.
+//
+// A guest serves on without etcd and the controllers. If a gateway and two seats are cut off when
+// their guest is stopped, they go on confirming payments, beside any successor of the same name.
+// To delete the guest when the cut heals would lose those.
+//
+// So a stop first *fences* the guest: it begins an epoch that no gateway process owns. The guest is
+// deleted, and its name given up, only when heartbeats show that no earlier epoch can confirm
+// anything more. If they do not show that in time, the guest gets its gateway back, and the stop is
+// refused. Only this leader knows of a stop that is under way. To the next, the guest has merely
+// lost its gateway.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "common/runtime/lifetime.h"
+#include "controller/reconcile/gateway_reconciler.h"
+#include "controller/state/action_log.h"
+#include "controller/state/held_names.h"
+#include "controller/state/slip_shares.h"
+
+namespace tercet::controller {
+
+class Stopper {
+ public:
+  struct Parts {
+    const FailureDetector& detector;
+    CommitChain& chain;
+    ClusterState& state;
+    GatewayReconciler& gateways;
+    HeldNames& names;
+    SlipShares& shares;
+    ActionLog& actions;
+  };
+
+  Stopper(const cluster::Context& context, const Parts& parts) : context_(context), parts_(parts) {}
+
+  // Done once etcd no longer lists the guest.
+  void start(const Guest& guest, Done<> done, const Actor& by);
+  // With no fence, so only for a guest that can confirm nothing.
+  void remove(const Guest& guest);
+  void tick();
+  // Gives each guest its gateway back.
+  void withdraw_all(const Refusal& why);
+  // For the end of the term.
+  void fail_all(const Refusal& why);
+
+ private:
+  struct Stop {
+    Done<> done;
+    Actor by;
+    // Its gateway had recovered it, and so had shut every earlier one out.
+    bool had_one_gateway = false;
+    std::optional<Store::Revision> fence;     // Once that is committed,
+    RealTime fenced_at;                       // and when.
+    std::optional<RealTime> seats_refuse_at;  // Once enough of them have heard.
+    // A node may still give a revision of an etcd that has been replaced by an older copy.
+    std::map<std::pair<Role, std::string>, Store::Revision> followed_before;
+  };
+
+  // Those of `ids` that are registered, and have not followed etcd past the fence.
+  std::vector<std::string> unheard(Role role, std::vector<std::string> ids, const Stop& stop) const;
+  std::vector<std::string> unheard_gateways(const Guest& guest, const Stop& stop) const;
+  std::vector<std::string> unheard_seats(const Guest& guest, const Stop& stop) const;
+  void note_seats(const Guest& guest, Stop& stop) const;
+  bool is_fenced(const Guest& guest, const Stop& stop) const;
+  Refusal explain(const Guest& guest, const Stop& stop) const;
+  void finish(const Guest& guest, Done<> done, const Actor& by);
+  void withdraw(GuestId id, const Refusal& why);
+
+  const cluster::Context& context_;
+  const Parts parts_;
+  std::map<GuestId, Stop> stops_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,300 @@
+#include "controller/modules/module_courier.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "common/base/check.h"
+#include "common/runtime/offload.h"
+#include "controller/policy/timings.h"
+#include "controller/state/fair_share.h"
+
+namespace tercet::controller {
+namespace {
+
+using cluster::ModuleOrder;
+using cluster::ModuleReport;
+
+constexpr uint64_t kMaxUploadBytes = 1536 << 20;
+static_assert(is_fair_share(kMaxExportedState + kMaxModuleSize, kMaxExportedState + kMaxModuleSize,
+                            kMaxUploadBytes),
+              "an idle leader must take the largest backup");
+
+constexpr size_t kMaxHoldersNamed = 6;
+constexpr Duration kStoreReminderGap = 500ms;
+// A delivery may take this long, and a second more for each so many bytes of its uploads.
+constexpr Duration kDeliveryLimit = 10s;
+constexpr size_t kSlowestDeliveryRate = 2 << 20;
+constexpr Duration kTransitSweepGap = 1s;
+constexpr Duration kHolderMemory = 5s;
+
+}  // namespace
+
+bool ModuleCourier::Transit::is_asked_for() const {
+  return !std::ranges::all_of(askers, &std::weak_ptr<char>::expired);
+}
+
+ModuleCourier::ModuleCourier(const cluster::Context& context, FailureDetector& detector,
+                             const ClusterState& state, IsInEtcd is_in_etcd)
+    : context_(context),
+      detector_(detector),
+      state_(state),
+      is_in_etcd_(std::move(is_in_etcd)),
+      server_(
+          context.loop,
+          [this](const std::string& hash, uint64_t offset, size_t size, const auto& done) {
+            const auto found = transits_.find(hash);
+            if (found == transits_.end() || !found->second.upload) return done({});
+            const ByteView whole = found->second.upload->view();
+            done(Bytes(whole.substr(std::min<uint64_t>(offset, whole.size()), size)));
+          },
+          [this](const HostId& host, const cluster::ModuleRequest& request) {
+            return may_have(host, request.module);
+          }) {}
+
+// Uploads.
+
+Outcome<> ModuleCourier::hold(const std::string& tenant, const cluster::PackedModule& packed,
+                              const Lifetime& asker) {
+  Transit& transit = transits_[packed.hash];
+  if (!transit.upload) {
+    uint64_t own = packed.stored.size(), all = own;
+    for (const auto& [hash, other] : transits_) {
+      if (!other.upload) continue;
+      all += other.upload->size();
+      if (other.tenant == tenant) own += other.upload->size();
+    }
+    if (!is_fair_share(own, all, kMaxUploadBytes)) {
+      return refuse(Refusal::Kind::kNotYet,
+                    "too many modules and restored states are on their way to hosts: try again "
+                    "shortly");
+    }
+    transit.upload = packed.stored;
+    transit.tenant = tenant;
+  }
+  transit.askers.push_back(asker.observe());
+  transit.asked_at = context_.loop.now();
+  return {};
+}
+
+bool ModuleCourier::is_awaited(const std::string& hash) const {
+  return std::ranges::any_of(state_.guests_naming(hash), [&](GuestId id) {
+    const Guest& guest = *state_.find(id);
+    const GuestSpec& spec = guest.record.spec;
+    return guest.assignment().fresh || (spec.origin == hash && guest.needs_origin()) ||
+           (spec.upgrade && spec.upgrade->to.module == hash);
+  });
+}
+
+void ModuleCourier::sweep() {
+  const RealTime now = context_.loop.now();
+  next_sweep_ = now + kTransitSweepGap;
+  for (auto next = transits_.begin(); next != transits_.end();) {
+    const auto at = next++;
+    auto& [hash, transit] = *at;
+    std::erase_if(transit.askers, [](const auto& asker) { return asker.expired(); });
+    std::erase_if(transit.holders,
+                  [&](const auto& holder) { return now - holder.second > kHolderMemory; });
+    if (transit.is_asked_for()) {
+      transit.asked_at = now;
+      continue;
+    }
+    if (transit.upload &&
+        (now - transit.asked_at > timings::kModuleRetention || !is_awaited(hash))) {
+      free_off_loop(context_.loop,
+                    std::make_shared<SharedBytes>(*std::exchange(transit.upload, std::nullopt)));
+    }
+    if (!transit.upload && transit.holders.empty() && now >= transit.kept_until)
+      transits_.erase(at);
+  }
+}
+
+// Deliveries.
+
+void ModuleCourier::deliver(Order order, const Lifetime& asker, Done<> done) {
+  std::ranges::sort(order.hosts);
+  order.hosts.erase(std::unique(order.hosts.begin(), order.hosts.end()), order.hosts.end());
+  TERCET_CHECK(!order.modules.empty() && order.needed > 0 && order.needed <= order.hosts.size());
+  Delivery& delivery = deliveries_.emplace_back(Delivery{std::move(order),
+                                                         {},
+                                                         asker.observe(),
+                                                         std::move(done),
+                                                         context_.loop.now() + kDeliveryLimit});
+  for (const std::string& hash : delivery.order.modules) {
+    Transit& transit = transits_[hash];
+    transit.askers.push_back(asker.observe());
+    if (transit.upload)
+      delivery.deadline += 1s * static_cast<int64_t>(transit.upload->size() / kSlowestDeliveryRate);
+    for (const HostId& host : delivery.order.hosts) delivery.missing[host].insert(hash);
+  }
+  if (!has_ended(delivery)) remind(delivery);
+}
+
+void ModuleCourier::remind(Delivery& delivery) {
+  delivery.next_reminder = context_.loop.now() + kStoreReminderGap;
+  for (const auto& [host, modules] : delivery.missing) {
+    for (const std::string& hash : modules) send(host, hash, ModuleOrder::Store{});
+  }
+}
+
+void ModuleCourier::on_stored(const HostId& from, const std::string& hash) {
+  const RealTime now = context_.loop.now();
+  for (Delivery& delivery : deliveries_) {
+    const auto found = delivery.missing.find(from);
+    if (found == delivery.missing.end() || found->second.erase(hash) == 0) continue;
+    transits_[hash].holders[from] = now;
+    if (found->second.empty()) delivery.missing.erase(found);
+    if (delivery.count_stored() >= delivery.order.needed)
+      delivery.deadline = std::min(delivery.deadline, now + delivery.order.patience_for_rest);
+  }
+  finish_deliveries();
+}
+
+bool ModuleCourier::has_ended(const Delivery& delivery) const {
+  const size_t awaited = std::ranges::count_if(
+      delivery.missing, [this](const auto& entry) { return is_up(entry.first); });
+  return delivery.asker.expired() || context_.loop.now() >= delivery.deadline || awaited == 0 ||
+         delivery.count_stored() + awaited < delivery.order.needed;
+}
+
+void ModuleCourier::finish_deliveries() {
+  std::list<Delivery> ended;
+  for (auto next = deliveries_.begin(); next != deliveries_.end();) {
+    if (const auto at = next++; has_ended(*at)) ended.splice(ended.end(), deliveries_, at);
+  }
+  for (const Delivery& delivery : ended) {
+    if (delivery.asker.expired()) continue;
+    if (delivery.count_stored() >= delivery.order.needed) {
+      delivery.done({});
+      continue;
+    }
+    std::vector<HostId> failed;
+    for (const auto& [host, modules] : delivery.missing) failed.push_back(host);
+    delivery.done(refuse(Refusal::Kind::kNotYet,
+                         "{} did not store the module, so nothing has changed: see `tercet "
+                         "status`, and try again",
+                         fmt::join(failed, " and ")));
+  }
+}
+
+void ModuleCourier::tick() {
+  const RealTime now = context_.loop.now();
+  finish_deliveries();
+  for (Delivery& delivery : deliveries_) {
+    if (now >= delivery.next_reminder) remind(delivery);
+  }
+  if (now >= next_sweep_) sweep();
+}
+
+// Hosts' questions.
+
+void ModuleCourier::on_report(const HostId& from, const ModuleReport& report) {
+  switch (report.state) {
+    case ModuleReport::State::kWanted:
+      return on_wanted(from, report.module);
+    case ModuleReport::State::kStored:
+      return on_stored(from, report.module);
+    case ModuleReport::State::kUnused:
+      return on_unused(from, report.module);
+  }
+}
+
+std::vector<const Guest*> ModuleCourier::users_on(const HostId& host,
+                                                  const std::string& hash) const {
+  std::vector<const Guest*> users;
+  for (const GuestId id : state_.guests_on(host)) {
+    if (state_.guests_naming(hash).contains(id)) users.push_back(state_.find(id));
+  }
+  return users;
+}
+
+bool ModuleCourier::may_have(const HostId& host, const std::string& hash) const {
+  const auto is_told_to_store = [&](const Delivery& delivery) {
+    const auto found = delivery.missing.find(host);
+    return found != delivery.missing.end() && found->second.contains(hash);
+  };
+  return !users_on(host, hash).empty() || std::ranges::any_of(deliveries_, is_told_to_store);
+}
+
+// Replicas that vote come first, and count even if the leader does not hear their hosts. A gateway
+// sees a host die sooner, and may reach one that is cut off from the controllers.
+std::vector<HostId> ModuleCourier::find_holders(const HostId& asker,
+                                                const std::string& hash) const {
+  std::vector<HostId> holders;
+  const auto add = [&](const HostId& host, bool even_if_unheard = false) {
+    if (holders.size() < kMaxHoldersNamed && host != asker &&
+        (even_if_unheard ? state_.hosts().contains(host) : is_up(host)) &&
+        std::ranges::count(holders, host) == 0) {
+      holders.push_back(host);
+    }
+  };
+  const std::vector<const Guest*> own = users_on(asker, hash);
+  for (const Guest* guest : own) {
+    for (const auto& [host, replica] : guest->replicas) {
+      if (replica.state == ReplicaState::kVoting || replica.state == ReplicaState::kSlow)
+        add(host, /*even_if_unheard=*/true);
+    }
+  }
+  if (const auto found = transits_.find(hash); found != transits_.end()) {
+    for (const auto& [host, heard_at] : found->second.holders) add(host);
+  }
+  for (const Guest* guest : own) {
+    for (const Member& member : guest->assignment().members()) add(member.host);
+  }
+  for (const GuestId id : state_.guests_naming(hash)) {
+    if (holders.size() == kMaxHoldersNamed) break;
+    for (const Member& seat : state_.find(id)->assignment().seats) add(seat.host);
+  }
+  // No gateway may have reported lately.
+  for (const Guest* guest : own) {
+    for (const Member& seat : guest->assignment().seats) add(seat.host, /*even_if_unheard=*/true);
+  }
+  return holders;
+}
+
+void ModuleCourier::on_wanted(const HostId& from, const std::string& hash) {
+  if (!may_have(from, hash)) return;
+  ModuleOrder::FetchFrom answer;
+  const auto transit = transits_.find(hash);
+  if (transit != transits_.end() && transit->second.upload)
+    answer.sources.push_back({Role::kController});
+  for (const HostId& holder : find_holders(from, hash)) {
+    send(holder, hash, ModuleOrder::GiveTo{from});
+    answer.sources.push_back(cluster::ModuleSource::of(state_.member_on(holder)));
+  }
+  if (is_in_etcd_(hash)) answer.sources.push_back({Role::kEtcd});
+  send(from, hash, std::move(answer));
+}
+
+// The host may have a replica that it has yet to hear of. Nobody can be sure which modules a
+// quarantined guest uses.
+void ModuleCourier::on_unused(const HostId& from, const std::string& hash) {
+  const RealTime now = context_.loop.now();
+  const auto has_as_origin = [&](const Guest* guest) { return guest->record.spec.origin == hash; };
+  const std::vector<const Guest*> own = users_on(from, hash);
+  const auto found = transits_.find(hash);
+  const bool is_in_transit =
+      found != transits_.end() &&
+      (found->second.is_asked_for() || (now < found->second.kept_until && !own.empty()));
+  const bool awaited = is_awaited(hash);
+  if (!is_in_transit && !awaited && std::ranges::all_of(own, has_as_origin) &&
+      state_.quarantined().empty()) {
+    return send(from, hash, ModuleOrder::Drop{});
+  }
+  if (!is_in_transit && !awaited) return;
+  Transit& transit = transits_[hash];
+  transit.holders[from] = now;
+  if (awaited && std::ranges::any_of(own, has_as_origin))
+    transit.kept_until = now + timings::kModuleRetention;
+}
+
+bool ModuleCourier::is_up(const HostId& host) const {
+  return state_.hosts().contains(host) &&
+         detector_.status_of(Role::kHost, host.value).liveness != Liveness::kDown;
+}
+
+void ModuleCourier::send(const HostId& to, const std::string& hash, ModuleOrder::Action action) {
+  detector_.send(Role::kHost, to.value, ModuleOrder{hash, std::move(action)});
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,110 @@
+#include "controller/reconcile/defragmenter.h"
+
+#include <algorithm>
+
+#include "common/base/probe.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+
+bool Defragmenter::work_towards(const Tenant& tenant, const placement::Goal& goal) {
+  if (plans_.contains(tenant)) return true;
+  const std::vector<placement::Move> moves = placement::make_room(
+      state_.fleet(), goal, [this](GuestId id) { return is_movable(id); }, ++searches_);
+  Plan plan{
+      {moves.begin(), moves.end()}, context_.loop.now() + timings::kRoomLimit, "to make room"};
+  if (!advance(plan)) return false;
+  plans_.emplace(tenant, std::move(plan));
+  return true;
+}
+
+void Defragmenter::ask(const Tenant& tenant, const placement::Replacement& replacement) {
+  if (!plans_.contains(tenant)) asked_.try_emplace(tenant, replacement);
+}
+
+void Defragmenter::tick() {
+  for (auto plan = plans_.begin(); plan != plans_.end();) {
+    plan = advance(plan->second) ? std::next(plan) : plans_.erase(plan);
+  }
+  if (!asked_.empty() && context_.loop.now() >= next_turn_at_) serve_next_in_turn();
+  asked_.clear();
+  separate_tenants();
+}
+
+void Defragmenter::serve_next_in_turn() {
+  auto next = asked_.upper_bound(last_served_);
+  if (next == asked_.end()) next = asked_.begin();
+  const auto& [tenant, replacement] = *next;
+  last_served_ = tenant;
+  next_turn_at_ = context_.loop.now() + timings::kRoomSearchGap;
+  const Guest* guest = state_.find(replacement.guest);
+  if (guest && !guest->assignment().learner) work_towards(tenant, replacement);
+}
+
+void Defragmenter::separate_tenants() {
+  if (advance(separation_)) return;
+  separation_.moves.clear();
+  const RealTime now = context_.loop.now();
+  if (now < next_separation_at_ || !health_.is_calm()) return;
+  next_separation_at_ = now + timings::kSeparationGap;
+  const auto move =
+      separator_.next_move(state_.fleet(), std::bind_front(&Defragmenter::may_separate, this));
+  if (!move) return;
+  const placement::Replacement seat{move->guest, move->from};
+  const bool is_for_a_zone = count_zone_sharers(state_.fleet(), seat, move->to) <
+                             count_zone_sharers(state_.fleet(), seat, move->from);
+  if (!is_for_a_zone) TERCET_PROBE("controller: separated tenants");
+  separation_ = {{*move},
+                 now + timings::kRoomLimit,
+                 is_for_a_zone ? "to use another zone" : "to keep tenants apart"};
+  advance(separation_);
+}
+
+// An operator who names hosts may well mean guests to meet there, as for a measurement.
+bool Defragmenter::may_separate(const placement::Move& move) const {
+  const auto was_put_there = [this](GuestId id) {
+    return state_.find(id)->is_where_the_operator_put_it();
+  };
+  const bool shares_a_zone =
+      count_zone_sharers(state_.fleet(), {move.guest, move.from}, move.from) > 0;
+  return is_movable(move.guest) &&
+         (shares_a_zone
+              ? !was_put_there(move.guest) || state_.fleet().zones_present() >= kSeats
+              : std::ranges::none_of(state_.fleet().host(move.from).guests, was_put_there)) &&
+         health_.suspicion(move.to, state_.find(move.guest)->tenant(), context_.loop.now()) ==
+             Health::Suspicion::kNone;
+}
+
+bool Defragmenter::is_movable(GuestId id) const {
+  const Guest& guest = *state_.find(id);
+  const auto votes = [](const auto& entry) { return entry.second.state == ReplicaState::kVoting; };
+  return guest.is(GuestState::kServing) && !guest.assignment().learner &&
+         guest.record.assignment.forgotten.empty() && std::ranges::all_of(guest.replicas, votes) &&
+         !health_.is_restless(guest);
+}
+
+// Only starts each move. Once a learner is there, the seat reconciler sees the swap through.
+bool Defragmenter::advance(Plan& plan) {
+  const placement::Fleet& fleet = state_.fleet();
+  for (; !plan.moves.empty(); plan.moves.pop_front()) {
+    const placement::Move move = plan.moves.front();
+    const Guest* guest = state_.find(move.guest);
+    if (!guest || context_.loop.now() > plan.deadline) return false;
+    const placement::Footprint& footprint = fleet.footprint(move.guest);
+    const HostId& to = fleet.host(move.to).id;
+    // It may be a guest that no new replica can catch up with.
+    if (footprint.learner == move.to) return guest->replica_on(to).state != ReplicaState::kStalled;
+    if (std::ranges::count(footprint.seats, move.from) == 0) continue;
+    if (!is_movable(move.guest) || !can_be_learner(fleet, {move.guest, move.from}, move.to)) break;
+
+    Assignment assignment = guest->assignment();
+    assignment.learner = {state_.member_on(to), fleet.host(move.from).id};
+    context_.log(fmt::format("{}: moving a replica from {} to {}, {}", guest->name(),
+                             fleet.host(move.from).id, to, plan.purpose));
+    state_.reassign(move.guest, std::move(assignment));
+    return true;
+  }
+  return false;
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,59 @@
+// What the leader does about the replicas that hosts keep without serving them. They are the sign
+// that etcd has been restored from an old copy: see common/model/replica_config.h.
+//
+// If only a guest's epoch is out of date, it gets a higher one and serves on. If its seats have
+// moved since, it is suspended, for those that etcd names may lack acknowledged inputs. What
+// controllers remember shows that too: see LineageMemory.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "controller/state/cluster_state.h"
+#include "controller/state/lineage_memory.h"
+
+namespace tercet::controller {
+
+class KeptReplicas {
+ public:
+  KeptReplicas(const cluster::Context& context, const cluster::Mirror& mirror, ClusterState& state,
+               const LineageMemory& memory);
+
+  void tick();
+
+  std::vector<KeptReplica> on(const HostId& host) const;
+  // For the operator: why a suspended guest does not serve, and what to do.
+  std::string explain_suspension(const Guest& guest) const;
+  // In any lineage of it that is kept or remembered.
+  uint64_t most_forced_recoveries(GuestId guest) const;
+  // Has it deleted wherever it is kept and etcd does not place it.
+  Outcome<> discard(GuestId guest);
+
+ private:
+  using ByHost = std::map<HostId, KeptReplica>;
+
+  void read_reports();
+  void read_memories();
+  static std::vector<std::string> who_is_ahead(const Guest& guest,
+                                               const std::map<GuestId, ByHost>& witnesses);
+  void review(const Guest& guest, const ByHost& kept);
+
+  const cluster::Context& context_;
+  const cluster::Mirror& mirror_;
+  ClusterState& state_;
+  std::map<std::string, Store::Revision> read_;  // The reports that `kept_` was made from.
+  std::map<GuestId, ByHost> kept_;               // Only those that bear the seal.
+  // By the controller's name in place of a host's, and with nothing but the lineage.
+  std::map<GuestId, ByHost> remembered_;
+  std::map<std::string, Store::Revision> memories_read_;
+  std::map<std::string, Store::Revision> damaged_memories_;
+  bool has_damaged_report_ = false;
+  // Each has had an epoch for keeping a replica under the present one. An honest host needs no
+  // second.
+  std::set<std::pair<GuestId, HostId>> obliged_;
+  std::set<HostId> vouched_;
+};
+
+}  // namespace tercet::controller

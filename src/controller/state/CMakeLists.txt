@@ -1,0 +1,1 @@
+tercet_library(tercet::cluster::archive tercet::cluster::membership tercet::controller::policy)

@@ -1,0 +1,134 @@
+#include "controller/state/archiver_sets.h"
+
+#include "cluster/records/keys.h"
+#include "common/base/format_rules.h"
+
+namespace tercet::controller {
+namespace {
+
+constexpr Duration kArchiverLookPeriod = 500ms;
+constexpr Duration kArchiverHealthPatience = 2s;
+// A guest that runs already has its calls held until its archivers have fetched a snapshot.
+constexpr size_t kArchivedPerLook = 4;
+
+}  // namespace
+
+std::vector<ArchiverAddress> ArchiverSets::Set::for_assignment() const {
+  std::vector<ArchiverAddress> all = members;
+  all.resize(size, {.id = "(missing)"});
+  return all;
+}
+
+ArchiverSets::ArchiverSets(const cluster::Context& context, const cluster::Mirror& mirror,
+                           ClusterState& state)
+    : context_(context), mirror_(mirror), state_(state) {
+  state.on_new_guest([this](GuestSpec& spec, Assignment& assignment) {
+    if (!format_rules::has_archive(assignment.format)) return;
+    const std::map<std::string, Set> known = sets();
+    const auto* set = set_for(known, spec, assignment);
+    if (!set) return;
+    assignment.archivers = set->second.for_assignment();
+    if (assignment.fresh) spec.archive.value.set = set->first;
+  });
+}
+
+std::vector<cluster::ArchiverRecord> ArchiverSets::records() const {
+  std::vector<cluster::ArchiverRecord> records;
+  for (const Store::Item& item : mirror_.under(cluster::keys::kArchivers)) {
+    if (auto record = cluster::parse_record<cluster::ArchiverRecord>(item.value.value_or("")))
+      records.push_back(std::move(*record));
+  }
+  return records;
+}
+
+std::map<std::string, ArchiverSets::Set> ArchiverSets::sets() const {
+  std::map<std::string, Set> sets;
+  for (const cluster::ArchiverRecord& record : records()) {
+    Set& set = sets[record.set];
+    set.size = std::max<size_t>(set.size, record.set_size);
+    set.tenant = std::max(set.tenant, record.tenant);
+    set.members.push_back({record.id, record.address});
+  }
+  return sets;
+}
+
+std::vector<ArchiverAddress> ArchiverSets::all() const {
+  std::vector<ArchiverAddress> all;
+  for (const cluster::ArchiverRecord& record : records())
+    all.push_back({record.id, record.address});
+  return all;
+}
+
+std::vector<ArchiverStatus> ArchiverSets::status() const {
+  std::vector<ArchiverStatus> status;
+  for (const cluster::ArchiverRecord& record : records()) {
+    const auto health = health_.find(record.id);
+    status.push_back(health == health_.end() ? ArchiverStatus{record}
+                                             : ArchiverStatus{record, true, health->second.guests,
+                                                              health->second.bytes});
+  }
+  return status;
+}
+
+const std::pair<const std::string, ArchiverSets::Set>* ArchiverSets::set_for(
+    const std::map<std::string, Set>& sets, const GuestSpec& spec, const Assignment& assignment) {
+  const std::string& named = spec.archive.value.set;
+  const auto may_have = [&](const std::string& name, const Set& set) {
+    if (!named.empty()) return name == named;
+    if (assignment.archivers.empty()) return set.tenant.empty() || set.tenant == spec.tenant;
+    return std::ranges::find_first_of(set.members, assignment.archivers, {}, &ArchiverAddress::id,
+                                      &ArchiverAddress::id) != set.members.end();
+  };
+  // A tenant's own set comes first. Rendezvous hashing spreads the rest.
+  const auto rank = [&](const auto& set) {
+    return std::pair(!set.second.tenant.empty(), checksum(encode(set.first, spec.id)));
+  };
+  const std::pair<const std::string, Set>* best = nullptr;
+  for (const auto& set : sets) {
+    const auto& [name, each] = set;
+    const bool has_one = !named.empty() || !assignment.archivers.empty();
+    const bool is_usable =
+        has_one ? each.members.size() <= each.size : each.members.size() == each.size;
+    if (!is_usable || !may_have(name, each)) continue;
+    if (!best || rank(set) > rank(*best)) best = &set;
+  }
+  return best;
+}
+
+bool ArchiverSets::can_archive(const GuestSpec& new_guest) const {
+  return format_rules::has_archive(state_.format()) && set_for(sets(), new_guest, {}) != nullptr;
+}
+
+void ArchiverSets::tick() {
+  if (context_.loop.now() < next_look_) return;
+  const std::map<std::string, Set> known = sets();
+  if (known.empty()) return;
+  next_look_ = context_.loop.now() + kArchiverLookPeriod;
+
+  if (!health_poll_) {
+    health_poll_ =
+        archive::ArchiverPoll::ask(context_.loop, context_.network, all(), archive::AskHealth{},
+                                   kArchiverHealthPatience, [this](const auto& answers) {
+                                     health_.clear();
+                                     for (const auto& [archiver, health] : answers)
+                                       health_[archiver.id] = health;
+                                     health_poll_.reset();
+                                   });
+  }
+
+  std::vector<std::pair<GuestId, Assignment>> changes;
+  size_t newly_archived = 0;
+  for (const auto& [id, guest] : state_.guests()) {
+    const Assignment& assignment = guest.assignment();
+    const auto* set = set_for(known, guest.record.spec, assignment);
+    if (!set || set->second.for_assignment() == assignment.archivers || guest.is_being_stopped ||
+        !format_rules::has_archive(assignment.format) ||
+        (assignment.archivers.empty() && ++newly_archived > kArchivedPerLook)) {
+      continue;
+    }
+    changes.emplace_back(id, assignment).second.archivers = set->second.for_assignment();
+  }
+  for (auto& [id, assignment] : changes) state_.reassign(id, std::move(assignment));
+}
+
+}  // namespace tercet::controller

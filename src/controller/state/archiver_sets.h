@@ -1,0 +1,48 @@
+// The leader's picture of the archivers. It gives each guest one set of them, for good.
+
+#pragma once
+
+#include <set>
+
+#include "cluster/archive/archiver_poll.h"
+#include "controller/state/cluster_state.h"
+
+namespace tercet::controller {
+
+class ArchiverSets {
+ public:
+  struct Set {
+    size_t size = 0;  // That its members say it has.
+    std::string tenant;
+    std::vector<ArchiverAddress> members;  // Those that have registered.
+
+    // With an empty address for each of the others, which count towards the size of a quorum.
+    std::vector<ArchiverAddress> for_assignment() const;
+  };
+
+  ArchiverSets(const cluster::Context& context, const cluster::Mirror& mirror, ClusterState& state);
+
+  void tick();
+
+  // By name.
+  std::map<std::string, Set> sets() const;
+  std::vector<ArchiverAddress> all() const;
+  std::vector<ArchiverStatus> status() const;
+  bool can_archive(const GuestSpec& new_guest) const;
+
+ private:
+  std::vector<cluster::ArchiverRecord> records() const;
+  // The set that the guest has or is to have. A guest is first given one only if that is complete.
+  static const std::pair<const std::string, Set>* set_for(const std::map<std::string, Set>& sets,
+                                                          const GuestSpec& spec,
+                                                          const Assignment& assignment);
+
+  const cluster::Context& context_;
+  const cluster::Mirror& mirror_;
+  ClusterState& state_;
+  RealTime next_look_;
+  std::unique_ptr<archive::ArchiverPoll> health_poll_;
+  std::map<std::string, archive::AskHealth::Answer> health_;  // Of those that answered last time.
+};
+
+}  // namespace tercet::controller

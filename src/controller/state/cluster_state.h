@@ -1,0 +1,161 @@
+// The leader's picture of the cluster: what etcd holds, plus what is on its way there.
+//
+// Every change to a guest goes through here, so that its record, its hosts' replica configs and the
+// placement's books change together.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "cluster/membership/mirror.h"
+#include "controller/placement/reserves.h"
+#include "controller/policy/observation.h"
+#include "controller/state/commit_chain.h"
+
+namespace tercet::controller {
+
+// A guest whose record in etcd is damaged: see Quarantine.
+struct QuarantinedGuest {
+  // As far as it is known. With nothing but a name, the guest is the operator's, and is protected.
+  GuestSpec spec;
+  std::string damage;
+  std::set<HostId> hosts;               // Those for which etcd has a replica config.
+  std::optional<ReplicaConfig> config;  // The newest of those that is sound.
+};
+
+class ClusterState {
+ public:
+  // `mirror` must hold all that earlier leaders wrote.
+  ClusterState(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain);
+
+  // As of now. It refers to this object, and so shows later changes too.
+  Observation observe(const Health& health) const;
+
+  const std::map<GuestId, Guest>& guests() const { return guests_; }
+  const std::map<std::string, GuestId>& names() const { return names_; }
+  size_t guests_of(const Tenant& tenant) const;
+  std::vector<const Guest*> list_guests_of(const Tenant& tenant) const;
+  const std::set<GuestId>& with_forgotten_seats() const { return with_forgotten_seats_; }
+  const Guest* find(GuestId id) const;
+  const Guest* find(const std::string& name) const;
+  // By name. None of these is among guests().
+  const std::map<std::string, QuarantinedGuest>& quarantined() const { return quarantined_; }
+  // Takes up a guest that it does not have, as etcd has it: sound, damaged or absent.
+  void load(const cluster::Mirror& mirror, const std::string& name);
+  // Reserves its name and its hosts, in place of any that it had.
+  void quarantine(QuarantinedGuest guest);
+  void end_quarantine(const std::string& name);
+  // Its record and its spec, unchanged.
+  void write_again(GuestId id);
+  // A restored guest's origin counts as a module, for as long as a replica may start from it.
+  bool uses_module(const std::string& hash) const;
+  // Those whose specs have it as a module, or as an origin whether or not that is still needed.
+  const std::set<GuestId>& guests_naming(const std::string& hash) const;
+
+  const Guest& add(GuestSpec spec, Assignment assignment, std::optional<GatewayId> chosen_gateway,
+                   bool chosen_hosts);
+  // A guest that an earlier etcd knew, or that is quarantined.
+  void revive(cluster::GuestRecord record);
+  // `amend` is given each guest that those two are about to list.
+  void on_new_guest(std::function<void(GuestSpec&, Assignment&)> amend) {
+    amend_new_guest_ = std::move(amend);
+  }
+  // True if that is the key of the guest's environment, and it lacked it.
+  bool take_env_key(GuestId id, ByteView key);
+  void choose_gateway(GuestId id, const GatewayId& gateway);
+  // Gives `assignment` the next version. A learner takes the place of any standby, and if it is on
+  // the same host as that or the reserve it keeps that replica. With neither a learner nor a
+  // standby, the reserve becomes the standby.
+  void reassign(GuestId id, Assignment assignment);
+  // Only if it is of the guest's present epoch, and from the gateway that has that.
+  void note_saved(uint64_t gateway_incarnation, GuestId id, const SavedMark& saved);
+  void hand_over(GuestId id, const GatewayId& gateway, const Takeover& takeover);
+  // For a record whose spec has changed. Hosts and the gateway are told. `token` is the text of a
+  // callers' token that came with the change.
+  void revise(cluster::GuestRecord record, Assignment assignment, ByteView token = {});
+  // Records the one that its gateway reports, and makes the prints that have waited for that.
+  void note_key_seed(GuestId id);
+  // Empties the guest's queue of callers' tokens, if its gateway reports that the log has them.
+  void forget_saved_tokens(GuestId id);
+  // Either way the guest begins a new epoch.
+  void set_suspended(GuestId id, bool suspended);
+  // Begins a lineage that supersedes its own, and any other with up to `earlier` forced recoveries:
+  // those that were forced under another copy of etcd count too.
+  void force_recovery(GuestId id, uint64_t earlier);
+  // Begins an epoch that no gateway process owns. The guest is given to none until the fence is
+  // lifted.
+  void fence(GuestId id);
+  void lift_fence(GuestId id) { guests_.at(id).is_being_stopped = false; }
+  void remove(GuestId id);
+  // For a host on which the guest is not placed.
+  void write_tombstone(const HostId& host, const Tombstone& tombstone);
+  // False if the report is out of date.
+  bool take(const GuestReport& report, RealTime made_at);
+
+  const std::map<HostId, cluster::HostRecord>& hosts() const { return hosts_; }
+  Member member_on(const HostId& host) const;
+  // For a seat whose host may have no record.
+  Member member_on_or_nowhere(const HostId& host) const;
+  // An empty record for a host that has none.
+  void set_host(const HostId& host, std::optional<cluster::HostRecord> record, bool up);
+  bool is_draining(const HostId& host) const { return draining_.contains(host); }
+  void set_draining(const HostId& host, bool draining, bool up);
+  void forget_host(const HostId& host);
+  // Its disk is this cluster's, even if this etcd has never heard of it.
+  void vouch_for(const HostId& host);
+  // Has the host write its report of kept replicas again.
+  void ask_for_kept_report(const HostId& host);
+  // Gives a forgotten seat its replica config again.
+  void reinstate(GuestId id, const HostId& seat);
+
+  const std::map<GatewayId, cluster::GatewayRecord>& gateways() const { return gateways_; }
+  // An empty record for a gateway that has none.
+  void set_gateway(const GatewayId& id, std::optional<cluster::GatewayRecord> record);
+  // `assignment` in its next epoch, on that gateway.
+  Assignment handed_to(const GatewayId& gateway, Assignment assignment) const;
+
+  Format format() const { return format_; }
+  void set_format(Format format);
+
+  placement::Fleet& fleet() { return fleet_; }
+  const placement::Fleet& fleet() const { return fleet_; }
+  const placement::Reserves& reserves() const { return reserves_; }
+  // Those with a reserve there too.
+  std::vector<GuestId> guests_on(const HostId& host) const;
+
+ private:
+  void load_sound(cluster::GuestRecord record);
+  void reserve_hosts(const QuarantinedGuest& guest, bool is_reserved);
+  Guest& admit(cluster::GuestRecord record);
+  void advance(Guest& guest, cluster::GuestRecord record, Assignment assignment,
+               const Takeover& takeover = {});
+  uint64_t draw_nonce() const;
+  void index_modules(const GuestSpec& spec, bool is_listed);
+  void enter(const Guest& guest);
+  void withdraw(const Guest& guest);
+  void displace_reserves(Guest& guest);
+  void rewrite(Guest& guest, cluster::GuestRecord record);
+  void write(const cluster::GuestRecord* before, cluster::GuestRecord* after);
+  void sample_rate(Guest& guest);
+
+  const cluster::Context& context_;
+  CommitChain& chain_;
+  Format format_;
+  std::function<void(GuestSpec&, Assignment&)> amend_new_guest_ = [](auto&, auto&) {};
+  std::map<GuestId, Guest> guests_;
+  std::map<std::string, GuestId> names_;
+  std::map<Tenant, std::set<GuestId>> by_tenant_;
+  std::set<GuestId> with_forgotten_seats_;
+  std::map<std::string, QuarantinedGuest> quarantined_;
+  std::map<HostId, cluster::HostRecord> hosts_;
+  std::set<HostId> draining_;
+  std::map<GatewayId, cluster::GatewayRecord> gateways_;
+  std::map<GatewayId, GatewayLoad> loads_;
+  std::map<std::string, std::set<GuestId>> module_users_;
+  placement::Fleet fleet_;
+  placement::Reserves reserves_{fleet_};
+};
+
+}  // namespace tercet::controller

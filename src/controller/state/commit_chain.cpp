@@ -1,0 +1,152 @@
+#include "controller/state/commit_chain.h"
+
+#include <map>
+
+#include "cluster/records/keys.h"
+#include "common/base/hash.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace cluster;
+
+// Inside the store's limits, with room for the pulse.
+constexpr size_t kMaxWrites = 127;
+constexpr size_t kMaxBytes = 768 << 10;
+
+size_t size_of(const std::vector<Store::Write>& writes) {
+  size_t size = 0;
+  for (const auto& [key, value] : writes) size += key.size() + (value ? value->size() : 0);
+  return size;
+}
+
+}  // namespace
+
+CommitChain::CommitChain(const Context& context, PulseRecord pulse, Store::Revision revision,
+                         Handler handler)
+    : context_(context),
+      pulse_(pulse),
+      revision_(revision),
+      handler_(std::move(handler)),
+      sent_at_(context.loop.now()),
+      confirmed_at_(sent_at_),
+      led_at_(sent_at_),
+      retry_(context.loop.make_timer([this] { send(); })) {}
+
+void CommitChain::append(std::vector<Store::Write> writes) {
+  steps_.push_back({std::move(writes)});
+  if (steps_.size() > 1) return;
+  context_.loop.defer(lifetime_.guard([this] {
+    if (!in_flight_) send_next();
+  }));
+}
+
+void CommitChain::amend(std::vector<Store::Write> writes) {
+  if (steps_.empty() || steps_.back().sent) return append(std::move(writes));
+  std::ranges::move(writes, std::back_inserter(steps_.back().writes));
+}
+
+void CommitChain::when_committed(Done<> done) {
+  if (steps_.empty() || steps_.back().done) append({});
+  steps_.back().done = std::move(done);
+}
+
+void CommitChain::fail_waiters() {
+  for (size_t at = 0; at < steps_.size(); ++at) {
+    if (const Done<> done = std::exchange(steps_[at].done, {})) {
+      done(refuse(Refusal::Kind::kUnavailable,
+                  "etcd did not confirm the change{}: see `tercet status` before you repeat it",
+                  why_not()));
+    }
+  }
+}
+
+void CommitChain::tick() {
+  if (!in_flight_ && context_.loop.now() - sent_at_ >= timings::kPulsePeriod) send_next();
+  if (stuck()) fail_waiters();
+}
+
+// An etcd that was restored from a copy has forgotten the ids that were taken since, and hosts may
+// still keep those guests' replicas. It always gets a new leader, so each leader begins with a
+// random leap. JavaScript can hold the ids of the first few million leaders that start a guest.
+GuestId CommitChain::take_guest_id() {
+  if (!std::exchange(has_taken_guest_id_, true)) {
+    pulse_.last_guest.value += checksum(context_.loop.random_bytes(8)) >> 32;
+  }
+  return {++pulse_.last_guest.value};
+}
+
+std::string CommitChain::why_not() const {
+  return last_error_.empty() ? "" : fmt::format(" ({})", last_error_);
+}
+
+bool CommitChain::stalled() const {
+  return in_flight_ && context_.loop.now() - sent_at_ > timings::kLeaderTimeout;
+}
+
+bool CommitChain::stuck() const {
+  return in_flight_ && context_.loop.now() - sent_at_ > timings::kCommitLimit;
+}
+
+void CommitChain::send_next() {
+  // etcd refuses a transaction that names a key twice.
+  std::map<std::string, std::optional<Bytes>> latest;
+  size_t bytes = 0;
+  std::vector<Store::Condition> conditions{{keys::kPulse, revision_}};
+  for (steps_in_flight_ = 0; steps_in_flight_ < steps_.size(); ++steps_in_flight_) {
+    std::vector<Store::Write>& writes = steps_[steps_in_flight_].writes;
+    bytes += size_of(writes);
+    const bool full = latest.size() + writes.size() > kMaxWrites || bytes > kMaxBytes;
+    if (full && steps_in_flight_ > 0) break;
+    steps_[steps_in_flight_].sent = true;
+    const std::string& absent = steps_[steps_in_flight_].absent_key;
+    if (!absent.empty() && !latest.contains(absent)) conditions.push_back({absent, 0});
+    for (Store::Write& write : writes) latest[write.key] = std::move(write.value);
+  }
+  in_flight_ = {std::move(conditions), {{keys::kPulse, print_record(pulse_)}}};
+  for (auto& [key, value] : latest) in_flight_->writes.push_back({key, std::move(value)});
+  sent_at_ = context_.loop.now();
+  send();
+}
+
+// Repeating a transaction is safe: its condition lets at most one copy through.
+void CommitChain::send() {
+  context_.store.commit(*in_flight_, lifetime_.guard([this](const Result<Store::Outcome>& outcome) {
+    last_error_ = outcome ? "" : outcome.error().message;
+    if (!outcome) return retry_->set(context_.loop.now() + timings::kEtcdRetry);
+    outcome->committed ? finish(outcome->revision) : inquire();
+  }));
+}
+
+// The pulse has changed: either by an earlier copy whose answer was lost, or by an election.
+void CommitChain::inquire() {
+  context_.store.list(keys::kPulse, lifetime_.guard([this](const Result<Store::Listing>& listing) {
+    if (!listing) return retry_->set(context_.loop.now() + timings::kEtcdRetry);
+    if (listing->items.empty()) return handler_.on_deposed();
+    const Store::Item& item = listing->items.front();
+    const auto pulse = context_.read<PulseRecord>(item).if_sound();  // An election mends it.
+    const bool ours = pulse && pulse->leader == pulse_.leader && item.modified > revision_;
+    ours ? finish(item.modified) : handler_.on_deposed();
+  }));
+}
+
+void CommitChain::finish(Store::Revision revision) {
+  if (stalled()) {
+    context_.log(fmt::format("etcd took {:.1f} s over a commit",
+                             to_seconds(context_.loop.now() - sent_at_)));
+  }
+  revision_ = revision;
+  confirmed_at_ = context_.loop.now();
+  led_at_ = sent_at_;
+  handler_.on_commit(in_flight_->writes, revision);
+  for (; steps_in_flight_ > 0; --steps_in_flight_) {
+    const Done<> done = std::move(steps_.front().done);
+    steps_.pop_front();
+    if (done) done({});
+  }
+  in_flight_.reset();
+  if (!steps_.empty()) send_next();
+}
+
+}  // namespace tercet::controller

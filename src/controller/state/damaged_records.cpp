@@ -1,0 +1,69 @@
+#include "controller/state/damaged_records.h"
+
+#include "cluster/records/keys.h"
+
+namespace tercet::controller {
+namespace {
+
+using namespace cluster;
+
+struct RecordKind {
+  const std::string& prefix;
+  Result<> (*check)(ByteView value);
+  const char* remedy;
+};
+
+template <class Record>
+Result<> check_parses(ByteView value) {
+  return parse_record<Record>(value).map([](const Record&) {});
+}
+
+const RecordKind* record_kind_of(const std::string& key) {
+  constexpr const char* kByItsNode = "its node writes it again: start that, or `tercet forget` it";
+  constexpr const char* kByTheLeader = "the next leader writes it again";
+  static const RecordKind kKinds[] = {
+      {keys::kHosts, check_parses<HostRecord>, kByItsNode},
+      {keys::kGateways, check_parses<GatewayRecord>, kByItsNode},
+      {keys::kControllers, check_parses<ControllerRecord>, kByItsNode},
+      {keys::kKept, check_parses<KeptRecord>, kByItsNode},
+      {keys::kRemembered, check_parses<KeptRecord>, kByItsNode},
+      {keys::kLeader, check_parses<ControllerRecord>, kByTheLeader},
+      {keys::kFormat, check_parses<FormatRecord>, kByTheLeader},
+      {keys::kDeadline, check_parses<DeadlineRecord>, kByTheLeader},
+      {keys::kBooks, check_parses<BookRecord>, kByTheLeader},
+      {keys::kShares, check_parses<SharesRecord>, kByTheLeader},
+      {keys::kHeldNames, check_parses<HeldNameRecord>, "it is deleted when the hold ends"},
+      {keys::kModules, check_parses<ModuleRecord>, "the module is kept: deploy it again"},
+      {keys::kTenants, check_parses<TenantRecord>,
+       "the tenant has no token until `tercet token` gives it one"},
+      {keys::kQuotas, check_parses<QuotaRecord>,
+       "set the tenant's whole quota again with `tercet token --keep`"},
+  };
+  const auto* found = std::ranges::find_if(
+      kKinds, [&](const RecordKind& kind) { return key.starts_with(kind.prefix); });
+  return found == std::end(kKinds) ? nullptr : found;
+}
+
+}  // namespace
+
+DamagedRecords::DamagedRecords(const Mirror& mirror) {
+  for (const Store::Item& item : mirror.under(keys::kState)) on_changed(item);
+}
+
+void DamagedRecords::on_changed(const Store::Item& item) {
+  by_key_.erase(item.key);
+  const RecordKind* kind = record_kind_of(item.key);
+  if (!kind || !item.value) return;
+  if (const Result<> parsed = kind->check(*item.value); !parsed) {
+    by_key_[item.key] = {item.key, parsed.error().message, kind->remedy};
+  }
+}
+
+std::vector<DamagedRecord> DamagedRecords::all() const {
+  std::vector<DamagedRecord> records;
+  records.reserve(by_key_.size());
+  for (const auto& [key, record] : by_key_) records.push_back(record);
+  return records;
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,58 @@
+#include "controller/state/held_names.h"
+
+#include "cluster/records/keys.h"
+#include "controller/policy/timings.h"
+
+namespace tercet::controller {
+
+using namespace cluster;
+
+HeldNames::HeldNames(const Context& context, const Mirror& mirror, CommitChain& chain)
+    : context_(context), chain_(chain) {
+  for (const Store::Item& item : mirror.under(keys::kHeldNames)) {
+    // If nobody can tell whose it was, it is held from every tenant.
+    const auto record = context.read<HeldNameRecord>(item).if_sound();
+    enter(item.key.substr(keys::kHeldNames.size()), record ? record->tenant : Tenant());
+  }
+}
+
+void HeldNames::enter(const std::string& name, const Tenant& tenant) {
+  if (const auto old = by_name_.extract(name)) holds_.erase(old.mapped());
+  by_name_[name] = holds_.insert({tenant, context_.loop.now() + timings::kNameHold, name}).first;
+}
+
+void HeldNames::hold(const std::string& name, const Tenant& tenant) {
+  enter(name, tenant);
+  chain_.append({{keys::kHeldNames + name, print_record(HeldNameRecord{tenant})}});
+  const auto oldest = holds_.lower_bound({tenant, RealTime::min()});
+  if (std::distance(oldest, holds_.lower_bound({tenant, RealTime::max()})) > kMostOfTenant) {
+    release(std::string(oldest->name));
+  }
+}
+
+void HeldNames::release(const std::string& name) {
+  const auto hold = by_name_.extract(name);
+  if (!hold) return;
+  holds_.erase(hold.mapped());
+  chain_.append({{keys::kHeldNames + name, std::nullopt}});
+}
+
+bool HeldNames::is_held_from(const std::string& name, const Tenant& tenant) const {
+  const auto hold = by_name_.find(name);
+  return hold != by_name_.end() && hold->second->tenant != tenant;
+}
+
+// A few at a time, since all that a new leader has read end together.
+void HeldNames::tick() {
+  constexpr size_t kMostInSweep = 256;
+  const RealTime now = context_.loop.now();
+  if (now < next_sweep_) return;
+  next_sweep_ = now + timings::kNameSweepPeriod;
+  std::vector<std::string> ended;
+  for (const Hold& hold : holds_) {
+    if (hold.until <= now && ended.size() < kMostInSweep) ended.push_back(hold.name);
+  }
+  for (const std::string& name : ended) release(name);
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,1 @@
+tercet_library(tercet::gateway::requests tercet::protocol::archive tercet::protocol::follower)

@@ -1,0 +1,279 @@
+#include "gateway/archive/archive_feed.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/base/codec.h"
+#include "common/base/probe.h"
+
+namespace tercet::gateway {
+namespace {
+
+constexpr size_t kEntriesPerMessageBytes = 1 << 20;
+constexpr size_t kUnconfirmedBytes = 16 << 20;
+// How much log is kept for an archiver that follows, and for one that is out of reach.
+constexpr size_t kKeptForArchiver = 48 << 20;
+constexpr size_t kKeptForAbsentArchiver = 4 << 20;
+constexpr Duration kSupplyPeriod = 250ms;
+constexpr Duration kLongArchiveLag = 2s;
+
+}  // namespace
+
+ArchiveFeed::ArchiveFeed(const GuestSpec& spec, const Assignment& assignment, Loop& loop,
+                         ArchiveLinks& links, protocol::Sequencer& sequencer, Handler handler)
+    : spec_(spec),
+      epoch_(assignment.epoch),
+      loop_(loop),
+      links_(links),
+      sequencer_(sequencer),
+      handler_(std::move(handler)) {
+  reassign(assignment);
+}
+
+// So a guest that is stopped can be restored with all that it ever saved.
+ArchiveFeed::~ArchiveFeed() {
+  links_.unsubscribe(spec_.id, *this);
+  for (Follower& follower : followers_) {
+    if (follower.state == Follower::State::kClosed) continue;
+    copy_new_entries();
+    send_entries(follower);
+    links_.send(follower.archiver, spec_, epoch_, archive::CloseFeed{});
+  }
+}
+
+void ArchiveFeed::reassign(const Assignment& assignment) {
+  // A rebuilt etcd may not know the archivers yet. Calls must wait for them all the same.
+  is_archived_ |= !assignment.archivers.empty() || !spec_.archive.value.set.empty();
+  if (!is_archived_) return;
+  links_.subscribe(spec_.id, *this);
+  seats_ = assignment.seats;
+  std::erase_if(seats_, std::mem_fn(&Member::is_vacated));
+
+  const std::vector<Follower> before = std::exchange(followers_, {});
+  for (const ArchiverAddress& archiver : assignment.archivers) {
+    const auto known = std::ranges::find(before, archiver, &Follower::archiver);
+    followers_.push_back(known != before.end()
+                             ? *known
+                             : Follower{.archiver = archiver, .caught_up_at = loop_.now()});
+  }
+
+  const uint64_t revised = checksum(encode(spec_));
+  if (std::exchange(spec_checksum_, revised) == revised) return;
+  for (const Follower& follower : followers_) {
+    if (follower.state != Follower::State::kClosed)
+      links_.send(follower.archiver, spec_, epoch_, archive::ReviseSpec{spec_});
+  }
+}
+
+bool ArchiveFeed::holds(OutputKind kind) const {
+  return is_archived_ && (kind == OutputKind::kCall ||
+                          (kind == OutputKind::kReply && spec_.archive.value.holds_replies));
+}
+
+void ArchiveFeed::on_voted(const Output& output) {
+  if (!holds(output.kind)) return;
+  hurry(entry_that_makes(output.at));
+  const protocol::Tracer& tracer = sequencer_.tracer();
+  if (tracer.enabled()) tracer.trace(trace::HeldForArchive{protocol::describe(output)});
+}
+
+// The log.
+
+void ArchiveFeed::copy_new_entries() {
+  if (sequencer_.epoch_start() == 0) return;
+  const protocol::SequencerLog& sealed = sequencer_.log();
+  if (!cursor_ || sealed.first() > log_.last() + 1) {
+    log_.restart_at(sealed.first());
+    cursor_.emplace(sealed.first(), spec_.timing.tick);
+  }
+  while (log_.last() < sealed.last()) {
+    const protocol::Entry& entry = sealed[log_.last() + 1];
+    log_.append(entry, {.seen = loop_.now()});
+    log_.note(entry.index).horizon = cursor_->read_to(entry.index, log_).horizon;
+    if (!lagging_since_) lagging_since_ = loop_.now();
+    // The next gateway's log may begin here, and could not fill a gap before it.
+    if (entry.checkpoint && !entry.compares_only) hurry(entry.index);
+  }
+}
+
+Index ArchiveFeed::entry_that_makes(VirtualTime made) {
+  copy_new_entries();
+  TERCET_CHECK(!log_.empty());
+  // A step that begins before the last horizon may end after it.
+  Index index = log_.last();
+  while (index > std::max(log_.first(), replayable_) && log_.note(index - 1).horizon > made)
+    --index;
+  return index;
+}
+
+Index ArchiveFeed::last_entry_before(VirtualTime anchor) {
+  copy_new_entries();
+  Index index = log_.last();
+  while (log_.contains(index) && log_[index].anchor >= anchor) --index;
+  return index;
+}
+
+void ArchiveFeed::trim() {
+  if (!cursor_) return;
+  // The last saved entry stays, so that an archiver that starts again has something to start with.
+  const Index limit = std::min(cursor_->next_to_play(), sequencer_.commit_index());
+  const auto is_needed = [&](const Follower& follower) {
+    const bool follows = follower.state == Follower::State::kFollowing;
+    return follower.stored < log_.first() &&
+           log_.weight() <= (follows ? kKeptForArchiver : kKeptForAbsentArchiver);
+  };
+  while (log_.first() < limit && std::ranges::none_of(followers_, is_needed))
+    log_.drop_before(log_.first() + 1);
+}
+
+// Sending.
+
+void ArchiveFeed::poll() {
+  if (followers_.empty() || is_fenced_) return;
+  copy_new_entries();
+  if (spec_.archive.value.holds_replies) hurry(log_.last());
+  for (Follower& follower : followers_) {
+    if (follower.state == Follower::State::kClosed) open(follower);
+    if (follower.sent < urgent_through_) send_entries(follower);
+  }
+}
+
+void ArchiveFeed::on_batch_due() {
+  trim();
+  if (is_fenced_) return;
+  copy_new_entries();
+  for (Follower& follower : followers_) {
+    if (follower.state == Follower::State::kClosed) open(follower);
+    if (follower.state == Follower::State::kFollowing && follower.replayable >= follower.sent)
+      follower.caught_up_at = loop_.now();
+    send_entries(follower);
+    supply_snapshot(follower);
+  }
+}
+
+// Until the epoch's own entry is saved, the gateway does not know how far earlier epochs had come.
+void ArchiveFeed::open(Follower& follower) {
+  if (!cursor_ || !sequencer_.can_seal() || sequencer_.commit_index() < sequencer_.epoch_start() ||
+      loop_.now() < follower.reopen_at || follower.archiver.address.empty()) {
+    return;
+  }
+  follower.state = Follower::State::kOpening;
+  links_.send(follower.archiver, spec_, epoch_,
+              archive::OpenFeed{spec_, sequencer_.commit_index()});
+}
+
+void ArchiveFeed::send_entries(Follower& follower) {
+  if (follower.state != Follower::State::kFollowing) return;
+  const Index saved = sequencer_.commit_index();
+  TERCET_CHECK(saved <= log_.last());
+  while (follower.sent < saved && !links_.is_congested(follower.archiver) &&
+         log_.weight_after(follower.stored) - log_.weight_after(follower.sent) <
+             kUnconfirmedBytes) {
+    // What it has not confirmed has been dropped here, so its disk hangs. Send it no more.
+    if (follower.stored < follower.sent && follower.stored + 1 < log_.first()) return;
+    if (follower.sent + 1 < log_.first()) follower.stored = follower.sent = log_.first() - 1;
+    const RealTime now = loop_.now();
+    archive::SavedEntries batch{.calendar_origin =
+                                    loop_.wall_time() -
+                                    sequencer_.clock().virtual_time(now).time_since_epoch()};
+    for (size_t size = 0; follower.sent < saved && size < kEntriesPerMessageBytes;)
+      size += batch.entries.emplace_back(log_[++follower.sent]).weight();
+    links_.send(follower.archiver, spec_, epoch_, std::move(batch));
+  }
+}
+
+void ArchiveFeed::supply_snapshot(Follower& follower) {
+  if (follower.wants_snapshot == 0 || loop_.now() < follower.next_supply) return;
+  follower.next_supply = loop_.now() + kSupplyPeriod;
+  sequencer_.order_snapshot(std::min(follower.wants_snapshot, log_.last() + 1));
+  for (const Member& seat : seats_) handler_.allow_supply(seat, follower.archiver.id);
+  links_.send(follower.archiver, spec_, epoch_, archive::SnapshotSuppliers{seats_});
+  handler_.request_poll();
+}
+
+// What the archivers answer.
+
+void ArchiveFeed::on_message(const ArchiverAddress& from, Epoch epoch,
+                             const archive::ToGateway& message) {
+  const auto follower = std::ranges::find(followers_, from, &Follower::archiver);
+  if (epoch != epoch_ || is_fenced_ || follower == followers_.end() ||
+      follower->state == Follower::State::kClosed) {
+    return;
+  }
+  if (const auto* stored = std::get_if<archive::StoredLog>(&message))
+    return on_stored(*follower, *stored);
+  TERCET_PROBE("gateway: heard that its guest has a continuation");
+  is_fenced_ = true;
+  handler_.request_poll();
+}
+
+// After a forced recovery an archiver may hold entries that the guest has lost.
+bool ArchiveFeed::is_prefix_of_log(const archive::StoredLog& stored) const {
+  if (log_.contains(stored.last)) return log_[stored.last].mac == stored.last_mac;
+  return log_.contains(stored.last + 1) && log_[stored.last + 1].previous == stored.last_mac;
+}
+
+void ArchiveFeed::on_stored(Follower& follower, const archive::StoredLog& stored) {
+  copy_new_entries();
+  const bool is_first = follower.state == Follower::State::kOpening;
+  const bool is_prefix = is_prefix_of_log(stored);
+  if (is_first) {
+    if (!is_prefix) TERCET_PROBE("gateway: an archiver must start again from a snapshot");
+    follower.state = Follower::State::kFollowing;
+    follower.stored = follower.sent = is_prefix ? stored.last : log_.first() - 1;
+  }
+  if (is_prefix || stored.last < log_.first())
+    follower.stored = std::clamp(stored.last, follower.stored, follower.sent);
+  follower.wants_snapshot = is_prefix ? stored.wants_snapshot : 0;
+  if (is_prefix) follower.replayable = std::min(stored.replayable, stored.last);
+  if (log_.contains(follower.replayable))
+    follower.caught_up_at = std::max(follower.caught_up_at, log_.note(follower.replayable).seen);
+  count_quorum();
+  if (is_first || follower.sent < urgent_through_) send_entries(follower);
+  supply_snapshot(follower);
+}
+
+void ArchiveFeed::count_quorum() {
+  for (const Follower& follower : followers_) {
+    const auto has_as_much = [&](const Follower& other) {
+      return other.replayable >= follower.replayable;
+    };
+    const size_t copies = std::ranges::count_if(followers_, has_as_much);
+    if (follower.replayable <= replayable_ || copies < archive_quorum(followers_.size())) continue;
+    if (replayable_ < urgent_through_) handler_.request_poll();
+    replayable_ = follower.replayable;
+    if (replayable_ >= log_.last()) lagging_since_.reset();
+    if (log_.contains(replayable_ + 1)) lagging_since_ = log_.note(replayable_ + 1).seen;
+  }
+}
+
+void ArchiveFeed::on_link_lost(const ArchiverAddress& archiver) {
+  const auto follower = std::ranges::find(followers_, archiver, &Follower::archiver);
+  if (follower == followers_.end()) return;
+  // It may come back with an empty disk.
+  *follower = {.archiver = archiver,
+               .reopen_at = loop_.now() + ArchiveLinks::kBatchPeriod,
+               .stored = follower->stored,
+               .caught_up_at = follower->caught_up_at};
+}
+
+// What it tells the operator.
+
+Duration ArchiveFeed::lag(RealTime now) const {
+  return sequencer_.commit_index() > replayable_ ? now - lagging_since_.value_or(now) : 0ns;
+}
+
+bool ArchiveFeed::blocks_replies(RealTime now) const {
+  return holds(OutputKind::kReply) && lag(now) > kLongArchiveLag;
+}
+
+ArchiveReport ArchiveFeed::report(RealTime now) const {
+  ArchiveReport report{.lag = lag(now), .is_fenced = is_fenced_};
+  for (const Follower& follower : followers_) {
+    if (now - follower.caught_up_at > kLongArchiveLag || follower.replayable == 0)
+      report.behind.push_back(follower.archiver.id);
+  }
+  return report;
+}
+
+}  // namespace tercet::gateway

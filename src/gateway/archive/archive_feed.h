@@ -1,0 +1,109 @@
+// Sends one guest's log to its archivers, and knows how far they can replay it.
+//
+// Only saved entries are sent. So every archiver holds a part of the one true log, and the longest
+// copy is always right. Entries go in batches, unless an output waits for them.
+//
+// The feed keeps its own list of the entries that an archiver still lacks, since the sequencer cuts
+// its log at each snapshot. That list is bounded. An archiver that falls off its end starts again
+// from a new snapshot, and counts for nothing until it has that.
+
+#pragma once
+
+#include "gateway/archive/archive_links.h"
+#include "protocol/follower/apply_cursor.h"
+#include "protocol/sequencer/sequencer.h"
+
+namespace tercet::gateway {
+
+class ArchiveFeed final : private ArchiveLinks::Subscriber {
+ public:
+  struct Handler {
+    // Lets that archiver fetch a snapshot from the seats.
+    std::function<void(const Member& seat, const std::string& archiver)> allow_supply;
+    Task request_poll;
+  };
+
+  // `spec` follows the guest's settings. All references must outlive the feed.
+  ArchiveFeed(const GuestSpec& spec, const Assignment& assignment, Loop& loop, ArchiveLinks& links,
+              protocol::Sequencer& sequencer, Handler handler);
+  ~ArchiveFeed();
+
+  // The assignment or the spec may have changed.
+  void reassign(const Assignment& assignment);
+  // Call it whenever the sequencer may have sealed or saved an entry.
+  void poll();
+
+  // Whether outputs of this kind wait for the archive. 202s do if replies do.
+  bool holds(OutputKind kind) const;
+  // If it must wait, its entries are sent now, while its deadline is yet to come.
+  void on_voted(const Output& output);
+  // The entry up to which a replay must go to make an output of that time again,
+  Index entry_that_makes(VirtualTime made);
+  // and the last entry with an earlier anchor than this.
+  Index last_entry_before(VirtualTime anchor);
+  // Has the log sent as soon as it is saved, up to this entry.
+  void hurry(Index through) { urgent_through_ = std::max(urgent_through_, through); }
+  // A quorum of archivers can replay the guest up to here.
+  Index replayable() const { return replayable_; }
+
+  // The guest has a continuation, and must do nothing more here.
+  bool is_fenced() const { return is_fenced_; }
+  // Replies have waited so long that no more should pile up behind them.
+  bool blocks_replies(RealTime now) const;
+  ArchiveReport report(RealTime now) const;
+
+ private:
+  struct EntryNote {
+    VirtualTime horizon;  // That a replay up to this entry reaches.
+    RealTime seen;
+  };
+
+  struct Follower {
+    enum class State { kClosed, kOpening, kFollowing };
+
+    ArchiverAddress archiver;
+    State state = State::kClosed;
+    RealTime reopen_at;
+    Index sent = 0;
+    Index stored = 0;
+    Index replayable = 0;
+    Index wants_snapshot = 0;
+    RealTime next_supply;
+    RealTime caught_up_at;
+  };
+
+  void on_message(const ArchiverAddress& from, Epoch epoch,
+                  const archive::ToGateway& message) override;
+  void on_link_lost(const ArchiverAddress& archiver) override;
+  void on_batch_due() override;
+
+  void copy_new_entries();
+  void open(Follower& follower);
+  bool is_prefix_of_log(const archive::StoredLog& stored) const;
+  void on_stored(Follower& follower, const archive::StoredLog& stored);
+  void send_entries(Follower& follower);
+  void supply_snapshot(Follower& follower);
+  void count_quorum();
+  void trim();
+  Duration lag(RealTime now) const;
+
+  const GuestSpec& spec_;
+  const Epoch epoch_;
+  Loop& loop_;
+  ArchiveLinks& links_;
+  protocol::Sequencer& sequencer_;
+  const Handler handler_;
+
+  bool is_archived_ = false;
+  std::vector<Follower> followers_;
+  std::vector<Member> seats_;
+  uint64_t spec_checksum_ = 0;
+  protocol::EntryLog<EntryNote> log_;
+  std::optional<protocol::ApplyCursor> cursor_;  // Once the epoch has begun.
+  Index urgent_through_ = 0;
+  Index replayable_ = 0;
+  std::optional<RealTime> lagging_since_;  // When the entry after `replayable_` was seen.
+  bool is_fenced_ = false;
+};
+
+}  // namespace tercet::gateway

@@ -1,0 +1,92 @@
+#include "gateway/archive/archive_links.h"
+
+#include "common/base/codec.h"
+
+namespace tercet::gateway {
+namespace {
+
+// Silence is counted in periods, so that a gateway that was paused blames nobody.
+constexpr unsigned kPingArchiverAfter = 4;
+constexpr unsigned kCloseArchiverAfter = 16;
+constexpr size_t kFullArchiveFrame = 4 << 20;
+constexpr size_t kMaxArchiveBacklog = 32 << 20;
+
+}  // namespace
+
+ArchiveLinks::ArchiveLinks(Loop& loop, Network& network) : loop_(loop), network_(network) {}
+
+void ArchiveLinks::subscribe(GuestId guest, Subscriber& subscriber) {
+  subscribers_[guest] = &subscriber;
+  if (timer_) return;
+  timer_ = loop_.make_timer([this] { on_period(); });
+  timer_->set(loop_.now() + kBatchPeriod);
+}
+
+void ArchiveLinks::unsubscribe(GuestId guest, const Subscriber& subscriber) {
+  const auto found = subscribers_.find(guest);
+  if (found != subscribers_.end() && found->second == &subscriber) subscribers_.erase(found);
+}
+
+ArchiveLinks::Channel& ArchiveLinks::channel_to(const ArchiverAddress& archiver) {
+  Channel& channel = channels_[archiver];
+  if (channel.link) return channel;
+  channel.link = network_.connect(archiver.address, the_node(Role::kArchiver, archiver.id));
+  channel.link->start({[this, archiver](const SharedBytes& frame) { on_frame(archiver, frame); },
+                       [this, archiver] { close(archiver); }});
+  channel.link->send(encode(archive::ArchiverHello{archiver.id, archive::FeedLink{}}));
+  return channel;
+}
+
+void ArchiveLinks::send(const ArchiverAddress& to, const GuestSpec& guest, Epoch epoch,
+                        const archive::FromGateway& message) {
+  Channel& channel = channel_to(to);
+  encode_to(channel.frame, succession_of(guest), guest.id, epoch, message);
+  if (channel.frame.size() >= kFullArchiveFrame)
+    channel.link->send(std::exchange(channel.frame, {}));
+  if (!std::exchange(is_flush_requested_, true)) loop_.defer(lifetime_.guard([this] { flush(); }));
+}
+
+bool ArchiveLinks::is_congested(const ArchiverAddress& archiver) const {
+  const auto found = channels_.find(archiver);
+  return found != channels_.end() && found->second.link->backlog() > kMaxArchiveBacklog;
+}
+
+void ArchiveLinks::flush() {
+  is_flush_requested_ = false;
+  for (auto& [archiver, channel] : channels_) {
+    if (!channel.frame.empty()) channel.link->send(std::exchange(channel.frame, {}));
+  }
+}
+
+void ArchiveLinks::on_frame(const ArchiverAddress& from, const SharedBytes& frame) {
+  channels_.at(from).silent_periods = 0;
+  for (Decoder decoder(frame); !decoder.at_end();) {
+    const auto [succession, guest, epoch, message] =
+        decoder.take<archive::ForGuest<archive::ToGateway>>();
+    if (!decoder.ok()) return close(from);
+    const auto subscriber = subscribers_.find(guest);
+    if (subscriber != subscribers_.end()) subscriber->second->on_message(from, epoch, message);
+  }
+}
+
+void ArchiveLinks::close(ArchiverAddress archiver) {
+  channels_.erase(archiver);
+  for (const auto& [guest, subscriber] : subscribers_) subscriber->on_link_lost(archiver);
+}
+
+void ArchiveLinks::on_period() {
+  if (subscribers_.empty()) {
+    channels_.clear();
+    return timer_.reset();
+  }
+  std::vector<ArchiverAddress> silent;
+  for (auto& [archiver, channel] : channels_) {
+    if (++channel.silent_periods == kPingArchiverAfter) channel.link->send({});
+    if (channel.silent_periods > kCloseArchiverAfter) silent.push_back(archiver);
+  }
+  for (const ArchiverAddress& archiver : silent) close(archiver);
+  for (const auto& [guest, subscriber] : subscribers_) subscriber->on_batch_due();
+  timer_->set(loop_.now() + kBatchPeriod);
+}
+
+}  // namespace tercet::gateway

@@ -1,0 +1,61 @@
+// Bounds the memory that the results of one guest's calls take on a gateway.
+//
+// A guest chooses how much it fetches: 256 calls of a few bytes each can bring in 256 MiB. So large
+// responses are read only while there is room for them. The rest wait in their servers' sockets.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "common/base/check.h"
+#include "common/exchange/exchange.h"
+#include "common/runtime/loop.h"
+
+namespace tercet::gateway {
+
+class ResponseRoom {
+ public:
+  // The room is a second of the guest's allowance.
+  void allow(uint32_t bandwidth_mib) { mib_ = std::max(bandwidth_mib, kLeastMib); }
+
+  size_t used() const { return used_; }
+  bool is_being_read(uint64_t call) const { return being_read_.contains(call); }
+
+  void await(uint64_t call, Task read_on) {
+    being_read_.erase(call);  // If the call has been sent again.
+    awaiting_[call] = std::move(read_on);
+    admit();
+  }
+  // The call has ended, and its result takes so many bytes until release().
+  void occupy(uint64_t call, size_t bytes) {
+    used_ += bytes;
+    awaiting_.erase(call);
+    being_read_.erase(call);
+    admit();
+  }
+  void release(size_t bytes) {
+    TERCET_CHECK(bytes <= used_);
+    used_ -= bytes;
+    admit();
+  }
+
+ private:
+  // So that a few slow servers cannot take all of it.
+  static constexpr uint32_t kLeastMib = 8;
+
+  void admit() {
+    while (!awaiting_.empty() && used_ + being_read_.size() * kMaxBody < size_t{mib_} << 20) {
+      const auto oldest = awaiting_.extract(awaiting_.begin());
+      being_read_.insert(oldest.key());
+      oldest.mapped()();
+    }
+  }
+
+  uint32_t mib_ = kLeastMib;
+  size_t used_ = 0;
+  std::map<uint64_t, Task> awaiting_;
+  std::set<uint64_t> being_read_;  // Each counts as kMaxBody.
+};
+
+}  // namespace tercet::gateway

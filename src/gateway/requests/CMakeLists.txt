@@ -1,0 +1,1 @@
+tercet_library(tercet::common::runtime tercet::protocol::sequencer)

@@ -1,0 +1,48 @@
+#include "gateway/requests/usage_meter.h"
+
+#include <algorithm>
+
+namespace tercet::gateway {
+
+Usage::Second& UsageMeter::counts_at(RealTime time) {
+  const int64_t second = second_of(time);
+  Slot& slot = slots_[second % slots_.size()];
+  if (slot.second != second) slot = {second};
+  return slot.counts;
+}
+
+void UsageMeter::count(const Answer& answer, uint32_t clients) {
+  const uint16_t status = status_of(answer);
+  const bool by_guest = answer.verdict == Verdict::kReplied;
+  auto same = std::ranges::find_if(answers_, [&](const Usage::Answers& each) {
+    return each.status == status && each.by_guest == by_guest;
+  });
+  if (same == answers_.end()) same = answers_.insert(same, {status, by_guest});
+  same->count += clients;
+
+  Usage::Second& second = counts_at(answer.leave_at ? *answer.leave_at : loop_.now());
+  second.answers += clients;
+  if (status >= 400) (status < 500 ? second.client_errors : second.server_errors) += clients;
+}
+
+// The first reply only says where the clock stands: what came before may have taken any time.
+void UsageMeter::note_clock(uint64_t instructions, RealTime leave_at) {
+  const uint64_t before = instructions_.value_or(instructions);
+  instructions_ = std::max(before, instructions);
+  counts_at(leave_at).instructions += *instructions_ - before;
+}
+
+Usage UsageMeter::usage() const {
+  Usage usage{.instructions = instructions_.value_or(0), .answers = answers_};
+  std::ranges::sort(usage.answers, {}, [](const Usage::Answers& each) {
+    return std::pair(each.status, each.by_guest);
+  });
+  const int64_t now = second_of(loop_.now());
+  for (int64_t second = std::max(first_second_, now - kSeconds); second < now; ++second) {
+    const Slot& slot = slots_[second % slots_.size()];
+    usage.seconds.push_back(slot.second == second ? slot.counts : Usage::Second{});
+  }
+  return usage;
+}
+
+}  // namespace tercet::gateway

@@ -1,0 +1,43 @@
+// Counts one guest's answers for its tenant. Each is counted when it is released, and never when a
+// host's copy comes or wins the vote: to watch these counts is then no better than to be the
+// client.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "common/model/usage.h"
+#include "common/runtime/loop.h"
+#include "gateway/requests/answer.h"
+
+namespace tercet::gateway {
+
+class UsageMeter {
+ public:
+  static constexpr int64_t kSeconds = 60;
+
+  explicit UsageMeter(const Loop& loop) : loop_(loop), first_second_(second_of(loop.now())) {}
+
+  void count(const Answer& answer, uint32_t clients = 1);
+  // With a reply that leaves.
+  void note_clock(uint64_t instructions, RealTime leave_at);
+
+  Usage usage() const;
+
+ private:
+  struct Slot {
+    int64_t second = -1;
+    Usage::Second counts;
+  };
+
+  static int64_t second_of(RealTime time) { return time.time_since_epoch() / 1s; }
+  Usage::Second& counts_at(RealTime time);
+
+  const Loop& loop_;
+  const int64_t first_second_;
+  std::optional<uint64_t> instructions_;
+  std::vector<Usage::Answers> answers_;   // A guest has few statuses, and can have at most 400.
+  std::array<Slot, kSeconds + 2> slots_;  // With this second, and the next.
+};
+
+}  // namespace tercet::gateway

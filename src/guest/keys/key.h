@@ -1,0 +1,69 @@
+// An idempotency key and its request, boiled down to a fixed size.
+#pragma once
+
+#include <absl/hash/hash.h>
+
+#include <cstdint>
+
+#include "common/base/hash.h"
+#include "common/exchange/exchange.h"
+#include "common/exchange/key_stamp.h"
+#include "common/model/fingerprinter.h"
+#include "common/model/secret.h"
+#include "common/spec/spec.h"
+
+namespace tercet::replica {
+
+struct Key {
+  Digest name;
+  uint64_t fingerprint = 0;  // Of the method, target and body.
+  // The sum of a hash of its caller's headers and one of its token. So a repeat that has the same
+  // headers can subtract theirs, and what remains says which token the first try showed.
+  uint64_t credentials = 0;
+  Stamp stamp = kNoStamp;
+
+  TERCET_FIELDS(name, fingerprint, credentials, stamp)
+};
+
+// Clients choose these bytes, so they are hashed under a secret: no client can make two keys or
+// two requests collide. The secret stays the same across a restore.
+class KeyHasher {
+ public:
+  // `inherited_seed` is empty unless the guest was restored.
+  explicit KeyHasher(const GuestSpec& spec, ByteView inherited_seed = {});
+
+  Digest name(ByteView key) const;
+  uint64_t fingerprint(std::initializer_list<ByteView> texts) const {
+    return fingerprinter_(texts);
+  }
+
+  // Never that of format 3's headers, so a key is compared by the rule under which it was recorded.
+  uint64_t of_headers(ByteView hash) const {
+    return hash.empty() ? of_no_headers_ : fingerprinter_({"caller's headers", hash});
+  }
+  // Of a bearer token that no gateway has checked, by its SHA-256.
+  uint64_t of_token(ByteView hash) const {
+    return hash.empty() ? 0 : fingerprinter_({"bearer token", hash});
+  }
+  // The same for all of a guest's callers' tokens, since one may replace another.
+  uint64_t of_checked_token() const { return of_checked_token_; }
+
+ private:
+  Secret name_secret_;
+  Fingerprinter fingerprinter_;
+  uint64_t of_no_headers_ = fingerprinter_({"no headers"});
+  uint64_t of_checked_token_ = fingerprinter_({"checked token"});
+};
+
+// A tenant who has a backup can choose names, so a table must not take them as they are.
+inline uint64_t scatter_name(const Digest& name, const Digest& secret) {
+  const auto product = static_cast<__uint128_t>(name.low ^ secret.low) * (name.high ^ secret.high);
+  return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+}
+struct NameHash {
+  size_t operator()(const Digest& name) const {
+    return absl::Hash<std::pair<uint64_t, uint64_t>>()({name.low, name.high});
+  }
+};
+
+}  // namespace tercet::replica

@@ -1,0 +1,235 @@
+#include "guest/keys/key_history.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "common/base/format_rules.h"
+#include "common/spec/replica_memory.h"
+
+namespace tercet::replica {
+namespace {
+
+constexpr uint32_t kRunsPerLimit = 128;
+
+// All three replicas would stall at the same request, so the index grows step by step only while it
+// can be rebuilt in a millisecond or two. After that it takes its full size.
+constexpr size_t kFewestKeys = 256;
+constexpr size_t kGrowth = 4;
+constexpr size_t kMostKeysToRebuild = 70'000;
+
+uint32_t longest_run(uint32_t limit) { return limit / kRunsPerLimit + 1; }
+// With this many, there are still `limit` when the oldest run has been dropped.
+size_t most_keys(uint32_t limit) { return size_t{limit} + longest_run(limit); }
+
+// Requests that are open or kept have been admitted and are not counted yet, hence a second
+// reserve.
+size_t most_with_reserves(uint32_t limit, uint32_t replies_limit) {
+  return most_keys(limit) + replies_limit + 2 * KeyHistory::kReserve;
+}
+
+}  // namespace
+
+size_t KeyHistory::memory_for(const GuestSpec& spec) {
+  static_assert(kFingerprintSize < ReplicaMemory::kHistoryBytesPerKey);
+  static_assert(FifoIndex::kBytesPerItem < ReplicaMemory::kHistoryIndexBytesPerKey);
+  return ByteQueue::memory_for(most_with_reserves(spec.key_history, spec.key_limit) *
+                               kFingerprintSize);
+}
+
+KeyHistory::KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory, State state)
+    : limit_(spec.key_history),
+      replies_limit_(spec.key_limit),
+      lifetime_(spec.key_lifetime),
+      fingerprints_(memory, std::move(state.fingerprints)),
+      runs_(std::move(state.runs)),
+      newest_stamp_(state.newest_stamp) {
+  std::memcpy(&index_secret_, derive_secret(spec.seed, "history index").data(),
+              sizeof index_secret_);
+
+  if (!runs_.empty()) rebuild_index();
+}
+
+void KeyHistory::set_format(Format format) {
+  keeps_ordinary_keys_ = format_rules::keeps_keys_for_their_lifetime(format);
+  recount();
+}
+
+// The count must follow from the runs alone, or a replica from a snapshot would differ.
+void KeyHistory::recount() {
+  ordinary_keys_ = 0;
+  for (const Run& run : runs_) count_in(run, run.count);
+}
+
+// Of keys that join the queue's end, in that run.
+void KeyHistory::count_in(const Run& run, size_t count) {
+  if (ordinary_keys_ > 0 || run.stamps.newest() == kNoStamp) ordinary_keys_ += count;
+}
+
+void KeyHistory::set_limits(const GuestSpec& spec, StampSpans& forgotten) {
+  lifetime_ = spec.key_lifetime;
+  replies_limit_ = spec.key_limit;
+  if (spec.key_history == limit_) return;
+  limit_ = spec.key_history;
+  make_room(0, forgotten);
+  fingerprints_.discard_spare_blocks();
+  if (!runs_.empty()) rebuild_index();
+}
+
+void KeyHistory::add(const Key& key, Duration answered, StampSpans& forgotten) {
+  const bool is_ordinary = key.stamp == kNoStamp;
+  if (keeps_ordinary_keys_ && !is_ordinary && ordinary_keys_ > 0) return forgotten.add(key.stamp);
+  make_room(1, forgotten);
+  const bool is_first_ordinary = keeps_ordinary_keys_ && is_ordinary && ordinary_keys_ == 0;
+  // Beyond the limit the runs grow too, so that they stay few.
+  const uint32_t longest =
+      longest_run(keeps_ordinary_keys_ ? std::max<size_t>(limit_, ordinary_keys_) : limit_);
+  if (runs_.empty() || is_first_ordinary || runs_.back().count >= longest ||
+      answered - runs_.back().first_answered > lifetime_ / kRunsPerLimit) {
+    runs_.push_back({.first_answered = answered, .last_answered = answered});
+  }
+  Run& run = runs_.back();
+  ++run.count;
+  run.last_answered = std::max(run.last_answered, answered);
+  // Every snapshot lists the runs, so each should have one span as a rule.
+  if (key.stamp != kNoStamp) run.stamps.add(key.stamp, /*adjacent=*/1min);
+  newest_stamp_ = std::max(newest_stamp_, key.stamp);
+  count_in(run, 1);
+
+  const Fingerprint fingerprint = fingerprint_of(key);
+  fingerprints_.append(fingerprint.data(), fingerprint.size());
+  window().size() > index_.capacity() ? rebuild_index() : index(fingerprint, window().end - 1);
+  prepare_full_index();
+}
+
+void KeyHistory::import_run(const Run& run, ByteView fingerprints, StampSpans& forgotten) {
+  TERCET_CHECK(run.count > 0 && fingerprints.size() == run.count * kFingerprintSize);
+  Run imported = run;
+  imported.count =
+      std::min<size_t>(run.count, keeps_ordinary_keys_ && run.stamps.newest() == kNoStamp
+                                      ? most_with_reserves(limit_, replies_limit_)
+                                      : most_keys(limit_));
+  if (imported.count < run.count) forgotten.add_all(run.stamps);
+  make_room(imported.count, forgotten);
+  fingerprints.remove_prefix((run.count - imported.count) * kFingerprintSize);
+  fingerprints_.append(fingerprints.data(), fingerprints.size());
+  newest_stamp_ = std::max(newest_stamp_, run.stamps.newest());
+  count_in(imported, imported.count);
+  runs_.push_back(std::move(imported));
+  drop_index();
+}
+
+void KeyHistory::for_each(const std::function<void(const Run&, Bytes)>& visit) const {
+  uint64_t position = fingerprints_.begin();
+  for (const Run& run : runs_) {
+    Bytes fingerprints(run.count * kFingerprintSize, '\0');
+    fingerprints_.read(position, fingerprints.data(), fingerprints.size());
+    position += fingerprints.size();
+    visit(run, std::move(fingerprints));
+  }
+}
+
+void KeyHistory::prefetch_for_add(const Key& key) const {
+  if (index_.capacity() > 0) index_.prefetch(scatter(fingerprint_of(key)));
+}
+
+KeyHistory::Fingerprint KeyHistory::fingerprint_of(const Key& key) {
+  Fingerprint fingerprint;
+  std::memcpy(fingerprint.data(), &key.name, fingerprint.size());
+  return fingerprint;
+}
+
+// A key that has expired may have been used again, and so be here twice.
+KeyHistory::Finding KeyHistory::search(const Key& key, Duration now) const {
+  const Fingerprint fingerprint = fingerprint_of(key);
+  Finding finding = Finding::kUnknown;
+  index_.find(scatter(fingerprint), window(), [&](uint64_t number) {
+    if (fingerprint_at(number) == fingerprint) {
+      finding = has_expired(run_of(number), now) ? Finding::kExpired : Finding::kKnown;
+    }
+    return finding == Finding::kKnown;
+  });
+  return finding;
+}
+
+// A tenant who has a backup can choose fingerprints, but not where they fall in the index.
+uint64_t KeyHistory::scatter(const Fingerprint& fingerprint) const {
+  Digest name;
+  std::memcpy(&name.low, fingerprint.data(), sizeof name.low);
+  std::memcpy(&name.high, fingerprint.data() + sizeof name.low, kFingerprintSize - sizeof name.low);
+  return scatter_name(name, index_secret_);
+}
+
+KeyHistory::Fingerprint KeyHistory::fingerprint_at(uint64_t number) const {
+  Fingerprint fingerprint;
+  fingerprints_.read(number * kFingerprintSize, fingerprint.data(), fingerprint.size());
+  return fingerprint;
+}
+
+const KeyHistory::Run& KeyHistory::run_of(uint64_t number) const {
+  auto run = runs_.begin();
+  for (uint64_t place = number - window().begin; place >= run->count; ++run) place -= run->count;
+  return *run;
+}
+
+// A run that was made under a higher limit is too long to go all at once.
+void KeyHistory::make_room(size_t count, StampSpans& forgotten) {
+  while (window().size() + count > most_keys(limit_)) {
+    const bool is_oldest_ordinary = ordinary_keys_ == window().size();
+    if (keeps_ordinary_keys_ && is_oldest_ordinary &&
+        window().size() + count <= most_with_reserves(limit_, replies_limit_))
+      return;
+    const size_t excess = window().size() + count - limit_;
+    drop_oldest(std::min<size_t>(runs_.front().count, excess), forgotten);
+  }
+}
+
+void KeyHistory::drop_oldest(uint32_t count, StampSpans& forgotten) {
+  Run& run = runs_.front();
+  forgotten.add_all(run.stamps);
+  fingerprints_.drop(count * kFingerprintSize);
+  run.count -= count;
+  if (run.count == 0) runs_.erase(runs_.begin());
+  recount();
+  if (runs_.empty()) drop_index();
+}
+
+void KeyHistory::index(const Fingerprint& fingerprint, uint64_t number) {
+  index_.insert(scatter(fingerprint), number, window(),
+                [&](uint64_t other) { return fingerprint_at(other) == fingerprint; });
+}
+
+size_t KeyHistory::full_index_size() const {
+  const size_t planned = most_keys(limit_) + replies_limit_;
+  return window().size() <= planned ? planned : window().size() + window().size() / 8;
+}
+
+// Fresh memory can cost 12 us a page, and each key of a rebuild would touch another page. So while
+// the last small index fills, the pages of the full one are brought in at the same pace.
+void KeyHistory::prepare_full_index() {
+  const size_t small = index_.capacity();
+  const size_t most = most_keys(limit_) + replies_limit_;
+  if (small >= most || kGrowth * small <= kMostKeysToRebuild) return;
+  if (next_index_.capacity() != most) next_index_ = FifoIndex(most);
+  next_index_.bring_in(1.0 * kGrowth / (kGrowth - 1) / small);
+}
+
+void KeyHistory::rebuild_index() {
+  const FifoIndex::Window all = window();
+  const size_t most = full_index_size();
+  const size_t wanted = std::max(kFewestKeys, kGrowth * all.size());
+  const size_t capacity = wanted > kMostKeysToRebuild ? most : std::min(wanted, most);
+  index_ = std::exchange(next_index_, {});
+  if (index_.capacity() != capacity) index_ = FifoIndex(capacity);
+
+  // The cache misses of one batch overlap.
+  std::array<Fingerprint, 64> batch;
+  for (uint64_t first = all.begin; first < all.end; first += batch.size()) {
+    const size_t count = std::min(batch.size(), all.end - first);
+    fingerprints_.read(first * kFingerprintSize, batch.data(), count * kFingerprintSize);
+    for (size_t i = 0; i < count; ++i) index_.prefetch(scatter(batch[i]));
+    for (size_t i = 0; i < count; ++i) index(batch[i], first + i);
+  }
+}
+
+}  // namespace tercet::replica

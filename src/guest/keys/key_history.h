@@ -1,0 +1,135 @@
+// Recognises the keys whose replies the key table has had to drop before their time, so that a late
+// repeat is refused and not carried out again. A guest that has room for all its replies has none.
+//
+// A key is kept as a fingerprint: 80 bits of its name, which is a keyed hash. Among 5,000,000 of
+// those, a fresh key is taken for an old one with a chance of 5 * 10^6 / 2^80, or 4 in 10^18.
+//
+// The fingerprints are replicated state, in a queue: a checkpoint hashes and writes only the ten
+// bytes that each key has added. They are dated, and dropped, in runs of many at once. So a key may
+// outstay the limits by one run, which is 1/128 of either. The index over them is written all over,
+// so it is no part of the state, and is rebuilt with the replica.
+//
+// From format 4 on, only UUIDv7s are dropped to make room, since their stamps still refuse their
+// repeats. They must then be at the queue's front. So while it holds any ordinary key (see
+// key_table.h), a UUIDv7 does not enter it, and leaves only its stamp at once.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <vector>
+
+#include "guest/keys/byte_queue.h"
+#include "guest/keys/fifo_index.h"
+#include "guest/keys/stamp_spans.h"
+
+namespace tercet::replica {
+
+class KeyHistory {
+ public:
+  static constexpr uint32_t kMaxLimit = 50'000'000;
+  static constexpr size_t kFingerprintSize = 10;
+  // Ordinary keys beyond the limit, for requests that had their 202 before the gateway knew that
+  // the guest was nearly full. A gateway lets fewer than this wait for a guest.
+  static constexpr size_t kReserve = 1 << 20;
+
+  // Keys that were answered one after another.
+  struct Run {
+    uint32_t count = 0;
+    Duration first_answered{};  // See ClockSetting::measured().
+    Duration last_answered{};
+    StampSpans stamps;  // Of those that are UUIDv7.
+
+    TERCET_FIELDS(count, first_answered, last_answered, stamps)
+  };
+  struct State {
+    ByteQueue::State fingerprints;
+    std::vector<Run> runs;  // Oldest first.
+    Stamp newest_stamp = kNoStamp;
+
+    TERCET_FIELDS(fingerprints, runs, newest_stamp)
+  };
+
+  enum class Finding : uint8_t { kUnknown, kExpired, kKnown };
+
+  // The capacity that its memory needs.
+  static size_t memory_for(const GuestSpec& spec);
+
+  // `memory` must outlive it, and hold the pages that go with `state`.
+  KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory, State state);
+  State state() const { return {fingerprints_.state(), runs_, newest_stamp_}; }
+
+  void set_format(Format format);
+  bool keeps_ordinary_keys() const { return keeps_ordinary_keys_; }
+  // With the UUIDv7s that format 3 has left behind them.
+  size_t ordinary_keys() const { return ordinary_keys_; }
+
+  // These four drop the oldest runs as the limits demand, and add their stamps to `forgotten`.
+  // Its memory must have the capacity for the new limits.
+  void set_limits(const GuestSpec& spec, StampSpans& forgotten);
+  void add(const Key& key, Duration answered, StampSpans& forgotten);
+  // From a backup. It leaves the index out, so nothing may be searched until the next add().
+  void import_run(const Run& run, ByteView fingerprints, StampSpans& forgotten);
+  // Of one run at most. False if none has expired.
+  bool expire(Duration now, StampSpans& forgotten) {
+    if (runs_.empty() || !has_expired(runs_.front(), now)) return false;
+    drop_oldest(runs_.front().count, forgotten);
+    return true;
+  }
+
+  Finding find(const Key& key, Duration now) const {
+    return may_hold(key) ? search(key, now) : Finding::kUnknown;
+  }
+  // Oldest first, each with its fingerprints.
+  void for_each(const std::function<void(const Run&, Bytes)>& visit) const;
+
+  // These ask the processor for the lines that find() and add() will touch.
+  void prefetch_for_find(const Key& key) const {
+    if (may_hold(key)) index_.prefetch(scatter(fingerprint_of(key)));
+  }
+  void prefetch_for_add(const Key& key) const;
+
+ private:
+  using Fingerprint = std::array<char, kFingerprintSize>;
+
+  static Fingerprint fingerprint_of(const Key& key);
+  // A fresh UUIDv7 is newer than all that are here, and so costs no search.
+  bool may_hold(const Key& key) const { return !runs_.empty() && key.stamp <= newest_stamp_; }
+  Finding search(const Key& key, Duration now) const;
+  uint64_t scatter(const Fingerprint& fingerprint) const;
+  // Keys are numbered in the order in which they came.
+  FifoIndex::Window window() const {
+    return {fingerprints_.begin() / kFingerprintSize, fingerprints_.end() / kFingerprintSize};
+  }
+  Fingerprint fingerprint_at(uint64_t number) const;
+  const Run& run_of(uint64_t number) const;
+  bool has_expired(const Run& run, Duration now) const {
+    return now - run.last_answered >= lifetime_;
+  }
+  void count_in(const Run& run, size_t count);
+  void recount();
+  size_t full_index_size() const;
+  void make_room(size_t count, StampSpans& forgotten);
+  // From the oldest run.
+  void drop_oldest(uint32_t count, StampSpans& forgotten);
+  void index(const Fingerprint& fingerprint, uint64_t number);
+  void prepare_full_index();
+  void rebuild_index();
+  void drop_index() {
+    index_ = {};
+    next_index_ = {};
+  }
+
+  uint32_t limit_;
+  uint32_t replies_limit_;  // The key table's. All of its keys may come here too.
+  bool keeps_ordinary_keys_ = false;
+  size_t ordinary_keys_ = 0;  // From the first run that has no stamps, to the end.
+  Duration lifetime_;
+  ByteQueue fingerprints_;
+  std::vector<Run> runs_;
+  Stamp newest_stamp_;
+  FifoIndex index_;
+  FifoIndex next_index_;  // Empty, and of the full size. See prepare_full_index().
+  Digest index_secret_;
+};
+
+}  // namespace tercet::replica

@@ -1,0 +1,66 @@
+#include "guest/lifecycle/finishing.h"
+
+#include <algorithm>
+
+namespace tercet::replica {
+namespace {
+
+// A program that was kept only by its calls is not refused for a timer that fires just at the
+// limit.
+constexpr Duration kTimeToComeToRest = 1s;
+
+const Supervisor::Order& order_of(const Finishing& finishing) {
+  TERCET_CHECK(finishing.supervisor.is_finishing());
+  return *finishing.supervisor.plain().order;
+}
+
+bool is_of_a_halted_guest(const Finishing& finishing) {
+  return finishing.supervisor.process().phase() == guest::Phase::kHalted;
+}
+
+// Or else there is nothing to wait for. A call that is still open at the limit is left to the new
+// program.
+bool has_finished(const Finishing& finishing) {
+  const Supervisor::Order& order = order_of(finishing);
+  if (order.upgrade.force || order.terms().keeps_running || is_of_a_halted_guest(finishing) ||
+      !finishing.vetoed.empty()) {
+    return true;
+  }
+  return finishing.supervisor.is_at_rest() && !finishing.has_open_requests &&
+         (!finishing.awaits_calls || finishing.supervisor.process().now() >= order.until);
+}
+
+}  // namespace
+
+VirtualTime Finishing::end() const {
+  const Supervisor::Order& order = order_of(*this);
+  const bool has_only_calls = !has_open_requests && awaits_calls && !order.is_of_format3();
+  return order.until + (has_only_calls ? kTimeToComeToRest : 0s);
+}
+
+VirtualTime Finishing::next_step(VirtualTime next) const {
+  const Supervisor::Order& order = order_of(*this);
+  const VirtualTime now = supervisor.process().now();
+  const VirtualTime limit = now < order.until ? order.until : end();
+  return std::max({now, order.from, has_finished(*this) ? now : std::min(next, limit)});
+}
+
+bool Finishing::is_over() const {
+  return has_finished(*this) || supervisor.process().now() >= end();
+}
+
+std::string Finishing::refusal() const {
+  const Supervisor::Order& order = order_of(*this);
+  if (!vetoed.empty() || order.upgrade.force) return vetoed;
+  if (is_of_a_halted_guest(*this)) {
+    return order.terms().keeps_running
+               ? "it has halted, and takes new settings only as it is revived. --force does that, "
+                 "and gives up its memory"
+               : "the old program has halted, so it cannot save. --force gives up its memory";
+  }
+  if (has_finished(*this)) return "";
+  if (order.is_of_format3()) return Format3Upgrade::kLateFinish;
+  return explain_late_finish(has_open_requests, order.limit_or(Supervisor::kFinishLimit));
+}
+
+}  // namespace tercet::replica

@@ -1,0 +1,27 @@
+// The first step of an upgrade, in which the old program serves on but is given no new request.
+// This is a view of one moment of it, which says whether it is over, and how it has ended.
+#pragma once
+
+#include <string>
+
+#include "guest/lifecycle/supervisor.h"
+
+namespace tercet::replica {
+
+// Requires: `supervisor.is_finishing()`.
+struct Finishing {
+  const Supervisor& supervisor;
+  bool has_open_requests;
+  bool awaits_calls;          // Some are open that were made before the order.
+  const std::string& vetoed;  // Why the upgrade cannot be tried at all, if so.
+
+  // When the old program has had all its time.
+  VirtualTime end() const;
+  // When it must next be judged, if the program's own next step is at `next`.
+  VirtualTime next_step(VirtualTime next) const;
+  bool is_over() const;
+  // Once it is over: why the upgrade is refused. Empty if it goes ahead.
+  std::string refusal() const;
+};
+
+}  // namespace tercet::replica

@@ -1,0 +1,499 @@
+#include "guest/lifecycle/supervisor.h"
+
+#include "common/base/format_rules.h"
+#include "common/base/probe.h"
+#include "common/spec/ladder.h"
+
+namespace tercet::replica {
+namespace {
+
+using guest::Phase;
+namespace cost = guest::cost;
+
+constexpr size_t kBytesClearedAtOnce = 16 * kPageSize;
+constexpr const char* kMemoryWouldGo =
+    "it has served, and has neither saved nor stored anything, so a restart would lose all that it "
+    "knows. If its memory may go, give --discard-memory";
+
+}  // namespace
+
+GuestSpec Supervisor::spec_in(const Plain& plain, const GuestSpec& spec) {
+  const std::optional<Revision>& revision = plain.revision ? plain.revision : spec.first_revision;
+  return revision ? revised(spec, *revision) : spec;
+}
+
+std::optional<std::string> Supervisor::missing_module(const Plain& plain, const GuestSpec& spec,
+                                                      const Executables& executables) {
+  if (!executables.contains(spec.module)) return spec.module;
+  if (!plain.order || executables.contains(plain.order->upgrade.to.module)) return std::nullopt;
+  return plain.order->upgrade.to.module;
+}
+
+Result<> Supervisor::open(State state) {
+  plain_ = std::move(state.plain);
+  const bool is_upgrading = plain_.stage >= Stage::kSaving || plain_.runs_successor;
+  if (plain_.stage > Stage::kUndoing || (is_upgrading && !plain_.is_trial) ||
+      (plain_.is_trial && (!plain_.order || plain_.stage < Stage::kClearing))) {
+    return fail("the guest's saved state is malformed");
+  }
+  if (state.process.empty())
+    plain_.is_unused = {format_rules::upgrades_by_stated_steps(effects_.format())};
+  TERCET_TRY(savepoint_.restore(std::move(state.savepoint)));
+  auto process = open_process(spec_of_process(), effects_, state.process);
+  TERCET_TRY(process);
+  process_ = std::move(*process);
+  // The state may be from after the revision whose module the host began with.
+  drop_unused_executables();
+  return {};
+}
+
+void Supervisor::drop_unused_executables() {
+  std::erase_if(executables_, [&](const auto& item) {
+    const std::string& module = item.first;
+    return module != spec_.module && !(plain_.order && module == plain_.order->upgrade.to.module);
+  });
+}
+
+// The old program saves with the larger of each limit. Otherwise one that has outgrown its room to
+// save could never be given more.
+GuestSpec Supervisor::spec_of_process() const {
+  if (!plain_.is_trial) return spec_;
+  const Revision& next = plain_.order->upgrade.to;
+  if (plain_.runs_successor) return revised(spec_, next);
+  GuestSpec roomy = spec_;
+  roomy.memory_mib = std::max(spec_.memory_mib, next.memory_mib);
+  roomy.data_mib = std::max(spec_.data_mib, next.data_mib);
+  return roomy;
+}
+
+GuestSpec Supervisor::spec_of_savepoint() const {
+  GuestSpec spec = spec_;
+  if (const auto& settings = plain_.replay_settings.value)
+    std::tie(spec.memory_mib, spec.data_mib, spec.format) = settings->fields();
+  return spec;
+}
+
+Result<std::unique_ptr<guest::Process>> Supervisor::open_process(const GuestSpec& spec,
+                                                                 guest::Outside& outside,
+                                                                 ByteView saved) {
+  TERCET_TRY(memories_.prepare_process(spec));
+  return guest::Process::open(*executables_.at(spec.module), spec, *memories_.guest,
+                              *memories_.files, outside, saved);
+}
+
+Result<> Supervisor::replace_process(const GuestSpec& spec, ByteView saved, uint64_t culprit) {
+  auto process = open_process(spec, effects_, saved);
+  TERCET_TRY(process);
+  (*process)->carry_on_from(*process_);
+  const auto last = std::exchange(process_, std::move(*process));
+  return culprit == 0 ? Result<>() : process_->recover_sockets_from(*last, culprit);
+}
+
+void Supervisor::set_speed() {
+  const uint32_t mips = plain_.runs_successor ? plain_.order->upgrade.to.mips : spec_.mips;
+  process_->set_speed(slowed_mips(mips, plain_.slowdown));
+}
+
+// Serving.
+
+// From now on a crash is blamed on that request, and takes the process back to where it is now.
+void Supervisor::make_suspect(uint64_t request) {
+  savepoint_.before_request(*process_, spec_.mips);
+  plain_.suspect = request;
+  plain_.results.value.confirm();
+  plain_.replay_settings.value.reset();
+  plain_.is_unused = {false};
+}
+
+// A server takes a request when it first reads it: see time_out(). It may answer others before
+// that, or crash on one that it read earlier. But while no other request is suspect, the way back
+// begins here already, since a server that is taken back this far never sees the connection.
+void Supervisor::give_request(guest::GuestEvent request) {
+  if (!spec_.listen || plain_.suspect == 0) make_suspect(request.id);
+  savepoint_.note_waking(*process_, &request);
+  process_->wake(std::move(request));
+}
+
+void Supervisor::give_result(guest::GuestEvent result) {
+  savepoint_.note_waking(*process_, &result);
+  TakenResults& results = plain_.results.value;
+  const bool may_be_undone = (plain_.suspect != 0 || plain_.is_trial) && results.has_room() &&
+                             format_rules::redelivers_results(effects_.format());
+  may_be_undone ? results.keep(result) : clear_suspect();
+  plain_.is_unused = {false};
+  process_->wake(std::move(result));
+}
+
+void Supervisor::time_out() {
+  if (const auto overtaken = process_->overtaken_request()) return give_request({*overtaken});
+  if (const auto read = process_->request_about_to_be_read(); read && *read != plain_.suspect) {
+    TERCET_PROBE("replica: a server read a request after other work");
+    make_suspect(*read);
+  }
+  if (plain_.order && plain_.order->is_of_format3())
+    plain_.order->pace.value.on_timeout(*process_, effects_.format());
+  savepoint_.note_waking(*process_, nullptr);
+  // A guest that lives on its timers must not keep a copy of all that it writes.
+  if (plain_.suspect == 0 && !savepoint_.has_journal()) savepoint_.drop();
+  process_->time_out();
+}
+
+void Supervisor::run(VirtualTime horizon, uint64_t limit) {
+  process_->run(horizon, limit);
+  if (process_->phase() == Phase::kHalted) on_halt();
+}
+
+void Supervisor::note_result(uint64_t result) {
+  savepoint_.note_result(*process_, result);
+  if (result == 0) return;
+  if (!plain_.is_trial) return clear_suspect();
+  if (auto& step = plain_.order->step.value) step->on_outbound_call();
+}
+
+std::unique_ptr<Rehearsal> Supervisor::rehearse(const Rehearsal::StandIns& stand_ins) {
+  return std::make_unique<Rehearsal>(*process_, *executables_.at(spec_.module), spec_, memories_,
+                                     savepoint_, stand_ins);
+}
+
+// An upgrade's limits are on the time that the guest is given.
+void Supervisor::skip_to(VirtualTime time) {
+  if (time <= process_->now()) return;
+  if (plain_.order)
+    plain_.order->until += std::max(0ns, time - std::max(process_->now(), plain_.order->from));
+  process_->jump_to(time);
+  note_interruption();
+}
+
+// The same setting comes again with each checkpoint, and when those are taken depends on the hosts.
+// It must not bring a savepoint forward, since the guest may be charged for that.
+void Supervisor::set_clocks(const ClockSetting& clocks) {
+  if (clocks.calendar_origin == process_->calendar_origin() && clocks.slowdown == plain_.slowdown) {
+    return;
+  }
+  process_->set_calendar_origin(clocks.calendar_origin);
+  plain_.slowdown = clocks.slowdown;
+  set_speed();
+  note_interruption();
+}
+
+// Crashes.
+
+void Supervisor::on_halt() {
+  plain_.was_ready = was_ready();
+  const bool has_crashed = process_->halt_reason() != kCleanExit;
+  if (has_crashed && plain_.suspect != 0) {
+    report_halt("It goes on from before the request that it took last, which gets 500.");
+    plain_.stage = Stage::kReplaying;
+    return;
+  }
+  plain_.suspect = 0;
+  plain_.results = {};
+  savepoint_.drop();
+  if (has_crashed && spec_.restart_on_crash && process_->has_waited()) {
+    report_halt("It starts again on its files.");
+    return restart();
+  }
+  if (has_crashed) report_halt("It is held as it is.");
+  effects_.on_halted(process_->halt_reason(), process_->stopped_at());
+}
+
+void Supervisor::restart() {
+  TERCET_PROBE("replica: restarted a guest on its files");
+  effects_.on_memory_lost();
+  plain_.results = {};
+  plain_.is_unused = {format_rules::upgrades_by_stated_steps(effects_.format())};
+  process_->charge(cost::kRestart);
+  plain_.stage = Stage::kClearing;
+}
+
+void Supervisor::report_halt(ByteView consequence) {
+  effects_.tell_tenant(fmt::format("[tercet: the guest {}. {}]\n{}", process_->halt_reason(),
+                                   consequence, process_->stack_trace()),
+                       process_->stopped_at());
+}
+
+// For a server that hoards unread requests, or a replica that has gone wrong and will be outvoted.
+void Supervisor::halt(ByteView reason, VirtualTime at) {
+  plain_.stage = Stage::kServing;
+  plain_.results = {};
+  process_->halt(fmt::format("could not go on: {}", reason));
+  effects_.on_halted(process_->halt_reason(), at);
+}
+
+void Supervisor::go_back(VirtualTime at) {
+  const Result<Bytes> saved =
+      savepoint_.replay(std::bind_front(&Supervisor::open_process, this, spec_of_savepoint()));
+  const uint64_t suspect = std::exchange(plain_.suspect, 0);
+  if (!saved && effects_.format() >= Format::kThird) {
+    return give_up_going_back(saved.error().message, at);
+  }
+  savepoint_.keep_files();
+  const Result<> is_back = saved.and_then(
+      [&](const Bytes& process) { return replace_process(spec_, process, suspect); });
+  const Stage stage = std::exchange(plain_.stage, Stage::kServing);
+  plain_.runs_successor = false;
+  set_speed();
+  if (stage == Stage::kUndoing) {
+    TERCET_PROBE("replica: undid an upgrade");
+    process_->charge(cost::kKeptPage * plain_.pages_charged);
+    end_upgrade(at);
+  } else {
+    TERCET_PROBE("replica: contained a crash");
+    process_->charge(cost::of_replay(spec_.data_mib, process_->file_count()));
+    process_->charge(cost::of_reopening(saved ? saved->size() : 0,
+                                        executables_.at(spec_.module)->module.element_count()));
+    effects_.on_contained(suspect);
+  }
+  if (!is_back && suspect != 0 && spec_.restart_on_crash) return restart();
+  if (!is_back) {
+    savepoint_.drop();
+    return halt(is_back.error().message, at);
+  }
+  memories_.discard_beyond_guest();
+  plain_.suspect = savepoint_.unnest();
+  // With a suspect left, this was a forced upgrade, and the results were taken before that began.
+  if (plain_.suspect == 0) plain_.results.value.undo();
+  if (owes_results()) TERCET_PROBE("replica: undid the taking of a result");
+}
+
+// It becomes a crash that cannot be undone, and leaves the files as any such crash does.
+void Supervisor::give_up_going_back(ByteView reason, VirtualTime at) {
+  savepoint_.put_files_forward();
+  effects_.tell_tenant(fmt::format("[tercet: the guest cannot be taken back: {}.]\n", reason), at);
+  spec_.restart_on_crash ? restart() : halt(reason, at);
+}
+
+// Upgrades.
+
+bool Supervisor::order(Upgrade upgrade, VirtualTime at) {
+  if (plain_.order || upgrade.to.number <= plain_.outcome.number) return false;
+  Order& order = plain_.order.emplace(Order{std::move(upgrade), at});
+  UpgradeTerms& terms = order.upgrade.terms.value;
+  if (format_rules::upgrades_by_stated_steps(effects_.format())) {
+    order.step.value.emplace();
+  } else {
+    terms = {};
+  }
+  terms.keeps_running &=
+      !order.upgrade.force && !needs_restart(revision_of(spec_), order.upgrade.to);
+  order.until = at + order.limit_or(kFinishLimit);
+  return true;
+}
+
+Format3Upgrade Supervisor::as_format3() const {
+  return {.process = *process_,
+          .format = effects_.format(),
+          .mips = spec_.mips,
+          .until = plain_.order->until,
+          .is_saving = plain_.stage == Stage::kSaving,
+          .pace = plain_.order->pace.value,
+          .looks = plain_.looks.value};
+}
+
+bool Supervisor::is_at_rest() const {
+  if (owes_results()) return false;
+  if (plain_.order->is_of_format3()) return as_format3().has_finished();
+  return is_ready_for_upgrade(*process_, plain_.order->terms().done_at);
+}
+
+bool Supervisor::takes_result_in_save() const {
+  return plain_.stage == Stage::kSaving && !plain_.order->is_of_format3() &&
+         process_->save_wish() == guest::SaveWish::kEvenAtAPoll &&
+         process_->phase() == Phase::kWaiting && plain_.results.value.has_room();
+}
+
+// To have asked to save proves nothing: an SDK may do that for every program. Nor does an empty
+// file.
+bool Supervisor::would_lose_memory() const {
+  const Order& order = *plain_.order;
+  return !order.is_of_format3() && !order.upgrade.force && !order.terms().discards_memory &&
+         !plain_.is_unused.value && !process_->has_data();
+}
+
+// The process may be in the midst of anything. It is opened again, as from a snapshot.
+void Supervisor::change_settings(VirtualTime at) {
+  TERCET_CHECK(is_finishing() && process_->phase() != Phase::kHalted);
+  const GuestSpec next = revised(spec_, plain_.order->upgrade.to);
+  const Bytes saved = process_->save();
+  if (const Result<> reopened = replace_process(next, saved); !reopened) {
+    // Only on a host that has no memory left, whose replica will be outvoted.
+    halt(reopened.error().message, at);
+    return refuse_upgrade(reopened.error().message, at);
+  }
+  TERCET_PROBE("replica: changed a guest's settings as it ran");
+  if (!plain_.replay_settings.value)
+    plain_.replay_settings.value = {spec_.memory_mib, spec_.data_mib, spec_.format};
+  plain_.revision = plain_.order->upgrade.to;
+  spec_ = next;
+  set_speed();
+  note_interruption();
+  end_upgrade(at);
+}
+
+void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
+  plain_.order->failure = std::move(why);
+  // The process may be running, and is charged for the outputs that tell of the refusal.
+  if (effects_.format() >= Format::kThird) note_interruption();
+  end_upgrade(at);
+}
+
+void Supervisor::begin_upgrade(VirtualTime at) {
+  TERCET_CHECK(is_finishing());
+  if (plain_.order->terms().keeps_running) return change_settings(at);
+  const bool force = plain_.order->upgrade.force;
+  const bool saves = process_->save_wish() != guest::SaveWish::kNever && !force;
+  if (!saves && would_lose_memory()) return refuse_upgrade(kMemoryWouldGo, at);
+  if (!force && !plain_.order->is_of_format3()) clear_suspect();
+  plain_.was_ready = was_ready();
+  const uint64_t suspect = std::exchange(plain_.suspect, 0);
+  plain_.is_trial = true;
+  plain_.pages_charged = 0;
+  plain_.looks = {};
+  plain_.order->from = process_->now();
+  plain_.order->until = process_->now() + plain_.order->limit_or(kTrialLimit);
+  // If a forced upgrade is undone, the request in hand may still crash the old program.
+  if (suspect != 0 && effects_.format() >= Format::kThird) {
+    savepoint_.nest(*process_, suspect);
+  } else {
+    savepoint_.set(*process_);
+  }
+  plain_.stage = saves ? Stage::kSaving : Stage::kClearing;
+  if (!saves) return;
+  const Result<> reopened = replace_process(spec_of_process(), process_->save());
+  reopened ? process_->wake({}) : abort("the old program cannot save: " + reopened.error().message);
+}
+
+// kWaiting only once the program has done its part.
+Phase Supervisor::phase_in_trial() const {
+  const Order& order = *plain_.order;
+  if (order.is_of_format3() ? as_format3().is_done() : order.step.value->is_done())
+    return Phase::kWaiting;
+  return process_->phase() == Phase::kWaiting ? Phase::kSleeping : process_->phase();
+}
+
+VirtualTime Supervisor::next_step() const {
+  const bool runs = plain_.stage == Stage::kSaving || plain_.stage == Stage::kStarting;
+  if (!runs || phase_in_trial() != Phase::kSleeping) return process_->now();
+  return std::max(process_->now(), std::min(process_->deadline(), plain_.order->until));
+}
+
+bool Supervisor::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+  if (plain_.stage == Stage::kReplaying || plain_.stage == Stage::kUndoing) {
+    if (savepoint_.undo_some()) go_back(time);
+    return false;
+  }
+  plain_.stage == Stage::kClearing ? clear_some(time) : step_trial(time, horizon, limit);
+  return true;
+}
+
+void Supervisor::step_trial(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+  const bool saves = plain_.stage == Stage::kSaving;
+  const Phase phase = phase_in_trial();
+  process_->jump_to(time);
+  if (saves && (phase == Phase::kWaiting || process_->halt_reason() == kCleanExit)) {
+    if (would_lose_memory()) return abort(kMemoryWouldGo);
+    plain_.stage = Stage::kClearing;
+  } else if (phase == Phase::kWaiting) {
+    commit(time);
+  } else if (phase == Phase::kHalted) {
+    abort(fmt::format("the {} program {} as it {}\n{}", saves ? "old" : "new",
+                      process_->halt_reason(), saves ? "saved" : "started",
+                      process_->stack_trace()));
+  } else if (time >= plain_.order->until) {
+    abort(why_trial_is_late());
+  } else if (phase == Phase::kSleeping) {
+    if (plain_.order->is_of_format3()) {
+      plain_.looks = {as_format3().looks_after_timeout()};
+      plain_.order->pace.value.on_timeout(*process_, effects_.format());
+    }
+    process_->time_out();
+  } else {
+    run_in_trial(std::min(horizon, plain_.order->until), limit);
+  }
+}
+
+void Supervisor::run_in_trial(VirtualTime horizon, uint64_t limit) {
+  const uint64_t writes = process_->file_writes();
+  if (!process_->run(horizon, limit)) return;
+  // Only where the guest has stopped by itself, or the slicing would show on its clock.
+  charge_for_kept_pages();
+  std::optional<UpgradeStep>& step = plain_.order->step.value;
+  if (!step) return;
+  const UpgradeStep::HostCall call{process_->take_signal(), process_->file_writes() != writes};
+  const DoneAt done_at = plain_.order->terms().done_at;
+  const Result<> goes_on = plain_.stage == Stage::kSaving
+                               ? step->follow_save(*process_, done_at, call)
+                               : step->follow_start(*process_, done_at, call);
+  if (!goes_on) abort(goes_on.error().message);
+}
+
+std::string Supervisor::why_trial_is_late() const {
+  const bool saves = plain_.stage == Stage::kSaving;
+  if (plain_.order->is_of_format3())
+    return saves ? Format3Upgrade::kLateSave : Format3Upgrade::kLateStart;
+  const Duration limit = plain_.order->limit_or(kTrialLimit);
+  return saves ? explain_late_save(*process_, limit) : explain_late_start(*process_, limit);
+}
+
+void Supervisor::charge_for_kept_pages() {
+  const size_t kept = savepoint_.pages_kept();
+  process_->charge(cost::kKeptPage * (kept - std::exchange(plain_.pages_charged, kept)));
+}
+
+void Supervisor::clear_some(VirtualTime at) {
+  memory::PagedMemory& memory = *memories_.guest;
+  if (plain_.cleared >= memory.size()) return start_afresh(at);
+  const size_t end = std::min(plain_.cleared + kBytesClearedAtOnce, memory.size());
+  for (size_t& offset = plain_.cleared; offset < end; offset += kPageSize) {
+    process_->charge(cost::kClearedPage);
+    // Every page counts as kept. If one of zeros did not, any two replicas with a flipped bit each
+    // would be late by the same page, and could outvote the third.
+    char* page = memory.write(offset, kPageSize);
+    if (!is_zero_page(page)) std::fill_n(page, kPageSize, 0);
+  }
+  if (plain_.is_trial) charge_for_kept_pages();
+}
+
+void Supervisor::start_afresh(VirtualTime at) {
+  plain_.cleared = 0;
+  const Result<> started =
+      replace_process(plain_.is_trial ? revised(spec_, plain_.order->upgrade.to) : spec_, {});
+  if (!started && !plain_.is_trial) return halt(started.error().message, at);
+  if (!started) return abort("the new program cannot start: " + started.error().message);
+  if (plain_.is_trial) plain_.order->pace = {};
+  if (plain_.is_trial && plain_.order->step.value) plain_.order->step.value.emplace();
+  plain_.runs_successor = plain_.is_trial;
+  plain_.stage = plain_.is_trial ? Stage::kStarting : Stage::kServing;
+  set_speed();
+}
+
+void Supervisor::commit(VirtualTime at) {
+  TERCET_PROBE("replica: upgraded a guest");
+  savepoint_.drop();
+  memories_.discard_beyond_guest();
+  memories_.discard_free_blocks();
+  spec_ = revised(spec_, plain_.revision.emplace(plain_.order->upgrade.to));
+  plain_.stage = Stage::kServing;
+  plain_.runs_successor = false;
+  plain_.results = {};
+  plain_.is_unused = {!plain_.order->is_of_format3()};
+  if (plain_.order->upgrade.force) effects_.on_memory_lost();
+  end_upgrade(at);
+}
+
+void Supervisor::abort(std::string why) {
+  if (why.ends_with('\n')) why.pop_back();
+  plain_.order->failure = std::move(why);
+  plain_.stage = Stage::kUndoing;
+}
+
+void Supervisor::end_upgrade(VirtualTime at) {
+  plain_.outcome = {plain_.order->upgrade.to.number, std::move(plain_.order->failure),
+                    plain_.order->upgrade.nonce};
+  plain_.order.reset();
+  plain_.is_trial = false;
+  drop_unused_executables();
+  effects_.on_upgrade_ended(plain_.outcome, at);
+}
+
+}  // namespace tercet::replica

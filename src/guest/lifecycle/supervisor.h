@@ -1,0 +1,220 @@
+// Owns a guest's process, and replaces it: by its own past when a request has crashed it, by a
+// fresh start on its files, or by a new program. It knows nothing of requests, keys or calls.
+//
+// Each of these takes several steps, and a snapshot may fall between any two. So all of it is in
+// the replicated state. docs/upgrades.md tells the story.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "common/model/clock_setting.h"
+#include "guest/lifecycle/format3_upgrade.h"
+#include "guest/lifecycle/rehearsal.h"
+#include "guest/lifecycle/savepoint.h"
+#include "guest/lifecycle/upgrade_steps.h"
+#include "guest/work/taken_results.h"
+
+namespace tercet::replica {
+
+// By the hashes of their modules.
+using Executables = std::map<std::string, std::shared_ptr<const guest::Executable>>;
+
+class Supervisor {
+ public:
+  // In virtual time, unless the order has its own limit: for the old program to finish what it has
+  // taken,
+  static constexpr Duration kFinishLimit = 5s;
+  // and then for it to save and the new one to start.
+  static constexpr Duration kTrialLimit = 10s;
+
+  class Effects : public guest::Outside {
+   public:
+    // The engine's, on which what a replica does may depend.
+    virtual Format format() const = 0;
+    virtual void tell_tenant(ByteView text, VirtualTime at) = 0;
+    // The guest is as if it had never taken this request.
+    virtual void on_contained(uint64_t request) = 0;
+    // The program has gone, and with it whoever knew of its requests and calls.
+    virtual void on_memory_lost() = 0;
+    virtual void on_halted(ByteView reason, VirtualTime at) = 0;
+    virtual void on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) = 0;
+  };
+
+  enum class Stage : uint8_t {
+    kServing,    // Or halted.
+    kReplaying,  // After a crash.
+    kClearing,   // The memory, for a new program or a restart.
+    kSaving,
+    kStarting,
+    kUndoing,  // An upgrade has failed.
+  };
+  struct Order {
+    Upgrade upgrade;
+    VirtualTime from;
+    VirtualTime until;  // For what it is doing now.
+    std::string failure;
+    Since<Format::kThird, Format3Pace> pace;
+    // The save, and then the start. Empty if the order came before format 4.
+    Since<Format::kFourth, std::optional<UpgradeStep>> step;
+
+    const UpgradeTerms& terms() const { return upgrade.terms.value; }
+    bool is_of_format3() const { return !step.value; }
+    Duration limit_or(Duration usual) const {
+      return terms().time_limit > 0ns
+                 ? std::min(terms().time_limit, UpgradeTerms::kLongestTimeLimit)
+                 : usual;
+    }
+
+    TERCET_FIELDS(upgrade, from, until, failure, pace, step)
+  };
+  // The settings that can change under a running process, and that a replay must find as they were.
+  struct ReplaySettings {
+    uint32_t memory_mib = 0;
+    uint32_t data_mib = 0;
+    Format format = Format::kFirst;
+
+    TERCET_FIELDS(memory_mib, data_mib, format)
+  };
+  struct Plain {
+    Stage stage = Stage::kServing;
+    // The request that was taken last, until the guest emits a reply or a call.
+    uint64_t suspect = 0;
+    std::optional<Order> order;
+    bool is_trial = false;  // From the word to save until the upgrade stands or is undone.
+    bool runs_successor = false;
+    bool was_ready = false;  // Some earlier process has waited for an event.
+    uint32_t slowdown = 0;
+    uint64_t cleared = 0;                   // Bytes.
+    uint64_t pages_charged = 0;             // Of those that the trial has kept.
+    std::optional<Revision> revision;       // Empty until the first upgrade.
+    UpgradeOutcome outcome;                 // Of the last upgrade.
+    Since<Format::kThird, uint32_t> looks;  // See Format3Upgrade.
+    Since<Format::kFourth, TakenResults> results;
+    // The program is known to have taken no input, so its memory holds nothing that a start lacks.
+    Since<Format::kFourth, bool> is_unused;
+    // Of the savepoint, if they have been changed since.
+    Since<Format::kFourth, std::optional<ReplaySettings>> replay_settings;
+
+    TERCET_FIELDS(stage, suspect, order, is_trial, runs_successor, was_ready, slowdown, cleared,
+                  pages_charged, revision, outcome, looks, results, is_unused, replay_settings)
+  };
+  struct State {
+    Plain plain;    // First, so that it can be read alone.
+    Bytes process;  // Empty for a new guest.
+    Savepoint::State savepoint;
+
+    TERCET_FIELDS(plain, process, savepoint)
+  };
+
+  // The settings that are in force in that state.
+  static GuestSpec spec_in(const Plain& plain, const GuestSpec& spec);
+  // One that the state needs, and that is not there.
+  static std::optional<std::string> missing_module(const Plain& plain, const GuestSpec& spec,
+                                                   const Executables& executables);
+
+  // `spec` is the one in force. The rest must outlive it, and no module may be missing when it is
+  // opened or runs. It lets go of the executables that it has done with.
+  Supervisor(GuestSpec spec, Executables& executables, Memories& memories, Effects& effects)
+      : savepoint_(memories),
+        executables_(executables),
+        memories_(memories),
+        effects_(effects),
+        spec_(std::move(spec)) {}
+  Result<> open(State state);
+  State state() const { return {plain_, process_->save(), savepoint_.state()}; }
+
+  guest::Process& process() const { return *process_; }
+  const GuestSpec& spec() const { return spec_; }
+  const Plain& plain() const { return plain_; }
+  bool was_ready() const { return plain_.was_ready || (is_serving() && process_->has_waited()); }
+
+  // Only while it serves is the process the engine's to wake and run.
+  bool is_serving() const { return plain_.stage == Stage::kServing; }
+  // Whether a crash or an upgrade has yet to be dealt with.
+  bool is_busy() const { return !is_serving() || plain_.order || owes_results(); }
+  // Whether an upgrade waits for the old program to finish.
+  bool is_finishing() const { return plain_.order && is_serving(); }
+  // Whether undoing has made the process forget results, which it is to be given again.
+  bool owes_results() const { return plain_.results.value.has_due(); }
+  // Whether a program that is ending its jobs, in its save, waits and may be given a result.
+  bool takes_result_in_save() const;
+
+  // While it serves, whatever reaches the process goes through these.
+  void give_request(guest::GuestEvent request);
+  void give_result(guest::GuestEvent result);
+  void give_owed_result() { give_result(plain_.results.value.take_due()); }
+  void time_out();
+  void run(VirtualTime horizon, uint64_t limit);
+  // At the end of each call to the outside. For a reply or a call, zero says that it was refused.
+  void note_result(uint64_t result);
+  // The same for a question, whose answer is no output.
+  void note_answer(uint64_t answer) { savepoint_.note_result(*process_, answer); }
+  void note_draw(const guest::Draw& draw) { savepoint_.note_draw(*process_, draw); }
+  std::unique_ptr<Rehearsal> rehearse(const Rehearsal::StandIns& stand_ins);
+  // The engine has sent a reply that the process wrote earlier.
+  void clear_suspect() {
+    plain_.suspect = 0;
+    plain_.results.value.confirm();
+  }
+  // The engine has moved the clock of a process that may be running.
+  void note_interruption() { savepoint_.end_journal(); }
+
+  void skip_to(VirtualTime time);
+  void set_clocks(const ClockSetting& clocks);
+
+  // False if it has heard of that upgrade before.
+  bool order(Upgrade upgrade, VirtualTime at);
+  // While it is finishing: whether the old program has no work of its own in hand.
+  bool is_at_rest() const;
+  // One of these ends the finishing.
+  void begin_upgrade(VirtualTime at);
+  void refuse_upgrade(std::string why, VirtualTime at);
+
+  // While it does not serve. Undoing takes no virtual time, so that no snapshot can hold half of
+  // it. A step of that returns false, to let others have the thread.
+  VirtualTime next_step() const;
+  bool step(VirtualTime time, VirtualTime horizon, uint64_t limit);
+
+ private:
+  GuestSpec spec_of_process() const;
+  GuestSpec spec_of_savepoint() const;
+  Result<std::unique_ptr<guest::Process>> open_process(const GuestSpec& spec,
+                                                       guest::Outside& outside, ByteView saved);
+  // `culprit` is the request that crashed it, if `saved` is from before that.
+  Result<> replace_process(const GuestSpec& spec, ByteView saved, uint64_t culprit = 0);
+  void set_speed();
+  void drop_unused_executables();
+
+  void make_suspect(uint64_t request);
+  [[gnu::cold]] void on_halt();
+  void restart();
+  void report_halt(ByteView consequence);
+  void halt(ByteView reason, VirtualTime at);
+  void go_back(VirtualTime at);
+  void give_up_going_back(ByteView reason, VirtualTime at);
+
+  Format3Upgrade as_format3() const;
+  bool would_lose_memory() const;
+  void change_settings(VirtualTime at);
+  guest::Phase phase_in_trial() const;
+  void step_trial(VirtualTime time, VirtualTime horizon, uint64_t limit);
+  void run_in_trial(VirtualTime horizon, uint64_t limit);
+  std::string why_trial_is_late() const;
+  void charge_for_kept_pages();
+  void clear_some(VirtualTime at);
+  void start_afresh(VirtualTime at);
+  void commit(VirtualTime at);
+  void abort(std::string why);
+  void end_upgrade(VirtualTime at);
+
+  std::unique_ptr<guest::Process> process_;
+  Savepoint savepoint_;
+  Plain plain_;
+  Executables& executables_;
+  Memories& memories_;
+  Effects& effects_;
+  GuestSpec spec_;
+};
+
+}  // namespace tercet::replica

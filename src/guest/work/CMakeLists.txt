@@ -1,0 +1,1 @@
+tercet_library(tercet::guest::keys tercet::guest::process)

@@ -1,0 +1,89 @@
+// Has requests wait while their guest is near a limit, so that a backlog fails none of them.
+//
+// The problem: 800 orders gather in a pause of 0.8 s. The guest would take them all before the
+// first result, and have no room for their calls. With the brake it takes 256. The rest are set
+// aside, results pass them, and each result makes room for another.
+//
+// The brake must not starve a guest whose calls have nothing to do with its requests, nor make all
+// of a guest wait for one partner that hangs. So near the limit on calls, a request waits only
+// - while the first call that the last request led to is open, and
+// - only until many of the calls have been out for long, unless it is part of a pause's backlog and
+//   earlier requests await their replies.
+//
+// By then more requests may be waiting than there is room for. So when the calls are nearly full,
+// the rest wait on, for as long as the oldest calls are still being answered.
+//
+// At the limit on open requests it waits for as long as anything else can wake the guest.
+#pragma once
+
+#include <algorithm>
+
+#include "guest/work/open_calls.h"
+#include "guest/work/open_requests.h"
+
+namespace tercet::replica {
+
+class RequestBrake {
+ public:
+  // Longer than the top rung keeps a call at the gateway.
+  static constexpr Duration kPatience = 3s;
+  // A partner hangs if its oldest calls get no answer for this long. It is longer than a new
+  // gateway waits to hear of them from a former one.
+  static constexpr Duration kHungAfter = 10s;
+  static constexpr VirtualTime kNoWait = VirtualTime::min();
+
+  struct Situation {
+    const OpenCalls& calls;
+    size_t open_requests;
+    bool has_timer;
+    VirtualTime oldest_input;
+    VirtualTime held_until;  // See HeldClock.
+  };
+
+  // If not, until() is kNoWait.
+  static bool is_near_a_limit(const OpenCalls& calls, size_t open_requests) {
+    return calls.reaches(OpenCalls::kMany) || open_requests >= OpenRequests::kMaxRequests;
+  }
+
+  void on_request() { is_on_request_ = true, call_of_request_ = 0; }
+  void on_result() { is_on_request_ = false; }
+  void on_call(uint64_t number) {
+    if (is_on_request_ && call_of_request_ == 0) call_of_request_ = number;
+  }
+  // Before the call is closed. A timeout or another failure is no answer.
+  void on_answer(const OpenCalls& calls, uint64_t number, VirtualTime time) {
+    if (calls.reaches(OpenCalls::kMany) && number <= typical_old(calls).id && calls.is_open(number))
+      answered_at_ = time;
+  }
+  // Parked inputs are delivered at this time.
+  void on_recall(VirtualTime time) { recalled_at_ = time; }
+
+  // When the next request may be taken, if nothing else happens first.
+  VirtualTime until(const Situation& now) const {
+    const std::vector<Output>& calls = now.calls.outputs();
+    if (now.open_requests >= OpenRequests::kMaxRequests && (now.has_timer || !calls.empty()))
+      return kNever;
+    if (!now.calls.reaches(OpenCalls::kMany) || !now.calls.is_open(call_of_request_))
+      return kNoWait;
+    if (now.open_requests > 0 && now.oldest_input <= std::max(now.held_until, recalled_at_))
+      return kNever;
+    const VirtualTime usual = std::max(typical_old(now.calls).at, now.held_until) + kPatience;
+    if (now.open_requests == 0 || !now.calls.reaches(OpenCalls::kNearlyFull)) return usual;
+    return std::max(usual, std::max(answered_at_, now.held_until) + kHungAfter);
+  }
+
+  TERCET_FIELDS(is_on_request_, call_of_request_, recalled_at_, answered_at_)
+
+ private:
+  // The median of the oldest calls, so that a few that hang do not count. One must be open.
+  static const Output& typical_old(const OpenCalls& calls) {
+    return calls.outputs()[std::min(calls.outputs().size(), OpenCalls::kMany.calls) / 2];
+  }
+
+  bool is_on_request_ = false;  // The guest's last event was a request.
+  uint64_t call_of_request_ = 0;
+  VirtualTime recalled_at_;
+  VirtualTime answered_at_;  // Of one of the oldest calls, while many were open.
+};
+
+}  // namespace tercet::replica

@@ -1,0 +1,1 @@
+tercet_library(tercet::guest::replica tercet::host::storage tercet::protocol::core)

@@ -1,0 +1,49 @@
+#include "host/snapshots/exporter.h"
+
+#include "common/base/probe.h"
+
+namespace tercet::host {
+namespace {
+
+tl::expected<std::unique_ptr<replica::Replica>, ExportFault> copy_from(
+    storage::SnapshotReader reader, const SharedProgram& program, const GuestSpec& spec) {
+  replica::Restorer restorer(spec);
+  while (true) {
+    const auto piece = reader.next();
+    if (!piece) return tl::unexpected(ExportFault::kNotYet);
+    if (!*piece) break;
+    if (!restorer.apply(**piece)) return tl::unexpected(ExportFault::kNotYet);
+  }
+  auto copy = restorer.finish(program, reader.checkpoint().hash);
+  if (!copy) return tl::unexpected(ExportFault::kNotYet);
+  if (!(*copy)->is_settled() || (*copy)->spec().revision != spec.revision) {
+    return tl::unexpected(ExportFault::kUnsettled);
+  }
+  return std::move(*copy);
+}
+
+}  // namespace
+
+// The trials and the export each use up a copy of the replica, and only one is there at a time.
+Exported export_snapshot(const storage::SnapshotReader& reader, const SharedProgram& program,
+                         const GuestSpec& spec) {
+  auto forecast = copy_from(reader, program, spec).and_then([](const auto& trial) -> Exported {
+    if (trial->is_about_to_crash()) return tl::unexpected(ExportFault::kUnsettled);
+    return trial->forecast();
+  });
+  if (forecast && replica::Replica::is_incomplete(*forecast)) {
+    forecast = copy_from(reader, program, spec).and_then([&](const auto& trial) -> Exported {
+      return trial->complete(*forecast);
+    });
+  }
+  if (!forecast) return tl::unexpected(forecast.error());
+
+  const auto copy = copy_from(reader, program, spec);
+  if (!copy) return tl::unexpected(copy.error());
+  std::optional<Bytes> state = (*copy)->export_state(/*consuming=*/true, *forecast);
+  if (!state) return tl::unexpected(ExportFault::kTooLarge);
+  TERCET_PROBE("host: exported a snapshot");
+  return std::move(*state);
+}
+
+}  // namespace tercet::host

@@ -1,0 +1,324 @@
+#include "host/snapshots/snapshot_store.h"
+
+#include <algorithm>
+
+#include "common/base/codec.h"
+#include "guest/keys/memories.h"
+#include "host/snapshots/snapshot_parts.h"
+
+namespace tercet::host {
+namespace {
+
+std::optional<storage::SnapshotReader> reader_of(const storage::SnapshotFile* file) {
+  if (!file || file->checkpoint().is_genesis()) return std::nullopt;
+  return *file->read();
+}
+
+SnapshotStore::Restored restore_from(storage::SnapshotReader& reader, const SharedProgram& program,
+                                     const GuestSpec& spec) {
+  using RestoreError = SnapshotStore::RestoreError;
+  replica::Restorer restorer(spec);
+  const auto classify = [&](const Error& error) {
+    return RestoreError{error, restorer.had_another_hash()};
+  };
+  for (;;) {
+    const auto piece = reader.next();
+    if (!piece) return tl::unexpected(RestoreError{piece.error(), true});
+    if (!*piece) return restorer.finish(program, reader.checkpoint().hash).map_error(classify);
+    TERCET_TRY(restorer.apply(**piece).map_error(classify));
+  }
+}
+
+using Verdict = storage::SnapshotFile::Verdict;
+
+Verdict judge_by_hash(storage::SnapshotReader& reader) {
+  replica::StateHasher hasher;
+  for (;;) {
+    const auto piece = reader.next();
+    if (!piece) return Verdict::kUnreadable;
+    if (!*piece) break;
+    if (!hasher.add(**piece)) return Verdict::kNotAgreed;
+  }
+  if (hasher.finish() == reader.checkpoint().hash) return Verdict::kAgreed;
+  return hasher.is_of_an_earlier_format() ? Verdict::kUnknown : Verdict::kNotAgreed;
+}
+
+// A restore checks the hash anyway, so it proves the file as well.
+SnapshotStore::Restored restore_and_prove(storage::SnapshotFile& file, const SharedProgram& program,
+                                          const GuestSpec& spec) {
+  SnapshotStore::Restored restored;
+  file.prove([&](storage::SnapshotReader& reader) {
+    restored = restore_from(reader, program, spec);
+    return restored ? Verdict::kAgreed : Verdict::kUnreadable;
+  });
+  return restored;
+}
+
+}  // namespace
+
+class SnapshotStore::Import {
+ public:
+  Import(GuestSpec spec, size_t track) : spec_(std::move(spec)), track_(track) {}
+
+  Imported<> add(Disk& disk, const storage::SharedKey& key, const SharedBytes& part) {
+    if (error_) return tl::unexpected(*error_);
+    const std::optional<SharedBytes> piece = joiner_.add(part);
+    if (!piece) return {};
+    if (!writer_) {
+      auto writer = storage::SnapshotWriter::create(disk, spec_.id, track_, key);
+      if (!writer) return abort(ImportFault::kDisk, writer.error());
+      writer_ = std::move(*writer);
+      restorer_.emplace(spec_);
+    }
+    const auto delta = decode<Delta>(*piece);
+    if (!delta) return abort(ImportFault::kBadSnapshot, {"a piece is malformed"});
+    if (!is_next(*delta)) return abort(ImportFault::kBadSnapshot, {"a piece is out of order"});
+    if (auto fit = restorer_->apply(*delta); !fit)
+      return abort(ImportFault::kBadSnapshot, fit.error());
+    if (auto added = writer_->add(*delta); !added) return abort(ImportFault::kDisk, added.error());
+    return {};
+  }
+
+  Imported<std::unique_ptr<replica::Replica>> finish(const SharedProgram& program,
+                                                     const Checkpoint& checkpoint,
+                                                     std::unique_ptr<storage::SnapshotFile>& file) {
+    if (error_) return tl::unexpected(*error_);
+    if (!writer_) return abort(ImportFault::kBadSnapshot, {"it is empty"});
+    auto replica = restorer_->finish(program, checkpoint.hash);
+    if (!replica) return abort(ImportFault::kBadSnapshot, replica.error());
+    if (writer_->sum() != (*replica)->page_sum()) {
+      return abort(ImportFault::kBadSnapshot, {"it changed on its way to the disk"});
+    }
+    auto written = writer_->finish(checkpoint);
+    if (!written) return abort(ImportFault::kDisk, written.error());
+    file = std::move(*written);
+    writer_.reset();
+    return std::move(*replica);
+  }
+
+  void discard() {
+    restorer_.reset();
+    if (writer_) std::exchange(writer_, nullptr)->discard();
+  }
+
+ private:
+  // As a SnapshotReader gives them: the core in the first, and each page once, in order.
+  bool is_next(const Delta& piece) {
+    const bool is_first = !std::exchange(has_core_, true);
+    if (is_first ? piece.core.empty() : !piece.core.empty() || piece.pages.empty()) return false;
+    return std::ranges::all_of(
+        piece.pages, [this](uint64_t page) { return std::exchange(next_page_, page + 1) <= page; });
+  }
+
+  tl::unexpected<ImportError> abort(ImportFault fault, Error error) {
+    error_ = {fault, std::move(error)};
+    return tl::unexpected(*error_);
+  }
+
+  GuestSpec spec_;
+  size_t track_;
+  PartJoiner joiner_;
+  bool has_core_ = false;
+  uint64_t next_page_ = 0;
+  std::unique_ptr<storage::SnapshotWriter> writer_;
+  std::optional<replica::Restorer> restorer_;
+  std::optional<ImportError> error_;
+};
+
+SnapshotStore::SnapshotStore(Loop& loop, Disk& disk, GuestId guest,
+                             std::unique_ptr<storage::SnapshotFile> file, storage::SharedKey key)
+    : cpu_(loop.make_cpu_meter()),
+      reader_(reader_of(file.get())),
+      disk_(disk),
+      guest_(guest),
+      file_(std::move(file)),
+      key_(std::move(key)) {}
+
+template <class Work, class Done>
+void SnapshotStore::enqueue(Work work, Done done) {
+  jobs_.push_back(make_job(std::move(work), std::move(done)));
+  if (jobs_.size() == 1) start_next();
+}
+
+void SnapshotStore::start_next() {
+  cpu_->offload(Lane::kBulk, std::move(jobs_.front().work), [self = shared_from_this()] {
+    if (self->erasures_ == 0) self->reader_ = reader_of(self->file_.get());
+    self->is_damaged_ = self->file_ && self->file_->is_damaged();
+    self->is_spoiled_ = self->has_refused_a_sum_;
+    const Task done = std::move(self->jobs_.front().done);
+    self->jobs_.pop_front();
+    if (!self->jobs_.empty()) self->start_next();
+    done();
+  });
+}
+
+Result<> SnapshotStore::change_file(const std::function<Result<>(storage::SnapshotFile&)>& change) {
+  if (broken_) return tl::unexpected(*broken_);
+  Result<> changed;
+  if (!file_) {
+    changed = storage::SnapshotFile::open(disk_, guest_, key_).map([&](auto file) {
+      file_ = std::move(file);
+    });
+  }
+  if (changed) changed = change(*file_);
+  if (!changed) broken_ = changed.error();
+  return changed;
+}
+
+void SnapshotStore::stage(std::vector<Delta> deltas, std::function<void(Result<>)> done) {
+  enqueue(
+      [this, deltas = std::move(deltas)]() mutable {
+        return change_file([&](auto& file) { return file.stage(std::exchange(deltas, {})); });
+      },
+      std::move(done));
+}
+
+void SnapshotStore::store(const Checkpoint& checkpoint, std::vector<Delta> deltas,
+                          std::optional<PageSum> sum, std::function<void(Result<>)> done) {
+  enqueue(
+      [this, checkpoint, deltas = std::move(deltas), sum]() mutable {
+        return change_file([&](storage::SnapshotFile& file) -> Result<> {
+          TERCET_TRY(file.stage(std::exchange(deltas, {})));
+          if (sum && *sum != file.staged_sum()) has_refused_a_sum_ = true;
+          return has_refused_a_sum_ ? Result<>() : file.advance(checkpoint, {});
+        });
+      },
+      std::move(done));
+}
+
+void SnapshotStore::restore(SharedProgram program, const GuestSpec& spec, SharedBytes origin,
+                            std::function<void(Restored)> done) {
+  enqueue(
+      [this, program, spec, origin = std::move(origin)]() mutable -> Restored {
+        if (file_) file_->forget_staged();
+        has_refused_a_sum_ = false;
+        if (reader_of(file_.get())) return restore_and_prove(*file_, program, spec);
+        // The origin is freed here, and not with this job on the loop.
+        return replica::Replica::start(program, spec, std::exchange(origin, {}).view())
+            .map_error([](const Error& error) { return RestoreError{error}; });
+      },
+      std::move(done));
+}
+
+void SnapshotStore::scrub(uint32_t first_slot, storage::SnapshotFile::Look look,
+                          std::function<void(Result<Scrubbed>)> done) {
+  enqueue(
+      [this, first_slot, look]() -> Result<Scrubbed> {
+        Scrubbed scrubbed;
+        if (!file_) return scrubbed;
+        if (first_slot == 0 && !file_->is_proven()) file_->prove(judge_by_hash);
+        TERCET_TRY(change_file([&](auto& file) {
+          return file.scrub(first_slot, look).map([&](auto step) { scrubbed = std::move(step); });
+        }));
+        return scrubbed;
+      },
+      std::move(done));
+}
+
+void SnapshotStore::mend(Delta present, std::function<void(Result<>)> done) {
+  enqueue(
+      [this, present = std::move(present)] {
+        return file_ ? change_file([&](auto& file) { return file.mend(present); }) : Result<>();
+      },
+      std::move(done));
+}
+
+void SnapshotStore::list_damaged(uint32_t first_slot, size_t most,
+                                 std::function<void(const storage::StoredPages&)> done) {
+  enqueue([this, first_slot,
+           most] { return file_ ? file_->list_damaged(first_slot, most) : storage::StoredPages(); },
+          std::move(done));
+}
+
+void SnapshotStore::offer(HostId giver, SharedBytes pages, std::function<void(Result<>)> done) {
+  enqueue(
+      [this, giver = std::move(giver), pages = std::move(pages)] {
+        if (!file_) return Result<>();
+        return change_file([&](auto& file) { return file.offer(giver, pages.view()); });
+      },
+      std::move(done));
+}
+
+void SnapshotStore::mend_from(HostId giver, std::function<void(Result<>)> done) {
+  enqueue(
+      [this, giver = std::move(giver)] {
+        if (!file_) return Result<>();
+        return change_file([&](auto& file) { return file.mend_from(giver, judge_by_hash); });
+      },
+      std::move(done));
+}
+
+void SnapshotStore::encrypt(storage::SharedKey key) {
+  enqueue(
+      [this, key = std::move(key)] {
+        key_ = key;
+        encrypt_file();
+        return true;
+      },
+      [](bool) {});
+}
+
+void SnapshotStore::encrypt_file() {
+  // The next write reports a failure.
+  if (file_ && key_) std::ignore = change_file([this](auto& file) { return file.encrypt(key_); });
+}
+
+void SnapshotStore::destroy_key() {
+  enqueue(
+      [this] {
+        if (key_) key_destroyed_ = std::exchange(key_, nullptr)->destroy();
+        return true;
+      },
+      [](bool) {});
+}
+
+void SnapshotStore::erase(std::function<void(Result<>)> done) {
+  reader_.reset();
+  ++erasures_;
+  enqueue(
+      [this]() -> Result<> {
+        file_.reset();
+        broken_.reset();
+        TERCET_TRY(key_destroyed_);
+        return storage::SnapshotFile::remove(disk_, guest_);
+      },
+      [this, done = std::move(done)](Result<> erased) {
+        --erasures_;
+        done(std::move(erased));
+      });
+}
+
+std::shared_ptr<SnapshotStore::Import> SnapshotStore::begin_import(const GuestSpec& spec,
+                                                                   size_t track) {
+  return std::make_shared<Import>(spec, track);
+}
+
+void SnapshotStore::import_part(std::shared_ptr<Import> import, SharedBytes part,
+                                std::function<void(Imported<>)> done) {
+  enqueue([this, import, part] { return import->add(disk_, key_, part); }, std::move(done));
+}
+
+void SnapshotStore::abandon_import(std::shared_ptr<Import> import) {
+  enqueue(
+      [import] {
+        import->discard();
+        return true;
+      },
+      [](bool) {});
+}
+
+void SnapshotStore::finish_import(
+    std::shared_ptr<Import> import, SharedProgram program, const Checkpoint& checkpoint,
+    std::function<void(Imported<std::unique_ptr<replica::Replica>>)> done) {
+  enqueue(
+      [this, import, program = std::move(program), checkpoint] {
+        auto replica = import->finish(program, checkpoint, file_);
+        if (replica) broken_.reset();
+        if (replica) has_refused_a_sum_ = false;
+        if (replica) encrypt_file();  // The key may have come since the import began.
+        return replica;
+      },
+      std::move(done));
+}
+
+}  // namespace tercet::host

@@ -1,0 +1,1 @@
+tercet_library(absl::node_hash_map tercet::platform::os)

@@ -1,0 +1,1 @@
+tercet_library(absl::strings spdlog::spdlog tercet::common::runtime Threads::Threads)

@@ -1,0 +1,1 @@
+tercet_library(absl::flat_hash_map absl::inlined_vector tercet::protocol::meters)

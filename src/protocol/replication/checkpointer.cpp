@@ -1,0 +1,134 @@
+#include "protocol/replication/checkpointer.h"
+
+#include "common/base/codec.h"
+
+namespace tercet::protocol {
+namespace {
+
+// An entry of its own costs three syncs. So a checkpoint may come this share of its age early, and
+// the agreement on a mere hash this much late, to go with a batch.
+constexpr int kLeewaysPerAge = 16;
+
+Duration share_of(Duration whole, double share) {
+  return std::chrono::duration_cast<Duration>(share * whole);
+}
+
+}  // namespace
+
+double Checkpointer::draw(Index checkpoint) const {
+  return 1 - checksum(encode(guest_, checkpoint)) % 512 / 1024.0;
+}
+
+void Checkpointer::note(const Entry& entry) {
+  if (entry.agreed) {
+    announced_ = std::max(announced_, entry.agreed->index);
+    agreed_ = std::max(agreed_, announced_);
+    unannounced_.reset();
+  }
+  if (entry.checkpoint) {
+    marked_ = entry.index;
+    checkpoint_due_.reset();
+  }
+  if (entry.checkpoint && !entry.compares_only) {
+    snapshot_ = entry.index;
+    snapshot_anchor_ = entry.anchor;
+    format_ = entry.format;
+    snapshot_share_ = draw(snapshot_);
+    snapshot_due_.reset();
+    log_weight_ = 0;
+    replay_is_long_ = false;
+  }
+  last_anchor_ = entry.anchor;
+  parked_ = entry.parks() ? entry.parked.value : 0;
+  if (entry.is_batch()) note_run();
+  is_upgrading_ = is_upgrading_ || !entry.upgrade.empty();
+  log_weight_ += entry.weight();
+  if (log_weight_ >= most_log()) snapshot_at_once();
+}
+
+void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
+  if (executed < marked_) return;
+  // What it wrote is beyond the scrubber until the next checkpoint.
+  if (demand.has_run) note_run();
+  replay_is_long_ = demand.replay_is_long;
+  if (demand.snapshot_pages > 0) snapshot_size_ = demand.snapshot_pages * kPageSize;
+  // The guest stands while all that is parked is hashed, and that may be a slip each time.
+  const bool is_cheap = !is_upgrading_ && parked_ <= kCheckpointBytes;
+  if (replay_is_long_ && is_cheap && announced_ >= snapshot_) {
+    const VirtualTime soonest = soonest_snapshot();
+    checkpoint_due_ = std::min(checkpoint_due_.value_or(soonest), soonest);
+  }
+}
+
+VirtualTime Checkpointer::soonest_snapshot() const {
+  const Duration writing = share_of(1s, 1.0 * (snapshot_size_ + parked_) / kSnapshotBytesPerSecond);
+  return snapshot_anchor_ + std::max(kLeastSnapshotGap, writing);
+}
+
+void Checkpointer::on_upgrade_ended() {
+  if (std::exchange(is_upgrading_, false)) snapshot_at_once();
+}
+
+void Checkpointer::note_run() {
+  // With a seat down, a hash could not tell which of the other two is wrong.
+  const Duration age =
+      std::max(ages_.checkpoint, parked_ > kCheckpointBytes || keeps_much_ ? ages_.snapshot : 0ns);
+  if (!checkpoint_due_) checkpoint_due_ = last_anchor_ + share_of(age, draw(marked_));
+  if (!snapshot_due_) snapshot_due_ = last_anchor_ + share_of(ages_.snapshot, snapshot_share_);
+}
+
+size_t Checkpointer::most_log() const {
+  return snapshot_share_ *
+         std::clamp((snapshot_size_ + parked_) / 2, kCheckpointBytes, 2 * kCheckpointBytes);
+}
+
+// A guest that still runs has its snapshot at one of the checkpoints that come anyway.
+std::optional<VirtualTime> Checkpointer::next_checkpoint() const {
+  return checkpoint_due_ ? checkpoint_due_ : snapshot_due_;
+}
+
+std::optional<VirtualTime> Checkpointer::due(bool may_mark) const {
+  const std::optional<VirtualTime> next = may_mark ? next_checkpoint() : std::nullopt;
+  if (!unannounced_) return next;
+  return std::min(announcement_due_, next.value_or(announcement_due_));
+}
+
+// A snapshot is stored only under a hash that was agreed for that very checkpoint, and a later
+// agreement can overtake it. So until the log holds one, every checkpoint has a snapshot.
+bool Checkpointer::wants_snapshot(VirtualTime anchor) const {
+  // During an upgrade it would hold two programs' memories and the file between them.
+  const bool pays =
+      !is_upgrading_ &&
+      (replay_is_long_ || log_weight_ >= std::max(kLeastLogPerSnapshot, snapshot_size_ + parked_));
+  return snapshot_ == 0 || announced_ < snapshot_ || pays ||
+         snapshot_due_.value_or(VirtualTime::max()) <= anchor;
+}
+
+void Checkpointer::stamp(Entry& entry, bool may_mark) const {
+  entry.agreed = unannounced_;
+  const VirtualTime by =
+      entry.anchor + (entry.is_batch() ? ages_.checkpoint / kLeewaysPerAge : 0ns);
+  entry.checkpoint = may_mark && next_checkpoint().value_or(VirtualTime::max()) <= by;
+  entry.compares_only = entry.checkpoint && !wants_snapshot(by);
+}
+
+bool Checkpointer::hear(Slot slot, const Checkpoint& hash, const Quorum& quorum) {
+  if (hash.index <= agreed_) return true;
+  Ballot<Checkpoint>& ballot = ballots_[hash.index];
+  if (!quorum.met_by(ballot.cast(slot, hash))) {
+    if ((ballot.voters() & quorum.seats) != quorum.seats) return true;
+    return Quorum{quorum.seats}.met_by(ballot.largest_bloc());
+  }
+  agreed_ = hash.index;
+  unannounced_ = hash;
+  const bool can_wait = announced_ >= snapshot_ && ballot.voters() == ballot.largest_bloc();
+  announcement_due_ = last_anchor_ + (can_wait ? ages_.checkpoint / kLeewaysPerAge : 0ns);
+  ballots_.erase(ballots_.begin(), ballots_.upper_bound(agreed_));
+  return true;
+}
+
+void Checkpointer::withdraw(Slot slot) {
+  for (auto& [index, ballot] : ballots_) ballot.withdraw(slot);
+}
+
+}  // namespace tercet::protocol

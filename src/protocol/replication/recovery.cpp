@@ -1,0 +1,260 @@
+#include "protocol/replication/recovery.h"
+
+#include <algorithm>
+
+#include "common/base/probe.h"
+#include "common/base/replication.h"
+#include "protocol/core/limits.h"
+#include "protocol/replication/log_comparison.h"
+
+namespace tercet::protocol {
+namespace {
+
+// Even if two seats suffice, the third may have run further, and would have to start over.
+constexpr Duration kThirdSeatWait = 20ms;
+// A seat that does not answer is not called down any sooner, so this wait adds nothing to a pause.
+constexpr Duration kLeastWaitForAHolder = 400ms;
+constexpr Duration kForcedWait = 1s;
+
+// The first source has this long to give its log. A later one has longer, so that the recovery
+// does not go back and forth between two that are merely slow.
+constexpr Duration kFetchPatience[] = {500ms, 4s, 32s, 256s};
+// Each has more for the bytes that it has given, but only for as many as a log usually holds. A
+// liar could have kept every entry that it was ever sent.
+constexpr Duration kFetchPatiencePerByte = 250ns;
+constexpr size_t kUsualLogBytes = 2 * kCheckpointBytes;
+
+SavedMark furthest_of(const std::vector<LogStatus>& statuses) {
+  SavedMark furthest;
+  for (const LogStatus& status : statuses) {
+    if (!status.blank()) furthest = std::max(furthest, {status.runs.back().epoch, status.last});
+  }
+  return furthest;
+}
+
+}  // namespace
+
+bool Recovery::advance(const Assignment& assignment, RealTime now) {
+  if (assignment.fresh || (source_ && source_->has_given_all)) return true;
+  if (source_ && is_overdue(*source_, now)) doubt(source_->slot);
+
+  began_ = began_.value_or(now);
+  Slots seats = fenced_seats();
+  unreachable_ &= ~seats;
+  const std::vector<LogStatus> heard = statuses(seats, assignment);
+  lacks_saved_entries_ = covers_all_saved(heard, assignment.seats.size()) &&
+                         furthest_of(heard) < assignment.takeover.saved;
+  if (are_enough(seats & ~doubted_, assignment)) seats &= ~doubted_;
+  if (source_ && !seats[source_->slot]) {
+    TERCET_PROBE("recovery: gave up on a slow source");
+    source_.reset();
+  }
+  if (source_ || !may_adopt(seats, assignment, now)) return false;
+  const Slots passed_over = assignment.forced ? out_of_reach(seats) : Slots();
+  // A learner or a standby that has yet to answer may have the snapshot for them.
+  if (passed_over.any() && now - enough_since_.value_or(now) < kForcedWait) return false;
+  if (passed_over.any()) TERCET_PROBE("recovery: passed over a log that no snapshot reaches");
+  fetch_most_advanced(seats & ~passed_over, now);
+  return false;
+}
+
+Slots Recovery::fenced_seats() const {
+  return slots_where(
+      [&](Slot slot) { return tracker_.is_seat(slot) && tracker_[slot].is_fenced(); });
+}
+
+// With an empty disk for each other seat that an operator has declared gone, or whose log alone was
+// refused. Two refusals are more than one fault explains.
+std::vector<LogStatus> Recovery::statuses(Slots seats, const Assignment& assignment) const {
+  std::vector<LogStatus> statuses;
+  for (const Slot slot : tracker_.slots()) {
+    const Replicator& follower = tracker_[slot];
+    if (seats[slot]) {
+      statuses.push_back(follower.status());
+    } else if (std::ranges::count(assignment.forgotten, follower.member().host) > 0 ||
+               refused_ == Slots().set(slot)) {
+      statuses.emplace_back();
+    }
+  }
+  return statuses;
+}
+
+bool Recovery::are_enough(Slots seats, const Assignment& assignment) const {
+  const std::vector<LogStatus> heard = statuses(seats, assignment);
+  if (std::ranges::all_of(heard, &LogStatus::blank)) return false;
+  return assignment.forced || (covers_all_saved(heard, assignment.seats.size()) &&
+                               furthest_of(heard) >= assignment.takeover.saved);
+}
+
+// For a seat that has not answered. It can have nothing more if the last gateway handed over all.
+bool Recovery::is_worth_waiting(Slots seats, const Assignment& assignment, RealTime now) const {
+  const Takeover& takeover = assignment.takeover;
+  if (takeover.is_clean && furthest_of(statuses(seats, assignment)) == takeover.saved) return false;
+  return (tracker_.quorum().seats & ~seats & ~unreachable_ & ~doubted_).any() &&
+         now < patience_ends(assignment);
+}
+
+RealTime Recovery::patience_ends(const Assignment& assignment) const {
+  return began_.value_or(RealTime()) +
+         std::max(kLeastWaitForAHolder, assignment.takeover.third_seat_wait);
+}
+
+bool Recovery::may_adopt(Slots seats, const Assignment& assignment, RealTime now) {
+  if (!are_enough(seats, assignment)) {
+    enough_since_.reset();
+    return false;
+  }
+  const std::vector<LogStatus> heard = statuses(seats, assignment);
+  const bool safe = covers_all_saved(heard, assignment.seats.size());
+  enough_since_ = enough_since_.value_or(now);
+  const bool waits = now - *enough_since_ < (safe ? kThirdSeatWait : kForcedWait) ||
+                     is_worth_waiting(seats, assignment, now);
+  if (heard.size() < assignment.seats.size() && waits) {
+    if (now - *enough_since_ >= kThirdSeatWait) laggards_ |= tracker_.quorum().seats & ~seats;
+    return false;
+  }
+
+  if (!safe) TERCET_PROBE("recovery: forced");
+  const size_t intact = std::ranges::count_if(heard, &LogStatus::intact);
+  if (intact < kQuorum) TERCET_PROBE("recovery: from all seats");
+  return true;
+}
+
+// Those of `seats` whose logs no replica could ever run. None, unless another of them has a log and
+// the snapshot for it.
+Slots Recovery::out_of_reach(Slots seats) const {
+  Slots sound;
+  for (const Slot slot : tracker_.slots()) {
+    const std::optional<Checkpoint>& stored = tracker_[slot].status().stored;
+    sound[slot] = stored && authenticator_.is_agreed(*stored);
+  }
+  const auto can_go_on = [&](Slot slot) {
+    return seats[slot] && sound[slot] && !tracker_[slot].status().blank();
+  };
+  if (slots_where(can_go_on).none()) return {};
+  return slots_where([&](Slot slot) {
+    if (!seats[slot] || !tracker_[slot].has_lost_its_snapshot()) return false;
+    const trace::EntryId first = tracker_[slot].status().runs.front();
+    const auto may_reach_it = [&](Slot other) {
+      const LogStatus& status = tracker_[other].status();
+      // A snapshot that has been set aside may be any.
+      if (!status.stored) return !status.blank() && !tracker_[other].has_lost_its_snapshot();
+      return sound[other] &&
+             (status.stored->index >= first.index || epoch_at(status, first.index) == first.epoch);
+    };
+    return std::none_of(tracker_.slots().begin(), tracker_.slots().end(), may_reach_it);
+  });
+}
+
+void Recovery::fetch_most_advanced(Slots seats, RealTime now) {
+  const auto is_better = [&](Slot one, Slot other) {
+    const LogStatus &mine = tracker_[one].status(), &theirs = tracker_[other].status();
+    return less_advanced(theirs, mine) ||
+           (!less_advanced(mine, theirs) && doubted_[other] && !doubted_[one]);
+  };
+  for (const Slot slot : tracker_.slots()) {
+    if (!seats[slot] || (source_ && !is_better(slot, source_->slot))) continue;
+    source_ = {slot, now, tracker_[slot].status()};
+  }
+  log_.restart_at(1);
+  tracker_[source_.value().slot].send(Fetch{0});
+}
+
+bool Recovery::is_overdue(const Source& source, RealTime now) const {
+  const auto bytes = static_cast<int64_t>(std::min(log_.weight(), kUsualLogBytes));
+  return now - source.asked > kFetchPatience[std::min(doubts_, std::size(kFetchPatience) - 1)] +
+                                  kFetchPatiencePerByte * bytes;
+}
+
+// No recovery can do without two seats, so the one that was doubted before gets another chance.
+void Recovery::doubt(Slot slot) {
+  if (doubted_[slot]) return;
+  doubted_ = Slots().set(slot);
+  laggards_.set(slot);
+  ++doubts_;
+}
+
+bool Recovery::on_fetched(Slot slot, Fetched fetched, RealTime now) {
+  if (!source_ || source_->slot != slot || source_->has_given_all) return true;
+  const LogStatus& claimed = source_->claimed;
+  if (take(std::move(fetched), now)) {
+    if (log_.last() < claimed.last) {
+      tracker_[slot].send(Fetch{log_.last() + 1});
+      return true;
+    }
+    // By the very measure that it was chosen by, or a claim could mean one thing to each.
+    const LogStatus given{.runs = {log_[log_.last()].id()}, .last = log_.last()};
+    const bool ends_as_claimed = !less_advanced(given, claimed);
+    source_->has_given_all = ends_as_claimed && reaches_back_far_enough();
+    if (source_->has_given_all) return true;
+  }
+  TERCET_PROBE("recovery: refused a log");
+  refused_.set(slot);
+  doubt(slot);
+  return false;
+}
+
+bool Recovery::take(Fetched fetched, RealTime now) {
+  for (Entry& entry : fetched.entries) {
+    if (!authenticator_.is_authentic(entry)) {
+      has_met_a_forgery_ = true;
+      return false;
+    }
+    if (entry.epoch > epoch_) return false;
+    // The seat's log starts at its checkpoint, which may even have moved on meanwhile.
+    if (entry.index != log_.last() + 1) log_.restart_at(entry.index);
+    if (!log_.empty() && entry.previous != log_[log_.last()].mac) return false;
+    log_.append(std::move(entry), {now});
+  }
+  return !fetched.entries.empty();
+}
+
+// A liar could give only the last few entries. The sequencer would then miss a batch that still
+// waits for its decision, and no snapshot would lead a new replica to where the log starts.
+bool Recovery::reaches_back_far_enough() const {
+  const auto is_a_start = [&](const std::optional<Checkpoint>& checkpoint) {
+    return checkpoint && log_.contains(*checkpoint) && !log_[checkpoint->index].compares_only &&
+           authenticator_.is_agreed(*checkpoint);
+  };
+  bool found = log_.first() == Checkpoint{}.index;
+  // A seat stores a snapshot when it hears of the agreement, whose entry may then be lost.
+  for (const Slot slot : tracker_.slots()) found |= is_a_start(tracker_[slot].status().stored);
+  for (Index index = log_.first(); !found && index <= log_.last(); ++index) {
+    found = is_a_start(log_[index].agreed);
+  }
+  return found;
+}
+
+// A liar could otherwise end its session whenever it is asked, and so never be overdue.
+void Recovery::on_session_closed(Slot slot) {
+  if (!source_ || source_->slot != slot || source_->has_given_all) return;
+  doubt(slot);
+  source_.reset();
+}
+
+ByteView Recovery::why_it_waits() const {
+  if (has_met_a_forgery_) {
+    return "a seat gave a log that no gateway sealed, and the other two are needed. If every seat "
+           "does that, this gateway's log.key is not the one that the guest's last gateway had";
+  }
+  if (lacks_saved_entries_) {
+    return "the seats that have answered lack entries that its last gateway had saved";
+  }
+  return "its log must be read from two seats that have not restarted, or else from all three, of "
+         "which two must have their disks";
+}
+
+// The clock of any other epoch than the adopted log's last may have been set differently.
+std::vector<VirtualTime> Recovery::clock_readings(RealTime now) const {
+  std::vector<VirtualTime> readings;
+  for (const Slot slot : tracker_.slots()) {
+    const Replicator& follower = tracker_[slot];
+    const auto& clock = follower.status().clock;
+    if (follower.is_fenced() && clock && clock->epoch == log_[log_.last()].epoch) {
+      readings.push_back(clock->time + (now - follower.stage_since()));
+    }
+  }
+  return readings;
+}
+
+}  // namespace tercet::protocol

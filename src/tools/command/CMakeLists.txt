@@ -1,0 +1,1 @@
+tercet_library(CLI11::CLI11 tercet::tools::client)

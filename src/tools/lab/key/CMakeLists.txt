@@ -1,1 +1,0 @@
-tercet_library(tercet::common::model)

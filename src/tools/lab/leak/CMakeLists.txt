@@ -1,1 +1,0 @@
-tercet_library(tercet::tools::lab::bench tercet::tools::lab::key)

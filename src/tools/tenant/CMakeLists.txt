@@ -1,0 +1,6 @@
+tercet_library(
+  tercet::controller::main
+  tercet::tools::command
+  tercet::tools::scaffold
+  tercet::tools::solo
+)

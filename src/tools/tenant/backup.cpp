@@ -1,0 +1,131 @@
+#include <fmt/chrono.h>
+
+#include <filesystem>
+#include <regex>
+#include <set>
+#include <thread>
+
+#include "common/base/clock.h"
+#include "common/base/files.h"
+#include "tools/command/common.h"
+#include "tools/tenant/commands.h"
+
+namespace tercet::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct BackupArguments {
+  std::string name;
+  std::string file;
+  std::string folder;
+  Duration every{};
+  uint32_t keep = 24;
+  bool json = false;
+};
+
+Result<> write_backup(const Bytes& file, const std::string& name, const fs::path& path, bool json) {
+  TERCET_TRY(write_private_file(path, file));
+  report_done(json, fmt::format("Backed up {} to {}: {} KiB.", name, path.string(),
+                                (file.size() + 1023) >> 10));
+  std::fflush(stdout);
+  return {};
+}
+
+std::string name_for_now() {
+  const auto now = std::chrono::system_clock::now();
+  return fmt::format("{:%Y%m%dT%H%M%S}.{:03}Z.backup",
+                     fmt::gmtime(std::chrono::system_clock::to_time_t(now)),
+                     now.time_since_epoch() / 1ms % 1000);
+}
+
+// `newest` stays whatever its name is, since a calendar may have been wrong. So do other files.
+Result<> keep_only(uint32_t count, const fs::path& newest) {
+  const std::regex ours(R"(\d{8}T\d{6}\.\d{3}Z\.backup)");
+  std::error_code error;
+  std::set<fs::path> older;
+  for (const fs::path& path : fs::directory_iterator(newest.parent_path(), error)) {
+    if (path != newest && std::regex_match(path.filename().string(), ours)) older.insert(path);
+  }
+  while (!error && older.size() >= count) fs::remove(older.extract(older.begin()).value(), error);
+  if (error) return fail("cannot delete its old backups: {}", error.message());
+  return {};
+}
+
+// A guest that takes the name of a stopped one has a folder of its own, and so cannot push that
+// one's backups out. A tenant is not told ids, and its guests go by their names alone.
+Result<> back_up_into_folder(const client::Cluster& cluster, const api::GuestView& guest,
+                             const BackupArguments& options) {
+  const Result<Bytes> file = cluster.back_up(guest.name);
+  TERCET_TRY(file);
+  const Result<api::GuestView> now = cluster.guest(guest.name);
+  TERCET_TRY(now);
+  if (now->id != guest.id)
+    return fail("it was stopped during this round, and another has its name");
+  const fs::path folder = fs::path(options.folder) /
+                          (guest.id == 0 ? guest.name : fmt::format("{}-{}", guest.name, guest.id));
+  TERCET_TRY(make_private_folder(folder));
+  const fs::path path = folder / name_for_now();
+  TERCET_TRY(write_backup(*file, guest.name, path, options.json));
+  return keep_only(options.keep, path);
+}
+
+Result<> back_up_all(const client::Cluster& cluster, const BackupArguments& options) {
+  const Result<api::ClusterView> status = cluster.status();
+  TERCET_TRY(status);
+  size_t failures = 0;
+  for (const api::GuestView& guest : status->guests) {
+    const Result<> done = back_up_into_folder(cluster, guest, options);
+    if (done) continue;
+    fmt::print(stderr, "tercet: {}: {}\n", guest.name, done.error().message);
+    ++failures;
+  }
+  if (failures == 0) return {};
+  return fail("{} not backed up, and kept all older backups",
+              counted(failures, "guest was", "guests were"));
+}
+
+Result<> run(const std::function<Result<client::Cluster>()>& open, const BackupArguments& options) {
+  const Result<client::Cluster> cluster = open();
+  TERCET_TRY(cluster);
+  if (options.folder.empty() ? options.file.empty() || options.every > 0ns
+                             : !options.name.empty()) {
+    return fail("give either NAME and FILE, or --all FOLDER, which --every and --keep go with");
+  }
+  if (options.folder.empty()) {
+    const Result<Bytes> file = cluster->back_up(options.name);
+    TERCET_TRY(file);
+    return write_backup(*file, options.name, options.file, options.json);
+  }
+  if (options.every <= 0ns) return back_up_all(*cluster, options);
+  while (true) {
+    const RealTime began = real_now();
+    // The cluster's file is read again, since a rotation may have changed its token or authority.
+    const Result<> round =
+        open().and_then([&](const client::Cluster& now) { return back_up_all(now, options); });
+    if (!round) fmt::print(stderr, "tercet: {}\n", round.error().message);
+    std::this_thread::sleep_for(began + options.every - real_now());
+  }
+}
+
+}  // namespace
+
+void add_backup(Command root) {
+  Command command =
+      root.subcommand("backup", "Write a guest's whole agreed state to one file, with no pause");
+  auto& options = command.keep<BackupArguments>();
+  command.option("NAME", &options.name, "The guest");
+  command.option("FILE", &options.file,
+                 "It will hold the guest's secrets, so only you may read it");
+  add_json_flag(command, options.json);
+  Command scheduled = command.group("Instead of NAME and FILE");
+  scheduled.option("--all", &options.folder, "Back up every guest into this folder")
+      .value_name("FOLDER");
+  scheduled.option("--every", &options.every, "And again this often, until it is stopped")
+      .hide_default();
+  scheduled.option("--keep", &options.keep, "How many backups of each guest are kept there")
+      .between(1, 1'000'000);
+  command.action([&options, open = add_cluster_option(command)] { return run(open, options); });
+}
+
+}  // namespace tercet::cli

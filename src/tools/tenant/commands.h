@@ -1,0 +1,20 @@
+// Each is defined in the file of its name, and listed in tools/cli/main.cpp.
+#pragma once
+
+#include "tools/command/command.h"
+
+namespace tercet::cli {
+
+void add_deploy(Command root);
+void add_upgrade(Command root);
+void add_backup(Command root);
+void add_restore(Command root);
+void add_calls(Command root);
+void add_stop(Command root);
+void add_logs(Command root);
+void add_usage(Command root);
+void add_caller_token(Command root);
+void add_new(Command root);
+void add_run(Command root);
+
+}  // namespace tercet::cli

@@ -1,0 +1,89 @@
+#include "common/base/files.h"
+#include "tools/command/common.h"
+#include "tools/tenant/commands.h"
+#include "tools/tenant/secrets.h"
+
+namespace tercet::cli {
+namespace {
+
+struct DeployArguments {
+  api::DeployRequest deployment;
+  std::string file;
+  SecretFiles secrets;
+  bool json = false;
+};
+
+std::string end_of_log(const client::Cluster& cluster, const std::string& name) {
+  constexpr size_t kShown = 2000;
+  std::string log;
+  for (const api::LogEntry& entry :
+       cluster.call(api::verbs::kLogs, name).value_or(std::vector<api::LogEntry>{})) {
+    log += entry.text;
+  }
+  if (log.ends_with('\n')) log.pop_back();
+  if (log.empty()) return "";
+  return ". Its log ends:\n" + harmless(log.substr(log.size() - std::min(log.size(), kShown)));
+}
+
+Result<> deploy(const client::Cluster& cluster, DeployArguments options) {
+  TERCET_TRY(options.secrets.read_env(options.deployment.env));
+  TERCET_TRY(
+      options.secrets.read_caller_token(options.deployment.caller_token, "TERCET_CALLER_TOKEN"));
+  const Result<Bytes> wasm = read_file(options.file);
+  TERCET_TRY(wasm);
+  const Result<api::GuestView> guest = cluster.deploy(options.deployment, *wasm);
+  TERCET_TRY(guest);
+  if (guest->state == "halted") {
+    return fail("{0} did not start: it {1}. Mend it and deploy again, or `tercet stop {0}`{2}",
+                guest->name, guest->reason, end_of_log(cluster, guest->name));
+  }
+  warn_if_without_standby(*guest, stderr);
+  if (options.json) {
+    print_json(*guest);
+  } else {
+    fmt::print("{} is serving at {}\n", guest->name, guest->url);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_deploy(Command root) {
+  Command command = root.subcommand("deploy", "Start a guest, and return once it serves");
+  auto& options = command.keep<DeployArguments>();
+  api::DeployRequest& guest = options.deployment;
+  command.option("NAME", &guest.name, "It is called at /g/NAME/").required();
+  command.option("FILE", &options.file, "Its WebAssembly module").required();
+  command.option("--env", &guest.env, "An environment variable").value_name("K=V");
+  options.secrets.add_env_option(command);
+  command.option("--host-name", &guest.host_name, "A host name at which it has the whole path")
+      .value_name("NAME");
+  command.flag(
+      "--listen", guest.listen,
+      "It is an ordinary server: give it its requests as HTTP/1.1, on the socket LISTEN_FD");
+  add_limit_options(command, guest);
+  command.option("--allow-call", &guest.allowed_calls, "An origin that it may call")
+      .value_name("ORIGIN");
+  command
+      .option("--idempotent-origin", &guest.idempotent_origins,
+              "One of those that acts once for each key, so that calls to it may be sent again")
+      .value_name("ORIGIN[=HEADER]");
+  options.secrets.add_caller_token_options(
+      command, guest.caller_token,
+      "A bearer token that callers must show. Or set TERCET_CALLER_TOKEN");
+  command.flag(
+      "--restart-on-crash", guest.restart_on_crash,
+      "After a crash that cannot be undone, start it again on its files, and lose its memory");
+  command
+      .option("--archive", &guest.archive, "What waits for the archive: calls, or all replies too")
+      .value_name("calls|all");
+  add_credential_options(command, guest.credential_headers, guest.ignored_headers, guest.key_scope);
+  command.option("--retention-hours", &guest.retention_hours,
+                 "How far back `tercet restore --until` can go");
+  command.flag("--protect", guest.protect, "Have `tercet stop` refuse it");
+  add_json_flag(command, options.json);
+  add_operator_options(command, guest);
+  cluster_action(command, [&](const client::Cluster& cluster) { return deploy(cluster, options); });
+}
+
+}  // namespace tercet::cli

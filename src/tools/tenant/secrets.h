@@ -1,0 +1,31 @@
+// A guest's secrets from files, since any user of a machine can read its command lines.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "tools/command/command.h"
+
+namespace tercet::cli {
+
+// --env-file and --caller-token-file. The file "-" is stdin.
+class SecretFiles {
+ public:
+  void add_env_option(Command command);
+  // --caller-token, into `token`, and --caller-token-file.
+  void add_caller_token_options(Command command, std::string& token, const std::string& help);
+
+  // Adds each variable of the files that `env` does not have, and fills in `caller_token`.
+  Result<> read_env(std::vector<std::string>& env) const;
+  // It reads `variable`, if that is not null, where neither option is given.
+  Result<> read_caller_token(std::string& caller_token, const char* variable = nullptr) const;
+
+ private:
+  std::vector<std::string> env_files_;
+  std::string caller_token_file_;
+};
+
+// Without the white space around it. It is not empty.
+Result<std::string> read_token(const std::string& file);
+
+}  // namespace tercet::cli

@@ -1,0 +1,61 @@
+#include <absl/strings/ascii.h>
+#include <unistd.h>
+
+#include <iostream>
+
+#include "tools/command/common.h"
+#include "tools/tenant/commands.h"
+#include "tools/tenant/review.h"
+
+namespace tercet::cli {
+namespace {
+
+struct StopArguments {
+  std::string name;
+  bool yes = false;
+  bool unprotect = false;
+  std::string backup;
+};
+
+Result<> confirm(const StopArguments& options) {
+  if (options.yes) return {};
+  if (!isatty(STDIN_FILENO) || !isatty(STDERR_FILENO)) {
+    return fail(
+        "this would delete {} with all its state, and there is no terminal to ask on: add --yes",
+        options.name);
+  }
+  fmt::print(stderr, "This deletes {}, with its memory, files and keys. Stop it? [y/N] ",
+             options.name);
+  std::string answer;
+  std::getline(std::cin, answer);
+  answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
+  if (answer == "y" || answer == "yes") return {};
+  return fail("{} was not stopped", options.name);
+}
+
+}  // namespace
+
+void add_stop(Command root) {
+  Command command = root.subcommand("stop", "Stop a guest, and delete its state");
+  auto& options = command.keep<StopArguments>();
+  command.option("NAME", &options.name, "The guest").required();
+  command.flag("--yes", options.yes, "Do not ask first. Needed where there is no terminal");
+  command
+      .option("--backup", &options.backup, "First hold it, and write a backup that lacks nothing")
+      .value_name("FILE");
+  command.flag("--unprotect", options.unprotect, "Even if it was deployed with --protect");
+
+  cluster_order(command, [&](const client::Cluster& cluster) -> Result<std::string> {
+    TERCET_TRY(confirm(options));
+    const auto stop = [&] {
+      return options.unprotect ? cluster.call(api::verbs::kStopProtected, options.name)
+                               : cluster.stop(options.name);
+    };
+    TERCET_TRY(options.backup.empty()
+                   ? stop()
+                   : back_up_and_stop(cluster, options.name, options.backup, stop));
+    return fmt::format("Stopped {}.", options.name);
+  });
+}
+
+}  // namespace tercet::cli

@@ -1,0 +1,139 @@
+#include "cluster/api/names.h"
+#include "common/base/files.h"
+#include "tools/command/common.h"
+#include "tools/tenant/commands.h"
+#include "tools/tenant/secrets.h"
+
+namespace tercet::cli {
+namespace {
+
+struct UpgradeArguments {
+  std::string name;
+  std::string file;
+  SecretFiles secrets;
+  api::UpgradeRequest request;
+  std::optional<double> time_limit_ms;
+  std::optional<double> key_lifetime_ms;
+  std::vector<std::string> allowed_calls;
+  bool no_calls = false;
+  std::vector<std::string> idempotent_origins;
+  bool no_idempotent_origins = false;
+  std::string caller_token;
+  bool no_caller_token = false;
+  KeyHeaders headers;
+  bool restart_on_crash = false;
+  bool hold_on_crash = false;
+  bool listen = false;
+  bool no_listen = false;
+  bool json = false;
+};
+
+Result<api::UpgradeRequest> request_of(UpgradeArguments options) {
+  TERCET_TRY(options.secrets.read_env(options.request.env));
+  TERCET_TRY(options.secrets.read_caller_token(options.caller_token));
+  if ((options.no_calls && !options.allowed_calls.empty()) ||
+      (options.no_idempotent_origins && !options.idempotent_origins.empty()) ||
+      (options.no_caller_token && !options.caller_token.empty()) ||
+      (options.restart_on_crash && options.hold_on_crash) ||
+      (options.listen && options.no_listen)) {
+    return fail("two of the options say the opposite of each other: see --help");
+  }
+  api::UpgradeRequest request = options.request;
+  if (options.time_limit_ms) request.time_limit_s = *options.time_limit_ms / 1000;
+  if (options.key_lifetime_ms) request.key_lifetime_s = *options.key_lifetime_ms / 1000;
+  if (options.no_calls || !options.allowed_calls.empty())
+    request.allowed_calls = options.allowed_calls;
+  if (options.no_idempotent_origins || !options.idempotent_origins.empty())
+    request.idempotent_origins = options.idempotent_origins;
+  if (options.no_caller_token || !options.caller_token.empty())
+    request.caller_token = options.caller_token;
+  request.no_caller_token = options.no_caller_token;
+  if (!options.headers.compared.empty()) request.credential_headers = options.headers.compared;
+  if (!options.headers.ignored.empty()) request.ignored_headers = options.headers.ignored;
+  if (!options.headers.scope.empty()) request.key_scope = options.headers.scope;
+  if (options.restart_on_crash || options.hold_on_crash)
+    request.restart_on_crash = options.restart_on_crash;
+  if (options.listen || options.no_listen) request.listen = options.listen;
+  return request;
+}
+
+Result<> upgrade(const client::Cluster& cluster, const UpgradeArguments& options) {
+  const Result<api::UpgradeRequest> request = request_of(options);
+  TERCET_TRY(request);
+  const Result<Bytes> wasm = options.file.empty() ? Bytes() : read_file(options.file);
+  TERCET_TRY(wasm);
+  if (wasm->empty() && !options.file.empty()) return fail("{} is empty", options.file);
+  const Result<api::GuestView> guest = cluster.upgrade(options.name, *request, *wasm);
+  if (!guest) return fail("{}", harmless(guest.error().message));
+  warn_if_without_standby(*guest, stderr);
+  if (options.json) {
+    print_json(*guest);
+  } else {
+    fmt::print("{} is upgraded, and serves revision {} at {}\n", guest->name, guest->revision,
+               guest->url);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_upgrade(Command root) {
+  Command command = root.subcommand(
+      "upgrade", "Give a guest new code or settings. It keeps its files, keys and address");
+  auto& options = command.keep<UpgradeArguments>();
+  api::UpgradeRequest& request = options.request;
+  command.option("NAME", &options.name, "The guest").required();
+  command.option("FILE", &options.file, "Its new WebAssembly module, if it is to have one");
+  command.option("--env", &request.env, "Adds or changes an environment variable")
+      .value_name("K=V");
+  options.secrets.add_env_option(command);
+  command.option("--unset-env", &request.unset_env, "Removes one").value_name("K");
+  command.flag("--force", request.force,
+               "Do not let the old program finish or save. What is only in its memory is lost");
+  command.flag("--discard-memory", request.discard_memory,
+               "Restart it though it has served, and has neither saved nor stored anything");
+  command
+      .option("--done-at", &request.done_at,
+              "What ends a step for a program that does not say: a wait that blocks, even a look "
+              "for input, or for a save only an exit")
+      .one_of(api::kDoneAt);
+  command.option("--time-limit", Command::Milliseconds{&options.time_limit_ms},
+                 "To finish, and again to save and start. Usually 5s and 10s");
+  add_json_flag(command, options.json);
+
+  Command settings = command.group(
+      "Settings, which stay unless given. Only --listen, less memory or less data restart it");
+  settings.option("--mips", &request.mips, "Million instructions per virtual second");
+  settings.option("--memory-mib", &request.memory_mib, "The most memory that it may have");
+  settings.option("--data-mib", &request.data_mib, "The quota of its files");
+  settings.option("--rate-limit", &request.rate_limit, "Requests per second; more get 429");
+  settings.option("--bandwidth-mib", &request.bandwidth_mib, "MiB per second, each way; more wait");
+  settings.option("--key-limit", &request.key_limit,
+                  "How many idempotency keys keep their replies");
+  settings.option("--key-history", &request.key_history,
+                  "Room for older keys, which get 410. A UUIDv7 needs none");
+  settings.option("--key-lifetime", Command::Milliseconds{&options.key_lifetime_ms},
+                  "For how long keys are remembered");
+  settings.option("--allow-call", &options.allowed_calls, "All the origins that it may call")
+      .value_name("ORIGIN");
+  settings.flag("--no-calls", options.no_calls, "It may call none");
+  settings
+      .option("--idempotent-origin", &options.idempotent_origins,
+              "All those that act once for each key, so that calls may be sent again")
+      .value_name("ORIGIN[=HEADER]");
+  settings.flag("--no-idempotent-origins", options.no_idempotent_origins, "None does");
+  add_credential_options(settings, options.headers.compared, options.headers.ignored,
+                         options.headers.scope);
+  options.secrets.add_caller_token_options(settings, options.caller_token,
+                                           "A bearer token that callers must show");
+  settings.flag("--no-caller-token", options.no_caller_token, "Anyone may call it");
+  settings.flag("--restart-on-crash", options.restart_on_crash, "As for `tercet deploy`");
+  settings.flag("--hold-on-crash", options.hold_on_crash, "The opposite, which is the default");
+  settings.flag("--listen", options.listen, "As for `tercet deploy`");
+  settings.flag("--no-listen", options.no_listen, "It takes its requests with tercet.wait");
+
+  cluster_action(command,
+                 [&](const client::Cluster& cluster) { return upgrade(cluster, options); });
+}
+
+}  // namespace tercet::cli

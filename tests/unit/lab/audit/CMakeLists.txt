@@ -1,0 +1,1 @@
+tercet_unit_test(audit tercet::lab::audit)

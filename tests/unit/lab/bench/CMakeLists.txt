@@ -1,0 +1,1 @@
+tercet_unit_test(bench REAL_TIME tercet::lab::bench)

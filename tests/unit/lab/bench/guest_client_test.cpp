@@ -1,0 +1,49 @@
+#include "lab/load/guest_client.h"
+
+#include <deque>
+
+#include "platform/http/server.h"
+#include "platform/net/acceptor.h"
+#include "support/loop_test.h"
+
+namespace tercet::load {
+namespace {
+
+using GuestClientTest = test::LoopTest;
+
+TEST_F(GuestClientTest, AGatewayThatIsSlowToShakeHandsIsNotSentAHandshakeForEachRequest) {
+  std::deque<test::RawPeer> peers;
+  const auto silent = *net::Acceptor::open(
+      loop, test::kAnyPort, {}, [&](auto stream) { peers.emplace_back(std::move(stream)); });
+  Gateways gateways;
+  GuestClient client(loop, "https://" + silent->address() + "/g/shop", gateways,
+                     {.http = {.connections = 1024, .pipeline = 1}, .try_timeout = 60s});
+  const auto message = std::make_shared<const Message>(Message{.path = "/total"});
+  for (int sent = 0; sent < 200; ++sent) client.call(message, [](Ending, const Response&) {});
+
+  ASSERT_TRUE(eventually([&] { return peers.size() >= 4; }));
+  run_for(100ms);
+  EXPECT_EQ(peers.size(), 4u);
+}
+
+TEST_F(GuestClientTest, ARequestThatWaitsInItsOwnQueueBeyondItsPatienceIsLost) {
+  Agenda agenda(loop);
+  const auto slow = *http::Server::listen(
+      loop, test::kAnyPort, {}, [&](const Request&, const http::Responder& responder) {
+        agenda.after(30ms, [responder] { responder.send({.status = 200}); });
+      });
+  Gateways gateways;
+  GuestClient client(
+      loop, "http://" + slow->address() + "/g/shop", gateways,
+      {.http = {.connections = 1, .pipeline = 1}, .try_timeout = 200ms, .patience = 100ms});
+  const auto message = std::make_shared<const Message>(Message{.path = "/total"});
+  std::vector<Ending> endings;
+  for (int sent = 0; sent < 25; ++sent) {
+    client.call(message, [&](Ending ending, const Response&) { endings.push_back(ending); });
+  }
+  ASSERT_TRUE(eventually([&] { return endings.size() == 25; }));
+  EXPECT_EQ(endings.back(), Ending::kUnknown);
+}
+
+}  // namespace
+}  // namespace tercet::load

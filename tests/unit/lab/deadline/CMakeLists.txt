@@ -1,0 +1,1 @@
+tercet_unit_test(deadline tercet::lab::deadline)

@@ -1,1 +1,0 @@
-tercet_unit_test(audit tercet::tools::lab::audit)

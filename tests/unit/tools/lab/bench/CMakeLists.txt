@@ -1,1 +1,0 @@
-tercet_unit_test(bench REAL_TIME tercet::tools::lab::bench)

@@ -1,1 +1,0 @@
-tercet_unit_test(deadline tercet::tools::lab::deadline)

@@ -1,1 +1,0 @@
-tercet_unit_test(key tercet::tools::lab::key)

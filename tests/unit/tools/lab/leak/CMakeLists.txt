@@ -1,1 +1,0 @@
-tercet_unit_test(leak tercet::tools::lab::leak)
