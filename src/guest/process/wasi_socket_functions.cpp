@@ -1,6 +1,6 @@
 // The WASI functions for sockets. Only a guest with `--listen` has any.
 #include "common/base/format_rules.h"
-#include "common/model/problems.h"
+#include "common/exchange/problems.h"
 #include "guest/process/message_rules.h"
 #include "guest/process/socket_calls.h"
 

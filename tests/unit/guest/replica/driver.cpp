@@ -5,7 +5,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/files.h"
-#include "guest/replica/memories.h"
+#include "guest/keys/memories.h"
 
 namespace tercet::replica {
 namespace {

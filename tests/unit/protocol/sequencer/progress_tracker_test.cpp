@@ -1,4 +1,4 @@
-#include "protocol/sequencer/progress_tracker.h"
+#include "protocol/replication/progress_tracker.h"
 
 #include "fixture.h"
 #include "protocol/sequencer/seat_swap.h"
@@ -295,9 +295,12 @@ TEST_F(ProgressTrackerTest, NamesAsSuppliersThoseWithAUsefulSnapshotAndTheLeaver
   EXPECT_THAT(health.rebuild_order(slot("c"), now).suppliers, ElementsAre(member("a")));
 }
 
-TEST_F(ProgressTrackerTest, OrdersNoSnapshotWithAWeakHashOnceTwoSeatsHaveABetterOne) {
-  for (int more = 0; more < 3; ++more) {
-    log.append({.format = Format::kThird, .index = log.last() + 1, .epoch = {1}}, {now});
+TEST_F(ProgressTrackerTest, OrdersNoSnapshotOfFormatTwoOnceTwoSeatsHaveALaterOne) {
+  log.drop_after(0);
+  for (Index index = 1; index <= 13; ++index) {
+    log.append(
+        {.format = index <= 10 ? Format::kSecond : Format::kThird, .index = index, .epoch = {1}},
+        {now});
   }
   admit({"a", "b"});
   report("a", {.stored = 12});
