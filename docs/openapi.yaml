@@ -391,7 +391,7 @@ paths:
   /v1/guests/{guest}/review:
     parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
     put:
-      summary: Refuse the guest's requests, and hold its calls.
+      summary: Refuse the guest's requests, and hold its calls and replies.
       operationId: beginReview
       tags: [controller]
       security: [operator: [], tenant: []]
@@ -401,6 +401,28 @@ paths:
     delete:
       summary: Let the guest serve, and send any call that is still held.
       operationId: endReview
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/drain:
+    parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
+    put:
+      summary: Refuse the guest's requests, and let its open work end.
+      operationId: drainGuest
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/accept-keys:
+    parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
+    post:
+      summary: Let a released fork take an ordinary key that it does not know for a new one.
+      operationId: acceptKeys
       tags: [controller]
       security: [operator: [], tenant: []]
       responses:
@@ -1276,8 +1298,11 @@ components:
       type: object
       properties:
         awaits_review: {type: boolean}
-        has_open_work: {type: boolean, description: "A request from before the review still waits, or a call has no result."}
+        has_open_work: {type: boolean, description: "The guest is still at work, or a call that is not held has no result."}
         held: {type: integer}
+        hold: {type: string, enum: [none, draining, stopping, review]}
+        doubts_keys: {type: boolean, description: "An ordinary key that it does not know gets 423."}
+        unsent: {type: array, items: {type: integer}, description: "The held calls that no earlier gateway can have sent."}
         calls:
           type: array
           items:
@@ -1288,12 +1313,14 @@ components:
               url: {type: string}
               headers: {type: string}
               body: {type: string, description: "Its first 2 KiB."}
+              was_open: {type: boolean, description: "In the state that the guest was restored from."}
 
     CallDecision:
       type: object
       properties:
         number: {type: integer}
         status: {type: integer, description: "Leave it out to send the call. 0 says that its outcome is unknown."}
+        is_first_sending: {type: boolean, description: "The controller sets it, for the gateway."}
         body: {type: string}
 
     ArchivedGuest:

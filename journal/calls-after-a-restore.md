@@ -37,4 +37,4 @@ They now begin with its first input. Giving it no time until then would have don
 ## What is left
 
 Tercet's key covers the call's body. Without that, a guest that went another way after the restore could send a different payment under a used key. The price is that a call with the time in its body gets a new key.
-And nothing outside a guest can tell which of a busy original's timers did the work that an overdue timer now does. [backups.md](../docs/backups.md#calls-that-the-original-made-too) tells tenants both.
+And nothing outside a guest can tell which of a busy original's timers did the work that an overdue timer now does. [backups.md](../docs/backups.md) tells tenants both.

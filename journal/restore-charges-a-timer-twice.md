@@ -26,7 +26,7 @@ Up to the draw, the original's host has seen the same in both. We first took tha
 
 A tester found [five faults in the first form of this mend](five-faults-in-the-keys-of-timers.md).
 
-**What is left.** A key is still lost in these cases, most of them only if the original took an input first. [backups.md](../docs/backups.md#calls-that-the-original-made-too) says what a guest can do.
+**What is left.** A key is still lost in these cases, most of them only if the original took an input first. [backups.md](../docs/backups.md) says what a guest can do.
 
 | case | why |
 | --- | --- |

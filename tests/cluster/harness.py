@@ -110,6 +110,11 @@ def fresh_key():
     return {"Idempotency-Key": str(uuid.uuid4())}
 
 
+def uuid7():
+    stamp = f"{time.time_ns() // 10**6:012x}"
+    return {"Idempotency-Key": f"{stamp[:8]}-{stamp[8:]}-7000-8000-{uuid.uuid4().hex[:12]}"}
+
+
 class Outside(http.server.ThreadingHTTPServer):
     """A service for guests to call, which serves inside a `with`. It answers each POST with an
     empty 200, but those that `is_held` only once `answering` is set."""

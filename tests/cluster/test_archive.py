@@ -1,98 +1,13 @@
 """Archivers, continuations, and a site that is destroyed under load."""
 
-import collections
 import concurrent.futures
-import datetime
-import http.client
-import itertools
-import json
-import os
 import shutil
-import signal
-import threading
 
-from harness import ClusterTest, Outside, fresh_key, is_running, request, wait_until, wasm
-
-
-class Bank(Outside):
-    """Remembers the keys under which each card was charged. It holds the answers for `held` cards."""
-
-    def __init__(self):
-        super().__init__(self.note)
-        self.keys = collections.defaultdict(set)
-        self.held = set()
-        self.arrivals = []
-
-    def note(self, _, key, body):
-        card = json.loads(body)["card"]
-        self.keys[card].add(key)
-        self.arrivals.append(card)
-        return card in self.held
-
-
-class Shoppers:
-    """Each charges one card after another, until the `with` ends."""
-
-    def __init__(self, urls):
-        self.cards = itertools.count(1)
-        self.sent = {}  # By card: the guest's name and the key.
-        self.replies = {}
-        self.ending = threading.Event()
-        self.threads = [threading.Thread(target=self.shop, args=each) for each in 3 * list(urls.items())]
-
-    def shop(self, name, url):
-        while not self.ending.is_set():
-            card, key = next(self.cards), fresh_key()
-            self.sent[card] = name, key
-            try:
-                reply = request("POST", url + "/charge", {"card": card, "amount": 5}, key, timeout=5)
-            except (OSError, http.client.HTTPException):
-                self.ending.wait(0.1)
-                continue
-            if reply.status == 200:
-                self.replies[card] = reply.body
-
-    def __enter__(self):
-        for thread in self.threads:
-            thread.start()
-        return self
-
-    def __exit__(self, *_):
-        self.ending.set()
-        for thread in self.threads:
-            thread.join()
-
-
-class ShopTest(ClusterTest):
-    def setUp(self):
-        self.bank = self.enterContext(Bank())
-
-    def open_shop(self, name, *flags, bank_honours_keys=True):
-        flags += ("--idempotent-origin", self.bank.origin) if bank_honours_keys else ()
-        return self.cluster.deploy(name, "checkout", f"--env=ISSUER_URL={self.bank.origin}/",
-                                   "--env=TIMEOUT_MS=60000", "--allow-call", self.bank.origin, *flags)
-
-    def charge(self, card, key=None, name="shop"):
-        return self.cluster.insist(name, "POST", "/charge", {"card": card, "amount": 5}, key)
-
-    def await_archived(self):
-        wait_until("every archiver has caught up", lambda: all(
-            guest["state"] == "serving" and guest["archive"]["archivers"] and not guest["archive"]["behind"]
-            for guest in self.cluster.status()["guests"]))
+from harness import fresh_key, request, wait_until
+from shops import Shoppers, ShopTest
 
 
 class Archive(ShopTest):
-    def destroy_site(self):
-        """All but the archivers' folders and the operator's credentials."""
-        cluster = self.cluster
-        pids = [json.loads(file.read_text())["pid"] for file in (cluster.folder / "run").iterdir()]
-        cluster.ended.update(cluster.ids(""))
-        for pid in filter(is_running, pids):
-            os.kill(pid, signal.SIGKILL)
-        wait_until("all have ended", lambda: not any(map(is_running, pids)))
-        for part in ("hosts", "etcd", "controllers"):
-            shutil.rmtree(cluster.folder / part)
-
     def test_a_site_that_is_destroyed_under_load_loses_no_call_and_makes_none_twice(self):
         cluster = self.start(hosts=7, archivers=3)
         token = cluster.admin(cluster.leader(), "POST", "/v1/tenants/acme/token").json["token"]
@@ -229,80 +144,34 @@ class Archive(ShopTest):
         self.assertRefused(cluster.run("restore", "shop", "--from-archive", check=False), module.name, "damaged")
 
 
-class Forks(ShopTest):
-    def post(self, card, key):
-        return request("POST", self.cluster.guest("shop")["url"] + "/charge", {"card": card, "amount": 5}, key)
+class Rebuilds(ShopTest):
+    def lose_etcd(self):
+        self.cluster.kill("e1")
+        shutil.rmtree(self.cluster.folder / "etcd")
+        (self.cluster.folder / "etcd").mkdir(mode=0o700)
 
-    def test_a_payment_from_after_the_backup_is_not_charged_again_before_a_review(self):
-        cluster = self.start(hosts=3, archivers=0)
-        self.open_shop("shop")
-        cluster.run("backup", "shop", cluster.folder / "backup")
-        key = {"Idempotency-Key": "order-1"}
-        self.assertEqual(self.charge(1, key).status, 200)
-        cluster.run("stop", "shop", "--yes")
+    def test_a_guest_that_is_forced_back_to_a_lower_epoch_still_calls_and_is_archived(self):
+        cluster = self.start(hosts=5, archivers=1)
+        self.open_shop("shop", "--on=h1,h2,h3")
+        guest = cluster.guest("shop")["id"]
+        self.charge(1)
+        cluster.down()
+        shutil.copytree(cluster.data_dir("h3"), cluster.folder / "old-disk")
+        cluster.up()
+        # The second rebuild leaps past the calendar, from which a third takes its epoch.
+        for card in (2, 3):
+            cluster.await_whole()
+            self.lose_etcd()
+            cluster.run("rebuild", "--dir", cluster.folder)
+            self.assertEqual(self.charge(card).status, 200)
 
-        self.assertIn("tercet calls shop", cluster.run("restore", "shop", cluster.folder / "backup").stdout)
-        self.assertEqual((self.post(1, key).status, self.bank.arrivals), (423, [1]))
-        self.assertEqual(self.post(3, {}).status, 503)
-        cluster.run("calls", "shop", "--release")
-        self.assertEqual(self.charge(2).status, 200)
-
-    def test_a_forks_calls_are_sent_or_answered_as_its_tenant_decides(self):
-        cluster = self.start(hosts=3, archivers=0)
-        self.open_shop("shop", "--env=ATTEMPTS=3")
-        keys = {card: {"Idempotency-Key": f"order-{card}"} for card in (1, 2)}
-        self.bank.held.update(keys)
-        for card, key in keys.items():
-            self.post(card, key | {"Prefer": "respond-async"})
-        wait_until("the bank has both calls", lambda: len(self.bank.arrivals) == 2)
-        cluster.run("backup", "shop", cluster.folder / "backup")
-        cluster.run("stop", "shop", "--yes")
-        self.bank.answering.set()
-
-        cluster.run("restore", "shop", cluster.folder / "backup")
-        wait_until("the guest has tried both again", lambda: cluster.report("calls", "shop")["held"] == 2)
-        numbers = {json.loads(call["body"])["card"]: str(call["number"]) for call in cluster.report("calls", "shop")["calls"]}
-        self.assertRefused(cluster.run("calls", "shop", "--release", check=False), "2 calls are still held")
-        self.assertRefused(cluster.run("calls", "shop", "--send", "99", check=False), "no call of that number")
-        self.assertEqual(len(self.bank.arrivals), 2)
-
-        cluster.run("calls", "shop", "--send", numbers[1])
-        cluster.run("calls", "shop", "--answer", numbers[2], "--status", "200")
-        cluster.run("calls", "shop", "--release")
-        self.assertEqual([self.charge(card, key).status for card, key in keys.items()], [200, 200])
-        self.assertEqual(self.bank.arrivals[2:], [1])
-
-    def test_a_guest_that_was_stopped_into_a_backup_continues_with_no_review(self):
-        cluster = self.start(hosts=3, archivers=0)
-        self.open_shop("shop")
-        self.assertRefused(cluster.run("stop", "shop", "--yes", "--backup", cluster.folder / "no" / "folder", check=False))
+        self.lose_etcd()
+        cluster.down()
+        for host in cluster.ids("h") or ("h1", "h2", "h3", "h4", "h5"):
+            shutil.rmtree(cluster.data_dir(host))
+        shutil.copytree(cluster.folder / "old-disk", cluster.data_dir("h3"))
+        cluster.run("rebuild", "--dir", cluster.folder, "--lost=h1,h2", f"--force={guest}")
         key = fresh_key()
-        self.assertEqual(self.charge(1, key).status, 200)
-
-        cluster.run("stop", "shop", "--yes", "--backup", cluster.folder / "backup")
-        cluster.run("restore", "shop", cluster.folder / "backup", "--continue")
-        self.assertEqual((self.charge(1, key).status, self.bank.arrivals), (200, [1]))
-
-    def test_a_stop_into_a_backup_under_load_leaves_no_outcome_unknown(self):
-        cluster = self.start(hosts=3, archivers=0)
-        with Shoppers({"shop": self.open_shop("shop", bank_honours_keys=False)}) as shoppers:
-            wait_until("the shop is busy", lambda: len(shoppers.replies) > 10)
-            cluster.run("stop", "shop", "--yes", "--backup", cluster.folder / "backup")
-        cluster.run("restore", "shop", cluster.folder / "backup", "--continue")
-        for card, (_, key) in shoppers.sent.items():
-            self.assertEqual((self.charge(card, key).status, self.bank.arrivals.count(card)), (200, 1))
-
-    def test_a_bad_release_is_undone_by_going_back_to_before_it(self):
-        cluster = self.start(hosts=3, archivers=1)
-        self.open_shop("shop", "--retention-hours=1")
-        module, key = cluster.guest("shop")["module"], fresh_key()
-        self.charge(1, key)
-        before = datetime.datetime.now(datetime.timezone.utc).isoformat()
-        cluster.run("upgrade", "shop", wasm("payments"), "--force")
-
-        self.assertRefused(cluster.run("restore", "shop", "--until", "30m", "--replace", check=False), "as of that time")
-        self.assertEqual(cluster.guest("shop")["state"], "serving")
-        cluster.run("restore", "shop", "--until", before, "--replace")
-        self.assertEqual((cluster.guest("shop")["module"], self.post(1, key).status), (module, 423))
-        cluster.run("calls", "shop", "--release")
-        self.assertEqual(self.charge(1, key).headers["Idempotent-Replayed"], "true")
+        self.assertEqual(self.charge(4, key).status, 200)
+        cluster.run("restore", "shop", "--from-archive", "--replace")
+        self.assertEqual((self.charge(4, key).status, len(self.bank.keys[4])), (200, 1))

@@ -7,17 +7,11 @@ import json
 import os
 import pty
 import subprocess
-import time
 import uuid
 
-from harness import TERCET, ClusterTest, Outside, fresh_key, request, tercet, wait_until, wasm
+from harness import TERCET, ClusterTest, Outside, fresh_key, request, tercet, uuid7, wait_until, wasm
 
 TRANSFER = json.dumps({"from": 0, "to": 1, "amount": 5})
-
-
-def uuid7():
-    stamp = f"{time.time_ns() // 10**6:012x}"
-    return {"Idempotency-Key": f"{stamp[:8]}-{stamp[8:]}-7000-8000-{uuid.uuid4().hex[:12]}"}
 
 
 def with_checksum(content):
@@ -67,7 +61,12 @@ class Backups(ClusterTest):
         issuer.answering.set()
         self.assertEqual(request("POST", url + "/", "L").status, 200)
         for name, order in (("copy", "X"), ("another", "Y")):
-            self.assertEqual(request("POST", self.restore(name, path, "--continue")["url"] + "/", order).status, 200)
+            self.assertRefused(self.cluster.run("restore", name, path, "--continue", check=False), "stop --backup")
+            copy = self.restore(name, path)["url"]
+            while self.cluster.run("calls", name, "--release", check=False).returncode != 0:
+                [call] = self.cluster.report("calls", name)["calls"]
+                self.cluster.run("calls", name, "--answer", call["number"], "--status=200")
+            self.assertEqual(request("POST", copy + "/", order).status, 200)
         self.assertEqual(b"".join(sorted(order for order, _ in charges)), b"ABCLXY")
         self.assertEqual(len({key for _, key in charges}), 6)
 

@@ -8,6 +8,7 @@ import signal
 from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until, wasm
 from links import Etcd
 from marks import quiet
+from shops import PLANNER
 
 # A real build of an earlier commit may be given instead.
 LAST_RELEASE = pathlib.Path(os.environ.get("TERCET_LAST_RELEASE", BUILD / "last-release"))
@@ -100,6 +101,27 @@ class CallingGuests(ClusterTest):
         self.assertEqual(cluster.guest("shop")["divergences"], 0)
         sent = list(keys)
         self.assertEqual(len(set(sent)), len(sent))
+
+
+class TimersHalfway(ClusterTest):
+    def test_a_timer_that_draws_its_keys_runs_alike_on_both_releases_and_no_restore_skips_its_review(self):
+        cluster, keys = self.start(nodes_build=LAST_RELEASE, hosts=3), []
+        bank = self.enterContext(Outside(is_held=lambda _, key, __: keys.append(key)))
+        cluster.run("deploy", "shop", PLANNER, f"--env=ISSUER={bank.origin}", "--env=KEYS=1", "--env=AGAIN=20",
+                    "--env=RETRY=1", "--allow-call", bank.origin)
+        cluster.insist("shop", "POST", "/plan", "20 A")
+        for node in ("c1", "h1", "h2", "g1", "h3"):
+            if node == "g1":
+                cluster.run("backup", "shop", cluster.folder / "backup")
+                self.assertRefused(cluster.run("restore", "copy", cluster.folder / "backup", "--timing=none", check=False), "review")
+            cluster.kill(node)
+            cluster.up()
+            cluster.await_whole()
+            wait_until("it calls on", lambda made=len(keys): len(keys) > made + 6)
+            self.assertEqual(cluster.guest("shop")["divergences"], 0)
+        wait_until("it has the new format", lambda: cluster.guest("shop")["format"] == NEWEST_FORMAT)
+        wait_until("it has new keys", lambda made=len(set(keys)): len(set(keys)) > made + 6)
+        self.assertEqual(cluster.guest("shop")["divergences"], 0)
 
 
 class SettingsHalfway(ClusterTest):

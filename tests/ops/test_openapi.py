@@ -123,15 +123,17 @@ class Description(ClusterTest):
             self.call("getGuest", 200, who=who, guest="shop")
         self.call("getGuest", 404, guest="none")
         self.call("findLeader", 204)
+        self.call("acceptKeys", 204, guest="shop")
+        self.call("drainGuest", 204, guest="shop")
         self.call("beginReview", 204, guest="shop")
-        self.call("decideCall", 409, {"number": 1, "status": 200, "body": ""}, guest="shop")
+        self.call("decideCall", 409, {"number": 1, "status": 200, "body": "", "is_first_sending": False}, guest="shop")
         self.call("endReview", 204, guest="shop")
         for name in ("getLogs", "getDecisions", "getHostedLogs", "getHostedDecisions",
                      "getDeadlines", "getHostedDeadlines", "getEtcdCounters", "getTargets",
                      "getEtcdCredentials", "getUsage", "getHostedUsage", "getHeldCalls", "getHostedCalls"):
             wait_until(f"{name} lists something",
                        lambda: self.call(name, 200, guest="shop", id=guest["id"]).json)
-        self.call("decideHostedCall", 409, {"number": 1, "status": 200, "body": ""}, id=guest["id"])
+        self.call("decideHostedCall", 409, {"number": 1, "status": 200, "body": "", "is_first_sending": False}, id=guest["id"])
         self.call("getPage", 200, file="index.html")
         for node in NODES.values():
             for name in ("getHealth", "getMetrics", "getCounters", "getCredentials", "getRoutes"):

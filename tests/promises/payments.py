@@ -59,11 +59,24 @@ def flipped_log(faults):
     asyncio.run(play())
 
 
-def restore_unfinished(whose_keys, faults):
-    """A slow checkout has a queue of charges when it is backed up. It and its copy both work it off.
+def _review(cluster, name):
+    """Answers a fork's calls until it can be released, and counts them."""
+    answered = set()
 
-    No review holds the copy's calls back, so only their keys prevent a second charge.
-    The copy's gateway dies meanwhile, and then the copy is given new charges.
+    def release():
+        for call in (cluster.manage(f"/v1/guests/{name}/calls") or {}).get("calls", []):
+            answered.add(call["number"])
+            cluster.tercet("calls", name, "--answer", call["number"], "--status", 200)
+        return cluster.tercet("calls", name, "--release").returncode == 0
+
+    wait_for(release, 120)
+    return len(answered)
+
+
+def restore_unfinished(whose_keys, faults):
+    """A slow checkout has a queue of charges when it is backed up. It works that off, and is forked.
+
+    The fork's gateway dies. Its tenant then answers each call that it holds, and it is given new charges.
     """
     env = {"ISSUER_URL": faults.issuer + "/", "TIMEOUT_MS": 60_000,
            "ATTEMPTS": 10 if whose_keys == "drawn" else 1}
@@ -84,11 +97,12 @@ def restore_unfinished(whose_keys, faults):
             lifetime.back_up(faults, guest["name"], path)
             await asyncio.gather(*map(client.insist, queue + charges(client, 2)))
             await client.insist(client.make(client.uuid7(), "GET", "/approved"))
-            with faults.claim("restores", [guest["name"]]), \
-                    lifetime.copy_of(faults, client.guest, path, "--continue") as copy:
+            with faults.claim("restores", [guest["name"]]) as window, \
+                    lifetime.copy_of(faults, client.guest, path) as copy:
                 view = wait_for(lambda: faults.cluster.manage(f"/v1/guests/{copy.guest.name}"), 60)
                 faults.kill(view["gateway"])
                 faults.heal()
+                window["reviewed"] = _review(faults.cluster, copy.guest.name)
                 await asyncio.gather(*map(copy.insist, charges(copy, 2)))
 
     asyncio.run(play())

@@ -92,15 +92,38 @@ class ArchiveStory {
     return is_restored_ ? std::nullopt : std::optional(refusal_);
   }
 
-  void replace() {
+  void replace(std::optional<WallTime> until = {}) {
     lost_at_ = std::min(lost_at_, run.world.scheduler.now());
     is_restored_ = false;
     for (const Machine* machine : run.fleet.with_role(Role::kController)) {
       if (!machine->node) continue;
-      machine->node->process.loop.defer([this, machine] {
-        restore(machine->controller()->controller(), {.name = "tally1", .replace = true});
+      machine->node->process.loop.defer([this, machine, until] {
+        restore(machine->controller()->controller(),
+                {.name = "tally1", .replace = true, .until = until});
       });
     }
+  }
+
+  // As its tenant would, among faults: it answers what the partner has charged, and sends the rest.
+  void review() {
+    for (uint64_t faults = run.random.between(0, 3); faults > 0; --faults) {
+      trouble_the_cluster();
+      run.pass(run.random.spread(10ms, 2s));
+    }
+    const auto is_calm = std::make_shared<bool>(false);
+    run.await("the review to end", 90s, [&] {
+      const std::string& owner = run.census.find(guest())->assignment.gateway.value;
+      if (GatewayNode* node = run.fleet.named(owner).gateway())
+        node->process.loop.defer(
+            [=, this] { *is_calm = shoppers.review(node->gateway(), guest()); });
+      return *is_calm;
+    });
+    run.await("the release", 60s, [&] {
+      with_leader([](controller::Controller& leader) {
+        leader.change_hold("tally1", controller::HoldChange::release(), [](const auto&) {});
+      });
+      return run.census.find(guest())->spec.archive.value.hold == Hold::kNone;
+    });
   }
 
   bool is_restored() const { return is_restored_; }
@@ -242,6 +265,29 @@ uint64_t restores_race(uint64_t seed, bool tracing) {
     run.pass(4s);
   }
   return story.finish();
+}
+
+uint64_t fork_is_reviewed(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_archived_setup(seed);
+  setup.spec.archive.value.retention = 1h;
+  setup.spec.allowed_calls = {"http://partner.test"};
+  ArchiveStory story(seed, tracing, setup);
+  Simulation& run = story.run;
+  run.fleet.stop_recording();
+  run.pass(2s);
+  story.shoppers.order(60, 2s);
+  run.pass(run.random.between(100ms, 2s));
+  const std::string gateway = run.census.find(story.guest())->assignment.gateway.value;
+  const WallTime until = run.fleet.named(gateway).node->process.loop.wall_time();
+  run.pass(run.random.spread(300ms, 3s));
+  story.replace(until);
+  run.await("the fork", 30s, [&] { return story.is_restored(); });
+
+  story.shoppers.repeat_all();
+  story.review();
+  story.nemesis.heal();
+  story.shoppers.check_fork();
+  return run.narration.fingerprint();
 }
 
 uint64_t one_archiver_is_lost(uint64_t seed, bool tracing) {

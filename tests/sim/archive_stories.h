@@ -17,6 +17,8 @@ uint64_t site_is_lost(uint64_t seed, bool tracing);
 uint64_t original_is_cut_off(uint64_t seed, bool tracing);
 // Restores of one guest follow and overlap each other, among changes of leader.
 uint64_t restores_race(uint64_t seed, bool tracing);
+// A busy guest goes back to an earlier moment, and every client repeats its order.
+uint64_t fork_is_reviewed(uint64_t seed, bool tracing);
 // One archiver of three is lost. No call waits longer for that, and nothing slips.
 uint64_t one_archiver_is_lost(uint64_t seed, bool tracing);
 // Bits flip in the archive. A restore is right, or is refused with a reason.

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "common/exchange/problems.h"
+
 namespace tercet::sim {
 namespace {
 
@@ -17,11 +19,12 @@ std::vector<TallyEntry> tally_entries_in(ByteView body) {
 }  // namespace
 
 Shoppers::Shoppers(Simulation& run) : run_(run), random_(run.random.fork()) {
-  run.fleet.on_call = [this](Machine& gateway, const GuestSpec&, uint64_t, const Call& call,
+  run.fleet.on_call = [this](Machine& gateway, const GuestSpec& spec, uint64_t, const Call& call,
                              const auto& done) {
-    const uint64_t token = tally_entries_in(call.request.body).at(0).token;
-    Order& order =
-        *std::ranges::find(orders_, token, [](const Order& each) { return each.order.token; });
+    Order& order = order_of(call);
+    const uint64_t token = order.order.token;
+    if (spec.archive.value.restored_as == RestoredAs::kFork && !order.is_approved)
+      run_.narration.violation("a fork charges order {:x} unasked", token);
     run_.narration.say("order {:x} is charged under {:x}", token, call.key.low);
     if (!order.charged_under) order.charged_at = run_.world.scheduler.now();
     if (std::exchange(order.charged_under, call.key).value_or(call.key) != call.key)
@@ -29,6 +32,41 @@ Shoppers::Shoppers(Simulation& run) : run_(run), random_(run.random.fork()) {
     gateway.node->process.loop.after(random_.spread(100us, 300ms),
                                      [done] { done({.status = 200}); });
   };
+}
+
+Shoppers::Order& Shoppers::order_of(const Call& call) {
+  return *std::ranges::find(orders_, tally_entries_in(call.request.body).at(0).token,
+                            [](const Order& each) { return each.order.token; });
+}
+
+void Shoppers::repeat_all() {
+  for (Order& order : orders_) {
+    order.asks_saved = false;
+    if (std::exchange(order.confirmed, std::nullopt)) attempt(order);
+  }
+}
+
+bool Shoppers::review(gateway::Gateway& gateway, GuestId fork) {
+  const gateway::ReviewStatus status = gateway.review_of(fork);
+  for (const auto& [number, output] : status.calls) {
+    Order& order = order_of(decode<Call>(output.payload.view()).value());
+    order.is_approved |= !order.charged_under;
+    gateway.decide_call(
+        fork, number,
+        {order.charged_under ? std::optional(Response{.status = 200}) : std::nullopt});
+  }
+  return status.hold == Hold::kReview && status.calls.empty() && !status.has_open_work;
+}
+
+void Shoppers::check_fork() {
+  run_.await("every order to be answered", 90s, [&] {
+    return std::ranges::all_of(
+        orders_, [](const Order& order) { return order.confirmed || order.is_in_doubt; });
+  });
+  for (const Order& order : orders_) {
+    if (order.order.action == kTallyCall && order.confirmed && !order.charged_under)
+      run_.narration.violation("order {:x} is confirmed, and was never charged", order.order.token);
+  }
 }
 
 Shoppers::Order& Shoppers::add(TallyAction action) {
@@ -69,6 +107,7 @@ void Shoppers::attempt(Order& order) {
     const bool is_confirmed =
         answer.verdict == gateway::Verdict::kSaved ||
         (answer.verdict == gateway::Verdict::kReplied && answer.reply.response.status == 200);
+    order.is_in_doubt |= answer.reply.response.body == problem::kKeyInDoubt.body;
     if (!is_confirmed || order.confirmed) return;
     order.confirmed = run_.world.scheduler.now();
     order.reply = answer.reply.response.body;
@@ -76,9 +115,9 @@ void Shoppers::attempt(Order& order) {
   const auto [node, guest] = random_.pick(doors);
   node->process.loop.defer([node = node, guest = guest, &order, hear] {
     const ByteView body(reinterpret_cast<const char*>(&order.order), sizeof order.order);
-    node->gateway().submit(guest, {std::to_string(order.order.token), {"POST", "/", "", body}},
-                           order.asks_saved ? gateway::Await::kSaved : gateway::Await::kReply,
-                           hear);
+    node->gateway().submit(
+        guest, {std::to_string(order.order.token), {"POST", "/", "", body}, CallerIdentity{}},
+        order.asks_saved ? gateway::Await::kSaved : gateway::Await::kReply, hear);
   });
 }
 

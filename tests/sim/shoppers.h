@@ -22,6 +22,13 @@ class Shoppers {
   // charged, and every one that was confirmed before `confirmed_before`, with the same reply.
   void check(GuestId guest, Instant confirmed_before);
 
+  // For a fork. From now on it is a violation if it makes a call that review() has not sent.
+  void repeat_all();
+  // Decides the calls that are held. True once the fork may be released.
+  bool review(gateway::Gateway& gateway, GuestId fork);
+  // Each order must have had its reply, or else be refused as one that the original may have taken.
+  void check_fork();
+
  private:
   struct Order {
     TallyOrder order;
@@ -31,9 +38,12 @@ class Shoppers {
     Bytes reply;
     std::optional<Digest> charged_under;
     Instant charged_at;
+    bool is_in_doubt = false;
+    bool is_approved = false;
   };
 
   Order& add(TallyAction action);
+  Order& order_of(const Call& call);
   void attempt(Order& order);
   Bytes ask(GuestId guest, const TallyOrder& order);
 

@@ -638,6 +638,7 @@ constexpr std::array kStories = {
     Story{"forced", 0, forced_at_any_moment},
     Story{"restores", 0, restores_among_faults},
     Story{"site-lost", 0, site_is_lost},
+    Story{"fork-reviewed", 0, fork_is_reviewed},
     Story{"original-cut-off", 0, original_is_cut_off},
     Story{"restores-race", 0, restores_race},
     Story{"one-archiver-lost", 0, one_archiver_is_lost},

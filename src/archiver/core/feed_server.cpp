@@ -81,10 +81,11 @@ void FeedServer::open(GatewayFeeds& gateway, Epoch epoch, OpenFeed opened) {
   if (known && generation < known->generation)
     return gateway.link->send(fenced_frame(opened.spec, epoch));
 
-  // A deposed gateway gets no answer.
   const LogRun* run = known && !known->runs.empty() ? &known->runs.back() : nullptr;
-  if (run && run->spec.id == guest && epoch < run->last_epoch) return;
-  if (sessions_.contains(id) && epoch < sessions_.at(id).follower->epoch()) return;
+  Epoch latest = run && run->spec.id == guest ? run->last_epoch : Epoch{};
+  if (sessions_.contains(id)) latest = std::max(latest, sessions_.at(id).follower->epoch());
+  if (epoch < latest)
+    return gateway.link->send(encode(ForGuest<ToGateway>{id, guest, epoch, LaterEpoch{latest}}));
 
   sessions_[id] = {&gateway,
                    std::make_unique<LogFollower>(parts_, epoch, std::move(opened),

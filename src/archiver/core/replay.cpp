@@ -51,8 +51,10 @@ class Replayer {
     TERCET_TRY(settle());
 
     const Revision revision = revision_of(replica_->spec());
-    std::optional<Bytes> state = order_.until ? replica_->export_state(/*consuming=*/true)
-                                              : replica_->export_continuation(order_.resends_from);
+    // The log may end before the checkpoint at which the guest would have taken the format.
+    replica_->raise_format(format_rules::has_archive.first);
+    std::optional<Bytes> state = replica_->export_state(
+        /*consuming=*/true, order_.until ? VirtualTime::min() : order_.resends_from);
     if (!state) return fail("its state takes more than {} MiB", kMaxExportedState >> 20);
     Bytes key_seed = replica::key_seed_of_export(*state);
     return ReplayedGuest{revision, std::move(key_seed), SharedBytes(std::move(*state))};

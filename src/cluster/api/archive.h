@@ -13,6 +13,8 @@ namespace tercet::api {
 
 // What waits for the archive: DeployRequest::archive.
 inline const std::vector<std::string> kArchiveModes = {"calls", "all"};
+// In the order of Hold.
+inline const std::vector<std::string> kHolds = {"none", "draining", "stopping", "review"};
 
 struct ArchiveRestoreRequest {
   uint64_t succession = 0;  // From an ArchivedGuestView. Zero for the last guest of the name.
@@ -35,8 +37,9 @@ struct HeldCallView {
   std::string method;
   std::string url;
   std::string headers;
-  std::string body;  // Only its start.
-  TERCET_FIELDS(number, method, url, headers, body)
+  std::string body;       // Only its start.
+  bool was_open = false;  // In the state that the guest was restored from.
+  TERCET_FIELDS(number, method, url, headers, body, was_open)
 };
 
 struct HeldCallsView {
@@ -44,14 +47,18 @@ struct HeldCallsView {
   bool has_open_work = false;
   uint64_t held = 0;
   std::vector<HeldCallView> calls;  // The oldest of those.
-  TERCET_FIELDS(awaits_review, has_open_work, held, calls)
+  std::string hold = kHolds[0];
+  bool doubts_keys = false;
+  std::vector<uint64_t> unsent;  // The held calls that no earlier gateway can have sent.
+  TERCET_FIELDS(awaits_review, has_open_work, held, calls, hold, doubts_keys, unsent)
 };
 
 struct CallDecision {
   uint64_t number = 0;
   std::optional<uint16_t> status;  // Empty to send the call.
   std::string body;
-  TERCET_FIELDS(number, status, body)
+  bool is_first_sending = false;  // The controller sets it, for the gateway.
+  TERCET_FIELDS(number, status, body, is_first_sending)
 };
 
 struct GuestArchiveView {

@@ -68,6 +68,8 @@ constexpr ApiVerb<CallDecision, HeldCallsView> kDecideCall{
     {"POST", "/v1/guests/*/calls", kTenantsToo}};
 constexpr ApiVerb<NoBody> kBeginReview{{"PUT", "/v1/guests/*/review", kTenantsToo}};
 constexpr ApiVerb<NoBody> kEndReview{{"DELETE", "/v1/guests/*/review", kTenantsToo}};
+constexpr ApiVerb<NoBody> kDrainGuest{{"PUT", "/v1/guests/*/drain", kTenantsToo}};
+constexpr ApiVerb<NoBody> kAcceptKeys{{"POST", "/v1/guests/*/accept-keys", kTenantsToo}};
 
 // Operating
 constexpr ApiVerb<MoveRequest, GuestView> kMove{{"POST", "/v1/guests/*/move"}};

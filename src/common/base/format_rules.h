@@ -68,6 +68,9 @@ constexpr Rule frees_keys{Format::kFourth};
 constexpr Rule encrypts_at_rest{Format::kFourth};
 // An assignment may name archivers, and a spec has ArchiveSettings.
 constexpr Rule has_archive{Format::kFourth};
+// A guest has one RandomStream, and a restored one a new one. A backup has no seeds, and holds its
+// open calls whole.
+constexpr Rule restores_without_seeds{Format::kFourth};
 // Modules and origins are kept on hosts' disks, and etcd has only their hashes.
 constexpr Rule keeps_modules_on_hosts{Format::kFourth};
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what

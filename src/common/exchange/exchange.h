@@ -51,9 +51,10 @@ struct CallerIdentity {
 struct ClientInput {
   ByteView key;  // The idempotency key, or empty.
   Request request;
-  // These two come only with a key, and from format 4 on.
+  // These three come only with a key, and from format 4 on.
   std::optional<CallerIdentity> caller;
   bool may_be_acknowledged = false;  // Its client may get a 202, and never see a later refusal.
+  bool needs_known_key = false;      // See ArchiveSettings::doubts_keys_until.
 
   TERCET_FIELDS(key, request)
 
@@ -64,7 +65,7 @@ struct ClientInput {
     if (caller) {
       encoder.put(kCallerFollows);
       encoder.put(*caller);
-      encoder.put(may_be_acknowledged);
+      encoder.put((may_be_acknowledged ? 1U : 0U) | (needs_known_key ? 2U : 0U));
     }
     encoder.put(key);
     encoder.put(request);
@@ -72,12 +73,14 @@ struct ClientInput {
   void get_from(auto& decoder) {
     decoder.get(key);
     caller.reset();
-    may_be_acknowledged = false;
+    uint8_t flags = 0;
     if (key == kCallerFollows) {
       decoder.get(caller.emplace());
-      decoder.get(may_be_acknowledged);
+      decoder.get(flags);
       decoder.get(key);
     }
+    may_be_acknowledged = (flags & 1) != 0;
+    needs_known_key = (flags & 2) != 0;
     decoder.get(request);
   }
 };

@@ -29,6 +29,13 @@ constexpr Response kKeyTooOld = TERCET_PROBLEM(
     410, "Gone", "idempotency_error",
     "The Idempotency-Key is older than the replies that are remembered, so this request was not "
     "carried out now. It may have been before: look up its outcome before you use a new key.");
+constexpr Response kKeyInDoubt = TERCET_PROBLEM(423, "Locked", "idempotency_error",
+                                                "The guest was restored to an earlier state, and "
+                                                "cannot tell whether this Idempotency-Key was used "
+                                                "since, so this request was not carried out now. "
+                                                "If it is a repeat, look up its outcome. If it is "
+                                                "new, use a UUIDv7 as its key. The guest's tenant "
+                                                "can end this with `tercet calls --accept-keys`.");
 constexpr Response kOtherRequest = TERCET_PROBLEM(
     422, "Unprocessable Content", "idempotency_error",
     "The Idempotency-Key was used with another method, path or body. Use a new key.");
@@ -61,8 +68,9 @@ constexpr Response kHalted = TERCET_PROBLEM(503, "Service Unavailable", "api_err
 // Whether it is one of those that are not remembered under the request's key, and so never
 // replayed.
 inline bool is_refusal(const Response& response) {
-  static constexpr Response kRefusals[] = {kKeyTooNew,    kTooManyRepeats, kKept,     kKeyTooOld,
-                                           kOtherRequest, kOtherCaller,    kKeysFull, kHalted};
+  static constexpr Response kRefusals[] = {kKeyTooNew, kTooManyRepeats, kKept,
+                                           kKeyTooOld, kOtherRequest,   kOtherCaller,
+                                           kKeysFull,  kHalted,         kKeyInDoubt};
   return std::ranges::count(kRefusals, response.body, &Response::body) > 0 ||
          says_nothing_was_done(response);
 }

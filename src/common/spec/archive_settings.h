@@ -23,6 +23,21 @@ struct ArchiverAddress {
 // How many archivers of a set must have an entry, or grant a seal.
 constexpr size_t archive_quorum(size_t set_size) { return set_size / 2 + 1; }
 
+enum class RestoredAs : uint8_t {
+  kNothing,
+  kFork,          // From a file or to an earlier time, so it may lack calls that were made.
+  kContinuation,  // From the archive. The calls that it starts with may have been sent.
+  kMove,          // From the file of `tercet stop --backup`. None of those calls has been sent.
+};
+
+// Under any of these a guest takes no request.
+enum class Hold : uint8_t {
+  kNone,
+  kDraining,  // `tercet stop --backup` lets its open work end,
+  kStopping,  // and then holds its calls too, while the backup is made.
+  kReview,    // A fork's calls have waited for its tenant ever since it began: see `tercet calls`.
+};
+
 struct ArchiveSettings {
   // `--archive all`: replies and 202s wait for the archive as calls do, so that a lost site loses
   // none. It is off because every reply is then a tick later, and the archivers sync on every tick.
@@ -38,23 +53,30 @@ struct ArchiveSettings {
 
   std::optional<ArchiverAddress> origin_source;  // Has the spec's `origin`, which is not in etcd.
 
-  // It was restored from a file or to an earlier time, and so may lack calls that were made.
-  bool is_fork = false;
-  // It takes no request, and its calls wait for its tenant: see `tercet calls`.
-  bool awaits_review = false;
+  RestoredAs restored_as = RestoredAs::kNothing;
+  Hold hold = Hold::kNone;
+  // The last calls that the tenant has let go in the review. Each is listed before a gateway hears
+  // of it, so no gateway has sent any other.
+  std::vector<uint64_t> sent_in_review;
+  // Until then an ordinary key that it does not know is refused, as its original may have taken it.
+  WallTime doubts_keys_until;
 
-  bool is_continuation() const { return generation > 0 && !is_fork; }
+  bool is_continuation() const { return restored_as == RestoredAs::kContinuation; }
+  // It was restored with every call that its predecessor made.
+  bool knows_its_past() const { return is_continuation() || restored_as == RestoredAs::kMove; }
+  bool holds_calls() const { return hold == Hold::kStopping || hold == Hold::kReview; }
 
-  TERCET_FIELDS(holds_replies, retention, succession, generation, set, origin_source, is_fork,
-                awaits_review)
+  TERCET_FIELDS(holds_replies, retention, succession, generation, set, origin_source, restored_as,
+                hold, sent_in_review, doubts_keys_until)
 };
 
 struct ArchiveReport {
   Duration lag{};  // The age of the oldest saved entry that a quorum of archivers cannot replay.
   std::vector<std::string> behind;  // Archivers that cannot replay what was saved seconds ago.
   bool is_fenced = false;           // The guest has a continuation.
+  Epoch later_epoch;  // Unless zero, an archiver refuses this epoch, as it knows that one.
 
-  TERCET_FIELDS(lag, behind, is_fenced)
+  TERCET_FIELDS(lag, behind, is_fenced, later_epoch)
 };
 
 }  // namespace tercet

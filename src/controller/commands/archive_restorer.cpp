@@ -61,7 +61,8 @@ void ArchiveRestorer::choose_succession(
     for (const archive::SuccessionSummary& each : summaries) {
       if ((!order.by.tenant.empty() && each.tenant != order.by.tenant) ||
           each.succession != order.succession.value_or(each.succession) ||
-          (newest && each.born <= newest->born)) {
+          (newest &&
+           std::tie(each.born, each.replayable) <= std::tie(newest->born, newest->replayable))) {
         continue;
       }
       newest = &each;
@@ -108,8 +109,8 @@ Outcome<> ArchiveRestorer::check_witnesses(const Job& job, size_t count) const {
   if (count >= (job.order.force ? 1 : archive_quorum(job.set_size))) return {};
   return refuse(Refusal::Kind::kUndone,
                 "{} of the {} archivers of {} can vouch for its last calls, and {} must: start the "
-                "others and try again. With --force the operator goes on from one, and a call may "
-                "then be made twice",
+                "others and try again. With --force the operator goes on from one, as a fork that "
+                "may lack calls",
                 count, job.set_size, job.order.name, archive_quorum(job.set_size));
 }
 
@@ -136,6 +137,7 @@ void ArchiveRestorer::choose_replayers(Job& job, Witnesses witnesses) {
   // What a quorum has confirmed is on at least so many of the witnesses.
   const size_t absent = job.set_size - witnesses.size();
   const size_t quorum = archive_quorum(job.set_size);
+  job.has_quorum = witnesses.size() >= quorum;
   const size_t copies = quorum > absent ? quorum - absent : 1;
   job.replay.at_least = witnesses.at(copies - 1).second;
   for (const auto& [archiver, point] : witnesses) {
@@ -170,8 +172,12 @@ void ArchiveRestorer::fetch_module(Job& job, const ArchiverAddress& source, cons
   settings.generation = job.generation;
   settings.set = job.set;
   settings.origin_source = source;
-  settings.is_fork = job.order.until.has_value();
-  settings.awaits_review |= settings.is_fork && !spec.allowed_calls.empty();
+  settings.restored_as =
+      job.order.until || !job.has_quorum ? RestoredAs::kFork : RestoredAs::kContinuation;
+  if (settings.restored_as == RestoredAs::kFork && !spec.allowed_calls.empty()) {
+    settings.hold = Hold::kReview;
+    settings.sent_in_review.clear();
+  }
 
   job.patience = context_.loop.make_timer([this, &job, source] {
     job.download.reset();

@@ -33,6 +33,7 @@ class ArchiveRestorer {
     Done<GuestStatus> done;
     std::string set;
     size_t set_size = 0;
+    bool has_quorum = false;  // Of witnesses. Otherwise it was forced.
     uint64_t generation = 0;
     archive::AskReplay replay;
     std::vector<ArchiverAddress> replayers;  // Yet to be tried, the best last.

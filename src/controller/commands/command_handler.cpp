@@ -154,18 +154,19 @@ void CommandHandler::forget(const std::string& node, Done<> done, const Actor& b
   done(refuse(Kind::kNotFound, "there is no node {}: see `tercet status`", node));
 }
 
-void CommandHandler::set_review(const std::string& name, bool awaits_review, Done<> done,
-                                const Actor& by) {
+void CommandHandler::change_hold(const std::string& name, const HoldChange& change, Done<> done,
+                                 const Actor& by) {
   const Guest* guest = parts_.state.find(name);
   if (!guest) return done(no_such_guest(name));
   if (guest->is_being_stopped) return done(is_being_stopped(name));
-  if (awaits_review && !format_rules::has_archive(guest->record.spec.format))
+  GuestRecord record = guest->record;
+  change.apply(record.spec);
+  if (record.spec.archive.value.hold != Hold::kNone &&
+      !format_rules::has_archive(record.spec.format))
     return done(
         refuse(Kind::kInvalid, "{} was deployed by an earlier release: upgrade it first", name));
-  GuestRecord record = guest->record;
-  record.spec.archive.value.awaits_review = awaits_review;
   parts_.state.revise(std::move(record), guest->assignment());
-  note({awaits_review ? "hold" : "release", name, guest->tenant()}, std::move(done), by);
+  note({change.verb, name, guest->tenant(), change.detail}, std::move(done), by);
 }
 
 void CommandHandler::discard(GuestId guest, Done<> done, const Actor& by) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "controller/commands/deployer.h"
+#include "controller/commands/hold_change.h"
 #include "controller/commands/serving_waiters.h"
 #include "controller/commands/stopper.h"
 #include "controller/reconcile/gateway_reconciler.h"
@@ -51,7 +52,7 @@ class CommandHandler {
   void set_caller_token(const std::string& name, const TokenChange& change, Done<> done,
                         const Actor& by);
   void revoke(const std::string& node, Done<> done, const Actor& by);
-  void set_review(const std::string& name, bool awaits_review, Done<> done, const Actor& by);
+  void change_hold(const std::string& name, const HoldChange& change, Done<> done, const Actor& by);
   void note(Action action, Done<> done, const Actor& by);
   void set_quota(const std::string& tenant, const Quota& changes, Done<> done, const Actor& by);
 

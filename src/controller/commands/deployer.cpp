@@ -417,6 +417,14 @@ void Deployer::seat(const std::string& name) {
                          deployment.spec.origin.empty() ? "module needs" : "backup is of",
                          number_of(deployment.least_format), number_of(state_.format())));
   }
+  if (spec.archive.value.hold != Hold::kNone && !format_rules::has_archive(state_.format())) {
+    return finish(
+        name,
+        refuse(
+            Kind::kConflict,
+            "its calls would need a review, which this cluster cannot hold until its upgrade is "
+            "finished. With --continue it has none, and may repeat calls that the original made"));
+  }
   if (modules_.are_on_hosts() && pending.delivery != Pending::Delivery::kDone)
     return deliver(pending, assignment.seat_hosts());
   if (!modules_.are_on_hosts() && !modules_.has(spec.module))

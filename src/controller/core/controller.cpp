@@ -230,9 +230,9 @@ void Controller::restore_from_archive(ArchiveRestore order, Done<GuestStatus> do
   if (takes_command(done)) leader_->archive_restorer().start(std::move(order), std::move(done));
 }
 
-void Controller::set_review(const std::string& name, bool awaits_review, Done<> done,
-                            const Actor& by) {
-  if (takes_command(done)) leader_->commands().set_review(name, awaits_review, std::move(done), by);
+void Controller::change_hold(const std::string& name, const HoldChange& change, Done<> done,
+                             const Actor& by) {
+  if (takes_command(done)) leader_->commands().change_hold(name, change, std::move(done), by);
 }
 
 void Controller::restore_site(Done<std::vector<ArchivedGuest>> done) {

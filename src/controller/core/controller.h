@@ -11,6 +11,7 @@
 
 #include "cluster/membership/mirror.h"
 #include "cluster/membership/uplink.h"
+#include "controller/commands/hold_change.h"
 #include "controller/core/election.h"
 #include "controller/state/failure_detector.h"
 #include "controller/state/lineage_memory.h"
@@ -59,8 +60,8 @@ class Controller {
   // Likewise. See ArchiveRestorer and SiteRestorer.
   void restore_from_archive(ArchiveRestore order, Done<GuestStatus> done);
   void restore_site(Done<std::vector<ArchivedGuest>> done);
-  // See ArchiveSettings::awaits_review.
-  void set_review(const std::string& name, bool awaits_review, Done<> done, const Actor& by = {});
+  void change_hold(const std::string& name, const HoldChange& change, Done<> done,
+                   const Actor& by = {});
   // Done once the new program has taken over, or the old one goes on.
   void upgrade(UpgradeOrder order, Done<GuestStatus> done);
   // Done once the guest can confirm nothing more, and is deleted. It is refused if the guest may

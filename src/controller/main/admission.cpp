@@ -10,6 +10,7 @@
 #include "cluster/api/token_text.h"
 #include "cluster/membership/record_checks.h"
 #include "common/base/compression.h"
+#include "common/base/format_rules.h"
 #include "common/base/json.h"
 #include "common/model/caller_identity.h"
 #include "controller/commands/host_name.h"
@@ -225,6 +226,15 @@ Result<UpgradeTerms> make_terms(const api::UpgradeRequest& asked, bool has_modul
   return terms;
 }
 
+// Only the file of `tercet stop --backup` lacks nothing, and earlier formats had no such files.
+void mark_as_restored(Deployment& deployment, Format written_in, bool continues) {
+  ArchiveSettings& settings = deployment.spec.archive.value;
+  deployment.spec.format = deployment.least_format = written_in;
+  settings.restored_as =
+      continues && format_rules::has_archive(written_in) ? RestoredAs::kMove : RestoredAs::kFork;
+  if (!continues && !deployment.spec.allowed_calls.empty()) settings.hold = Hold::kReview;
+}
+
 }  // namespace
 
 Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual) {
@@ -313,11 +323,7 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
   if (!deployment) return refuse(Kind::kInvalid, "{}", deployment.error().message);
   if (asked.caller_token.empty()) deployment->spec.caller_token_hash = provenance.caller_token_hash;
   deployment->origin = origin;
-  deployment->spec.archive.value.is_fork = origin != nullptr;
-  deployment->spec.archive.value.awaits_review =
-      origin && !asked.continues && !asked.allowed_calls.empty();
-  if (origin)
-    deployment->spec.format = deployment->least_format = replica::format_of_export(*origin);
+  if (origin) mark_as_restored(*deployment, replica::format_of_export(*origin), asked.continues);
   if (const Result<> valid = check_key_headers(deployment->spec); !valid)
     return refuse(Kind::kInvalid, "{}", valid.error().message);
   TERCET_TRY(check_may_unpack(deployment->spec, applicant));

@@ -21,13 +21,17 @@ void serve_archive_verbs(ManagementApi& api, GuestVerbs& guests) {
     controller.restore_from_archive(std::move(order), guests.when_deployed(call, call.name));
   });
 
-  for (const bool begins : {true, false}) {
-    api.serve(begins ? verbs::kBeginReview : verbs::kEndReview, [&, begins](auto& call) {
+  const auto serve_change = [&](const auto& verb, const HoldChange& change) {
+    api.serve(verb, [&api, change](auto& call) {
       const Outcome<GuestStatus> guest = api.find_sound_guest(call);
       if (!guest) return api.refuse(call, guest.error());
-      controller.set_review(call.name, begins, call.done, call.by);
+      api.controller().change_hold(call.name, change, call.done, call.by);
     });
-  }
+  };
+  serve_change(verbs::kDrainGuest, HoldChange::begin(Hold::kDraining));
+  serve_change(verbs::kBeginReview, HoldChange::begin(Hold::kStopping));
+  serve_change(verbs::kEndReview, HoldChange::release());
+  serve_change(verbs::kAcceptKeys, HoldChange::accept_keys());
 
   api.serve(verbs::kRestoreSite, [&](auto& call) {
     controller.restore_site([done = call.done](const Outcome<std::vector<ArchivedGuest>>& lost) {

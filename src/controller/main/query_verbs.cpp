@@ -29,8 +29,7 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
   api.serve(verbs::kLogs, [this](auto& call) { relay(call, "logs"); });
   api.serve(verbs::kUsage, [this](auto& call) { relay(call, "usage"); });
   api.serve(verbs::kHeldCalls, [this](auto& call) { relay(call, "calls"); });
-  api.serve(verbs::kDecideCall,
-            [this](auto& call) { relay(call, "calls", json::print(call.request)); });
+  api.serve(verbs::kDecideCall, [this](auto& call) { decide_call(call, call.request); });
   api.serve(verbs::kDecisions, [this](auto& call) { relay(call, "decisions"); });
   api.serve(verbs::kDeadlines, [this](auto& call) { relay(call, "deadlines"); });
 }
@@ -83,7 +82,26 @@ void QueryVerbs::print_status() {
       });
 }
 
-void QueryVerbs::relay(const node::Exchange& exchange, const char* topic, ByteView posted) {
+// A sending is recorded before the gateway hears of it, and only if that gateway has just answered.
+void QueryVerbs::decide_call(const node::Exchange& exchange, const api::CallDecision& decision) {
+  const auto is_first = std::make_shared<bool>(false);
+  const auto tell_gateway = [=, this](const Outcome<>& recorded) {
+    api::CallDecision told = decision;
+    told.is_first_sending = *is_first;
+    recorded ? relay(exchange, "calls", json::print(told))
+             : api_.refuse(exchange, recorded.error());
+  };
+  if (decision.status) return tell_gateway({});
+  relay(exchange, "calls", {}, [=, this] {
+    if (const auto guest = api_.find_sound_guest(exchange); !guest)
+      return api_.refuse(exchange, guest.error());
+    controller_.change_hold(exchange.name, HoldChange::send(decision.number, is_first),
+                            tell_gateway, exchange.by);
+  });
+}
+
+void QueryVerbs::relay(const node::Exchange& exchange, const char* topic, ByteView posted,
+                       const Task& instead) {
   const Outcome<GuestStatus> guest = api_.find_sound_guest(exchange);
   if (!guest) return api_.refuse(exchange, guest.error());
 
@@ -91,7 +109,8 @@ void QueryVerbs::relay(const node::Exchange& exchange, const char* topic, ByteVi
   const Bytes headers = node_.headers_for(gateway.node);
   const std::string url = fmt::format("{}/v1/hosted/{}/{}", gateway.url, guest->spec.id, topic);
   gateways_.send({posted.empty() ? "GET" : "POST", url, headers, posted}, kGatewayTimeout,
-                 [exchange](const Result<Response>& got) {
+                 [exchange, instead](const Result<Response>& got) {
+                   if (got && got->status == 200 && instead) return instead();
                    if (got && got->status == 200)
                      return exchange.reply_bytes("application/json", got->body);
                    if (got && (got->status == 400 || got->status == 409))

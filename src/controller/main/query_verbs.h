@@ -19,8 +19,10 @@ class QueryVerbs {
   void print_status();
   // If not, it has said so.
   bool may_read_history(const node::Exchange& exchange) const;
-  // Passes on what the guest's gateway knows of it.
-  void relay(const node::Exchange& exchange, const char* topic, ByteView posted = {});
+  void decide_call(const node::Exchange& exchange, const api::CallDecision& decision);
+  // Passes on what the guest's gateway knows of it, or with `instead` only its refusal.
+  void relay(const node::Exchange& exchange, const char* topic, ByteView posted = {},
+             const Task& instead = nullptr);
 
   ManagementApi& api_;
   node::Node& node_ = api_.node();

@@ -136,25 +136,25 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
   const GuestSpec& spec = guest.spec;
   const bool starting = guest.assignment.fresh || is_among(unanswered, spec);
   const bool halted = !starting && !guest.halt_reason.empty();
-  return {
-      .name = spec.name,
-      .tenant = spec.tenant,
-      .url = fmt::format("{}/g/{}", guest.gateway_url, spec.name),
-      .host_name = spec.host_name,
-      .state = guest.is_quarantined ? "quarantined"
-                                    : api::name_of(starting ? GuestState::kStarted
-                                                   : halted ? GuestState::kHalted
-                                                            : GuestState::kServing),
-      .reason = guest.is_quarantined ? guest.reason
-                : halted             ? guest.halt_reason
-                                     : "",
-      .timing = std::string(api::kTimingRules[static_cast<size_t>(spec.timing.rule)]),
-      .release = std::string(api::kReleaseRules[static_cast<size_t>(spec.timing.release)]),
-      .module = spec.module,
-      .revision = spec.revision,
-      .upgrading = spec.upgrade.has_value(),
-      .slowed = guest.slowed,
-      .awaits_review = format_rules::has_archive(spec.format) && spec.archive.value.awaits_review};
+  return {.name = spec.name,
+          .tenant = spec.tenant,
+          .url = fmt::format("{}/g/{}", guest.gateway_url, spec.name),
+          .host_name = spec.host_name,
+          .state = guest.is_quarantined ? "quarantined"
+                                        : api::name_of(starting ? GuestState::kStarted
+                                                       : halted ? GuestState::kHalted
+                                                                : GuestState::kServing),
+          .reason = guest.is_quarantined ? guest.reason
+                    : halted             ? guest.halt_reason
+                                         : "",
+          .timing = std::string(api::kTimingRules[static_cast<size_t>(spec.timing.rule)]),
+          .release = std::string(api::kReleaseRules[static_cast<size_t>(spec.timing.release)]),
+          .module = spec.module,
+          .revision = spec.revision,
+          .upgrading = spec.upgrade.has_value(),
+          .slowed = guest.slowed,
+          .awaits_review =
+              format_rules::has_archive(spec.format) && spec.archive.value.hold != Hold::kNone};
 }
 
 api::GuestView view(const GuestStatus& guest) {

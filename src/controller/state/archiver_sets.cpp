@@ -116,7 +116,12 @@ void ArchiverSets::tick() {
                                    });
   }
 
-  std::vector<std::pair<GuestId, Assignment>> changes;
+  assign_sets(known);
+  raise_refused_epochs();
+}
+
+void ArchiverSets::assign_sets(const std::map<std::string, Set>& known) {
+  std::vector<std::pair<GuestId, std::string>> changes;
   size_t newly_archived = 0;
   for (const auto& [id, guest] : state_.guests()) {
     const Assignment& assignment = guest.assignment();
@@ -126,7 +131,32 @@ void ArchiverSets::tick() {
         (assignment.archivers.empty() && ++newly_archived > kArchivedPerLook)) {
       continue;
     }
-    changes.emplace_back(id, assignment).second.archivers = set->second.for_assignment();
+    changes.emplace_back(id, set->first);
+  }
+  for (const auto& [id, set] : changes) {
+    cluster::GuestRecord record = state_.find(id)->record;
+    Assignment assignment = record.assignment;
+    assignment.archivers = known.at(set).for_assignment();
+    if (format_rules::has_archive(record.spec.format)) record.spec.archive.value.set = set;
+    state_.revise(std::move(record), std::move(assignment));
+  }
+}
+
+// A forced rebuild goes by an old disk, so its epoch may be below one that archivers have followed.
+// With no force, that later epoch may be the true guest's, and this one must stay shut out.
+void ArchiverSets::raise_refused_epochs() {
+  std::vector<std::pair<GuestId, Assignment>> changes;
+  for (const auto& [id, guest] : state_.guests()) {
+    if (guest.record.lineage.forced_recoveries == 0 || guest.is_being_stopped ||
+        !guest.is(GuestState::kServing) ||
+        guest.report->archive.value.later_epoch <= guest.assignment().epoch) {
+      continue;
+    }
+    Assignment& raised = changes.emplace_back(id, guest.assignment()).second;
+    raised.epoch = {guest.report->archive.value.later_epoch.value + 1};
+    raised.forced = false;
+    context_.log(
+        fmt::format("{}: a new epoch, since an archiver knows of a later one", guest.name()));
   }
   for (auto& [id, assignment] : changes) state_.reassign(id, std::move(assignment));
 }

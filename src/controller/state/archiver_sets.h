@@ -32,6 +32,8 @@ class ArchiverSets {
 
  private:
   std::vector<cluster::ArchiverRecord> records() const;
+  void assign_sets(const std::map<std::string, Set>& known);
+  void raise_refused_epochs();
   // The set that the guest has or is to have. A guest is first given one only if that is complete.
   static const std::pair<const std::string, Set>* set_for(const std::map<std::string, Set>& sets,
                                                           const GuestSpec& spec,

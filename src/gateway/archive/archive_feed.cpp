@@ -43,8 +43,8 @@ ArchiveFeed::~ArchiveFeed() {
 
 void ArchiveFeed::reassign(const Assignment& assignment) {
   // A rebuilt etcd may not know the archivers yet. Calls must wait for them all the same.
-  is_archived_ |= !assignment.archivers.empty() || !spec_.archive.value.set.empty();
-  if (!is_archived_) return;
+  is_listed_ |= !assignment.archivers.empty() || !spec_.archive.value.set.empty();
+  if (!is_listed_) return;
   links_.subscribe(spec_.id, *this);
   seats_ = assignment.seats;
   std::erase_if(seats_, std::mem_fn(&Member::is_vacated));
@@ -66,12 +66,14 @@ void ArchiveFeed::reassign(const Assignment& assignment) {
 }
 
 bool ArchiveFeed::holds(OutputKind kind) const {
-  return is_archived_ && (kind == OutputKind::kCall ||
-                          (kind == OutputKind::kReply && spec_.archive.value.holds_replies));
+  return (kind == OutputKind::kCall ||
+          (kind == OutputKind::kReply && spec_.archive.value.holds_replies)) &&
+         is_archived();
 }
 
 void ArchiveFeed::on_voted(const Output& output) {
   if (!holds(output.kind)) return;
+  if (!is_listed_) links_.subscribe(spec_.id, *this);
   hurry(entry_that_makes(output.at));
   const protocol::Tracer& tracer = sequencer_.tracer();
   if (tracer.enabled()) tracer.trace(trace::HeldForArchive{protocol::describe(output)});
@@ -157,6 +159,11 @@ void ArchiveFeed::open(Follower& follower) {
       loop_.now() < follower.reopen_at || follower.archiver.address.empty()) {
     return;
   }
+  if (!log_.contains(sequencer_.commit_index()) ||
+      !log_[sequencer_.commit_index()].is_archived.value) {
+    if (!sequencer_.is_archived()) sequencer_.want_entry();
+    return;
+  }
   follower.state = Follower::State::kOpening;
   links_.send(follower.archiver, spec_, epoch_,
               archive::OpenFeed{spec_, sequencer_.commit_index()});
@@ -202,6 +209,10 @@ void ArchiveFeed::on_message(const ArchiverAddress& from, Epoch epoch,
   }
   if (const auto* stored = std::get_if<archive::StoredLog>(&message))
     return on_stored(*follower, *stored);
+  if (const auto* later = std::get_if<archive::LaterEpoch>(&message)) {
+    later_epoch_ = std::max(later_epoch_, later->epoch);
+    return;
+  }
   TERCET_PROBE("gateway: heard that its guest has a continuation");
   is_fenced_ = true;
   handler_.request_poll();
@@ -268,7 +279,7 @@ bool ArchiveFeed::blocks_replies(RealTime now) const {
 }
 
 ArchiveReport ArchiveFeed::report(RealTime now) const {
-  ArchiveReport report{.lag = lag(now), .is_fenced = is_fenced_};
+  ArchiveReport report{.lag = lag(now), .is_fenced = is_fenced_, .later_epoch = later_epoch_};
   for (const Follower& follower : followers_) {
     if (now - follower.caught_up_at > kLongArchiveLag || follower.replayable == 0)
       report.behind.push_back(follower.archiver.id);

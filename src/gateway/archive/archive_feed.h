@@ -77,6 +77,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   void on_link_lost(const ArchiverAddress& archiver) override;
   void on_batch_due() override;
 
+  bool is_archived() const { return is_listed_ || sequencer_.is_archived(); }
   void copy_new_entries();
   void open(Follower& follower);
   bool is_prefix_of_log(const archive::StoredLog& stored) const;
@@ -94,7 +95,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   protocol::Sequencer& sequencer_;
   const Handler handler_;
 
-  bool is_archived_ = false;
+  bool is_listed_ = false;  // The spec or an assignment has said that it has archivers.
   std::vector<Follower> followers_;
   std::vector<Member> seats_;
   uint64_t spec_checksum_ = 0;
@@ -104,6 +105,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   Index replayable_ = 0;
   std::optional<RealTime> lagging_since_;  // When the entry after `replayable_` was seen.
   bool is_fenced_ = false;
+  Epoch later_epoch_;
 };
 
 }  // namespace tercet::gateway

@@ -1,9 +1,11 @@
-// The calls of a guest that awaits review: see ArchiveSettings::awaits_review. Nothing here need
+// The calls that are held for a review, or for a stop: see Hold. Nothing here need
 // outlive the epoch, since the replicas offer every open call to the next gateway.
 
 #pragma once
 
 #include <map>
+
+#include "common/spec/archive_settings.h"
 
 #include "common/exchange/exchange.h"
 
@@ -22,14 +24,26 @@ class CallReview {
   const std::map<uint64_t, Output>& held() const { return held_; }
   std::map<uint64_t, Output> take_all() { return std::exchange(held_, {}); }
 
+  // The guest that goes on from a stop's backup may give such a request another reply.
+  void hold_reply(const Output& reply) { replies_.push_back(reply); }
+  std::vector<Output> take_replies() { return std::exchange(replies_, {}); }
+
  private:
   std::map<uint64_t, Output> held_;
+  std::vector<Output> replies_;  // Only to requests that were open when the hold began.
 };
 
 struct ReviewStatus {
-  bool awaits_review = false;
-  bool has_open_work = false;  // A client still waits, or a call has no result.
+  Hold hold = Hold::kNone;
+  bool doubts_keys = false;
+  bool has_open_work = false;  // A client still waits, or a call that is not held has no result.
   std::map<uint64_t, Output> calls;
+  std::vector<uint64_t> unsent;  // Those of them that no earlier gateway can have sent.
+};
+
+struct CallVerdict {
+  std::optional<Response> response;  // Empty to send the call.
+  bool is_first_sending = false;     // See ArchiveSettings::sent_in_review.
 };
 
 }  // namespace tercet::gateway

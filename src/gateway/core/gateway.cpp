@@ -336,9 +336,9 @@ ReviewStatus Gateway::review_of(GuestId guest) const {
   return frontend ? frontend->review() : ReviewStatus{};
 }
 
-bool Gateway::decide_call(GuestId guest, uint64_t number, const std::optional<Response>& response) {
+bool Gateway::decide_call(GuestId guest, uint64_t number, const CallVerdict& verdict) {
   GuestFrontend* frontend = frontend_of(guest);
-  return frontend && frontend->decide_call(number, response);
+  return frontend && frontend->decide_call(number, verdict);
 }
 
 DeadlineTrials Gateway::deadline_trials_of(GuestId guest) const {

@@ -76,7 +76,7 @@ class Gateway {
   bool conclude_backup(GuestId guest, Index snapshot);
   // These two likewise.
   ReviewStatus review_of(GuestId guest) const;
-  bool decide_call(GuestId guest, uint64_t number, const std::optional<Response>& response);
+  bool decide_call(GuestId guest, uint64_t number, const CallVerdict& verdict);
   DeadlineTrials deadline_trials_of(GuestId guest) const;
 
   // Null to stop recording.

@@ -5,6 +5,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/probe.h"
+#include "common/exchange/key_stamp.h"
 #include "common/exchange/problems.h"
 #include "common/model/format3_checked_key.h"
 #include "common/model/token_mark.h"
@@ -22,6 +23,8 @@ constexpr Duration kConfirmedFor = 250ms;
 // began. And it seals an entry that often, so that its successor knows about when it was lost.
 constexpr Duration kTickBesideCalls = 16ms;
 constexpr Duration kEntryBesideCalls = 1s;
+// A review is not over until the guest has run for this long after its last result.
+constexpr Duration kQuietAfterReview = 1s;
 constexpr size_t kBulkBytes = 64 << 10;
 
 // Whatever the hosts have to do with a refusal, its words are the same.
@@ -100,9 +103,9 @@ void GuestFrontend::reassign(const GuestSpec& spec, const Assignment& assignment
   set_members(assignment.members());
   sequencer_.reassign(assignment, loop_.now());
   archive_.reassign(assignment);
-  if (awaits_review()) return;
-  is_unreviewed_fork_ = false;
+  if (holds_calls()) return;
   for (const auto& [number, call] : review_.take_all()) place_call(call);
+  for (const Output& held : review_.take_replies()) reply(held, loop_.now());
 }
 
 void GuestFrontend::on_cluster_deadline(Duration deadline) {
@@ -131,8 +134,11 @@ protocol::CalendarVote GuestFrontend::calendar_vote(const Assignment& assignment
 // Inbound.
 
 void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
-  if (await == Await::kSaved && !key_fill_.allows_acknowledging(sent.key)) await = Await::kReply;
-  const ClientInput input{sent.key, sent.request, sent.caller, await == Await::kSaved};
+  const bool is_doubted =
+      doubts_keys() && !sent.key.empty() && stamp_of(CheckedKey::of(sent).key) == kNoStamp;
+  if (await == Await::kSaved && (is_doubted || !key_fill_.allows_acknowledging(sent.key)))
+    await = Await::kReply;
+  const ClientInput input{sent.key, sent.request, sent.caller, await == Await::kSaved, is_doubted};
   const RealTime now = loop_.now();
   const auto refuse = [&](Verdict verdict, ByteView reason) {
     ++refused_;
@@ -151,12 +157,14 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
     return;
   }
   if (archive_.is_fenced()) return refuse(Verdict::kUnavailable, kContinuedElsewhere);
-  if (is_unreviewed_fork_ && !input.key.empty()) {
+  // An input that names no caller has no room for `needs_known_key`.
+  if ((hold() == Hold::kReview && !input.key.empty()) || (is_doubted && !input.caller)) {
     ++refused_;
     usage_.count({Verdict::kUnavailable});
     return respond({.verdict = Verdict::kReplied, .reply = {.response = kForkInReview}});
   }
-  if (awaits_review()) return refuse(Verdict::kUnavailable, "the guest awaits its tenant's review");
+  if (hold() != Hold::kNone)
+    return refuse(Verdict::kUnavailable, "the guest awaits its tenant's review");
   if (archive_.blocks_replies(now)) return refuse(Verdict::kUnavailable, kNotNow);
   if (pending_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
   if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
@@ -243,6 +251,7 @@ void GuestFrontend::seal(RealTime now) {
   pending_.sealed_as(entry, now);
   // A continuation that lacks a result must tell its guest that the outcome is unknown.
   if (has_results) archive_.hurry(entry.index);
+  if (has_results) last_result_at_ = entry.anchor;
   calls_.on_sealed(entry.index);
 }
 
@@ -300,8 +309,8 @@ void GuestFrontend::tick(RealTime now) {
   if (sequencer_.can_seal()) {
     protocol::HeldSpans& spans = sequencer_.held_spans();
     const VirtualTime anchor = sequencer_.clock().anchor(now);
-    awaits_review() ? spans.begin(protocol::HoldCause::kReview, anchor)
-                    : spans.end(protocol::HoldCause::kReview, anchor);
+    holds_calls() ? spans.begin(protocol::HoldCause::kReview, anchor)
+                  : spans.end(protocol::HoldCause::kReview, anchor);
   }
   const bool was_free = sequencer_.can_seal() && sequencer_.tick_is_free(now);
   seal(now);
@@ -420,9 +429,9 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
   }
   switch (output.kind) {
     case OutputKind::kReply:
-      return reply(output, leave_at);
+      return hold() == Hold::kStopping ? review_.hold_reply(output) : reply(output, leave_at);
     case OutputKind::kCall:
-      return awaits_review() ? review_.hold(output) : place_call(output);
+      return holds_calls() ? review_.hold(output) : place_call(output);
     case OutputKind::kLog:
       return log_.on_released(output);
     case OutputKind::kKeyFill:
@@ -439,15 +448,37 @@ void GuestFrontend::place_call(const Output& call) {
                sequencer_.is_inherited(call.at) ? std::optional(call.at) : std::nullopt);
 }
 
-ReviewStatus GuestFrontend::review() const {
-  return {awaits_review(), pending_.has_unsealed() || pending_.has_sealed() || calls_.has_open(),
-          review_.held()};
+bool GuestFrontend::doubts_keys() const {
+  const WallTime until = spec_.archive.value.doubts_keys_until;
+  return until != WallTime{} && loop_.wall_time() < until;
 }
 
-bool GuestFrontend::decide_call(uint64_t number, const std::optional<Response>& response) {
+ReviewStatus GuestFrontend::review() const {
+  ReviewStatus status{.hold = hold(), .doubts_keys = doubts_keys(), .calls = review_.held()};
+  status.has_open_work = pending_.has_unsealed() || !sequencer_.can_seal() ||
+                         calls_.count_open() > status.calls.size() ||
+                         (hold() == Hold::kDraining && pending_.has_sealed()) ||
+                         (hold() == Hold::kReview &&
+                          sequencer_.first_unvoted_work() < last_result_at_ + kQuietAfterReview);
+  for (const auto& [number, call] : status.calls) {
+    if (!sequencer_.is_inherited(call.at)) status.unsent.push_back(number);
+  }
+  return status;
+}
+
+bool GuestFrontend::decide_call(uint64_t number, const CallVerdict& verdict) {
   const std::optional<Output> call = review_.take(number);
-  if (call) response ? calls_.answer(number, *response) : place_call(*call);
-  return call.has_value();
+  if (!call) return false;
+  // The archive may lack the end of its predecessor's `sent_in_review`.
+  const bool is_predecessors = spec_.archive.value.is_continuation() && call->at == VirtualTime{};
+  if (verdict.response) {
+    calls_.answer(number, *verdict.response);
+  } else if (verdict.is_first_sending && !is_predecessors) {
+    calls_.place(number, call->payload.view());
+  } else {
+    place_call(*call);
+  }
+  return true;
 }
 
 bool GuestFrontend::is_current() const {

@@ -45,8 +45,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   // As PendingRequests::spare_for_backup().
   bool conclude_backup(Index snapshot);
   ReviewStatus review() const;
-  // Sends a held call, or gives the guest `response` for it. False if it is not held.
-  bool decide_call(uint64_t number, const std::optional<Response>& response);
+  // Sends a held call, or gives the guest a response for it. False if it is not held.
+  bool decide_call(uint64_t number, const CallVerdict& verdict);
   const std::vector<Member>& members() const { return members_; }
   // Passes on the requests that no host has seen, and answers everybody else who still waits.
   void close(ByteView reason);
@@ -100,7 +100,9 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void watch_for_pauses(std::optional<RealTime> due, RealTime now);
   void notice_halt();
   void release(const Output& output, RealTime leave_at);
-  bool awaits_review() const { return spec_.archive.value.awaits_review; }
+  Hold hold() const { return spec_.archive.value.hold; }
+  bool holds_calls() const { return spec_.archive.value.holds_calls(); }
+  bool doubts_keys() const;
   void place_call(const Output& call);
   // These two are CallHandler's is_current and is_confirmed.
   bool is_current() const;
@@ -126,7 +128,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   PendingRequests pending_{spec_, usage_};
   OutboundCalls calls_;
   CallReview review_;
-  bool is_unreviewed_fork_ = spec_.archive.value.is_fork && awaits_review();
+  VirtualTime last_result_at_;  // The anchor of the last entry with the result of a call.
   const std::unique_ptr<Egress> egress_;
   TokenLog tokens_;
   PlannedMove move_{sequencer_};

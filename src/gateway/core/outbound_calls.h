@@ -46,6 +46,7 @@ class OutboundCalls {
   void place(uint64_t number, ByteView encoded_call, std::optional<VirtualTime> inherited = {});
   // Whether any has been voted whose result is not sealed.
   bool has_open() const { return voted_ > sealed_; }
+  size_t count_open() const { return voted_ - sealed_; }
 
   // In place of that: the guest is given this response, and nothing is sent.
   void answer(uint64_t number, const Response& response);

@@ -26,7 +26,7 @@ KeyTable::KeyTable(const GuestSpec& spec, Format format, const Memories& memorie
       index_(count_),
       inherited_seed_(std::move(state.inherited_seed)),
       restored_at_(state.restored_at),
-      is_continuation_(spec.archive.value.is_continuation()),
+      knows_its_past_(spec.archive.value.knows_its_past()),
       arrivals_(state.arrivals.begin(), state.arrivals.end()) {
   std::memcpy(&index_secret_, derive_secret(spec.seed, "key index").data(), sizeof index_secret_);
   static_assert(KeyIndex::kBytesPerKey <= ReplicaMemory::kIndexBytesPerKey);
@@ -83,7 +83,7 @@ KeyTable::Finding KeyTable::judge_age(const Key& key, VirtualTime now) const {
 // the restore stay shut out too. That ends in time: a calendar that was a year ahead at the restore
 // must not shut fresh keys out a year later.
 bool KeyTable::predates_restore(Stamp stamp, VirtualTime now) const {
-  if (inherited_seed_.empty() || is_continuation_) return false;
+  if (inherited_seed_.empty() || knows_its_past_) return false;
   return stamp <= stamp_at({}) ||
          (restored_at_ && stamp <= *restored_at_ && stamp >= *restored_at_ - lifetime_ / 1ms &&
           clocks_.measured(now) < 2 * lifetime_);

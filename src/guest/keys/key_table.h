@@ -135,7 +135,7 @@ class KeyTable {
   }
   const Bytes& inherited_seed() const { return inherited_seed_; }
   // If it was restored as a fork, and so refuses every older key.
-  std::optional<Stamp> forked_at() const { return is_continuation_ ? std::nullopt : restored_at_; }
+  std::optional<Stamp> forked_at() const { return knows_its_past_ ? std::nullopt : restored_at_; }
   void inherit(Bytes seed, const ForgottenKeys::State& forgotten);
 
  private:
@@ -189,7 +189,7 @@ class KeyTable {
   Digest index_secret_;
   Bytes inherited_seed_;
   std::optional<Stamp> restored_at_;
-  bool is_continuation_;  // Then no key that it lacks has led to a call.
+  bool knows_its_past_;  // Then no key that it lacks has led to a call.
   std::deque<Arrival> arrivals_;
 };
 

@@ -9,8 +9,8 @@
 #include <memory>
 
 #include "common/model/clock_setting.h"
+#include "guest/lifecycle/format3_rehearsal.h"
 #include "guest/lifecycle/format3_upgrade.h"
-#include "guest/lifecycle/rehearsal.h"
 #include "guest/lifecycle/savepoint.h"
 #include "guest/lifecycle/upgrade_steps.h"
 #include "guest/work/taken_results.h"

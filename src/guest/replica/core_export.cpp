@@ -5,21 +5,9 @@
 
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
-#include "guest/process/message_rules.h"
 
 namespace tercet::replica {
 namespace {
-
-// Empty if there is none.
-ByteView idempotency_key_in(ByteView headers) {
-  constexpr ByteView kName = "idempotency-key:";
-  while (!headers.empty()) {
-    const ByteView line = headers.substr(0, headers.find('\n'));
-    if (guest::same_name(line.substr(0, kName.size()), kName)) return line.substr(kName.size());
-    headers.remove_prefix(std::min(line.size() + 1, headers.size()));
-  }
-  return {};
-}
 
 // The last of each span that these batches dismiss, by its first.
 std::map<InputId, InputId> dismissed_in(const std::vector<Inbox::Batch>& batches) {
@@ -32,12 +20,12 @@ std::map<InputId, InputId> dismissed_in(const std::vector<Inbox::Batch>& batches
   return spans;
 }
 
-std::vector<RandomStreams::Interrupted> export_interrupted(const ExportSource& source,
-                                                           const RandomStreams& streams) {
+std::vector<Format3Streams::Interrupted> export_interrupted(const ExportSource& source,
+                                                            const Format3Streams& streams) {
   const auto& heritage = streams.state().heritage;
-  std::vector<RandomStreams::Interrupted> all;
+  std::vector<Format3Streams::Interrupted> all;
   const std::vector<Output>& calls = source.plain.calls.outputs();
-  for (const RandomStreams::OpenCall& open : streams.state().calls) {
+  for (const Format3Streams::OpenCall& open : streams.state().calls) {
     const auto found = std::ranges::find(calls, open.number, &Output::id);
     // One that came with a backup has no payload, and is in the heritage.
     const auto call = found == calls.end() ? std::nullopt : decode<Call>(found->payload.view());
@@ -53,7 +41,7 @@ std::vector<RandomStreams::Interrupted> export_interrupted(const ExportSource& s
 // A restored guest carries out what waits, however old its key is by then. So a request that this
 // guest is going to refuse for its key's age is left out: it may have been carried out before.
 // So is one whose dismissal waits, and a kept one whose first try has been given to the guest.
-void export_inbox(ExportSource& source, RandomStreams streams, ExportedCore& core) {
+void export_inbox(ExportSource& source, std::optional<Format3Streams> streams, ExportedCore& core) {
   Inbox::State& waiting = source.untaken;
   const auto dismissed =
       source.plain.halt ? dismissed_in(waiting.batches) : std::map<InputId, InputId>();
@@ -67,7 +55,7 @@ void export_inbox(ExportSource& source, RandomStreams streams, ExportedCore& cor
   for (const KeptRequests::Kept& request : source.kept.state().requests) {
     if (is_dismissed(request.id) && !source.kept.is_promised(request.key)) continue;
     if (request.key && source.kept.was_tried(*request.key)) continue;
-    core.streams.waiting.push_back(streams.seed_of(request.stream));
+    if (streams) core.streams.waiting.push_back(streams->seed_of(request.stream));
     requests += request.encoded.view();
     if (++count % kMaxBatchInputs == 0) core.batches.emplace_back(std::exchange(requests, {}));
   }
@@ -91,14 +79,14 @@ void export_inbox(ExportSource& source, RandomStreams streams, ExportedCore& cor
       if (token && !keeps_token) format3.renew(token->hash);
       if (!is_for_the_guest(taken.input) && !keeps_token) continue;
       if (const auto* request = std::get_if<ClientInput>(&taken.input)) {
-        const Seed seed = streams.seed_of(streams.next_request());
+        const Seed seed = streams ? streams->seed_of(streams->next_request()) : Seed{};
         if (is_dismissed(taken.id)) continue;
         if (batch_of(taken.id) != kImportedBatch && !request->key.empty() &&
             source.keys.table().judge_age(source.keys.key_of(*request), now) !=
                 KeyTable::Finding::kNew) {
           continue;
         }
-        core.streams.waiting.push_back(seed);
+        if (streams) core.streams.waiting.push_back(seed);
       }
       kept += taken.encoded.view();
       if (++count == kMaxBatchInputs) end_batch();
@@ -112,12 +100,6 @@ void export_inbox(ExportSource& source, RandomStreams streams, ExportedCore& cor
 }
 
 }  // namespace
-
-RandomStreams::Likeness likeness_of(const Request& call, const KeyHasher& hasher) {
-  const ByteView key = idempotency_key_in(call.headers);
-  if (key.empty()) return std::nullopt;
-  return hasher.fingerprint({call.method, call.target, call.body, key});
-}
 
 ExportedCore core_for_backup(ExportSource source, std::optional<TimerWork::Forecast> forecast) {
   KeyTable::State keys = source.keys.table().state();
@@ -134,42 +116,40 @@ ExportedCore core_for_backup(ExportSource source, std::optional<TimerWork::Forec
                     .orphaned_calls = source.plain.orphaned_calls};
   if (source.plain.halt) core.halt_reason = source.plain.halt->payload.view();
   core.requests.forget_clients();
-  RandomStreams streams = source.streams;
-  core.streams = streams.export_begun_work(source.supervisor.process().now());
-  core.interrupted = export_interrupted(source, streams);
-  if (source.keys_timers) core.timers = streams.export_timers(std::move(forecast));
+  std::optional<Format3Streams> streams;
+  if (source.format3) {
+    streams.emplace(*source.format3);
+    core.streams = streams->export_begun_work(source.supervisor.process().now());
+    core.interrupted = export_interrupted(source, *streams);
+    if (source.format3->keys_timers()) core.timers = streams->export_timers(std::move(forecast));
+  } else {
+    for (const Output& call : source.plain.calls.outputs())
+      core.streams.open_calls.push_back({call.id});
+  }
   export_inbox(source, std::move(streams), core);
   return core;
 }
 
-ContinuedCalls continuation_of(const std::vector<Output>& open_outputs, VirtualTime resends_from) {
-  ContinuedCalls continued;
-  for (const Output& output : open_outputs) {
-    if (output.kind == OutputKind::kCall && output.at >= resends_from)
-      continued.calls.push_back({output.kind, output.id, {}, output.payload});
-  }
-  return continued;
-}
-
 Bytes import_core(ExportedCore exported, KeyTable::State keys, Format format) {
   const std::vector<uint64_t> open_calls = exported.streams.call_numbers();
-  const RandomStreams::State fresh_streams{.calls = exported.streams.open_calls};
-  EngineState core{
-      .format = format,
-      .supervisor = {.plain = {.was_ready = exported.was_ready},
-                     .process = std::move(exported.process)},
-      .requests = std::move(exported.requests),
-      .keys = std::move(keys),
-      .streams = RandomStreams::import_state(
-          std::move(exported.streams), std::move(exported.interrupted), std::move(exported.timers)),
-      .plain = {.calls = OpenCalls(exported.last_call, open_calls),
-                .crashed = exported.crashed,
-                .has_orphans = exported.has_orphans,
-                .orphaned_calls = exported.orphaned_calls}};
+  EngineState core{.format = format,
+                   .supervisor = {.plain = {.was_ready = exported.was_ready},
+                                  .process = std::move(exported.process)},
+                   .requests = std::move(exported.requests),
+                   .keys = std::move(keys),
+                   .plain = {.calls = OpenCalls(exported.last_call, open_calls),
+                             .crashed = exported.crashed,
+                             .has_orphans = exported.has_orphans,
+                             .orphaned_calls = exported.orphaned_calls}};
   core.checked_tokens = std::move(exported.checked_tokens);
-  const std::vector<Output> continued = exported.continuation.value_or(ContinuedCalls{}).calls;
-  if (exported.continuation) core.streams = fresh_streams;
-  for (const Output& call : continued) core.plain.calls.restore(call);
+  if (format_rules::restores_without_seeds(format)) {
+    core.draws = {0};
+  } else {
+    core.streams = Format3Streams::import_state(
+        std::move(exported.streams), std::move(exported.interrupted), std::move(exported.timers));
+  }
+  for (const ExportedCall& call : exported.whole_calls)
+    core.plain.calls.restore({OutputKind::kCall, call.number, {}, call.encoded});
   if (exported.halt_reason) {
     core.plain.halt = {.kind = OutputKind::kHalt, .payload = SharedBytes(*exported.halt_reason)};
   }
@@ -177,7 +157,7 @@ Bytes import_core(ExportedCore exported, KeyTable::State keys, Format format) {
   // These come last, so a real result that was waiting is the one that counts.
   Bytes results;
   for (const uint64_t call : open_calls) {
-    if (std::ranges::count(continued, call, &Output::id) == 0)
+    if (std::ranges::count(exported.whole_calls, call, &ExportedCall::number) == 0)
       encode_to(results, Input(CallResult{call, kUnknownAfterRestore}));
   }
   exported.batches.emplace_back(std::move(results));

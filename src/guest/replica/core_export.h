@@ -4,6 +4,7 @@
 
 #include "guest/replica/engine_state.h"
 #include "guest/replica/exported_core.h"
+#include "guest/replica/format3_draws.h"
 #include "guest/replica/key_judge.h"
 
 namespace tercet::replica {
@@ -21,21 +22,15 @@ struct ExportSource {
   const KeptRequests& kept;
   const OpenRequests& requests;
   const KeyJudge& keys;
-  const RandomStreams& streams;
+  const Format3Draws* format3;  // Null unless the backup is to have seeds.
   const EngineState::Plain& plain;
-  bool keys_timers;
 };
 
 // Requires: the supervisor is not busy, and no reply is withheld.
 ExportedCore core_for_backup(ExportSource source, std::optional<TimerWork::Forecast> forecast);
-// The calls among `open_outputs` that were made from that time on, dated at time zero.
-ContinuedCalls continuation_of(const std::vector<Output>& open_outputs, VirtualTime resends_from);
 
 // Returns what Engine::open() takes. Requires: `exported` has been checked, and its process
 // imported.
 Bytes import_core(ExportedCore exported, KeyTable::State keys, Format format);
-
-// By this a restored guest knows the repeat of a call that was open. Empty if the call has no key.
-RandomStreams::Likeness likeness_of(const Request& call, const KeyHasher& hasher);
 
 }  // namespace tercet::replica

@@ -33,6 +33,7 @@ Result<std::unique_ptr<Engine>> Engine::open(Executables& executables, const Gue
   if (!past) return fail("the snapshot's core is malformed");
   const GuestSpec in_force = Supervisor::spec_in(past->supervisor.plain, spec);
   if (core.empty()) past->format = in_force.format;
+  if (core.empty() && format_rules::restores_without_seeds(past->format)) past->draws = {0};
   if (!format_rules::runs(past->format))
     return fail("it would begin in format {}, which no longer runs", number_of(past->format));
   TERCET_TRY(
@@ -64,11 +65,15 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       keys_(supervisor_.spec(), format_, memories, std::move(core.keys),
             std::move(core.checked_tokens)),
       key_fill_(std::move(core.key_fill.value)),
-      streams_(spec.seed, std::move(core.streams), requests_),
+      random_(spec.seed, core.draws.value.value_or(0)),
       plain_(std::move(core.plain)),
       withheld_(std::move(core.withheld)),
       memories_(memories) {
-  streams_.put_off_expiry(has_parked());
+  if (!core.draws.value) {
+    format3_ = std::make_unique<Format3Draws>(std::move(core.streams), requests_, supervisor_,
+                                              keys_.hasher());
+    format3_->put_off_expiry(has_parked());
+  }
   look_ahead();
 }
 
@@ -78,7 +83,8 @@ Bytes Engine::save(bool with_kept_requests) const {
                             inbox_.state(),
                             requests_.state(),
                             keys_.table().state(),
-                            streams_.state(),
+                            format3_ ? format3_->state() : Format3Streams::State{},
+                            {format3_ ? std::nullopt : std::optional(random_.draws())},
                             plain_,
                             {key_fill_},
                             keys_.format3().tokens(),
@@ -90,6 +96,11 @@ Bytes Engine::save(bool with_kept_requests) const {
 void Engine::raise_format(Format format) {
   // No snapshot of that format has held the brake.
   if (!format_rules::holds_requests_near_limits(format_)) plain_.brake = {};
+  if (!format_rules::restores_without_seeds(format_) &&
+      format_rules::restores_without_seeds(format) && !format3_->has_inherited_work() &&
+      (kept_.empty() || !kept_.first().stream.seed)) {
+    format3_.reset();
+  }
   format_ = std::max(format_, format);
   keys_.raise_format(format_, process().now());
   look_ahead();
@@ -107,13 +118,13 @@ void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
 void Engine::park(Index batch, VirtualTime now, SharedBytes inputs) {
   if (inputs.empty()) return;
   parked_.push_back({input_id(batch, 0), now, std::move(inputs)});
-  streams_.put_off_expiry(true);
+  if (format3_) format3_->put_off_expiry(true);
   keys_.table().note_parked(batch, now);
 }
 
 size_t Engine::recall(VirtualTime time) {
-  if (has_parked()) streams_.extend_inheritance(time - parked_.front().time);
-  streams_.put_off_expiry(false);
+  if (format3_ && has_parked()) format3_->extend_inheritance(time - parked_.front().time);
+  if (format3_) format3_->put_off_expiry(false);
   plain_.brake.value.on_recall(time);
   size_t bytes = 0;
   for (Inbox::Batch& batch : std::exchange(parked_, {})) {
@@ -143,7 +154,7 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
 }
 
 void Engine::skip_to(VirtualTime time) {
-  streams_.extend_inheritance(std::max(0ns, time - process().now()));
+  if (format3_) format3_->extend_inheritance(std::max(0ns, time - process().now()));
   supervisor_.skip_to(time);
   plain_.resumed_at = std::max(plain_.resumed_at, time);
 }
@@ -215,7 +226,7 @@ VirtualTime Engine::next_step_of_serving() const {
     return now;
   VirtualTime event = takes_input_next() ? inbox_.next_time() : process().deadline();
   if (const VirtualTime until = braked_until(); until > now) event = std::min(event, until);
-  return std::max(now, std::min(event, streams_.inherits_until()));
+  return std::max(now, format3_ ? std::min(event, format3_->inherits_until()) : event);
 }
 
 bool Engine::has_answers_due() const {
@@ -267,13 +278,10 @@ bool Engine::keeps_reserve_for_open_calls() const {
          });
 }
 
-// A halted guest draws no bytes, and must have a request in hand when its dismissal comes.
 bool Engine::takes_requests() const {
   if (is_closed() || keeps_reserve_for_open_calls()) return false;
-  if (streams_.timers_come_first() && keys_timers() && process().deadline() <= process().now())
-    return false;
   return process().takes_requests() && !is_braked() &&
-         (!streams_.holds_requests_back() || is_halted());
+         (!format3_ || format3_->lets_request_in(is_halted()));
 }
 
 // A guest that has no use for a request may need the result that is queued behind one.
@@ -306,9 +314,9 @@ bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
 }
 
 bool Engine::plain_step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
-  if (rehearsal_) [[unlikely]] {
-    rehearse(limit - instructions());
-    return !rehearsal_;
+  if (format3_ && format3_->is_rehearsing()) [[unlikely]] {
+    format3_->rehearse(limit - instructions());
+    return !format3_->is_rehearsing();
   }
   if (has_answers_due()) {
     give_due_answer(time);
@@ -337,15 +345,12 @@ void Engine::serve(VirtualTime time, VirtualTime horizon, uint64_t limit) {
 void Engine::wake(VirtualTime time) {
   const bool has_waited = time > process().now();
   process().jump_to(time);
-  if (time >= streams_.inherits_until()) return streams_.expire(time);
+  if (format3_ && time >= format3_->inherits_until()) return format3_->expire(time);
   if (takes_input_next())
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
   if (time < process().deadline()) return;  // The brake has let go.
   if (finishes_as_format3()) return supervisor_.time_out();
-  // A timer that was overdue at a restore is inherited work, and so is a pause in a request.
-  if (has_waited && requests_.size() == 0) streams_.begin_new_work();
-  if (keys_timers() && !process().polls_for_ready_input())
-    streams_.timers().note_timeout(time, has_waited, requests_.size() > 0);
+  if (format3_) format3_->on_timeout(time, has_waited, requests_.size() > 0);
   if (process().request_about_to_be_read()) withheld_.begin_turn();
   supervisor_.time_out();
 }
@@ -355,54 +360,12 @@ void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
   if (process().phase() == Phase::kRunning || finishes_as_format3()) return;
   const VirtualTime deadline = process().deadline();
   if (deadline > process().now() || supervisor_.plain().suspect == 0) withheld_.end_turn();
-  if (keys_timers() && deadline != kNever && deadline > process().now())
-    streams_.timers().note_deadline(deadline);
-}
-
-void Engine::rehearse(uint64_t budget) {
-  for (uint64_t spent = 0; rehearsal_ && spent < budget; spent += Rehearsal::kSlice) {
-    if (auto outcome = rehearsal_->go_on()) conclude_rehearsal(std::move(*outcome));
-  }
-}
-
-void Engine::begin_rehearsal(std::optional<uint64_t> varied) {
-  rehearsal_ = supervisor_.rehearse({streams_.stand_in(0), streams_.stand_in(1), varied});
-}
-
-// A second rehearsal, with other bytes for this draw, shows whether the call carries it. Two for
-// each draw of a long run would cost too much. So the call is taken to carry all of that if it
-// carries the first and the last. If it lacks the first, only the last few are tried.
-void Engine::conclude_rehearsal(Rehearsal::Outcome outcome) {
-  constexpr uint64_t kTriedSingly = 8;
-  rehearsal_.reset();
-  rehearsed_.push_back(std::move(outcome));
-  const Rehearsal::Outcome& first = rehearsed_.front();
-  const bool is_long = first.draws > kTriedSingly;
-  const auto call = first.call ? decode<Request>(*first.call) : std::nullopt;
-  TimerWork::Lead lead{.draws = first.draws};
-  if (call && call->method != "GET" && call->method != "HEAD") {
-    if (rehearsed_.size() == 1) return begin_rehearsal(0);
-    if (rehearsed_[1].call == first.call) {
-      lead.draws = is_long ? first.draws - kTriedSingly : 1;
-    } else {
-      if (is_long && rehearsed_.size() == 2) return begin_rehearsal(first.draws - 1);
-      lead.content = keys_.hasher().fingerprint({call->method, call->target, call->body});
-      if (!is_long || rehearsed_[2].call == first.call) lead.draws = 1;
-    }
-  }
-
-  const VirtualTime began = process().now();
-  for (const Rehearsal::Outcome& each : std::exchange(rehearsed_, {})) {
-    process().charge(each.instructions);
-    process().charge(each.time);
-  }
-  if (!lead.content) streams_.timers().note_waste(rehearsed_site_, process().now() - began, began);
-  streams_.take_lead(lead);
+  if (format3_) format3_->on_waiting();
 }
 
 void Engine::take_result_or_set_aside(VirtualTime now) {
   if (!std::get_if<ClientInput>(inbox_.peek())) return take_input(now);
-  if (batch_of(inbox_.next_id()) != kImportedBatch) streams_.note_new_input(now);
+  if (format3_ && batch_of(inbox_.next_id()) != kImportedBatch) format3_->note_new_input(now);
   process().charge(cost::kInput);
   inbox_.set_aside();
   look_ahead();
@@ -410,14 +373,24 @@ void Engine::take_result_or_set_aside(VirtualTime now) {
 
 // Backups.
 
-ExportedCore Engine::export_core(std::optional<TimerWork::Forecast> forecast) {
+ExportedCore Engine::export_core(VirtualTime keeps_calls_from,
+                                 std::optional<TimerWork::Forecast> forecast) {
   std::vector<Output> ignored;
   outputs_ = &ignored;
   while (!withheld_.empty()) release_withheld(process().now());
   outputs_ = nullptr;
-  return core_for_backup({format_, supervisor_, untaken(), parked_.size(), kept_, requests_, keys_,
-                          streams_, plain_, keys_timers()},
-                         std::move(forecast));
+  const bool has_seeds = !format_rules::restores_without_seeds(format_);
+  ExportedCore core =
+      core_for_backup({format_, supervisor_, untaken(), parked_.size(), kept_, requests_, keys_,
+                       has_seeds ? format3_.get() : nullptr, plain_},
+                      std::move(forecast));
+  if (has_seeds) return core;
+  for (const Output& output : open_outputs()) {
+    if (output.kind == OutputKind::kCall && output.at >= keeps_calls_from)
+      core.whole_calls.push_back({output.id, output.payload});
+  }
+  if (const auto stamp = keys().forked_at()) core.forgotten.stamps.add(*stamp);
+  return core;
 }
 
 bool Engine::is_about_to_crash() {
@@ -431,39 +404,13 @@ bool Engine::is_about_to_crash() {
   const VirtualTime horizon = process().now() + 10s;
   std::vector<Output> ignored;
   outputs_ = &ignored;
-  streams_.begin_forecast();
+  if (format3_) format3_->begin_forecast();
   while (suspect != 0 && supervisor_.plain().suspect == suspect && supervisor_.is_serving() &&
          instructions() < limit && next_step() < horizon) {
     step(next_step(), horizon, limit);
   }
   outputs_ = nullptr;
   return supervisor_.plain().stage == Supervisor::Stage::kReplaying;
-}
-
-// A restored guest takes the parked inputs first. The calls of timers get a made-up result, so that
-// a guest that makes one at a time shows the next ones too.
-TimerWork::Forecast Engine::forecast(Duration late_by) {
-  constexpr uint64_t kInstructionsTried = 100'000'000;
-  constexpr int kWaitsTried = 200'000;
-  const uint64_t limit = instructions() + kInstructionsTried;
-  recall(process().now());
-  if (late_by > 0ns) skip_to(process().now() + late_by);
-  const VirtualTime horizon = process().now() + 24h * 3650;
-  std::vector<Output> outputs;
-  outputs_ = &outputs;
-  streams_.begin_forecast(/*is_late=*/late_by > 0ns);
-  for (int waits = 0; keys_timers() && instructions() < limit && next_step() < horizon &&
-                      !streams_.is_forecast_full();) {
-    if (next_step() > process().now() && ++waits > kWaitsTried) break;
-    step(next_step(), horizon, limit);
-    for (const Output& output : std::exchange(outputs, {})) {
-      if (output.kind != OutputKind::kCall || !streams_.timers().is_in_hand()) continue;
-      deliver(kImportedBatch, process().now(),
-              SharedBytes(encode(Input(CallResult{output.id, {.status = 200}}))));
-    }
-  }
-  outputs_ = nullptr;
-  return streams_.forecast();
 }
 
 Result<> Engine::finish_import() {
@@ -485,8 +432,7 @@ void Engine::upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits) {
   const bool is_early = upgrades_by_stated_steps(upgrade.to.format) &&
                         !upgrades_by_stated_steps(format_) && !upgrade.force;
   if (!supervisor_.order(std::move(upgrade), at)) return;
-  streams_.timers().end();
-  streams_.stop_inheriting();  // A new program may seed a generator of its own.
+  if (format3_) format3_->on_new_program();
   plain_.calls_before_upgrade = plain_.calls.last_number();
   const Result<> allowed =
       fits.and_then([&] { return keys_.check_fits(supervisor_.plain().order->upgrade.to); });
@@ -550,7 +496,7 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
   emit(plain_.upgrade_ended.emplace(
       Output{OutputKind::kUpgrade, outcome.number, at, SharedBytes(encode(outcome))}));
   if (!stands) {
-    streams_.drop_calls(plain_.calls_before_upgrade + 1, plain_.calls.last_number());
+    if (format3_) format3_->drop_calls(plain_.calls_before_upgrade + 1, plain_.calls.last_number());
     return plain_.calls.close_after(plain_.calls_before_upgrade);
   }
 
@@ -578,8 +524,7 @@ void Engine::on_contained(uint64_t request) {
 
 void Engine::on_memory_lost() {
   plain_.has_orphans = requests_.size() > 0;
-  streams_.timers().end();
-  streams_.stop_inheriting();
+  if (format3_) format3_->on_new_program();
   plain_.orphaned_calls = is_trial() ? plain_.calls_before_upgrade : plain_.calls.last_number();
 }
 
@@ -621,7 +566,7 @@ bool Engine::withhold(uint64_t request, const Response& response) {
   Bytes encoded = encode(response);
   if (!withheld_.has_room_for(encoded.size())) return false;
   withheld_.add(request, std::move(encoded), process().stopped_at());
-  streams_.timers().note_output();
+  if (format3_) format3_->timers().note_output();
   supervisor_.note_interruption();
   return true;
 }
@@ -649,7 +594,7 @@ void Engine::take_input(VirtualTime now) {
   look_ahead();
   if (!taken) return;
   const auto* token = std::get_if<CheckedToken>(&taken->input);
-  if (batch_of(taken->id) != kImportedBatch && !token) streams_.note_new_input(now);
+  if (format3_ && batch_of(taken->id) != kImportedBatch && !token) format3_->note_new_input(now);
   // Requests are taken in their order, but a result may overtake those that are set aside.
   if (std::holds_alternative<ClientInput>(taken->input) || !inbox_.has_aside())
     keys_.table().come_to(batch_of(taken->id));
@@ -672,30 +617,40 @@ void Engine::take_result(const CallResult& result, InputId id, SharedBytes encod
   const uint64_t call = result.call;
   if (result.response.status != 0) plain_.brake.value.on_answer(plain_.calls, call, now);
   if (!plain_.calls.close(call)) return;
-  if (is_halted() || call <= plain_.orphaned_calls) return streams_.drop_calls(call, call);
-  // A server that replays its answer gives it new headers, such as the date.
-  const Response& response = result.response;
-  const bool is_of_restore = batch_of(id) == kImportedBatch &&
-                             response.status == kUnknownAfterRestore.status &&
-                             response.body == kUnknownAfterRestore.body;
-  streams_.begin_result(call, keys_.hasher().fingerprint({encode(response.status), response.body}),
-                        is_of_restore, now);
+  if (is_halted() || call <= plain_.orphaned_calls) {
+    if (format3_) format3_->drop_calls(call, call);
+    return;
+  }
+  if (format3_) {
+    const bool is_of_restore = batch_of(id) == kImportedBatch &&
+                               result.response.status == kUnknownAfterRestore.status &&
+                               result.response.body == kUnknownAfterRestore.body;
+    format3_->on_result(result, is_of_restore, now);
+  }
   plain_.brake.value.on_result();
   supervisor_.give_result({call, std::move(encoded)});
 }
 
 void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                           VirtualTime now) {
-  const RandomStreams::Stream stream = streams_.next_request();
+  const Format3Streams::Stream stream =
+      format3_ ? format3_->next_request() : Format3Streams::Stream{};
   // A request that came with a backup was saved in time, however long the backup has lain.
   const bool is_judged = batch_of(id) == kImportedBatch;
   if (key && !(is_halted() && repeats_an_untried(*key, encoded.view())) &&
       settle_by_key(id, *key, encoded.view(), is_judged, now))
     return;
   if (is_halted()) return kept_.add({id, key, stream, std::move(encoded)});
-  streams_.begin(stream, now);
-  plain_.brake.value.on_request();
+  begin_request(stream, now);
   supervisor_.give_request({requests_.open(id, key), std::move(encoded)});
+}
+
+void Engine::begin_request(const Format3Streams::Stream& stream, VirtualTime now) {
+  plain_.brake.value.on_request();
+  if (!format3_) [[likely]]
+    return;
+  format3_->begin(stream, now);
+  if (!stream.seed && format_rules::restores_without_seeds(format_)) format3_.reset();
 }
 
 // Its key was young enough when it came, however long the guest has been held since.
@@ -705,8 +660,7 @@ void Engine::take_kept(VirtualTime now) {
   if (request.is_answered) request.id = input_id(kImportedBatch, 0);  // Nobody awaits those.
   process().charge(cost::kInput + cost::of_bytes(request.encoded.size()));
   if (was_tried) return settle_tried(request.id, *request.key, request.encoded.view(), now);
-  streams_.begin(request.stream, now);
-  plain_.brake.value.on_request();
+  begin_request(request.stream, now);
   supervisor_.give_request({requests_.open(request.id, request.key), std::move(request.encoded)});
 }
 
@@ -789,7 +743,7 @@ bool Engine::reply(uint64_t request, const Response& response) {
   if (withhold(request, response)) return true;
   // What a forced upgrade leaves open is the old program's, should that go on.
   const bool is_sent = !is_trial() && answer(request, response, process().stopped_at());
-  if (is_sent) streams_.timers().note_output();
+  if (is_sent && format3_) format3_->timers().note_output();
   supervisor_.note_result(is_sent);
   return is_sent;
 }
@@ -802,15 +756,13 @@ std::optional<uint64_t> Engine::call(const Call& call) {
   }
   const VirtualTime now = process().stopped_at();
   const Request& request = call.request;
-  const Digest key = streams_.open_call(
-      plain_.calls.last_number() + 1,
-      keys_.hasher().fingerprint({request.method, request.target, request.body}),
-      streams_.needs_likeness() ? likeness_of(request, keys_.hasher()) : RandomStreams::Likeness{},
-      now);
+  const uint64_t number = plain_.calls.last_number() + 1;
+  const Digest key =
+      format3_ ? format3_->key_of_call(number, request, now) : random_.key_of_call(number);
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
   plain_.brake.value.on_call(output.id);
   if (!is_trial()) emit(output);
-  streams_.timers().note_output();
+  if (format3_) format3_->timers().note_output();
   process().charge(cost::kCall);
   supervisor_.note_result(output.id);
   return output.id;
@@ -840,18 +792,11 @@ bool Engine::is_input_due() {
 }
 
 bool Engine::is_ready_to_draw(size_t bytes) {
-  if (supervisor_.is_busy() || !streams_.needs_rehearsal(process().stopped_at())) return true;
-  rehearsed_site_ = keys_.hasher().fingerprint({encode(bytes, process().functions_under_way())});
-  if (!streams_.timers().may_rehearse(rehearsed_site_, process().stopped_at())) {
-    streams_.take_lead({});
-    return true;
-  }
-  begin_rehearsal(/*varied=*/std::nullopt);
-  return false;
+  return !format3_ || format3_->is_ready_to_draw(bytes);
 }
 
 guest::Draw Engine::draw() {
-  const guest::Draw draw = streams_.draw(process().stopped_at());
+  const guest::Draw draw = format3_ ? format3_->draw(process().stopped_at()) : random_.draw();
   supervisor_.note_draw(draw);
   return draw;
 }

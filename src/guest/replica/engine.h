@@ -14,8 +14,10 @@
 #include "guest/lifecycle/finishing.h"
 #include "guest/replica/engine_state.h"
 #include "guest/replica/exported_core.h"
+#include "guest/replica/format3_draws.h"
 #include "guest/replica/key_judge.h"
 #include "guest/replica/output_arena.h"
+#include "guest/work/random_stream.h"
 
 namespace tercet::replica {
 
@@ -64,14 +66,16 @@ class Engine final : private Supervisor::Effects {
   // For backups: see state_export.h.
   const KeyTable& keys() const { return keys_.table(); }
   // Only while the supervisor is not busy. Replies that are withheld are remembered, and not sent.
-  ExportedCore export_core(std::optional<TimerWork::Forecast> forecast);
+  ExportedCore export_core(VirtualTime keeps_calls_from,
+                           std::optional<TimerWork::Forecast> forecast);
   // As Replica's.
   bool is_about_to_crash();
-  TimerWork::Forecast forecast(Duration late_by);
   // Once it has been opened from import_core(). It refuses what only an engine can judge.
   Result<> finish_import();
 
  private:
+  friend struct Format3Forecast;
+
   Engine(const GuestSpec& spec, Executables& executables, Memories& memories, EngineState& core);
 
   bool reply(uint64_t request, const Response& response) override;
@@ -91,8 +95,7 @@ class Engine final : private Supervisor::Effects {
   bool is_trial() const { return supervisor_.plain().is_trial; }
   // The inbox, and behind it what is parked.
   Inbox::State untaken() const;
-  // Whether a restore could repeat a timer's call, so that TimerWork must be told of timers.
-  bool keys_timers() const { return !supervisor_.spec().allowed_calls.empty(); }
+  void begin_request(const Format3Streams::Stream& stream, VirtualTime now);
   bool has_answers_due() const;
   bool withholds_replies() const;
   bool has_withheld_due() const;
@@ -136,9 +139,6 @@ class Engine final : private Supervisor::Effects {
   void conclude_finishing(VirtualTime time);
   void wake(VirtualTime time);
   void run_guest(VirtualTime horizon, uint64_t limit);
-  [[gnu::cold]] void rehearse(uint64_t budget);
-  void begin_rehearsal(std::optional<uint64_t> varied);
-  void conclude_rehearsal(Rehearsal::Outcome outcome);
   void look_ahead();
   void take_input(VirtualTime now);
   void take_result_or_set_aside(VirtualTime now);
@@ -172,15 +172,13 @@ class Engine final : private Supervisor::Effects {
   OpenRequests requests_;
   KeyJudge keys_;
   std::optional<Output> key_fill_;
-  RandomStreams streams_;
+  RandomStream random_;
+  // Null in format 4, once any work that was restored in format 3 has been done under its seeds.
+  std::unique_ptr<Format3Draws> format3_;
   EngineState::Plain plain_;
   WithheldReplies withheld_;
 
   std::optional<Key> next_key_;  // Of the input that is next in the inbox, if it has one.
-  // These take no virtual time, and so are empty at every snapshot.
-  std::unique_ptr<Rehearsal> rehearsal_;
-  uint64_t rehearsed_site_ = 0;
-  std::vector<Rehearsal::Outcome> rehearsed_;  // For the same draw, before that one.
   OutputArena arena_;
   std::vector<Output>* outputs_ = nullptr;  // During run().
   Bytes payload_;                           // Scratch space: the last Reply that was sent.

@@ -8,12 +8,12 @@
 #include "guest/keys/key_table.h"
 #include "guest/lifecycle/supervisor.h"
 #include "guest/replica/log_tail.h"
+#include "guest/work/format3_streams.h"
 #include "guest/work/held_clock.h"
 #include "guest/work/inbox.h"
 #include "guest/work/kept_requests.h"
 #include "guest/work/open_calls.h"
 #include "guest/work/open_requests.h"
-#include "guest/work/random_streams.h"
 #include "guest/work/request_brake.h"
 #include "guest/work/withheld_replies.h"
 
@@ -61,7 +61,8 @@ struct EngineState {
   Inbox::State inbox;
   OpenRequests::State requests;
   KeyTable::State keys;
-  RandomStreams::State streams;
+  Format3Streams::State streams;
+  Since<Format::kFourth, std::optional<uint64_t>> draws;  // Empty while `streams` are in use.
   Plain plain;
   Since<Format::kFourth, std::optional<Output>> key_fill;  // The last such output.
   std::vector<Bytes> checked_tokens;                       // See Format3Callers.
@@ -69,8 +70,8 @@ struct EngineState {
   KeptRequests::State kept;
   std::vector<Inbox::Batch> parked;
 
-  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, plain, key_fill, checked_tokens,
-                withheld, kept, parked)
+  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, draws, plain, key_fill,
+                checked_tokens, withheld, kept, parked)
 };
 
 }  // namespace tercet::replica

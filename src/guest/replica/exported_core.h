@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "guest/keys/forgotten_keys.h"
+#include "guest/work/format3_streams.h"
 #include "guest/work/open_requests.h"
-#include "guest/work/random_streams.h"
 
 namespace tercet::replica {
 
@@ -21,11 +21,11 @@ constexpr size_t kMaxInterrupted = 512;
 // The hashes of callers' tokens that a replica remembers: see CheckedKey.
 constexpr size_t kMaxCheckedTokens = 64;
 
-// The open calls that a continuation takes over whole, as a new gateway would. It knows every call
-// of its predecessor, and so needs none of that guest's seeds.
-struct ContinuedCalls {
-  std::vector<Output> calls;
-  TERCET_FIELDS(calls)
+struct ExportedCall {
+  uint64_t number = 0;
+  SharedBytes encoded;  // A Call, with its key.
+
+  TERCET_FIELDS(number, encoded)
 };
 
 struct ExportedCore {
@@ -43,12 +43,12 @@ struct ExportedCore {
 
   uint64_t last_call = 0;
   uint64_t orphaned_calls = 0;
-  RandomStreams::Exported streams;  // It lists the open calls too.
+  Format3Streams::Exported streams;  // From format 4 on, only the open calls' numbers are set.
   // Each is a part of its own in a backup, and may be absent.
-  std::vector<RandomStreams::Interrupted> interrupted;
+  std::vector<Format3Streams::Interrupted> interrupted;
   std::vector<Bytes> checked_tokens;
   std::optional<TimerWork> timers;
-  std::optional<ContinuedCalls> continuation;  // Only from an archive.
+  std::vector<ExportedCall> whole_calls;  // The open calls that a gateway may take over.
 
   TERCET_FIELDS(process, was_ready, halt_reason, key_seed, forgotten, requests, crashed,
                 has_orphans, batches, last_call, orphaned_calls, streams)

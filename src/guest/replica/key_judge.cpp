@@ -80,6 +80,10 @@ KeyJudge::Verdict KeyJudge::judge(const Attempt& attempt, const OpenRequests& op
   if (unanswered) first.key = *unanswered->key;
   const Finding finding =
       unanswered ? Finding::kUsed : table_.find(attempt.key, attempt.now, first);
+  if (finding == Finding::kNew && attempt.key.stamp == kNoStamp &&
+      !table_.inherited_seed().empty() && client_input_in(attempt.encoded).needs_known_key) {
+    return refusal(problem::kKeyInDoubt);
+  }
   switch (finding == Finding::kNew && !attempt.was_admitted ? admit(attempt) : finding) {
     case Finding::kNew:
       return {};

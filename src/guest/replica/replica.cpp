@@ -1,10 +1,11 @@
 #include "guest/replica/replica.h"
 
 #include "common/base/codec.h"
+#include "common/base/format_rules.h"
 #include "common/model/caller_identity.h"
 #include "common/spec/replica_memory.h"
-#include "guest/replica/core_export.h"
 #include "guest/replica/engine.h"
+#include "guest/replica/format3_forecast.h"
 #include "guest/replica/state_export.h"
 
 namespace tercet::replica {
@@ -335,19 +336,12 @@ bool Replica::is_settled() const {
   return parts_->engine && !parts_->engine->supervisor().is_busy();
 }
 
-std::optional<Bytes> Replica::export_state(bool consuming, ByteView forecast) {
+std::optional<Bytes> Replica::export_state(bool consuming, VirtualTime keeps_calls_from,
+                                           ByteView format3_forecast) {
   TERCET_CHECK(is_settled());
-  return write_export(*parts_->engine, parts_->memories, consuming,
-                      parts_->engine->export_core(decode<TimerWork::Forecast>(forecast)));
-}
-
-std::optional<Bytes> Replica::export_continuation(VirtualTime resends_from) {
-  TERCET_CHECK(is_settled());
-  Engine& engine = *parts_->engine;
-  ExportedCore core = engine.export_core(std::nullopt);
-  core.continuation = continuation_of(engine.open_outputs(), resends_from);
-  if (const auto stamp = engine.keys().forked_at()) core.forgotten.stamps.add(*stamp);
-  return write_export(engine, parts_->memories, /*consuming=*/true, std::move(core));
+  return write_export(
+      *parts_->engine, parts_->memories, consuming,
+      parts_->engine->export_core(keeps_calls_from, decode<TimerWork::Forecast>(format3_forecast)));
 }
 
 bool Replica::is_about_to_crash() {
@@ -355,26 +349,17 @@ bool Replica::is_about_to_crash() {
   return parts_->engine->is_about_to_crash();
 }
 
-Bytes Replica::forecast() {
-  parts_->idle_core.reset();
-  return encode(parts_->engine->forecast(/*late_by=*/0ns));
-}
-
-bool Replica::is_incomplete(ByteView forecast) {
-  return std::ranges::any_of(decode<TimerWork::Forecast>(forecast).value(),
-                             [](const TimerWork::Step& step) { return step.content.has_value(); });
-}
-
-Bytes Replica::complete(ByteView forecast) {
-  parts_->idle_core.reset();
-  // A yearly timer is overdue by then, and a time differs in whatever unit it is given.
-  const TimerWork::Forecast late = parts_->engine->forecast(400 * 24h + 1h + 1min + 1001001001ns);
-  TimerWork::Forecast steps = decode<TimerWork::Forecast>(forecast).value();
-  for (TimerWork::Step& step : steps) {
-    step.is_dated =
-        step.content && std::ranges::count(late, step.content, &TimerWork::Step::content) == 0;
+std::optional<Bytes> Replica::make_format3_forecast(
+    std::unique_ptr<Replica> trial, const std::function<std::unique_ptr<Replica>()>& another) {
+  if (format_rules::restores_without_seeds(trial->parts_->engine->format())) return Bytes();
+  TimerWork::Forecast forecast = Format3Forecast::make(*trial->parts_->engine);
+  trial.reset();
+  if (Format3Forecast::is_incomplete(forecast)) {
+    trial = another();
+    if (!trial) return std::nullopt;
+    Format3Forecast::complete(forecast, *trial->parts_->engine);
   }
-  return encode(steps);
+  return encode(forecast);
 }
 
 uint64_t Replica::instructions() const { return parts_->engine->instructions(); }

@@ -130,21 +130,17 @@ class Replica {
   bool is_settled() const;
   // For a backup, of a replica that is settled. Empty if that takes more than kMaxExportedState.
   // `consuming` frees the replica's memory as the export grows, and leaves it of no further use.
-  // `forecast` is that of another replica in the same state.
-  std::optional<Bytes> export_state(bool consuming = false, ByteView forecast = {});
-  // The same for a continuation, which keeps the open calls that were made from that time on. The
-  // replica is of no further use.
-  std::optional<Bytes> export_continuation(VirtualTime resends_from);
+  // An open call that was made before `keeps_calls_from` ends as unknown after any restore.
+  std::optional<Bytes> export_state(bool consuming = false,
+                                    VirtualTime keeps_calls_from = VirtualTime::min(),
+                                    ByteView format3_forecast = {});
   // An export has no way back to before the request that the guest took last. This runs on for a
   // while, to see whether that request crashes it. The replica is of no further use.
   bool is_about_to_crash();
-  // Runs on with no more input, to see what its timers do next. It may follow is_about_to_crash().
-  // The replica is of no further use.
-  Bytes forecast();
-  // If so, some other replica in the same state is to complete it. That one runs as if it had been
-  // restored long after, which shows the calls that hold the time. It is of no further use.
-  static bool is_incomplete(ByteView forecast);
-  Bytes complete(ByteView forecast);
+  // For export_state(). It uses up `trial`, and then perhaps `another` replica in the same state.
+  // Empty if it needs that, and gets null.
+  static std::optional<Bytes> make_format3_forecast(
+      std::unique_ptr<Replica> trial, const std::function<std::unique_ptr<Replica>()>& another);
 
   // All that its clock has counted.
   uint64_t instructions() const;

@@ -58,8 +58,8 @@ struct ExportedRun {
 // The core comes last, so a state that is cut off has none. Runs and then keys come oldest first.
 // The Format comes first. A backup of format 2 lacks that part, and is read as one of format 3.
 using ExportedPart = std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore,
-                                  ExportedRun, std::vector<RandomStreams::Interrupted>,
-                                  std::vector<Bytes>, TimerWork, Format, ContinuedCalls>;
+                                  ExportedRun, std::vector<Format3Streams::Interrupted>,
+                                  std::vector<Bytes>, TimerWork, Format, std::vector<ExportedCall>>;
 
 class ExportWriter {
  public:
@@ -167,7 +167,35 @@ bool is_valid_batch(const SharedBytes& batch) {
   return decoder.ok() && !batch.empty();
 }
 
-Result<> check(const ExportedCore& core) {
+// Requires: its batches are valid.
+size_t count_waiting_requests(const ExportedCore& core) {
+  size_t waiting = 0;
+  for (const SharedBytes& batch : core.batches) {
+    for (Decoder decoder(batch.view()); !decoder.at_end();) {
+      waiting += std::holds_alternative<ClientInput>(decoder.take<Input>()) ? 1 : 0;
+    }
+  }
+  return waiting;
+}
+
+// Otherwise they end as unknown. A fork's are held for review, unless it may make no calls.
+bool takes_over_calls(const GuestSpec& spec) {
+  const ArchiveSettings& settings = spec.archive.value;
+  return format_rules::has_archive(spec.format) &&
+         (settings.knows_its_past() ||
+          (settings.restored_as == RestoredAs::kFork && !spec.allowed_calls.empty()));
+}
+
+std::optional<ExportedCore> core_of_export(ByteView state) {
+  ByteView last;
+  for (Decoder frames(state); frames.ok() && !frames.at_end();) last = frames.take<ByteView>();
+  const Result<Bytes> encoded = decompress(last, kMaxPartSize);
+  std::optional<ExportedPart> part = encoded ? decode<ExportedPart>(*encoded) : std::nullopt;
+  auto* core = part ? std::get_if<ExportedCore>(&*part) : nullptr;
+  return core ? std::optional(std::move(*core)) : std::nullopt;
+}
+
+Result<> check(const ExportedCore& core, bool has_seeds) {
   constexpr size_t kMaxBatches = 1 << 16;
   constexpr size_t kMaxReasonSize = 1000;
   const std::vector<uint64_t> calls = core.streams.call_numbers();
@@ -180,13 +208,8 @@ Result<> check(const ExportedCore& core) {
   if (core.batches.size() > kMaxBatches || !std::ranges::all_of(core.batches, is_valid_batch)) {
     return fail("its waiting inputs are malformed");
   }
-  size_t waiting = 0;
-  for (const SharedBytes& batch : core.batches) {
-    for (Decoder decoder(batch.view()); !decoder.at_end();) {
-      waiting += std::holds_alternative<ClientInput>(decoder.take<Input>()) ? 1 : 0;
-    }
-  }
-  if (core.streams.waiting.size() != waiting) return fail("its random streams are malformed");
+  if (core.streams.waiting.size() != (has_seeds ? count_waiting_requests(core) : 0))
+    return fail("its random streams are malformed");
   if (!is_valid(core.requests) ||
       (core.has_orphans && (core.requests.requests.empty() || core.crashed != 0))) {
     return fail("its open requests are malformed");
@@ -245,7 +268,7 @@ class ExportReader {
     return {};
   }
 
-  Result<> add(std::vector<RandomStreams::Interrupted> calls) {
+  Result<> add(std::vector<Format3Streams::Interrupted> calls) {
     if (calls.size() > kMaxInterrupted) return fail("its open calls are malformed");
     interrupted_ = std::move(calls);
     return {};
@@ -265,22 +288,32 @@ class ExportReader {
     return {};
   }
 
-  Result<> add(ContinuedCalls calls) {
-    // A file could have the gateway send a call that no guest had made.
-    if (!spec_.archive.value.is_continuation()) return fail("only an archive continues calls");
-    continuation_ = std::move(calls);
+  // A gateway sends these as they are, so each must be one that a guest could have made.
+  Result<> add(std::vector<ExportedCall> calls) {
+    OpenCalls made;
+    for (const ExportedCall& each : calls) {
+      const auto call = decode<Call>(each.encoded.view());
+      if (!call || guest::check_call(*call) != guest::MessageVerdict::kAccepted ||
+          made.reaches(OpenCalls::kMost))
+        return fail("its open calls are malformed");
+      made.open({}, Bytes(each.encoded.view()));
+    }
+    if (std::ranges::adjacent_find(calls, std::greater_equal(), &ExportedCall::number) !=
+        calls.end())
+      return fail("its open calls are malformed");
+    if (takes_over_calls(spec_)) whole_calls_ = std::move(calls);
     return {};
   }
 
   // `size` is that of its part.
-  Result<Bytes> finish(ExportedCore core, size_t size) {
-    TERCET_TRY(check(core));
+  Result<Bytes> finish(ExportedCore core, size_t size, Format written_in) {
+    TERCET_TRY(check(core, !format_rules::restores_without_seeds(written_in)));
     TERCET_TRY(
-        check_room(size + kWeightOfAnItem * (core.streams.waiting.size() + core.batches.size())));
+        check_room(size + kWeightOfAnItem * (count_waiting_requests(core) + core.batches.size())));
     core.interrupted = std::move(interrupted_);
     core.checked_tokens = std::move(checked_tokens_);
     core.timers = std::move(timers_);
-    core.continuation = std::move(continuation_);
+    core.whole_calls = std::move(whole_calls_);
     auto process = guest::Process::import_state(core.process, spec_);
     TERCET_TRY(process);
     core.process = std::move(*process);
@@ -318,10 +351,10 @@ class ExportReader {
   const GuestSpec& spec_;
   Memories& memories_;
   KeyTable keys_;
-  std::vector<RandomStreams::Interrupted> interrupted_;
+  std::vector<Format3Streams::Interrupted> interrupted_;
   std::vector<Bytes> checked_tokens_;
   std::optional<TimerWork> timers_;
-  std::optional<ContinuedCalls> continuation_;
+  std::vector<ExportedCall> whole_calls_;
   size_t file_pages_ = 0;
   size_t runs_ = 0;
   bool has_keys_ = false;
@@ -340,7 +373,7 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool
   if (!core.interrupted.empty()) writer.add(core.interrupted);
   if (!core.checked_tokens.empty()) writer.add(core.checked_tokens);
   if (core.timers) writer.add(*core.timers);
-  if (core.continuation) writer.add(*core.continuation);
+  if (!core.whole_calls.empty()) writer.add(core.whole_calls);
   writer.add(std::move(core));
   return std::move(writer).finish();
 }
@@ -355,12 +388,16 @@ Format format_of_export(ByteView state) {
 }
 
 Bytes key_seed_of_export(ByteView state) {
-  ByteView last;
-  for (Decoder frames(state); frames.ok() && !frames.at_end();) last = frames.take<ByteView>();
-  const Result<Bytes> encoded = decompress(last, kMaxPartSize);
-  const std::optional<ExportedPart> part = encoded ? decode<ExportedPart>(*encoded) : std::nullopt;
-  const auto* core = part ? std::get_if<ExportedCore>(&*part) : nullptr;
-  return core ? core->key_seed : Bytes();
+  return core_of_export(state).value_or(ExportedCore{}).key_seed;
+}
+
+std::vector<uint64_t> unanswered_calls_of_export(ByteView state) {
+  const ExportedCore core = core_of_export(state).value_or(ExportedCore{});
+  std::vector<uint64_t> calls = core.streams.call_numbers();
+  for (const SharedBytes& batch : core.batches) {
+    for (const uint64_t answered : calls_answered_in(batch.view())) std::erase(calls, answered);
+  }
+  return calls;
 }
 
 Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memories) {
@@ -376,7 +413,7 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
     if (!part) return fail("a part is malformed");
     const bool is_list = !std::holds_alternative<ExportedCore>(*part) &&
                          !std::holds_alternative<ExportedRun>(*part) &&
-                         !std::holds_alternative<ContinuedCalls>(*part);
+                         !std::holds_alternative<std::vector<ExportedCall>>(*part);
     if (is_list && size > kMaxListSize) return fail("a part is too large");
     if (const auto* pages = std::get_if<ExportedPages>(&*part)) {
       TERCET_TRY(reader.add(*pages));
@@ -384,18 +421,18 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(*keys));
     } else if (const auto* run = std::get_if<ExportedRun>(&*part)) {
       TERCET_TRY(reader.add(*run));
-    } else if (auto* calls = std::get_if<std::vector<RandomStreams::Interrupted>>(&*part)) {
+    } else if (auto* calls = std::get_if<std::vector<Format3Streams::Interrupted>>(&*part)) {
       TERCET_TRY(reader.add(std::move(*calls)));
     } else if (auto* tokens = std::get_if<std::vector<Bytes>>(&*part)) {
       TERCET_TRY(reader.add(std::move(*tokens)));
     } else if (auto* timers = std::get_if<TimerWork>(&*part)) {
       TERCET_TRY(reader.add(std::move(*timers)));
-    } else if (auto* continued = std::get_if<ContinuedCalls>(&*part)) {
-      TERCET_TRY(reader.add(std::move(*continued)));
+    } else if (auto* whole = std::get_if<std::vector<ExportedCall>>(&*part)) {
+      TERCET_TRY(reader.add(std::move(*whole)));
     } else if (const auto* format = std::get_if<Format>(&*part)) {
       if (*format > spec.format) return fail("it needs format {}", number_of(*format));
     } else if (frames.at_end()) {
-      return reader.finish(std::get<ExportedCore>(std::move(*part)), size);
+      return reader.finish(std::get<ExportedCore>(std::move(*part)), size, format_of_export(state));
     } else {
       return fail("something follows its last part");
     }

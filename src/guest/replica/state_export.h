@@ -17,6 +17,8 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool
 Format format_of_export(ByteView state);
 // Of one that read_export() has accepted. Empty if `state` is.
 Bytes key_seed_of_export(ByteView state);
+// The numbers of the calls for which it has no result.
+std::vector<uint64_t> unanswered_calls_of_export(ByteView state);
 
 // Fills `memories`, which must be new, and returns a core for Engine::open(). `state` may be
 // hostile. What only the module can judge is left to Engine::finish_import().

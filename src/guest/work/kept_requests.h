@@ -13,7 +13,7 @@
 
 #include "common/exchange/exchange.h"
 #include "guest/keys/key.h"
-#include "guest/work/random_streams.h"
+#include "guest/work/format3_streams.h"
 
 namespace tercet::replica {
 
@@ -22,7 +22,7 @@ class KeptRequests {
   struct Kept {
     InputId id = 0;
     std::optional<Key> key;
-    RandomStreams::Stream stream;
+    Format3Streams::Stream stream;
     SharedBytes encoded;
     bool is_answered = false;  // It has had 409, and must get no second reply.
     uint64_t sum = 0;          // Of the rest, for scrub(). It is no part of the state.

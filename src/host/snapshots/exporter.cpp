@@ -27,20 +27,17 @@ tl::expected<std::unique_ptr<replica::Replica>, ExportFault> copy_from(
 // The trials and the export each use up a copy of the replica, and only one is there at a time.
 Exported export_snapshot(const storage::SnapshotReader& reader, const SharedProgram& program,
                          const GuestSpec& spec) {
-  auto forecast = copy_from(reader, program, spec).and_then([](const auto& trial) -> Exported {
-    if (trial->is_about_to_crash()) return tl::unexpected(ExportFault::kUnsettled);
-    return trial->forecast();
-  });
-  if (forecast && replica::Replica::is_incomplete(*forecast)) {
-    forecast = copy_from(reader, program, spec).and_then([&](const auto& trial) -> Exported {
-      return trial->complete(*forecast);
-    });
-  }
-  if (!forecast) return tl::unexpected(forecast.error());
+  auto trial = copy_from(reader, program, spec);
+  if (!trial) return tl::unexpected(trial.error());
+  if ((*trial)->is_about_to_crash()) return tl::unexpected(ExportFault::kUnsettled);
+  const std::optional<Bytes> forecast = replica::Replica::make_format3_forecast(
+      std::move(*trial), [&] { return copy_from(reader, program, spec).value_or(nullptr); });
+  if (!forecast) return tl::unexpected(ExportFault::kNotYet);
 
   const auto copy = copy_from(reader, program, spec);
   if (!copy) return tl::unexpected(copy.error());
-  std::optional<Bytes> state = (*copy)->export_state(/*consuming=*/true, *forecast);
+  std::optional<Bytes> state =
+      (*copy)->export_state(/*consuming=*/true, VirtualTime::min(), *forecast);
   if (!state) return tl::unexpected(ExportFault::kTooLarge);
   TERCET_PROBE("host: exported a snapshot");
   return std::move(*state);

@@ -4,6 +4,7 @@
 //   FeedLink           ->
 //   OpenFeed           ->                     once for each guest and link
 //                      <-       StoredLog     where its copy of the log ends
+//                      <-       LaterEpoch    in place of that, if it knows of one
 //   SavedEntries...    ->                     only entries that are saved, so none is taken back
 //                      <-       StoredLog...  after each sync
 //   SnapshotSuppliers  ->                     while a StoredLog asks for a snapshot
@@ -77,7 +78,12 @@ struct Fenced {
   TERCET_FIELDS()
 };
 
-using ToGateway = std::variant<StoredLog, Fenced>;
+struct LaterEpoch {
+  Epoch epoch;
+  TERCET_FIELDS(epoch)
+};
+
+using ToGateway = std::variant<StoredLog, Fenced, LaterEpoch>;
 
 // How far a succession can be replayed. A later one has all that an earlier one has.
 struct ReplayPoint {

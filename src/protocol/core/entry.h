@@ -55,6 +55,9 @@ struct Entry {
   Since<Format::kThird, bool> recalls;
   // In order, and within the time that this entry adds to the horizon. Usually empty.
   Since<Format::kFourth, std::vector<HeldSpan>> held;
+  // Archivers may have this log, so calls wait for them, even if an old or rebuilt etcd names none.
+  // Every later entry has it too.
+  Since<Format::kFourth, bool> is_archived;
   std::optional<Checkpoint> agreed;    // Two replicas gave an earlier checkpoint this hash.
   std::optional<ClockSetting> clocks;  // It holds from the anchor on.
   LadderState ladder;
@@ -72,8 +75,8 @@ struct Entry {
   size_t weight() const { return sizeof(Entry) + inputs.size() + upgrade.size(); }
 
   TERCET_FIELDS(format, index, epoch, anchor, inputs, decisions, skips, withholds, checkpoint,
-                compares_only, agreed, clocks, ladder, upgrade, parked, recalls, held, previous,
-                mac, checksum)
+                compares_only, agreed, clocks, ladder, upgrade, parked, recalls, held, is_archived,
+                previous, mac, checksum)
 };
 
 }  // namespace tercet::protocol

@@ -395,8 +395,20 @@ Format Sequencer::format() const {
 }
 
 Entry Sequencer::next_entry(VirtualTime anchor) const {
-  return {
-      .format = format(), .index = log_.last() + 1, .epoch = assignment_.epoch, .anchor = anchor};
+  const bool has_archivers = !log_.empty() && !assignment_.archivers.empty();
+  return {.format = format(),
+          .index = log_.last() + 1,
+          .epoch = assignment_.epoch,
+          .anchor = anchor,
+          .is_archived = {format_rules::has_archive(format()) && (has_archivers || is_archived())}};
+}
+
+VirtualTime Sequencer::first_unvoted_work() const {
+  if (tracker_.reached(tracker_.quorum(), &Replicator::executed) < epoch_start_)
+    return VirtualTime{};
+  const bool has_run_all =
+      tracker_.reached(tracker_.quorum(), &Replicator::executed) >= log_.last();
+  return has_run_all ? forecast_.next().value_or(kNever) : tracker_.time_reached();
 }
 
 const Entry& Sequencer::append(Entry entry, Sealing sealing) {

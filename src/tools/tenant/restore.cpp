@@ -1,5 +1,6 @@
 #include "cluster/api/backup_file.h"
 #include "common/base/files.h"
+#include "common/base/format_rules.h"
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
 #include "tools/tenant/restore_archive.h"
@@ -73,6 +74,14 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
   TERCET_TRY(file);
   Result<api::BackupFile> backup = api::BackupFile::parse(*file);
   if (!backup) return fail("cannot restore {}: {}", options.file, harmless(backup.error().message));
+  // Earlier formats do not say how their files were made.
+  if (options.chosen.continues && !backup->settings.continues &&
+      format_rules::has_archive(backup->format)) {
+    return fail(
+        "{} may lack calls that its guest made, since it is not from `tercet stop --backup`, or is "
+        "of a fork. Leave --continue out, and review the calls with `tercet calls`",
+        options.file);
+  }
   backup->settings = settings_for(options, std::move(backup->settings));
   const Result<api::GuestView> guest = cluster.restore(*backup);
   if (!guest) return fail("{}", harmless(guest.error().message));
@@ -151,7 +160,7 @@ void add_restore(Command root) {
   archive.flag("--site", options.site,
                "With no NAME: the tenants and all guests of the cluster that was lost");
   archive.flag("--force", options.archived.force,
-               "Go on from a single archiver. A call may then be made twice");
+               "Go on from a single archiver, as a fork whose calls await review");
   command.action([&options, command, open = add_cluster_option(command)] {
     return run_restore(open, command, options);
   });

@@ -6,8 +6,11 @@
 
 namespace tercet::cli {
 
-// Returns once the guest's gateway takes requests again.
+// Fails if a fork has a call held, or is about to make one.
+Result<> check_review_is_over(const client::Cluster& cluster, const std::string& name);
+// These two return once the guest's gateway has heard.
 Result<> end_review(const client::Cluster& cluster, const std::string& name);
+Result<> accept_keys(const client::Cluster& cluster, const std::string& name);
 
 // For `tercet stop --backup`. The guest takes no request and makes no call from before the backup
 // until `stop`, so the file lacks nothing. If either fails, the guest serves on.

@@ -99,17 +99,16 @@ def _restored_at(record, guest):
 
 
 def no_restore_charges_twice(record):
-    """An issuer that honours keys charges once for each key that it sees with a card."""
+    """A fork sends no call for its original's charges, since its tenant answers them all."""
     calls = _calls(record)
     for guest in (each for each in record.running("checkout") if each.copies):
         restored = _restored_at(record, guest)
         again = [copies for _, charge in _charges(guest) for copies in [calls[charge["card"]]]
                  if any(call["time"] > restored for call in copies)]
-        if not again:
+        if not any(each["reviewed"] for each in record.windows("restores") if guest.name in each["guests"]):
             yield "no-second-charge", f"{guest.name}: its copy did no unfinished work"
         for copies in again:
-            if len({call["key"] for call in copies}) > 1:
-                yield "no-second-charge", f"{guest.name}: {copies}"
+            yield "no-second-charge", f"{guest.name}: {copies}"
 
 
 def no_call_is_sent_again(record):

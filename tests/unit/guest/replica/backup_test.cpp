@@ -9,6 +9,7 @@
 #include "guest/keys/key_history.h"
 #include "guest/process/socket_table.h"
 #include "guest/replica/exported_core.h"
+#include "guest/replica/state_export.h"
 #include "guest/wasm/cache_model.h"
 
 namespace tercet::replica {
@@ -98,16 +99,64 @@ TEST_F(Backups, GiveANewRandomStreamAndAClockThatHasGoneOn) {
   EXPECT_NE(copy.ask({"/random"}).number(), original_.ask({"/random"}).number());
 }
 
-TEST_F(Backups, GiveARequestThatComputesForLongTheBytesThatItDrewInTheOriginal) {
+TEST_F(Backups, GiveAWaitingRequestItsOriginalsBytesOnlyInTheThirdFormat) {
   GuestSpec spec = later_spec();
-  spec.format = test::tested_format();
   spec.mips = 1;
   const Sent slow{"/ponder/12000000", "", "key"};
   original_.send(slow);
   Driver copy("puppet", spec, state());
   original_.run_for(1s);
   copy.run_for(30s);
-  EXPECT_EQ(copy.ask(slow).body, original_.ask(slow).body);
+  EXPECT_EQ(copy.ask(slow).body == original_.ask(slow).body, spec.format == Format::kThird);
+}
+
+class ForkedBackups : public Backups {
+ protected:
+  ForkedBackups() {
+    original_.replica().raise_format(Format::kFourth);
+    spec_.format = Format::kFourth;
+    spec_.allowed_calls = {"http://bank"};
+    spec_.archive.value.restored_as = RestoredAs::kFork;
+  }
+
+  GuestSpec spec_ = later_spec();
+};
+
+TEST_F(ForkedBackups, OfferAnOpenCallForReviewJustAsItWasMade) {
+  original_.ask({"/call/2", "http://bank/"});
+  original_.deliver(CallResult{1, {200, "", "paid"}});
+  EXPECT_THAT(unanswered_calls_of_export(state()), testing::ElementsAre(2));
+  Driver copy("puppet", spec_, state());
+  ASSERT_EQ(copy.replica().open_outputs().size(), 1);
+  EXPECT_EQ(copy.replica().open_outputs()[0].payload.view(),
+            original_.outputs_of(OutputKind::kCall).at(1).payload.view());
+  copy.deliver(CallResult{2, {402, "", "declined"}});
+  copy.run_for(10ms);
+  EXPECT_EQ(copy.log(), "call 1: 200 paid\ncall 2: 402 declined\n");
+}
+
+TEST_F(ForkedBackups, CannotForgeACallThatNoGuestCouldMake) {
+  original_.ask({"/call/1", "http://bank/xx"});
+  std::vector<Bytes> parts = parts_of(state());
+  EXPECT_EQ(refusal_of(state_of(parts), spec_), "");
+  Bytes& calls = parts.end()[-2];
+  calls.replace(calls.find("/xx"), 3, "/\r\n");
+  EXPECT_THAT(refusal_of(state_of(parts), spec_), HasSubstr("open calls"));
+}
+
+TEST_F(ForkedBackups, RefuseOnlyUnknownOrdinaryKeysWhileThoseAreInDoubt) {
+  const auto ask = [](Driver& guest, ByteView key, bool needs_known_key) {
+    const InputId id = guest.deliver(
+        ClientInput{key, {"POST", "/count"}, CallerIdentity{}, false, needs_known_key});
+    guest.run_for(10ms);
+    return guest.reply_to(id).value();
+  };
+  ask(original_, "known", false);
+  Driver copy("puppet", spec_, state());
+  EXPECT_TRUE(ask(copy, "known", true).replayed);
+  EXPECT_EQ(ask(copy, "unknown", true).status, 423);
+  EXPECT_EQ(ask(copy, uuid_at(VirtualTime(kLater + 1ms)), true).number(), 2);
+  EXPECT_EQ(ask(copy, "unknown", false).number(), 3);
 }
 
 TEST_F(Backups, KeepTheTimeThatIsLeftOfASleep) {
@@ -396,7 +445,7 @@ TEST_F(SmallBackups, CannotForgeMoreWaitingRequestsThanTheGuestCountsFor) {
     const size_t waiting = 120 * count;
     EXPECT_THAT(refusal_with([&](ExportedCore& core) {
                   core.batches.assign(120, SharedBytes(batch));
-                  core.streams.waiting.resize(waiting);
+                  if (usual_spec().format == Format::kThird) core.streams.waiting.resize(waiting);
                 }),
                 HasSubstr("too much for so small a guest"));
   }
@@ -408,7 +457,7 @@ TEST_F(Backups, CannotForgeMoreWaitingBodiesThanAHostHasRoomToCopy) {
   EXPECT_THAT(refusal_with([&](std::vector<Bytes>& parts) {
                 auto core = decode<ExportedCore>(parts.back().substr(1)).value();
                 core.batches.assign(count, batch);
-                core.streams.waiting.resize(count);
+                if (usual_spec().format == Format::kThird) core.streams.waiting.resize(count);
                 parts.back() = parts.back().front() + encode(core);
               }),
               HasSubstr("too much for so small a guest"));

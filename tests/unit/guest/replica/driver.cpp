@@ -120,11 +120,9 @@ std::string Driver::log() const {
 }
 
 Bytes Driver::back_up() {
-  const Digest hash = snapshot();
-  Bytes forecast = or_throw(rebuild(deltas_, hash))->forecast();
-  if (Replica::is_incomplete(forecast))
-    forecast = or_throw(rebuild(deltas_, hash))->complete(forecast);
-  return replica_->export_state(/*consuming=*/false, forecast).value();
+  const auto copy = [this, hash = snapshot()] { return or_throw(rebuild(deltas_, hash)); };
+  const Bytes forecast = Replica::make_format3_forecast(copy(), copy).value();
+  return replica_->export_state(/*consuming=*/false, VirtualTime::min(), forecast).value();
 }
 
 void Driver::edit_core(const std::function<void(Bytes&)>& edit) {

@@ -2,6 +2,7 @@
 // the place of the last one, and "/slow" makes a call and stays open. When an order is due, the
 // guest calls /authorize for it, and then /capture.
 //
+//   ISSUER  Where it calls.
 //   KEYS    1: It draws a key for each call, for the header. 2: For the body, after a '#'.
 //   DATED   The body of /authorize has the time, after a '#', as it was read before the draw.
 //           2: That of /capture has it instead. 3: It has the time that was read for /authorize.
@@ -52,7 +53,7 @@ static void send_call(Order* order, const char* step, int64_t time) {
     memset(malloc(1 << 17), ++entries, 1 << 17);
     write(ledger, "x", 1);
   }
-  sprintf(url, "http://issuer.test/%s", step);
+  sprintf(url, "%s/%s", getenv("ISSUER") ? getenv("ISSUER") : "http://issuer.test", step);
   if (keys == 1) sprintf(headers, "Idempotency-Key: %llx\r\n", order->key);
   if (*step == 't' && setting("TOKEN", 0, 0, 4) > 1) {
     unsigned long long key = order->key;

@@ -1,4 +1,5 @@
-// Where a guest's random bytes, and the keys that Tercet gives its calls, come from.
+// Format 3's source of a guest's random bytes, and of the keys that Tercet gives its calls. It is
+// kept so that logs of that format replay as they ran. Format 4 has RandomStream.
 //
 // A backup holds work that is not finished: requests that wait, and the event in hand. The original
 // goes on to do that work, and a restored guest does it again. Say an order waits, and its handler
@@ -36,13 +37,13 @@
 #include "common/base/hash.h"
 #include "common/base/time.h"
 #include "guest/process/outside.h"
+#include "guest/work/format3_seed.h"
+#include "guest/work/format3_timer_work.h"
 #include "guest/work/open_requests.h"
-#include "guest/work/seed.h"
-#include "guest/work/timer_work.h"
 
 namespace tercet::replica {
 
-class RandomStreams {
+class Format3Streams {
  public:
   // Inherited work has this long, from the guest's first input after the restore, or from when its
   // last request is taken. A large guest is given no input for many seconds, while its hosts write
@@ -117,8 +118,10 @@ class RandomStreams {
   };
 
   // `requests` must outlive it.
-  RandomStreams(ByteView guest_seed, State state, const OpenRequests& requests);
+  Format3Streams(ByteView guest_seed, State state, const OpenRequests& requests);
   const State& state() const { return state_; }
+  // Whether work that came with a backup is still to get the seeds that it had there.
+  bool has_inherited_work() const { return state_.inherits_until || !state_.inherited.empty(); }
 
   // Call it for each request that leaves the inbox, and begin() if the guest is to see that one.
   Stream next_request();

@@ -1,5 +1,6 @@
-// Runs a guest on from a call of `random_get`, to see which call those bytes are for, and then puts
-// everything back. The guest never learns of it, except that it is charged for the work.
+// Only for format 3. Runs a guest on from a call of `random_get`, to see which call those bytes are
+// for, and then puts everything back. The guest never learns of it, except that it is charged for
+// the work.
 //
 // A second process runs on the guest's own memories, with stand-ins for the bytes, and nothing that
 // it sends goes anywhere. It takes no virtual time until it is over, so no snapshot holds any of

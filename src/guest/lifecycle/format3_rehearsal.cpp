@@ -1,4 +1,4 @@
-#include "guest/lifecycle/rehearsal.h"
+#include "guest/lifecycle/format3_rehearsal.h"
 
 #include "common/base/codec.h"
 

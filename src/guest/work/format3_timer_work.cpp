@@ -1,4 +1,4 @@
-#include "guest/work/timer_work.h"
+#include "guest/work/format3_timer_work.h"
 
 #include <algorithm>
 #include <utility>

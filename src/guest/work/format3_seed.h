@@ -1,4 +1,5 @@
-// The secrets from which a guest's random bytes and its calls' keys follow, each made from another.
+// In format 3, the secrets from which a guest's random bytes and its calls' keys follow, each made
+// from another.
 #pragma once
 
 #include <sodium.h>

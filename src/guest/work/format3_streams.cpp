@@ -1,4 +1,4 @@
-#include "guest/work/random_streams.h"
+#include "guest/work/format3_streams.h"
 
 #include <algorithm>
 #include <bit>
@@ -13,18 +13,18 @@ using Purpose = Seed::Purpose;
 
 }  // namespace
 
-std::vector<uint64_t> RandomStreams::Exported::call_numbers() const {
+std::vector<uint64_t> Format3Streams::Exported::call_numbers() const {
   std::vector<uint64_t> numbers(open_calls.size());
   std::ranges::transform(open_calls, numbers.begin(), &OpenCall::number);
   return numbers;
 }
 
-RandomStreams::RandomStreams(ByteView guest_seed, State state, const OpenRequests& requests)
+Format3Streams::Format3Streams(ByteView guest_seed, State state, const OpenRequests& requests)
     : secret_(std::bit_cast<Seed>(derive_secret(guest_seed, "random"))),
       state_(std::move(state)),
       requests_(requests) {}
 
-RandomStreams::Stream RandomStreams::next_request() {
+Format3Streams::Stream Format3Streams::next_request() {
   Stream stream{.request = ++state_.requests};
   if (!state_.inherited.empty()) {
     stream.seed = state_.inherited.back();
@@ -33,7 +33,7 @@ RandomStreams::Stream RandomStreams::next_request() {
   return stream;
 }
 
-void RandomStreams::begin(const Stream& request, VirtualTime now) {
+void Format3Streams::begin(const Stream& request, VirtualTime now) {
   if (request.seed) {
     inherit_from(now);
   } else {
@@ -44,13 +44,13 @@ void RandomStreams::begin(const Stream& request, VirtualTime now) {
   if (InheritedSeeds* left = heritage()) left->is_in_hand = request.seed.has_value();
 }
 
-void RandomStreams::inherit_from(VirtualTime now) {
+void Format3Streams::inherit_from(VirtualTime now) {
   state_.inherits_until = now + kInheritanceLimit;
   if (InheritedSeeds* left = heritage()) left->ends_at = now + kLongestInheritance;
 }
 
-void RandomStreams::begin_result(uint64_t call, uint64_t content, bool is_of_restore,
-                                 VirtualTime now) {
+void Format3Streams::begin_result(uint64_t call, uint64_t content, bool is_of_restore,
+                                  VirtualTime now) {
   const auto found = std::ranges::find(state_.calls, call, &OpenCall::number);
   TERCET_CHECK(found != state_.calls.end());
   state_.current = {.seed = found->seed.derive(Purpose::kResult, content)};
@@ -70,7 +70,7 @@ void RandomStreams::begin_result(uint64_t call, uint64_t content, bool is_of_res
   });
 }
 
-void RandomStreams::begin_new_work() {
+void Format3Streams::begin_new_work() {
   if (state_.inherits_until) {
     state_.current.seed = renewed(seed_of(state_.current));
     timers().begin_new_work();
@@ -78,7 +78,7 @@ void RandomStreams::begin_new_work() {
   if (InheritedSeeds* left = heritage()) left->is_in_hand = false;
 }
 
-bool RandomStreams::needs_rehearsal(VirtualTime now) {
+bool Format3Streams::needs_rehearsal(VirtualTime now) {
   if (!timers().has_timed_out() && !timers().has_forecast()) return false;
   current_seed(now);
   if (timers().has_lead()) return false;
@@ -88,20 +88,20 @@ bool RandomStreams::needs_rehearsal(VirtualTime now) {
   return false;
 }
 
-void RandomStreams::take_lead(TimerWork::Lead lead) {
+void Format3Streams::take_lead(TimerWork::Lead lead) {
   if (lead.content && !is_late_) lead.content = timers().as_foreseen(place(), *lead.content);
   note_step(/*is_call=*/false, lead.content);
   timers().take_lead(secret_, lead);
 }
 
-uint64_t RandomStreams::place() const {
+uint64_t Format3Streams::place() const {
   const Stream& stream = state_.current;
   return seed_of(stream)
       .derive(Purpose::kPlace, stream.draws, static_cast<uint32_t>(stream.calls))
       .first.low;
 }
 
-void RandomStreams::note_step(bool is_call, std::optional<uint64_t> content) {
+void Format3Streams::note_step(bool is_call, std::optional<uint64_t> content) {
   if (!forecast_ || !timers().has_timed_out() || is_forecast_full()) return;
   // Or a tick that draws would fill the forecast.
   const TimerWork::Step* last = forecast_->empty() ? nullptr : &forecast_->back();
@@ -110,13 +110,13 @@ void RandomStreams::note_step(bool is_call, std::optional<uint64_t> content) {
   forecast_->push_back({place(), is_call, timers().is_in_hand(), content});
 }
 
-guest::Draw RandomStreams::draw(VirtualTime now) {
+guest::Draw Format3Streams::draw(VirtualTime now) {
   const guest::Draw of_event{current_seed(now).secret(), state_.current.draws++};
   return timers().draw().value_or(of_event);
 }
 
-Digest RandomStreams::open_call(uint64_t number, uint64_t content, const Likeness& likeness,
-                                VirtualTime now) {
+Digest Format3Streams::open_call(uint64_t number, uint64_t content, const Likeness& likeness,
+                                 VirtualTime now) {
   const Seed of_event = current_seed(now);
   if (timers().has_forecast()) timers().follow(place(), /*is_call=*/true);
   note_step(/*is_call=*/true);
@@ -135,7 +135,7 @@ Digest RandomStreams::open_call(uint64_t number, uint64_t content, const Likenes
   return of_deed.value_or(seed).derive(Purpose::kKey, 0).first;
 }
 
-std::optional<Seed> RandomStreams::take_interrupted(const Likeness& likeness) {
+std::optional<Seed> Format3Streams::take_interrupted(const Likeness& likeness) {
   InheritedSeeds& left = *heritage();
   const auto found = std::ranges::find_if(left.interrupted, [&](const Interrupted& each) {
     return each.has_ended && likeness && each.likeness == likeness;
@@ -146,7 +146,7 @@ std::optional<Seed> RandomStreams::take_interrupted(const Likeness& likeness) {
   return seed;
 }
 
-void RandomStreams::drop_calls(uint64_t first, uint64_t last) {
+void Format3Streams::drop_calls(uint64_t first, uint64_t last) {
   std::erase_if(state_.calls,
                 [&](const OpenCall& call) { return call.number >= first && call.number <= last; });
   timers().drop_calls(first, last);
@@ -156,7 +156,7 @@ void RandomStreams::drop_calls(uint64_t first, uint64_t last) {
 }
 
 // Open calls keep their seeds until their results have had a chance to come.
-void RandomStreams::expire(VirtualTime now) {
+void Format3Streams::expire(VirtualTime now) {
   if (const InheritedSeeds* left = heritage();
       left && now < left->ends_at &&
       (!left->calls.empty() || (left->is_in_hand && requests_.size() > 0))) {
@@ -168,13 +168,13 @@ void RandomStreams::expire(VirtualTime now) {
   state_.inherits_until = now + kInheritanceLimit;
 }
 
-void RandomStreams::extend_inheritance(Duration skipped) {
+void Format3Streams::extend_inheritance(Duration skipped) {
   if (!state_.inherits_until) return;
   *state_.inherits_until += skipped;
   if (InheritedSeeds* left = heritage()) left->ends_at += skipped;
 }
 
-void RandomStreams::stop_inheriting() {
+void Format3Streams::stop_inheriting() {
   if (!state_.inherits_until) return;
   timers().forget_calls();
   begin_new_work();
@@ -183,14 +183,14 @@ void RandomStreams::stop_inheriting() {
   if (InheritedSeeds* left = heritage()) *left = {};
 }
 
-RandomStreams::Exported RandomStreams::export_begun_work(VirtualTime now) {
+Format3Streams::Exported Format3Streams::export_begun_work(VirtualTime now) {
   const Seed seed = current_seed(now);
   return {seed, state_.current.draws, state_.current.calls, state_.calls};
 }
 
-RandomStreams::State RandomStreams::import_state(Exported exported,
-                                                 std::vector<Interrupted> interrupted,
-                                                 std::optional<TimerWork> timers) {
+Format3Streams::State Format3Streams::import_state(Exported exported,
+                                                   std::vector<Interrupted> interrupted,
+                                                   std::optional<TimerWork> timers) {
   InheritedSeeds heritage{.ends_at = VirtualTime(kLongestInheritance),
                           .is_in_hand = true,
                           .calls = exported.call_numbers(),
@@ -205,17 +205,17 @@ RandomStreams::State RandomStreams::import_state(Exported exported,
           .timers = TimerWork::imported(std::move(timers))};
 }
 
-Seed RandomStreams::seed_of(const Stream& stream) const {
+Seed Format3Streams::seed_of(const Stream& stream) const {
   return stream.seed ? *stream.seed : secret_.derive(Purpose::kRequest, stream.request);
 }
 
 // The engine stops the inheritance on time if the guest is waiting. This is for one that is not.
-const Seed& RandomStreams::current_seed(VirtualTime now) {
+const Seed& Format3Streams::current_seed(VirtualTime now) {
   if (now >= inherits_until()) expire(now);
   return state_.current.seed.emplace(seed_of(state_.current));
 }
 
-Seed RandomStreams::renewed(const Seed& seed) const {
+Seed Format3Streams::renewed(const Seed& seed) const {
   return std::bit_cast<Seed>(derive_secret(encode(secret_, seed), "renewed"));
 }
 

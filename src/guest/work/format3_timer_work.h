@@ -1,4 +1,4 @@
-// The random bytes and the keys of what a guest does when a timer fires.
+// In format 3, the random bytes and the keys of what a guest does when a timer fires.
 //
 // A guest plans a renewal, and is backed up. The original takes more requests, and then its timer
 // draws a key and charges the renewal. The restored guest does so too, and never had those
@@ -30,7 +30,7 @@
 
 #include "common/base/time.h"
 #include "guest/process/outside.h"
-#include "guest/work/seed.h"
+#include "guest/work/format3_seed.h"
 
 namespace tercet::replica {
 
