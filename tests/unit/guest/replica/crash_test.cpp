@@ -111,7 +111,7 @@ TEST(Crash, HoldsAGuestThatHasRepliedOrCalledOrWasOnAResult) {
   Driver replied("puppet", usual_spec({"SAVE="}));
   replied.ask({"/call", "http://issuer.test/"});
   replied.deliver(CallResult{1, {200, "", "trap"}});
-  EXPECT_EQ(replied.ask({"/count"}).status, 503);
+  EXPECT_EQ(replied.ask_and_dismiss({"/count"}).status, 503);
   EXPECT_EQ(replied.replica().lifecycle(), Lifecycle::kHalted);
 
   Driver called("puppet");

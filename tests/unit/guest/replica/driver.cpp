@@ -95,6 +95,13 @@ Received Driver::ask(const Sent& request) {
   throw std::runtime_error("no reply to " + request.target + ". The log: " + log());
 }
 
+Received Driver::ask_and_dismiss(const Sent& request) {
+  const InputId input = send(request);
+  deliver(Dismissal{input});
+  run_for(10s);
+  return reply_to(input).value();
+}
+
 std::optional<Received> Driver::reply_to(InputId input) const {
   std::optional<Received> received;
   for (const Output& output : outputs_) {

@@ -67,6 +67,8 @@ class Driver {
   void run_for(Duration span);
   // Sends, and runs until the reply. Throws if none comes.
   Received ask(const Sent& request);
+  // For a held guest, which keeps a request until its gateway dismisses that.
+  Received ask_and_dismiss(const Sent& request);
 
   // Throws if there is more than one.
   std::optional<Received> reply_to(InputId input) const;

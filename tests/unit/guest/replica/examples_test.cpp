@@ -122,7 +122,7 @@ TEST(RatesInRust, CallsOutAndKeepsTheAnswerForAMinute) {
 
 TEST(RatesInRust, LogsItsPanic) {
   Driver driver("rates");
-  EXPECT_EQ(driver.ask({"/eur"}).status, 503);
+  EXPECT_EQ(driver.ask_and_dismiss({"/eur"}).status, 503);
   EXPECT_THAT(driver.log(), HasSubstr("deploy with --env SOURCE=URL"));
 }
 

@@ -27,8 +27,7 @@ TEST(Replies, CannotBreakOrReframeTheMessage) {
   for (const std::string& headers :
        {"A: b"s, "A: b\n"s, "A: b\r\n\r\nHTTP/1.1 200 OK\r\n"s, "A: b\rC: d\r\n"s,
         "A: b\nC: d\r\n"s, "A: b\r\n folded\r\n"s, "A b: c\r\n"s, ": c\r\n"s, "A: \0\r\n"s,
-        "content-LENGTH: 0\r\n"s, "Transfer-Encoding: chunked\r\n"s, "Connection: close\r\n"s,
-        "Idempotent-Replayed: true\r\n"s}) {
+        "content-LENGTH: 0\r\n"s, "Transfer-Encoding: chunked\r\n"s, "Connection: close\r\n"s}) {
     EXPECT_EQ(verdict_of(driver, {"/headers/200", headers}), MessageVerdict::kBadHeaders)
         << headers;
   }
@@ -102,8 +101,9 @@ TEST(Calls, AreCheckedAndLimited) {
   }
   EXPECT_EQ(verdict_of(driver, {.target = "/call", .body = "http://a/", .headers = "Host: b\r\n"}),
             MessageVerdict::kBadHeaders);
-  EXPECT_EQ(verdict_of(driver, {"/call/300", "http://a/"}), MessageVerdict::kTooManyCalls);
-  EXPECT_THAT(driver.outputs_of(OutputKind::kCall), SizeIs(256));
+  EXPECT_EQ(verdict_of(driver, {"/call/1100", "http://a/"}), MessageVerdict::kTooManyCalls);
+  EXPECT_THAT(driver.outputs_of(OutputKind::kCall),
+              SizeIs(test::tested_format() == Format::kThird ? 256 : 1024));
 }
 
 TEST(Calls, MayHaveOneKeyOfTheGuestsChoosing) {
@@ -181,7 +181,7 @@ TEST(Halt, LeavesNoRequestUnansweredAndKeepsTheKeys) {
   const InputId held = driver.send({"/hold", "", "held"});
   const InputId repeat = driver.send({"/hold", "", "held"});
   driver.send({"/trap", "after a call"});
-  const Received late = driver.ask({"/count", "", "after"});
+  const Received late = driver.ask_and_dismiss({"/count", "", "after"});
   EXPECT_EQ(late.status, 503);
   EXPECT_EQ(late.headers, "Content-Type: application/problem+json\r\n");
   EXPECT_EQ(driver.reply_to(held).value().status, 502);

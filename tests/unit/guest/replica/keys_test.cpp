@@ -26,7 +26,8 @@ TEST(Keys, ARepeatGetsTheFirstReplyAndNeverReachesTheGuest) {
   Driver driver("puppet");
   EXPECT_FALSE(count(driver, "a").replayed);
   driver.restore();
-  const Received repeat = driver.ask({.target = "/count", .key = "a", .headers = "Try: 2\r\n"});
+  const Received repeat =
+      driver.ask({.target = "/count", .key = "a", .headers = "X-Request-Id: 2\r\n"});
   EXPECT_TRUE(repeat.replayed);
   EXPECT_EQ(repeat.body, "1");
   EXPECT_EQ(count(driver, "").body, "2");
@@ -138,10 +139,11 @@ TEST(Keys, WithoutTheirRepliesOutliveCrashesUpgradesAndSnapshots) {
   for (int key = 0; key < 400; ++key) EXPECT_EQ(count(driver, std::to_string(key)).status, 410);
 
   spec.key_history = 10;
-  ASSERT_EQ(driver.upgrade(spec), "");
+  const bool may_forget = spec.format == Format::kThird;
+  ASSERT_EQ(driver.upgrade(spec).empty(), may_forget);
   driver.restore();
   for (int key = 390; key < 400; ++key) EXPECT_EQ(count(driver, std::to_string(key)).status, 410);
-  EXPECT_EQ(count(driver, "0").status, 200);
+  EXPECT_EQ(count(driver, "0").status, may_forget ? 200 : 410);
 }
 
 TEST(Keys, WithoutTheirRepliesExpireToo) {
@@ -166,9 +168,10 @@ TEST(Keys, ThatExpireWithTheirRepliesTakeNoMemoryInTheHistory) {
   EXPECT_EQ(memories.key_history->size(), 0);
 }
 
-TEST(Keys, TheHistoryHasTheLastSoManyAndNoStranger) {
+TEST(Keys, InFormat3TheHistoryHasTheLastSoManyAndNoStranger) {
   constexpr uint32_t kReplies = 10, kHistory = 40'000, kKeys = 200'000;
-  const GuestSpec spec = remembering(kReplies, 24h, kHistory);
+  GuestSpec spec = remembering(kReplies, 24h, kHistory);
+  spec.format = Format::kThird;
   const Memories memories = Memories::reserve(spec).value();
   KeyTable table(spec, spec.format, memories, {});
   const KeyHasher hasher(spec);

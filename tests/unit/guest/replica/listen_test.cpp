@@ -87,6 +87,7 @@ TEST_P(AnyServer, GoesOnAfterABackupAndAnUpgrade) {
   server_.ask({"/count"});
   Server copy(GetParam(), server_.replica().export_state().value());
   EXPECT_EQ(copy.ask({"/count"}).number(), 2);
+  if (GetParam() == "spin") copy.set_terms({.discards_memory = true, .done_at = DoneAt::kLook});
   EXPECT_EQ(copy.upgrade(listening("poll")), "");
   const bool saves = GetParam() == "poll" || GetParam() == "close-idle";
   EXPECT_EQ(copy.ask({"/count"}).number(), saves ? 3 : 1);
@@ -138,8 +139,8 @@ INSTANTIATE_TEST_SUITE_P(
          {500, 1, 2, 3}},
         {"ReadsOutOfOrder", "aaar3s3r1s1r2s2", {kBad, kGood, kGood}, {500, 2, 1}},
         {"MeetsTwoBadOnes", "aaar1s1r2s2r3s3", {kGood, kBad, kBad, kGood}, {1, 500, 500, 2}},
-        // To go back to before the bad request would take back the other's reply.
-        {"IsHeldIfItAnswersAfterItReads", "ar1ar2s1s2", {kGood, kBad, kGood}, {1, 502, 503}}}),
+        // The first reply is withheld while it works on the bad request.
+        {"AnswersAnotherAfterItReads", "ar1ar2s1s2", {kGood, kBad, kGood}, {1, 500, 2}}}),
     [](const auto& interleaving) { return interleaving.param.name; });
 
 TEST_P(ConcurrentServer, TakesARequestWhenItFirstReadsIt) {
@@ -580,11 +581,13 @@ TEST(Listening, AResultOvertakesTheRequestsThatABlockedServerCannotTake) {
 
 TEST(Listening, ResultsThatNobodyWaitsForAreKeptUpToALimit) {
   Server server("keep-alive");
-  for (uint64_t call = 1; call <= SocketTable::kMaxEvents + 10; ++call) {
+  const size_t limit = test::tested_format() == Format::kThird ? SocketTable::kMaxEvents
+                                                               : SocketTable::kMaxEventsWithReserve;
+  for (uint64_t call = 1; call <= limit + 10; ++call) {
     server.ask({"/forget"});
     server.deliver(CallResult{call, {200}});
   }
-  EXPECT_EQ(server.ask({"/events"}).number(), SocketTable::kMaxEvents);
+  EXPECT_EQ(server.ask({"/events"}).number(), limit);
 }
 
 class LargeResults : public testing::Test {

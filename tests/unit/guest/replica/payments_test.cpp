@@ -148,7 +148,7 @@ TEST(PaymentsSettings, DropsTheOldestPaymentAndLeavesItsMoneyHeld) {
 TEST(PaymentsSettings, ExitsOnABadOneAndSaysWhich) {
   for (const char* setting : {"STATE_MIB=lots", "STATE_MIB=200"}) {
     Driver driver("payments", usual_spec({setting}));
-    EXPECT_EQ(driver.ask({"/total"}).status, 503);
+    EXPECT_EQ(driver.ask_and_dismiss({"/total"}).status, 503);
     EXPECT_THAT(driver.log(), HasSubstr("STATE_MIB"));
   }
 }

@@ -252,13 +252,14 @@ TEST(Upgrade, ThatIsRefusedChangesNoAnsweredRequestInALaterReplay) {
   EXPECT_EQ(driver.ask({"/count"}).number(), stamp + 1);
 }
 
-InputId crash_with_a_spoilt_savepoint(Driver& driver) {
+// Its replay traps before it has appended.
+InputId crash_with_a_spoilt_journal(Driver& driver) {
   driver.ask({"/count"});
   EXPECT_EQ(driver.ask({"/append/10"}).number(), 10);
   driver.edit_core([](Bytes& core) {
     EngineState state = decode<EngineState>(core).value();
-    EXPECT_NE(state.supervisor.savepoint.journal.records, "");
-    state.supervisor.savepoint.process = "spoilt";
+    Bytes& journal = state.supervisor.savepoint.journal.records;
+    journal.replace(journal.rfind("/count"), 6, "/trap/");
     core = encode(state);
   });
   const InputId crash = driver.send({"/trap", "after a nap"});
@@ -271,7 +272,7 @@ TEST(Upgrade, AReplayThatFailsLeavesTheFilesAsTheyWereAtTheCrash) {
     GuestSpec spec = usual_spec();
     spec.restart_on_crash = restarts;
     Driver driver("puppet", spec);
-    const InputId crash = crash_with_a_spoilt_savepoint(driver);
+    const InputId crash = crash_with_a_spoilt_journal(driver);
     driver.run_for(1s);
     driver.restore();
     EXPECT_EQ(driver.reply_to(crash).value().status, 502);
