@@ -75,7 +75,14 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
   if (!backup) return fail("cannot restore {}: {}", options.file, harmless(backup.error().message));
   backup->settings = settings_for(options, std::move(backup->settings));
   const Result<api::GuestView> guest = cluster.restore(*backup);
-  if (!guest) return fail("{}", harmless(guest.error().message));
+  if (!guest) {
+    // So says a controller of the last release, of the part that names the format.
+    const std::string why = harmless(guest.error().message);
+    if (backup->format == kOldestFormat || why.find("a part is malformed") == std::string::npos)
+      return fail("{}", why);
+    return fail("{}. The backup is of format {}, which every node of the cluster must know", why,
+                number_of(backup->format));
+  }
   return announce_restored(*guest, options.json);
 }
 
