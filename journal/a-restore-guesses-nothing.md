@@ -11,7 +11,7 @@ In format 4 a guest has one counter of draws, and a call's key is a hash of the 
 
 - **Keeping only the seeds of waiting requests**, which are recorded and not guessed, would let a tenant send a fork's calls unread. But they are right only until a result differs, and they are why new requests waited for up to two minutes.
 - **Dropping format 3's streams at the checkpoint that raises the format** is simplest. But a guest that was restored a moment before has had no review, and would charge its waiting orders under new keys. So it keeps them until its first new request.
-- **Deleting the making of forecasts** seemed safe, since no log needs it. But the last release restores a half-upgraded cluster's backups with no review. Without a forecast, a scene of two orders then charged twice with every kind of key. So it stays, for format 3 only.
+- **Deleting the making of forecasts** seemed safe, since no log needs it. But the last release restores a half-upgraded cluster's backups with no review. By reading, a copy that finds a timer due without waiting would then charge twice, and hosts of the two releases would not agree on a backup's bytes. So it stays, for format 3 only.
 
 The old scenes are now `RestoreScenes`: 40 shapes, with each kind of key. The original dies with a call open, with its result untaken and 20 ms after that, and each order must be charged exactly once. The thirteen open ones pass.
 

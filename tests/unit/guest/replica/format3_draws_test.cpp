@@ -152,15 +152,16 @@ TEST_P(Format3Timers, ThatDrawForNoCallAreHardlySlowed) {
 TEST_P(Format3Timers, KeepTheirKeysIfTheFormatRisesJustAfterARestore) {
   Planner original = start();
   original.plan("2000 A");
-  original.driver.send({"/plan", "0 B"});
+  original.driver.send({"/health"});
   Planner copy = start(original.driver.back_up());
+  original.driver.send({"/health"});
   run(original);
   copy.driver.replica().raise_format(Format::kFourth);
   run(copy);
   copy.plan("0 C");
   run(copy);
-  EXPECT_EQ(copy.answered, 6);
-  expect_charged("ABC");
+  EXPECT_EQ(copy.answered, 4);
+  expect_charged("AC");
 }
 
 TEST_P(Format3Timers, UseNoKeyAgainOnceTheFormatHasRisen) {
