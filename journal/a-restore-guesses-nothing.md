@@ -32,6 +32,8 @@ Only the replica knows the key, and the tenant's word comes outside the log. So 
 A new gateway took each held call for one that the last might have sent. Simply obeying `--send` would charge twice when a call that was sent is listed again. A mark in the log would need state in every replica.
 So the controller lists the call in the spec before it tells the gateway, and a call that is not listed was never sent.
 
+`--release` only looked for held calls, and so could come just before the next one. Asking whether the replicas were idle failed 3 of 300 seeds of `fork-reviewed`: a new gateway hears of open calls a moment after it admits the seats. The guest must now have run for a second, under that gateway and after its last result.
+
 ## `stop --backup`
 
 It waited ten seconds and then made its backup anyway. A call that was under way, or only held, was then "unknown" after the restore.

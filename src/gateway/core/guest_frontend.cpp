@@ -23,7 +23,8 @@ constexpr Duration kConfirmedFor = 250ms;
 // began. And it seals an entry that often, so that its successor knows about when it was lost.
 constexpr Duration kTickBesideCalls = 16ms;
 constexpr Duration kEntryBesideCalls = 1s;
-// A review is not over until the guest has run for this long after its last result.
+// A review is not over until the guest has run for this long after its last result, and after this
+// gateway took it: its seats must have offered their open calls again.
 constexpr Duration kQuietAfterReview = 1s;
 constexpr size_t kBulkBytes = 64 << 10;
 
@@ -251,7 +252,7 @@ void GuestFrontend::seal(RealTime now) {
   pending_.sealed_as(entry, now);
   // A continuation that lacks a result must tell its guest that the outcome is unknown.
   if (has_results) archive_.hurry(entry.index);
-  if (has_results) last_result_at_ = entry.anchor;
+  if (has_results) quiet_at_.reset();
   calls_.on_sealed(entry.index);
 }
 
@@ -327,6 +328,11 @@ void GuestFrontend::on_frames_sent(RealTime now) {
 std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
   sequencer_.poll(now);
   archive_.poll();
+  if (hold() == Hold::kReview && sequencer_.can_seal()) [[unlikely]] {
+    const VirtualTime sealed = sequencer_.log()[sequencer_.log().last()].anchor;
+    quiet_at_ = quiet_at_.value_or(sequencer_.clock().anchor(now.real) + kQuietAfterReview);
+    if (sealed < *quiet_at_) sequencer_.want_entry();
+  }
   if (saved_ != sequencer_.commit_index()) saved_at_ = now.real;
   saved_ = sequencer_.commit_index();
   calls_.on_saved(saved_);
@@ -455,11 +461,11 @@ bool GuestFrontend::doubts_keys() const {
 
 ReviewStatus GuestFrontend::review() const {
   ReviewStatus status{.hold = hold(), .doubts_keys = doubts_keys(), .calls = review_.held()};
-  status.has_open_work = pending_.has_unsealed() || !sequencer_.can_seal() ||
-                         calls_.count_open() > status.calls.size() ||
-                         (hold() == Hold::kDraining && pending_.has_sealed()) ||
-                         (hold() == Hold::kReview &&
-                          sequencer_.first_unvoted_work() < last_result_at_ + kQuietAfterReview);
+  status.has_open_work =
+      pending_.has_unsealed() || !sequencer_.can_seal() ||
+      calls_.count_open() > status.calls.size() ||
+      (hold() == Hold::kDraining && pending_.has_sealed()) ||
+      (hold() == Hold::kReview && sequencer_.time_reached() < quiet_at_.value_or(kNever));
   for (const auto& [number, call] : status.calls) {
     if (!sequencer_.is_inherited(call.at)) status.unsent.push_back(number);
   }

@@ -128,7 +128,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   PendingRequests pending_{spec_, usage_};
   OutboundCalls calls_;
   CallReview review_;
-  VirtualTime last_result_at_;  // The anchor of the last entry with the result of a call.
+  std::optional<VirtualTime> quiet_at_;  // In a review: see kQuietAfterReview.
   const std::unique_ptr<Egress> egress_;
   TokenLog tokens_;
   PlannedMove move_{sequencer_};

@@ -403,14 +403,6 @@ Entry Sequencer::next_entry(VirtualTime anchor) const {
           .is_archived = {format_rules::has_archive(format()) && (has_archivers || is_archived())}};
 }
 
-VirtualTime Sequencer::first_unvoted_work() const {
-  if (tracker_.reached(tracker_.quorum(), &Replicator::executed) < epoch_start_)
-    return VirtualTime{};
-  const bool has_run_all =
-      tracker_.reached(tracker_.quorum(), &Replicator::executed) >= log_.last();
-  return has_run_all ? forecast_.next().value_or(kNever) : tracker_.time_reached();
-}
-
 const Entry& Sequencer::append(Entry entry, Sealing sealing) {
   std::vector<HeldSpan> held = held_spans().take(entry.anchor + timing_.tick);
   if (format_rules::marks_held_spans(entry.format)) entry.held = {std::move(held)};

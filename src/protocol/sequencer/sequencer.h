@@ -109,8 +109,8 @@ class Sequencer {
   // Whether an earlier epoch may have released an output that the guest made then.
   bool is_inherited(VirtualTime made) const { return made <= inherited_until_; }
   VirtualTime inherited_until() const { return recovery_ ? kNever : inherited_until_; }
-  // Given no more input, every output before this has had its vote. Requires: can_seal().
-  VirtualTime first_unvoted_work() const;
+  // Every output that was made before this has had its vote.
+  VirtualTime time_reached() const { return tracker_.time_reached(); }
   // See Entry::is_archived.
   bool is_archived() const { return !log_.empty() && log_[log_.last()].is_archived.value; }
   bool has_parked() const { return parked() > 0; }
