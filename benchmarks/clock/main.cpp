@@ -50,7 +50,7 @@ void measure(const SlowProgram& slow) {
   std::vector<Round> rounds(kRounds);
   std::ranges::generate(rounds, [&] { return run_round(program); });
   const auto [best, worst] = std::ranges::minmax(rounds, {}, &Round::real_per_virtual);
-  fmt::print("{:<28} {:>7.2f} {:>7.2f} {:>12.0f}\n", slow.name, best.real_per_virtual,
+  fmt::print("{:<36} {:>7.2f} {:>7.2f} {:>12.0f}\n", slow.name, best.real_per_virtual,
              worst.real_per_virtual, to_milliseconds(best.snapshot));
   std::fflush(stdout);
 }
@@ -59,7 +59,7 @@ void measure(const SlowProgram& slow) {
 }  // namespace tercet::benchmark
 
 int main(int argc, char** argv) {
-  fmt::print("{:<28} {:>7} {:>7} {:>12}\n", "CPU s per virtual s", "best", "worst", "snapshot, ms");
+  fmt::print("{:<36} {:>7} {:>7} {:>12}\n", "CPU s per virtual s", "best", "worst", "snapshot, ms");
   for (const auto& program : tercet::benchmark::slow_programs()) {
     if (argc < 2 || program.name.find(argv[1]) != std::string::npos) {
       tercet::benchmark::measure(program);

@@ -276,6 +276,7 @@ std::vector<SlowProgram> slow_programs() {
   add_control(all);
   add_large_code(all);
   add_host_calls(all);
+  for (SlowProgram& each : crypto_programs()) all.push_back(std::move(each));
   return all;
 }
 

@@ -14,5 +14,7 @@ struct SlowProgram {
 };
 
 std::vector<SlowProgram> slow_programs();
+// Those of them that call the host for cryptography.
+std::vector<SlowProgram> crypto_programs();
 
 }  // namespace tercet::benchmark

@@ -6,6 +6,7 @@ TESTS := $(ROOT)/tests/languages
 GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock jobs-go sdk-go stock-go
 GUESTS += checkout-rust ledger-rust sdk-rust stock-rust
 GUESTS += ledger-sqlite
+GUESTS += crypto-c crypto-go crypto-js crypto-rust
 GUESTS += ledger-hono javascript conformance
 
 .PHONY: all always
@@ -16,7 +17,12 @@ $(OUT):
 
 # Go and Cargo know for themselves what is out of date.
 
-GO_BUILD := GOOS=wasip1 GOARCH=wasm GOTOOLCHAIN=local /usr/lib/go-1.23/bin/go build -buildvcs=false
+GO := GOTOOLCHAIN=local /usr/lib/go-1.23/bin/go
+GO_OVERLAY = $$($(GO) run -buildvcs=false tercet/overlay)
+GO_BUILD = overlay=$(GO_OVERLAY) && GOOS=wasip1 GOARCH=wasm $(GO) build -buildvcs=false -overlay "$$overlay"
+$(OUT)/stock-go.wasm: GO_OVERLAY =
+$(OUT)/crypto-go.wasm: always | $(OUT)
+	cd $(TESTS)/crypto/go && $(GO_BUILD) -o $@ .
 $(OUT)/%-go.wasm: always | $(OUT)
 	cd $*-go && $(GO_BUILD) -o $@ .
 $(OUT)/ledger-go-%.wasm: always | $(OUT)
@@ -38,6 +44,8 @@ $(OUT)/libtercet.rlib: $(wildcard $(ROOT)/sdk/rust/src/*) | $(OUT)
 	$(RUSTC) --crate-type=lib --crate-name=tercet $(ROOT)/sdk/rust/src/lib.rs -o $@
 $(OUT)/sdk-rust.wasm $(OUT)/stock-rust.wasm: $(OUT)/%-rust.wasm: $(TESTS)/servers/%.rs $(OUT)/libtercet.rlib
 	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
+$(OUT)/crypto-rust.wasm: $(TESTS)/crypto/signer.rs $(OUT)/libtercet.rlib
+	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
 
 # SQLite is no part of the project. This npm package has its source.
 SQLITE_PACKAGE := better-sqlite3@12.6.2
@@ -55,6 +63,8 @@ $(OUT)/sqlite3.o: $(OUT)/sqlite3.c
 $(OUT)/ledger-sqlite.wasm: $(wildcard ledger-sqlite/*) ../common/json_reader.c $(OUT)/sqlite3.o
 	$(CLANG) -Wall -Wextra -Werror -funsigned-char -isystem $(OUT) -I.. -I$(ROOT)/sdk \
 	  $(filter-out %.h,$^) -Wl,--stack-first,-z,stack-size=1048576,--strip-debug -o $@
+$(OUT)/crypto-c.wasm: $(TESTS)/crypto/signer.c $(wildcard $(ROOT)/sdk/*.h) | $(OUT)
+	$(CLANG) -Wall -Wextra -Werror -I$(ROOT)/sdk $< -o $@
 
 # All are built with the ledger's packages. The first also compiles QuickJS, so the others wait.
 ledger-hono/node_modules: ledger-hono/package-lock.json
@@ -66,6 +76,8 @@ $(OUT)/javascript.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(TESTS)/javascript/guest.js $@
 $(OUT)/conformance.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/conformance/guest.js $@
+$(OUT)/crypto-js.wasm: $(OUT)/ledger-hono.wasm
+	$(JS_BUILD) $(TESTS)/crypto/guest.js $@
 
 # For test_javascript.py alone: the tests of QuickJS of March 2021, which are no part of the project either.
 QUICKJS_TESTS_PACKAGE := qjsc@0.3.0

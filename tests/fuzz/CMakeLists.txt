@@ -42,6 +42,7 @@ target_compile_definitions(backup_fuzzer PRIVATE
                            TERCET_PUPPET_WASM="${PROJECT_BINARY_DIR}/tests/unit/guest/replica/puppet.wasm")
 add_dependencies(backup_fuzzer puppet_wasm)
 tercet_fuzzer(files files_kit)
+tercet_fuzzer(crypto tercet::guest::replica wasm_kit)
 tercet_fuzzer(store tercet::guest::files)
 tercet_fuzzer(sockets tercet::guest::process)
 tercet_fuzzer(http tercet::gateway::front)

@@ -2,6 +2,7 @@ add_subdirectory(fakes)
 
 tercet_guest(tally tally/tally.c tally/direct.c)
 tercet_guest(listening_tally tally/tally.c tally/sockets.c)
+tercet_guest(signing_tally tally/tally.c tally/signing.c)
 tercet_guest(late_spy tally/late_spy.c)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
@@ -15,7 +16,7 @@ set_property(SOURCE simulation.cpp PROPERTY COMPILE_DEFINITIONS
 set_property(SOURCE key_stories.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_SPY="${PROJECT_BINARY_DIR}/guests/spy.wasm"
              TERCET_LATE_SPY="${CMAKE_CURRENT_BINARY_DIR}/late_spy.wasm")
-add_dependencies(simulate spy_wasm late_spy_wasm tally_wasm listening_tally_wasm)
+add_dependencies(simulate spy_wasm late_spy_wasm tally_wasm listening_tally_wasm signing_tally_wasm)
 add_dependencies(tests simulate)
 
 # Left to itself, each run of the simulator would take every core.
@@ -164,6 +165,8 @@ foreach(story site-lost original-cut-off restores-race one-archiver-lost archive
 endforeach()
 add_test(NAME sim.archived COMMAND simulate --archived --seeds 100)
 add_test(NAME sim.listen-new-settings COMMAND simulate --listen --story new-settings --seeds 50)
+add_test(NAME sim.crypto COMMAND simulate --crypto --seeds 30)
+add_test(NAME sim.crypto-upgrades COMMAND simulate --crypto --story upgrades --seeds 15)
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)
 foreach(story upgrades held forced restores noisy-neighbour-calls)
   add_test(NAME sim.listen-${story} COMMAND simulate --listen --story ${story} --seeds 50)

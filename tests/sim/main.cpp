@@ -137,6 +137,9 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   app.add_option("--story", options.story, "Tell only this one")->check(CLI::IsMember(names));
   app.add_flag("--listen", Simulation::guests_listen, "The guests take their requests on sockets");
+  app.add_flag("--crypto", Simulation::guests_use_crypto,
+               "The guests sign and encrypt as they reply")
+      ->excludes("--listen");
   app.add_flag("--large", Simulation::guests_are_large, "Every guest needs a standby");
   app.add_flag("--huge", Simulation::guests_are_huge, "Every guest needs a reserve too");
   app.add_flag("--archived", Simulation::guests_are_archived, "The cluster has three archivers");

@@ -22,8 +22,9 @@ constexpr Duration kTimeToRecover = 20s;
 
 const Bytes& tally_module() {
   static const Bytes module =
-      read_file(Simulation::guests_listen ? TERCET_TALLY_FOLDER "/listening_tally.wasm"
-                                          : TERCET_TALLY_FOLDER "/tally.wasm")
+      read_file(Simulation::guests_listen       ? TERCET_TALLY_FOLDER "/listening_tally.wasm"
+                : Simulation::guests_use_crypto ? TERCET_TALLY_FOLDER "/signing_tally.wasm"
+                                                : TERCET_TALLY_FOLDER "/tally.wasm")
           .value();
   return module;
 }

@@ -28,6 +28,7 @@ class Simulation {
   static inline bool guests_are_large = false;
   static inline bool guests_are_huge = false;
   static inline bool guests_are_archived = false;
+  static inline bool guests_use_crypto = false;
 
   // Returns when every guest serves.
   Simulation(uint64_t seed, bool tracing, const Setup& setup);

@@ -127,7 +127,7 @@ static JSContext* start(const char* guest_name) {
   define_host_functions(js, native);
   define_text_functions(js, native);
   define_header_functions(js, native);
-  define_digest_functions(js, native);
+  define_crypto_functions(js, native);
   define_file_functions(js, native);
   define_store_functions(js, native);
   JS_SetPropertyStr(js, native, "guestName", JS_NewString(js, guest_name));

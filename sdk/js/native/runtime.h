@@ -18,7 +18,7 @@
 void define_host_functions(JSContext* js, JSValueConst native);
 void define_text_functions(JSContext* js, JSValueConst native);
 void define_header_functions(JSContext* js, JSValueConst native);
-void define_digest_functions(JSContext* js, JSValueConst native);
+void define_crypto_functions(JSContext* js, JSValueConst native);
 void define_file_functions(JSContext* js, JSValueConst native);
 void define_store_functions(JSContext* js, JSValueConst native);
 

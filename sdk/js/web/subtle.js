@@ -1,62 +1,83 @@
-// The part of crypto.subtle that checks tokens and signs webhooks: digests, and HMAC with raw keys.
-import { copyOf, internal, native } from "./native.js";
+// crypto.subtle, on the host's cryptography. docs/cryptography.md lists what it has.
+import {
+  AES_GCM, algorithmOf, bytesOf, ECDSA, fromHost, hashOf, HMAC, MISMATCH, refuse, required, RSA_PSS, stateOf, unsupported, wholeNumber,
+} from "./crypto_algorithms.js";
+import { exportKey, generateKey, importKey, randomBytes } from "./crypto_keys.js";
+import { native } from "./native.js";
 
-const BLOCK_SIZE = 64;
-const HASHES = new Map([["SHA-1", native.sha1], ["SHA-256", native.sha256]]);
+export { CryptoKey } from "./crypto_algorithms.js";
 
-const nameOf = (algorithm) => (typeof algorithm === "string" ? algorithm : algorithm.name).toUpperCase();
+/** @typedef {import("./crypto_algorithms.js").KeyState} KeyState */
 
-function unsupported(what) {
-  throw new DOMException(`${what} is not supported: see docs/javascript.md`, "NotSupportedError");
+const NOTHING = new Uint8Array();
+const TAG_BITS = [128, 120, 112, 104, 96, 64, 32];
+
+/** @type {(parameters: unknown, key: unknown, usage: string) => KeyState} */
+function use(parameters, key, usage) {
+  const algorithm = algorithmOf(parameters), state = stateOf(key);
+  if (state.algorithm === algorithm && state.usages.includes(usage)) return state;
+  if (!algorithm.usages.includes(usage)) unsupported(`To ${usage} with ${algorithm.name}`);
+  return refuse("InvalidAccessError", `This key cannot ${usage} with ${algorithm.name}`);
 }
 
-const hashOf = (algorithm) => HASHES.get(nameOf(algorithm)) ?? unsupported(nameOf(algorithm));
+/** The host would hash a key that is longer than a block too, but only up to a limit. @param {KeyState} state */
+const hmacKey = ({ bytes, hash }) => (bytes.length > 128 ? new Uint8Array(native.digest(hash?.number, bytes)) : bytes);
 
-function joined(pad, buffer) {
-  const bytes = new Uint8Array(BLOCK_SIZE + buffer.byteLength);
-  bytes.set(pad);
-  bytes.set(new Uint8Array(buffer), BLOCK_SIZE);
-  return bytes.buffer;
+/** What the host needs to sign or verify. @param {unknown} parameters @param {KeyState} state @param {unknown} data */
+function prepare(parameters, state, data) {
+  const hash = state.algorithm === ECDSA ? hashOf(required(parameters, "hash")) : state.hash;
+  const saltSize = state.algorithm === RSA_PSS ? wholeNumber(required(parameters, "saltLength")) : 0;
+  const input = hash ? new Uint8Array(native.digest(hash.number, bytesOf(data))) : bytesOf(data);
+  return { hash: hash?.number ?? 0, saltSize, input };
 }
 
-function authenticate(algorithm, key, data, usage) {
-  if (nameOf(algorithm) !== "HMAC" || !key.usages.includes(usage)) {
-    throw new DOMException(`This key cannot ${usage} with ${nameOf(algorithm)}`, "InvalidAccessError");
-  }
-  const { hash, inner, outer } = key[internal];
-  return hash(joined(outer, hash(joined(inner, copyOf(data)))));
+/** @type {(usage: string, parameters: any, key: unknown, data: unknown) => ArrayBuffer} */
+function cipher(usage, parameters, key, data) {
+  const { bytes } = use(parameters, key, usage);
+  const nonce = bytesOf(required(parameters, "iv"));
+  const { additionalData = NOTHING, tagLength = 128 } = parameters;
+  const bits = wholeNumber(tagLength);
+  if (!TAG_BITS.includes(bits)) refuse("OperationError", `${AES_GCM.name} has no tag of ${bits} bits`);
+  const seals = usage === "encrypt" || usage === "wrapKey";
+  return fromHost(native.aesGcm(seals, bits / 8, bytes, nonce, bytesOf(additionalData), bytesOf(data)));
 }
 
-export class CryptoKey {
-  type = "secret";
-  extractable = false;
-}
-
+/** @type {Record<string, (...parameters: any[]) => Promise<unknown>>} */
 export const subtle = {
-  digest: async (algorithm, data) => hashOf(algorithm)(copyOf(data)),
+  digest: async (hash, data) => native.digest(hashOf(hash).number, bytesOf(data)),
 
-  async importKey(format, secret, algorithm, extractable, usages) {
-    if (format !== "raw" || nameOf(algorithm) !== "HMAC") unsupported(`A ${format} ${nameOf(algorithm)} key`);
-    if (secret.byteLength === 0) throw new DOMException("A key cannot be empty", "DataError");
-    const hash = hashOf(algorithm.hash);
-    const length = 8 * secret.byteLength;
-    if ((algorithm.length ?? length) !== length) throw new DOMException("The key does not have that length", "DataError");
-    const block = new Uint8Array(BLOCK_SIZE);
-    block.set(new Uint8Array(secret.byteLength > BLOCK_SIZE ? hash(copyOf(secret)) : copyOf(secret)));
-    return Object.assign(new CryptoKey(), {
-      algorithm: { name: "HMAC", hash: { name: nameOf(algorithm.hash) }, length },
-      extractable: Boolean(extractable),
-      usages: [...usages],
-      [internal]: { hash, inner: block.map((byte) => byte ^ 0x36), outer: block.map((byte) => byte ^ 0x5c) },
-    });
+  async sign(parameters, key, data) {
+    const state = use(parameters, key, "sign");
+    if (state.algorithm === HMAC) return native.hmac(state.hash?.number, hmacKey(state), bytesOf(data));
+    const { hash, saltSize, input } = prepare(parameters, state, data);
+    return fromHost(native.sign(state.algorithm.scheme, hash, state.bytes, input, saltSize ? randomBytes(saltSize) : NOTHING));
   },
 
-  sign: async (algorithm, key, data) => authenticate(algorithm, key, data, "sign"),
-
-  // It runs the same instructions wherever the two differ.
-  async verify(algorithm, key, signature, data) {
-    const right = new Uint8Array(authenticate(algorithm, key, data, "verify"));
-    const given = new Uint8Array(copyOf(signature));
-    return given.length === right.length && right.reduce((bits, byte, at) => bits | (byte ^ given[at]), 0) === 0;
+  async verify(parameters, key, signature, data) {
+    const state = use(parameters, key, "verify");
+    if (state.algorithm === HMAC) return native.verifyHmac(state.hash?.number, hmacKey(state), bytesOf(data), bytesOf(signature));
+    const { hash, saltSize, input } = prepare(parameters, state, data);
+    const result = native.verify(state.algorithm.scheme, hash, saltSize, state.bytes, input, bytesOf(signature));
+    return result >= MISMATCH ? result === 0 : fromHost(result);
   },
+
+  encrypt: async (parameters, key, data) => cipher("encrypt", parameters, key, data),
+  decrypt: async (parameters, key, data) => cipher("decrypt", parameters, key, data),
+
+  importKey: async (format, data, parameters, extractable, usages) => importKey(format, data, parameters, extractable, usages),
+  generateKey: async (parameters, extractable, usages) => generateKey(parameters, extractable, usages),
+  exportKey: async (format, key) => exportKey(format, key),
+
+  async wrapKey(format, key, wrappingKey, wrapping) {
+    const exported = exportKey(format, key);
+    return cipher("wrapKey", wrapping, wrappingKey, format === "jwk" ? native.encode(JSON.stringify(exported)) : exported);
+  },
+
+  async unwrapKey(format, wrapped, wrappingKey, wrapping, parameters, extractable, usages) {
+    const exported = cipher("unwrapKey", wrapping, wrappingKey, wrapped);
+    return importKey(format, format === "jwk" ? JSON.parse(native.decode(exported)) : exported, parameters, extractable, usages);
+  },
+
+  deriveBits: async () => unsupported("Deriving bits"),
+  deriveKey: async () => unsupported("Deriving a key"),
 };

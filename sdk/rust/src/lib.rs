@@ -14,6 +14,7 @@
 //! There is one thread, so nothing needs to be `Send`, and a `RefCell` is enough for shared state.
 //! Clocks, files, randomness and logging come from `std`.
 
+pub mod crypto;
 mod executor;
 mod message;
 mod raw;

@@ -3,7 +3,8 @@ NAME := @NAME@
 GO ?= $(lastword go $(sort $(wildcard /usr/lib/go-1.2[2-9]/bin/go)))
 START_FLAGS := --listen
 
+# With the overlay, Go's standard packages leave their cryptography to the host.
 $(NAME).wasm: always
-	GOOS=wasip1 GOARCH=wasm $(GO) build -o $@ .
+	overlay=$$($(GO) run tercet/overlay) && GOOS=wasip1 GOARCH=wasm $(GO) build -overlay "$$overlay" -o $@ .
 
 include sdk/guest.mk

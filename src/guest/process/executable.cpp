@@ -16,18 +16,24 @@ std::vector<wasm::ValueType> types_of(std::string_view letters) {
   return types;
 }
 
-std::span<const HostFunction> functions_of(std::string_view module) {
-  if (module == "tercet") return tercet_functions();
-  if (module == "wasi_snapshot_preview1") return wasi_functions();
-  return {};
+const HostFunction* find_host_function(const wasm::Import& import) {
+  const std::pair<std::string_view, std::span<const HostFunction>> tables[] = {
+      {"tercet", tercet_functions()},
+      {"tercet", crypto_functions()},
+      {"wasi_snapshot_preview1", wasi_functions()},
+  };
+  for (const auto& [module, functions] : tables) {
+    const auto found = std::ranges::find(functions, import.name, &HostFunction::name);
+    if (module == import.module && found != functions.end()) return &*found;
+  }
+  return nullptr;
 }
 
 Result<const HostFunction*> bind(const wasm::Module& module, const wasm::Import& import) {
   // The name is the tenant's, and is bound for an operator's terminal.
   const std::string name = absl::CHexEscape((import.module + "." + import.name).substr(0, 200));
-  const auto functions = functions_of(import.module);
-  const auto found = std::ranges::find(functions, import.name, &HostFunction::name);
-  if (import.kind != wasm::ExternalKind::kFunction || found == functions.end()) {
+  const HostFunction* const found = find_host_function(import);
+  if (import.kind != wasm::ExternalKind::kFunction || !found) {
     return fail(
         "the module imports {}, which Tercet does not have: a guest may import only the functions "
         "of sdk/tercet.h and of WASI preview 1",
@@ -38,7 +44,7 @@ Result<const HostFunction*> bind(const wasm::Module& module, const wasm::Import&
     return fail("the module imports {} as {}, but it is {}", name,
                 to_string(module.signature(import.index)), to_string(wanted));
   }
-  return &*found;
+  return found;
 }
 
 }  // namespace

@@ -29,6 +29,9 @@ std::span<const HostFunction> tercet_functions();
 // What `wait` returns for this event: the size of the buffer that `read` needs.
 uint32_t buffer_size_for(const GuestEvent& event);
 
+// Of the same module: see sdk/tercet_crypto.h.
+std::span<const HostFunction> crypto_functions();
+
 // Of the module "wasi_snapshot_preview1": all of it.
 std::span<const HostFunction> wasi_functions();
 

@@ -1,5 +1,5 @@
 // How the simulator's guest gets its events and gives its replies: by Tercet's own calls in
-// direct.c, and as a server with --listen in sockets.c.
+// direct.c and signing.c, and as a server with --listen in sockets.c.
 #pragma once
 
 #include <tercet.h>

@@ -1,0 +1,5 @@
+package sha512
+
+import tercet "crypto/internal/boring/sig"
+
+func block(state *Digest, blocks []byte) { tercet.HashBlocks(tercet.SHA512, &state.h[0], blocks) }

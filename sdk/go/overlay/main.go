@@ -1,0 +1,126 @@
+// Overlay makes Go's standard packages hand their cryptography to the host, with no change to a
+// program's source. It prints the path of a file for the compiler's -overlay flag:
+//
+//	overlay=$(go run tercet/overlay) && GOOS=wasip1 GOARCH=wasm go build -overlay "$overlay"
+//
+// In copies of Go's own files it renames a few functions, such as Verify to stdVerify. The files of
+// _std define the old names. They ask the host, and leave to Go's code whatever the host does not
+// take, such as another curve. So errors and panics stay Go's.
+package main
+
+import (
+	"crypto/sha256"
+	"embed"
+	"encoding/json"
+	"fmt"
+	"go/build"
+	"log"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+//go:embed _std/*.go
+var additions embed.FS
+
+// A patch adds one file of _std to a standard package.
+type patch struct {
+	folder, addition string
+	// Each is a function's declaration from after "func" up to its parameters.
+	renamed []string
+}
+
+var everyRelease = []patch{
+	{"crypto/internal/boring/sig", "host.go", nil},
+	{"crypto/sha1", "sha1.go", []string{"block"}},
+	{"crypto/rsa", "rsa.go", []string{"SignPKCS1v15", "VerifyPKCS1v15", "SignPSS", "VerifyPSS"}},
+	{"crypto/ecdsa", "ecdsa.go", []string{"Sign", "SignASN1", "Verify", "VerifyASN1"}},
+	{"crypto/ed25519", "ed25519.go", []string{"NewKeyFromSeed", "Sign", "(priv PrivateKey) Sign", "Verify"}},
+}
+
+var before124 = []patch{
+	{"crypto/sha256", "sha256.go", []string{"block"}},
+	{"crypto/sha512", "sha512.go", []string{"block"}},
+	{"crypto/aes", "aes.go", []string{"NewCipher"}},
+}
+
+const fips140 = "crypto/internal/fips140"
+
+var since124 = []patch{
+	{fips140 + "/sha256", "fips140_sha256.go", []string{"block"}},
+	{fips140 + "/sha512", "fips140_sha512.go", []string{"block"}},
+	{fips140 + "/aes", "fips140_aes.go", nil},
+	{fips140 + "/aes/gcm", "fips140_gcm.go", []string{"seal", "open"}},
+}
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func inLibrary(folder string) string { return filepath.Join(build.Default.GOROOT, "src", folder) }
+
+// apply puts the new text of each file that changes into texts, by its path.
+func (one patch) apply(texts map[string]string) {
+	folder := inLibrary(one.folder)
+	texts[filepath.Join(folder, "tercet_wasip1.go")] = string(must(additions.ReadFile("_std/" + one.addition)))
+	for _, declaration := range one.renamed {
+		if !rename(folder, declaration, texts) {
+			log.Fatalf("%s has no func %s in this release of Go: use an earlier one, or build without -overlay",
+				one.folder, declaration)
+		}
+	}
+}
+
+func rename(folder, declaration string, texts map[string]string) (found bool) {
+	target := build.Default
+	target.GOOS, target.GOARCH, target.CgoEnabled = "wasip1", "wasm", false
+	name := strings.LastIndex(declaration, " ") + 1
+	for _, file := range must(target.ImportDir(folder, 0)).GoFiles {
+		path := filepath.Join(folder, file)
+		text, isChanged := texts[path]
+		if !isChanged {
+			text = string(must(os.ReadFile(path)))
+		}
+		if before, after, found := strings.Cut(text, "\nfunc "+declaration+"("); found {
+			texts[path] = before + "\nfunc " + declaration[:name] + "std" + declaration[name:] + "(" + after
+			return true
+		}
+	}
+	return false
+}
+
+// store names a file by its content and writes it whole, so builds can run side by side.
+func store(content []byte) string {
+	folder := filepath.Join(must(os.UserCacheDir()), "tercet", "go-overlay")
+	check(os.MkdirAll(folder, 0o755))
+	path := filepath.Join(folder, fmt.Sprintf("%x", sha256.Sum256(content)))
+	draft := must(os.CreateTemp(folder, "draft"))
+	must(draft.Write(content))
+	check(draft.Close())
+	check(os.Rename(draft.Name(), path))
+	return path
+}
+
+func main() {
+	log.SetFlags(0)
+	log.SetPrefix("tercet/overlay: ")
+	patches := before124
+	if _, err := os.Stat(inLibrary(fips140)); err == nil {
+		patches = since124
+	}
+	texts, copies := map[string]string{}, map[string]string{}
+	for _, one := range append(patches, everyRelease...) {
+		one.apply(texts)
+	}
+	for path, text := range texts {
+		copies[path] = store([]byte(text))
+	}
+	fmt.Println(store(must(json.Marshal(map[string]any{"Replace": copies}))))
+}

@@ -1,0 +1,1 @@
+tercet_library(absl::strings OpenSSL::Crypto PkgConfig::sodium tercet::common::base)
