@@ -6,7 +6,7 @@ TESTS := $(ROOT)/tests/languages
 GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock jobs-go sdk-go stock-go
 GUESTS += checkout-rust ledger-rust sdk-rust stock-rust
 GUESTS += ledger-sqlite
-GUESTS += crypto-c crypto-go crypto-js crypto-rust
+GUESTS += crypto-c crypto-go crypto-js crypto-rust tokens-go tokens-js
 GUESTS += ledger-hono javascript conformance
 
 .PHONY: all always
@@ -21,6 +21,8 @@ GO := GOTOOLCHAIN=local /usr/lib/go-1.23/bin/go
 GO_OVERLAY = $$($(GO) run -buildvcs=false tercet/overlay)
 GO_BUILD = overlay=$(GO_OVERLAY) && GOOS=wasip1 GOARCH=wasm $(GO) build -buildvcs=false -overlay "$$overlay"
 $(OUT)/stock-go.wasm: GO_OVERLAY =
+$(OUT)/tokens-go.wasm: always | $(OUT)
+	cd $(ROOT)/benchmarks/crypto/go && $(GO_BUILD) -o $@ .
 $(OUT)/crypto-go.wasm: always | $(OUT)
 	cd $(TESTS)/crypto/go && $(GO_BUILD) -o $@ .
 $(OUT)/%-go.wasm: always | $(OUT)
@@ -76,6 +78,8 @@ $(OUT)/javascript.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(TESTS)/javascript/guest.js $@
 $(OUT)/conformance.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/conformance/guest.js $@
+$(OUT)/tokens-js.wasm: $(OUT)/ledger-hono.wasm
+	$(JS_BUILD) $(ROOT)/benchmarks/crypto/acquirer.mjs $@
 $(OUT)/crypto-js.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(TESTS)/crypto/guest.js $@
 

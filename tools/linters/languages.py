@@ -12,7 +12,7 @@ EXEMPT = set(re.sub("#.*", "", (HERE / "exempt.txt").read_text()).split())
 GO = pathlib.Path("/usr/lib/go-1.23/bin")
 NPM = HERE / "node_modules/.bin"
 # Tests paste these into a template. They do not compile alone, so only their layout is checked.
-FRAGMENTS = "tests/tenant/additions/"
+FRAGMENTS = ("tests/tenant/additions/", "sdk/go/overlay/_std/")
 
 Key = TypeVar("Key", bound=Hashable)
 

@@ -45,7 +45,7 @@ async function signatures(alg, keys) {
     subtle.importKey("spki", bytes(sample.spki).subarray(1), algorithm, true, ["verify"]),
     subtle.importKey("spki", bytes(keys[alg === "ES256" ? "RS256" : "ES256"].spki), algorithm, true, ["verify"]),
     subtle.importKey("pkcs8", bytes(sample.pkcs8), algorithm, true, []),
-    imported({}, ["encrypt"]), imported({}, ["fly"]), imported({ kty: "oct" }), imported({ use: "enc" }), imported({ ext: false }),
+    imported({ key_ops: undefined }, ["sign"]), imported({}, ["fly"]), imported({ kty: "oct" }), imported({ use: "enc" }), imported({ ext: false }),
     imported({ key_ops: ["sign"] }),
     ...(alg[0] === "E" ? [subtle.generateKey(algorithm, false, ["sign", "verify"]), subtle.generateKey(algorithm, false, ["verify"])] : []),
   ])];

@@ -166,10 +166,10 @@ func main() {
 		return
 	}
 	http.HandleFunc("/{part}", func(w http.ResponseWriter, r *http.Request) { parts[r.PathValue("part")](w) })
-	http.HandleFunc("/get", func(w http.ResponseWriter, r *http.Request) {
+	http.HandleFunc("/call", func(w http.ResponseWriter, r *http.Request) {
 		clone := &http.Client{Transport: http.DefaultTransport.(*http.Transport).Clone()}
 		for _, client := range []*http.Client{http.DefaultClient, {Timeout: time.Minute}, clone} {
-			if response, err := client.Get(r.URL.RawQuery); err == nil {
+			if response, err := client.Post(r.URL.RawQuery, "text/plain", bytes.NewReader(some(5))); err == nil {
 				fmt.Fprintln(w, response.StatusCode)
 			} else {
 				fmt.Fprintln(w, err)
