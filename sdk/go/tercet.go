@@ -29,9 +29,8 @@ func Serve(handler http.Handler) error {
 // Outside Tercet it listens on the port in the variable PORT, or else on 8080.
 func Listen() (net.Listener, error) { return listen() }
 
-// Transport sends requests to the origins that were allowed at deploy:
-//
-//	client := &http.Client{Transport: tercet.Transport, Timeout: 2 * time.Second}
+// Transport sends requests to the origins that were allowed at deploy. In a guest,
+// http.DefaultTransport hands every request to it.
 //
 // Other requests are served while one waits for its response. A request has 30 seconds unless its
 // context has a deadline, and a minute at most. Bodies are limited to 1 MiB.

@@ -58,6 +58,8 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
       retention(world, narration, fleet, census),
       spec_(setup.spec) {
   spec_.listen = guests_listen;
+  // At 2, one signature would take the guest a tenth of a second of its own time.
+  if (guests_use_crypto) spec_.mips = std::max(spec_.mips, 200U);
   if (guests_are_large || setup.large_guests) {
     spec_.program_size = std::max(spec_.program_size, controller::kSmallestProgramWithStandby);
   }
