@@ -22,8 +22,9 @@ constexpr Duration kTimeToRecover = 20s;
 
 const Bytes& tally_module() {
   static const Bytes module =
-      read_file(Simulation::guests_listen ? TERCET_TALLY_FOLDER "/listening_tally.wasm"
-                                          : TERCET_TALLY_FOLDER "/tally.wasm")
+      read_file(Simulation::guests_listen       ? TERCET_TALLY_FOLDER "/listening_tally.wasm"
+                : Simulation::guests_use_crypto ? TERCET_TALLY_FOLDER "/signing_tally.wasm"
+                                                : TERCET_TALLY_FOLDER "/tally.wasm")
           .value();
   return module;
 }
@@ -57,6 +58,8 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
       retention(world, narration, fleet, census),
       spec_(setup.spec) {
   spec_.listen = guests_listen;
+  // At 2, one signature would take the guest a tenth of a second of its own time.
+  if (guests_use_crypto) spec_.mips = std::max(spec_.mips, 200U);
   if (guests_are_large || setup.large_guests) {
     spec_.program_size = std::max(spec_.program_size, controller::kSmallestProgramWithStandby);
   }
