@@ -68,12 +68,14 @@ for-asan for-tsan: for-%:
 	$(MAKE) test-programs PRESET=$* WITH=
 
 # Rolling upgrades then start from a real build of the last release, and not from a stand-in.
+# Migrations start from one of format 2.
 for-last-release:
 	@tools/install-packages packages.txt <(echo git)
 	tests/last_release/build build-last-release
+	tests/last_release/build build-format2-release 9f02c04a8adfca698d11426bd663f24888c2b3e3
 
 last-release:
-	$(MAKE) test WITH=$@ TEST_FLAGS=--only=rolling_upgrade
+	$(MAKE) test WITH=$@ TEST_FLAGS="--only='rolling_upgrade|cluster.migration'"
 
 for-fuzz:
 	$(MAKE) configure-tests PRESET=fuzz WITH=

@@ -52,8 +52,9 @@ def wait_until(what, condition, patience=PATIENCE):
     return value
 
 
-def tercet(*arguments, check=True, nodes_build=NODES_BUILD, **options):
-    program = nodes_build / "tercet" if arguments[:1] in (("up",), ("down",)) else TERCET
+def tercet(*arguments, check=True, nodes_build=NODES_BUILD, program=TERCET, **options):
+    if arguments[:1] in (("up",), ("down",)):
+        program = nodes_build / "tercet"
     command = [str(word) for word in (program, *arguments)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=600, **options)
     if check and done.returncode != 0:
