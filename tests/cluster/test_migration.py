@@ -6,14 +6,15 @@ import shutil
 import signal
 import unittest
 
-from harness import ClusterTest, Outside, fresh_key, request, tercet, wait_until, wasm
+from harness import Outside, fresh_key, request, tercet, wait_until, wasm
+from test_rebuild import RebuildTest
 from test_rolling_upgrade import LAST_RELEASE, NEWEST_FORMAT, TRANSFER
 
 FORMAT2_RELEASE = pathlib.Path(os.environ.get("TERCET_FORMAT2_RELEASE", ""))
 
 
 @unittest.skipUnless("TERCET_FORMAT2_RELEASE" in os.environ, "needs real builds: make last-release")
-class FromFormat2(ClusterTest):
+class FromFormat2(RebuildTest):
     def setUp(self):
         self.start(nodes_build=FORMAT2_RELEASE, hosts=6)
         self.backup = self.cluster.folder / "shop.backup"
@@ -79,7 +80,7 @@ class FromFormat2(ClusterTest):
         cluster.run("restore", "shop", self.backup)
         self.assertIsWhole("shop")
         cluster.run("restore", "caller", caller)
-        self.assertProblem(request("POST", f"{cluster.nodes['g1']['url']}/g/caller", headers=fresh_key()), 503)
+        self.assertProblem(request("POST", f"{cluster.nodes['g1']['url']}/g/caller", headers=fresh_key()), 423)
         cluster.run("calls", "caller", "--release")
         self.assertEqual(cluster.insist("caller", "POST", "", headers=self.ours).body, first.body)
 
@@ -108,10 +109,10 @@ class FromFormat2(ClusterTest):
         cluster.up(nodes_build=LAST_RELEASE)
         self.finish_the_documented_step()
         cluster.kill("c1", "g1", *cluster.ids("h"), *cluster.ids("e"))
-        shutil.rmtree(cluster.folder / "etcd")
+        self.lose_etcd()
         shutil.rmtree(cluster.data_dir("h1"))
-        cluster.up(rebuild=True)
-        cluster.run("rebuild", "--lost=h1")
+        self.rebuild("--lost=h1")
+        cluster.up()
         self.await_format(NEWEST_FORMAT)
         self.assertIsWhole("shop")
 

@@ -5,8 +5,7 @@ import os
 import pathlib
 import signal
 
-from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until, wasm
-from links import Etcd
+from harness import BUILD, ClusterTest, Outside, fresh_key, wait_until, wasm
 from marks import quiet
 
 # A real build of an earlier commit may be given instead.
