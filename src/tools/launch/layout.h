@@ -58,7 +58,7 @@ struct Size {
   std::vector<std::string> dedicated_to;  // Beside `gateways`, each of these tenants has one.
   std::optional<uint32_t> archivers;      // None, one, or sets of three. Empty for what 0 is above.
 };
-inline const Size kDefaultSize = {.hosts = 9, .gateways = 1, .controllers = 1, .archivers = 0};
+inline const Size kDefaultSize = {.hosts = 9, .gateways = 1, .controllers = 1, .archivers = 1};
 
 struct Place {
   std::string role;  // "etcd", "controller", "gateway", "host" or "archiver".
