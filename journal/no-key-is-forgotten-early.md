@@ -13,7 +13,9 @@ Both kinds shared one queue, and UUIDv7s must work at any rate. Only the last of
 | Move ordinary keys to the back when their turn comes | With 99% of them, each UUIDv7 moves a hundred. |
 | **No UUIDv7 enters while it holds an ordinary key** | Chosen. Only guests with both kinds get the shorter window, which fails by refusing. It needs no new state. |
 
-Runs that format 3 filled with both kinds look like runs of UUIDv7s, and are dropped as that format would have dropped them. To keep them would refuse every ordinary key of a busy guest for a day after the upgrade.
+Runs that format 3 filled with both kinds look like runs of UUIDv7s. At first they were dropped as such, since to keep them would refuse every ordinary key of a busy guest for a day after the upgrade. That was wrong: it carried a repeat out again to spare a refusal.
+The state and the backup now record which runs are known to hold only UUIDv7s, and all others are kept. A million of their keys take none of the guest's room, so a history that format 3 filled leaves room for 1,300,000 ordinary keys on the first day.
+Exempting all of them would have doubled the history's memory beyond what placement counts.
 
 ## A 202 must not hide the refusal
 

@@ -68,6 +68,7 @@ def frozen_member(victim, faults):
 
 def _swap_etcd(faults, keep_as, put_back):
     faults.kill(*ETCD)
+    faults.lose_calls_of(faults.cluster.gateways)  # They start again when etcd goes back.
     data = faults.cluster.folder / "etcd"
     data.rename(data.with_name(keep_as))
     data.with_name(put_back).rename(data)

@@ -245,14 +245,15 @@ def a_restart_fails_a_call(record):
     _plain(record.guests["till"])[0].reply.status = 502
 
 
-def _unknown_outcome(record, amount, copies, new_epochs):
+def _unknown_outcome(record, amount, copies, new_epochs, claim="gateway_lost", hung_up=False):
     request = _plain(record.guests["till"])[0]
     request.body = json.dumps({"card": -1, "amount": amount})
     request.reply.body = '{"outcome":"issuer_failed","issuer_status":0}'
     request.reply.status = 502
-    call = {"time": request.made, "card": -1, "key": "forged", "hung_up": False}
+    call = {"time": request.made, "card": -1, "key": "forged", "hung_up": hung_up}
     record.events["call"] += [call] * copies
     record.events["window"] = []
+    _window(record, claim, request)
     status = next(each for each in record.events["status"] if each["guests"])
     view = next(each for each in status["guests"] if each["name"] == "till")
     record.events["status"] = [
@@ -263,6 +264,27 @@ def _unknown_outcome(record, amount, copies, new_epochs):
 @forges("no-invented-failure")
 def a_refusal_is_doubted_with_no_failover(record):
     _unknown_outcome(record, amount=1, copies=1, new_epochs=0)
+
+
+@forges("no-invented-failure")
+def a_refusal_is_doubted_after_a_planned_move(record):
+    _unknown_outcome(record, amount=1, copies=1, new_epochs=1, claim="moved")
+
+
+@forges("no-invented-failure")
+def a_refusal_that_nobody_read_is_not_asked_for_again(record):
+    _unknown_outcome(record, amount=1, copies=1, new_epochs=1, hung_up=True)
+
+
+@forges("no-invented-failure")
+def two_replays_are_doubted_beside_one_frozen_gateway(record):
+    _unknown_outcome(record, amount=1, copies=3, new_epochs=1, claim="gateway_held_up")
+
+
+@forges("no-invented-failure")
+def a_pause_leaves_a_guest_more_charges_than_calls(record):
+    reply = _plain(record.guests["till"])[0].reply
+    reply.status, reply.body = 502, '{"error":"cannot_call_issuer"}'
 
 
 @forges("no-invented-failure")

@@ -99,10 +99,16 @@ class Faults:
                 if len(set(hosts) & set(seats(self.guests[name]))) == count]
 
     def kill(self, *nodes):
+        self.lose_calls_of(nodes)
         self._end(nodes, signal.SIGKILL)
 
     def terminate(self, *nodes):
         self._end(nodes, signal.SIGTERM)
+
+    def lose_calls_of(self, nodes):
+        """The gateways among them will not tell what became of the calls that they sent."""
+        if set(nodes) & set(self.cluster.gateways):
+            self._held_up.enter_context(self.claim("gateway_lost", []))
 
     def doom(self, *nodes):
         """They have been given cause to exit by themselves."""

@@ -264,6 +264,7 @@ def etcd_lost(how, faults):
         faults.kill(lost[1])
         faults.spoil_disk(lost[1], "wiped")
     faults.doom(*HOSTS)  # They exit at an etcd that is not their own.
+    faults.lose_calls_of(faults.cluster.gateways)
     with faults.claim("unlisted"):
         with faults.claim("declared_lost", []) as window:
             window["seats"] = len(lost) // 2

@@ -23,9 +23,9 @@ uint32_t longest_run(uint32_t limit) { return limit / kRunsPerLimit + 1; }
 size_t most_keys(uint32_t limit) { return size_t{limit} + longest_run(limit); }
 
 // Requests that are open or kept have been admitted and are not counted yet, hence a second
-// reserve.
+// reserve. The third is for format 3's keys of unknown kind.
 size_t most_with_reserves(uint32_t limit, uint32_t replies_limit) {
-  return most_keys(limit) + replies_limit + 2 * KeyHistory::kReserve;
+  return most_keys(limit) + replies_limit + 3 * KeyHistory::kReserve;
 }
 
 }  // namespace
@@ -40,6 +40,7 @@ size_t KeyHistory::memory_for(const GuestSpec& spec) {
 KeyHistory::KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory, State state)
     : limit_(spec.key_history),
       replies_limit_(spec.key_limit),
+      uuid_runs_(state.uuid_runs.value),
       lifetime_(spec.key_lifetime),
       fingerprints_(memory, std::move(state.fingerprints)),
       runs_(std::move(state.runs)),
@@ -57,13 +58,11 @@ void KeyHistory::set_format(Format format) {
 
 // The count must follow from the runs alone, or a replica from a snapshot would differ.
 void KeyHistory::recount() {
-  ordinary_keys_ = 0;
-  for (const Run& run : runs_) count_in(run, run.count);
-}
-
-// Of keys that join the queue's end, in that run.
-void KeyHistory::count_in(const Run& run, size_t count) {
-  if (ordinary_keys_ > 0 || run.stamps.newest() == kNoStamp) ordinary_keys_ += count;
+  protected_keys_ = mixed_keys_ = 0;
+  for (size_t run = uuid_runs_; run < runs_.size(); ++run) {
+    protected_keys_ += runs_[run].count;
+    if (runs_[run].stamps.newest() != kNoStamp) mixed_keys_ += runs_[run].count;
+  }
 }
 
 void KeyHistory::set_limits(const GuestSpec& spec, StampSpans& forgotten) {
@@ -78,12 +77,13 @@ void KeyHistory::set_limits(const GuestSpec& spec, StampSpans& forgotten) {
 
 void KeyHistory::add(const Key& key, Duration answered, StampSpans& forgotten) {
   const bool is_ordinary = key.stamp == kNoStamp;
-  if (keeps_ordinary_keys_ && !is_ordinary && ordinary_keys_ > 0) return forgotten.add(key.stamp);
+  if (keeps_ordinary_keys_ && !is_ordinary && protected_keys_ > 0) return forgotten.add(key.stamp);
   make_room(1, forgotten);
-  const bool is_first_ordinary = keeps_ordinary_keys_ && is_ordinary && ordinary_keys_ == 0;
+  const bool is_first_ordinary = keeps_ordinary_keys_ && is_ordinary && !runs_.empty() &&
+                                 runs_.back().stamps.newest() != kNoStamp;
   // Beyond the limit the runs grow too, so that they stay few.
   const uint32_t longest =
-      longest_run(keeps_ordinary_keys_ ? std::max<size_t>(limit_, ordinary_keys_) : limit_);
+      longest_run(keeps_ordinary_keys_ ? std::max<size_t>(limit_, protected_keys_) : limit_);
   if (runs_.empty() || is_first_ordinary || runs_.back().count >= longest ||
       answered - runs_.back().first_answered > lifetime_ / kRunsPerLimit) {
     runs_.push_back({.first_answered = answered, .last_answered = answered});
@@ -94,7 +94,11 @@ void KeyHistory::add(const Key& key, Duration answered, StampSpans& forgotten) {
   // Every snapshot lists the runs, so each should have one span as a rule.
   if (key.stamp != kNoStamp) run.stamps.add(key.stamp, /*adjacent=*/1min);
   newest_stamp_ = std::max(newest_stamp_, key.stamp);
-  count_in(run, 1);
+  if (keeps_ordinary_keys_ && !is_ordinary) {
+    uuid_runs_ = runs_.size();
+  } else {
+    ++protected_keys_;
+  }
 
   const Fingerprint fingerprint = fingerprint_of(key);
   fingerprints_.append(fingerprint.data(), fingerprint.size());
@@ -102,30 +106,31 @@ void KeyHistory::add(const Key& key, Duration answered, StampSpans& forgotten) {
   prepare_full_index();
 }
 
-void KeyHistory::import_run(const Run& run, ByteView fingerprints, StampSpans& forgotten) {
+void KeyHistory::import_run(const Run& run, ByteView fingerprints, bool only_uuids,
+                            StampSpans& forgotten) {
   TERCET_CHECK(run.count > 0 && fingerprints.size() == run.count * kFingerprintSize);
   Run imported = run;
-  imported.count =
-      std::min<size_t>(run.count, keeps_ordinary_keys_ && run.stamps.newest() == kNoStamp
-                                      ? most_with_reserves(limit_, replies_limit_)
-                                      : most_keys(limit_));
+  imported.count = std::min<size_t>(run.count, keeps_ordinary_keys_ && !only_uuids
+                                                   ? most_with_reserves(limit_, replies_limit_)
+                                                   : most_keys(limit_));
   if (imported.count < run.count) forgotten.add_all(run.stamps);
   make_room(imported.count, forgotten);
   fingerprints.remove_prefix((run.count - imported.count) * kFingerprintSize);
   fingerprints_.append(fingerprints.data(), fingerprints.size());
   newest_stamp_ = std::max(newest_stamp_, run.stamps.newest());
-  count_in(imported, imported.count);
   runs_.push_back(std::move(imported));
+  if (keeps_ordinary_keys_ && only_uuids && protected_keys_ == 0) uuid_runs_ = runs_.size();
+  recount();
   drop_index();
 }
 
-void KeyHistory::for_each(const std::function<void(const Run&, Bytes)>& visit) const {
+void KeyHistory::for_each(const std::function<void(const Run&, Bytes, bool)>& visit) const {
   uint64_t position = fingerprints_.begin();
   for (const Run& run : runs_) {
     Bytes fingerprints(run.count * kFingerprintSize, '\0');
     fingerprints_.read(position, fingerprints.data(), fingerprints.size());
     position += fingerprints.size();
-    visit(run, std::move(fingerprints));
+    visit(run, std::move(fingerprints), &run < runs_.data() + uuid_runs_);
   }
 }
 
@@ -175,8 +180,7 @@ const KeyHistory::Run& KeyHistory::run_of(uint64_t number) const {
 // A run that was made under a higher limit is too long to go all at once.
 void KeyHistory::make_room(size_t count, StampSpans& forgotten) {
   while (window().size() + count > most_keys(limit_)) {
-    const bool is_oldest_ordinary = ordinary_keys_ == window().size();
-    if (keeps_ordinary_keys_ && is_oldest_ordinary &&
+    if (keeps_ordinary_keys_ && uuid_runs_ == 0 &&
         window().size() + count <= most_with_reserves(limit_, replies_limit_))
       return;
     const size_t excess = window().size() + count - limit_;
@@ -189,7 +193,10 @@ void KeyHistory::drop_oldest(uint32_t count, StampSpans& forgotten) {
   forgotten.add_all(run.stamps);
   fingerprints_.drop(count * kFingerprintSize);
   run.count -= count;
-  if (run.count == 0) runs_.erase(runs_.begin());
+  if (run.count == 0) {
+    runs_.erase(runs_.begin());
+    if (uuid_runs_ > 0) --uuid_runs_;
+  }
   recount();
   if (runs_.empty()) drop_index();
 }

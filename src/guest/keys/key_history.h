@@ -12,6 +12,9 @@
 // From format 4 on, only UUIDv7s are dropped to make room, since their stamps still refuse their
 // repeats. They must then be at the queue's front. So while it holds any ordinary key (see
 // key_table.h), a UUIDv7 does not enter it, and leaves only its stamp at once.
+//
+// Format 3 put both kinds into one run, and did not record which key was which. So its runs are
+// kept for their whole lifetime, as ordinary keys are.
 #pragma once
 
 #include <array>
@@ -45,8 +48,9 @@ class KeyHistory {
     ByteQueue::State fingerprints;
     std::vector<Run> runs;  // Oldest first.
     Stamp newest_stamp = kNoStamp;
+    Since<Format::kFourth, uint32_t> uuid_runs;  // So many of the oldest hold only UUIDv7s.
 
-    TERCET_FIELDS(fingerprints, runs, newest_stamp)
+    TERCET_FIELDS(fingerprints, runs, newest_stamp, uuid_runs)
   };
 
   enum class Finding : uint8_t { kUnknown, kExpired, kKnown };
@@ -56,19 +60,20 @@ class KeyHistory {
 
   // `memory` must outlive it, and hold the pages that go with `state`.
   KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory, State state);
-  State state() const { return {fingerprints_.state(), runs_, newest_stamp_}; }
+  State state() const { return {fingerprints_.state(), runs_, newest_stamp_, {uuid_runs_}}; }
 
   void set_format(Format format);
   bool keeps_ordinary_keys() const { return keeps_ordinary_keys_; }
-  // With the UUIDv7s that format 3 has left behind them.
-  size_t ordinary_keys() const { return ordinary_keys_; }
+  // Those that take up the guest's room. Keys of unknown kind have a reserve of their own, so a
+  // guest whose history format 3 filled with UUIDv7s can still take ordinary keys.
+  size_t ordinary_keys() const { return protected_keys_ - std::min(mixed_keys_, kReserve); }
 
   // These four drop the oldest runs as the limits demand, and add their stamps to `forgotten`.
   // Its memory must have the capacity for the new limits.
   void set_limits(const GuestSpec& spec, StampSpans& forgotten);
   void add(const Key& key, Duration answered, StampSpans& forgotten);
   // From a backup. It leaves the index out, so nothing may be searched until the next add().
-  void import_run(const Run& run, ByteView fingerprints, StampSpans& forgotten);
+  void import_run(const Run& run, ByteView fingerprints, bool only_uuids, StampSpans& forgotten);
   // Of one run at most. False if none has expired.
   bool expire(Duration now, StampSpans& forgotten) {
     if (runs_.empty() || !has_expired(runs_.front(), now)) return false;
@@ -79,8 +84,8 @@ class KeyHistory {
   Finding find(const Key& key, Duration now) const {
     return may_hold(key) ? search(key, now) : Finding::kUnknown;
   }
-  // Oldest first, each with its fingerprints.
-  void for_each(const std::function<void(const Run&, Bytes)>& visit) const;
+  // Oldest first, each with its fingerprints, and whether those are known to be only UUIDv7s'.
+  void for_each(const std::function<void(const Run&, Bytes, bool)>& visit) const;
 
   // These ask the processor for the lines that find() and add() will touch.
   void prefetch_for_find(const Key& key) const {
@@ -105,7 +110,6 @@ class KeyHistory {
   bool has_expired(const Run& run, Duration now) const {
     return now - run.last_answered >= lifetime_;
   }
-  void count_in(const Run& run, size_t count);
   void recount();
   size_t full_index_size() const;
   void make_room(size_t count, StampSpans& forgotten);
@@ -122,7 +126,9 @@ class KeyHistory {
   uint32_t limit_;
   uint32_t replies_limit_;  // The key table's. All of its keys may come here too.
   bool keeps_ordinary_keys_ = false;
-  size_t ordinary_keys_ = 0;  // From the first run that has no stamps, to the end.
+  uint32_t uuid_runs_;
+  size_t protected_keys_ = 0;  // In all later runs. None of them is dropped to make room.
+  size_t mixed_keys_ = 0;      // Of those, the ones in runs that have stamps.
   Duration lifetime_;
   ByteQueue fingerprints_;
   std::vector<Run> runs_;

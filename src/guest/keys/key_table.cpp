@@ -219,11 +219,11 @@ void KeyTable::for_each(VirtualTime now, bool consuming,
 }
 
 void KeyTable::for_each_run(VirtualTime now,
-                            const std::function<void(KeyHistory::Run, Bytes)>& visit) const {
-  history_.for_each([&](KeyHistory::Run run, Bytes fingerprints) {
+                            const std::function<void(KeyHistory::Run, Bytes, bool)>& visit) const {
+  history_.for_each([&](KeyHistory::Run run, Bytes fingerprints, bool only_uuids) {
     run.first_answered -= measured_for_judging(now);
     run.last_answered -= measured_for_judging(now);
-    visit(std::move(run), std::move(fingerprints));
+    visit(std::move(run), std::move(fingerprints), only_uuids);
   });
 }
 

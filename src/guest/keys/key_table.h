@@ -127,11 +127,11 @@ class KeyTable {
                 const std::function<void(const Key&, Duration, Bytes)>& visit) const;
   // The history's runs, oldest first, with their times counted from `now`.
   void for_each_run(VirtualTime now,
-                    const std::function<void(KeyHistory::Run, Bytes)>& visit) const;
+                    const std::function<void(KeyHistory::Run, Bytes, bool)>& visit) const;
   // These two take from the guest that this one is restored from. Runs come before any remember(),
   // and the table is then good only for its state().
-  void inherit_run(const KeyHistory::Run& run, ByteView fingerprints) {
-    history_.import_run(run, fingerprints, forgotten_.stamps());
+  void inherit_run(const KeyHistory::Run& run, ByteView fingerprints, bool only_uuids) {
+    history_.import_run(run, fingerprints, only_uuids, forgotten_.stamps());
   }
   const Bytes& inherited_seed() const { return inherited_seed_; }
   // If it was restored as a fork, and so refuses every older key.

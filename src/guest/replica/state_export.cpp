@@ -55,11 +55,19 @@ struct ExportedRun {
   TERCET_FIELDS(run, fingerprints)
 };
 
+// A run that is known to hold no ordinary key.
+struct ExportedUuids {
+  ExportedRun keys;
+
+  TERCET_FIELDS(keys)
+};
+
 // The core comes last, so a state that is cut off has none. Runs and then keys come oldest first.
 // The Format comes first. A backup of format 2 lacks that part, and is read as one of format 3.
-using ExportedPart = std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore,
-                                  ExportedRun, std::vector<RandomStreams::Interrupted>,
-                                  std::vector<Bytes>, TimerWork, Format, ContinuedCalls>;
+using ExportedPart =
+    std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
+                 std::vector<RandomStreams::Interrupted>, std::vector<Bytes>, TimerWork, Format,
+                 ContinuedCalls, ExportedUuids>;
 
 class ExportWriter {
  public:
@@ -98,10 +106,11 @@ class ExportWriter {
   }
 
   void add_keys(const KeyTable& table, VirtualTime now) {
-    table.for_each_run(now, [&](KeyHistory::Run run, Bytes fingerprints) {
+    table.for_each_run(now, [&](KeyHistory::Run run, Bytes fingerprints, bool only_uuids) {
       run.last_answered = std::clamp(run.last_answered, -kMaxAge, 0ns);
       run.first_answered = std::clamp(run.first_answered, -kMaxAge, run.last_answered);
-      add(ExportedRun{std::move(run), std::move(fingerprints)});
+      ExportedRun part{std::move(run), std::move(fingerprints)};
+      only_uuids ? add(ExportedUuids{std::move(part)}) : add(std::move(part));
     });
     std::vector<ExportedKey> keys;
     size_t size = 0;
@@ -225,13 +234,15 @@ class ExportReader {
     return {};
   }
 
-  Result<> add(const ExportedRun& run) {
+  Result<> add(const ExportedUuids& run) { return add(run.keys, /*only_uuids=*/true); }
+
+  Result<> add(const ExportedRun& run, bool only_uuids = false) {
     // Every snapshot lists the runs. A guest has a few hundred, or more for a while after upgrades.
     constexpr size_t kMaxRuns = 4096;
     if (!is_valid(run) || has_keys_ || ++runs_ > kMaxRuns) {
       return fail("its history of keys is malformed");
     }
-    keys_.inherit_run(run.run, run.fingerprints);
+    keys_.inherit_run(run.run, run.fingerprints, only_uuids);
     return {};
   }
 

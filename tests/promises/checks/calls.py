@@ -54,8 +54,14 @@ def _new_epochs(epochs, request):
 def _repeat_came_first(record, guest, request, copies):
     """A new gateway's repeat was the first that the issuer saw, so its answer was no replay."""
     new_epochs, _ = _new_epochs(_epochs(record, guest), request)
-    return copies and new_epochs and (all(call["hung_up"] for call in copies[1:])
-                                      or _gateway_was_held_up(record, request))
+    held_up = _gateway_was_held_up(record, request)
+    # A planned move, and SIGTERM, repeat nothing.
+    if not (copies and new_epochs and (held_up or _overlaps(record, "gateway_lost", request))):
+        return False
+    # Nobody read the answer to a copy whose sender had hung up. Any later answer was a replay, which
+    # only a gateway that had been replaced may have had.
+    replays = sum(not call["hung_up"] for call in copies[1:])
+    return not copies[0]["hung_up"] and replays <= (new_epochs if held_up else 0)
 
 
 def each_call_has_one_result(record):
@@ -72,8 +78,7 @@ def each_call_has_one_result(record):
                 is_unknown = (verdict == 402 and not _retries(guest)
                               and json.loads(request.reply.body).get("issuer_status") == 0
                               and _repeat_came_first(record, guest, request, calls[charge["card"]]))
-                # After a long pause, the guest may be given more charges than it may have calls.
-                if not is_unknown and "cannot_call_issuer" not in request.reply.body:
+                if not is_unknown:
                     yield "no-invented-failure", f"{guest.name}: {request}"
                 continue
             approved += charge["amount"] * (verdict == 200)
@@ -86,10 +91,14 @@ def each_call_has_one_result(record):
             yield "call-result-once", f"clients saw {approved}, the guest {last.reply.body}"
 
 
+def _overlaps(record, claim, request):
+    return any(window["start"] < request.reply.ended and request.made < window["end"]
+               for window in record.windows(claim))
+
+
 def _gateway_was_held_up(record, request):
     """Then it may have been replaced without knowing, and may send its copy late (G2)."""
-    return any(window["start"] < request.reply.ended and request.made < window["end"]
-               for window in record.windows("gateway_held_up"))
+    return _overlaps(record, "gateway_held_up", request)
 
 
 def _restored_at(record, guest):

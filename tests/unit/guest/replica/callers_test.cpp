@@ -300,6 +300,28 @@ TEST_F(KeysOfCallers, AHistoryOfTheThirdFormatIsCountedAlikeByAReplicaFromASnaps
   EXPECT_EQ(hashes[0], hashes[1]);
 }
 
+TEST_F(KeysOfCallers, OrdinaryKeysThatTheThirdFormatMixedWithUuidsLastTheirLifetime) {
+  for (const bool by_backup : {false, true}) {
+    spec.key_limit = 2, spec.key_history = 400, spec.key_lifetime = 1h;
+    start(Format::kThird);
+    for (uint32_t key = 0; key < 200; ++key) {
+      pay(std::to_string(key));
+      pay(uuid_at(driver.now(), key));
+    }
+    by_backup ? restore_from_backup() : driver.replica().raise_format(Format::kFourth);
+    for (uint32_t key = 200; key < 2000; ++key) {
+      if (key == 700) driver.restore();
+      if (key == 1200) restore_from_backup();
+      driver.run_for(500ms);
+      pay(uuid_at(driver.now(), key));
+    }
+    for (int key = 2000; key < 2400; ++key) ASSERT_EQ(pay(std::to_string(key)).status, 200) << key;
+    for (int key = 0; key < 200; ++key) ASSERT_EQ(pay(std::to_string(key)).status, 410) << key;
+    driver.run_for(1h);
+    EXPECT_EQ(pay("0").status, 200);
+  }
+}
+
 TEST_F(KeysOfCallers, TokensAgeAlikeInAReplicaFromASnapshot) {
   std::vector<Digest> hashes;
   for (const bool restores : {false, true}) {
