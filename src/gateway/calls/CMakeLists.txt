@@ -1,1 +1,1 @@
-tercet_library(tercet::common::exchange tercet::common::runtime)
+tercet_library(tercet::common::exchange tercet::common::runtime tercet::common::spec)
