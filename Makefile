@@ -4,7 +4,7 @@ PRESET ?= release
 BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 # The optional suites that `make test` is to run too. Each has a target for-NAME below.
 WITH ?=
-OPTIONAL := asan clients fuzz languages last-release linters tsan
+OPTIONAL := asan clients fuzz languages last-release linters s3 tsan
 
 .PHONY: all demo test test-programs configure-tests language-guests lint lint-tools planted-bugs limits
 .PHONY: every-package sqlite-source rewrite-expected package format check-format clean
@@ -26,7 +26,7 @@ test-programs: configure-tests
 	cmake --build $(BUILD) --target all tests
 
 # One optional suite alone.
-asan tsan clients languages linters: %: for-%
+asan tsan clients languages linters s3: %: for-%
 	$(MAKE) configure-tests all WITH=$@
 	$(if $(filter clients,$@),cmake --build $(BUILD) --target charges_wasm)
 	tools/run-tests $(BUILD) --sanitized $(addprefix build-,$(filter asan tsan,$@)) --only '^$@' $(TEST_FLAGS)
@@ -46,6 +46,10 @@ for-clients:
 	@tools/install-packages tests/clients/packages.txt
 	@command -v npm >/dev/null || tools/install-packages <(echo npm)
 	cd tests/clients && npm ci --ignore-scripts --no-audit --no-fund
+
+# The archive's copy in S3, against SeaweedFS. Debian has no S3 store, so this needs micromamba.
+for-s3:
+	test -x $(BUILD)/seaweedfs/bin/weed || micromamba create --yes --quiet --prefix $(CURDIR)/$(BUILD)/seaweedfs --channel conda-forge seaweedfs=4.18
 
 # Guests in Go, Rust, JavaScript and on SQLite, on real clusters.
 language-guests: all for-languages

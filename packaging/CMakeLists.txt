@@ -30,7 +30,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 # Gateways load it when they start.
-set(CPACK_DEBIAN_PACKAGE_DEPENDS libmimalloc2.0)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libmimalloc2.0, libcurl4")
 # Few machines of a cluster run etcd, and its package starts a server.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, prometheus")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/conffiles

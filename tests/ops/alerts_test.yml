@@ -92,6 +92,18 @@ tests:
           - exp_labels: {guest: shop, severity: critical}
             exp_annotations: {summary: "The archive is 2m 20s behind shop, whose calls wait."}
 
+  - name: the copy in S3 falls behind
+    interval: 1m
+    input_series:
+      - {series: 'tercet_archiver_s3_lag_seconds', values: 0+60x15}
+    alert_rule_test:
+      - {alertname: TercetS3CopyLags, eval_time: 9m}
+      - alertname: TercetS3CopyLags
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "An archiver's copy in S3 is 12m 0s behind."}
+
   - name: a zone stays away
     interval: 1m
     input_series:

@@ -63,7 +63,9 @@ void Archiver::on_message(Connections::iterator connection, const SharedBytes& m
   connection->patience->set(context_.loop.now() + kSilentAskerLimit);
   if (connection->upload) return connection->upload->on_acknowledgement();
   const auto hello = decode<ArchiverHello>(message);
-  const bool stays = !std::exchange(connection->has_asked, true) && hello && hello->to == id_ &&
+  const bool is_first = !std::exchange(connection->has_asked, true);
+  const bool stays = hello && hello->to == id_ &&
+                     (is_first || std::holds_alternative<AskHealth>(hello->purpose)) &&
                      greet(connection, *hello);
   if (!stays) connections_.erase(connection);
 }
@@ -115,11 +117,10 @@ void Archiver::answer(Connection& connection, Bytes encoded) {
       [&connection, encoded = std::move(encoded)] { connection.link->send(encoded); }));
 }
 
-// A host gets only the state that one of its own replicas is to start from.
+// A host gets only the module and the state that one of its own replicas is to start from.
 bool Archiver::send_blob(Connections::iterator connection, const ReadBlob& asked) {
   const auto may_read = [&](const NodeIdentity& peer) {
-    return peer.role == Role::kController ||
-           (peer.role == Role::kHost && site_->starts_from(HostId{peer.id}, asked.hash));
+    return peer.role == Role::kHost && site_->starts_from(HostId{peer.id}, asked.hash);
   };
   const StoredBlob* blob = store_->catalog().find_blob(asked.hash);
   if (!blob || !connection->link->peer_may_be(may_read)) return false;
@@ -144,7 +145,10 @@ SuccessionSummary Archiver::summarize(const Succession& succession) const {
   if (succession.runs.empty()) return summary;
   summary.tenant = succession.runs.back().spec.tenant;
   summary.born = succession.runs.back().spec.born;
-  if (const auto range = store_->catalog().best_range(succession)) summary.replayable = range->end;
+  if (const auto range = store_->catalog().best_range(succession)) {
+    summary.replayable = range->end;
+    summary.is_copy = range->run->is_copy;
+  }
   return summary;
 }
 

@@ -1,11 +1,12 @@
 #include "archiver/core/blob_keeper.h"
 
+#include "cluster/membership/module_download.h"
 #include "common/runtime/offload.h"
 
 namespace tercet::archive {
 namespace {
 
-constexpr size_t kBlobPiece = 512 << 10;
+constexpr size_t kBlobPiece = cluster::kChunkSize;
 constexpr size_t kBlobPiecesInFlight = 8;
 
 }  // namespace

@@ -32,6 +32,8 @@ void FeedServer::close(const GatewayFeeds& gateway) {
 }
 
 bool FeedServer::on_frame(GatewayFeeds& gateway, const SharedBytes& frame) {
+  // The gateway keeps what has not been confirmed, and comes back.
+  if (parts_.store.is_overloaded()) return false;
   if (frame.empty()) gateway.link->send({});
   for (Decoder decoder(frame); !decoder.at_end();) {
     auto addressed = decoder.take<ForGuest<FromGateway>>();

@@ -1,7 +1,6 @@
 #include "archiver/core/log_follower.h"
 
 #include "common/base/codec.h"
-#include "protocol/core/authenticator.h"
 
 namespace tercet::archive {
 
@@ -16,7 +15,8 @@ LogFollower::LogFollower(const Dependencies& parts, Epoch epoch, OpenFeed open, 
 const LogRun* LogFollower::run() const {
   const Succession* succession = parts_.store.catalog().find(succession_of(spec_));
   if (!succession || succession->runs.empty()) return nullptr;
-  return succession->runs.back().spec.id == spec_.id ? &succession->runs.back() : nullptr;
+  const LogRun& last = succession->runs.back();
+  return last.spec.id == spec_.id && !last.is_copy ? &last : nullptr;
 }
 
 void LogFollower::revise(GuestSpec spec) {
@@ -40,21 +40,11 @@ void LogFollower::want_modules() {
 }
 
 bool LogFollower::append(SavedEntries saved) {
-  const auto is_break = [](const protocol::Entry& one, const protocol::Entry& next) {
-    return next.index != one.index + 1 || next.previous != one.mac;
-  };
-  const std::vector<protocol::Entry>& entries = saved.entries;
-  if (entries.empty() || entries.front().index == 0 ||
-      std::ranges::adjacent_find(entries, is_break) != entries.end() ||
-      std::ranges::any_of(entries, protocol::is_damaged)) {
-    return false;
-  }
-
-  const protocol::Entry& first = entries.front();
-  if (!run() || first.index != run()->last + 1 || first.previous != run()->last_mac) {
+  if (saved.first == 0 || saved.last < saved.first) return false;
+  if (!run() || saved.first != run()->last + 1 || saved.previous != run()->last_mac) {
     const Succession* known = parts_.store.catalog().find(succession_of(spec_));
     const uint64_t number = known && !known->runs.empty() ? known->runs.back().number + 1 : 1;
-    parts_.store.record(BeginRun{number, spec_, first.index, saved_at_open_});
+    parts_.store.record(BeginRun{number, spec_, saved.first, saved_at_open_});
   }
   const size_t upgrades = run()->upgrades.size();
   parts_.store.record(AppendEntries{succession_of(spec_), std::move(saved)});

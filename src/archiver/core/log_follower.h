@@ -11,7 +11,7 @@ namespace tercet::archive {
 // When a run gets a new snapshot. Fetching one costs about as much CPU as following a log of its
 // size, and a restore must replay all the log since.
 struct SnapshotPolicy {
-  uint64_t least_log = 32 << 20;
+  uint64_t least_log = 128 << 20;
   uint64_t log_per_snapshot_byte = 4;
   Duration longest_replay = 10min;  // Of the guest's time.
 };
@@ -32,7 +32,7 @@ class LogFollower {
   Epoch epoch() const { return epoch_; }
 
   void revise(GuestSpec spec);
-  // False if the entries are damaged, or do not follow each other.
+  // False if the message is malformed.
   [[nodiscard]] bool append(SavedEntries saved);
 
   // It may be sent once all that has been recorded so far is durable.

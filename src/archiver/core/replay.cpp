@@ -37,7 +37,7 @@ class Replayer {
       modules_[Bytes(content)] = input.take<ByteView>();
       return {};
     }
-    if (part == InputPart::kEntries) return play(content);
+    if (part == InputPart::kEntries) return play_record(content);
     const auto delta = decode<Delta>(content);
     return delta ? restorer_.apply(*delta) : fail("its snapshot is malformed");
   }
@@ -55,7 +55,7 @@ class Replayer {
     replica_->raise_format(format_rules::has_archive.first);
     std::optional<Bytes> state = replica_->export_state(
         /*consuming=*/true, order_.until ? VirtualTime::min() : order_.resends_from);
-    if (!state) return fail("its state takes more than {} MiB", kMaxExportedState >> 20);
+    if (!state) return fail("too many inputs wait in its state");
     Bytes key_seed = replica::key_seed_of_export(*state);
     return ReplayedGuest{revision, std::move(key_seed), SharedBytes(std::move(*state))};
   }
@@ -84,11 +84,18 @@ class Replayer {
     return {};
   }
 
-  Result<> play(ByteView entries) {
-    TERCET_TRY(start());
-    for (Decoder decoder(entries); !decoder.at_end();) {
-      auto entry = decoder.take<protocol::Entry>();
+  Result<> play_record(ByteView record) {
+    for (Decoder decoder(record); !decoder.at_end();) {
+      const auto packed = decoder.take<PackedEntries>();
       if (!decoder.ok()) return fail("its log is malformed");
+      TERCET_TRY(packed.unpack().and_then(std::bind_front(&Replayer::play, this)));
+    }
+    return {};
+  }
+
+  Result<> play(std::vector<protocol::Entry> entries) {
+    TERCET_TRY(start());
+    for (protocol::Entry& entry : entries) {
       if (entry.index < order_.checkpoint.index || entry.index > order_.through ||
           entry.anchor >= order_.until.value_or(kNever)) {
         continue;

@@ -125,9 +125,10 @@ std::vector<cluster::ModuleSource> SiteWatcher::sources_of(const std::string& mo
   return cluster::module_sources_of(record ? record->assignment : Assignment{});
 }
 
-bool SiteWatcher::starts_from(const HostId& host, const std::string& origin) const {
+bool SiteWatcher::starts_from(const HostId& host, const std::string& blob) const {
   return std::ranges::any_of(guests_, [&](const auto& guest) {
-    if (guest.second.origin != origin) return false;
+    if (guest.second.origin != blob && std::ranges::count(guest.second.modules, blob) == 0)
+      return false;
     const auto record = cluster::parse_record<cluster::GuestRecord>(
         mirror_.get(keys::kGuests + guest.first).value.value_or(""));
     return record && std::ranges::count(record->assignment.members(), host, &Member::host) > 0;

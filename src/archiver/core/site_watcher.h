@@ -23,7 +23,7 @@ class SiteWatcher {
   bool is_registered() const;
   std::vector<SiteRecords> former_sites() const;
   // Whether etcd gives that host a replica of a guest with this origin.
-  bool starts_from(const HostId& host, const std::string& origin) const;
+  bool starts_from(const HostId& host, const std::string& blob) const;
   std::vector<cluster::ModuleSource> sources_of(const std::string& module) const;
 
  private:

@@ -2,8 +2,11 @@
 
 #include "archiver/main/archiver_process.h"
 
+#include <spdlog/spdlog.h>
+
 #include "archiver/core/archiver.h"
 #include "archiver/main/replay_process.h"
+#include "archiver/s3/s3_copy.h"
 #include "node/core/node.h"
 #include "platform/disk/folder_disk.h"
 
@@ -21,6 +24,7 @@ class ArchiverRole final : public node::NodeRole {
     TERCET_TRY(node_.check_link_exposure(options_.listen));
     TERCET_TRY(cluster::check_name("set", options_.set));
     if (!options_.tenant.empty()) TERCET_TRY(cluster::check_name("tenant", options_.tenant));
+    if (options_.close_every < 1s) return fail("--close-every must be a second or more");
     // Without credentials the key is empty, which finds damage and keeps no secret.
     const Result<std::string> key =
         options_.credentials.empty() ? "" : node::Credentials{options_.credentials}.archive_key();
@@ -29,7 +33,12 @@ class ArchiverRole final : public node::NodeRole {
     TERCET_TRY(disk);
     disk_ = std::move(*disk);
 
-    Archiver::Options options{.store = {.key = *key, .keep_stopped = options_.keep_stopped},
+    const Result<std::optional<S3Location>> s3 = prepare_s3(*key);
+    TERCET_TRY(s3);
+
+    Archiver::Options options{.store = {.key = *key,
+                                        .journal_age = options_.close_every,
+                                        .keep_stopped = options_.keep_stopped},
                               .replay = replay_in_child,
                               .replays_at_once = replays_at_once(),
                               .advertise = std::bind_front(&node::Node::advertised, &node_)};
@@ -39,6 +48,13 @@ class ArchiverRole final : public node::NodeRole {
     auto archiver = Archiver::open(node_.context(), self(), *disk_, std::move(options));
     TERCET_TRY(archiver);
     archiver_ = std::move(*archiver);
+    if (*s3) {
+      s3_copy_.emplace(S3Copy::Options{**s3, options_.data_dir, archiver_->store().key(),
+                                       archiver_->store().last_block(), [](const Error& error) {
+                                         spdlog::warn("cannot copy the archive to S3: {}",
+                                                      error.message);
+                                       }});
+    }
     return {};
   }
 
@@ -51,12 +67,29 @@ class ArchiverRole final : public node::NodeRole {
     metrics.gauge("tercet_archiver_followed_guests", "Guests whose gateways feed it.",
                   archiver_->count_followed());
     metrics.gauge("tercet_archiver_stored_bytes", "The size of its archive.", health.bytes);
+    if (s3_copy_)
+      metrics.gauge("tercet_archiver_s3_lag_seconds",
+                    "How long ago S3 last had all its closed files.", to_seconds(s3_copy_->lag()));
     std::error_code ignored;
     metrics.gauge("tercet_archiver_free_bytes", "The room that is left on its disk.",
                   std::filesystem::space(options_.data_dir, ignored).available);
   }
 
  private:
+  // It must not begin an empty archive where S3 may have the last copy of a full one.
+  Result<std::optional<S3Location>> prepare_s3(const std::string& key) {
+    if (options_.s3_url.empty()) return std::nullopt;
+    if (key.empty())
+      return fail("--s3-url needs --credentials, or the copy would not be encrypted");
+    const Result<S3Location> location = S3Location::parse(options_.s3_url, self().id);
+    TERCET_TRY(location);
+    const Result<bool> is_filled = fill_from_s3(*location, *disk_, key_of_files(key));
+    if (!is_filled)
+      return fail("--data-dir is empty, and S3 cannot be read: {}", is_filled.error().message);
+    if (*is_filled) spdlog::info("fetched the archive from S3");
+    return *location;
+  }
+
   cluster::ArchiverRecord self() const {
     cluster::ArchiverRecord record;
     node_.describe(record);
@@ -71,6 +104,7 @@ class ArchiverRole final : public node::NodeRole {
   const ArchiverProcessOptions& options_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<Archiver> archiver_;
+  std::optional<S3Copy> s3_copy_;
 };
 
 }  // namespace

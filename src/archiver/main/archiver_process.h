@@ -14,6 +14,10 @@ struct ArchiverProcessOptions : node::NodeOptions {
   uint32_t set_size = 3;
   std::string tenant;
   Duration keep_stopped = 24h;
+  // With this the archive outlives all of its archivers. It is off because it needs a bucket. Turn
+  // it on in production. See journal/the-archive-in-s3.md.
+  std::string s3_url;
+  Duration close_every = 1min;
 };
 
 // Runs until SIGTERM or SIGINT, or until it cannot go on.

@@ -7,6 +7,8 @@
 
 #include "common/base/codec.h"
 #include "common/base/sanitizer.h"
+#include "common/spec/replica_memory.h"
+#include "guest/replica/replica.h"
 #include "platform/os/child_process.h"
 #include "platform/os/process_limits.h"
 #include "platform/sandbox/system_calls.h"
@@ -31,9 +33,11 @@ constexpr net::ProcessLimits kReplayLimits{
 }  // namespace
 
 Result<ReplayedGuest> replay_in_child(ByteView input) {
+  // An upgrade in the log may raise the guest's limits.
+  const size_t largest = ReplicaMemory(replica::largest_spec()).largest_export();
   Result<net::ChildExit> child =
       net::run_child(net::kThisProgram, {"tercet", kReplayCommand}, {input},
-                     2 * kReplayLimits.cpu_time, kMaxExportedState + (1 << 20));
+                     2 * kReplayLimits.cpu_time, largest + (1 << 20));
   TERCET_TRY(child);
   if (auto replayed = decode<ReplayedGuest>(SharedBytes(std::move(child->output))))
     return std::move(*replayed);

@@ -7,19 +7,13 @@
 namespace tercet::archive {
 namespace {
 
-const std::string kCatalogFile = "catalog";
-
-bool is_closed_file(const std::string& name) {
-  return name.starts_with("entries-") || name.starts_with("snapshot-") || name.starts_with("blob-");
-}
-
 Result<> write_entries(Disk& disk, const Secret& key, const std::string& name,
-                       const std::vector<protocol::Entry>& entries) {
+                       const std::vector<PackedEntries>& entries) {
   constexpr size_t kRecordSize = 256 << 10;
   auto writer = SealedFileWriter::create(disk, key, name);
   TERCET_TRY(writer);
   Bytes record;
-  for (const protocol::Entry& entry : entries) {
+  for (const PackedEntries& entry : entries) {
     encode_to(record, entry);
     if (record.size() < kRecordSize && &entry != &entries.back()) continue;
     TERCET_TRY(writer->add(record));
@@ -28,22 +22,13 @@ Result<> write_entries(Disk& disk, const Secret& key, const std::string& name,
   return writer->finish();
 }
 
-Result<> write_catalog(Disk& disk, const Secret& key, ByteView encoded) {
-  auto writer = SealedFileWriter::create(disk, key, kCatalogFile);
-  TERCET_TRY(writer);
-  TERCET_TRY(writer->add(encoded));
-  TERCET_TRY(disk.sync_names());
-  TERCET_TRY(writer->finish());
-  return disk.sync_names();
-}
-
 }  // namespace
 
 ArchiveStore::ArchiveStore(Loop& loop, Disk& disk, Options options)
     : loop_(loop),
       disk_(disk),
       options_(std::move(options)),
-      key_(derive_secret(options_.key, "archive")),
+      key_(key_of_files(options_.key)),
       closing_timer_(loop.make_timer([this] { when_closed([] {}); })) {}
 
 Result<std::unique_ptr<ArchiveStore>> ArchiveStore::open(Loop& loop, Disk& disk, Options options) {
@@ -54,26 +39,22 @@ Result<std::unique_ptr<ArchiveStore>> ArchiveStore::open(Loop& loop, Disk& disk,
 }
 
 Result<> ArchiveStore::read_catalog() {
-  std::optional<Catalog> catalog;
-  TERCET_TRY(read_sealed_file(disk_, key_, kCatalogFile, [&](ByteView record) {
-    Decoder decoder(record);
-    last_block_ = decoder.take<uint64_t>();
-    catalog = Catalog::parse(decoder.rest());
-  }));
-  if (!catalog) return fail("the catalog is of a later release");
-  catalog_ = std::move(*catalog);
+  Result<CatalogFile> file = CatalogFile::read(disk_, key_);
+  TERCET_TRY(file);
+  last_block_ = file->last_block;
+  catalog_ = std::move(file->catalog);
   return {};
 }
 
 Result<> ArchiveStore::read_disk() {
   const auto names = disk_.list();
   TERCET_TRY(names);
-  if (std::ranges::count(*names, kCatalogFile) > 0) {
+  if (std::ranges::count(*names, CatalogFile::kName) > 0) {
     TERCET_TRY(read_catalog());
   } else if (std::ranges::any_of(*names, is_closed_file)) {
-    return fail("the file {} is missing", kCatalogFile);
+    return fail("the file {} is missing", CatalogFile::kName);
   } else {
-    TERCET_TRY(write_catalog(disk_, key_, encode(last_block_) + catalog_.print()));
+    TERCET_TRY(CatalogFile::write(disk_, key_, last_block_, catalog_.print()));
   }
 
   bool is_sound = true;
@@ -192,10 +173,10 @@ void ArchiveStore::close_files() {
   offload(
       loop_, Lane::kBulk,
       [&disk = disk_, key = key_, closing = std::move(closing), unneeded = std::move(unneeded),
-       catalog = encode(last_block_) + catalog_.print()]() mutable -> Result<> {
+       last_block = last_block_, catalog = catalog_.print()]() mutable -> Result<> {
         for (const auto& [name, entries] : std::exchange(closing, {}))
           TERCET_TRY(write_entries(disk, key, name, entries));
-        TERCET_TRY(write_catalog(disk, key, catalog));
+        TERCET_TRY(CatalogFile::write(disk, key, last_block, catalog));
         for (const std::string& name : unneeded) TERCET_TRY(disk.remove(name));
         return {};
       },

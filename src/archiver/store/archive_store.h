@@ -11,8 +11,7 @@
 
 #pragma once
 
-#include "archiver/store/catalog.h"
-#include "archiver/store/sealed_file.h"
+#include "archiver/store/catalog_file.h"
 #include "common/runtime/lifetime.h"
 #include "common/runtime/loop.h"
 #include "host/storage/write_ahead_log.h"
@@ -24,7 +23,7 @@ class ArchiveStore {
   struct Options {
     Bytes key;
     // A new catalog is written when the journal is this large or this old.
-    size_t journal_size = 128 << 20;
+    size_t journal_size = 64 << 20;
     Duration journal_age = 1min;
     Duration keep_stopped = 24h;
     std::function<void(const Error&)> on_failure;  // Nothing more is confirmed after it.
@@ -50,6 +49,11 @@ class ArchiveStore {
   // A write has failed.
   void give_up(const Error& error);
   uint64_t bytes() const { return closed_bytes_ + journal_bytes_; }
+  uint64_t last_block() const { return last_block_; }
+  // Entries stay in memory until they are in closed files, and the disk has fallen far behind.
+  bool is_overloaded() const {
+    return unwritten_.size() + journal_bytes_ > 4 * options_.journal_size;
+  }
 
   std::string draw_name(std::string_view kind);
   Disk& disk() const { return disk_; }

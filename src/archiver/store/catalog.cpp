@@ -22,22 +22,25 @@ std::vector<Value> values_of(const std::map<Key, Value>& map) {
   return values;
 }
 
-void append_entry(LogRun& run, protocol::Entry entry) {
-  TERCET_CHECK(entry.index == run.last + 1);
-  if (!entry.upgrade.empty()) {
-    if (const auto upgrade = decode<Upgrade>(entry.upgrade))
-      run.upgrades.push_back({entry.index, run.last_epoch, upgrade->to.number, upgrade->to.module});
+void append_entries(LogRun& run, SavedEntries saved) {
+  TERCET_CHECK(saved.first == run.last + 1);
+  for (LoggedUpgrade& upgrade : saved.upgrades) {
+    if (upgrade.index == saved.first) upgrade.epoch_before = run.last_epoch;
+    run.upgrades.push_back(std::move(upgrade));
   }
-  if (entry.agreed) {
+  for (const Checkpoint& agreed : saved.agreed) {
     if (run.agreed.size() == kRememberedAgreements) run.agreed.erase(run.agreed.begin());
-    run.agreed.push_back(*entry.agreed);
+    run.agreed.push_back(agreed);
   }
-  run.last = entry.index;
-  run.last_epoch = entry.epoch;
-  run.last_mac = entry.mac;
-  run.last_anchor = entry.anchor;
-  run.open_size += entry.weight();
-  run.open_entries.push_back(std::move(entry));
+  if (run.open_entries.empty()) run.open = {.first = saved.first};
+  run.last = run.open.last = saved.last;
+  run.last_epoch = saved.last_epoch;
+  run.last_mac = saved.last_mac;
+  run.last_anchor = saved.last_anchor;
+  run.calendar_origin = saved.calendar_origin;
+  run.open.size += saved.packed.bytes.size();
+  run.open.weight += saved.weight;
+  run.open_entries.push_back(std::move(saved.packed));
 }
 
 }  // namespace
@@ -47,8 +50,8 @@ uint64_t LogRun::log_size_from(Index index) const {
   const auto add = [&](Index from, Index to, uint64_t whole) {
     if (to >= index) size += whole * (to + 1 - std::max(from, index)) / (to + 1 - from);
   };
-  for (const ClosedLog& log : logs) add(log.first, log.last, log.size);
-  if (!open_entries.empty()) add(open_entries.front().index, last, open_size);
+  for (const ClosedLog& log : logs) add(log.first, log.last, log.weight);
+  if (!open_entries.empty()) add(open.first, open.last, open.weight);
   return size;
 }
 
@@ -78,9 +81,8 @@ void Catalog::apply(CatalogChange change) {
   std::visit(Overloaded{
                  [&](BeginRun& begun) { begin_run(std::move(begun)); },
                  [&](AppendEntries& appended) {
-                   LogRun& run = successions_.at(appended.succession).runs.back();
-                   run.calendar_origin = appended.saved.calendar_origin;
-                   for (auto& entry : appended.saved.entries) append_entry(run, std::move(entry));
+                   append_entries(successions_.at(appended.succession).runs.back(),
+                                  std::move(appended.saved));
                  },
                  [&](ReviseSpec& revised) {
                    LogRun& run = successions_.at(succession_of(revised.spec)).runs.back();
@@ -95,6 +97,12 @@ void Catalog::apply(CatalogChange change) {
                  [&](SiteRecords& site) { put_site(std::move(site)); },
              },
              change);
+}
+
+void Catalog::mark_as_copy() {
+  for (auto& [id, each] : successions_) {
+    for (LogRun& run : each.runs) run.is_copy = true;
+  }
 }
 
 void Catalog::begin_run(BeginRun begun) {
@@ -127,8 +135,7 @@ Catalog::Closing Catalog::close_logs(const std::function<std::string()>& draw_na
   for (auto& [id, each] : successions_) {
     for (LogRun& run : each.runs) {
       if (run.open_entries.empty()) continue;
-      run.logs.push_back(
-          {run.open_entries.front().index, run.last, draw_name(), std::exchange(run.open_size, 0)});
+      run.logs.emplace_back(run.open).file = draw_name();
       closing.emplace_back(run.logs.back().file, std::exchange(run.open_entries, {}));
     }
   }

@@ -25,15 +25,8 @@ struct ClosedLog {
   Index last = 0;
   std::string file;
   uint64_t size = 0;
-  TERCET_FIELDS(first, last, file, size)
-};
-
-struct LoggedUpgrade {
-  Index index = 0;
-  Epoch epoch_before;
-  uint64_t number = 0;
-  std::string module;
-  TERCET_FIELDS(index, epoch_before, number, module)
+  uint64_t weight = 0;  // Unpacked.
+  TERCET_FIELDS(first, last, file, size, weight)
 };
 
 // One unbroken run of one guest's log.
@@ -49,20 +42,21 @@ struct LogRun {
   Digest last_mac;
   VirtualTime last_anchor;
   WallTime calendar_origin;
+  bool is_copy = false;  // It came from S3, and so may lack entries that were confirmed.
 
   std::vector<ReplayBase> bases;  // Oldest first, as are the next three.
   std::vector<ClosedLog> logs;
   std::vector<LoggedUpgrade> upgrades;
   std::vector<Checkpoint> agreed;  // The last few that the log has announced.
 
-  std::vector<protocol::Entry> open_entries;  // After `logs`. Only the journal has them.
-  uint64_t open_size = 0;
+  std::vector<PackedEntries> open_entries;  // After `logs`. Only the journal has them.
+  ClosedLog open;                           // What those will be, but for the file.
 
   WallTime ends_at() const { return calendar_origin + last_anchor.time_since_epoch(); }
   uint64_t log_size_from(Index index) const;
 
   TERCET_FIELDS(number, spec, first, whole_at, last, last_epoch, last_mac, last_anchor,
-                calendar_origin, bases, logs, upgrades, agreed)
+                calendar_origin, is_copy, bases, logs, upgrades, agreed)
 };
 
 struct Succession {
@@ -120,9 +114,10 @@ class Catalog {
   Bytes print() const;
 
   void apply(CatalogChange change);
+  void mark_as_copy();
 
   // Lists each run's open entries as a file, which the caller must write.
-  using Closing = std::vector<std::pair<std::string, std::vector<protocol::Entry>>>;
+  using Closing = std::vector<std::pair<std::string, std::vector<PackedEntries>>>;
   Closing close_logs(const std::function<std::string()>& draw_name);
   // Drops what no restore within a guest's retention needs, and guests stopped for `keep_stopped`.
   void prune(WallTime now, Duration keep_stopped);

@@ -22,6 +22,38 @@ const unsigned char* readable(ByteView bytes, size_t at = 0) {
   return reinterpret_cast<const unsigned char*>(bytes.data()) + at;
 }
 
+Result<> read_sealed(uint64_t size, const auto& read_at, const Secret& key, const std::string& name,
+                     const std::function<void(ByteView record)>& visit) {
+  uint64_t offset = 0;
+  Bytes sealed;
+  const auto read = [&](uint64_t length) -> Result<> {
+    if (length > size - offset) return fail("the file {} is missing or cut short", name);
+    sealed.resize(length);
+    return read_at(std::exchange(offset, offset + length), sealed);
+  };
+
+  TERCET_TRY(read(kSealedMagic.size() + kStreamHeader));
+  if (!sealed.starts_with(kSealedMagic))
+    return fail("the file {} is damaged, or is of a later release", name);
+  crypto_secretstream_xchacha20poly1305_state stream;
+  crypto_secretstream_xchacha20poly1305_init_pull(&stream, readable(sealed, kSealedMagic.size()),
+                                                  key.data());
+  for (Bytes record;; visit(record)) {
+    RecordLength length = 0;
+    TERCET_TRY(read(sizeof length));
+    std::memcpy(&length, sealed.data(), sizeof length);
+    TERCET_TRY(read(length));
+    record.resize(length - std::min<size_t>(length, kRecordOverhead));
+    unsigned char tag = 0;
+    if (crypto_secretstream_xchacha20poly1305_pull(&stream, writable(record), nullptr, &tag,
+                                                   readable(sealed), length, readable(name),
+                                                   name.size()) != 0) {
+      return fail("the file {} is damaged, or was written under another archive.key", name);
+    }
+    if (tag == crypto_secretstream_xchacha20poly1305_TAG_FINAL) return {};
+  }
+}
+
 }  // namespace
 
 Result<SealedFileWriter> SealedFileWriter::create(Disk& disk, const Secret& key,
@@ -73,35 +105,16 @@ Result<> read_sealed_file(Disk& disk, const Secret& key, const std::string& name
   TERCET_TRY(file);
   const auto size = (*file)->size();
   TERCET_TRY(size);
+  return read_sealed(*size, std::bind_front(&File::read, file->get()), key, name, visit);
+}
 
-  uint64_t offset = 0;
-  Bytes sealed;
-  const auto read = [&](uint64_t length) -> Result<> {
-    if (length > *size - offset) return fail("the file {} is missing or cut short", name);
-    sealed.resize(length);
-    return (*file)->read(std::exchange(offset, offset + length), sealed);
+Result<> read_sealed_bytes(ByteView content, const Secret& key, const std::string& name,
+                           const std::function<void(ByteView record)>& visit) {
+  const auto read_at = [&](uint64_t offset, std::span<char> into) {
+    content.copy(into.data(), into.size(), offset);
+    return Result<>();
   };
-
-  TERCET_TRY(read(kSealedMagic.size() + kStreamHeader));
-  if (!sealed.starts_with(kSealedMagic))
-    return fail("the file {} is damaged, or is of a later release", name);
-  crypto_secretstream_xchacha20poly1305_state stream;
-  crypto_secretstream_xchacha20poly1305_init_pull(&stream, readable(sealed, kSealedMagic.size()),
-                                                  key.data());
-  for (Bytes record;; visit(record)) {
-    RecordLength length = 0;
-    TERCET_TRY(read(sizeof length));
-    std::memcpy(&length, sealed.data(), sizeof length);
-    TERCET_TRY(read(length));
-    record.resize(length - std::min<size_t>(length, kRecordOverhead));
-    unsigned char tag = 0;
-    if (crypto_secretstream_xchacha20poly1305_pull(&stream, writable(record), nullptr, &tag,
-                                                   readable(sealed), length, readable(name),
-                                                   name.size()) != 0) {
-      return fail("the file {} is damaged, or was written under another archive.key", name);
-    }
-    if (tag == crypto_secretstream_xchacha20poly1305_TAG_FINAL) return {};
-  }
+  return read_sealed(content.size(), read_at, key, name, visit);
 }
 
 Bytes seal_block(const Secret& key, ByteView block) {

@@ -43,6 +43,10 @@ constexpr std::string_view kUnfinishedSuffix = ".new";
 Result<> read_sealed_file(Disk& disk, const Secret& key, const std::string& name,
                           const std::function<void(ByteView record)>& visit);
 
+// The same, for the content of such a file.
+Result<> read_sealed_bytes(ByteView content, const Secret& key, const std::string& name,
+                           const std::function<void(ByteView record)>& visit);
+
 // For a block of the journal.
 Bytes seal_block(const Secret& key, ByteView block);
 std::optional<Bytes> open_block(const Secret& key, ByteView sealed);

@@ -1,1 +1,1 @@
-tercet_library(tercet::cluster::records tercet::protocol::core)
+tercet_library(tercet::cluster::records tercet::protocol::archive)

@@ -7,6 +7,7 @@
 #include "common/base/probe.h"
 #include "common/runtime/offload.h"
 #include "common/spec/spec.h"
+#include "protocol/archive/messages.h"
 #include "protocol/core/frame.h"
 
 namespace tercet::cluster {
@@ -25,10 +26,14 @@ ModuleDownload::ModuleDownload(const Context& context, ModuleSource source, std:
 
 void ModuleDownload::connect() {
   const bool is_host = source_.role == Role::kHost;
-  link_ = context_.network.connect(
-      source_.address, is_host ? the_node(Role::kHost, source_.id) : any_node(Role::kController));
+  const bool is_archiver = source_.role == Role::kArchiver;
+  link_ = context_.network.connect(source_.address, is_host || is_archiver
+                                                        ? the_node(source_.role, source_.id)
+                                                        : any_node(Role::kController));
   link_->start({[this](SharedBytes chunk) { on_answer(chunks_.size(), std::move(chunk)); },
                 [this] { end(std::nullopt); }});
+  if (is_archiver)
+    return link_->send(encode(archive::ArchiverHello{source_.id, archive::ReadBlob{hash_}}));
   const protocol::SnapshotRequest for_modules{.at_least = protocol::kModuleChunks};
   link_->send(is_host ? protocol::encode_hello({HostId{source_.id}, for_modules})
                       : encode(ToController(ModuleHello{})));
@@ -52,9 +57,9 @@ void ModuleDownload::on_answer(size_t number, std::optional<SharedBytes> chunk) 
   early_[number] = std::move(chunk);
   while (const auto next = early_.extract(chunks_.size())) {
     const std::optional<SharedBytes>& bytes = next.mapped();
-    if (!bytes || bytes->size() > kChunkSize ||
-        bytes_received() + bytes->size() > kMaxExportedState)
-      return end(std::nullopt);
+    // A broken host could send for ever. A larger state comes only from the leader.
+    const bool is_endless = source_.role == Role::kHost && bytes_received() > kUsualExportedState;
+    if (!bytes || bytes->size() > kChunkSize || is_endless) return end(std::nullopt);
     chunks_.push_back(*bytes);
     if (bytes->size() < kChunkSize) return verify();
     handler_.on_chunk();

@@ -14,7 +14,7 @@ namespace tercet::cluster {
 // A node that may have a module: a host, the leading controller, or etcd.
 struct ModuleSource {
   Role role = Role::kEtcd;
-  std::string id;   // Only a host's is given.
+  std::string id;   // Of a host or an archiver.
   Address address;  // The leader leaves its own empty.
 
   static ModuleSource of(const Member& host) {

@@ -51,7 +51,7 @@ struct ArchiveSettings {
   uint64_t generation = 0;
   std::string set;  // The archivers that hold the succession. Empty if they are chosen later.
 
-  std::optional<ArchiverAddress> origin_source;  // Has the spec's `origin`, which is not in etcd.
+  std::optional<ArchiverAddress> origin_source;  // Has the spec's `origin` and its module.
 
   RestoredAs restored_as = RestoredAs::kNothing;
   Hold hold = Hold::kNone;

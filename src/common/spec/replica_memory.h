@@ -22,6 +22,8 @@ struct ReplicaMemory {
   // For each MiB of the quota of files: their blocks and tables, and the index over those.
   static constexpr size_t kFilePagesPerMib = 1120 << 10;
   static constexpr size_t kFileIndexPerMib = 64 << 10;
+  // The core holds the inputs that wait, and a long pause leaves over 96 MiB of them.
+  static constexpr size_t kLargestExportedCore = 512 << 20;
 
   explicit ReplicaMemory(const GuestSpec& spec)
       : guest(size_t{spec.memory_mib} << 20),
@@ -36,6 +38,8 @@ struct ReplicaMemory {
   size_t undo() const { return guest + files; }
   // A checkpoint copies the pages that changed, and that may be all of them.
   size_t checkpoint() const { return guest + key_records + key_history + files; }
+  // Its state in a backup, if nothing compresses.
+  size_t largest_export() const { return checkpoint() + checkpoint() / 16 + kLargestExportedCore; }
 
   uint32_t total_mib() const {
     const size_t bytes = guest + key_records + key_history + key_index + files + file_index +

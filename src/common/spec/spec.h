@@ -22,9 +22,9 @@ constexpr uint32_t kMipsPerCore = 832;
 
 constexpr size_t kMaxModuleSize = 64 << 20;
 
-// A restore takes a backup's state and its module through etcd, where one tenant has room for
-// 768 MiB.
-constexpr size_t kMaxExportedState = 700 << 20;
+// More than the backup of a guest with the default limits holds. A node has room for two of these,
+// or for one that is larger: see ReplicaMemory::largest_export().
+constexpr size_t kUsualExportedState = 700 << 20;
 
 enum class TimingRule : uint8_t {
   kAnchored,  // Healthy replicas propose the gateway's anchor.

@@ -9,7 +9,6 @@ using archive::ArchiverPoll;
 
 constexpr Duration kArchiverAnswerPatience = 3s;
 constexpr Duration kReplayPatience = 10s;  // Between two signs of life.
-constexpr Duration kArchivedModulePatience = 1min;
 
 }  // namespace
 
@@ -90,7 +89,7 @@ void ArchiveRestorer::choose_succession(
           std::ranges::find(summaries, newest->succession, &archive::SuccessionSummary::succession);
       if (own == summaries.end()) continue;
       job.generation = std::max(job.generation, own->generation + 1);
-      witnesses += own->replayable.has_value();
+      witnesses += own->replayable && (!own->is_copy || order.force);
       has_the_time |= own->has_the_time;
     }
   }
@@ -115,16 +114,20 @@ Outcome<> ArchiveRestorer::check_witnesses(const Job& job, size_t count) const {
 }
 
 void ArchiveRestorer::seal(Job& job, const std::vector<ArchiverAddress>& archivers) {
-  job.poll = ArchiverPoll::ask(context_.loop, context_.network, archivers,
-                               archive::AskSeal{job.replay.succession, job.generation},
-                               kArchiverAnswerPatience, [this, &job](const auto& answers) {
-                                 Witnesses witnesses;
-                                 for (const auto& [archiver, granted] : answers) {
-                                   if (granted && granted->replayable)
-                                     witnesses.emplace_back(archiver, *granted->replayable);
-                                 }
-                                 choose_replayers(job, std::move(witnesses));
-                               });
+  job.poll = ArchiverPoll::ask(
+      context_.loop, context_.network, archivers,
+      archive::AskSeal{job.replay.succession, job.generation}, kArchiverAnswerPatience,
+      [this, &job](const auto& answers) {
+        Witnesses witnesses, copies;
+        for (const auto& [archiver, granted] : answers) {
+          if (!granted || !granted->replayable) continue;
+          (granted->is_copy ? copies : witnesses).emplace_back(archiver, *granted->replayable);
+        }
+        job.has_quorum = witnesses.size() >= archive_quorum(job.set_size);
+        if (!job.has_quorum && job.order.force)
+          witnesses.insert(witnesses.end(), copies.begin(), copies.end());
+        choose_replayers(job, std::move(witnesses));
+      });
 }
 
 void ArchiveRestorer::choose_replayers(Job& job, Witnesses witnesses) {
@@ -137,7 +140,6 @@ void ArchiveRestorer::choose_replayers(Job& job, Witnesses witnesses) {
   // What a quorum has confirmed is on at least so many of the witnesses.
   const size_t absent = job.set_size - witnesses.size();
   const size_t quorum = archive_quorum(job.set_size);
-  job.has_quorum = witnesses.size() >= quorum;
   const size_t copies = quorum > absent ? quorum - absent : 1;
   job.replay.at_least = witnesses.at(copies - 1).second;
   for (const auto& [archiver, point] : witnesses) {
@@ -158,14 +160,14 @@ void ArchiveRestorer::replay(Job& job) {
       context_.loop, context_.network, {archiver}, job.replay, kReplayPatience,
       [this, &job, archiver](const auto& answers) {
         const std::string failure = answers.empty() ? "no answer" : answers[0].second.failure;
-        if (failure.empty()) return fetch_module(job, archiver, answers[0].second.spec);
+        if (failure.empty()) return deploy(job, archiver, answers[0].second.spec);
         context_.log(fmt::format("{} cannot replay {}: {}", archiver.id, job.order.name, failure));
         job.failures += fmt::format(". {}: {}", archiver.id, failure);
         replay(job);
       });
 }
 
-void ArchiveRestorer::fetch_module(Job& job, const ArchiverAddress& source, const GuestSpec& spec) {
+void ArchiveRestorer::deploy(Job& job, const ArchiverAddress& source, const GuestSpec& spec) {
   Deployment deployment{.spec = spec, .by = job.order.by};
   ArchiveSettings& settings = deployment.spec.archive.value;
   settings.succession = job.replay.succession;
@@ -179,22 +181,6 @@ void ArchiveRestorer::fetch_module(Job& job, const ArchiverAddress& source, cons
     settings.sent_in_review.clear();
   }
 
-  job.patience = context_.loop.make_timer([this, &job, source] {
-    job.download.reset();
-    job.failures += fmt::format(". {}: its module cannot be read", source.id);
-    replay(job);
-  });
-  job.patience->set(context_.loop.now() + kArchivedModulePatience);
-  job.download = std::make_unique<archive::BlobDownload>(
-      context_.loop, context_.network, source, spec.module,
-      [this, &job, deployment](const SharedBytes& wasm) mutable {
-        job.patience.reset();
-        deployment.wasm = wasm.view();
-        deploy(job, std::move(deployment));
-      });
-}
-
-void ArchiveRestorer::deploy(Job& job, Deployment deployment) {
   const auto done =
       job.lifetime.guard(std::bind_front(&ArchiveRestorer::finish, this, std::ref(job)));
   const Guest* original = state_.find(job.order.name);

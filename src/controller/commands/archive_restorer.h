@@ -11,7 +11,6 @@
 
 #pragma once
 
-#include "cluster/archive/blob_download.h"
 #include "controller/commands/command_handler.h"
 #include "controller/state/archiver_sets.h"
 
@@ -39,8 +38,6 @@ class ArchiveRestorer {
     std::vector<ArchiverAddress> replayers;  // Yet to be tried, the best last.
     std::string failures;
     std::unique_ptr<archive::ArchiverPoll> poll;
-    std::unique_ptr<archive::BlobDownload> download;
-    std::unique_ptr<Timer> patience;
     Lifetime lifetime;
   };
   using Witnesses = std::vector<std::pair<ArchiverAddress, archive::ReplayPoint>>;
@@ -51,8 +48,7 @@ class ArchiveRestorer {
   void seal(Job& job, const std::vector<ArchiverAddress>& archivers);
   void choose_replayers(Job& job, Witnesses witnesses);
   void replay(Job& job);
-  void fetch_module(Job& job, const ArchiverAddress& source, const GuestSpec& spec);
-  void deploy(Job& job, Deployment deployment);
+  void deploy(Job& job, const ArchiverAddress& source, const GuestSpec& spec);
   void finish(Job& job, Outcome<GuestStatus> outcome);
 
   const cluster::Context& context_;

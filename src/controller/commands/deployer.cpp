@@ -196,6 +196,11 @@ void Deployer::start(Deployment deployment, Done<GuestId> done) {
   pending.module_size = wasm.size();
   pending.lot = checksum(context_.loop.random_bytes(8));
 
+  if (pending.deployment.spec.archive.value.origin_source) {
+    pending.delivery = Pending::Delivery::kDone;  // Its hosts fetch the module from that archiver.
+    pending.deadline = context_.loop.now() + timings::kRoomLimit;
+    return place(name);
+  }
   const auto store_module = [this, name, wasm, &pending] {
     store(pending, wasm, pending.deployment.spec.module, [this, name, &pending] {
       pending.deadline = context_.loop.now() + timings::kRoomLimit;

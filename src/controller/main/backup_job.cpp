@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/api/backup_file.h"
+#include "common/base/format_rules.h"
 #include "common/runtime/offload.h"
 #include "common/spec/replica_memory.h"
 #include "guest/replica/state_export.h"
@@ -83,8 +84,11 @@ void BackupJob::on_offer(const Response& answer) {
   if (answer.status == 413) {
     too_large_.insert(host.node);
     const std::string why =
-        fmt::format("its state takes more than the {} MiB that a backup may, even compressed",
-                    kMaxExportedState >> 20);
+        format_rules::keeps_modules_on_hosts(guest_.assignment.format)
+            ? "too many inputs wait in its state"
+            : fmt::format(
+                  "its state takes over {} MiB, which needs the cluster's upgrade to be finished",
+                  kUsualExportedState >> 20);
     if (too_large_.size() <= guest_.spec.timing.seats() / 2) return try_again(why);
     return finish(refuse(Kind::kInvalid, "{}", why));
   }
@@ -94,7 +98,8 @@ void BackupJob::on_offer(const Response& answer) {
   }
   const auto offer = json::parse<api::StateOffer>(answer.body);
   if (answer.status != 200 || !offer) return try_again("no host has stored its snapshot");
-  if (offer->size > kMaxExportedState) return try_again("a host offered too large a state");
+  if (offer->size > ReplicaMemory(guest_.spec).largest_export())
+    return try_again("a host offered too large a state");
   state_.clear();
   state_.reserve(offer->size + api::BackupFile::kMaxWrapping);
   const auto take = [this](std::optional<std::string> digest) {
@@ -123,7 +128,7 @@ void BackupJob::hear_witness(const AdminPort& host, const Response& answer) {
   if (answer.status == 413) too_large_.insert(host.node);
   if (answer.status == 413 || answer.status == 409) return note_digest(host.node, std::nullopt);
   const auto offer = json::parse<api::StateOffer>(answer.body);
-  if (answer.status != 200 || !offer || offer->size > kMaxExportedState) {
+  if (answer.status != 200 || !offer || offer->size > ReplicaMemory(guest_.spec).largest_export()) {
     witnesses_[host.node].is_asked = false;
     return ask_again_->set(node_.loop().now() + kRetry);
   }

@@ -1,6 +1,8 @@
 #include "controller/main/guest_verbs.h"
 
 #include "common/runtime/offload.h"
+#include "common/spec/replica_memory.h"
+#include "guest/replica/replica.h"
 
 namespace tercet::controller {
 
@@ -11,7 +13,8 @@ GuestVerbs::GuestVerbs(ManagementApi& api, HouseRules rules) : api_(api), rules_
   api.serve(verbs::kStopProtected, [this](auto& call) { stop(call, true); });
   api.serve(verbs::kBackUp, [this](auto& call) { back_up(call); });
   api.serve(verbs::kDownloadPiece, [this](auto& call) { transfers_.send_piece(call); });
-  api.serve(verbs::kUploadPiece, [this](auto& call) { transfers_.receive_piece(call); });
+  api.serve(verbs::kUploadPiece,
+            [this](auto& call) { transfers_.receive_piece(call, largest_upload(call)); });
   api.serve(verbs::kRestore, [this](auto& call) {
     auto origin = transfers_.seal(call.tenant, call.name);
     if (origin && !origin->empty()) return deploy(call, std::move(origin));
@@ -32,6 +35,24 @@ void GuestVerbs::stop(const node::Exchange& exchange, bool even_if_protected) {
                          exchange.name));
   }
   controller_.stop(exchange.name, exchange.tenant, api_.answer(exchange), exchange.by);
+}
+
+// The state of the largest guest that the caller may deploy.
+size_t GuestVerbs::largest_upload(const node::Exchange& exchange) const {
+  GuestSpec largest = replica::largest_spec();
+  if (!exchange.tenant) return ReplicaMemory(largest).largest_export();
+  const Outcome<std::vector<QuotaUse>> quota = controller_.quota_of(*exchange.tenant);
+  if (!quota) return kUsualExportedState;
+  for (const QuotaUse& use : *quota) {
+    const auto lower = [&](Quota::Limit Quota::*limit, uint32_t& setting) {
+      if (use.kind->limit == limit) setting = std::min<uint64_t>(setting, use.most);
+    };
+    lower(&Quota::max_guest_memory_mib, largest.memory_mib);
+    lower(&Quota::max_guest_data_mib, largest.data_mib);
+    lower(&Quota::max_guest_key_limit, largest.key_limit);
+    lower(&Quota::max_guest_key_history, largest.key_history);
+  }
+  return std::max(ReplicaMemory(largest).largest_export(), kUsualExportedState);
 }
 
 void GuestVerbs::back_up(const node::Exchange& exchange) {

@@ -26,6 +26,7 @@ class GuestVerbs {
   void check_and_deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin);
   void stop(const node::Exchange& exchange, bool even_if_protected);
   void back_up(const node::Exchange& exchange);
+  size_t largest_upload(const node::Exchange& exchange) const;
   void upgrade(const node::Exchange& exchange);
   void check_and_upgrade(const node::Exchange& exchange, const GuestSpec& guest);
 

@@ -14,8 +14,8 @@ namespace {
 using namespace cluster;
 
 constexpr uint64_t kMaxStoredBytes = 1536 << 20;
-static_assert(is_fair_share(kMaxExportedState + kMaxModuleSize, kMaxExportedState + kMaxModuleSize,
-                            kMaxStoredBytes),
+static_assert(is_fair_share(kUsualExportedState + kMaxModuleSize,
+                            kUsualExportedState + kMaxModuleSize, kMaxStoredBytes),
               "an empty etcd must take the largest backup");
 
 }  // namespace

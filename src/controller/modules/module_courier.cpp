@@ -16,8 +16,8 @@ using cluster::ModuleOrder;
 using cluster::ModuleReport;
 
 constexpr uint64_t kMaxUploadBytes = 1536 << 20;
-static_assert(is_fair_share(kMaxExportedState + kMaxModuleSize, kMaxExportedState + kMaxModuleSize,
-                            kMaxUploadBytes),
+static_assert(is_fair_share(kUsualExportedState + kMaxModuleSize,
+                            kUsualExportedState + kMaxModuleSize, kMaxUploadBytes),
               "an idle leader must take the largest backup");
 
 constexpr size_t kMaxHoldersNamed = 6;
@@ -58,11 +58,15 @@ Outcome<> ModuleCourier::hold(const std::string& tenant, const cluster::PackedMo
                               const Lifetime& asker) {
   Transit& transit = transits_[packed.hash];
   if (!transit.upload) {
-    uint64_t own = packed.stored.size(), all = own;
+    // A larger state takes nearly a whole share, so there is one such at a time.
+    const auto weight_of = [](const SharedBytes& upload) {
+      return std::min<uint64_t>(upload.size(), kUsualExportedState);
+    };
+    uint64_t own = weight_of(packed.stored), all = own;
     for (const auto& [hash, other] : transits_) {
       if (!other.upload) continue;
-      all += other.upload->size();
-      if (other.tenant == tenant) own += other.upload->size();
+      all += weight_of(*other.upload);
+      if (other.tenant == tenant) own += weight_of(*other.upload);
     }
     if (!is_fair_share(own, all, kMaxUploadBytes)) {
       return refuse(Refusal::Kind::kNotYet,
@@ -258,6 +262,11 @@ void ModuleCourier::on_wanted(const HostId& from, const std::string& hash) {
   const auto transit = transits_.find(hash);
   if (transit != transits_.end() && transit->second.upload)
     answer.sources.push_back({Role::kController});
+  for (const Guest* guest : users_on(from, hash)) {
+    const auto& archiver = guest->record.spec.archive.value.origin_source;
+    if (archiver && guest->needs_origin())
+      answer.sources.push_back({Role::kArchiver, archiver->id, archiver->address});
+  }
   for (const HostId& holder : find_holders(from, hash)) {
     send(holder, hash, ModuleOrder::GiveTo{from});
     answer.sources.push_back(cluster::ModuleSource::of(state_.member_on(holder)));

@@ -7,7 +7,6 @@ namespace tercet::controller {
 namespace {
 
 constexpr Duration kArchiverLookPeriod = 500ms;
-constexpr Duration kArchiverHealthPatience = 2s;
 // A guest that runs already has its calls held until its archivers have fetched a snapshot.
 constexpr size_t kArchivedPerLook = 4;
 
@@ -62,10 +61,10 @@ std::vector<ArchiverAddress> ArchiverSets::all() const {
 std::vector<ArchiverStatus> ArchiverSets::status() const {
   std::vector<ArchiverStatus> status;
   for (const cluster::ArchiverRecord& record : records()) {
-    const auto health = health_.find(record.id);
-    status.push_back(health == health_.end() ? ArchiverStatus{record}
-                                             : ArchiverStatus{record, true, health->second.guests,
-                                                              health->second.bytes});
+    const auto watch = watches_.find({record.id, record.address});
+    const auto health = watch == watches_.end() ? std::nullopt : watch->second.health();
+    status.push_back(health ? ArchiverStatus{record, true, health->guests, health->bytes}
+                            : ArchiverStatus{record});
   }
   return status;
 }
@@ -102,19 +101,14 @@ bool ArchiverSets::can_archive(const GuestSpec& new_guest) const {
 void ArchiverSets::tick() {
   if (context_.loop.now() < next_look_) return;
   const std::map<std::string, Set> known = sets();
-  if (known.empty()) return;
+  if (known.empty()) return watches_.clear();
   next_look_ = context_.loop.now() + kArchiverLookPeriod;
 
-  if (!health_poll_) {
-    health_poll_ =
-        archive::ArchiverPoll::ask(context_.loop, context_.network, all(), archive::AskHealth{},
-                                   kArchiverHealthPatience, [this](const auto& answers) {
-                                     health_.clear();
-                                     for (const auto& [archiver, health] : answers)
-                                       health_[archiver.id] = health;
-                                     health_poll_.reset();
-                                   });
-  }
+  const std::vector<ArchiverAddress> listed = all();
+  std::erase_if(watches_,
+                [&](const auto& watch) { return std::ranges::count(listed, watch.first) == 0; });
+  for (const ArchiverAddress& each : listed)
+    watches_.try_emplace(each, context_.loop, context_.network, each);
 
   assign_sets(known);
   raise_refused_epochs();

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/archive/archiver_poll.h"
+#include "cluster/archive/health_watch.h"
 #include "controller/state/cluster_state.h"
 
 namespace tercet::controller {
@@ -43,8 +44,7 @@ class ArchiverSets {
   const cluster::Mirror& mirror_;
   ClusterState& state_;
   RealTime next_look_;
-  std::unique_ptr<archive::ArchiverPoll> health_poll_;
-  std::map<std::string, archive::AskHealth::Answer> health_;  // Of those that answered last time.
+  std::map<ArchiverAddress, archive::HealthWatch> watches_;
 };
 
 }  // namespace tercet::controller

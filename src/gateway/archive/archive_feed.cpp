@@ -141,6 +141,7 @@ void ArchiveFeed::poll() {
 }
 
 void ArchiveFeed::on_batch_due() {
+  last_packed_ = {};
   trim();
   if (is_fenced_) return;
   copy_new_entries();
@@ -179,14 +180,21 @@ void ArchiveFeed::send_entries(Follower& follower) {
     // What it has not confirmed has been dropped here, so its disk hangs. Send it no more.
     if (follower.stored < follower.sent && follower.stored + 1 < log_.first()) return;
     if (follower.sent + 1 < log_.first()) follower.stored = follower.sent = log_.first() - 1;
-    const RealTime now = loop_.now();
-    archive::SavedEntries batch{.calendar_origin =
-                                    loop_.wall_time() -
-                                    sequencer_.clock().virtual_time(now).time_since_epoch()};
-    for (size_t size = 0; follower.sent < saved && size < kEntriesPerMessageBytes;)
-      size += batch.entries.emplace_back(log_[++follower.sent]).weight();
-    links_.send(follower.archiver, spec_, epoch_, std::move(batch));
+    const archive::SavedEntries& batch = pack_from(follower.sent + 1);
+    follower.sent = batch.last;
+    links_.send(follower.archiver, spec_, epoch_, batch);
   }
+}
+
+// Archivers that keep up all need the same entries.
+const archive::SavedEntries& ArchiveFeed::pack_from(Index first) {
+  if (last_packed_.first == first) return last_packed_;
+  std::vector<const protocol::Entry*> entries;
+  for (size_t size = 0; first <= sequencer_.commit_index() && size < kEntriesPerMessageBytes;)
+    size += entries.emplace_back(&log_[first++])->weight();
+  const VirtualTime now = sequencer_.clock().virtual_time(loop_.now());
+  return last_packed_ =
+             archive::SavedEntries::pack(entries, loop_.wall_time() - now.time_since_epoch());
 }
 
 void ArchiveFeed::supply_snapshot(Follower& follower) {

@@ -83,6 +83,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   bool is_prefix_of_log(const archive::StoredLog& stored) const;
   void on_stored(Follower& follower, const archive::StoredLog& stored);
   void send_entries(Follower& follower);
+  const archive::SavedEntries& pack_from(Index first);
   void supply_snapshot(Follower& follower);
   void count_quorum();
   void trim();
@@ -102,6 +103,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   protocol::EntryLog<EntryNote> log_;
   std::optional<protocol::ApplyCursor> cursor_;  // Once the epoch has begun.
   Index urgent_through_ = 0;
+  archive::SavedEntries last_packed_;
   Index replayable_ = 0;
   std::optional<RealTime> lagging_since_;  // When the entry after `replayable_` was seen.
   bool is_fenced_ = false;

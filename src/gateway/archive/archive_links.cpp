@@ -10,6 +10,8 @@ constexpr unsigned kPingArchiverAfter = 4;
 constexpr unsigned kCloseArchiverAfter = 16;
 constexpr size_t kFullArchiveFrame = 4 << 20;
 constexpr size_t kMaxArchiveBacklog = 32 << 20;
+constexpr size_t kBatchParts = 16;
+constexpr Duration kBetweenBatchParts = 13ms;
 
 }  // namespace
 
@@ -75,6 +77,7 @@ void ArchiveLinks::close(ArchiverAddress archiver) {
 }
 
 void ArchiveLinks::on_period() {
+  if (next_in_batch_) return send_part_of_batch();
   if (subscribers_.empty()) {
     channels_.clear();
     return timer_.reset();
@@ -85,8 +88,18 @@ void ArchiveLinks::on_period() {
     if (channel.silent_periods > kCloseArchiverAfter) silent.push_back(archiver);
   }
   for (const ArchiverAddress& archiver : silent) close(archiver);
-  for (const auto& [guest, subscriber] : subscribers_) subscriber->on_batch_due();
-  timer_->set(loop_.now() + kBatchPeriod);
+  next_period_ = loop_.now() + kBatchPeriod;
+  send_part_of_batch();
+}
+
+// Packing the logs of hundreds of guests at once would hold up a tick.
+void ArchiveLinks::send_part_of_batch() {
+  auto next = subscribers_.lower_bound(next_in_batch_.value_or(GuestId{}));
+  for (size_t left = std::max(kBatchParts, subscribers_.size() / kBatchParts);
+       left > 0 && next != subscribers_.end(); --left)
+    next++->second->on_batch_due();
+  next_in_batch_ = next == subscribers_.end() ? std::nullopt : std::optional(next->first);
+  timer_->set(next_in_batch_ ? loop_.now() + kBetweenBatchParts : next_period_);
 }
 
 }  // namespace tercet::gateway

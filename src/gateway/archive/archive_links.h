@@ -50,13 +50,16 @@ class ArchiveLinks {
   void close(ArchiverAddress archiver);
   void flush();
   void on_period();
+  void send_part_of_batch();
 
   Loop& loop_;
   Network& network_;
   std::map<GuestId, Subscriber*> subscribers_;
   std::map<ArchiverAddress, Channel> channels_;
   bool is_flush_requested_ = false;
-  std::unique_ptr<Timer> timer_;  // While there are subscribers.
+  RealTime next_period_;
+  std::optional<GuestId> next_in_batch_;  // While a period's batch is being sent.
+  std::unique_ptr<Timer> timer_;          // While there are subscribers.
   Lifetime lifetime_;
 };
 

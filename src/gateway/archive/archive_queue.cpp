@@ -6,7 +6,7 @@ namespace tercet::gateway {
 
 void ArchiveQueue::push(Waiting waiting) {
   if (!waiting_.empty()) {
-    TERCET_CHECK(waiting.due >= waiting_.back().due);
+    waiting.due = std::max(waiting.due, waiting_.back().due);
     waiting.needs = std::max(waiting.needs, waiting_.back().needs);
   }
   feed_->hurry(waiting.needs);

@@ -18,7 +18,8 @@ class ArchiveQueue {
   bool holds(OutputKind kind) const { return feed_ && feed_->holds(kind); }
   bool empty() const { return waiting_.empty(); }
 
-  // `due` is the step at which it is to leave, if the archive has it by then. It never falls.
+  // `due` is the step at which it is to leave, if the archive has it by then and all before it has
+  // left.
   void add(VirtualTime due, Output output);
   // The 202s of the batches with an anchor before `anchor` are otherwise free to leave. Returns the
   // anchor before which they may leave now.

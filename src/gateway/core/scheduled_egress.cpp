@@ -141,7 +141,7 @@ void ScheduledEgress::on_timer() {
     held_.pop_front();
     held_bytes_ -= weight_of(output);
     if (unarchived_.holds(output.kind)) {
-      unarchived_.add(now + timing_.tick, std::move(output));
+      unarchived_.add(now + archive_allowance(), std::move(output));
     } else {
       let_out(std::move(output), leave_at);
     }
@@ -149,8 +149,15 @@ void ScheduledEgress::on_timer() {
   if (!calls_.empty()) call_timer_->set(calls_.front().first);
   const VirtualTime overdue = schedule_.release_acknowledgements(now, anchor, acknowledgements());
   handler_.acknowledge_before(
-      unarchived_.filter_acknowledgements(now + timing_.tick, std::max(due, overdue)), leave_at);
+      unarchived_.filter_acknowledgements(now + archive_allowance(), std::max(due, overdue)),
+      leave_at);
   handler_.on_done();
+}
+
+// An archiver needs what a seat needs: the way there, a sync and the way back. The deadline is the
+// cluster's measure of that, and tells nothing new.
+Duration ScheduledEgress::archive_allowance() const {
+  return std::max<int64_t>(1, (schedule_.deadline() - 1ns) / timing_.tick) * timing_.tick;
 }
 
 void ScheduledEgress::let_out(Output output, RealTime leave_at) {

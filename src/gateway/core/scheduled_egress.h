@@ -45,6 +45,7 @@ class ScheduledEgress final : public Egress {
   std::optional<VirtualTime> step_to_judge(RealTime now);
   void on_timer();
   void let_out(Output output, RealTime leave_at);
+  Duration archive_allowance() const;
   void release_calls();
 
   const Timing timing_;

@@ -119,6 +119,13 @@ Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView orig
   return {};
 }
 
+GuestSpec largest_spec() {
+  return {.memory_mib = Memories::kMaxGuestMebibytes,
+          .data_mib = files::FileSystem::kMaxQuotaMib,
+          .key_limit = kMaxKeyLimit,
+          .key_history = KeyHistory::kMaxLimit};
+}
+
 size_t address_space_for(const GuestSpec& spec) {
   return (size_t{spec.memory_mib} << 20) + ReplicaMemory(spec).undo() + KeyTable::memory_for(spec) +
          KeyHistory::memory_for(spec) + ReplicaMemory(spec).key_index +

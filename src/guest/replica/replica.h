@@ -36,6 +36,8 @@ Format least_format_for(const Program& program);
 Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView origin = {});
 // About how much a replica reserves. It touches only what it uses.
 size_t address_space_for(const GuestSpec& spec);
+// With the most memory, files and keys that any guest may have.
+GuestSpec largest_spec();
 
 class Replica {
  public:
@@ -128,7 +130,7 @@ class Replica {
 
   // False while it lacks a module, or is in the middle of an upgrade or of recovering from a crash.
   bool is_settled() const;
-  // For a backup, of a replica that is settled. Empty if that takes more than kMaxExportedState.
+  // For a backup, of a replica that is settled. Empty if that would be too large.
   // `consuming` frees the replica's memory as the export grows, and leaves it of no further use.
   // An open call that was made before `keeps_calls_from` ends as unknown after any restore.
   std::optional<Bytes> export_state(bool consuming = false,

@@ -15,9 +15,7 @@ namespace tercet::replica {
 namespace {
 
 constexpr size_t kPartSize = 1 << 20;
-// The core is the one large part, for it holds the inputs that wait. A long pause leaves over
-// 96 MiB of them, each with a seed that may be larger than itself.
-constexpr size_t kMaxPartSize = 512 << 20;
+constexpr size_t kMaxPartSize = ReplicaMemory::kLargestExportedCore;
 // A list ends with the item that takes it past kPartSize. Decoded, it may take ten times its bytes.
 constexpr size_t kMaxListSize = 3 * kPartSize;
 // A host holds four copies of the core while it starts a replica, and up to seven while it supplies
@@ -71,17 +69,17 @@ using ExportedPart =
 
 class ExportWriter {
  public:
-  explicit ExportWriter(bool consuming) : consuming_(consuming) {}
+  ExportWriter(bool consuming, size_t limit) : consuming_(consuming), limit_(limit) {}
 
   void add(const ExportedPart& part) {
     if (!fits_) return;
     // Only address space. A buffer that grew by doubling would be there twice for a while.
-    if (state_.size() > 4 * kPartSize) state_.reserve(kMaxExportedState + kMaxListSize);
+    if (state_.size() > 4 * kPartSize) state_.reserve(limit_ + kMaxListSize);
     const Bytes encoded = encode(part);
     const Bytes frame = compress(encoded);
-    fits_ = encoded.size() <= kMaxPartSize && state_.size() + frame.size() <= kMaxExportedState;
+    fits_ = encoded.size() <= kMaxPartSize && state_.size() + frame.size() <= limit_;
     if (fits_) encode_to(state_, frame);
-    fits_ = fits_ && state_.size() <= kMaxExportedState;
+    fits_ = fits_ && state_.size() <= limit_;
   }
 
   void add_pages(memory::PagedMemory& memory, bool of_files,
@@ -130,6 +128,7 @@ class ExportWriter {
 
  private:
   const bool consuming_;
+  const size_t limit_;
   Bytes state_;
   bool fits_ = true;
 };
@@ -375,7 +374,10 @@ class ExportReader {
 
 std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
                                   ExportedCore core) {
-  ExportWriter writer(consuming);
+  // In format 3 a restore takes the state through etcd.
+  ExportWriter writer(consuming, format_rules::keeps_modules_on_hosts(engine.format())
+                                     ? ReplicaMemory(engine.supervisor().spec()).largest_export()
+                                     : kUsualExportedState);
   writer.add(engine.format());
   writer.add_pages(*memories.guest, false, [](size_t) { return true; });
   const files::Volume volume(*memories.files);

@@ -93,7 +93,7 @@ void ModuleShelf::load(const std::string& hash, std::function<void(SharedBytes)>
   if (!hashes_.contains(hash)) return done({});
   const auto work = [&disk = disk_, hash] {
     return disk.open(name_of(hash))
-        .map([](const auto& file) { return read_part(*file, 0, kMaxExportedState).value_or(""); })
+        .map([](const auto& file) { return read_part(*file, 0, UINT64_MAX).value_or(""); })
         .map([&](Bytes wasm) { return to_hex(sha256(wasm)) == hash ? std::move(wasm) : Bytes(); });
   };
   enqueue({work, [this, hash, done = std::move(done)](Bytes wasm) {

@@ -1,6 +1,7 @@
 #include "node/core/transfers.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 
@@ -11,8 +12,9 @@
 namespace tercet::node {
 namespace {
 
-// One owner may have half, which is the largest backup.
-constexpr size_t kCapacity = 2 * (kMaxExportedState + api::BackupFile::kMaxWrapping);
+// One owner may have half. A larger transfer counts as that half, so there is one such at a time.
+constexpr size_t kLargestShare = kUsualExportedState + api::BackupFile::kMaxWrapping;
+constexpr size_t kCapacity = 2 * kLargestShare;
 constexpr size_t kMaxIdSize = 64;
 constexpr Duration kPatience = 30s;
 constexpr Duration kLongest = 30min;
@@ -20,12 +22,15 @@ constexpr Duration kLongest = 30min;
 struct PieceName {
   std::string id;
   size_t offset = 0;
+  size_t whole = kUsualExportedState;
 };
 
 std::optional<PieceName> parse_piece(const Exchange& exchange) {
-  const size_t dot = exchange.name.find('.');
-  PieceName piece{exchange.name.substr(0, dot)};
-  if (dot <= kMaxIdSize && absl::SimpleAtoi(exchange.name.substr(dot + 1), &piece.offset))
+  const std::vector<std::string> parts = absl::StrSplit(exchange.name, '.');
+  PieceName piece{parts[0]};
+  if (piece.id.size() <= kMaxIdSize &&
+      (parts.size() == 2 || (parts.size() == 3 && absl::SimpleAtoi(parts[2], &piece.whole))) &&
+      absl::SimpleAtoi(parts[1], &piece.offset))
     return piece;
   exchange.refuse(400, "a piece is named ID.OFFSET");
   return std::nullopt;
@@ -37,7 +42,7 @@ Transfers::Transfers(Loop& loop)
     : loop_(loop), sweep_timer_(loop.make_timer([this] { sweep(); })) {}
 
 std::optional<api::Parcel> Transfers::offer(const Owner& owner, Bytes bytes) {
-  if (!has_room(owner, bytes.size())) return std::nullopt;
+  if (!has_room(owner, 0, bytes.size())) return std::nullopt;
   api::Parcel parcel{to_hex(loop_.random_bytes(16)), bytes.size()};
   add(owner, parcel.id, std::move(bytes));
   return parcel;
@@ -56,29 +61,30 @@ void Transfers::send_piece(const Exchange& exchange) {
   if (rest.size() <= api::Parcel::kPieceSize) drop(exchange.tenant, piece->id);
 }
 
-void Transfers::receive_piece(const Exchange& exchange) {
+void Transfers::receive_piece(const Exchange& exchange, size_t largest_upload) {
   const auto piece = parse_piece(exchange);
   if (!piece) return;
-  if (exchange.body.size() > api::Parcel::kPieceSize || piece->offset > kMaxExportedState ||
-      piece->offset + exchange.body.size() > kMaxExportedState) {
+  if (exchange.body.size() > api::Parcel::kPieceSize || piece->whole > largest_upload ||
+      piece->offset > piece->whole || piece->offset + exchange.body.size() > piece->whole) {
     drop(exchange.tenant, piece->id);
-    return exchange.refuse(413,
-                           fmt::format("a piece may be {} MiB, and an upload {} MiB",
-                                       api::Parcel::kPieceSize >> 20, kMaxExportedState >> 20));
+    return exchange.refuse(
+        413,
+        fmt::format("a piece may be {} MiB, and this upload {} MiB: see `tercet quota`",
+                    api::Parcel::kPieceSize >> 20, std::min(piece->whole, largest_upload) >> 20));
   }
-  if (!has_room(exchange.tenant, exchange.body.size())) {
+  if (!has_room(exchange.tenant, piece->offset, exchange.body.size())) {
     return exchange.refuse_for_now("too many backups are on their way: try again");
   }
-  if (piece->offset == 0) add(exchange.tenant, piece->id, {}).takes_pieces = true;
+  if (piece->offset == 0) add(exchange.tenant, piece->id, {}).whole = piece->whole;
   const auto found = transfers_.find({exchange.tenant, piece->id});
-  if (found == transfers_.end() || !found->second.takes_pieces ||
+  if (found == transfers_.end() || found->second.whole != piece->whole ||
       piece->offset != found->second.bytes->size()) {
     return exchange.refuse(409,
                            "that upload has been lost, perhaps with a controller: begin again");
   }
   found->second.used = loop_.now();
   // Only address space. A buffer that grew by doubling would be copied on the loop.
-  if (piece->offset > 0) found->second.bytes->reserve(kMaxExportedState);
+  if (piece->offset > 0) found->second.bytes->reserve(piece->whole);
   *found->second.bytes += exchange.body.view();
   exchange.reply_done();
 }
@@ -86,7 +92,7 @@ void Transfers::receive_piece(const Exchange& exchange) {
 std::shared_ptr<const Bytes> Transfers::seal(const Owner& owner, const std::string& id) {
   const auto found = transfers_.find({owner, id});
   if (found == transfers_.end()) return nullptr;
-  found->second.takes_pieces = false;
+  found->second.whole.reset();
   return found->second.bytes;
 }
 
@@ -96,12 +102,15 @@ void Transfers::drop(const Owner& owner, const std::string& id) {
 }
 
 // Each counts as a piece at least, which bounds their number.
-bool Transfers::has_room(const Owner& owner, size_t more) const {
-  size_t all = more, own = more;
+bool Transfers::has_room(const Owner& owner, size_t size, size_t more) const {
+  const size_t growth = std::min(size + more, kLargestShare) - std::min(size, kLargestShare);
+  if (more > 0 && growth == 0) return true;
+  size_t all = growth, own = growth;
   for (const auto& [name, transfer] : transfers_) {
-    const size_t size = std::max(transfer.bytes->size(), api::Parcel::kPieceSize);
-    all += size;
-    if (name.first == owner) own += size;
+    const size_t weight =
+        std::clamp(transfer.bytes->size(), api::Parcel::kPieceSize, kLargestShare);
+    all += weight;
+    if (name.first == owner) own += weight;
   }
   return all + own <= kCapacity;
 }

@@ -1,6 +1,7 @@
 // Bytes that are too many for one request or one answer of an admin port, and so go in pieces.
 //
-// A piece is named ID.OFFSET. Each transfer belongs to the tenant who began it, and is dropped if
+// A piece is named ID.OFFSET, or ID.OFFSET.SIZE in an upload of over kUsualExportedState.
+// Each transfer belongs to the tenant who began it, and is dropped if
 // it is left alone. No tenant may hold more of the room than it leaves free.
 #pragma once
 
@@ -26,7 +27,7 @@ class Transfers {
   // The last piece ends the transfer.
   void send_piece(const Exchange& exchange);
 
-  void receive_piece(const Exchange& exchange);
+  void receive_piece(const Exchange& exchange, size_t largest_upload);
   // What has been received, or null. It takes no more pieces, and lasts until it is dropped.
   std::shared_ptr<const Bytes> seal(const Owner& owner, const std::string& id);
   void drop(const Owner& owner, const std::string& id);
@@ -34,12 +35,13 @@ class Transfers {
  private:
   struct Transfer {
     std::shared_ptr<Bytes> bytes;
-    bool takes_pieces = false;
+    std::optional<size_t> whole;  // That it may grow to, while it takes pieces.
     RealTime began;
     RealTime used;
   };
 
-  bool has_room(const Owner& owner, size_t more) const;
+  // For a transfer of `size` to grow.
+  bool has_room(const Owner& owner, size_t size, size_t more) const;
   Transfer& add(const Owner& owner, const std::string& id, Bytes bytes);
   void sweep();
 

@@ -20,7 +20,7 @@
 
 #include "common/model/assignment.h"
 #include "common/spec/spec.h"
-#include "protocol/core/entry.h"
+#include "protocol/archive/saved_entries.h"
 
 namespace tercet::archive {
 
@@ -42,12 +42,6 @@ struct OpenFeed {
 struct ReviseSpec {
   GuestSpec spec;
   TERCET_FIELDS(spec)
-};
-
-struct SavedEntries {
-  std::vector<protocol::Entry> entries;
-  WallTime calendar_origin;  // The calendar time of the guest's virtual time zero.
-  TERCET_FIELDS(entries, calendar_origin)
 };
 
 // These hosts have been told to give this archiver their snapshot.
@@ -102,8 +96,9 @@ struct SuccessionSummary {
   uint64_t generation = 0;                // Older ones are refused.
   std::optional<ReplayPoint> replayable;  // Empty until this archiver has caught up.
   bool has_the_time = false;              // That AskSuccessions names.
+  bool is_copy = false;  // `replayable` is that of a copy from S3, and vouches for nothing.
 
-  TERCET_FIELDS(succession, tenant, born, generation, replayable, has_the_time)
+  TERCET_FIELDS(succession, tenant, born, generation, replayable, has_the_time, is_copy)
 };
 
 struct FeedLink {
@@ -180,7 +175,7 @@ struct AskFormerSites {
 };
 
 // A module or an exported state. The answer is its pieces and then an empty message. The reader
-// acknowledges each piece with an empty message.
+// acknowledges each piece with any message.
 struct ReadBlob {
   std::string hash;
   TERCET_FIELDS(hash)

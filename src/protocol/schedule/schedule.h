@@ -134,7 +134,7 @@ class Schedule {
   VirtualTime release_acknowledgements(VirtualTime now, VirtualTime anchor,
                                        const ReleaseGate::Watermarks& watermarks);
   const ReleaseGate& acknowledgements() const { return acknowledgements_; }
-  // What has passed those gates and waits for the archive is judged once more, a tick later.
+  // What has passed those gates and waits for the archive is judged once more, later.
   VirtualTime release_archived(VirtualTime now, VirtualTime anchor,
                                const ReleaseGate::Watermarks& watermarks);
   const ReleaseGate& archive_gate() const { return archive_gate_; }

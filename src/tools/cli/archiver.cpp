@@ -22,6 +22,12 @@ void add_archiver(Command root) {
       .value_name("NAME");
   command.option("--keep-stopped", &options.keep_stopped,
                  "For how long a guest that was stopped can still be restored");
+  command
+      .option("--s3-url", &options.s3_url,
+              "Keep a copy at https://HOST/BUCKET/PATH, by the AWS_* variables' credentials")
+      .value_name("URL");
+  command.option("--close-every", &options.close_every,
+                 "How often its journal becomes closed files, which only then go to S3");
   command.action([&] { return archive::run_archiver(options); });
 }
 

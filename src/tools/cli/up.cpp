@@ -116,6 +116,8 @@ void add_up(Command root) {
   once.flag("--client-tls", settings.client_tls, "Serve HTTPS; trust DIR/credentials/ca.crt");
   once.flag("--no-tls", settings.no_tls, "No TLS between nodes or to etcd");
   once.flag("--insecure", settings.insecure, "Allow unprotected traffic beyond loopback");
+  once.option("--s3-url", &settings.s3_url, "Where archivers keep a copy: see `tercet archiver`")
+      .value_name("URL");
 
   Command rules = command.group("Giving one again replaces it, and restarts the controllers");
   add_tenant_options(rules, settings.tenant_calls, settings.tenant_domains);

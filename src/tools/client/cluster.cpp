@@ -204,7 +204,7 @@ Result<Bytes> Cluster::back_up(const std::string& name) const {
   const auto parcel = call(verbs::kBackUp, name, {}, kBackupTimeout);
   TERCET_TRY(parcel);
   Bytes file;
-  file.reserve(std::min(parcel->size, kMaxExportedState + api::BackupFile::kMaxWrapping));
+  file.reserve(parcel->size);
   for (size_t offset = 0; offset < parcel->size; offset += api::Parcel::kPieceSize) {
     const Result<Bytes> piece =
         call(verbs::kDownloadPiece, fmt::format("{}.{}", parcel->id, offset));
@@ -220,8 +220,10 @@ Result<Bytes> Cluster::back_up(const std::string& name) const {
 Result<api::GuestView> Cluster::restore(const api::BackupFile& backup) const {
   std::random_device random;
   const std::string upload = fmt::format("{:08x}{:08x}", random(), random());
+  const std::string size =
+      backup.state.size() > kUsualExportedState ? fmt::format(".{}", backup.state.size()) : "";
   for (size_t offset = 0; offset < backup.state.size(); offset += api::Parcel::kPieceSize) {
-    TERCET_TRY(call(verbs::kUploadPiece, fmt::format("{}.{}", upload, offset),
+    TERCET_TRY(call(verbs::kUploadPiece, fmt::format("{}.{}{}", upload, offset, size),
                     backup.state.substr(offset, api::Parcel::kPieceSize)));
   }
   json::Value body = choices_of(backup.settings);

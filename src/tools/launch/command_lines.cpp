@@ -103,6 +103,7 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
     line.add("data-dir", (folder / "archive" / place.id()).string());
     line.add("set", fmt::format("set{}", (place.number + 2) / 3));
     line.add("set-size", std::min<size_t>(3, layout.all("archiver").size()));
+    if (!settings.s3_url.empty()) line.add("s3-url", settings.s3_url);
     return line;
   }
   line.add("record-dir", (folder / "records").string());

@@ -177,6 +177,12 @@ groups:
         annotations:
           summary: "The archive is {{ $value | humanizeDuration }} behind {{ $labels.guest }}, whose calls wait."
 
+      - alert: TercetS3CopyLags
+        expr: tercet_archiver_s3_lag_seconds > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "An archiver's copy in S3 is {{ $value | humanizeDuration }} behind."
+
       - alert: TercetArchiverBehind
         expr: count(tercet_guest_archivers_behind > 0) > 0
         for: 10m

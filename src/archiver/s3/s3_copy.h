@@ -1,0 +1,52 @@
+// Keeps a copy of an archiver's catalog and closed files in S3, and fetches it back.
+//
+// The files are encrypted already, and go as they are, in objects of 16 MiB: FILE.0, FILE.1 and on.
+// It works on threads of its own and only reads the folder, so no call ever waits for S3.
+//
+// Invariants:
+//
+//   1. S3 has every file that its catalog names: files go first, and are deleted last.
+//   2. A catalog in S3 is replaced only by a later one of the same archive.
+
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <thread>
+
+#include "archiver/s3/s3_folder.h"
+#include "archiver/store/catalog_file.h"
+
+namespace tercet::archive {
+
+// Blocks. If `disk` has no catalog and S3 has one, it fetches that archive, and returns true.
+Result<bool> fill_from_s3(const S3Location& location, Disk& disk, const Secret& key);
+
+class S3Copy {
+ public:
+  struct Options {
+    S3Location location;
+    std::filesystem::path folder;
+    Secret key;
+    uint64_t last_block = 0;                     // That the folder had when the archiver started.
+    std::function<void(const Error&)> on_error;  // On another thread. It tries again.
+  };
+
+  explicit S3Copy(Options options);
+
+  // How long ago S3 last had the folder's newest catalog.
+  Duration lag() const;
+
+ private:
+  void run(const std::stop_token& stop);
+  Result<> copy_if_changed(const std::stop_token& stop);
+  Result<std::set<std::string>> list_if_ours(S3Folder& s3) const;
+
+  const Options options_;
+  Bytes copied_catalog_;
+  uint64_t last_own_block_ = options_.last_block;  // No catalog that it has sent is later.
+  std::atomic<RealTime> current_at_;
+  std::jthread thread_;
+};
+
+}  // namespace tercet::archive

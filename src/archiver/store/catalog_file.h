@@ -1,0 +1,27 @@
+// The file that names an archive's closed files. With those, it is a whole archive.
+
+#pragma once
+
+#include "archiver/store/catalog.h"
+#include "archiver/store/sealed_file.h"
+
+namespace tercet::archive {
+
+// Of every file, from the text of `archive.key`.
+Secret key_of_files(ByteView archive_key);
+bool is_closed_file(const std::string& name);
+
+struct CatalogFile {
+  static inline const std::string kName = "catalog";
+
+  static Result<CatalogFile> parse(const Secret& key, ByteView sealed);
+  // These two block. The files that it names must have been finished.
+  static Result<CatalogFile> read(Disk& disk, const Secret& key);
+  static Result<> write(Disk& disk, const Secret& key, uint64_t last_block,
+                        ByteView printed_catalog);
+
+  uint64_t last_block = 0;  // Of the journal, that it covers.
+  Catalog catalog;
+};
+
+}  // namespace tercet::archive

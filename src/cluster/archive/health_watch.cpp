@@ -1,0 +1,44 @@
+#include "cluster/archive/health_watch.h"
+
+#include "common/base/codec.h"
+
+namespace tercet::archive {
+namespace {
+
+constexpr Duration kHealthPeriod = 1s;
+constexpr Duration kHealthRetry = 250ms;
+constexpr unsigned kMostUnansweredQuestions = 3;
+
+}  // namespace
+
+HealthWatch::HealthWatch(Loop& loop, Network& network, ArchiverAddress archiver)
+    : loop_(loop),
+      network_(network),
+      archiver_(std::move(archiver)),
+      timer_(loop.make_timer([this] { ask(); })) {
+  ask();
+}
+
+void HealthWatch::ask() {
+  if (unanswered_ == kMostUnansweredQuestions) return close();
+  timer_->set(loop_.now() + kHealthPeriod);
+  if (!link_) {
+    link_ = network_.connect(archiver_.address, the_node(Role::kArchiver, archiver_.id));
+    link_->start({[this](const SharedBytes& answer) {
+                    unanswered_ = 0;
+                    health_ = decode<AskHealth::Answer>(answer);
+                  },
+                  [this] { close(); }});
+  }
+  ++unanswered_;
+  link_->send(encode(ArchiverHello{archiver_.id, AskHealth{}}));
+}
+
+void HealthWatch::close() {
+  link_.reset();
+  health_.reset();
+  unanswered_ = 0;
+  timer_->set(loop_.now() + kHealthRetry);
+}
+
+}  // namespace tercet::archive

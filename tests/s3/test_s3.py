@@ -1,0 +1,122 @@
+"""The archive's copy in a real S3 store, on loopback."""
+
+import json
+import os
+import pathlib
+import re
+import shutil
+import signal
+import subprocess
+import tempfile
+
+from harness import BUILD, free_port, fresh_key, tercet, uuid7, wait_until
+from shops import ShopTest
+
+ACCESS_KEY, SECRET_KEY = "archiver", "a/secret+with:signs"
+CARD = 4111111111111111
+
+
+class Store:
+    """SeaweedFS, with one bucket."""
+
+    def __init__(self, folder):
+        identity = {"name": "archiver", "credentials": [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}],
+                    "actions": ["Admin", "Read", "Write", "List"]}
+        (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        ports = {f"{server}.port{kind}": free_port()
+                 for server in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")}
+        self.bucket = f"http://127.0.0.1:{ports['s3.port']}/archive"
+        self.process = subprocess.Popen(
+            [BUILD / "seaweedfs/bin/weed", "server", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
+             f"-dir={folder}", "-s3", f"-s3.config={folder}/s3.json", "-s3.port.iceberg=0", "-volume.max=100",
+             "-master.volumeSizeLimitMB=64", "-volume.minFreeSpace=0",
+             *(f"-{name}={port}" for name, port in ports.items())],
+            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, cwd=folder)
+
+    def curl(self, path, *options):
+        return subprocess.run(["curl", "--silent", "--fail", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user",
+                               f"{ACCESS_KEY}:{SECRET_KEY}", *options, self.bucket + path],
+                              capture_output=True, check=False)
+
+    def objects(self):
+        return set(re.findall("<Key>(.*?)</Key>", self.curl("?list-type=2").stdout.decode()))
+
+    def close(self):
+        self.process.kill()
+        self.process.wait()
+
+
+class CopyInS3(ShopTest):
+    def setUp(self):
+        super().setUp()
+        os.environ.update(AWS_ACCESS_KEY_ID=ACCESS_KEY, AWS_SECRET_ACCESS_KEY=SECRET_KEY, AWS_SESSION_TOKEN="",
+                          no_proxy="127.0.0.1")
+        self.store = Store(pathlib.Path(self.enterContext(tempfile.TemporaryDirectory())))
+        self.addCleanup(self.store.close)
+        wait_until("the bucket is made", lambda: self.store.curl("", "--request", "PUT").returncode == 0)
+        self.start(hosts=7, s3_url=self.store.bucket + "/site/")
+        self.archive = self.cluster.folder / "archive" / "a1"
+
+    def await_copy(self):
+        def is_current():
+            files = {path.name for path in self.archive.iterdir() if not path.name.startswith(("log-", "lock"))}
+            copied = {name.removeprefix("site/a1/").partition(".")[0] for name in self.store.objects()}
+            return (copied <= files and
+                    self.store.curl("/site/a1/catalog").stdout == (self.archive / "catalog").read_bytes())
+
+        # A restore has the journal closed at once, and not within a minute.
+        self.cluster.deploy("other", "payments", "--archive=all")
+        self.cluster.insist("other", "GET", "/total")
+        self.cluster.run("restore", "other", "--from-archive", "--replace")
+        wait_until("S3 has the catalog", is_current)
+
+    def test_a_site_that_is_lost_with_its_archivers_comes_back_as_forks(self):
+        cluster, key = self.cluster, fresh_key()
+        self.open_shop("shop", "--env=SECRET=sk-live-1234567", "--archive=all")
+        first = self.charge(CARD, key)
+        cluster.deploy("large", "hoarder", "--memory-mib=40")
+        cluster.insist("large", "POST", "/memory/36")
+        large = cluster.insist("large", "POST", "/sum").body
+        cluster.run("backup", "large", cluster.folder / "backup")
+        cluster.run("stop", "large", "--yes")
+        cluster.run("restore", "large", cluster.folder / "backup")  # So the archive has it as a snapshot.
+        self.await_archived()
+        self.store.curl("/site/a1/entries-unneeded.0", "--request", "PUT", "--data", "x")
+        self.await_copy()
+        self.assertTrue(any(name.endswith(".2") for name in self.store.objects()))
+        for name in self.store.objects():
+            self.assertNotRegex(self.store.curl("/" + name).stdout, b"%d|sk-live-1234567" % CARD, name)
+
+        self.destroy_site()
+        shutil.rmtree(self.archive)
+        os.environ["AWS_SECRET_ACCESS_KEY"] = "wrong"
+        self.assertRefused(tercet("up", "--dir", cluster.folder, "--detach", check=False), "SignatureDoesNotMatch")
+        os.environ["AWS_SECRET_ACCESS_KEY"] = SECRET_KEY
+        cluster.up()
+        self.assertRefused(cluster.run("restore", "--site", check=False), "--force")
+        cluster.run("restore", "--site", "--force")
+
+        self.assertEqual(cluster.insist("large", "POST", "/sum").body, large)
+        self.assertEqual(self.charge(1, uuid7()).status, 423)
+        cluster.run("calls", "shop", "--release")
+        self.assertEqual((self.charge(CARD, key).body, self.bank.arrivals), (first.body, [CARD]))
+
+    def test_no_call_waits_for_a_store_that_hangs_and_no_old_disk_overwrites_the_copy(self):
+        cluster = self.cluster
+        self.store.process.send_signal(signal.SIGSTOP)
+        cluster.kill("a1", how=signal.SIGTERM)
+        shutil.copytree(self.archive, cluster.folder / "old-disk")
+        cluster.up()
+        self.open_shop("shop")
+        self.assertEqual(self.charge(1).status, 200)
+        wait_until("the lag shows", lambda: cluster.metrics("a1")["tercet_archiver_s3_lag_seconds"] > 2)
+        self.store.process.send_signal(signal.SIGCONT)
+        self.await_copy()
+
+        cluster.kill("a1")
+        catalog = self.store.curl("/site/a1/catalog").stdout
+        shutil.rmtree(self.archive)
+        shutil.copytree(cluster.folder / "old-disk", self.archive)
+        cluster.up()
+        wait_until("it says so", lambda: "S3 has a later archive" in (cluster.folder / "logs/a1.log").read_text())
+        self.assertEqual(self.store.curl("/site/a1/catalog").stdout, catalog)
