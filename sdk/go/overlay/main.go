@@ -36,6 +36,7 @@ var everyRelease = []patch{
 	{"crypto/rsa", "rsa.go", []string{"SignPKCS1v15", "VerifyPKCS1v15", "SignPSS", "VerifyPSS"}},
 	{"crypto/ecdsa", "ecdsa.go", []string{"Sign", "SignASN1", "Verify", "VerifyASN1"}},
 	{"crypto/ed25519", "ed25519.go", []string{"NewKeyFromSeed", "Sign", "(priv PrivateKey) Sign", "Verify"}},
+	{"net/http", "http.go", []string{"knownRoundTripperImpl"}},
 }
 
 var before124 = []patch{
@@ -66,16 +67,19 @@ func must[T any](value T, err error) T {
 
 func inLibrary(folder string) string { return filepath.Join(build.Default.GOROOT, "src", folder) }
 
-// apply puts the new text of each file that changes into texts, by its path.
-func (one patch) apply(texts map[string]string) {
+// apply gives the new text of each file that changes, by its path.
+func (one patch) apply() map[string]string {
 	folder := inLibrary(one.folder)
-	texts[filepath.Join(folder, "tercet_wasip1.go")] = string(must(additions.ReadFile("_std/" + one.addition)))
+	texts := map[string]string{
+		filepath.Join(folder, "tercet_wasip1.go"): string(must(additions.ReadFile("_std/" + one.addition))),
+	}
 	for _, declaration := range one.renamed {
 		if !rename(folder, declaration, texts) {
-			log.Fatalf("%s has no func %s in this release of Go: use an earlier one, or build without -overlay",
-				one.folder, declaration)
+			log.Printf("%s stays slow, since this release of Go has no func %s there", one.folder, declaration)
+			return nil
 		}
 	}
+	return texts
 }
 
 func rename(folder, declaration string, texts map[string]string) (found bool) {
@@ -115,12 +119,11 @@ func main() {
 	if _, err := os.Stat(inLibrary(fips140)); err == nil {
 		patches = since124
 	}
-	texts, copies := map[string]string{}, map[string]string{}
+	copies := map[string]string{}
 	for _, one := range append(patches, everyRelease...) {
-		one.apply(texts)
-	}
-	for path, text := range texts {
-		copies[path] = store([]byte(text))
+		for path, text := range one.apply() {
+			copies[path] = store([]byte(text))
+		}
 	}
 	fmt.Println(store(must(json.Marshal(map[string]any{"Replace": copies}))))
 }
