@@ -108,7 +108,7 @@ class Cryptography(ClusterTest):
         outside = self.enterContext(Outside(is_held=lambda *_: False))
         self.use_go("--allow-call", outside.origin)
         default, own, clone = self.ask(f"/call?{outside.origin}/").body.decode().splitlines()
-        self.assertEqual((default, own), ("200", "200"))
+        self.assertEqual((default, own), ("200 <nil>", "200 <nil>"))
         self.assertIn("use http.DefaultTransport", clone)
         self.assertIn("allow", self.ask("/call?https://not-allowed.invalid/").body.decode().splitlines()[0].partition('": ')[2])
         self.assertEqual(self.ask("/zone?America/New_York").body, b"2024-06-30 23:00:00 -0400 EDT")

@@ -1,6 +1,5 @@
 // Randomness, from the guest's secret seed.
-import { toHex } from "./encoding.js";
-import { native } from "./native.js";
+import { randomBytes } from "./crypto_keys.js";
 import { subtle } from "./subtle.js";
 
 export const crypto = {
@@ -11,17 +10,15 @@ export const crypto = {
       throw new DOMException("Only an array of integers can be filled", "TypeMismatchError");
     }
     if (array.byteLength > 65536) throw new DOMException("Over 65,536 bytes", "QuotaExceededError");
-    const bytes = new Uint8Array(array.byteLength);
-    native.fillRandomly(bytes.buffer);
-    new Uint8Array(array.buffer, array.byteOffset).set(bytes);
+    new Uint8Array(array.buffer, array.byteOffset).set(randomBytes(array.byteLength));
     return array;
   },
 
   randomUUID() {
-    const bytes = crypto.getRandomValues(new Uint8Array(16));
+    const bytes = randomBytes(16);
     bytes[6] = (bytes[6] & 0x0f) | 0x40;
     bytes[8] = (bytes[8] & 0x3f) | 0x80;
-    const hex = Array.from(bytes, toHex).join("");
-    return [[0, 8], [8, 12], [12, 16], [16, 20], [20]].map((ends) => hex.slice(...ends)).join("-");
+    const hex = bytes.toHex();
+    return `${hex.slice(0, 8)}-${hex.slice(8, 12)}-${hex.slice(12, 16)}-${hex.slice(16, 20)}-${hex.slice(20)}`;
   },
 };

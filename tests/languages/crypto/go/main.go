@@ -170,7 +170,8 @@ func main() {
 		clone := &http.Client{Transport: http.DefaultTransport.(*http.Transport).Clone()}
 		for _, client := range []*http.Client{http.DefaultClient, {Timeout: time.Minute}, clone} {
 			if response, err := client.Post(r.URL.RawQuery, "text/plain", bytes.NewReader(some(5))); err == nil {
-				fmt.Fprintln(w, response.StatusCode)
+				// A client sets Cancel only if it spends a goroutine on the timeout.
+				fmt.Fprintln(w, response.StatusCode, response.Request.Cancel)
 			} else {
 				fmt.Fprintln(w, err)
 			}

@@ -62,6 +62,20 @@ TEST(CryptoCalls, TakeTheSameTimeWithAnyKeyAndMessageOfOneSize) {
   EXPECT_EQ(time_to_sign(4, OpenSslKey::ed25519(), 0), time_to_sign(4, OpenSslKey::ed25519(), 'x'));
 }
 
+TEST(CryptoCalls, TakeAsLongOnAFasterClockAndLongerOnASlowerOne) {
+  const auto program = crypto_caller("sign", {4, 0, crypto::OpenSslKey::ed25519().private_key(),
+                                              Bytes(), Bytes(), kFreeMemory, 64});
+  const auto time_at = [&](uint32_t mips) {
+    GuestSpec spec = spec_with_crypto();
+    spec.mips = mips;
+    Driver guest(program, spec, {});
+    guest.run_for(1s);
+    return guest.outputs_of(OutputKind::kHalt).at(0).at.time_since_epoch();
+  };
+  EXPECT_GT(time_at(10'000), time_at(832) * 0.9);
+  EXPECT_GT(time_at(416), time_at(832) * 1.9);
+}
+
 TEST(CryptoCalls, RefuseWhatIsPastALimit) {
   const Bytes key(16, 'k'), secret = crypto::OpenSslKey::ed25519().private_key();
   const int32_t over = (1 << 20) + 128;
