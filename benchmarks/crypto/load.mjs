@@ -60,5 +60,5 @@ const refused = replies.filter(({ status }) => status === 503 || status === 504)
 const wrong = replies.filter((reply, number) => !isRight(payments[number], reply)).length - refused.length;
 const times = replies.slice(rate * WARM_UP_SECONDS).map(({ took }) => took).sort((one, other) => one - other);
 const [p50, p99] = [0.5, 0.99].map((share) => times[Math.floor(share * times.length)].toFixed(0));
-console.log(`p50 ${p50} ms, p99 ${p99} ms, ${refused.length} refused, ${wrong} wrong`);
+console.log(`${replies.length - refused.length} answered, ${refused.length} refused, ${wrong} wrong; p50 ${p50} ms, p99 ${p99} ms`);
 process.exit(wrong ? 1 : 0);

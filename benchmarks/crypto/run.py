@@ -8,6 +8,7 @@ Each run has a fresh cluster of three hosts, with default settings. A wrong repl
 
 import argparse
 import base64
+import os
 import pathlib
 import secrets
 import subprocess
@@ -20,6 +21,11 @@ from harness import BUILD, Cluster  # noqa: E402
 KEY_FLAGS = {"RS256": ["-algorithm", "RSA"], "ES256": ["-algorithm", "EC", "-pkeyopt", "ec_paramgen_curve:P-256"]}
 
 
+def cpu_seconds(cluster: Cluster, node: str) -> float:
+    fields = pathlib.Path(f"/proc/{cluster.pid(node)}/stat").read_text(encoding="utf-8").split()
+    return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+
 def measure(cluster: Cluster, language: str, algorithm: str, rate: str, seconds: str) -> str:
     key, secret = cluster.folder / "issuer.pem", secrets.token_hex(16)
     subprocess.run(["openssl", "genpkey", "-quiet", *KEY_FLAGS[algorithm], "-out", key], check=True)
@@ -27,9 +33,10 @@ def measure(cluster: Cluster, language: str, algorithm: str, rate: str, seconds:
     url = cluster.report("deploy", "acquirer", BUILD / f"languages/tokens-{language}.wasm",
                          f"--env=ISSUER={issuer.decode()}", f"--env=ALGORITHM={algorithm}", f"--env=SECRET={secret}",
                          *(["--listen"] if language == "go" else []))["url"]
+    before = cpu_seconds(cluster, "h1")
     said = subprocess.check_output(["node", HERE / "load.mjs", url, algorithm, key, secret, rate, seconds], text=True)
-    instructions = cluster.run("usage", "acquirer").stdout.splitlines()[1].split()[-1]
-    return f"{said.strip()}, {instructions} instructions each"
+    each = (cpu_seconds(cluster, "h1") - before) / int(said.split()[0])
+    return f"{said.strip()}; {1000 * each:.2f} ms of a host for each"
 
 
 def main() -> None:
