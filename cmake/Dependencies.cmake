@@ -1,4 +1,5 @@
 find_package(Threads REQUIRED)
+find_package(tomlplusplus REQUIRED)
 find_package(PkgConfig REQUIRED)
 
 find_package(absl REQUIRED)

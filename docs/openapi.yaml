@@ -205,6 +205,7 @@ paths:
     get:
       summary: A guest's newest voted stdout and stderr.
       operationId: getLogs
+      parameters: [{name: after, in: query, schema: {type: string}, description: "Only what follows the entry with this cursor. An empty one stands for the start."}]
       tags: [controller]
       security: [operator: [], tenant: []]
       responses:
@@ -224,6 +225,31 @@ paths:
         "200":
           description: Since it came to its gateway.
           content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/metrics:
+    parameters: [$ref: "#/components/parameters/guest"]
+    get:
+      summary: A guest's answers, calls, clock, memory and store.
+      operationId: getGuestMetrics
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200":
+          description: In Prometheus's text format.
+          content: {text/plain: {}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guest-targets:
+    get:
+      summary: A tenant's guests, for Prometheus's HTTP service discovery.
+      operationId: getGuestTargets
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200":
+          description: Each is scraped through the leader. The operator gets 400.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/GuestTarget"}}}}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/guests/{guest}/decisions:
@@ -764,6 +790,7 @@ paths:
     get:
       summary: The log of a guest of this gateway, for controllers to relay.
       operationId: getHostedLogs
+      parameters: [{name: after, in: query, schema: {type: string}, description: "Only what follows the entry with this cursor. An empty one stands for the start."}]
       tags: [gateway]
       responses:
         "200":
@@ -781,6 +808,18 @@ paths:
         "200":
           description: Since it came to this gateway.
           content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/hosted/{id}/metrics:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+    get:
+      summary: The metrics of a guest of this gateway, for controllers to relay.
+      operationId: getHostedMetrics
+      tags: [gateway]
+      responses:
+        "200":
+          description: In Prometheus's text format.
+          content: {text/plain: {}}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/hosted/{id}/snapshot:
@@ -1198,6 +1237,18 @@ components:
         mips: {type: integer}
         present_mips: {type: integer, description: Less than mips while it is slowed for overruns.}
         instructions: {type: integer, description: From the guest's start to its latest reply.}
+        calls: {type: integer}
+        call_results:
+          type: array
+          items:
+            type: object
+            properties:
+              status: {type: integer, description: 0 if the call failed.}
+              count: {type: integer}
+        memory_used_percent: {type: integer, description: Of its memory_mib.}
+        data_used_percent: {type: integer, description: Of its data_mib.}
+        store_full: {type: boolean, description: Only the store's reserve is left.}
+        key_fill_percent: {type: integer, description: Of its room for idempotency keys that are no UUIDv7.}
         answers:
           type: array
           items:
@@ -1361,6 +1412,19 @@ components:
         number: {type: integer}
         at_ns: {type: integer, description: "Virtual time."}
         text: {type: string}
+        cursor: {type: string}
+        lost: {type: integer, description: How many entries just before it are no longer kept.}
+
+    GuestTarget:
+      type: object
+      properties:
+        targets: {type: array, items: {type: string}}
+        labels:
+          type: object
+          properties:
+            scheme: {type: string}
+            path: {type: string}
+            instance: {type: string, description: The guest's name.}
 
     Decision:
       type: object

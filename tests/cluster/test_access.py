@@ -13,7 +13,7 @@ from harness import TERCET, ClusterTest, request, tercet, wait_until, wasm
 NODE_ROUTES = ["GET /health", "GET /metrics", "GET /v1/counters", "PUT /v1/fault"]
 RECORD_ROUTES = ["PUT /v1/recording", "DELETE /v1/recording", "GET /v1/record/0"]
 GATEWAY_ROUTES = ["GET /v1/hosted/1/logs", "GET /v1/hosted/1/decisions",
-                  "GET /v1/hosted/1/deadlines", "GET /v1/hosted/1/usage"]
+                  "GET /v1/hosted/1/deadlines", "GET /v1/hosted/1/usage", "GET /v1/hosted/1/metrics"]
 OPERATOR_ROUTES = [
     "GET /v1/etcd", "GET /v1/guests/anns/decisions", "POST /v1/guests/anns/move",
     "POST /v1/guests/anns/recover", "PUT /v1/hosts/h1/drain", "DELETE /v1/hosts/h1/drain",
@@ -21,6 +21,7 @@ OPERATOR_ROUTES = [
     "DELETE /v1/nodes/h1", "POST /v1/tenants/bob/token", "DELETE /v1/tenants/bob/token",
     "PUT /v1/tenants/bob/quota", "GET /v1/guests/anns/deadlines"]
 GUEST_ROUTES = ["GET /v1/guests/anns", "GET /v1/guests/anns/logs", "GET /v1/guests/anns/usage",
+                "GET /v1/guests/anns/metrics",
                 "DELETE /v1/guests/anns"]
 TENANT_ROUTES = ["GET /v1/leader", "GET /v1/status", "POST /v1/guests", "GET /v1/tenants/ann/quota",
                  *GUEST_ROUTES]

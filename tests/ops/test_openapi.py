@@ -131,6 +131,9 @@ class Description(ClusterTest):
                      "getEtcdCredentials", "getUsage", "getHostedUsage", "getHeldCalls", "getHostedCalls"):
             wait_until(f"{name} lists something",
                        lambda: self.call(name, 200, guest="shop", id=guest["id"]).json)
+        self.assertTrue(self.call("getGuestTargets", 200, who="tenant").json)
+        for name in ("getGuestMetrics", "getHostedMetrics"):
+            self.call(name, 200, guest="shop", id=guest["id"])
         self.call("decideHostedCall", 409, {"number": 1, "status": 200, "body": ""}, id=guest["id"])
         self.call("getPage", 200, file="index.html")
         for node in NODES.values():

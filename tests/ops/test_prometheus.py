@@ -5,15 +5,15 @@ import re
 import subprocess
 import urllib.parse
 
-from harness import ClusterTest, request, wait_until
+from harness import ClusterTest, Outside, request, tercet, wait_until, wasm
 
 OPERATIONS = pathlib.Path(__file__).parents[2] / "docs/operations.md"
 
 
 class Monitoring(ClusterTest):
-    def start_prometheus(self):
+    def start_prometheus(self, cluster_file=None):
         self.folder = self.cluster.folder / "prometheus"
-        self.cluster.run("prometheus", "--dir", self.folder)
+        tercet("prometheus", "--dir", self.folder, "--cluster", cluster_file or self.cluster.file)
         log = self.folder / "log"
         with log.open("w") as output:
             process = subprocess.Popen(
@@ -57,6 +57,33 @@ class Monitoring(ClusterTest):
         self.assertEqual(self.await_alert("TercetGuestPaused")["guest"], "shop")
         self.await_alert("TercetNoSpareRoom", "pending")
         self.assertEqual(self.await_alert("TercetNodeDown", "pending")["node"], "h2")
+
+    def test_a_tenant_sees_its_own_guests_answers_calls_memory_and_store(self):
+        bank = self.enterContext(Outside(lambda *_: False))
+        cluster = self.start(hosts=7, tenant_call=bank.origin)
+        ann = cluster.folder / "ann.json"
+        cluster.run("token", "ann", "--out", ann)
+        cluster.deploy("operators")
+        tercet("deploy", "diary", wasm("diarist"), "--data-mib", 2, "--memory-mib", 16, "--cluster", ann)
+        tercet("deploy", "shop", wasm("go_between"), f"--env=BANK={bank.origin}/", "--allow-call", bank.origin,
+               "--cluster", ann)
+        for _ in range(3):
+            cluster.insist("shop", "POST", "/")
+        stored = 0
+        while cluster.insist("diary", "POST", f"/{stored}", "x" * 50_000).status == 200:
+            stored += 1
+
+        self.start_prometheus(ann)
+        for fact in (f'tercet_answers_total{{guest="diary", status="200", from="guest"}} == {stored}',
+                     'tercet_store_full{guest="diary"} == 1', 'tercet_data_used_ratio{guest="diary"} > 0.7',
+                     'tercet_memory_used_ratio{guest="diary"} > 0 < 1', 'tercet_calls_total{guest="shop"} == 3',
+                     'tercet_call_results_total{status="200"} == 3', 'tercet_data_used_ratio{guest="shop"} == 0'):
+            wait_until(fact, lambda fact=fact: self.query(fact))
+        self.assertEqual({series["metric"]["instance"] for series in self.query("up")}, {"diary", "shop"})
+        scrape = cluster.admin("c1", "GET", "/v1/guests/shop/metrics").body
+        subprocess.run(["promtool", "check", "metrics"], input=scrape, check=True)
+        self.assertEqual(set(re.findall(r"tercet_\w+", scrape.decode())),
+                         set(re.findall(r"tercet_\w+", OPERATIONS.with_name("usage.md").read_text())))
 
     def check_metrics(self):
         """They are well formed, the rules use no other, and each alert has its advice."""

@@ -245,8 +245,10 @@ struct LogEntry {
   uint64_t number = 0;
   int64_t at_ns = 0;  // Virtual time.
   std::string text;
+  std::string cursor;  // To ask for what follows it, as ?after=CURSOR.
+  uint64_t lost = 0;   // How many entries just before it are no longer kept.
 
-  TERCET_FIELDS(number, at_ns, text)
+  TERCET_FIELDS(number, at_ns, text, cursor, lost)
 };
 
 struct ProposalView {

@@ -40,6 +40,28 @@ struct UsageSecondView {
   TERCET_FIELDS(answers, client_errors, server_errors, instructions)
 };
 
+struct CallCountView {
+  uint16_t status = 0;  // As the guest was given it: 0 if the call failed.
+  uint64_t count = 0;
+
+  TERCET_FIELDS(status, count)
+};
+
+// For Prometheus's HTTP service discovery.
+struct GuestScrapeTarget {
+  struct Labels {
+    std::string scheme;
+    std::string path;
+    std::string instance;  // The guest's name, so that its series outlast a change of leader.
+
+    TERCET_FIELDS(scheme, path, instance)
+  };
+  std::vector<std::string> targets;
+  Labels labels;
+
+  TERCET_FIELDS(targets, labels)
+};
+
 // The counts begin again when the guest changes gateway.
 struct UsageView {
   uint32_t mips = 0;
@@ -47,8 +69,15 @@ struct UsageView {
   uint64_t instructions = 0;  // From the guest's start to its latest reply.
   std::vector<AnswerCountView> answers;
   std::vector<UsageSecondView> seconds;  // The last whole ones, oldest first.
+  uint64_t calls = 0;
+  std::vector<CallCountView> call_results;
+  uint8_t memory_used_percent = 0;  // Of its --memory-mib.
+  uint8_t data_used_percent = 0;    // Of its --data-mib.
+  bool store_full = false;          // Only the reserve is left.
+  uint8_t key_fill_percent = 0;     // Of its room for idempotency keys that are no UUIDv7.
 
-  TERCET_FIELDS(mips, present_mips, instructions, answers, seconds)
+  TERCET_FIELDS(mips, present_mips, instructions, answers, seconds, calls, call_results,
+                memory_used_percent, data_used_percent, store_full, key_fill_percent)
 };
 
 }  // namespace tercet::api

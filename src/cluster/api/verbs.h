@@ -48,6 +48,9 @@ constexpr ApiVerb<NoBody> kStop{{"DELETE", "/v1/guests/*", kTenantsToo}};
 constexpr ApiVerb<NoBody> kStopProtected{{"DELETE", "/v1/protected-guests/*", kTenantsToo}};
 constexpr ApiVerb<NoBody, List<LogEntry>> kLogs{{"GET", "/v1/guests/*/logs", kTenantsToo}};
 constexpr ApiVerb<NoBody, UsageView> kUsage{{"GET", "/v1/guests/*/usage", kTenantsToo}};
+constexpr ApiVerb<NoBody, Bytes> kGuestMetrics{{"GET", "/v1/guests/*/metrics", kTenantsToo}};
+constexpr ApiVerb<NoBody, List<GuestScrapeTarget>> kGuestTargets{
+    {"GET", "/v1/guest-targets", kTenantsToo}};
 constexpr ApiVerb<NoBody, Bytes> kDecisions{{"GET", "/v1/guests/*/decisions", kViewersToo}};
 constexpr ApiVerb<NoBody, DeadlineTrialsView> kDeadlines{
     {"GET", "/v1/guests/*/deadlines", kViewersToo}};

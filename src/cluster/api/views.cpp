@@ -33,6 +33,13 @@ UsageView view(const Usage& usage) {
   for (const auto& [status, by_guest, count] : usage.answers) {
     shown.answers.push_back({status, by_guest, count});
   }
+  shown.calls = usage.calls;
+  for (const auto& [status, count] : usage.call_results)
+    shown.call_results.push_back({status, count});
+  shown.memory_used_percent = usage.fill.memory_percent;
+  shown.data_used_percent = usage.fill.data.used_percent;
+  shown.store_full = usage.fill.data.store_is_full;
+  shown.key_fill_percent = usage.fill.keys_percent;
   for (const auto& [answers, client_errors, server_errors, instructions] : usage.seconds) {
     shown.seconds.push_back({answers, client_errors, server_errors, instructions});
   }

@@ -154,7 +154,7 @@ enum class OutputKind : uint8_t {
   kUpgrade,  // An upgrade has ended. `id` is its number; `payload` is an UpgradeOutcome.
   // `id` counts these; `payload` is a uint8_t: the percentage of the room for idempotency keys that
   // is taken. From format 4 on, whenever that changes.
-  kKeyFill,
+  kFill,
 };
 
 // The reason of a halt that is no failure.

@@ -229,7 +229,7 @@ struct GuestReport {
   Since<Format::kFourth, DataFill> data_fill;
   // The log has all of the assignment's known_tokens that were in force, on two seats.
   Since<Format::kFourth, bool> has_saved_tokens;
-  Since<Format::kFourth, uint8_t> key_fill_percent;  // See OutputKind::kKeyFill.
+  Since<Format::kFourth, uint8_t> key_fill_percent;  // See OutputKind::kFill.
   Since<Format::kThird, SavedMark> saved;
   // The gateway seals no more, since the guest is to move. Its whole log is saved, and all vote.
   Since<Format::kThird, bool> is_handed_over;

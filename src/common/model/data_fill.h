@@ -1,4 +1,4 @@
-// How much of its --data-mib a guest uses, as its status shows it.
+// How much of its limits a guest uses.
 #pragma once
 
 #include <cstdint>
@@ -13,6 +13,16 @@ struct DataFill {
 
   bool operator==(const DataFill&) const = default;
   TERCET_FIELDS(used_percent, store_is_full)
+};
+
+// The payload of an OutputKind::kFill.
+struct GuestFill {
+  uint8_t keys_percent = 0;    // Of its room for idempotency keys.
+  uint8_t memory_percent = 0;  // Of its --memory-mib.
+  DataFill data;
+
+  bool operator==(const GuestFill&) const = default;
+  TERCET_FIELDS(keys_percent, memory_percent, data)
 };
 
 }  // namespace tercet

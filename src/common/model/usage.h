@@ -3,7 +3,10 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
+
+#include "common/model/data_fill.h"
 
 namespace tercet {
 
@@ -25,6 +28,9 @@ struct Usage {
   uint64_t instructions = 0;  // From the guest's start to its latest reply.
   std::vector<Answers> answers;
   std::vector<Second> seconds;  // The last whole ones, oldest first.
+  uint64_t calls = 0;
+  std::map<uint16_t, uint64_t> call_results;  // By status.
+  GuestFill fill;
 };
 
 }  // namespace tercet

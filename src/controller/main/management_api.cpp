@@ -88,7 +88,7 @@ void ManagementApi::refuse(const node::Exchange& exchange, const Refusal& refusa
     return exchange.refuse_for_now("no controller leads just now. If that lasts, look at etcd");
   }
   Bytes headers;
-  http::append_header(headers, "Location", leader->admin + exchange.path);
+  http::append_header(headers, "Location", leader->admin + exchange.path + exchange.query);
   exchange.responder.send_problem(
       307, fmt::format("the leader is at {}: is it running, and in cluster.json?", leader->admin),
       headers);

@@ -1,6 +1,7 @@
 #include "controller/main/query_verbs.h"
 
 #include "controller/main/page.h"
+#include "platform/http/headers.h"
 
 namespace tercet::controller {
 namespace {
@@ -28,6 +29,14 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
   api.serve(verbs::kGuest, [this](auto& call) { call.done(api_.find_guest(call)); });
   api.serve(verbs::kLogs, [this](auto& call) { relay(call, "logs"); });
   api.serve(verbs::kUsage, [this](auto& call) { relay(call, "usage"); });
+  api.serve(verbs::kGuestMetrics, [this](auto& call) { relay(call, "metrics"); });
+  api.serve(verbs::kGuestTargets, [this](auto& call) {
+    if (!call.tenant) return call.refuse(400, "this is for tenants: the operator has /v1/targets");
+    call.done(controller_.status_of(*call.tenant).map([&](const Status& own) {
+      return scrape_targets(tenant_view(own, *call.tenant, api_.pacer().unanswered()),
+                            controller_.leader()->admin);
+    }));
+  });
   api.serve(verbs::kHeldCalls, [this](auto& call) { relay(call, "calls"); });
   api.serve(verbs::kDecideCall,
             [this](auto& call) { relay(call, "calls", json::print(call.request)); });
@@ -89,11 +98,13 @@ void QueryVerbs::relay(const node::Exchange& exchange, const char* topic, ByteVi
 
   const AdminPort& gateway = guest->gateway_admin;
   const Bytes headers = node_.headers_for(gateway.node);
-  const std::string url = fmt::format("{}/v1/hosted/{}/{}", gateway.url, guest->spec.id, topic);
+  const std::string url =
+      fmt::format("{}/v1/hosted/{}/{}{}", gateway.url, guest->spec.id, topic, exchange.query);
   gateways_.send({posted.empty() ? "GET" : "POST", url, headers, posted}, kGatewayTimeout,
                  [exchange](const Result<Response>& got) {
                    if (got && got->status == 200)
-                     return exchange.reply_bytes("application/json", got->body);
+                     return exchange.reply_bytes(
+                         http::find_header(got->headers, "Content-Type").value_or(""), got->body);
                    if (got && (got->status == 400 || got->status == 409))
                      return exchange.responder.send(
                          {got->status, "Content-Type: application/problem+json\r\n", got->body});

@@ -254,6 +254,18 @@ std::vector<api::ScrapeTarget> scrape_targets(
   return targets;
 }
 
+std::vector<api::GuestScrapeTarget> scrape_targets(const api::TenantView& own,
+                                                   const std::string& admin) {
+  const std::pair<std::string, std::string> url = absl::StrSplit(admin, "://");
+  std::vector<api::GuestScrapeTarget> targets;
+  targets.reserve(own.guests.size());
+  for (const api::TenantGuestView& guest : own.guests) {
+    targets.push_back(
+        {{url.second}, {url.first, fmt::format("/v1/guests/{}/metrics", guest.name), guest.name}});
+  }
+  return targets;
+}
+
 api::TenantView tenant_view(const Status& status, const std::string& tenant,
                             const OpenDeployments& unanswered) {
   api::TenantView visible;

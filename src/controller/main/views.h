@@ -23,6 +23,10 @@ api::ClusterView view(const Status& status, const Timing& usual = {});
 std::vector<api::ScrapeTarget> scrape_targets(
     const Status& status, const std::function<std::string(const std::string& node)>& token_for);
 
+// Every guest is scraped through the leader, whose URL is `admin`.
+std::vector<api::GuestScrapeTarget> scrape_targets(const api::TenantView& own,
+                                                   const std::string& admin);
+
 // One host can pause a guest, or make it slow to start. So a tenant is told of no pause, and its
 // guest is "starting" for as long as its deployment is `unanswered`.
 api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments& unanswered);

@@ -303,15 +303,19 @@ std::vector<GuestReport> Gateway::reports() const {
   return reports;
 }
 
+const GuestSpec* Gateway::spec_of(GuestId guest) const {
+  const GuestFrontend* frontend = frontend_of(guest);
+  return frontend ? &frontend->spec() : nullptr;
+}
+
 Usage Gateway::usage_of(GuestId guest) const {
   const GuestFrontend* frontend = frontend_of(guest);
   return frontend ? frontend->usage() : Usage{};
 }
 
-std::vector<Output> Gateway::log_of(GuestId guest) const {
+std::vector<Output> Gateway::log_of(GuestId guest, std::optional<uint64_t> after) const {
   const GuestFrontend* frontend = frontend_of(guest);
-  return frontend ? std::vector(frontend->log_lines().begin(), frontend->log_lines().end())
-                  : std::vector<Output>{};
+  return frontend ? frontend->log().lines(after, loop_.now()) : std::vector<Output>{};
 }
 
 std::vector<trace::Decided> Gateway::decisions_of(GuestId guest) const {

@@ -66,7 +66,9 @@ class Gateway {
 
   std::vector<GuestReport> reports() const;
   // The guest's newest voted log output, oldest first.
-  std::vector<Output> log_of(GuestId guest) const;
+  std::vector<Output> log_of(GuestId guest, std::optional<uint64_t> after = {}) const;
+  // Null if it does not have the guest.
+  const GuestSpec* spec_of(GuestId guest) const;
   Usage usage_of(GuestId guest) const;
   // The guest's newest decisions, oldest first, each with every proposal heard so far.
   std::vector<trace::Decided> decisions_of(GuestId guest) const;

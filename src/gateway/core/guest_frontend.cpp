@@ -141,7 +141,7 @@ protocol::CalendarVote GuestFrontend::calendar_vote(const Assignment& assignment
 void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
   const bool lacks_token = has_third_format() && may_lack_its_token(spec_, sent, arrival.token);
   const Bytes checked = lacks_token ? checked_key_for(spec_, sent, arrival.token) : Bytes();
-  if (await == Await::kSaved && !key_fill_.allows_acknowledging(sent.key)) await = Await::kReply;
+  if (await == Await::kSaved && !fill_.allows_acknowledging(sent.key)) await = Await::kReply;
   const ClientInput input{checked.empty() ? sent.key : checked, sent.request, sent.caller,
                           await == Await::kSaved};
   const RealTime now = loop_.now();
@@ -266,6 +266,7 @@ void GuestFrontend::seal(RealTime now) {
   if (!has_inputs_for(tick) || !sequencer_.takes_batch(now)) return sequencer_.seal_if_needed(now);
 
   auto results = takes_results(tick) ? calls_.take_results(tick) : OutboundCalls::Results{};
+  usage_.count_results(results.inputs);
   // While it quiesces, those who are already in may be waiting for these results.
   const bool had_token_news = has_token_news();
   if (move_.has_begun() || had_token_news) pending_.hold_back();
@@ -409,8 +410,8 @@ bool GuestFrontend::awaits(OutputKind kind, uint64_t id) const {
       return !halt_voted_ && id >= spec_.revision;
     case OutputKind::kUpgrade:
       return id > voted_upgrade_;
-    case OutputKind::kKeyFill:
-      return key_fill_.awaits(id);
+    case OutputKind::kFill:
+      return fill_.awaits(id);
   }
   return false;
 }
@@ -440,8 +441,8 @@ void GuestFrontend::on_voted(Output output) {
     case OutputKind::kUpgrade:
       voted_upgrade_ = output.id;
       break;
-    case OutputKind::kKeyFill:
-      key_fill_.on_voted(output.id);
+    case OutputKind::kFill:
+      fill_.on_voted(output.id);
       break;
   }
   archive_.on_voted(output);
@@ -458,11 +459,12 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
     case OutputKind::kReply:
       return reply(output, leave_at);
     case OutputKind::kCall:
+      usage_.count_call();
       return awaits_review() ? review_.hold(output) : place_call(output);
     case OutputKind::kLog:
-      return log_.on_released(output);
-    case OutputKind::kKeyFill:
-      return key_fill_.on_released(output);
+      return log_.on_released(output, leave_at);
+    case OutputKind::kFill:
+      return fill_.on_released(output);
     case OutputKind::kUpgrade:
       return end_upgrade(output);
     case OutputKind::kHalt:
@@ -532,6 +534,7 @@ void GuestFrontend::end_upgrade(const Output& output) {
 Usage GuestFrontend::usage() const {
   Usage usage = usage_.usage();
   usage.mips = spec_.mips;
+  usage.fill = fill_.last();
   usage.slowdown = sequencer_.report(loop_.now()).slowdown;
   return usage;
 }
@@ -540,7 +543,8 @@ GuestReport GuestFrontend::report(RealTime now) const {
   GuestReport report = sequencer_.report(now);
   report.halt_reason = halt_reason_.value_or("");
   report.has_saved_tokens = {has_saved_tokens()};
-  report.key_fill_percent = {key_fill_.percent()};
+  report.key_fill_percent = {fill_.last().keys_percent};
+  report.data_fill = {fill_.last().data};
   report.upgrade = upgrade_;
   report.upgraded_at = {upgraded_at_};
   report.has_acknowledged = {pending_.has_acknowledged()};

@@ -13,10 +13,10 @@
 #include "gateway/core/egress.h"
 #include "gateway/core/guest_log.h"
 #include "gateway/core/host_links.h"
-#include "gateway/core/key_fill.h"
 #include "gateway/core/options.h"
 #include "gateway/core/outbound_calls.h"
 #include "gateway/core/planned_move.h"
+#include "gateway/core/reported_fill.h"
 #include "gateway/core/token_log.h"
 #include "gateway/requests/pending_requests.h"
 #include "protocol/sequencer/sequencer.h"
@@ -73,10 +73,11 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   std::optional<RealTime> poll(protocol::Sequencer::Now now);
 
   GuestReport report(RealTime now) const;
+  const GuestSpec& spec() const { return spec_; }
   Usage usage() const;
   uint64_t late_inputs() const { return late_inputs_; }
   const Latencies& latencies() const { return latencies_; }
-  const std::deque<Output>& log_lines() const { return log_.lines(); }
+  const GuestLog& log() const { return log_; }
 
  private:
   void send(const Member& to, protocol::Session session,
@@ -135,7 +136,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   TokenLog tokens_;
   PlannedMove move_{sequencer_};
   GuestLog log_;
-  KeyFill key_fill_;
+  ReportedFill fill_;
   bool has_inputs_of_older_format_ = false;  // Perhaps, among those that are not sealed.
 
   CalendarDoubt calendar_doubt_;

@@ -12,6 +12,7 @@
 #include "gateway/core/gateway.h"
 #include "gateway/front/outbound_caller.h"
 #include "gateway/main/review_routes.h"
+#include "gateway/main/tenant_routes.h"
 #include "gateway/relay/relay.h"
 #include "gateway/threads/client_threads.h"
 #include "node/core/node.h"
@@ -128,7 +129,11 @@ class GatewayRole final : public node::NodeRole {
     agent_.emplace(std::move(context), self_, agent_handler());
     add_guest_route("GET", "/v1/hosted/*/logs",
                     [this](GuestId guest, const node::Exchange& exchange) {
-                      exchange.reply(api::view_all(gateway_.log_of(guest)));
+                      send_guest_log(gateway_, node_.loop(), *gateway_.spec_of(guest), exchange);
+                    });
+    add_guest_route("GET", "/v1/hosted/*/metrics",
+                    [this](GuestId guest, const node::Exchange& exchange) {
+                      send_guest_metrics(gateway_, *gateway_.spec_of(guest), exchange);
                     });
     add_guest_route("GET", "/v1/hosted/*/usage",
                     [this](GuestId guest, const node::Exchange& exchange) {
@@ -454,7 +459,7 @@ class GatewayRole final : public node::NodeRole {
                        std::function<void(GuestId, const node::Exchange&)> answer) {
     node_.router().add(method, pattern, [this, answer](const node::Exchange& exchange) {
       GuestId guest;
-      if (!absl::SimpleAtoi(exchange.name, &guest.value) || !names_.contains(guest)) {
+      if (!absl::SimpleAtoi(exchange.name, &guest.value) || !gateway_.spec_of(guest)) {
         return exchange.refuse(404, "this gateway has no guest with that id");
       }
       answer(guest, exchange);

@@ -1,4 +1,5 @@
 #include "gateway/requests/usage_meter.h"
+#include "common/base/codec.h"
 
 #include <algorithm>
 
@@ -25,6 +26,14 @@ void UsageMeter::count(const Answer& answer, uint32_t clients) {
   if (status >= 400) (status < 500 ? second.client_errors : second.server_errors) += clients;
 }
 
+void UsageMeter::count_results(ByteView inputs) {
+  for (Decoder decoder(inputs); decoder.ok() && !decoder.at_end();) {
+    const auto input = decoder.take<Input>();
+    if (const auto* result = std::get_if<CallResult>(&input))
+      ++call_results_[result->response.status];
+  }
+}
+
 // The first reply only says where the clock stands: what came before may have taken any time.
 void UsageMeter::note_clock(uint64_t instructions, RealTime leave_at) {
   const uint64_t before = instructions_.value_or(instructions);
@@ -33,7 +42,10 @@ void UsageMeter::note_clock(uint64_t instructions, RealTime leave_at) {
 }
 
 Usage UsageMeter::usage() const {
-  Usage usage{.instructions = instructions_.value_or(0), .answers = answers_};
+  Usage usage{.instructions = instructions_.value_or(0),
+              .answers = answers_,
+              .calls = calls_,
+              .call_results = call_results_};
   std::ranges::sort(usage.answers, {}, [](const Usage::Answers& each) {
     return std::pair(each.status, each.by_guest);
   });

@@ -21,6 +21,9 @@ class UsageMeter {
   void count(const Answer& answer, uint32_t clients = 1);
   // With a reply that leaves.
   void note_clock(uint64_t instructions, RealTime leave_at);
+  void count_call() { ++calls_; }
+  // Encoded CallResults, back to back, as they are sealed. The guest can tell that moment too.
+  void count_results(ByteView inputs);
 
   Usage usage() const;
 
@@ -36,7 +39,9 @@ class UsageMeter {
   const Loop& loop_;
   const int64_t first_second_;
   std::optional<uint64_t> instructions_;
-  std::vector<Usage::Answers> answers_;   // A guest has few statuses, and can have at most 400.
+  std::vector<Usage::Answers> answers_;  // A guest has few statuses, and can have at most 400.
+  uint64_t calls_ = 0;
+  std::map<uint16_t, uint64_t> call_results_;
   std::array<Slot, kSeconds + 2> slots_;  // With this second, and the next.
 };
 

@@ -61,7 +61,7 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       requests_(core.requests),
       keys_(supervisor_.spec(), format_, memories, std::move(core.keys),
             std::move(core.checked_tokens.value)),
-      key_fill_(std::move(core.key_fill.value)),
+      fill_(std::move(core.fill.value)),
       streams_(spec.seed, std::move(core.streams), requests_),
       plain_(std::move(core.plain)),
       withheld_(std::move(core.withheld.value)),
@@ -78,7 +78,7 @@ Bytes Engine::save(bool with_kept_requests) const {
                             keys_.table().state(),
                             streams_.state(),
                             plain_,
-                            {key_fill_},
+                            {fill_},
                             {keys_.format3().tokens()},
                             {withheld_},
                             {with_kept_requests ? kept_.state() : kept_.state_without_requests()},
@@ -186,7 +186,7 @@ std::vector<Output> Engine::open_outputs() const {
   // It says which calls are allowed.
   if (plain_.upgrade_ended) outputs.insert(outputs.begin(), *plain_.upgrade_ended);
   outputs.insert(outputs.end(), plain_.log.lines().begin(), plain_.log.lines().end());
-  if (key_fill_) outputs.push_back(*key_fill_);
+  if (fill_) outputs.push_back(*fill_);
   if (plain_.halt) outputs.push_back(*plain_.halt);
   return outputs;
 }
@@ -253,10 +253,6 @@ VirtualTime Engine::braked_until() const {
       kept_.empty() ? inbox_.oldest_time().value_or(VirtualTime{}) : VirtualTime{};
   return plain_.brake.value.until({plain_.calls, requests_.size(), process().deadline() != kNever,
                                    oldest, plain_.held_clock.value.held_until()});
-}
-
-std::optional<DataFill> Engine::data_fill() const {
-  return supervisor_.is_busy() ? std::nullopt : std::optional(process().data_fill());
 }
 
 // See guest/files/store_reserve.h.
@@ -354,6 +350,7 @@ void Engine::wake(VirtualTime time) {
 
 void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
   supervisor_.run(withheld_.empty() ? horizon : std::min(horizon, withheld_.until()), limit);
+  if (process().phase() == Phase::kWaiting && !supervisor_.is_busy()) report_memory_and_data();
   if (process().phase() == Phase::kRunning || finishes_as_format3()) return;
   const VirtualTime deadline = process().deadline();
   if (deadline > process().now() || supervisor_.plain().suspect == 0) withheld_.end_turn();
@@ -772,13 +769,32 @@ bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is
   return true;
 }
 
+GuestFill Engine::reported_fill() const {
+  return fill_ ? decode<GuestFill>(fill_->payload).value_or(GuestFill{}) : GuestFill{};
+}
+
+void Engine::report_fill(const GuestFill& fill, VirtualTime at) {
+  if (fill == reported_fill() || !format_rules::keeps_keys_for_their_lifetime(format_)) return;
+  fill_ = {OutputKind::kFill, fill_ ? fill_->id + 1 : 1, at, SharedBytes(encode(fill))};
+  emit(*fill_);
+}
+
+// Requires: the guest has just begun to wait, which it does at the same point on every replica.
+void Engine::report_memory_and_data() {
+  GuestFill fill = reported_fill();
+  const uint64_t limit = uint64_t{supervisor_.spec().memory_mib} << 20;
+  fill.memory_percent = 100 * memories_.guest->size() / std::max<uint64_t>(limit, 1);
+  fill.data = process().data_fill();
+  report_fill(fill, process().now());
+}
+
 void Engine::report_key_fill(VirtualTime at) {
+  if (!format_rules::keeps_keys_for_their_lifetime(format_)) return;
   const uint8_t percent = keys_.table().fill_percent();
-  const uint8_t reported = key_fill_ ? key_fill_->payload.view().front() : 0;
-  if (percent == reported || !format_rules::keeps_keys_for_their_lifetime(format_)) return;
-  key_fill_ = {OutputKind::kKeyFill, key_fill_ ? key_fill_->id + 1 : 1, at,
-               SharedBytes(encode(percent))};
-  emit(*key_fill_);
+  GuestFill fill = reported_fill();
+  const uint8_t reported = std::exchange(fill.keys_percent, percent);
+  if (percent == reported) return;
+  report_fill(fill, at);
   constexpr uint8_t kWorthAWarning = 80;
   if (reported >= kWorthAWarning || percent < kWorthAWarning) return;
   tell_tenant(

@@ -46,7 +46,6 @@ class Engine final : private Supervisor::Effects {
   Lifecycle lifecycle() const;
   Format format() const override { return format_; }
   uint64_t crashes() const { return plain_.crashes.value; }
-  std::optional<DataFill> data_fill() const;
   const Bytes& inherited_key_seed() const { return keys_.table().inherited_seed(); }
   const Supervisor& supervisor() const { return supervisor_; }
 
@@ -153,6 +152,9 @@ class Engine final : private Supervisor::Effects {
   bool repeats_an_untried(const Key& key, ByteView encoded) const;
   void dismiss(InputId first, InputId last, VirtualTime now);
   void take_result(const CallResult& result, InputId id, SharedBytes encoded, VirtualTime now);
+  GuestFill reported_fill() const;
+  void report_fill(const GuestFill& fill, VirtualTime at);
+  void report_memory_and_data();
   void report_key_fill(VirtualTime at);
   bool settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged, VirtualTime now);
 
@@ -174,7 +176,7 @@ class Engine final : private Supervisor::Effects {
   KeptRequests kept_;
   OpenRequests requests_;
   KeyJudge keys_;
-  std::optional<Output> key_fill_;
+  std::optional<Output> fill_;
   RandomStreams streams_;
   EngineState::Plain plain_;
   WithheldReplies withheld_;

@@ -63,13 +63,13 @@ struct EngineState {
   KeyTable::State keys;
   RandomStreams::State streams;
   Plain plain;
-  Since<Format::kFourth, std::optional<Output>> key_fill;    // The last such output.
+  Since<Format::kFourth, std::optional<Output>> fill;        // The last such output.
   Since<Format::kThird, std::vector<Bytes>> checked_tokens;  // See Format3Callers.
   Since<Format::kThird, WithheldReplies> withheld;
   Since<Format::kThird, KeptRequests::State> kept;
   Since<Format::kThird, std::vector<Inbox::Batch>> parked;
 
-  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, plain, key_fill, checked_tokens,
+  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, plain, fill, checked_tokens,
                 withheld, kept, parked)
 };
 

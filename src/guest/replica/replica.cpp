@@ -260,8 +260,6 @@ Lifecycle Replica::lifecycle() const { return parts_->engine->lifecycle(); }
 
 uint64_t Replica::crashes() const { return parts_->engine->crashes(); }
 
-std::optional<DataFill> Replica::data_fill() const { return parts_->engine->data_fill(); }
-
 Bytes Replica::unlisted_key_seed() const {
   return spec().inherited_key_seed.value.empty() ? parts_->engine->inherited_key_seed() : Bytes();
 }

@@ -15,7 +15,6 @@
 #include "common/base/result.h"
 #include "common/exchange/exchange.h"
 #include "common/model/clock_setting.h"
-#include "common/model/data_fill.h"
 #include "common/model/held_span.h"
 #include "common/model/lifecycle.h"
 #include "common/model/page_sum.h"
@@ -92,8 +91,6 @@ class Replica {
   Lifecycle lifecycle() const;
   // Those that cost only their request, since its format began to count them.
   uint64_t crashes() const;
-  // Empty during an upgrade or the undoing of a crash, when its files may be taken back.
-  std::optional<DataFill> data_fill() const;
   // The secret of a restored guest's keys, if its settings lack that. Otherwise it is empty.
   Bytes unlisted_key_seed() const;
   // When it next has something to do, given no more deliveries. Empty if never.

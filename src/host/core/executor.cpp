@@ -224,8 +224,7 @@ protocol::GuestDemand Executor::demand() const {
                             protocol::kLongReplayInstructions,
           .snapshot_pages = static_cast<uint32_t>(snapshot_size_ / kPageSize),
           .crashes = {replica_->crashes()},
-          .key_seed = {replica_->unlisted_key_seed()},
-          .data_fill = {replica_->data_fill()}};
+          .key_seed = {replica_->unlisted_key_seed()}};
 }
 
 }  // namespace tercet::host

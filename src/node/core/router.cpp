@@ -157,7 +157,8 @@ void Router::handle(const Request& request, const http::Responder& responder) co
     } else {
       return route.handler({std::string(whole_path), std::string(*name), caller->tenant,
                             SharedBytes(Bytes(request.body)), responder,
-                            actor_of(caller->tenant, request.headers)});
+                            actor_of(caller->tenant, request.headers),
+                            std::string(request.target.substr(whole_path.size()))});
     }
   }
   if (allowed.empty()) return responder.send_problem(404, "there is no such route");

@@ -28,7 +28,8 @@ struct Exchange {
   std::optional<std::string> tenant;  // Empty for the operator and for viewers.
   SharedBytes body;
   http::Responder responder;
-  Actor by;  // For the history.
+  Actor by;           // For the history.
+  std::string query;  // With its question mark, or empty.
 
   void reply_done() const { responder.send({.status = 204}); }
   void reply_bytes(ByteView content_type, ByteView bytes, ByteView headers = {}) const;

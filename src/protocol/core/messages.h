@@ -202,11 +202,9 @@ struct GuestDemand {
   // since then says 0.
   uint32_t snapshot_pages = 0;
   Since<Format::kSecond, uint64_t> crashes;
-  Since<Format::kThird, Bytes> key_seed;  // See GuestReport::key_seed.
-  Since<Format::kFourth, std::optional<DataFill>> data_fill;
-
+  Since<Format::kThird, Bytes> key_seed;
   TERCET_FIELDS(next_activity, backlog, has_run, lifecycle, replay_is_long, snapshot_pages, crashes,
-                key_seed, data_fill)
+                key_seed)
 };
 
 // Whatever it carries rests on synced entries alone, but for the offer. That need not outlive the

@@ -16,9 +16,6 @@ void GuestReporter::hear_demand(const Progress& progress, RealTime now) {
   const uint64_t crashes = progress.demand.crashes.value;
   const auto has_seen = [&](const GuestDemand& demand) { return demand.crashes.value >= crashes; };
   if (crashes > crashes_ && tracker_.seats_agree(has_seen)) crashes_ = crashes;
-  const std::optional<DataFill> fill = progress.demand.data_fill.value;
-  const auto is_as_full = [&](const GuestDemand& demand) { return demand.data_fill.value == fill; };
-  if (fill && fill != data_fill_ && tracker_.seats_agree(is_as_full)) data_fill_ = *fill;
   const Bytes& seed = progress.demand.key_seed.value;
   const auto has_it = [&](const GuestDemand& demand) { return demand.key_seed.value == seed; };
   if (key_seed_.empty() && !seed.empty() && tracker_.seats_agree(has_it)) key_seed_ = seed;
@@ -82,7 +79,6 @@ GuestReport GuestReporter::report(const Standing& standing, const Details& detai
       .counters = parts_.counters,
       .settled_upgrade = parts_.upgrades.settled()};
   report.crashes = {crashes_};
-  report.data_fill = {data_fill_};
   report.key_seed = {key_seed_};
   report.saved = {details.saved};
   report.is_handed_over = {standing.is_handed_over};

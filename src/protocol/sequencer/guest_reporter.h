@@ -56,7 +56,6 @@ class GuestReporter {
   const ProgressTracker& tracker_;
   const Parts parts_;
   Lifecycle lifecycle_ = Lifecycle::kStartingUp;
-  DataFill data_fill_;
   uint64_t crashes_ = 0;
   Bytes key_seed_;
   std::optional<RealTime> slow_to_repeat_until_;

@@ -29,13 +29,17 @@ constexpr Duration kNodeTimeout = 5s;
 Result<> discard(const Bytes&) { return {}; }
 
 // Names come from people, and must not be able to choose another route.
-std::string path_of(const api::AdminRoute& route, std::string_view name) {
+std::string percent_encoded(std::string_view name) {
   std::string escaped;
   for (const unsigned char letter : name) {
     const bool plain = std::isalnum(letter) || letter == '.' || letter == '_' || letter == '-';
     escaped += plain ? std::string(1, letter) : fmt::format("%{:02X}", letter);
   }
-  return absl::StrReplaceAll(route.pattern, {{"*", escaped}});
+  return escaped;
+}
+
+std::string path_of(const api::AdminRoute& route, std::string_view name) {
+  return absl::StrReplaceAll(route.pattern, {{"*", percent_encoded(name)}});
 }
 
 Question question_for(const api::NodeView& node, std::string method, const std::string& path,
@@ -151,6 +155,14 @@ Result<api::ClusterView> Cluster::status() const { return call(verbs::kStatus); 
 
 Result<api::GuestView> Cluster::guest(const std::string& name) const {
   return call(verbs::kGuest, name);
+}
+
+Result<std::vector<api::LogEntry>> Cluster::log_after(const std::string& name,
+                                                      const std::string& cursor) const {
+  const std::string pattern =
+      fmt::format("{}?after={}", verbs::kLogs.pattern, percent_encoded(cursor));
+  return ask_leader({verbs::kLogs.method, pattern.c_str()}, name, {}, {})
+      .and_then(json::parse<std::vector<api::LogEntry>>);
 }
 
 Result<api::GuestView> Cluster::deploy(const api::DeployRequest& deployment, ByteView wasm) const {

@@ -55,6 +55,9 @@ class Cluster {
   // A tenant is told only of its own guests, and only their TenantGuestStatus.
   Result<api::ClusterView> status() const;
   Result<api::GuestView> guest(const std::string& name) const;
+  // What follows that cursor. An empty one stands for the log's start.
+  Result<std::vector<api::LogEntry>> log_after(const std::string& name,
+                                               const std::string& cursor) const;
 
   // Returns once the guest serves.
   Result<api::GuestView> deploy(const api::DeployRequest& deployment, ByteView wasm) const;

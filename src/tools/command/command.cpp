@@ -78,6 +78,22 @@ Option Option::from_environment(const std::string& variable) {
 Option Option::hide_default() { return Option(option_->default_str("")); }
 Option Option::value_name(const std::string& name) { return Option(option_->type_name(name)); }
 
+bool Option::is_flag() const { return option_->get_expected_max() == 0; }
+bool Option::is_list() const { return option_->get_expected_max() > 1; }
+std::string Option::value_name() const { return option_->get_type_name(); }
+std::vector<std::string> Option::given() const { return option_->results(); }
+
+Result<> Option::give(const std::vector<std::string>& values) {
+  if (values.empty()) return {};
+  try {
+    option_->clear();
+    option_->add_result(values)->run_callback();
+  } catch (const CLI::Error& error) {
+    return fail("{}", error.what());
+  }
+  return {};
+}
+
 Command Command::subcommand(const std::string& name, const std::string& description) {
   return Command(app_->add_subcommand(name, description), kept_);
 }
@@ -124,6 +140,17 @@ void Command::flag(const std::string& name, bool& target, const std::string& hel
 }
 
 bool Command::was_given(const std::string& name) const { return app_->count(name) > 0; }
+
+std::optional<Option> Command::find_option(const std::string& name) const {
+  CLI::Option* found = app_->get_option_no_throw(name);
+  return found != nullptr ? std::optional(Option(found)) : std::nullopt;
+}
+
+std::string Command::name() const { return app_->get_name(); }
+
+Command Command::sibling(const std::string& name) const {
+  return Command(app_->get_parent()->get_subcommand(name), kept_);
+}
 
 void Command::action(std::function<Result<>()> run) {
   app_->callback([run = std::move(run), app = app_] {

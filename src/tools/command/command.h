@@ -35,6 +35,15 @@ class Option {
   // What --help calls the value, such as "FILE".
   Option value_name(const std::string& name);
 
+  // The rest is for the action, to fill in what the command line has left out.
+
+  bool is_flag() const;
+  bool is_list() const;
+  std::string value_name() const;
+  std::vector<std::string> given() const;
+  // Replaces what was given, and checks it as if it were on the command line.
+  Result<> give(const std::vector<std::string>& values);
+
  private:
   CLI::Option* option_;
 };
@@ -73,6 +82,9 @@ class Command {
   void flag(const std::string& name, bool& target, const std::string& help);
   // For the action, to tell a default from the same value on the command line.
   bool was_given(const std::string& name) const;
+  std::optional<Option> find_option(const std::string& name) const;
+  std::string name() const;
+  Command sibling(const std::string& name) const;
 
   // An error goes to stderr and makes the exit status 1. It should say what to do next.
   void action(std::function<Result<>()> run);

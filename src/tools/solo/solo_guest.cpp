@@ -98,7 +98,7 @@ void SoloGuest::release(const Output& output) {
     case OutputKind::kLog:
       return observer_.on_log(payload);
     case OutputKind::kUpgrade:
-    case OutputKind::kKeyFill:
+    case OutputKind::kFill:
       return;
     case OutputKind::kHalt:
       for (const auto& [id, client] : clients_) deliver(Dismissal{id});

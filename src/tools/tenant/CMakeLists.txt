@@ -3,4 +3,4 @@ tercet_library(
   tercet::tools::command
   tercet::tools::scaffold
   tercet::tools::solo
-)
+ tomlplusplus::tomlplusplus)

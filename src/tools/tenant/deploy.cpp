@@ -1,6 +1,7 @@
 #include "common/base/files.h"
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
+#include "tools/tenant/manifest.h"
 #include "tools/tenant/secrets.h"
 
 namespace tercet::cli {
@@ -9,6 +10,7 @@ namespace {
 struct DeployArguments {
   api::DeployRequest deployment;
   std::string file;
+  GuestManifest manifest;
   SecretFiles secrets;
   bool json = false;
 };
@@ -52,8 +54,9 @@ void add_deploy(Command root) {
   Command command = root.subcommand("deploy", "Start a guest, and return once it serves");
   auto& options = command.keep<DeployArguments>();
   api::DeployRequest& guest = options.deployment;
-  command.option("NAME", &guest.name, "It is called at /g/NAME/").required();
-  command.option("FILE", &options.file, "Its WebAssembly module").required();
+  command.option("NAME", &guest.name, "It is called at /g/NAME/");
+  command.option("FILE", &options.file, "Its WebAssembly module");
+  options.manifest.add_option(command, {"NAME", "FILE"});
   command.option("--env", &guest.env, "An environment variable").value_name("K=V");
   options.secrets.add_env_option(command);
   command.option("--host-name", &guest.host_name, "A host name at which it has the whole path")
@@ -83,7 +86,9 @@ void add_deploy(Command root) {
   command.flag("--protect", guest.protect, "Have `tercet stop` refuse it");
   add_json_flag(command, options.json);
   add_operator_options(command, guest);
-  cluster_action(command, [&](const client::Cluster& cluster) { return deploy(cluster, options); });
+  cluster_action(command, [&](const client::Cluster& cluster) {
+    return options.manifest.apply().and_then([&] { return deploy(cluster, options); });
+  });
 }
 
 }  // namespace tercet::cli

@@ -1,5 +1,9 @@
+#include <absl/strings/ascii.h>
+
+#include <cerrno>
 #include <thread>
 
+#include "common/base/files.h"
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
 
@@ -8,26 +12,53 @@ namespace {
 
 struct LogsArguments {
   std::string name;
+  std::string after;
+  std::string cursor_file;
   bool follow = false;
   bool json = false;
 };
 
-Result<> print_logs(const client::Cluster& cluster, const LogsArguments& options) {
-  for (uint64_t next = 0;; std::this_thread::sleep_for(250ms)) {
-    const Result<std::vector<api::LogEntry>> entries =
-        cluster.call(api::verbs::kLogs, options.name);
-    TERCET_TRY(entries);
-    if (options.json && !options.follow) {
-      print_json(*entries);
-      return {};
-    }
-    for (const api::LogEntry& entry : *entries) {
-      if (entry.number < next) continue;
-      next = entry.number + 1;
+Result<std::string> first_cursor(const LogsArguments& options) {
+  if (options.cursor_file.empty() || !std::filesystem::exists(options.cursor_file))
+    return options.after;
+  return read_file(options.cursor_file).map([](Bytes text) {
+    absl::StripAsciiWhitespace(&text);
+    return text;
+  });
+}
+
+// The cursor is saved only once its entry is written, so a crash repeats entries and loses none.
+Result<> print_entries(const std::vector<api::LogEntry>& entries, const LogsArguments& options) {
+  if (options.json && !options.follow) {
+    print_json(entries);
+  } else {
+    for (const api::LogEntry& entry : entries) {
       const std::string text = options.json ? json::print(entry) + '\n' : harmless(entry.text);
       std::fputs(text.c_str(), stdout);
     }
-    if (std::fflush(stdout) != 0 || !options.follow) return {};
+  }
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) return fail("cannot write the log");
+  if (options.cursor_file.empty() || entries.empty()) return {};
+  return write_private_file(options.cursor_file, entries.back().cursor + '\n');
+}
+
+Result<> print_logs(const client::Cluster& cluster, const LogsArguments& options) {
+  Result<std::string> cursor = first_cursor(options);
+  TERCET_TRY(cursor);
+  const bool is_one_look = !options.follow && options.after.empty() && options.cursor_file.empty();
+  for (uint64_t last = 0;; std::this_thread::sleep_for(250ms)) {
+    auto entries = is_one_look ? cluster.call(api::verbs::kLogs, options.name)
+                               : cluster.log_after(options.name, *cursor);
+    TERCET_TRY(entries);
+    // A gateway of the last release knows no cursors, and sends all that it has.
+    std::erase_if(*entries,
+                  [&](const auto& entry) { return entry.cursor.empty() && entry.number <= last; });
+    Result<> printed = print_entries(*entries, options);
+    if (!printed && errno == EPIPE) return {};  // Its reader, such as `head`, has had enough.
+    if (!printed || !options.follow) return printed;
+    if (entries->empty()) continue;
+    *cursor = entries->back().cursor;
+    last = entries->back().number;
   }
 }
 
@@ -38,6 +69,12 @@ void add_logs(Command root) {
   auto& options = command.keep<LogsArguments>();
   command.option("NAME", &options.name, "The guest").required();
   command.flag("-f,--follow", options.follow, "Go on showing more; in JSON, one entry a line");
+  command.option("--after", &options.after, "Show only what follows the entry with this cursor")
+      .value_name("CURSOR");
+  command
+      .option("--cursor-file", &options.cursor_file,
+              "Go on from the cursor in this file, and keep the newest there")
+      .value_name("FILE");
   add_json_flag(command, options.json);
   cluster_action(command,
                  [&](const client::Cluster& cluster) { return print_logs(cluster, options); });

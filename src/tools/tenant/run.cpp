@@ -9,6 +9,7 @@
 #include "tools/command/common.h"
 #include "tools/solo/solo_guest.h"
 #include "tools/tenant/commands.h"
+#include "tools/tenant/manifest.h"
 #include "tools/tenant/secrets.h"
 
 namespace tercet::cli {
@@ -16,6 +17,7 @@ namespace {
 
 struct RunArguments {
   std::string file;
+  GuestManifest manifest;
   SecretFiles secrets;
   uint32_t port = 8080;
   GuestSpec spec{.format = Format{known_formats().newest}};
@@ -127,12 +129,11 @@ void add_run(Command root) {
   Command command = root.subcommand("run", "Serve one guest with no cluster, for development");
   auto& options = command.keep<RunArguments>();
   GuestSpec& spec = options.spec;
-  command
-      .option("FILE", &options.file,
-              "The guest's WebAssembly file, or a backup with its own settings")
-      .required();
+  command.option("FILE", &options.file,
+                 "The guest's WebAssembly file, or a backup with its own settings");
   command.option("--port", &options.port, "On loopback. 0 picks a free one").between(0, 65535);
   command.option("--name", &spec.name, "The name in its URL, if not the file's");
+  options.manifest.add_option(command, {"FILE"});
   command.option("--env", &spec.env, "An environment variable").value_name("KEY=VALUE");
   options.secrets.add_env_option(command);
   command.option("--mips", &spec.mips, "Million instructions per virtual second");
@@ -154,7 +155,7 @@ void add_run(Command root) {
   command.option("--seed", &spec.seed, "Makes its randomness the same in every run");
   command.flag("--profile", options.profile, "When it ends, say which functions used its clock");
   command.flag("--json", options.json, "Give that profile in JSON, with every function");
-  command.action([&] { return run(options); });
+  command.action([&] { return options.manifest.apply().and_then([&] { return run(options); }); });
 }
 
 }  // namespace tercet::cli

@@ -2,6 +2,7 @@
 #include "common/base/files.h"
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
+#include "tools/tenant/manifest.h"
 #include "tools/tenant/secrets.h"
 
 namespace tercet::cli {
@@ -10,6 +11,7 @@ namespace {
 struct UpgradeArguments {
   std::string name;
   std::string file;
+  GuestManifest manifest;
   SecretFiles secrets;
   api::UpgradeRequest request;
   std::optional<double> time_limit_ms;
@@ -82,8 +84,9 @@ void add_upgrade(Command root) {
       "upgrade", "Give a guest new code or settings. It keeps its files, keys and address");
   auto& options = command.keep<UpgradeArguments>();
   api::UpgradeRequest& request = options.request;
-  command.option("NAME", &options.name, "The guest").required();
+  command.option("NAME", &options.name, "The guest");
   command.option("FILE", &options.file, "Its new WebAssembly module, if it is to have one");
+  options.manifest.add_option(command, {"NAME"});
   command.option("--env", &request.env, "Adds or changes an environment variable")
       .value_name("K=V");
   options.secrets.add_env_option(command);
@@ -132,8 +135,9 @@ void add_upgrade(Command root) {
   settings.flag("--listen", options.listen, "As for `tercet deploy`");
   settings.flag("--no-listen", options.no_listen, "It takes its requests with tercet.wait");
 
-  cluster_action(command,
-                 [&](const client::Cluster& cluster) { return upgrade(cluster, options); });
+  cluster_action(command, [&](const client::Cluster& cluster) {
+    return options.manifest.apply().and_then([&] { return upgrade(cluster, options); });
+  });
 }
 
 }  // namespace tercet::cli

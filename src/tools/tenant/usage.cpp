@@ -47,6 +47,9 @@ void print_usage(const api::UsageView& usage) {
   }
   print_table(answers);
   if (usage.answers.empty()) fmt::print("It has answered nothing since it came to its gateway.\n");
+  fmt::print("It uses {}% of its memory, {}% of its data and {}% of its room for keys.\n",
+             usage.memory_used_percent, usage.data_used_percent, usage.key_fill_percent);
+  if (usage.store_full) fmt::print("Its store is full: delete keys, or raise --data-mib.\n");
 }
 
 }  // namespace

@@ -108,7 +108,7 @@ TEST(Golden, TheNumbersOfEnumerators) {
   ADD(OutputKind::kLog);
   ADD(OutputKind::kHalt);
   ADD(OutputKind::kUpgrade);
-  ADD(OutputKind::kKeyFill);
+  ADD(OutputKind::kFill);
   ADD(Lifecycle::kStartingUp);
   ADD(Lifecycle::kReady);
   ADD(Lifecycle::kHalted);

@@ -48,7 +48,7 @@ class KeysOfCallers : public testing::Test {
     driver.deliver(CheckedToken{sha256(token)});
     driver.run_for(1ms);
   }
-  int fill() { return driver.outputs_of(OutputKind::kKeyFill).back().payload.view().front(); }
+  int fill() { return driver.outputs_of(OutputKind::kFill).back().payload.view().front(); }
 
   GuestSpec spec = usual_spec();
   Driver driver{"puppet"};
@@ -218,7 +218,7 @@ TEST_F(KeysOfCallers, AFullGuestRefusesOrdinaryKeysUntilSomeExpire) {
   for (int key = 0; key < 10; ++key) ASSERT_EQ(pay(std::to_string(key)).status, 200);
   EXPECT_EQ(fill(), 100);
   driver.restore();
-  EXPECT_EQ(driver.replica().open_outputs().back().kind, OutputKind::kKeyFill);
+  EXPECT_EQ(driver.replica().open_outputs().back().kind, OutputKind::kFill);
   EXPECT_EQ(pay("more").body, problem::kKeysFull.body);
   for (uint32_t key = 0; key < 100; ++key) ASSERT_EQ(pay(uuid_at(driver.now(), key)).status, 200);
   EXPECT_EQ(driver.ask({"/count"}).status, 200);
@@ -322,7 +322,7 @@ TEST_F(KeysOfCallers, AGuestThatIsRestoredFullSaysSoAtItsFirstRefusal) {
   pay("two");
   restore_from_backup();
   ASSERT_EQ(pay("three").status, 503);
-  EXPECT_EQ(driver.outputs_of(OutputKind::kKeyFill).size(), 1);
+  EXPECT_EQ(driver.outputs_of(OutputKind::kFill).size(), 1);
 }
 
 TEST_F(KeysOfCallers, ASignerIsAScope) {

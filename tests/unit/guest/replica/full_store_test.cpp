@@ -1,3 +1,4 @@
+#include "common/model/data_fill.h"
 #include "driver.h"
 
 namespace tercet::replica {
@@ -12,8 +13,13 @@ GuestSpec spec_with_small_store(Format format) {
 
 class FullStore : public testing::Test {
  protected:
+  DataFill data_fill() {
+    const auto fills = guest_.outputs_of(OutputKind::kFill);
+    return fills.empty() ? DataFill{} : decode<GuestFill>(fills.back().payload)->data;
+  }
+
   void fill_up_to_the_reserve() {
-    while (!guest_.replica().data_fill()->store_is_full) {
+    while (!data_fill().store_is_full) {
       ASSERT_EQ(guest_.ask({"/note"}).status, 200);
     }
   }
@@ -40,14 +46,14 @@ TEST_F(FullStore, BooksEveryChargeThatLeftThoughNewWorkWouldUseUpTheRoom) {
 
 TEST_F(FullStore, ChargesNobodyUntilKeysAreDeleted) {
   fill_up_to_the_reserve();
-  EXPECT_EQ(guest_.replica().data_fill(), (DataFill{75, true}));
+  EXPECT_EQ(data_fill(), (DataFill{75, true}));
   EXPECT_EQ(guest_.ask({"/pay"}).status, 503);
   EXPECT_THAT(guest_.outputs_of(OutputKind::kCall), testing::IsEmpty());
   EXPECT_THAT(guest_.log(), testing::HasSubstr("--data-mib"));
 
   guest_.send({.target = "/pay", .method = "GET"});
   EXPECT_EQ(guest_.ask({"/purge"}).status, 200);
-  EXPECT_FALSE(guest_.replica().data_fill()->store_is_full);
+  EXPECT_FALSE(data_fill().store_is_full);
   guest_.send({"/pay"});
   guest_.run_for(1ms);
   EXPECT_EQ(guest_.outputs_of(OutputKind::kCall).size(), 2);
@@ -63,12 +69,13 @@ TEST_F(FullStore, ChargesAgainWithALargerQuota) {
   EXPECT_EQ(guest_.outputs_of(OutputKind::kCall).size(), 1);
 }
 
-TEST_F(FullStore, IsMeasuredWithoutChangingTheGuest) {
-  Driver unwatched("bookkeeper", spec_with_small_store(Format::kFourth));
-  while (!guest_.replica().data_fill()->store_is_full) {
-    ASSERT_EQ(guest_.ask({"/note"}).at, unwatched.ask({"/note"}).at);
-  }
-  EXPECT_EQ(guest_.snapshot(), unwatched.snapshot());
+TEST_F(FullStore, IsReportedOnlyWhenItChangesAndAgainToANewGateway) {
+  fill_up_to_the_reserve();
+  const auto fills = guest_.outputs_of(OutputKind::kFill);
+  for (size_t at = 1; at < fills.size(); ++at)
+    EXPECT_NE(fills[at - 1].payload.view(), fills[at].payload.view());
+  guest_.restore();
+  EXPECT_THAT(guest_.replica().open_outputs(), testing::Contains(fills.back()));
 }
 
 TEST_F(FullStore, HasNoReserveInTheThirdFormat) {

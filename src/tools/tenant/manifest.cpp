@@ -1,0 +1,171 @@
+#include "tools/tenant/manifest.h"
+
+#include <absl/strings/str_replace.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+#include <set>
+
+#include "common/base/files.h"
+
+namespace tercet::cli {
+namespace {
+
+using SettingValues = std::vector<std::string>;
+
+constexpr const char* kUsualManifest = "tercet.toml";
+
+// A setting that an upgrade is not given stays. These flags say that it is empty or false.
+const std::map<std::string, std::string> kOppositeFlags = {
+    {"--allow-call", "--no-calls"},
+    {"--caller-token", "--no-caller-token"},
+    {"--caller-token-file", "--no-caller-token"},
+    {"--idempotent-origin", "--no-idempotent-origins"},
+    {"--listen", "--no-listen"},
+    {"--restart-on-crash", "--hold-on-crash"}};
+
+const std::set<std::string> kNoSettings = {"--cluster", "--help", "--json", "--manifest"};
+
+std::string option_for_key(std::string_view key) {
+  if (key == "name") return "NAME";
+  if (key == "module") return "FILE";
+  return "--" + absl::StrReplaceAll(std::string(key), {{"_", "-"}});
+}
+
+// A decimal is refused, since a version such as 1.10 would become 1.1.
+Result<std::string> text_of_value(const toml::node& value) {
+  if (const auto* text = value.as_string()) return text->get();
+  if (const auto* number = value.as_integer()) return fmt::to_string(number->get());
+  if (const auto* truth = value.as_boolean()) return truth->get() ? "true" : "false";
+  return fail("write it as text in quotes, or as a whole number");
+}
+
+// A table's entries become KEY=VALUE.
+Result<SettingValues> values_of_setting(const toml::node& setting) {
+  SettingValues values;
+  const auto add = [&](const std::string& prefix, const toml::node& value) {
+    return text_of_value(value).map(
+        [&](const std::string& text) { values.push_back(prefix + text); });
+  };
+  if (const toml::table* table = setting.as_table()) {
+    for (const auto& [key, value] : *table) TERCET_TRY(add(std::string(key.str()) + '=', value));
+  } else if (const toml::array* array = setting.as_array()) {
+    for (const toml::node& value : *array) TERCET_TRY(add("", value));
+  } else {
+    TERCET_TRY(add("", setting));
+  }
+  return values;
+}
+
+// `kind` is what --help calls the values.
+void resolve_paths(const std::string& kind, const std::filesystem::path& folder,
+                   SettingValues& values) {
+  if (!kind.ends_with("FILE")) return;
+  for (std::string& value : values) {
+    const size_t start = kind.ends_with("=FILE") ? value.find('=') + 1 : 0;
+    const std::string path = value.substr(start);
+    if (!path.empty() && path != "-") value.replace(start, path.size(), folder / path);
+  }
+}
+
+Result<> apply_setting(const Command& command, const std::string& name, Option option,
+                       const toml::node& setting, const std::filesystem::path& folder) {
+  Result<SettingValues> values = values_of_setting(setting);
+  TERCET_TRY(values);
+  if (option.is_flag() != setting.is_boolean()) {
+    return fail("it {} be true or false", option.is_flag() ? "must" : "cannot");
+  }
+  if (!option.is_list() && !setting.is_value()) return fail("it takes one value");
+  resolve_paths(name == "FILE" ? name : option.value_name(), folder, *values);
+
+  const SettingValues given = option.given();
+  if (name == "--env") {  // The command line wins for each variable by itself.
+    for (const std::string& variable : given) {
+      const std::string start = variable.substr(0, variable.find('=')) + '=';
+      std::erase_if(*values, [&](const std::string& each) { return each.starts_with(start); });
+      values->push_back(variable);
+    }
+    return option.give(*values);
+  }
+  const auto flag = kOppositeFlags.find(name);
+  auto opposite = flag == kOppositeFlags.end() ? std::nullopt : command.find_option(flag->second);
+  if (!given.empty() || (opposite && !opposite->given().empty())) return {};
+  const bool is_off = values->empty() || (option.is_flag() && values->front() == "false");
+  return is_off && opposite ? opposite->give({"true"}) : option.give(*values);
+}
+
+Result<toml::table> parse_manifest(const std::string& file) {
+  const Result<Bytes> text = read_file(file);
+  TERCET_TRY(text);
+  try {
+    return toml::parse(*text);
+  } catch (const toml::parse_error& error) {
+    return fail("{}, line {}: {}", file, error.source().begin.line, error.description());
+  }
+}
+
+Result<> apply_manifest(const Command& command, const std::filesystem::path& file) {
+  const Result<toml::table> settings = parse_manifest(file);
+  TERCET_TRY(settings);
+  std::set<std::string> seen;
+  for (const auto& [key, setting] : *settings) {
+    const std::string name = option_for_key(key.str());
+    const std::string place =
+        fmt::format("{}, line {}: {}", file.string(), key.source().begin.line, key.str());
+    if (kNoSettings.contains(name) || !command.sibling("deploy").find_option(name)) {
+      return fail("{} is no setting: see `tercet deploy --help`", place);
+    }
+    if (!seen.insert(name).second) return fail("{} is given twice", place);
+    if (const std::optional<Option> option = command.find_option(name)) {
+      const Result<> applied = apply_setting(command, name, *option, setting, file.parent_path());
+      if (!applied) return fail("{}: {}", place, applied.error().message);
+    } else if (command.name() == "upgrade") {
+      fmt::print(stderr, "{} stays as it was deployed, since no upgrade changes it\n", place);
+    }
+  }
+  // In TOML, all that follows a table's header belongs to that table.
+  if (const toml::table* variables = (*settings)["env"].as_table()) {
+    for (const auto& [key, value] : *variables) {
+      const std::string name(key.str());
+      if (name.find('-') == std::string::npos ||
+          !command.sibling("deploy").find_option("--" + name))
+        continue;
+      return fail("{}, line {}: {} is a setting: put it above [env]", file.string(),
+                  key.source().begin.line, name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+void GuestManifest::add_option(Command command, std::vector<std::string> positionals) {
+  command
+      .option("--manifest", &file_,
+              fmt::format("A file of these settings. With no {}, it is {}", positionals.front(),
+                          kUsualManifest))
+      .not_empty()
+      .value_name("FILE");
+  command_ = std::move(command);
+  positionals_ = std::move(positionals);
+}
+
+Result<> GuestManifest::apply() const {
+  if (!file_.empty()) {
+    TERCET_TRY(apply_manifest(*command_, file_));
+  } else if (!command_->was_given(positionals_.front()) &&
+             std::filesystem::exists(kUsualManifest)) {
+    TERCET_TRY(apply_manifest(*command_, kUsualManifest));
+  }
+  for (const std::string& name : positionals_) {
+    if (command_->was_given(name)) continue;
+    return fail("{} is required: give it here, or as `{}` in {}. See `tercet {} --help`", name,
+                name == "NAME" ? "name" : "module", file_.empty() ? kUsualManifest : file_,
+                command_->name());
+  }
+  return {};
+}
+
+}  // namespace tercet::cli

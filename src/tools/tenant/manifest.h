@@ -1,0 +1,24 @@
+// tercet.toml: a guest's settings in one file, for `deploy`, `upgrade` and `run`. Its keys are the
+// options of `tercet deploy`, so a new option needs nothing here. See docs/manifest.md.
+#pragma once
+
+#include "tools/command/command.h"
+
+namespace tercet::cli {
+
+class GuestManifest {
+ public:
+  // `positionals` are the arguments without which the command cannot go on.
+  void add_option(Command command, std::vector<std::string> positionals);
+
+  // Gives the command's options what the command line has not. Call it first in the action.
+  // Without --manifest, it reads ./tercet.toml only if no positional argument was given.
+  Result<> apply() const;
+
+ private:
+  std::optional<Command> command_;
+  std::vector<std::string> positionals_;
+  std::string file_;
+};
+
+}  // namespace tercet::cli
