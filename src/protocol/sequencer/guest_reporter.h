@@ -57,7 +57,6 @@ class GuestReporter {
   const Parts parts_;
   Lifecycle lifecycle_ = Lifecycle::kStartingUp;
   uint64_t crashes_ = 0;
-  Bytes key_seed_;
   std::optional<RealTime> slow_to_repeat_until_;
   std::optional<RealTime> paused_since_;
 };
