@@ -1,3 +1,4 @@
+#include "common/base/codec.h"
 #include "common/model/data_fill.h"
 #include "driver.h"
 
