@@ -338,6 +338,7 @@ void Engine::wake(VirtualTime time) {
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
   if (time < process().deadline()) return;  // The brake has let go.
   if (finishes_as_format3()) return supervisor_.time_out();
+  report_fill(time);  // For a guest that works only on timers.
   // A timer that was overdue at a restore is inherited work, and so is a pause in a request.
   if (has_waited && requests_.size() == 0) streams_.begin_new_work();
   if (keys_timers() && !process().polls_for_ready_input())
@@ -348,7 +349,6 @@ void Engine::wake(VirtualTime time) {
 
 void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
   supervisor_.run(withheld_.empty() ? horizon : std::min(horizon, withheld_.until()), limit);
-  if (process().phase() == Phase::kWaiting && !supervisor_.is_busy()) report_memory_and_data();
   if (process().phase() == Phase::kRunning || finishes_as_format3()) return;
   const VirtualTime deadline = process().deadline();
   if (deadline > process().now() || supervisor_.plain().suspect == 0) withheld_.end_turn();
@@ -554,7 +554,7 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
   const GuestSpec& spec = supervisor_.spec();
   TERCET_CHECK(memories_.make_room_for_keys(spec).has_value());
   keys_.table().set_limits(spec, at);
-  report_key_fill(at);
+  report_fill(at);
 
   bandwidth_mib_ = spec.bandwidth_mib;
   plain_.halt.reset();
@@ -760,44 +760,32 @@ bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is
       break;
     case KeyJudge::Action::kRefuse:
       send(id, decode<Response>(verdict.response).value(), now);
-      report_key_fill(now);
+      report_fill(now);
       break;
   }
   return true;
 }
 
-GuestFill Engine::reported_fill() const {
-  return fill_ ? decode<GuestFill>(fill_->payload).value_or(GuestFill{}) : GuestFill{};
-}
-
-void Engine::report_fill(const GuestFill& fill, VirtualTime at) {
-  if (fill == reported_fill() || !format_rules::keeps_keys_for_their_lifetime(format_)) return;
+void Engine::report_fill(VirtualTime at) {
+  if (!format_rules::keeps_keys_for_their_lifetime(format_)) return;
+  const GuestFill last =
+      fill_ ? decode<GuestFill>(fill_->payload).value_or(GuestFill{}) : GuestFill{};
+  GuestFill fill = last;
+  fill.keys_percent = keys_.table().fill_percent();
+  if (!supervisor_.is_busy()) {  // Otherwise its memory and files may yet be taken back.
+    const uint64_t limit = uint64_t{supervisor_.spec().memory_mib} << 20;
+    fill.memory_percent = 100 * memories_.guest->size() / std::max<uint64_t>(limit, 1);
+    fill.data = process().data_fill();
+  }
+  if (fill == last) return;
   fill_ = {OutputKind::kFill, fill_ ? fill_->id + 1 : 1, at, SharedBytes(encode(fill))};
   emit(*fill_);
-}
-
-// Requires: the guest has just begun to wait, which it does at the same point on every replica.
-void Engine::report_memory_and_data() {
-  GuestFill fill = reported_fill();
-  const uint64_t limit = uint64_t{supervisor_.spec().memory_mib} << 20;
-  fill.memory_percent = 100 * memories_.guest->size() / std::max<uint64_t>(limit, 1);
-  fill.data = process().data_fill();
-  report_fill(fill, process().now());
-}
-
-void Engine::report_key_fill(VirtualTime at) {
-  if (!format_rules::keeps_keys_for_their_lifetime(format_)) return;
-  const uint8_t percent = keys_.table().fill_percent();
-  GuestFill fill = reported_fill();
-  const uint8_t reported = std::exchange(fill.keys_percent, percent);
-  if (percent == reported) return;
-  report_fill(fill, at);
   constexpr uint8_t kWorthAWarning = 80;
-  if (reported >= kWorthAWarning || percent < kWorthAWarning) return;
+  if (last.keys_percent >= kWorthAWarning || fill.keys_percent < kWorthAWarning) return;
   tell_tenant(
       fmt::format("[tercet: the room for idempotency keys is {}% full. At 100%, new keys get 503 "
                   "unless they are UUIDv7s. Send those, or shorten --key-lifetime.]\n",
-                  percent),
+                  fill.keys_percent),
       at);
 }
 
@@ -878,7 +866,7 @@ bool Engine::answer(uint64_t request, const Response& response, VirtualTime at) 
   send(closed->input, response, at);
   const ByteView encoded = ByteView(payload_).substr(kFlagSize);
   if (closed->key) keys_.remember(*closed->key, response, encoded, at);
-  report_key_fill(at);
+  report_fill(at);
   if (!closed->repeats.empty()) {
     plain_.owed = {{closed->repeats.rbegin(), closed->repeats.rend()}, Bytes(encoded)};
   }

@@ -149,10 +149,7 @@ class Engine final : private Supervisor::Effects {
   bool repeats_an_untried(const Key& key, ByteView encoded) const;
   void dismiss(InputId first, InputId last, VirtualTime now);
   void take_result(const CallResult& result, InputId id, SharedBytes encoded, VirtualTime now);
-  GuestFill reported_fill() const;
-  void report_fill(const GuestFill& fill, VirtualTime at);
-  void report_memory_and_data();
-  void report_key_fill(VirtualTime at);
+  void report_fill(VirtualTime at);
   bool settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged, VirtualTime now);
 
   bool answer(uint64_t request, const Response& response, VirtualTime at);
