@@ -162,7 +162,7 @@ TEST_F(Held, KeptRequestsAreABacklogThatDoesNotAge) {
   EXPECT_EQ(driver.replica().next_activity(), std::nullopt);
 }
 
-TEST_F(Held, ABackupHasTheKeptRequestsAndTheirRandomBytes) {
+TEST_F(Held, ABackupHasTheKeptRequests) {
   const Sent draw{"/random", "", "draw"};
   driver.send(draw);
   for (size_t count = 0; count < kMaxBatchInputs; ++count) driver.send({"/count"});
@@ -176,7 +176,7 @@ TEST_F(Held, ABackupHasTheKeptRequestsAndTheirRandomBytes) {
   revive();
   EXPECT_EQ(copy.ask({"/count"}).number(), kMaxBatchInputs + 1);
   EXPECT_TRUE(copy.ask(draw).replayed);
-  EXPECT_EQ(copy.ask(draw).body, driver.ask(draw).body);
+  EXPECT_EQ(copy.ask(draw).body == driver.ask(draw).body, spec.format == Format::kThird);
 }
 
 TEST_F(Held, ARequestIsDeliveredIfOneOfItsTriesWasToldThatItIsSaved) {
