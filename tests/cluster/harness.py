@@ -52,8 +52,9 @@ def wait_until(what, condition, patience=PATIENCE):
     return value
 
 
-def tercet(*arguments, check=True, nodes_build=NODES_BUILD, **options):
-    program = nodes_build / "tercet" if arguments[:1] in (("up",), ("down",)) else TERCET
+def tercet(*arguments, check=True, nodes_build=NODES_BUILD, program=TERCET, **options):
+    if arguments[:1] in (("up",), ("down",)):
+        program = nodes_build / "tercet"
     command = [str(word) for word in (program, *arguments)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=600, **options)
     if check and done.returncode != 0:
@@ -108,6 +109,11 @@ def request(method, url, body=None, headers=None, token=None, tls=None, timeout=
 
 def fresh_key():
     return {"Idempotency-Key": str(uuid.uuid4())}
+
+
+def uuid7():
+    stamp = f"{time.time_ns() // 10**6:012x}"
+    return {"Idempotency-Key": f"{stamp[:8]}-{stamp[8:]}-7000-8000-{uuid.uuid4().hex[:12]}"}
 
 
 class Outside(http.server.ThreadingHTTPServer):

@@ -223,8 +223,7 @@ protocol::GuestDemand Executor::demand() const {
           .replay_is_long = replica_->instructions() - instructions_at_snapshot_ >=
                             protocol::kLongReplayInstructions,
           .snapshot_pages = static_cast<uint32_t>(snapshot_size_ / kPageSize),
-          .crashes = {replica_->crashes()},
-          .data_fill = {replica_->data_fill()}};
+          .crashes = {replica_->crashes()}};
 }
 
 }  // namespace tercet::host
