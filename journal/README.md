@@ -349,6 +349,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A panic after an early reply cost the next client's request](early-reply-fails-the-next-client.md): Go's server had read one byte of it.
 - [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
 - [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
+- [Cryptography by the host](cryptography-by-the-host.md): pure functions, priced by size, behind each language's own API.
 - [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
 - [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
 - [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.
