@@ -3,11 +3,11 @@ ROOT := $(abspath ../..)
 OUT ?= $(ROOT)/build/languages
 TESTS := $(ROOT)/tests/languages
 
-GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock jobs-go sdk-go stock-go
+GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock hoarder-go jobs-go sdk-go stock-go
 GUESTS += checkout-rust ledger-rust sdk-rust stock-rust
 GUESTS += ledger-sqlite
+GUESTS += ledger-hono javascript conformance hoarder starting stripe
 GUESTS += crypto-c crypto-go crypto-js crypto-rust tokens-go tokens-js
-GUESTS += ledger-hono javascript conformance
 
 .PHONY: all always
 .DELETE_ON_ERROR:
@@ -31,8 +31,8 @@ $(OUT)/ledger-go-%.wasm: always | $(OUT)
 	cd ledger-go && $(GO_BUILD) -tags $* -o $@ .
 $(OUT)/sdk-go.wasm $(OUT)/stock-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
 	cd $(TESTS)/servers && $(GO_BUILD) -tags $* -o $@ .
-$(OUT)/jobs-go.wasm: always | $(OUT)
-	cd $(TESTS)/servers && $(GO_BUILD) -o $@ ./jobs
+$(OUT)/hoarder-go.wasm $(OUT)/jobs-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
+	cd $(TESTS)/servers && $(GO_BUILD) -o $@ ./$*
 
 # Debian's compiler and Debian's crates, so nothing is fetched.
 CARGO := RUSTC=/usr/bin/rustc /usr/bin/cargo --offline \
@@ -78,6 +78,8 @@ $(OUT)/javascript.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(TESTS)/javascript/guest.js $@
 $(OUT)/conformance.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/conformance/guest.js $@
+$(OUT)/hoarder.wasm $(OUT)/starting.wasm $(OUT)/stripe.wasm: $(OUT)/%.wasm: $(OUT)/javascript.wasm
+	$(JS_BUILD) $(TESTS)/javascript/$*.js $@
 $(OUT)/tokens-js.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(ROOT)/benchmarks/crypto/acquirer.mjs $@
 $(OUT)/crypto-js.wasm: $(OUT)/ledger-hono.wasm

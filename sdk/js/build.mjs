@@ -31,7 +31,11 @@ async function bundle(entry) {
     bundle: true,
     write: false,
     metafile: true,
-    format: "iife",
+    // A module with no imports left, as the body of a function. So it may `await` at its top level.
+    format: "esm",
+    supported: { "import-meta": false },
+    banner: { js: "(async () => {" },
+    footer: { js: "})()" },
     conditions: ["workerd", "worker"],
     ...SYNTAX,
   });

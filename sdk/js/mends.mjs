@@ -86,6 +86,18 @@ const MENDS = [
                   } $&`,
   },
   { file: "quickjs.c", pattern: /p1 != NULL && p->class_id == p1->class_id/g, replacement: "$& && p->u.typed_array->buffer != p1->u.typed_array->buffer" },
+  // In `new new A().B(1)`, the inner `new` takes the outer one's arguments too, and so B is called as a function.
+  { file: "quickjs.c", pattern: /accept_lparen = true;/g, replacement: "" },
+  { file: "quickjs.c", pattern: /(?<=else if \(s->token.val == '\(' && )accept_lparen/g, replacement: "($& || call_type == FUNC_CALL_NEW)" },
+  // groupBy() leaves its iterator open after an error, and gives its callback a `this`. Object's also converts a key twice.
+  ...[["k = js_dup", "if (!JS_IsException(k)) { res = k; k = JS_ToPropertyKey(ctx, res); JS_FreeValue(ctx, res); }"], ["prop = js_map_get", ""]]
+    .map(([next, convert]) => ({
+      file: "quickjs.c",
+      pattern: new RegExp(String.raw`ctx->global_obj, 2, args\);(?=\s+if \(JS_IsException\(k\)\)\s+goto exception;\s+${next})`, "g"),
+      replacement: `JS_UNDEFINED, 2, args); ${convert} if (JS_IsException(k)) JS_IteratorClose(ctx, iter, true);`,
+    })),
+  // Error.isError() does not know a DOMException.
+  { file: "quickjs.c", pattern: /(?<=return js_bool\()JS_IsError\(argv\[0\]\)/g, replacement: "$& || JS_GetClassID(argv[0]) == JS_CLASS_DOM_EXCEPTION" },
   // See native/open_variables.h.
   {
     file: "quickjs.c",

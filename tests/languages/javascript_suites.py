@@ -118,13 +118,11 @@ class WebPlatformTests:
                 "fetch/api/request/*", "fetch/api/response/*", "hr-time/*", "html/webappapis/atob/*",
                 "html/webappapis/microtask-queuing/*", "html/webappapis/structured-clone/*",
                 "html/webappapis/timers/*", "streams/**/*", "url/*", "WebCryptoAPI/digest/digest.*",
-                "WebCryptoAPI/*andom*", "WebCryptoAPI/sign_verify/hmac.*", "webidl/ecmascript-binding/es-exceptions/*"]
+                "WebCryptoAPI/*andom*", "WebCryptoAPI/sign_verify/hmac.*", "webidl/ecmascript-binding/es-exceptions/*",
+                "encoding/streams/*", "FileAPI/blob/*", "FileAPI/file/File-*", "xhr/formdata/*"]
     # The tests' own server is not run, so their `fetch` gives only files of data.
     PRELUDE = """self.GLOBAL = { isWindow: () => false, isWorker: () => false, isShadowRealm: () => false };
                  self.location = { search: "", href: "http://localhost/", toString: () => "http://localhost/" };
-                 for (const name of ["Blob", "FormData"]) { // Or the files that make one would not run at all.
-                   self[name] ??= class { append() {} get [Symbol.toStringTag]() { return name; } };
-                 }
                  self.Request = new Proxy(Request, { construct: (kind, [input, ...rest]) =>
                    new kind(typeof input === "string" ? new URL(input, location.href) : input, ...rest) });
                  crypto.subtle.generateKey ??= async () => ({ usages: [], privateKey: { usages: [] }, publicKey: { usages: [] } });
@@ -133,6 +131,8 @@ class WebPlatformTests:
                    if (!text) throw new Error("needs a server");
                    return { json: async () => JSON.parse(text) };
                  };"""
+    # The suite gets SharedArrayBuffer from WebAssembly, which a guest lacks.
+    SHARED_BUFFERS = "self.WebAssembly ??= { Memory: class { buffer = new SharedArrayBuffer(0); } };"
     REPORTER = """add_completion_callback((tests) => $report(JSON.stringify(
                     tests.map((test) => [test.name, test.status ? `${test.message ?? "never finished"}`.slice(0, 200) : ""]))));
                   setup({ explicit_timeout: true });"""
@@ -152,7 +152,8 @@ class WebPlatformTests:
         data = {path.name: read(path) for path in map(find, re.findall(r"""["']([\w./-]+\.json)["']""", source))
                 if path.exists()}
         said = engine.run({"patience": 30_000, "scripts": [
-            f"self.$data = {json.dumps(data)};{self.PRELUDE}", read(self.root / "resources/testharness.js"), self.REPORTER,
+            self.SHARED_BUFFERS * ("sab.js" in source), f"self.$data = {json.dumps(data)};{self.PRELUDE}",
+            read(self.root / "resources/testharness.js"), self.REPORTER,
             ";\n".join([*(read(path) for path in links if path.exists()), source]), "setTimeout(timeout, 20000)"]})
         if not said.startswith("["):
             return {name: said}

@@ -91,6 +91,19 @@ class JavaScript(ClusterTest):
             reply = self.await_reply("POST", "/evaluate", f"try {{ return {call}; }} catch (error) {{ return error.name; }}")
             self.assertEqual(reply.json, "RangeError", call)
 
+    def test_iterators_are_closed_when_the_standard_says(self):
+        """Node 20 has none of these functions. test262 has hundreds of cases."""
+        program = """const seen = [];
+            function* rows() { try { yield* [1, 2, 3]; } finally { seen.push("closed"); } }
+            const refuse = (row) => { if (row === 1) throw new Error(); return row; };
+            try { Object.groupBy(rows(), refuse); } catch {}
+            const mapped = [1, 2].values().map(refuse);
+            try { mapped.next(); } catch { seen.push(mapped.next().done); }
+            const flat = [1, 2].values().flatMap((row) => [row, row]);
+            flat.next();
+            return [...seen, flat.return().done, await Array.fromAsync(rows().drop(1).take(1))];"""
+        self.assertEqual(self.await_reply("POST", "/evaluate", program).json, ["closed", True, True, [2]])
+
     def test_the_runtimes_own_patterns_leave_the_last_match_alone(self):
         program = r"""/(\d+)-(\d+)/.test("7-250");
             const url = new URL("../a b?c=%41#d", " http://e:f@g:81/h");

@@ -1,5 +1,5 @@
 // Intl.Collator, for Latin letters in the locales that sort them as English does.
-import { choice, MATCHERS, NO_OPTIONS, tableOf, unsupported } from "./options.js";
+import { choice, MATCHERS, NO_OPTIONS, tableOf, unnamed, unsupported } from "./options.js";
 import { ACCENTS, CHARACTERS } from "./sort_order.js";
 
 /** @import { Locales, Options } from "./options.js" */
@@ -51,9 +51,11 @@ function keptKeysOf(text, isNumeric) {
 export class Collator {
   #levels;
   #isNumeric;
+  /** @type {((left: string, right: string) => number) | undefined} */
+  #compare;
 
   /** @param {Locales} [locales] @param {Options} options */
-  constructor(locales, options = NO_OPTIONS) {
+  constructor(locales = undefined, options = NO_OPTIONS) {
     if (!tableOf(locales, "sortsAsEnglish")) unsupported(`Sorting for the locale "${locales}"`);
     choice(options, "localeMatcher", MATCHERS);
     choice(options, "usage", ["sort"]);
@@ -66,11 +68,11 @@ export class Collator {
 
   /** @returns {(left: string, right: string) => number} */
   get compare() {
-    return (left, right) => {
+    return (this.#compare ??= unnamed((left, right) => {
       const first = keptKeysOf(`${left}`, this.#isNumeric);
       const second = keptKeysOf(`${right}`, this.#isNumeric);
       const level = first[0] !== second[0] ? 0 : this.#levels.find((each) => first[each] !== second[each]);
       return level === undefined ? 0 : first[level] < second[level] ? -1 : 1;
-    };
+    }));
   }
 }

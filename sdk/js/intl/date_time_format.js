@@ -1,7 +1,7 @@
 // Intl.DateTimeFormat. The build has read the locale's patterns from ICU, with every text that each
 // of their fields can show, so this only finds a pattern and fills it in.
 import { DATE_OPTIONS, FIELD_INDEXES, FIRST_NAMED_YEAR, FIRST_YEAR, keyOf, LAST_YEAR, TIME_OPTIONS } from "./date_options.js";
-import { choice, MATCHERS, NO_OPTIONS, tableOf, unsupported } from "./options.js";
+import { choice, MATCHERS, NO_OPTIONS, tableOf, unnamed, unsupported } from "./options.js";
 import { zoneNamed } from "./zones.js";
 
 /** @import { DateTables } from "../icu/date_tables.mjs" */
@@ -10,6 +10,8 @@ import { zoneNamed } from "./zones.js";
 /** What is shown by default: as by toLocaleDateString, toLocaleTimeString or toLocaleString. @typedef {"date" | "time" | "both"} Method */
 
 const ALL_OPTIONS = { ...DATE_OPTIONS, ...TIME_OPTIONS };
+const RESOLVED_FIELDS = ["hourCycle", "hour12", "weekday", "era", "year", "month", "day", "hour", "minute", "second",
+  "fractionalSecondDigits", "timeZoneName", "dateStyle", "timeStyle"];
 
 /** @type {(given: Options, method?: Method) => DateOptions} */
 function readOptions(given, method) {
@@ -58,9 +60,11 @@ export class DateTimeFormat {
   #options;
   /** A literal, and then in turn a field's type, the number of its list, and another literal. */
   #pieces;
+  /** @type {((date?: Date | number) => string) | undefined} */
+  #format;
 
   /** @param {Locales} [locales] @param {Options} options @param {Method} [method] */
-  constructor(locales, options = NO_OPTIONS, method = undefined) {
+  constructor(locales = undefined, options = NO_OPTIONS, method = undefined) {
     this.#locales = locales;
     this.#tables = tableOf(locales, "dates") ?? unsupported(`The calendar of "${locales}"`);
     choice(options, "localeMatcher", MATCHERS);
@@ -79,7 +83,7 @@ export class DateTimeFormat {
     const timeZone = this.#zone.name;
     if (keyOf(ALL_OPTIONS, this.#options) === keyOf(ALL_OPTIONS, readOptions({}))) return { ...this.#tables.resolved, timeZone };
     const resolved = { locale, calendar, numberingSystem, timeZone };
-    for (const name in ALL_OPTIONS) {
+    for (const name of RESOLVED_FIELDS) {
       Object.defineProperty(resolved, name, { enumerable: true, get: () => unsupported(`resolvedOptions().${name}`) });
     }
     return resolved;
@@ -87,12 +91,13 @@ export class DateTimeFormat {
 
   /** Node shows a narrow space as a plain one, but not in parts. @returns {(date?: Date | number) => string} */
   get format() {
-    return (date) => this.formatToParts(date).reduce((text, part) => text + part.value, "").replaceAll("\u202f", " ");
+    return (this.#format ??= unnamed((date) =>
+      this.formatToParts(date).reduce((text, part) => text + part.value, "").replaceAll("\u202f", " ")));
   }
 
-  /** @param {Date | number} date */
-  formatToParts(date = Date.now()) {
-    const time = new Date(+date).getTime();
+  /** @param {Date | number} [date] */
+  formatToParts(date) {
+    const time = date === undefined ? Date.now() : new Date(+date).getTime();
     if (Number.isNaN(time)) throw new RangeError("Invalid time value");
     const offset = this.#zone.offsetAt(time);
     const local = new Date(time + offset * 1000);

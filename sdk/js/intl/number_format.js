@@ -1,6 +1,6 @@
 // Intl.NumberFormat, for plain numbers, percentages and money. The build has read the locale's
 // layouts from ICU, so this only rounds a number and fills one in.
-import { choice, count, MATCHERS, NO_OPTIONS, tableOf, unsupported } from "./options.js";
+import { choice, count, MATCHERS, NO_OPTIONS, tableOf, unnamed, unsupported } from "./options.js";
 import { round, ROUNDING_MODES, toDecimal } from "./rounding.js";
 
 /** @import { Locales, Options } from "./options.js" */
@@ -11,13 +11,13 @@ const DISPLAYS = ["symbol", "narrowSymbol", "code"];
 
 /** @type {(options: Options, usualLeast: number, usualMost: number) => Options} */
 function readPrecision(options, usualLeast, usualMost) {
+  const least = count(options, "minimumFractionDigits", 0, 20);
+  const most = count(options, "maximumFractionDigits", least ?? 0, 20) ?? Math.max(usualMost, least ?? 0);
   const leastSignificant = count(options, "minimumSignificantDigits", 1, 21);
   const mostSignificant = count(options, "maximumSignificantDigits", leastSignificant ?? 1, 21);
   if (leastSignificant || mostSignificant) {
     return { minimumSignificantDigits: leastSignificant ?? 1, maximumSignificantDigits: mostSignificant ?? 21 };
   }
-  const least = count(options, "minimumFractionDigits", 0, 20);
-  const most = count(options, "maximumFractionDigits", least ?? 0, 20) ?? Math.max(usualMost, least ?? 0);
   return { minimumFractionDigits: least ?? Math.min(usualLeast, most), maximumFractionDigits: most };
 }
 
@@ -27,47 +27,59 @@ function readGrouping({ useGrouping = "auto" }) {
   return useGrouping === true ? "always" : choice({ useGrouping }, "useGrouping", ["auto", "always", "min2"]);
 }
 
+/** @param {Options} options @param {boolean} isRequired */
+function readCurrency(options, isRequired) {
+  const given = options.currency;
+  const currency = `${given}`;
+  if (given === undefined && isRequired) throw new TypeError("Currency code is required with currency style");
+  if (given !== undefined && !/^[a-z]{3}$/i.test(currency)) unsupported(`currency: "${currency}"`);
+  return {
+    currency: currency.toUpperCase(),
+    currencyDisplay: choice(options, "currencyDisplay", isRequired ? DISPLAYS : [...DISPLAYS, "name"]) ?? "symbol",
+    currencySign: choice(options, "currencySign", ["standard", "accounting"]) ?? "standard",
+  };
+}
+
 export class NumberFormat {
   /** @type {import("../icu/number_tables.mjs").NumberTables} */
   #tables;
   /** @type {Options} */
   #resolved;
   #layout;
-  #symbol = "";
+  /** @type {string} */
+  #symbol;
+  /** @type {((value: unknown) => string) | undefined} */
+  #format;
 
   /** @param {Locales} [locales] @param {Options} options */
-  constructor(locales, options = NO_OPTIONS) {
+  constructor(locales = undefined, options = NO_OPTIONS) {
     const tables = (this.#tables = tableOf(locales, "numbers"));
     choice(options, "localeMatcher", MATCHERS);
     choice(options, "numberingSystem", [tables.numberingSystem]);
     const style = choice(options, "style", ["decimal", "percent", "currency"]) ?? "decimal";
-    if (options.currency !== undefined && !/^[a-z]{3}$/i.test(options.currency)) unsupported(`currency: "${options.currency}"`);
+    const isMoney = style === "currency";
+    const { currency, currencyDisplay, currencySign } = readCurrency(options, isMoney);
+    choice(options, "unit", []);
+    choice(options, "unitDisplay", ["short", "narrow", "long"]);
+    const [digits, ...displays] = isMoney ? JSON.parse(tables.currencies[currency] ?? unsupported(`currency: "${currency}"`)) : [0];
+    // Options are read in the standard's order, which is not that of resolvedOptions().
+    const notation = choice(options, "notation", ["standard"]) ?? "standard";
+    const minimumIntegerDigits = count(options, "minimumIntegerDigits", 1, 21) ?? 1;
+    const precision = readPrecision(options, digits, style === "decimal" ? 3 : digits);
+    const roundingIncrement = count(options, "roundingIncrement", 1, 1) ?? 1;
+    const roundingMode = choice(options, "roundingMode", ROUNDING_MODES) ?? "halfExpand";
+    const roundingPriority = choice(options, "roundingPriority", ["auto"]) ?? "auto";
+    const trailingZeroDisplay = choice(options, "trailingZeroDisplay", ["auto", "stripIfInteger"]) ?? "auto";
+    choice(options, "compactDisplay", ["short", "long"]);
+    const useGrouping = readGrouping(options);
     const signDisplay = choice(options, "signDisplay", ["auto", "always", "never", "exceptZero", "negative"]) ?? "auto";
-    let [layout, least, most, money] = [tables[style], 0, style === "percent" ? 0 : 3, {}];
-    if (style === "currency") {
-      if (options.currency === undefined) throw new TypeError("Currency code is required with currency style");
-      const currency = `${options.currency}`.toUpperCase();
-      const currencyDisplay = choice(options, "currencyDisplay", DISPLAYS) ?? "symbol";
-      const isAccounting = choice(options, "currencySign", ["standard", "accounting"]) === "accounting" && signDisplay !== "never";
-      const [digits, ...displays] = JSON.parse(tables.currencies[currency] ?? unsupported(`currency: "${currency}"`));
-      const [symbol, standard, accounting] = displays[DISPLAYS.indexOf(currencyDisplay)];
-      this.#symbol = symbol;
-      layout = isAccounting ? accounting : standard;
-      least = most = digits;
-      money = { currency, currencyDisplay, currencySign: isAccounting ? "accounting" : "standard" };
-    }
-    this.#layout = this.#tables.layouts[layout];
+
+    const [symbol, standard, accounting] = isMoney ? displays[DISPLAYS.indexOf(currencyDisplay)] : ["", tables[style], tables[style]];
+    this.#symbol = symbol;
+    this.#layout = this.#tables.layouts[currencySign === "accounting" && signDisplay !== "never" ? accounting : standard];
     this.#resolved = {
-      locale: tables.locale, numberingSystem: tables.numberingSystem, style, ...money,
-      minimumIntegerDigits: count(options, "minimumIntegerDigits", 1, 21) ?? 1,
-      ...readPrecision(options, least, most),
-      useGrouping: readGrouping(options),
-      notation: choice(options, "notation", ["standard"]) ?? "standard",
-      signDisplay,
-      roundingMode: choice(options, "roundingMode", ROUNDING_MODES) ?? "halfExpand",
-      roundingIncrement: count(options, "roundingIncrement", 1, 1) ?? 1,
-      trailingZeroDisplay: choice(options, "trailingZeroDisplay", ["auto", "stripIfInteger"]) ?? "auto",
-      roundingPriority: choice(options, "roundingPriority", ["auto"]) ?? "auto",
+      locale: tables.locale, numberingSystem: tables.numberingSystem, style, ...(isMoney && { currency, currencyDisplay, currencySign }),
+      minimumIntegerDigits, ...precision, useGrouping, notation, signDisplay, roundingMode, roundingIncrement, trailingZeroDisplay, roundingPriority,
     };
   }
 
@@ -77,7 +89,7 @@ export class NumberFormat {
 
   /** @returns {(value: unknown) => string} */
   get format() {
-    return (value) => this.formatToParts(value).reduce((text, part) => text + part.value, "");
+    return (this.#format ??= unnamed((value) => this.formatToParts(value).reduce((text, part) => text + part.value, "")));
   }
 
   /** @param {unknown} value @returns {Part[]} */

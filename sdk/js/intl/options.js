@@ -45,3 +45,6 @@ export function count(options, name, least, most) {
   const number = +given;
   return number >= least && number <= most ? Math.floor(number) : unsupported(`${name}: ${number}`);
 }
+
+/** Keeps a function from taking the name of the field that holds it. @type {<T>(callback: T) => T} */
+export const unnamed = (callback) => callback;

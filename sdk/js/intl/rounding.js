@@ -24,7 +24,7 @@ export function toDecimal(value) {
   if (typeof value !== "bigint") {
     const number = +value;
     if (Number.isNaN(number) || text.endsWith("Infinity")) return number;
-    if (!Number.isFinite(number)) unsupported(`A number as large as ${text}`);
+    if (typeof value === "string" && Math.abs(number) >= Number.MAX_VALUE) unsupported(`A number as large as ${text}`);
     if (typeof value !== "string") text = Object.is(number, -0) ? "-0" : `${number}`;
     else if (/^0[box]/i.test(text)) text = `${BigInt(text)}`;
   }

@@ -65,9 +65,8 @@ static bool check_name(JSContext* js, tercet_text name) {
   return is_token;
 }
 
-// Gives `lines` the room for it. False if that has thrown.
+// Gives `lines` the room for it. The name has been checked. False if that has thrown.
 static bool add_line(JSContext* js, Builder* lines, tercet_text name, JSValueConst any_value) {
-  if (!check_name(js, name)) return false;
   BORROWED padded = borrow_string(js, any_value);
   if (!padded.text.data) return false;
   const tercet_text value = trim(padded.text.data, padded.text.data + padded.text.size);
@@ -94,15 +93,26 @@ static bool add_line(JSContext* js, Builder* lines, tercet_text name, JSValueCon
 // headerLine(name, value)
 NATIVE(header_line) {
   BORROWED name = borrow_string(js, argv[0]);
+  if (!check_name(js, name.text)) return JS_EXCEPTION;
   Builder line = {NULL, 0};
   return add_line(js, &line, name.text, argv[1]) ? finish(js, line) : JS_EXCEPTION;
 }
 
 static bool add_member(JSContext* js, Builder* lines, JSValueConst object, JSAtom key) {
+  JSPropertyDescriptor member;
+  const int found = JS_GetOwnProperty(js, &member, object, key);
+  if (found <= 0) return found == 0;
+  JS_FreeValue(js, member.value);
+  JS_FreeValue(js, member.getter);
+  JS_FreeValue(js, member.setter);
+  if (!(member.flags & JS_PROP_ENUMERABLE)) return true;
+
+  const JSValue string_or_symbol = JS_AtomToValue(js, key);
+  BORROWED name = borrow_string(js, string_or_symbol);
+  JS_FreeValue(js, string_or_symbol);
+  if (!check_name(js, name.text)) return false;
   const JSValue value = JS_GetProperty(js, object, key);
-  const char* name = JS_AtomToCString(js, key);
-  const bool is_added = !JS_IsException(value) && add_line(js, lines, tercet_string(name), value);
-  JS_FreeCString(js, name);
+  const bool is_added = !JS_IsException(value) && add_line(js, lines, name.text, value);
   JS_FreeValue(js, value);
   return is_added;
 }
@@ -112,7 +122,7 @@ NATIVE(lines_of_members) {
   JSPropertyEnum* members;
   uint32_t count;
   if (JS_GetOwnPropertyNames(js, &members, &count, argv[0],
-                             JS_GPN_STRING_MASK | JS_GPN_ENUM_ONLY)) {
+                             JS_GPN_STRING_MASK | JS_GPN_SYMBOL_MASK)) {
     return JS_EXCEPTION;
   }
   Builder lines = {NULL, 0};

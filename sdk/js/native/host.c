@@ -6,6 +6,8 @@
 
 #include "runtime.h"
 
+bool has_made_call;
+
 // reply(request, status, lines, body): 0 or a tercet_error.
 NATIVE(reply) {
   int64_t request;
@@ -28,8 +30,10 @@ NATIVE(call) {
   if (!method.text.data || !url.text.data || !lines.text.data || !body.text.data) {
     return JS_EXCEPTION;
   }
-  return JS_NewInt64(
-      js, tercet_call(method.text, url.text, lines.text, body.text, timeout * INT64_C(1000000)));
+  const int64_t id =
+      tercet_call(method.text, url.text, lines.text, body.text, timeout * INT64_C(1000000));
+  has_made_call |= id >= 0;
+  return JS_NewInt64(js, id);
 }
 
 NATIVE(now) { return JS_NewFloat64(js, tercet_now() / 1e6); }

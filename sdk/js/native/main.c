@@ -3,8 +3,10 @@
 #include <malloc.h>
 #include <math.h>
 #include <stdio.h>
+#include <time.h>
 
 #include "runtime.h"
+#include "tercet_store.h"
 
 // Made by engine.mjs: the program's, and then each library's.
 extern const uint8_t* const kBytecodes[];
@@ -16,6 +18,10 @@ enum { kMostStack = 192 << 10 };
 
 static JSValue on_request, on_call_result, on_save, on_timer, on_rejection;
 static int64_t wake_at_ns = TERCET_FOREVER;
+// The promise of the program's top level, while that has yet to end.
+static JSValue top_level;
+static bool is_starting;
+static bool has_read_result;  // Since the last timer.
 
 // setHooks(onRequest, onCallResult, onSave, onTimer, onRejection)
 NATIVE(set_hooks) {
@@ -54,6 +60,14 @@ static _Noreturn void die_of_exception(JSContext* js) {
   exit(1);
 }
 
+static void check_top_level(JSContext* js) {
+  const JSPromiseStateEnum state = JS_PromiseState(js, top_level);
+  is_starting = state == JS_PROMISE_PENDING;
+  if (state != JS_PROMISE_REJECTED) return;
+  JS_Throw(js, JS_PromiseResult(js, top_level));
+  die_of_exception(js);
+}
+
 static void finish_task(JSContext* js, JSValue result) {
   if (JS_IsException(result)) die_of_exception(js);
   JS_FreeValue(js, result);
@@ -61,6 +75,7 @@ static void finish_task(JSContext* js, JSValue result) {
   for (int ran; (ran = JS_ExecutePendingJob(JS_GetRuntime(js), &failed));) {
     if (ran < 0) die_of_exception(failed);
   }
+  if (is_starting) check_top_level(js);
 }
 
 static void call_hook(JSContext* js, JSValueConst hook, int count, JSValue* arguments) {
@@ -81,6 +96,7 @@ static void dispatch(JSContext* js, const tercet_event* event) {
   const JSValue lines = new_header_lines(js, event->headers);
   const JSValue body = new_buffer(js, event->body);
   if (event->kind == TERCET_CALL_RESULT) {
+    has_read_result = true;
     return call_hook(js, on_call_result, 4,
                      (JSValue[]){id, JS_NewInt32(js, event->status), lines, body});
   }
@@ -133,25 +149,45 @@ static JSContext* start(const char* guest_name) {
   JS_SetPropertyStr(js, native, "guestName", JS_NewString(js, guest_name));
   JS_SetPropertyStr(js, JS_GetGlobalObject(js), "tercetNative", native);
 
-  finish_task(js, run_bytecode(js, 0));
+  top_level = run_bytecode(js, 0);
+  is_starting = true;
+  finish_task(js, JS_DupValue(js, top_level));
   return js;
+}
+
+// Returns the time until the next one.
+static int64_t run_timer_if_due(JSContext* js) {
+  if (wake_at_ns != TERCET_FOREVER && wake_at_ns <= tercet_now()) {
+    wake_at_ns = TERCET_FOREVER;
+    // The first commit after a result may use the store's reserve, and must not be a timer's.
+    if (has_read_result) tercet_host_store_commit("", 0);
+    has_read_result = false;
+    call_hook(js, on_timer, 0, NULL);
+  }
+  if (wake_at_ns == TERCET_FOREVER) return TERCET_FOREVER;
+  const int64_t left = wake_at_ns - tercet_now();
+  return left < 0 ? 0 : left;
+}
+
+// So that an upgrade to a program whose top level fails is undone. But a new program's calls leave
+// only once it is ready, so a call ends this wait.
+static void await_top_level(JSContext* js) {
+  for (int64_t left = 0; is_starting && !has_made_call; left = run_timer_if_due(js)) {
+    if (left == TERCET_FOREVER) {
+      fputs("The program's top level awaits a promise that nothing can settle.\n", stderr);
+      exit(13);
+    }
+    nanosleep(&(struct timespec){left / 1000000000, left % 1000000000}, NULL);
+  }
 }
 
 int main(__attribute__((unused)) int argc, char** argv) {
   JSContext* js = start(argv[0]);
+  await_top_level(js);
   tercet_ask_to_stop();
   tercet_ready();
   // Timers and events take turns, so neither can starve the other.
   for (tercet_event event;;) {
-    int64_t timeout = TERCET_FOREVER;
-    if (wake_at_ns != TERCET_FOREVER && wake_at_ns <= tercet_now()) {
-      wake_at_ns = TERCET_FOREVER;
-      call_hook(js, on_timer, 0, NULL);
-    }
-    if (wake_at_ns != TERCET_FOREVER) {
-      timeout = wake_at_ns - tercet_now();
-      if (timeout < 0) timeout = 0;
-    }
-    if (tercet_next(&event, timeout)) dispatch(js, &event);
+    if (tercet_next(&event, run_timer_if_due(js))) dispatch(js, &event);
   }
 }

@@ -15,6 +15,8 @@
 #define DEFINE_NATIVES(js, native, list) \
   JS_SetPropertyFunctionList(js, native, list, sizeof(list) / sizeof(list[0]))
 
+extern bool has_made_call;
+
 void define_host_functions(JSContext* js, JSValueConst native);
 void define_text_functions(JSContext* js, JSValueConst native);
 void define_header_functions(JSContext* js, JSValueConst native);

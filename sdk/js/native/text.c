@@ -1,4 +1,5 @@
 // Strings to and from UTF-8, by the Encoding Standard. QuickJS's own conversions let surrogates by.
+#define _GNU_SOURCE  // For memmem().
 #include "ascii.h"
 #include "runtime.h"
 
@@ -109,8 +110,22 @@ NATIVE(decode) {
   return new_string(js, text);
 }
 
+// indexOf(buffer, string, from): where its bytes next begin, or -1.
+NATIVE(index_of) {
+  uint32_t from;
+  if (JS_ToUint32(js, &from, argv[2])) return JS_EXCEPTION;
+  BORROWED wanted = borrow_string(js, argv[1]);
+  BORROWED bytes = borrow_bytes(js, argv[0]);
+  if (!wanted.text.data || !bytes.text.data) return JS_EXCEPTION;
+  if (from > bytes.text.size) return JS_NewInt32(js, -1);
+  const char* found =
+      memmem(bytes.text.data + from, bytes.text.size - from, wanted.text.data, wanted.text.size);
+  return JS_NewInt32(js, found ? found - bytes.text.data : -1);
+}
+
 void define_text_functions(JSContext* js, JSValueConst native) {
   static const JSCFunctionListEntry functions[] = {JS_CFUNC_DEF("encode", 1, encode),
-                                                   JS_CFUNC_DEF("decode", 3, decode)};
+                                                   JS_CFUNC_DEF("decode", 3, decode),
+                                                   JS_CFUNC_DEF("indexOf", 3, index_of)};
   DEFINE_NATIVES(js, native, functions);
 }

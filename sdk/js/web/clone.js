@@ -1,4 +1,5 @@
 // structuredClone, for the types that this runtime has.
+import { cloneIfBlob } from "./forms.js";
 import { isStream } from "./libraries.js";
 import { CryptoKey } from "./subtle.js";
 
@@ -27,6 +28,7 @@ function copyWhole(value, clone) {
   if (value instanceof DOMException) return new DOMException(value.message, value.name);
   if (BOXES.some((Box) => value instanceof Box)) return Object(value.valueOf());
   if (isStream(value) || OPAQUE.some((Type) => value instanceof Type)) refuse(`A ${value[Symbol.toStringTag]}`);
+  return cloneIfBlob(value);
 }
 
 export function structuredClone(original, options) {

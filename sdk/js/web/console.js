@@ -23,6 +23,6 @@ function log(...values) {
   native.log(`${values.map(describe).join(" ")}\n`);
 }
 
-export const console = { log, debug: log, info: log, warn: log, error: log };
+export const console = { __proto__: {}, log, debug: log, info: log, warn: log, error: log };
 
 export const reportError = (error) => log("Uncaught", error);

@@ -1,4 +1,5 @@
-// Text as bytes: UTF-8, base 64, and the percent signs of URLs.
+// Text as bytes: UTF-8, and the percent signs of URLs. Other encodings are @exodus/bytes's.
+import { requireLibrary } from "./libraries.js";
 import { copyOf, native, unnoted } from "./native.js";
 
 export class TextEncoder {
@@ -36,13 +37,18 @@ export class TextDecoder {
   encoding = "utf-8";
   #held = [];
   #hasBegun = false;
+  #other; // The decoder of any other encoding.
 
   constructor(label = "utf-8", { fatal = false, ignoreBOM = false } = {}) {
-    if (!unnoted(/^[\t\n\f\r ]*(utf-?8|unicode-1-1-utf-8|unicode11utf8|(x-)?unicode20utf8)[\t\n\f\r ]*$/i).test(label)) throw new RangeError(`Only UTF-8 is decoded, and not ${label}`);
+    if (!unnoted(/^[\t\n\f\r ]*(utf-?8|unicode-1-1-utf-8|unicode11utf8|(x-)?unicode20utf8)[\t\n\f\r ]*$/i).test(label)) {
+      this.#other = new (requireLibrary("encodings", "TextDecoder with another encoding").TextDecoder)(label, { fatal, ignoreBOM });
+      this.encoding = this.#other.encoding;
+    }
     Object.assign(this, { fatal: Boolean(fatal), ignoreBOM: Boolean(ignoreBOM) });
   }
 
   decode(input = new ArrayBuffer(0), { stream = false } = {}) {
+    if (this.#other) return this.#other.decode(input, { stream });
     const bytes = new Uint8Array(this.#held.length + input.byteLength);
     bytes.set(this.#held);
     bytes.set(new Uint8Array(copyOf(input)), this.#held.length);

@@ -4,12 +4,15 @@ import { native } from "./native.js";
 import { setTimeout } from "./timers.js";
 
 const isStopped = Symbol("is stopped");
+const isPassive = Symbol("is in a passive listener");
 
 export class Event {
   static NONE = 0;
   static CAPTURING_PHASE = 1;
   static AT_TARGET = 2;
   static BUBBLING_PHASE = 3;
+
+  type;
 
   constructor(type, options) {
     if (arguments.length === 0) throw new TypeError("An event needs a type");
@@ -43,7 +46,7 @@ export class Event {
   }
 
   preventDefault() {
-    this.defaultPrevented = this.cancelable;
+    if (!this[isPassive]) this.defaultPrevented = this.cancelable;
   }
 
   stopPropagation() {
@@ -68,10 +71,10 @@ export class EventTarget {
   #listeners = [];
 
   addEventListener(type, callback, options) {
-    const signal = options?.signal;
+    const { signal, passive } = options ?? {};
     if (signal !== undefined && !signal?.addEventListener) throw new TypeError("That is not a signal");
     if (!callback || signal?.aborted || this.#find(type, callback, options)) return;
-    const added = { type: `${type}`, callback, capture: captures(options), once: options?.once, signal };
+    const added = { type: `${type}`, callback, capture: captures(options), once: options?.once, passive, signal };
     this.#listeners.push(added);
     signal?.addEventListener("abort", (added.onAbort = () => this.#remove(added)));
   }
@@ -88,6 +91,7 @@ export class EventTarget {
       if (event[isStopped]) break;
       if (listener.type !== event.type || !this.#listeners.includes(listener)) continue;
       if (listener.once) this.#remove(listener);
+      event[isPassive] = listener.passive;
       try {
         if (typeof listener.callback === "function") listener.callback.call(this, event);
         else listener.callback.handleEvent(event);
@@ -95,6 +99,7 @@ export class EventTarget {
         reportError(error);
       }
     }
+    event[isPassive] = false;
     event.currentTarget = null;
     return !event.defaultPrevented;
   }

@@ -8,8 +8,9 @@ import { crypto } from "./crypto.js";
 import { TextDecoder, TextEncoder } from "./encoding.js";
 import { AbortController, AbortSignal, CustomEvent, Event, EventTarget } from "./events.js";
 import { fetch } from "./fetch.js";
+import { formLibrary } from "./forms.js";
 import { Headers } from "./headers.js";
-import { defineLazyGlobals, intlLibrary, streamLibrary } from "./libraries.js";
+import { defineLazyGlobals, loadLibrary, streamLibrary } from "./libraries.js";
 import { Request, Response } from "./messages.js";
 import { native, unnoted } from "./native.js";
 import { URLSearchParams } from "./search_params.js";
@@ -49,8 +50,11 @@ Object.assign(globalThis, classes, {
   process: { env, exit: native.exit },
   self: globalThis,
 });
+Object.defineProperty(globalThis, "console", { enumerable: false });
 
-defineLazyGlobals(intlLibrary, ["Intl"]);
+defineLazyGlobals(() => loadLibrary("intl"), ["Intl"]);
+defineLazyGlobals(() => loadLibrary("forms") && formLibrary(), ["Blob", "File", "FormData"]);
+defineLazyGlobals(() => loadLibrary("encodings"), ["TextDecoderStream", "TextEncoderStream"]);
 defineLazyGlobals(streamLibrary, [
   "ByteLengthQueuingStrategy", "CountQueuingStrategy", "ReadableByteStreamController", "ReadableStream",
   "ReadableStreamBYOBReader", "ReadableStreamBYOBRequest", "ReadableStreamDefaultController", "ReadableStreamDefaultReader",

@@ -1,5 +1,5 @@
 // The Fetch Standard's Headers, over the lines of native/headers.c.
-import { internal, native, unnoted } from "./native.js";
+import { giveWebIterators, internal, native, unnoted } from "./native.js";
 
 const { headerLine, headerValue, linesOfMembers, withoutHeader } = native;
 const { iterator } = Symbol;
@@ -90,3 +90,5 @@ export class Headers {
     return this.entries();
   }
 }
+
+giveWebIterators(Headers);

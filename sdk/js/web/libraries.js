@@ -1,21 +1,38 @@
 // The parts of the runtime that are loaded on first use, so that a program that does not use one
-// pays nothing for it. ../libraries.mjs makes them, in this order.
+// pays nothing for it. ../libraries.mjs makes them.
+import { LIBRARY_NAMES } from "./library_names.mjs";
 import { native } from "./native.js";
 
-const [STREAMS, URLS, INTL] = [1, 2, 3];
+/** @typedef {typeof LIBRARY_NAMES[number]} LibraryName */
 
-/** @type {any[]} */
-const loaded = [];
-/** @param {number} number */
-const load = (number) => (loaded[number] ??= native.loadLibrary(number));
+/** @type {Record<string, any>} */
+const loaded = Object.create(null);
 
-export const streamLibrary = () => load(STREAMS);
-export const urlLibrary = () => load(URLS);
-/** Undefined if it was not linked. */
-export const intlLibrary = () => load(INTL);
+/** Undefined if it was not linked, or is being loaded. @param {LibraryName} name */
+export function loadLibrary(name) {
+  if (name in loaded) return loaded[name];
+  // The package of encodings begins by trying which of them TextDecoder has.
+  loaded[name] = undefined;
+  try {
+    return (loaded[name] = native.loadLibrary(1 + LIBRARY_NAMES.indexOf(name)));
+  } catch (error) {
+    delete loaded[name];
+    throw error;
+  }
+}
+
+/** @param {LibraryName} name @param {string} mention */
+export function requireLibrary(name, mention) {
+  const library = loadLibrary(name);
+  if (!library) throw new RangeError(`The library "${name}" was not linked, since the program's source does not mention ${mention}`);
+  return library;
+}
+
+export const streamLibrary = () => loadLibrary("streams");
+export const urlLibrary = () => loadLibrary("urls");
 
 /** @param {unknown} value */
-export const isStream = (value) => STREAMS in loaded && value instanceof loaded[STREAMS].ReadableStream;
+export const isStream = (value) => loaded.streams !== undefined && value instanceof loaded.streams.ReadableStream;
 
 /** Each global becomes an ordinary one once it is read or set. @type {(library: () => any, names: string[]) => void} */
 export function defineLazyGlobals(library, names) {

@@ -1,13 +1,9 @@
 // The language's methods that take a locale. QuickJS's own ignore their arguments, even a time zone.
-import { intlLibrary } from "./libraries.js";
+import { requireLibrary } from "./libraries.js";
 
 /** @typedef {[locales?: string | string[], options?: object]} Arguments */
 
-function intl() {
-  const library = intlLibrary();
-  if (!library) throw new RangeError("Locales were not linked, since the program's source does not mention Intl");
-  return library;
-}
+const intl = () => requireLibrary("intl", "Intl");
 
 /** @type {(prototype: object, methods: object) => void} */
 function replaceMethods(prototype, methods) {

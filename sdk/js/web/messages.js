@@ -3,8 +3,9 @@
 // Every request passes through here, and QuickJS pays for each object and property that it makes.
 // So a message holds one record, and makes its Headers, stream and signal only when asked.
 import { AbortController } from "./events.js";
+import { contentOfBlobOrForm, readBlob, readForm } from "./forms.js";
 import { headersOf, linesOf } from "./headers.js";
-import { isStream } from "./libraries.js";
+import { isStream, streamLibrary } from "./libraries.js";
 import { copyOf, internal, isBytes, native, unnoted } from "./native.js";
 import { cloneStream, drain, isDisturbed, streamFrom, streamOf } from "./streams.js";
 import { URLSearchParams } from "./search_params.js";
@@ -28,14 +29,17 @@ function unused(content) {
 }
 
 // `headers` is lines or a Headers. `content` is null, a string, an ArrayBuffer, a stream or USED.
+// Once it is USED, `spent` is the stream that `body` gives.
 function recordOf(lines, body) {
   if (typeof body === "string") return { headers: withType(lines, TEXT), content: body };
   if (body === null || body === undefined) return { headers: lines, content: null };
   if (isBytes(body)) return { headers: lines, content: copyOf(body) };
   if (isStream(body)) return { headers: lines, content: unused(body) };
   if (body[Symbol.asyncIterator]) return { headers: lines, content: streamFrom(unused(body)) };
+  const blob = contentOfBlobOrForm(body);
+  if (blob) return { headers: blob.type ? withType(lines, blob.type) : lines, content: blob.content };
   if (body.getReader || NO_BODIES.includes(body[Symbol.toStringTag])) {
-    throw new TypeError("A body is a string, bytes, URLSearchParams, or a stream that can be iterated");
+    throw new TypeError("A body is a string, bytes, URLSearchParams, the global Blob or FormData, or a stream that can be iterated");
   }
   const type = body instanceof URLSearchParams ? FORM : TEXT;
   return { headers: withType(lines, type), content: String(body) };
@@ -53,7 +57,7 @@ export function takeContent(message) {
   if (content === null) return null;
   unused(content);
   record.content = USED;
-  return content.getReader ? drain(content) : content;
+  return content.getReader ? drain((record.spent = content)) : content;
 }
 
 function read(message, convert) {
@@ -85,9 +89,8 @@ class Body {
   get body() {
     const record = this[internal];
     if (record.content === USED) {
-      const spent = streamOf(new ArrayBuffer(0));
-      spent.getReader().cancel();
-      return spent;
+      if (!record.spent) (record.spent = streamOf(new ArrayBuffer(0))).getReader().cancel();
+      return record.spent;
     }
     if (record.content !== null && !isStream(record.content)) {
       record.content = streamOf(encode(record.content));
@@ -108,14 +111,12 @@ class Body {
     return read(this, parseJson);
   }
 
-  // With no files in it, a form is read as URLSearchParams are.
   formData() {
-    return read(this, (content) => {
-      if (!unnoted(/^application\/x-www-form-urlencoded\s*(;|$)/i).test(this.headers.get("content-type"))) {
-        throw new TypeError("Only a form that is URL-encoded can be read");
-      }
-      return new URLSearchParams(`?${decode(content, false, true)}`);
-    });
+    return read(this, (content) => readForm(content, this.headers.get("content-type") ?? ""));
+  }
+
+  blob() {
+    return read(this, (content) => readBlob(content, this.headers.get("content-type") ?? ""));
   }
 
   arrayBuffer() {
@@ -155,6 +156,12 @@ function checked(name, value, choices) {
   return value;
 }
 
+function checkTogether({ cache, keepalive, mode }, method, content) {
+  if (cache === "only-if-cached") checked("mode", mode, ["same-origin"]);
+  if (mode === "no-cors") checked("method", method, ["GET", "HEAD", "POST"]);
+  if (keepalive && isStream(content)) throw new TypeError("A request with keepalive cannot have a stream for its body");
+}
+
 function urlOfRequest(input) {
   const url = new URL(input);
   if (url.username || url.password) throw new TypeError("A request's URL cannot have credentials");
@@ -176,6 +183,7 @@ export class Request {
     redirect = redirect === undefined ? base.redirect : checked("redirect", redirect, ["follow", "manual", "error"]);
     let { choices } = options instanceof Request ? options[internal] : base;
     for (const name in options) {
+      if (name === "window") checked(name, options.window, [null, undefined]);
       if (!Object.hasOwn(CHOICES, name) || options[name] === undefined) continue;
       choices = { ...choices, [name]: name === "keepalive" ? Boolean(options[name]) : checked(name, options[name], CHOICES[name]) };
     }
@@ -183,11 +191,13 @@ export class Request {
     const record = recordOf(lines, body);
     if (record.content === null && input instanceof Request) {
       record.content = unused(base.content);
+      if (isStream(base.content)) record.content = (base.spent = base.content).pipeThrough(new (streamLibrary().TransformStream)());
       if (base.content !== null) base.content = USED;
     }
     if (record.content !== null && (method === "GET" || method === "HEAD")) {
       throw new TypeError(`A ${method} request cannot have a body`);
     }
+    if (choices) checkTogether(choices, method, record.content);
     if (signal === undefined) signal = base.signal;
     this[internal] = { ...record, method, url: base.url, signal, redirect, choices };
   }
@@ -245,7 +255,7 @@ export class Response {
   }
 
   static error() {
-    return responseOf({ headers: "", content: null, status: 0 });
+    return responseOf({ headers: Object.freeze(headersOf("")), content: null, status: 0 });
   }
 
   static json(data, init) {

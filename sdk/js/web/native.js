@@ -12,7 +12,7 @@ export const internal = Symbol("internal");
 
 // The bytes of an ArrayBuffer or of a view, copied.
 export function copyOf(bytes) {
-  if (bytes instanceof ArrayBuffer) return bytes.slice(0);
+  if (bytes instanceof ArrayBuffer || bytes instanceof SharedArrayBuffer) return bytes.slice(0);
   return bytes.buffer.slice(bytes.byteOffset, bytes.byteOffset + bytes.byteLength);
 }
 
@@ -32,4 +32,11 @@ export const BAD_HEADERS = -3;
 // `code` is a tercet_error.
 export function refusal(what, code) {
   return new TypeError(`Tercet refused the ${what}: ${REFUSALS[code] ?? "it is no longer open"}`);
+}
+
+// An iterator of the web's is no generator: leaving a loop over it does not end it.
+export function giveWebIterators({ name, prototype }) {
+  const shared = { __proto__: Iterator.prototype, next: prototype.entries.prototype.next };
+  Object.defineProperty(shared, Symbol.toStringTag, { value: `${name} Iterator`, configurable: true });
+  prototype.entries.prototype = prototype.keys.prototype = prototype.values.prototype = shared;
 }

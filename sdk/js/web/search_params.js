@@ -1,6 +1,6 @@
 // The URL Standard's URLSearchParams.
 import { percentDecode, percentEncode } from "./encoding.js";
-import { internal, unnoted } from "./native.js";
+import { giveWebIterators, internal, unnoted } from "./native.js";
 
 const textOf = (value) => `${value}`.toWellFormed();
 const decode = (text) => percentDecode(text.replaceAll("+", " "));
@@ -96,3 +96,5 @@ export class URLSearchParams {
     this[internal].onChange?.();
   }
 }
+
+giveWebIterators(URLSearchParams);

@@ -11,7 +11,13 @@ import { URL } from "./url.js";
 const origin = `http://${native.guestName}`;
 // A guest lives on after it has replied, so a promise needs nothing to keep it going.
 const context = { waitUntil() {}, passThroughOnException() {} };
-let handler;
+
+// A program that makes a call at its top level may get requests before it has a handler.
+const started = Promise.withResolvers();
+let handler = {
+  fetch: (...parameters) => started.promise.then(() => handler.fetch(...parameters)),
+  save: () => started.promise.then(() => handler.save?.(env)),
+};
 
 function fail(id, error) {
   reportError(error);
@@ -83,4 +89,5 @@ native.setHooks(onRequest, onCallResult, onSave, onTimer, onRejection);
 export function serve(program) {
   if (typeof program?.fetch !== "function") throw new TypeError("The default export has no fetch()");
   handler = program;
+  started.resolve();
 }

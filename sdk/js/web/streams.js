@@ -54,7 +54,11 @@ export async function drain(stream) {
   for (let read; !(read = await reader.read()).done; chunks.push(read.value)) {
     if (!(read.value instanceof Uint8Array)) throw new TypeError("A body's chunks must be Uint8Arrays");
   }
+  return joinBytes(chunks).buffer;
+}
+
+export function joinBytes(chunks) {
   const whole = new Uint8Array(chunks.reduce((size, chunk) => size + chunk.length, 0));
   chunks.reduce((at, chunk) => (whole.set(chunk, at), at + chunk.length), 0);
-  return whole.buffer;
+  return whole;
 }

@@ -17,6 +17,9 @@ async function outcomeOf(action) {
 const outcomes = async (...actions) => Promise.all(actions.map(outcomeOf));
 const each = (inputs, action) => Promise.all(inputs.map(async (input) => [input, await outcomeOf(() => action(input))]));
 
+const fieldsOf = async (message) => Promise.all([...(await message.formData())].map(async ([name, value]) =>
+  [name, typeof value === "string" ? value : [value.name, value.type, ...new Uint8Array(await value.arrayBuffer())]]));
+
 const URL_PARTS = ["href", "origin", "protocol", "username", "password", "host", "hostname", "port", "pathname", "search", "hash"];
 const partsOf = (url) => URL_PARTS.map((part) => url[part]);
 const URLS = [
@@ -185,6 +188,45 @@ export const cases = {
       return outcomes(() => new TextDecoder().decode(new Uint8Array(bytes)), () => streamed,
         () => new TextDecoder("utf-8", { fatal: true }).decode(new Uint8Array(bytes)));
     }),
+
+  encodings: () => each(["utf-16le", "utf-16be", "iso-8859-15", "windows-1251", "shift_jis", "gbk", "no such"], (label) => {
+    const decoder = new TextDecoder(label);
+    return [decoder.encoding, decoder.decode(new Uint8Array([0xb0, 0xa4, 0x93]), { stream: true }) + decoder.decode(new Uint8Array([0xfa]))];
+  }),
+
+  blobs: () =>
+    outcomes(
+      () => new Blob(["é", new Uint8Array([1, 65, 2]).subarray(1, 2), new Blob(["bc"]), 7]).slice(2, -1).text(),
+      () => [...new Response(new Blob([], { type: "Text/CSV" })).headers],
+      async () => (await new Response("a", { headers: { "content-type": "Text/CSV; Charset=UTF-8" } }).blob()).type,
+      () => new Response(new Blob(["é€"]).stream().pipeThrough(new TextDecoderStream()).pipeThrough(new TextEncoderStream())).text(),
+      () => new Blob("text"),
+    ),
+
+  forms: () => each(["order", 'a"b', "é€", "a\nb", "a;b=c", "a\\b"], async (name) => {
+    const form = new FormData();
+    form.append(name, "one\ntwo");
+    form.append("proof", new Blob([new Uint8Array([0, 255, 13, 10, 45, 45])], { type: "image/png" }), name);
+    form.append(name, "");
+    return fieldsOf(new Request("http://a", { method: "POST", body: form }).clone());
+  }),
+
+  multipart: () => {
+    const part = (headers, end = "--x--\r\n") => `--x\r\nContent-Disposition: ${headers}\r\n\r\n250\r\n${end}`;
+    const bodies = [part('form-data; name="a"'), part('form-data; name="a"; filename=""'), part('form-data; name="a"', "--x--"),
+      part('form-data; name="a"', ""), part('form-data; name="a"', "--x\r\n"), part("form-data"), part('inline; name="a"'), ""];
+    return each(bodies, (body) => fieldsOf(new Response(body, { headers: { "content-type": 'multipart/form-data; boundary="x"' } })));
+  },
+
+  nestedNew() {
+    function Amount(cents) {
+      return new.target ? { cents } : "called";
+    }
+    class Factory {
+      Amount = Amount;
+    }
+    return new (new Factory().Amount)(250);
+  },
 
   encoding: () => each(["", "ascii of more than eight", "é€😀", "\ud800x\udc00"], (text) => [...new TextEncoder().encode(text)]),
 

@@ -2,7 +2,7 @@
 // exits, so that `--restart-on-crash` gives the next request a new engine.
 
 // The build links only what a program mentions.
-export const mentioned = () => [Intl, "".localeCompare, "de-DE", "ja-JP", "ko-KR", "zh-TW", "en-IN", (0).toLocaleString("en"), (0).toLocaleString("de")];
+export const mentioned = () => [Blob, TextDecoderStream, Intl, "".localeCompare, "de-DE", "ja-JP", "ko-KR", "zh-TW", "en-IN", (0).toLocaleString("en"), (0).toLocaleString("de")];
 
 // The scripts may replace any of these.
 const { eval: evaluate, Response } = globalThis;

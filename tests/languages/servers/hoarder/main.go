@@ -1,0 +1,47 @@
+// Books each charge in its store. From /hoard on, a timer stores all that it can.
+package main
+
+import (
+	"log"
+	"net/http"
+	"os"
+	"strconv"
+	"time"
+
+	"tercet"
+)
+
+var (
+	records int
+	zeros   = make([]byte, 100_000)
+)
+
+func add(size int) bool {
+	return nil == tercet.Transact(func(tx *tercet.Tx) error {
+		records++
+		tx.Put(strconv.Itoa(records), zeros[:size])
+		return nil
+	})
+}
+
+func hoard() {
+	for range time.Tick(time.Millisecond) {
+		for add(100_000) || add(4000) {
+		}
+	}
+}
+
+func pay(reply http.ResponseWriter, _ *http.Request) {
+	client := http.Client{Transport: tercet.Transport}
+	if _, err := client.Post(os.Getenv("URL"), "text/plain", nil); err != nil {
+		reply.WriteHeader(http.StatusServiceUnavailable)
+	} else if !add(20_000) {
+		reply.WriteHeader(http.StatusInsufficientStorage)
+	}
+}
+
+func main() {
+	http.HandleFunc("/hoard", func(http.ResponseWriter, *http.Request) { go hoard() })
+	http.HandleFunc("/pay", pay)
+	log.Fatal(tercet.Serve(http.DefaultServeMux))
+}
