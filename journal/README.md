@@ -170,12 +170,14 @@ before any code.
 - [Going back](going-back.md): one savepoint for crashes and upgrades, and why it is in the replicated state.
 - [One store for four languages](one-store-for-four-languages.md): a panic in a timer lost a ledger. A tree in the host needs no journal, since a guest cannot crash inside a call.
 - [A full store](a-full-store.md): merging pages, and why a reserve must stop calls and not commits.
+- [Room for each booking](room-for-each-booking.md): a reserve that grows with the open calls, and that timers cannot use.
 - [A backup is a deployment](a-backup-is-a-deployment.md): how a state gets to three hosts, what a backup must not tell, and a restore that was confirmed too early.
 - [Calls after a restore](calls-after-a-restore.md): the same keys for unfinished work, and new ones for new work.
 - [Limits at their maximum](limits-at-their-maximum.md): one rule too many for etcd, copies that nobody had counted, and a stall that was blamed on the wrong command.
 - [What a tenant may choose, and see](quotas-and-usage.md): a table of quotas, a count in each reply, and a profiler that the interpreter knows nothing of.
 - [JavaScript](javascript.md): an interpreter on an interpreter, and where its instructions went.
 - [JavaScript beside its two suites](javascript-conformance.md): which library replaced what, and what test262 and the Web Platform Tests found.
+- [JavaScript's last silent differences, and its forms and encodings](javascript-iterators-and-forms.md): the packages that were tried, and a bug in `new`.
 - [Time zones and money in JavaScript](javascript-intl.md): the usual polyfill differed from Node in one date of nine, so the build reads Node's own ICU.
 
 ## Bugs, one by one

@@ -66,6 +66,7 @@ func dispatch(next event) {
 	}
 	// The last program may have left a call open.
 	if result != nil {
+		hasUntakenResult.Store(true)
 		result <- next
 	}
 }

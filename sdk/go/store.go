@@ -49,6 +49,7 @@ func Transact(body func(*Tx) error) error {
 	if isInTransaction() {
 		return ErrInTransaction
 	}
+	yieldToResult()
 	store.Lock()
 	store.isOpen.Store(true)
 	store.writes = store.writes[:0]
@@ -59,6 +60,18 @@ func Transact(body func(*Tx) error) error {
 		store.Unlock()
 	}()
 	return runAndCommit(tx, body)
+}
+
+// True from when a call's result is read until the goroutine that made the call runs.
+var hasUntakenResult atomic.Bool
+
+// The first commit after a result may use the store's reserve, so the caller must go before any
+// timer. Once in 61 turns, the scheduler resumes a goroutine that has just yielded.
+func yieldToResult() {
+	for turns := 0; turns < 2 && hasUntakenResult.Load(); turns++ {
+		runtime.Gosched()
+	}
+	hasUntakenResult.Store(false)
 }
 
 //go:noinline

@@ -67,6 +67,7 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 			ended = <-result
 		}
 	}
+	hasUntakenResult.Store(false)
 	if ended.status == 0 && limit.hasPassed() {
 		return nil, limit.failure()
 	}

@@ -2,6 +2,7 @@ add_subdirectory(fakes)
 
 tercet_guest(tally tally/tally.c tally/direct.c)
 tercet_guest(listening_tally tally/tally.c tally/sockets.c)
+tercet_guest(booking_tally tally/tally.c tally/booking.c)
 tercet_guest(signing_tally tally/tally.c tally/signing.c)
 tercet_guest(late_spy tally/late_spy.c)
 
@@ -16,6 +17,7 @@ set_property(SOURCE simulation.cpp PROPERTY COMPILE_DEFINITIONS
 set_property(SOURCE key_stories.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_SPY="${PROJECT_BINARY_DIR}/guests/spy.wasm"
              TERCET_LATE_SPY="${CMAKE_CURRENT_BINARY_DIR}/late_spy.wasm")
+add_dependencies(simulate booking_tally_wasm)
 add_dependencies(simulate spy_wasm late_spy_wasm tally_wasm listening_tally_wasm signing_tally_wasm)
 add_dependencies(tests simulate)
 
@@ -45,7 +47,7 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               passing-queue ladder-outlives noisy-standby large-guest-fails-over)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
-foreach(story keyless-partner same-slips-with-calls)
+foreach(story full-store keyless-partner same-slips-with-calls)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
 add_test(NAME sim.etcd-older-than-upgrade

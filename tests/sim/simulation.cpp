@@ -29,6 +29,11 @@ const Bytes& tally_module() {
   return module;
 }
 
+const Bytes& booking_module() {
+  static const Bytes module = read_file(TERCET_TALLY_FOLDER "/booking_tally.wasm").value();
+  return module;
+}
+
 // Of the upgrade that gave a guest this environment.
 uint64_t token_of(const std::vector<std::string>& env) {
   uint64_t token = 0;
@@ -56,7 +61,8 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
       clients(world, narration, fleet, census),
       custody(world, narration, fleet, census, clients),
       retention(world, narration, fleet, census),
-      spec_(setup.spec) {
+      spec_(setup.spec),
+      module_(setup.books_results ? booking_module() : tally_module()) {
   spec_.listen = guests_listen;
   // At 2, one signature would take the guest a tenth of a second of its own time.
   if (guests_use_crypto) spec_.mips = std::max(spec_.mips, 200U);
@@ -125,7 +131,7 @@ void Simulation::await(const char* what, Duration patience,
 
 void Simulation::deploy(const std::string& name, const std::string& tenant,
                         const std::vector<HostId>& on) {
-  controller::Deployment deployment{spec_, tally_module(), on};
+  controller::Deployment deployment{spec_, module_, on};
   deployment.spec.name = name;
   deployment.spec.tenant = tenant;
   start(std::move(deployment));

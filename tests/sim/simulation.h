@@ -19,7 +19,8 @@ class Simulation {
     size_t guests = 1;
     GuestSpec spec;
     std::map<std::string, Duration> calendar_errors;  // By label, from before the deployments.
-    bool large_guests = false;  // Their programs are said to be large, so they need standbys.
+    bool large_guests = false;   // Their programs are said to be large, so they need standbys.
+    bool books_results = false;  // The guests are built with tally/booking.c.
   };
 
   // For every story of this process: the guests are servers, with --listen.
@@ -98,6 +99,7 @@ class Simulation {
 
   Admissions admissions_{world.scheduler, narration};
   GuestSpec spec_;
+  const Bytes& module_;  // Of new guests.
   std::map<GuestId, trace::Produced> last_released_;
   std::map<std::pair<GuestId, std::string>, std::map<InputId, uint64_t>> replies_;
 };

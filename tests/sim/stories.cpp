@@ -15,6 +15,7 @@
 #include "sim/etcd_lost.h"
 #include "sim/etcd_restored.h"
 #include "sim/fleet_stories.h"
+#include "sim/full_store_story.h"
 #include "sim/held_story.h"
 #include "sim/hostile_host.h"
 #include "sim/key_stories.h"
@@ -634,6 +635,7 @@ constexpr std::array kStories = {
     Story{"upgrade-outlives", 0, upgrade_outlives_gateway},
     Story{"upgrades-unheard", 0, upgrades_unheard},
     Story{"upgrade-old-disk", 0, upgrade_and_old_disk},
+    Story{"full-store", 0, full_store_among_faults},
     Story{"held", 0, held_and_revived},
     Story{"forced", 0, forced_at_any_moment},
     Story{"restores", 0, restores_among_faults},

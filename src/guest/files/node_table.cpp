@@ -66,8 +66,12 @@ Inode NodeTable::get(NodeId id) const {
 
 void NodeTable::put(NodeId id, const Inode& node) { volume_.put(id, node); }
 
+size_t NodeTable::available_blocks() const {
+  return unused_blocks() - std::min(kept_free_, unused_blocks());
+}
+
 bool NodeTable::has_room(uint64_t size) const {
-  return node_slots_.used() < slots_ && blocks_for(size) <= slots_ - blocks_counted_;
+  return node_slots_.used() < slots_ && blocks_for(size) <= available_blocks();
 }
 
 NodeId NodeTable::create(NodeType type, Timestamp now) {
@@ -94,6 +98,11 @@ void NodeTable::touch(NodeId id, Timestamp now) {
 }
 
 Outcome<> NodeTable::resize(NodeId id, uint64_t size, Timestamp now) {
+  if (blocks_for(size) > available_blocks() + indexes_[id].blocks.size()) return refuse(kNoSpace);
+  return resize_within_quota(id, size, now);
+}
+
+Outcome<> NodeTable::resize_within_quota(NodeId id, uint64_t size, Timestamp now) {
   const std::vector<uint32_t>& blocks = indexes_[id].blocks;
   if (blocks_for(size) > slots_ - blocks_counted_ + blocks.size()) return refuse(kNoSpace);
   Inode node = get(id);

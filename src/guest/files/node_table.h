@@ -31,6 +31,10 @@ class NodeTable {
 
   size_t quota_blocks() const { return slots_; }
   size_t used_blocks() const { return blocks_counted_; }
+  size_t unused_blocks() const { return slots_ - blocks_counted_; }
+  // No file grows into this many unused blocks. See store_reserve.h.
+  void keep_free(size_t blocks) { kept_free_ = blocks; }
+  size_t kept_free() const { return kept_free_; }
   // Whether there is room for one more node, of this size.
   bool has_room(uint64_t size) const;
   NodeId create(NodeType type, Timestamp now);
@@ -40,6 +44,8 @@ class NodeTable {
 
   // Of a file or a symbolic link.
   Outcome<> resize(NodeId id, uint64_t size, Timestamp now);
+  // Likewise, for the store, which counts its own free pages towards kept_free().
+  Outcome<> resize_within_quota(NodeId id, uint64_t size, Timestamp now);
   // Both need a range that lies within the node's size.
   void read(NodeId id, uint64_t offset, std::span<char> out) const;
   void write(NodeId id, uint64_t offset, ByteView bytes);
@@ -63,6 +69,7 @@ class NodeTable {
     References references;
   };
 
+  size_t available_blocks() const;
   Result<> load_nodes();
   Result<> load_blocks();
   void set_block_count(NodeId id, size_t count);
@@ -75,6 +82,7 @@ class NodeTable {
   SlotPool node_slots_;
   SlotPool block_slots_;
   size_t blocks_counted_ = 0;  // Against the quota, holes included.
+  size_t kept_free_ = 0;
 };
 
 }  // namespace tercet::files

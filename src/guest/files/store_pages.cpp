@@ -57,6 +57,7 @@ char* StorePages::change(PageId page) {
 }
 
 PageId StorePages::allocate() {
+  ++pages_taken_;
   const PageId page = header_.first_free;
   if (page == 0) return end_++;
   header_.first_free = load_at<PageId>(read(page), 0);
@@ -72,7 +73,9 @@ PageId StorePages::allocate() {
 void StorePages::free(Chain chain) {
   std::ranges::copy(bytes_of(header_.first_free), change(chain.last));
   header_.first_free = chain.first;
-  if (counts_free_pages_) header_.counted_free += (chain.size + kChainedBytes - 1) / kChainedBytes;
+  const uint32_t pages = (chain.size + kChainedBytes - 1) / kChainedBytes;
+  pages_taken_ -= pages;
+  if (counts_free_pages_) header_.counted_free += pages;
 }
 
 StorePages::Chain StorePages::write_chain(ByteView bytes) {
@@ -97,16 +100,23 @@ Bytes StorePages::read_chain(Chain chain) {
   return bytes;
 }
 
+bool StorePages::takes_reserved_room() const {
+  const NodeTable& nodes = files_.nodes();
+  if (nodes.kept_free() == 0 || pages_taken_ <= 0) return false;
+  return nodes.unused_blocks() + header_.counted_free < nodes.kept_free() + (end_ - pages_in_file_);
+}
+
 Outcome<> StorePages::flush(Timestamp now) {
   if (counts_free_pages_ && !changed_.empty()) count_more_free_pages();
   TERCET_TRY(check());
   if (changed_.empty()) return {};
+  if (takes_reserved_room()) return refuse(kNoSpace);
   const Outcome<NodeId> file =
       file_ ? *file_ : files_.open({kRoot, kFileName}, {.create = true, .write = true}, now);
   TERCET_TRY(file);
   NodeTable& nodes = files_.nodes();
   // A file takes its quota as it grows, so nothing can fail after this.
-  TERCET_TRY(nodes.resize(*file, uint64_t{end_} * kBlockSize, now));
+  TERCET_TRY(nodes.resize_within_quota(*file, uint64_t{end_} * kBlockSize, now));
   nodes.write(*file, 0, bytes_of(header_));
   for (const auto& [page, bytes] : changed_) {
     nodes.write(*file, uint64_t{page} * kBlockSize, bytes_of(bytes));

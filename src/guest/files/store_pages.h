@@ -61,6 +61,7 @@ class StorePages {
   Chain write_chain(ByteView bytes);
   Bytes read_chain(Chain chain);
 
+  bool exists() const { return pages_in_file_ > 0; }
   size_t changed_pages() const { return changed_.size(); }
   // Empty if there is no sound store, or its free pages have yet to be counted.
   std::optional<size_t> free_pages() const;
@@ -89,6 +90,7 @@ class StorePages {
   static constexpr size_t kMostCountedAtOnce = 1024;
 
   void count_more_free_pages();
+  bool takes_reserved_room() const;
 
   FileSystem& files_;
   const bool counts_free_pages_;
@@ -96,6 +98,7 @@ class StorePages {
   Header header_{.magic = kMagic};  // It is page 0.
   PageId pages_in_file_ = 0;
   PageId end_ = 1;
+  int64_t pages_taken_ = 0;  // Those allocated, less those freed.
   std::map<PageId, Page> changed_;
   std::optional<Errno> error_;
 };

@@ -7,38 +7,104 @@
 namespace tercet::files {
 namespace {
 
-constexpr size_t kMostReservedBlocks = (4 << 20) / kBlockSize;
+constexpr size_t kLargestMargin = (4 << 20) / kBlockSize;
+constexpr uint64_t kMeanUnitsPerByte = 1024;
+constexpr size_t kFewestResultsInMean = 16;
+// Until a program's first result, nothing is known of its bookings. Requests then wait as if each
+// of the first calls needed 128 KiB. At the default quota that holds none back.
+constexpr size_t kBlocksOfUnknownBooking = (128 << 10) / kBlockSize;
+constexpr size_t kMostUnknownBookings = 512;
 
-size_t reserved_blocks(const NodeTable& nodes) {
-  return std::min(kMostReservedBlocks, nodes.quota_blocks() / 4);
+size_t margin_of(const NodeTable& nodes) {
+  return std::min(kLargestMargin, nodes.quota_blocks() / 4);
 }
 
 // A host may ask at any moment, so this must leave the guest's clock as it was.
-std::optional<size_t> free_store_pages(FileSystem& files) {
+StorePages inspect_store(FileSystem& files) {
   const uint64_t owed = files.take_cost();
-  const std::optional<size_t> count = StorePages(files, /*counts_free_pages=*/true).free_pages();
+  StorePages pages(files, /*counts_free_pages=*/true);
   files.take_cost();
   files.charge(owed);
-  return count;
+  return pages;
+}
+
+bool lacks_room(FileSystem& files, size_t blocks) {
+  const size_t unused = files.nodes().unused_blocks();
+  if (unused >= blocks) return false;
+  const std::optional<size_t> free = inspect_store(files).free_pages();
+  return free && unused + *free < blocks;
 }
 
 }  // namespace
 
-bool is_store_full(FileSystem& files) {
-  const NodeTable& nodes = files.nodes();
-  const size_t unused = nodes.quota_blocks() - nodes.used_blocks();
-  if (unused >= reserved_blocks(nodes)) return false;
-  const std::optional<size_t> free = free_store_pages(files);
-  return free && unused + *free < reserved_blocks(nodes);
-}
+bool is_store_full(FileSystem& files) { return lacks_room(files, margin_of(files.nodes())); }
 
 DataFill measure_fill(FileSystem& files) {
   const NodeTable& nodes = files.nodes();
   if (nodes.used_blocks() == 0) return {};
-  const size_t free = free_store_pages(files).value_or(0);
+  const size_t free = inspect_store(files).free_pages().value_or(0);
   TERCET_CHECK(free <= nodes.used_blocks());
   return {static_cast<uint8_t>(100 * (nodes.used_blocks() - free) / nodes.quota_blocks()),
           is_store_full(files)};
+}
+
+size_t StoreReserve::blocks_for(size_t bookings) const {
+  return bookings + bookings * 2 * (mean_booking_ / kMeanUnitsPerByte) / kBlockSize;
+}
+
+bool StoreReserve::allows_call(FileSystem& files) const {
+  if (is_store_full(files)) return false;
+  return open_calls_.empty() ||
+         !lacks_room(files, blocks_for(open_calls_.size() + 1) + margin_of(files.nodes()) / 2);
+}
+
+bool StoreReserve::holds_requests(FileSystem& files) const {
+  if (open_calls_.empty()) return false;
+  const size_t calls = open_calls_.size() + 1;
+  const size_t unknown = results_ == 0 ? std::min(calls, kMostUnknownBookings) : 0;
+  const size_t wanted =
+      std::max(blocks_for(calls), unknown * kBlocksOfUnknownBooking) + margin_of(files.nodes());
+  if (files.nodes().unused_blocks() >= wanted) return false;
+  // The first booking may be what makes the store.
+  return lacks_room(files, wanted) || (results_ == 0 && !inspect_store(files).exists());
+}
+
+size_t StoreReserve::blocks_to_keep_free(const NodeTable& nodes) const {
+  if (open_calls_.empty() || is_booking_) return 0;
+  return blocks_for(open_calls_.size()) + margin_of(nodes) / 2;
+}
+
+void StoreReserve::on_call(FileSystem& files, uint64_t call) {
+  // Every JavaScript guest can commit, but many never do.
+  if (results_ > 0 && mean_booking_ == 0 && !inspect_store(files).exists()) return;
+  open_calls_.push_back(call);
+}
+
+bool StoreReserve::awaits(uint64_t call) const {
+  return std::ranges::binary_search(open_calls_, call);
+}
+
+// At least as many as are open, so that one large booking is not expected of them all.
+uint64_t StoreReserve::results_in_mean() const {
+  return std::clamp<uint64_t>(results_, 1, std::max(kFewestResultsInMean, open_calls_.size()));
+}
+
+// The result enters the mean with a size of zero, and on_commit() adds its true size. So results
+// that are booked together, or not at all, count rightly too.
+void StoreReserve::on_result_delivered(uint64_t call) {
+  const auto found = std::ranges::lower_bound(open_calls_, call);
+  TERCET_CHECK(found != open_calls_.end());
+  open_calls_.erase(found);
+  ++results_;
+  mean_booking_ -= mean_booking_ / results_in_mean();
+  awaits_sample_ = true;
+}
+
+void StoreReserve::on_commit(size_t bytes) {
+  is_booking_ = false;
+  if (bytes > 0 && std::exchange(awaits_sample_, false)) {
+    mean_booking_ += bytes * kMeanUnitsPerByte / results_in_mean();
+  }
 }
 
 }  // namespace tercet::files

@@ -1,24 +1,65 @@
-// The end of a guest's quota is a reserve for booking the outcomes of calls that have left.
+// The room that is kept in a guest's store for booking the results of calls that have left.
 //
-// Without one, a store that filled with 200 charges open could record none of them. So a store
-// counts as full while it still has up to 4 MiB free. Commits go on into that reserve, but:
-// - no new call leaves, unless it only reads (tercet_functions.cpp), and
-// - no new request is delivered while a call that may write is open (engine.cpp), so that new
-//   work cannot use the reserve up first.
+// The problem: 10,000 charges are open, and a timer fills the store. Or their receipts are larger
+// than the room that is left. Either way cards are charged, and no record says so.
 //
-// Both functions follow from the files' pages alone, and are free of charge.
+// Invariant: while calls that may write are open, the room is at least what their bookings are
+// expected to take, plus half of a fixed margin of 4 MiB. Only a booking may go below that. So
+// - any other commit, and any write to a file, fails if it would leave less,
+// - a call is refused if the room is too little for one more booking, and
+// - requests wait a little before either happens, so that load alone fails none of them.
+//
+// A booking is the first commit after the guest has read a result, unless a timer or a request has
+// woken it since. It is expected to take a page, and twice the mean size of recent bookings.
+//
+// All of this follows from the guest's own acts and its files, and is free of charge.
 #pragma once
 
+#include <vector>
+
+#include "common/base/fields.h"
 #include "common/model/data_fill.h"
 #include "guest/files/file_system.h"
 
 namespace tercet::files {
 
-// False for a guest that has no store.
+// True if less than the margin is free. False for a guest that has no store.
 bool is_store_full(FileSystem& files);
 DataFill measure_fill(FileSystem& files);
 
 // Whether a call with this method may have an outcome to book.
 constexpr bool needs_reserve(ByteView method) { return method != "GET" && method != "HEAD"; }
+
+// Part of a process's state, so a crash's replay sees it change as the first run did.
+class StoreReserve {
+ public:
+  bool allows_call(FileSystem& files) const;
+  bool holds_requests(FileSystem& files) const;
+  // What NodeTable::keep_free() must be given after any change to this object.
+  size_t blocks_to_keep_free(const NodeTable& nodes) const;
+
+  // Of a call that may write, by a program that can commit.
+  void on_call(FileSystem& files, uint64_t call);
+  bool awaits(uint64_t call) const;
+  // Requires: awaits(call).
+  void on_result_delivered(uint64_t call);
+  void on_result_read() { is_booking_ = !open_calls_.empty(); }
+  void on_other_work() { is_booking_ = false; }
+  // `bytes` is the size of its writes.
+  void on_commit(size_t bytes);
+
+  bool operator==(const StoreReserve&) const = default;
+  TERCET_FIELDS(open_calls_, results_, mean_booking_, awaits_sample_, is_booking_)
+
+ private:
+  size_t blocks_for(size_t bookings) const;
+  uint64_t results_in_mean() const;
+
+  std::vector<uint64_t> open_calls_;  // In ascending order.
+  uint64_t results_ = 0;
+  uint64_t mean_booking_ = 0;   // In 1,024ths of a byte.
+  bool awaits_sample_ = false;  // Nothing has been committed since the last result.
+  bool is_booking_ = false;
+};
 
 }  // namespace tercet::files

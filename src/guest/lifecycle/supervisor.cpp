@@ -451,10 +451,13 @@ void Supervisor::clear_some(VirtualTime at) {
 
 void Supervisor::start_afresh(VirtualTime at) {
   plain_.cleared = 0;
+  const bool gets_results = plain_.is_trial && !plain_.order->upgrade.force;
+  files::StoreReserve reserve = gets_results ? process_->reserve() : files::StoreReserve{};
   const Result<> started =
       replace_process(plain_.is_trial ? revised(spec_, plain_.order->upgrade.to) : spec_, {});
   if (!started && !plain_.is_trial) return halt(started.error().message, at);
   if (!started) return abort("the new program cannot start: " + started.error().message);
+  process_->inherit_reserve(std::move(reserve));
   if (plain_.is_trial) plain_.order->pace = {};
   if (plain_.is_trial && plain_.order->step.value) plain_.order->step.value.emplace();
   plain_.runs_successor = plain_.is_trial;

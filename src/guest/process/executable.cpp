@@ -61,6 +61,7 @@ Result<Executable> Executable::load(ByteView binary) {
     executable.imports_ready |= import.name == "ready";
     executable.imports_saved |= import.name == "saved";
     executable.imports_check_input |= import.name == "check_input";
+    executable.imports_store_commit |= import.name == "store_commit";
   }
   const auto main = module->find_export("_start", wasm::ExternalKind::kFunction);
   if (!main || module->signature(*main) != wasm::Signature{}) {

@@ -21,6 +21,7 @@ struct Executable {
   bool imports_ready = false;
   bool imports_saved = false;
   bool imports_check_input = false;
+  bool imports_store_commit = false;
 };
 
 }  // namespace tercet::guest

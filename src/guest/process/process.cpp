@@ -10,23 +10,29 @@ struct SavedProcess {
   ByteView machine;
   ProcessState state;
   std::optional<ServerState> server;  // The settings say whether it is there, so no flag does.
-  std::optional<VirtualTime> uptime_stopped_at;  // It comes last, if at all.
+  // These two come last, and only if either is set.
+  std::optional<VirtualTime> uptime_stopped_at;
+  files::StoreReserve reserve;
 
   static std::optional<SavedProcess> parse(ByteView bytes, const GuestSpec& spec) {
     Decoder decoder(bytes);
     SavedProcess saved{decoder.take<ByteView>(), decoder.take<ProcessState>()};
     if (spec.listen) saved.server = decoder.take<ServerState>();
     if (spec.listen && !decoder.at_end()) saved.server->can_wait = decoder.take<bool>();
-    if (!decoder.at_end()) saved.uptime_stopped_at = decoder.take<VirtualTime>();
+    if (!decoder.at_end()) {
+      decoder.get(saved.uptime_stopped_at);
+      decoder.get(saved.reserve);
+    }
     return decoder.ok() && decoder.at_end() ? std::optional(std::move(saved)) : std::nullopt;
   }
   static Bytes print(ByteView machine, const ProcessState& state,
-                     const std::optional<ServerState>& server,
+                     const std::optional<ServerState>& server, const files::StoreReserve& reserve,
                      std::optional<VirtualTime> uptime_stopped_at = {}) {
     Bytes bytes = encode(machine, state);
     if (server) encode_to(bytes, *server);
-    if (server && (server->can_wait || uptime_stopped_at)) encode_to(bytes, server->can_wait);
-    if (uptime_stopped_at) encode_to(bytes, *uptime_stopped_at);
+    const bool has_tail = uptime_stopped_at || reserve != files::StoreReserve{};
+    if (server && (server->can_wait || has_tail)) encode_to(bytes, server->can_wait);
+    if (has_tail) encode_to(bytes, uptime_stopped_at, reserve);
     return bytes;
   }
 };
@@ -75,18 +81,22 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
   });
   if (!is_brief) TERCET_TRY(mounted.mount());
 
-  std::unique_ptr<Process> process(
-      new Process(executable, ProcessContext{.instance = std::move(*instance),
-                                             .memory = memory,
-                                             .outside = outside,
-                                             .format = spec.format,
-                                             .arguments = arguments_of(spec),
-                                             .environment = environment_of(spec),
-                                             .state = std::move(past->state),
-                                             .files = std::move(mounted),
-                                             .data_path = spec.data_path,
-                                             .server = std::move(past->server),
-                                             .uptime_stopped_at = past->uptime_stopped_at}));
+  std::unique_ptr<Process> process(new Process(
+      executable, ProcessContext{.instance = std::move(*instance),
+                                 .memory = memory,
+                                 .outside = outside,
+                                 .format = spec.format,
+                                 .arguments = arguments_of(spec),
+                                 .environment = environment_of(spec),
+                                 .state = std::move(past->state),
+                                 .files = std::move(mounted),
+                                 .data_path = spec.data_path,
+                                 .server = std::move(past->server),
+                                 .uptime_stopped_at = past->uptime_stopped_at,
+                                 .reserve = std::move(past->reserve),
+                                 .can_commit = executable.imports_store_commit &&
+                                               format_rules::manages_store_space(spec.format)}));
+  process->context_.apply_reserve();
   process->context_.checks_input = executable.imports_check_input;
   if (!fresh) return process;
   if (spec.listen) process->listen();
@@ -120,9 +130,19 @@ bool Process::run(VirtualTime horizon, uint64_t limit) {
 void Process::wake(GuestEvent event) {
   TERCET_CHECK(phase() == Phase::kWaiting);
   context_.state.phase = Phase::kRunning;
+  if (context_.keeps_reserve()) tell_reserve_of(event);
   if (context_.server) return give_to_sockets(std::move(event));
   context_.instance.finish_host_call(buffer_size_for(event));
   context_.state.unread = std::move(event);
+}
+
+void Process::tell_reserve_of(const GuestEvent& event) {
+  files::StoreReserve& reserve = context_.reserve;
+  reserve.on_other_work();
+  // A request may have the number of a call.
+  const auto input = reserve.awaits(event.id) ? decode<Input>(event.input.view()) : std::nullopt;
+  if (input && std::holds_alternative<CallResult>(*input)) reserve.on_result_delivered(event.id);
+  context_.apply_reserve();
 }
 
 void Process::give_to_sockets(GuestEvent event) {
@@ -146,6 +166,10 @@ void Process::give_to_sockets(GuestEvent event) {
 
 void Process::time_out() {
   TERCET_CHECK(phase() == Phase::kWaiting || phase() == Phase::kSleeping);
+  if (context_.keeps_reserve() && !is_nonblocking_poll()) {
+    context_.reserve.on_other_work();
+    context_.apply_reserve();
+  }
   if (!context_.server) {
     context_.instance.finish_host_call(0);
   } else if (blocked()->first_read) {
@@ -203,6 +227,11 @@ void Process::carry_on_from(const Process& last) {
   context_.state.log_limiter = state.log_limiter;
 }
 
+void Process::inherit_reserve(files::StoreReserve reserve) {
+  if (context_.keeps_reserve()) context_.reserve = std::move(reserve);
+  context_.apply_reserve();
+}
+
 void Process::add_to(memory::GuestLines& lines) {
   lines.data.add_object(*this);
   lines.code.add_object(executable_);
@@ -213,7 +242,8 @@ void Process::add_to(memory::GuestLines& lines) {
 
 Bytes Process::save() const {
   const Bytes machine = context_.instance.save();
-  return SavedProcess::print(machine, context_.state, context_.server, context_.uptime_stopped_at);
+  return SavedProcess::print(machine, context_.state, context_.server, context_.reserve,
+                             context_.uptime_stopped_at);
 }
 
 Bytes Process::export_state() {
@@ -230,7 +260,7 @@ Bytes Process::export_state() {
   charge(-count);
   const Bytes machine = context_.instance.save();
   charge(count);
-  return SavedProcess::print(machine, state, context_.server);
+  return SavedProcess::print(machine, state, context_.server, context_.reserve);
 }
 
 Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
@@ -254,7 +284,7 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
   state.earlier_uptime += passed.count();
   if (state.deadline != kNever) state.deadline = std::max(VirtualTime{}, state.deadline - passed);
   state.log_limiter = {};
-  return SavedProcess::print(past->machine, state, past->server);
+  return SavedProcess::print(past->machine, state, past->server, past->reserve);
 }
 
 Result<> Process::check_import() const {

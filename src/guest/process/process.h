@@ -39,7 +39,9 @@ class Process {
   std::string name_of(uint32_t function) const { return executable_.module.name_of(function); }
   bool has_waited() const { return context_.state.has_waited; }
   size_t file_count() const { return context_.files->names().size(); }
-  bool is_store_full() const { return context_.is_store_full(); }
+  bool holds_requests_for_bookings() const {
+    return context_.keeps_reserve() && context_.reserve.holds_requests(*context_.files);
+  }
   DataFill data_fill() const { return files::measure_fill(*context_.files); }
   bool has_mounted_files() const { return context_.files.is_mounted(); }
   bool is_server() const { return context_.server.has_value(); }
@@ -120,6 +122,9 @@ class Process {
   // Takes over what must not go back when a program is replaced or rolled back: the clocks, and
   // the allowance for its log.
   void carry_on_from(const Process& last);
+  // A new program books the results of the calls that the last one has left open.
+  const files::StoreReserve& reserve() const { return context_.reserve; }
+  void inherit_reserve(files::StoreReserve reserve);
 
   // For work that is done on the guest's behalf.
   void charge(uint64_t instructions) { context_.instance.charge(instructions); }
@@ -148,6 +153,7 @@ class Process {
     return context_.server && context_.server->blocked ? &*context_.server->blocked : nullptr;
   }
   void listen();
+  void tell_reserve_of(const GuestEvent& event);
   void give_to_sockets(GuestEvent event);
   void serve_host_call();
   [[gnu::cold]] void halt_for_fault(const HostFunction& function);

@@ -78,6 +78,8 @@ struct ProcessContext {
   bool is_put_off = false;  // The call to the host has done nothing, and is to be made again.
   // While the uptime stands. The state's deadline is then counted as if it were still this time.
   std::optional<VirtualTime> uptime_stopped_at;
+  files::StoreReserve reserve;
+  bool can_commit = false;  // It imports tercet.store_commit, in a format that has the reserve.
 
   VirtualTime now() const { return state.clock.at(instance.instructions()); }
   // The clock that never goes back, as the guest reads it.
@@ -94,9 +96,10 @@ struct ProcessContext {
 
   // Only a rehearsal has files that are not mounted. Its call never leaves, and to mount them would
   // cost the guest milliseconds.
-  bool is_store_full() const {
-    return format_rules::manages_store_space(format) && files.is_mounted() &&
-           files::is_store_full(*files);
+  bool keeps_reserve() const { return can_commit && files.is_mounted(); }
+  // After any change to `reserve`.
+  void apply_reserve() const {
+    if (keeps_reserve()) files->nodes().keep_free(reserve.blocks_to_keep_free(files->nodes()));
   }
   bool is_socket(const files::OpenFile& open) const { return server && open.is_socket(); }
 

@@ -92,6 +92,10 @@ Value read(ProcessContext& context, Arguments arguments) {
   }
   std::fill(end, buffer + size, '\0');
   context.store(arguments[0], layout);
+  if (content.kind == EventContent::kCallResult) {
+    context.reserve.on_result_read();
+    context.apply_reserve();
+  }
   context.state.unread.reset();
   return as_i32(MessageVerdict::kAccepted);
 }
@@ -130,12 +134,17 @@ Value call(ProcessContext& context, Arguments arguments) {
   };
   const Call call{Duration(arguments[8]), {text(0), text(2), text(4), text(6)}};
   Value result = as_i64(check_call(call));
-  if (result == as_i64(MessageVerdict::kAccepted) && files::needs_reserve(call.request.method) &&
-      context.is_store_full()) {
+  const bool reserves = context.keeps_reserve() && files::needs_reserve(call.request.method);
+  if (result == as_i64(MessageVerdict::kAccepted) && reserves &&
+      !context.reserve.allows_call(*context.files)) {
     result = refuse_for_full_store(context);
   }
   if (result == as_i64(MessageVerdict::kAccepted)) {
     result = context.outside.call(call).value_or(as_i64(MessageVerdict::kTooManyCalls));
+  }
+  if (reserves && static_cast<int64_t>(result) > 0) {
+    context.reserve.on_call(*context.files, result);
+    context.apply_reserve();
   }
   charge_for_checking(context, call.request.target.size() + call.request.headers.size());
   return result;
@@ -212,8 +221,11 @@ Value store_read(ProcessContext& context, Arguments arguments) {
 Value store_commit(ProcessContext& context, Arguments arguments) {
   files::Transaction transaction(*context.files, context.view(arguments[0], arguments[1]),
                                  context.format);
-  return store_result(context,
-                      transaction.commit(context.calendar_time()).map([] { return size_t{0}; }));
+  return store_result(context, transaction.commit(context.calendar_time()).map([&] {
+    context.reserve.on_commit(arguments[1]);
+    context.apply_reserve();
+    return size_t{0};
+  }));
 }
 
 constexpr HostFunction kTercetFunctions[] = {

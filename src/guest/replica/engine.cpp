@@ -266,12 +266,8 @@ VirtualTime Engine::braked_until() const {
 
 // See guest/files/store_reserve.h.
 bool Engine::keeps_reserve_for_open_calls() const {
-  const std::vector<Output>& calls = plain_.calls.outputs();
-  return !calls.empty() && !supervisor_.is_busy() && !is_halted() && process().is_store_full() &&
-         std::ranges::any_of(calls, [](const Output& open) {
-           const auto call = decode<Call>(open.payload.view());
-           return !call || files::needs_reserve(call->request.method);
-         });
+  return !plain_.calls.outputs().empty() && !supervisor_.is_busy() && !is_halted() &&
+         process().holds_requests_for_bookings();
 }
 
 bool Engine::takes_requests() const {

@@ -1,14 +1,22 @@
-// POST /pay charges a card by a call, and then books it. GET /pay makes a call that only reads.
-// /note stores a record with no call, and /purge deletes up to 1,000.
+// POST /pay charges a card by a call, and then books it with the bank's answer. GET /pay makes a
+// call that only reads. /batch charges until a call is refused. /note stores a record with no call,
+// and /purge deletes up to 1,000. From /hoard on, a timer stores all that it can, and from /spool
+// on it writes all that it can to a file.
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "tercet_store.h"
 
-static uint64_t asker[1024];
-static uint32_t records;
+enum { kMostCalls = 16384, kRecordSize = 600 };
 
-static int book(void) {
-  static const char record[600];
+static uint64_t asker[kMostCalls];
+static uint32_t records;
+static char zeros[kRecordSize + (64 << 10)];
+
+static int book(size_t extra) {
   const uint32_t key = ++records * 2654435761u;
-  tercet_put(tercet_text_of((const char*)&key, sizeof key), tercet_text_of(record, sizeof record));
+  tercet_put(tercet_text_of((const char*)&key, sizeof key),
+             tercet_text_of(zeros, kRecordSize + extra));
   return tercet_commit() == 0 ? 200 : 507;
 }
 
@@ -20,20 +28,46 @@ static int purge(void) {
   return tercet_commit() == 0 ? 200 : 500;
 }
 
+static void hoard(void) {
+  while (book(0) == 200) continue;
+}
+
+static void spool(void) {
+  const int file = open("/data/spool", O_WRONLY | O_CREAT | O_APPEND, 0600);
+  while (write(file, zeros, 4096) > 0) continue;
+  close(file);
+}
+
+static int64_t call_bank(tercet_text method) {
+  return tercet_call(method, TERCET_TEXT("http://bank/"), TERCET_TEXT(""), TERCET_TEXT(""),
+                     1000000000);
+}
+
+static void answer(uint64_t request, int status) {
+  tercet_reply(request, status, TERCET_TEXT(""), TERCET_TEXT(""));
+}
+
 int main(void) {
-  const tercet_text none = TERCET_TEXT("");
-  for (tercet_event event; tercet_next(&event, TERCET_FOREVER);) {
-    if (event.kind == TERCET_CALL_RESULT) {
-      const int status = book();
-      tercet_reply(asker[event.id % 1024], status, none, none);
+  void (*timer)(void) = getenv("HOARD") ? hoard : NULL;
+  for (tercet_event event;;) {
+    if (!tercet_next(&event, timer ? 1000000 : TERCET_FOREVER)) {
+      if (timer) timer();
+    } else if (event.kind == TERCET_CALL_RESULT) {
+      const int status = book(event.body.size);
+      if (status != 200) write(STDOUT_FILENO, "unbooked\n", 9);
+      answer(asker[event.id % kMostCalls], status);
     } else if (tercet_equals(event.target, "/pay")) {
-      const int64_t call =
-          tercet_call(event.method, TERCET_TEXT("http://bank/"), none, none, 1000000000);
-      if (call >= 0) asker[call % 1024] = event.id;
-      if (call < 0) tercet_reply(event.id, call == TERCET_NO_ROOM ? 503 : 500, none, none);
+      const int64_t call = call_bank(event.method);
+      if (call >= 0) asker[call % kMostCalls] = event.id;
+      if (call < 0) answer(event.id, call == TERCET_NO_ROOM ? 503 : 500);
+    } else if (tercet_equals(event.target, "/batch")) {
+      while (call_bank(event.method) >= 0) continue;
+      answer(event.id, 200);
+    } else if (tercet_equals(event.target, "/hoard") || tercet_equals(event.target, "/spool")) {
+      timer = tercet_equals(event.target, "/hoard") ? hoard : spool;
+      answer(event.id, 200);
     } else {
-      const int status = tercet_equals(event.target, "/purge") ? purge() : book();
-      tercet_reply(event.id, status, none, none);
+      answer(event.id, tercet_equals(event.target, "/purge") ? purge() : book(0));
     }
   }
 }

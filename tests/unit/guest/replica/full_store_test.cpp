@@ -25,10 +25,45 @@ class FullStore : public testing::Test {
     }
   }
 
+  // Answers each call in turn, with time for a timer in between. Returns how many there were.
+  size_t answer_calls(size_t receipt_size) {
+    const Bytes receipt(receipt_size, 'r');
+    const size_t before = answered_;
+    guest_.run_for(100ms);
+    for (; answered_ < guest_.outputs_of(OutputKind::kCall).size(); guest_.run_for(5ms)) {
+      if (answered_ % 50 == 2) guest_.restore();
+      guest_.deliver(CallResult{++answered_, {200, "", receipt}});
+    }
+    return answered_ - before;
+  }
+
+  void pay_once(size_t receipt_size) {
+    guest_.send({"/pay"});
+    ASSERT_EQ(answer_calls(receipt_size), 1);
+  }
+
+  void expect_all_booked() {
+    EXPECT_THAT(guest_.log(), testing::Not(testing::HasSubstr("unbooked")));
+  }
+
+  void pay_beside_a_timer(ByteView timer) {
+    pay_once(3000);
+    for (int count = 0; count < 100; ++count) guest_.send({"/pay"});
+    ASSERT_EQ(guest_.ask({Bytes(timer)}).status, 200);
+    guest_.run_for(1s);
+    EXPECT_GT(data_fill().used_percent, 25);
+    EXPECT_EQ(answer_calls(3000), 100);
+    expect_all_booked();
+    guest_.run_for(1s);
+    EXPECT_GE(data_fill().used_percent, 99);
+  }
+
+  uint64_t answered_ = 0;
   Driver guest_{"bookkeeper", spec_with_small_store(Format::kFourth)};
 };
 
 TEST_F(FullStore, BooksEveryChargeThatLeftThoughNewWorkWouldUseUpTheRoom) {
+  pay_once(0);
   std::vector<InputId> payments(200);
   for (InputId& payment : payments) payment = guest_.send({"/pay"});
   InputId last_note = 0;
@@ -43,6 +78,43 @@ TEST_F(FullStore, BooksEveryChargeThatLeftThoughNewWorkWouldUseUpTheRoom) {
   guest_.run_for(1s);
   for (const InputId payment : payments) EXPECT_EQ(guest_.reply_to(payment).value().status, 200);
   EXPECT_TRUE(guest_.reply_to(last_note));
+}
+
+TEST_F(FullStore, BooksEveryChargeThoughATimerStoresAllThatItCan) { pay_beside_a_timer("/hoard"); }
+
+TEST_F(FullStore, BooksEveryChargeThoughATimerFillsAFile) { pay_beside_a_timer("/spool"); }
+
+TEST_F(FullStore, KeepsRoomForTheCallsThatAnUpgradeLeftOpen) {
+  pay_once(3000);
+  guest_.ask({"/batch"});
+  GuestSpec next = spec_with_small_store(Format::kFourth);
+  next.env = {"HOARD=1"};
+  ASSERT_EQ(guest_.upgrade(next), "");
+  EXPECT_GT(answer_calls(3000), 100);
+  expect_all_booked();
+}
+
+TEST_F(FullStore, BooksLargeReceiptsFromItsFirstPaymentsOn) {
+  std::vector<InputId> payments(200);
+  for (InputId& payment : payments) payment = guest_.send({"/pay"});
+  EXPECT_GT(answer_calls(60'000), 20);
+  expect_all_booked();
+  for (const InputId payment : payments) {
+    EXPECT_THAT(guest_.reply_to(payment).value().status, testing::AnyOf(200, 503));
+  }
+}
+
+TEST_F(FullStore, RefusesTheCallsOfABatchWhoseReceiptsWouldNotFit) {
+  pay_once(10'000);
+  guest_.send({"/batch"});
+  EXPECT_GT(answer_calls(10'000), 50);
+  expect_all_booked();
+}
+
+TEST_F(FullStore, RefusesNoPaymentOfABurstWhoseRecordsFit) {
+  for (int count = 0; count < 1000; ++count) guest_.send({"/pay"});
+  EXPECT_EQ(answer_calls(0), 1000);
+  expect_all_booked();
 }
 
 TEST_F(FullStore, ChargesNobodyUntilKeysAreDeleted) {

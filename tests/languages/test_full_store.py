@@ -1,0 +1,42 @@
+"""A timer fills the store while charges are open, in the languages whose runtime runs the timers."""
+
+import concurrent.futures
+
+from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
+
+PAYMENTS = 60
+
+
+def pay(url):
+    """On busy cores a request may get 504, or the gateway's 503. So this repeats its key."""
+    key = fresh_key()
+
+    def ask():
+        reply = request("POST", url + "/pay", "", key)
+        return None if reply.status == 504 or "Retry-After" in reply.headers else reply.status
+    return wait_until("the payment is answered", ask)
+
+
+class FullStore(ClusterTest):
+    SHARED = {"hosts": 3}
+
+    def check_that_every_charge_is_booked(self, name, *flags):
+        charges = []
+        bank = self.enterContext(Outside(is_held=lambda _, key, __: charges.append(key) or len(charges) > 1))
+        url = self.cluster.report("deploy", name, BUILD / f"languages/{name}.wasm", "--data-mib=8", *flags,
+                                  f"--env=URL={bank.origin}", "--allow-call", bank.origin)["url"]
+        self.addCleanup(self.cluster.run, "stop", name, "--yes")
+        self.assertEqual(pay(url), 200)
+        with concurrent.futures.ThreadPoolExecutor(PAYMENTS) as pool:
+            statuses = pool.map(pay, [url] * PAYMENTS)
+            wait_until("all cards are charged", lambda: len(charges) == 1 + PAYMENTS)
+            request("GET", url + "/hoard")
+            wait_until("the timer has taken what it can", lambda: self.cluster.guest(name)["data_used_percent"] > 50)
+            bank.answering.set()
+            self.assertEqual(list(statuses), [200] * PAYMENTS)
+
+    def test_javascript_books_every_charge(self):
+        self.check_that_every_charge_is_booked("hoarder")
+
+    def test_go_books_every_charge(self):
+        self.check_that_every_charge_is_booked("hoarder-go", "--listen")
