@@ -59,4 +59,19 @@ The leader now sends it to the seats and the gateway before it writes to etcd. 2
 ## A record that named another spec
 
 In seed 355 a guest's record in etcd named a checksum that its stored spec did not have, which the next leader would have quarantined. Whether to write the spec was judged by comparing two specs in memory, and their stored form depends on whether the leader has the key.
-It is now also judged by the checksum that was last written. By reading, an upgrade that is ordered before a new leader has the key still puts its variables into etcd unencrypted.
+It is now also judged by the checksum that was last written.
+
+## The key is stored before the guest is listed
+
+Seed 35 of `restores` lost all four of those messages, in a blackout. To wait for a seat's answer would not have helped, since a seat had the key only in memory until its replica config came.
+
+| option | why, or why not |
+| --- | --- |
+| List the guest as hidden, and show it once its seats have their configs | Every reader of etcd would have to know of such guests, and the next leader would still have to prove a key lost. |
+| A new record in hosts' logs | It needs its own rules for when an unused key goes, and for how a new leader finds one. |
+| Deliver the key as one more module (chosen) | The spec already names the key by its hash. The courier already stores on a quorum before etcd names anything, keeps copies while a guest is starting, and finds them under a new leader. |
+
+That replaces the early message, and the rule that removed a guest whose seats had been up for 5 s without its key. Each seat pays one small file for a start. A key is sent inside the leader's answer, so it costs no handshake.
+The shelf now overwrites what is not WebAssembly before it deletes it, which covers a restore's origin too.
+
+Guests with no variables get the same treatment. Before, an upgrade that gave such a guest its first variables, under a leader that lacked the key, took the key for lost and wrote them to etcd in the clear. Now no key is lost, and that upgrade is told to try again.

@@ -1,4 +1,5 @@
 """Reads a host's encrypted files with the keys beside them, as docs/formats.md describes."""
+import contextlib
 import ctypes
 import ctypes.util
 
@@ -74,3 +75,13 @@ def plain_log(folder):
                                                    subkey(keys[guest], 1, 32))
             records.append(plain.raw)
     return b"".join(records)
+
+
+def modules(folder):
+    """Without the keys of new guests, which lie among them for a moment."""
+    found = []
+    for path in folder.glob("module-*"):
+        with contextlib.suppress(FileNotFoundError):
+            if path.stat().st_size != 32:
+                found.append(path)
+    return found

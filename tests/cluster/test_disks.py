@@ -189,7 +189,7 @@ class Rot(ClusterTest):
         for host in ("h1", "h2", "h3"):
             folder = self.cluster.data_dir(host)
             mended += [self.rot_snapshot(host), self.rot(min(folder.glob("log-*")), 60),
-                       self.rot(min(folder.glob("module-*")), 60)]
+                       self.rot(min(host_files.modules(folder)), 60)]
         wait_until("all is mended", lambda: all(is_mended() for is_mended in mended), 60)
         self.assertGreaterEqual(self.cluster.metrics("h1")["tercet_host_damage_found_total"], 2)
         self.cluster.kill(*self.cluster.nodes)

@@ -8,6 +8,7 @@ import subprocess
 import time
 
 import faults
+import host_files
 from harness import BUILD, TERCET, ClusterTest, fresh_key, request, wait_until, wasm
 
 TRANSFER = {"from": 0, "to": 1, "amount": 7}
@@ -140,7 +141,7 @@ class AtRest(RebuildTest):
         self.assertIn("Retry-After", reply.headers)
 
     def modules(self, host):
-        return list(self.cluster.data_dir(host).glob("module-*"))
+        return host_files.modules(self.cluster.data_dir(host))
 
     def test_it_survives_an_interruption_a_damaged_module_and_a_second_loss_after_an_upgrade(self):
         self.switch_off_and_lose_etcd()

@@ -154,7 +154,7 @@ foreach(story dawdling-host-and-a-deaf-gateway dawdling-learner dawdling-standby
 endforeach()
 foreach(story two-gateways-cut-from-the-hosts start-on-a-cut-gateway gateway-cut-from-the-spares
               mended-gateway mended-gateway-is-filled gateway-cut-from-its-hosts far-gateway
-              gateway-cut-from-one-seat leader-out-of-reach zones-cut-apart)
+              gateway-cut-from-one-seat leader-out-of-reach seat-lies-about-the-module zones-cut-apart)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
 endforeach()
 add_test(NAME sim.zone-lost-with-little-cpu

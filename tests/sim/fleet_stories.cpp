@@ -78,6 +78,22 @@ uint64_t leader_out_of_reach(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
+uint64_t seat_lies_about_the_module(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_setup_of_one_guest(seed));
+  const GuestId guest = run.census.guests().begin()->first;
+  run.pass(4s);
+  warm_up(run);
+
+  const std::vector<Machine*> seats = seats_of(run, guest);
+  const size_t liar = run.random.below(kSeats);
+  seats[liar]->host()->lie_about_modules(run.random.spread(10ms, 6s));
+  run.fleet.kill(*seats[(liar + run.random.between(1, 2)) % kSeats]);
+  run.pass(10ms);
+  expect_replies(run, "a reply from a new seat", 2s);
+  Nemesis nemesis(run);
+  return conclude(run, nemesis);
+}
+
 uint64_t zones_cut_apart(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_zoned_setup(seed, 24, 3, 6));
   run.pass(4s);

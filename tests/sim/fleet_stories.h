@@ -10,6 +10,8 @@ namespace tercet::sim {
 uint64_t zone_lost_with_little_cpu(uint64_t seed, bool tracing);
 // The leader is mute, deaf or far from every node, but reaches etcd. Then a host dies.
 uint64_t leader_out_of_reach(uint64_t seed, bool tracing);
+// A seat dies, and one of the other two offers its learner an endless, wrong module.
+uint64_t seat_lies_about_the_module(uint64_t seed, bool tracing);
 // Two zones cannot reach each other, and both reach the third.
 uint64_t zones_cut_apart(uint64_t seed, bool tracing);
 

@@ -21,6 +21,12 @@ Node::Node(World& world, const Narration& narration, const std::string& name, Fo
   };
 }
 
+void HostNode::read_module(const std::string& hash, uint64_t offset, size_t size,
+                           std::function<void(Bytes)> done) {
+  if (!lies_per_chunk_) return host_->modules().read(hash, offset, size, std::move(done));
+  process.loop.after(*lies_per_chunk_, [size, done = std::move(done)] { done(Bytes(size, 'x')); });
+}
+
 Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Options options,
                         trace::Sink& sink) {
   options.id = HostId{self.id};
@@ -54,7 +60,7 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
       context_, std::move(self), std::bind_front(&host::Host::set_replica_configs, host_.get()),
       cluster::HostAgent::DiskReader{std::bind_front(&host::Host::holdings, host_.get()),
                                      std::bind_front(&host::ModuleShelf::hashes, &host_->modules()),
-                                     {std::bind_front(&host::ModuleShelf::read, &host_->modules()),
+                                     {std::bind_front(&HostNode::read_module, this),
                                       std::bind_front(&host::Host::store_module, host_.get()),
                                       std::bind_front(&host::Host::peers_with_module, host_.get())},
                                      host_->env_keys()},

@@ -52,8 +52,14 @@ class HostNode final : public Node {
   host::Host& host() { return *host_; }
   // From now on its heartbeats say that it has no core to spare, mostly because of that guest.
   void overheat(GuestId busiest) { overheated_ = {process.loop.now(), busiest}; }
+  // From now on it answers each request for a module with wrong bytes, which never end.
+  void lie_about_modules(Duration per_chunk) { lies_per_chunk_ = per_chunk; }
 
  private:
+  void read_module(const std::string& hash, uint64_t offset, size_t size,
+                   std::function<void(Bytes)> done);
+
+  std::optional<Duration> lies_per_chunk_;
   std::optional<std::pair<RealTime, GuestId>> overheated_;
   std::unique_ptr<host::Host> host_;
   std::unique_ptr<cluster::HostAgent> agent_;

@@ -657,6 +657,7 @@ constexpr std::array kStories = {
     Story{"gateway-cut-from-one-seat", 0, gateway_cut_from_one_seat},
     Story{"zone-lost-with-little-cpu", 0, zone_lost_with_little_cpu},
     Story{"leader-out-of-reach", 0, leader_out_of_reach},
+    Story{"seat-lies-about-the-module", 0, seat_lies_about_the_module},
     Story{"zones-cut-apart", 0, zones_cut_apart},
     Story{"dawdling-learner", 0, dawdling_learner},
     Story{"dawdling-standby", 0, dawdling_standby},

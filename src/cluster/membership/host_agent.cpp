@@ -1,6 +1,7 @@
 #include "cluster/membership/host_agent.h"
 
 #include "cluster/membership/record_checks.h"
+#include "cluster/records/env_encryption.h"
 #include "cluster/records/keys.h"
 
 namespace tercet::cluster {
@@ -60,6 +61,8 @@ void HostAgent::follow_placement(const std::string& key) {
       return context_.log(fmt::format("{} in etcd is ignored: {}", key, sound.error().message));
     }
     if (!env_keys_.decrypt(*spec, key)) return;
+    const bool is_first_start = record->config->lineage.first_seats.empty();
+    if (is_first_start && lacks_env_key(*spec)) return;  // See env_encryption.h.
     record->config->spec = std::move(*spec);
     record->config->format =
         std::max(record->config->spec.format, Format{record->config->log_format});

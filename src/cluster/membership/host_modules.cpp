@@ -50,6 +50,7 @@ void HostModules::on_order(const ModuleOrder& order) {
                           }
                           fetcher_.suggest(hash, from.sources);
                         },
+                        [&](const ModuleOrder::Take& take) { fetcher_.supply(hash, take.content); },
                         [&](const ModuleOrder::GiveTo& to) { allow(to.host, hash); },
                         [&](const ModuleOrder::Drop&) { to_drop_.insert(hash); }},
              order.action);

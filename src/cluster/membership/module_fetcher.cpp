@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/format_rules.h"
+#include "common/base/hash.h"
 
 namespace tercet::cluster {
 namespace {
@@ -43,6 +44,11 @@ void ModuleFetcher::suggest(const std::string& hash, const std::vector<ModuleSou
   for (const ModuleSource& source : sources) std::erase(untried, source);
   untried.insert(untried.begin(), sources.begin(), sources.end());
   if (found->second.downloads.empty()) start_next(hash);
+}
+
+void ModuleFetcher::supply(const std::string& hash, const Bytes& content) {
+  if (fetches_.contains(hash) && to_hex(sha256(content)) == hash)
+    on_end(hash, {Role::kController}, SharedBytes(content));
 }
 
 size_t ModuleFetcher::bytes_fetched(const std::string& hash) const {

@@ -32,8 +32,9 @@ class ModuleFetcher {
   // Tries for as long as `asker` lives. Only the asker can tell whether it still needs the module,
   // for a guest's log may name one that this node has yet to hear of from etcd.
   void fetch(const std::string& hash, Done done, std::weak_ptr<char> asker);
-  // These two are for a fetch that is under way. The sources are the next to be tried.
+  // These three are for a fetch that is under way. The sources are the next to be tried.
   void suggest(const std::string& hash, const std::vector<ModuleSource>& sources);
+  void supply(const std::string& hash, const Bytes& content);
   size_t bytes_fetched(const std::string& hash) const;
 
  private:

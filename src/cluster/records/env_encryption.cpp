@@ -80,6 +80,8 @@ Bytes stored_spec(const GuestSpec& spec) {
   return encode(stored);
 }
 
+std::string env_key_name(const GuestSpec& spec) { return to_hex(spec.env_key_hash.value); }
+
 bool lacks_env_key(const GuestSpec& spec) {
   return !spec.env_key_hash.value.empty() && (spec.env_key.value.empty() || is_env_encrypted(spec));
 }

@@ -2,8 +2,12 @@
 //
 // etcd's files keep old values long after they are deleted and compacted. So neither the
 // environment nor its key may ever be there. The leader draws the key at the deployment, and nodes
-// pass it over their links: see EnvKeyRing. It is durable only as part of the replica configs on
-// hosts' disks, which a stop destroys. So it lasts exactly as long as the guest's data does.
+// pass it over their links: see EnvKeyRing. It is durable only on hosts' disks, and a stop
+// destroys it. So it lasts exactly as long as the guest's data does:
+//
+//   1. Before etcd lists the guest, a quorum of its seats store the key as they do its module.
+//   2. Its first seats start only with the key, and so have it in their logs' replica configs.
+//   3. Only once they have started are the first copies wiped.
 #pragma once
 
 #include "common/spec/spec.h"
@@ -17,6 +21,9 @@ void set_env_key(GuestSpec& spec, Bytes key);
 // What etcd holds of a spec: it has no key, and each revision's environment is encrypted. The same
 // spec always gives the same bytes, whether or not decrypt_env() has been applied.
 Bytes stored_spec(const GuestSpec& spec);
+
+// The hash by which hosts' shelves know the key. Empty if the guest has none.
+std::string env_key_name(const GuestSpec& spec);
 
 // The guest has a key, which this copy of its spec lacks.
 bool lacks_env_key(const GuestSpec& spec);

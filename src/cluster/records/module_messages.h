@@ -66,7 +66,15 @@ struct ModuleOrder {
   struct Drop {
     TERCET_FIELDS()
   };
-  using Action = std::variant<Store, FetchFrom, GiveTo, Drop>;
+  // In place of FetchFrom, for an upload that is not worth a link of its own, such as a key.
+  struct Take {
+    static constexpr size_t kMaxSize = 64;
+
+    Bytes content;
+
+    TERCET_FIELDS(content)
+  };
+  using Action = std::variant<Store, FetchFrom, GiveTo, Drop, Take>;
 
   std::string module;
   Action action;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/records/env_encryption.h"
 #include "common/base/hash.h"
 #include "controller/commands/spec_check.h"
 #include "controller/placement/room.h"
@@ -219,7 +220,11 @@ void Deployer::store(Pending& pending, SharedBytes bytes, std::string& hash, Tas
 // Nothing reserves the seats meanwhile. If the guest then gets others, they fetch from these.
 void Deployer::deliver(Pending& pending, std::vector<HostId> seats) {
   const GuestSpec& spec = pending.deployment.spec;
-  std::vector<std::string> modules{spec.module};
+  if (pending.env_key.empty()) pending.env_key = context_.loop.random_bytes(cluster::kEnvKeySize);
+  const cluster::PackedModule key = cluster::hash_module(SharedBytes(pending.env_key));
+  if (const Outcome<> held = modules_.courier().hold(spec.tenant, key, pending.lifetime); !held)
+    return finish(std::string(spec.name), tl::unexpected(held.error()));
+  std::vector<std::string> modules{key.hash, spec.module};
   if (!spec.origin.empty() && !spec.archive.value.origin_source) modules.push_back(spec.origin);
   const size_t quorum = std::min(seats.size(), kQuorum);
   pending.delivery = Pending::Delivery::kUnderWay;
@@ -421,10 +426,10 @@ void Deployer::seat(const std::string& name) {
     return finish(name, refuse(Kind::kNotYet, "a rebuild has lowered the format: try again"));
   if (!spec.origin.empty() && state_.format() >= Format::kThird)
     note_text_of_token(spec, deployment.caller_token, assignment.known_tokens);
+  cluster::set_env_key(spec, modules_.are_on_hosts() ? pending.env_key : Bytes());
   if (const Guest* replaced = state_.find(name)) tenancy_.stopper.remove(*replaced);
   const Guest& guest = state_.add(std::move(spec), std::move(assignment), deployment.gateway,
                                   !deployment.on.empty());
-  tenancy_.env_keys.on_added(guest);
   actions_.note(deployment.by, {deployment.spec.origin.empty() ? "deploy" : "restore", name,
                                 guest.tenant(), "module " + deployment.spec.module});
   tenancy_.shares.take(guest);

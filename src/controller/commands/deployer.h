@@ -7,7 +7,6 @@
 #include <string>
 
 #include "common/runtime/lifetime.h"
-#include "controller/commands/env_key_keeper.h"
 #include "controller/commands/format_raiser.h"
 #include "controller/commands/stopper.h"
 #include "controller/modules/module_store.h"
@@ -34,7 +33,6 @@ class Deployer {
     const KeptSpecs& kept;
     FormatRaiser& formats;
     Stopper& stopper;
-    EnvKeyKeeper& env_keys;
   };
 
   Deployer(const cluster::Context& context, const FailureDetector& detector, ClusterState& state,
@@ -55,6 +53,7 @@ class Deployer {
     size_t module_size = 0;
     std::optional<RealTime> deadline;  // Set once the ModuleStore has the module.
     uint64_t lot = 0;  // Drawn once, so that it gets the seats to which its module was delivered.
+    Bytes env_key;     // Likewise. It is delivered with the module.
     enum class Delivery { kDue, kUnderWay, kDone } delivery = Delivery::kDue;
     Lifetime lifetime;
   };

@@ -22,22 +22,23 @@ void EnvKeyKeeper::give(Role role, const std::string& node, const std::vector<Gu
   if (!message.given.empty()) parts_.detector.send(role, node, message);
 }
 
+void EnvKeyKeeper::take(GuestId id, ByteView key) {
+  if (!parts_.state.take_env_key(id, key)) return;
+  TERCET_PROBE("controller: was given the key of an environment");
+  const Assignment& assignment = parts_.state.find(id)->assignment();
+  give(Role::kGateway, assignment.gateway.value, {id});
+  if (assignment.learner) give(Role::kHost, assignment.learner->member.host.value, {id});
+  if (!assignment.fresh) return;
+  for (const Member& seat : assignment.seats) give(Role::kHost, seat.host.value, {id});
+}
+
 void EnvKeyKeeper::on_message(const Hello& from, const EnvKeys& message) {
-  for (const auto& [id, key] : message.given) {
-    if (!parts_.state.take_env_key(id, key)) continue;
-    TERCET_PROBE("controller: was given the key of an environment");
-    const Assignment& assignment = parts_.state.find(id)->assignment();
-    give(Role::kGateway, assignment.gateway.value, {id});
-    if (assignment.learner) give(Role::kHost, assignment.learner->member.host.value, {id});
-  }
+  for (const auto& [id, key] : message.given) take(id, key);
   give(from.role, from.id, message.wanted);
 }
 
-void EnvKeyKeeper::on_added(const Guest& guest) {
-  if (guest.record.spec.env.empty()) return;
-  give(Role::kGateway, guest.assignment().gateway.value, {guest.id()});
-  for (const Member& seat : guest.assignment().seats)
-    give(Role::kHost, seat.host.value, {guest.id()});
+void EnvKeyKeeper::on_chunk(const Chunk& chunk) {
+  for (const GuestId id : parts_.state.guests_naming(chunk.module)) take(id, chunk.bytes);
 }
 
 void EnvKeyKeeper::on_commit(const std::vector<Store::Write>& writes) {
@@ -59,41 +60,18 @@ void EnvKeyKeeper::tick() {
   if (context_.loop.now() < next_question_) return;
   next_question_ = context_.loop.now() + EnvKeys::kRetry;
   std::map<std::pair<Role, std::string>, EnvKeys> questions;
-  std::vector<GuestId> keyless;
-  for (const auto& [id, guest] : parts_.state.guests()) {
-    if (!lacks_env_key(guest.record.spec)) continue;
-    keyless.push_back(id);
+  for (const GuestId id : parts_.state.without_env_keys()) {
+    const Guest& guest = *parts_.state.find(id);
     questions[{Role::kGateway, guest.assignment().gateway.value}].wanted.push_back(id);
     for (const Member& member : guest.assignment().members())
       questions[{Role::kHost, member.host.value}].wanted.push_back(id);
+    if (!guest.assignment().fresh) continue;
+    const std::string name = env_key_name(guest.record.spec);
+    for (const HostId& holder : parts_.courier.find_holders(name))
+      parts_.detector.send(Role::kHost, holder.value, WantChunk{name});
   }
   for (const auto& [node, question] : questions)
     parts_.detector.send(node.first, node.second, question);
-  give_up_unstarted_guests(keyless);
-}
-
-// A leader that was lost in the middle of a deployment may have had the only copy of the key. That
-// deployment was not confirmed, and its guest can never start. An old copy of etcd may take a guest
-// for unstarted that has long served, but then its seats have the key. So all must be up.
-void EnvKeyKeeper::give_up_unstarted_guests(const std::vector<GuestId>& keyless) {
-  constexpr Duration kPatienceForAKey = 5s;
-  const RealTime now = context_.loop.now();
-  std::map<GuestId, RealTime> before = std::exchange(unanswered_since_, {});
-  for (const GuestId id : keyless) {
-    const Guest& guest = *parts_.state.find(id);
-    const auto is_up = [&](const Member& seat) { return parts_.health.is_up(seat.host); };
-    if (!guest.assignment().fresh || !is_env_encrypted(guest.record.spec) ||
-        !std::ranges::all_of(guest.assignment().seats, is_up))
-      continue;
-    const RealTime since = unanswered_since_[id] = before.try_emplace(id, now).first->second;
-    if (now - since < kPatienceForAKey) continue;
-    TERCET_PROBE("controller: gave up a deployment whose key was lost");
-    context_.log(
-        fmt::format("{}: its environment was lost with the last leader before it started, so it "
-                    "must be deployed again",
-                    guest.name()));
-    parts_.stopper.remove(guest);
-  }
 }
 
 }  // namespace tercet::controller

@@ -3,9 +3,6 @@
 #include <algorithm>
 
 #include "cluster/records/keys.h"
-#include "controller/placement/spare_room.h"
-#include "controller/placement/tenant_rules.h"
-#include "controller/placement/triples.h"
 #include "controller/policy/standby_policy.h"
 
 namespace tercet::controller {
@@ -18,17 +15,6 @@ void sort_by_name(std::vector<GuestStatus>& guests) {
                     [](const GuestStatus& guest) -> const std::string& { return guest.spec.name; });
 }
 
-GuestYields yields_of(const placement::Fleet& fleet, GuestId guest) {
-  const auto named = [&](const std::vector<placement::Place>& places) {
-    std::vector<HostId> hosts;
-    hosts.reserve(places.size());
-    for (const placement::Place place : places) hosts.push_back(fleet.host(place).id);
-    return hosts;
-  };
-  const placement::Yields yields = find_yields(fleet, guest);
-  return {named(yields.meets_own_on), yields.covered_by, named(yields.shares_gateway_on)};
-}
-
 GuestStatus describe_quarantined(const QuarantinedGuest& guest) {
   return {.spec = guest.spec,
           .reason = is_quarantined(guest.spec.name).value().message,
@@ -38,10 +24,14 @@ GuestStatus describe_quarantined(const QuarantinedGuest& guest) {
 }  // namespace
 
 GuestStatus StatusReporter::describe(const Guest& guest) const {
+  GuestStatus status = describe_without_yields(guest);
+  status.yields = yields_of(state_.fleet(), guest.id());
+  return status;
+}
+
+GuestStatus StatusReporter::describe_without_yields(const Guest& guest) const {
   const Assignment& assignment = guest.assignment();
-  GuestStatus status{.spec = guest.record.spec,
-                     .assignment = assignment,
-                     .yields = yields_of(state_.fleet(), guest.id())};
+  GuestStatus status{.spec = guest.record.spec, .assignment = assignment};
   const auto gateway = state_.gateways().find(assignment.gateway);
   if (gateway != state_.gateways().end()) {
     status.gateway_url = gateway->second.url;
@@ -125,39 +115,34 @@ bool StatusReporter::is_up(Role role, const std::string& id) const {
   return detector_.status_of(role, id).liveness == Liveness::kUp;
 }
 
-Status StatusReporter::status(const ControllerRecord& self) const {
-  Status status{.quotas = shares_.status(),
-                .etcd_silence = chain_.silence(),
-                .format = state_.format(),
-                .damaged_records = damaged_.all()};
-  std::map<GatewayId, uint32_t> owned;
+StatusSnapshot StatusReporter::snapshot(const ControllerRecord& self) const {
+  Status status = status_of_nodes(self);
+  status.quotas = shares_.status();
+  status.etcd_silence = chain_.silence();
+  status.format = state_.format();
+  status.damaged_records = damaged_.all();
   status.guests.reserve(state_.guests().size());
-  for (const auto& [name, id] : state_.names()) {
-    const Guest& guest = *state_.find(id);
-    status.guests.push_back(describe(guest));
-    const std::vector<placement::Place>& seats = state_.fleet().footprint(id).seats;
-    status.guests_sharing_a_zone += count_zones(state_.fleet(), seats) < seats.size();
-    ++owned[guest.assignment().gateway];
-  }
-  const placement::SpareRoom spare = measure_spare_room(state_.fleet());
-  status.guests_without_spare = spare.guests_without_spare;
-  status.spare_machines = spare.machines;
-  status.spare_zones = spare.zones;
-  status.zones = state_.fleet().zones();
+  for (const auto& [name, id] : state_.names())
+    status.guests.push_back(describe_without_yields(*state_.find(id)));
   for (const auto& [name, guest] : state_.quarantined()) {
     status.guests.push_back(describe_quarantined(guest));
     status.damaged_records.push_back(
         {keys::kGuests + name, guest.damage, fmt::format("run `tercet rebuild {}`", name)});
   }
   if (!state_.quarantined().empty()) sort_by_name(status.guests);
+  return {std::move(status), state_.fleet()};
+}
 
+Status StatusReporter::status_of_nodes(const ControllerRecord& self) const {
+  Status status;
   for (const auto& [id, record] : state_.hosts()) {
     const bool works = health_.is_up(id) && !health_.has_hung_disk(id);
     status.hosts.push_back({record, works, state_.is_draining(id),
                             static_cast<uint32_t>(state_.guests_on(id).size()), kept_.on(id)});
   }
   for (const auto& [id, record] : state_.gateways()) {
-    status.gateways.push_back({record, is_up(Role::kGateway, id.value), owned[id]});
+    const auto owned = static_cast<uint32_t>(state_.observe(health_).load_of(id).guests);
+    status.gateways.push_back({record, is_up(Role::kGateway, id.value), owned});
   }
   // Not from the mirror, which may not yet show the record that its election wrote.
   status.controllers.push_back({self, true, true});

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "controller/commands/status_snapshot.h"
 #include "controller/reconcile/seat_reconciler.h"
 #include "controller/recovery/kept_replicas.h"
 #include "controller/state/cluster_state.h"
@@ -29,13 +30,16 @@ class StatusReporter {
         shares_(shares),
         damaged_(damaged) {}
 
-  Status status(const cluster::ControllerRecord& self) const;
+  StatusSnapshot snapshot(const cluster::ControllerRecord& self) const;
+  // With the hosts, gateways and controllers, and nothing else.
+  Status status_of_nodes(const cluster::ControllerRecord& self) const;
   // With that tenant's guests, and nothing else.
   Status status_of(const Tenant& tenant) const;
   Outcome<GuestStatus> guest_status(const std::string& name) const;
   GuestStatus describe(const Guest& guest) const;
 
  private:
+  GuestStatus describe_without_yields(const Guest& guest) const;
   bool is_up(Role role, const std::string& id) const;
 
   const cluster::Context& context_;

@@ -1,5 +1,6 @@
 #include "controller/commands/upgrader.h"
 
+#include "cluster/records/env_encryption.h"
 #include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "common/spec/slips.h"
@@ -145,6 +146,12 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   GuestSpec& spec = record.spec;
   if (spec.upgrade || spec.revision != order.from.revision || order.id == record.upgrade_id) {
     return refuse(Kind::kNotYet, "another upgrade of {} came first: try again", spec.name);
+  }
+  // Without the key, the new variables would reach etcd unencrypted.
+  if (cluster::lacks_env_key(spec) && !order.upgrade.to.env.empty()) {
+    return refuse(Kind::kNotYet,
+                  "the leader has yet to be given the key of the environment of {}: try again",
+                  spec.name);
   }
   // The order would bring the token back that it was made under.
   if (spec.caller_token_hash != order.from.caller_token_hash) {

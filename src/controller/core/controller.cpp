@@ -183,9 +183,19 @@ bool Controller::takes_command(const Done<T>& done) const {
   return able.has_value();
 }
 
-Outcome<Status> Controller::status() const {
+Outcome<StatusSnapshot> Controller::snapshot() const {
   return check_leads().map([this] {
-    Status status = leader_->reporter().status(self_);
+    StatusSnapshot snapshot = leader_->reporter().snapshot(self_);
+    snapshot.unfinished.archivers = leader_->archivers().status();
+    return snapshot;
+  });
+}
+
+Outcome<Status> Controller::status() const { return snapshot().map(&StatusSnapshot::finish); }
+
+Outcome<Status> Controller::status_of_nodes() const {
+  return check_leads().map([this] {
+    Status status = leader_->reporter().status_of_nodes(self_);
     status.archivers = leader_->archivers().status();
     return status;
   });

@@ -11,6 +11,7 @@
 
 #include "cluster/membership/mirror.h"
 #include "cluster/membership/uplink.h"
+#include "controller/commands/status_snapshot.h"
 #include "controller/core/election.h"
 #include "controller/state/failure_detector.h"
 #include "controller/state/lineage_memory.h"
@@ -42,7 +43,11 @@ class Controller {
 
   // Only the leader answers the rest.
 
+  Outcome<StatusSnapshot> snapshot() const;
+  // The snapshot, finished on this thread. That is too slow for a large fleet's leader.
   Outcome<Status> status() const;
+  // With no guests.
+  Outcome<Status> status_of_nodes() const;
   // With that tenant's guests, and nothing else.
   Outcome<Status> status_of(const std::string& tenant) const;
   Outcome<GuestStatus> guest_status(const std::string& name) const;

@@ -36,12 +36,12 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       damaged_(mirror),
       shares_(context, mirror, chain_, state_, quotas_),
       stopper_(context, {detector, chain_, state_, gateways_, names_, shares_, actions_}),
-      env_keys_(context, {detector, state_, health_, stopper_}),
+      env_keys_(context, {detector, state_, modules_.courier()}),
       deadlines_(context, mirror, chain_, state_),
       kept_specs_(context, mirror, detector, state_, modules_),
       deployer_(context, detector, state_, modules_,
-                {quotas_, names_, shares_, deadlines_, kept_specs_, formats_, stopper_, env_keys_},
-                health_, defragmenter_, standbys_, actions_),
+                {quotas_, names_, shares_, deadlines_, kept_specs_, formats_, stopper_}, health_,
+                defragmenter_, standbys_, actions_),
       kept_(context, mirror, state_, memory),
       rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_, memory}),
       sweeper_(context, mirror),
@@ -248,6 +248,7 @@ void Leader::take_holdings(const HostId& from, const Holdings& holdings) {
 void Leader::take_chunk(const HostId& from, const Chunk& chunk) {
   rebuilder_.on_chunk(from, chunk);
   kept_specs_.on_chunk(from, chunk);
+  env_keys_.on_chunk(chunk);
 }
 
 // Hosts first: a gateway that is told of a learner calls it at once.

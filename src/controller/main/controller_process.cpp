@@ -40,6 +40,39 @@ void measure_yields(node::Metrics& metrics, const std::vector<api::GuestView>& g
   measure("shares-gateway", &api::YieldsView::shares_gateway_on);
 }
 
+void measure_cluster(node::Metrics& metrics, const api::ClusterView& status) {
+  measure_states(metrics, "tercet_hosts", "Hosts in each state.", status.hosts,
+                 {"up", "down", "draining", "drained"});
+  measure_states(metrics, "tercet_gateways", "Gateways in each state.", status.gateways,
+                 {"up", "down"});
+  measure_states(metrics, "tercet_guests", "Guests in each state.", status.guests,
+                 {"starting", "recovering", "serving", "paused", "halted"});
+  uint64_t free_slots = 0;
+  for (const api::HostView& host : status.hosts) {
+    if (host.state == "up") free_slots += host.slots - std::min(host.slots, host.replicas);
+  }
+  metrics.gauge("tercet_free_slots", "Empty slots on hosts that are up.", free_slots);
+  metrics.gauge("tercet_damaged_records", "Records in etcd that cannot be used.",
+                status.damaged_records.size());
+  metrics.gauge("tercet_guests_without_spare",
+                "Guests that the loss of the wrong host or machine would leave paused.",
+                status.guests_without_spare);
+  metrics.gauge("tercet_spare_machines", "Machines whose loss there is room for.",
+                status.spare_machines);
+  metrics.gauge("tercet_spare_zones", "Zones whose loss there is room for.", status.spare_zones);
+  metrics.gauge("tercet_zones", "Zones that have hosts.", status.zones);
+  metrics.gauge("tercet_guests_sharing_a_zone", "Guests with two seats in one zone.",
+                status.guests_sharing_a_zone);
+  metrics.gauge("tercet_guests_without_standby", "Large guests that have no standby ready.",
+                std::ranges::count_if(status.guests, [](const api::GuestView& guest) {
+                  return guest.standby_state != "ready" && guest.standby_state != "unneeded";
+                }));
+  metrics.gauge("tercet_guests_displaced",
+                "Guests on a shared gateway instead of their tenant's own.",
+                std::ranges::count(status.guests, true, &api::GuestView::displaced));
+  measure_yields(metrics, status.guests);
+}
+
 class ControllerRole final : public node::NodeRole {
  public:
   ControllerRole(node::Node& node, const ControllerProcessOptions& options)
@@ -83,40 +116,14 @@ class ControllerRole final : public node::NodeRole {
 
   void measure(node::Metrics& metrics) const override {
     etcd_certificates_.measure(metrics);
-    const auto status = controller_->status().map([](const auto& full) { return view(full); });
-    metrics.gauge("tercet_controller_leader", "Whether this controller leads.", status.has_value());
-    if (!status) return;
+    metrics.gauge("tercet_controller_leader", "Whether this controller leads.",
+                  controller_->leads());
+  }
 
-    measure_states(metrics, "tercet_hosts", "Hosts in each state.", status->hosts,
-                   {"up", "down", "draining", "drained"});
-    measure_states(metrics, "tercet_gateways", "Gateways in each state.", status->gateways,
-                   {"up", "down"});
-    measure_states(metrics, "tercet_guests", "Guests in each state.", status->guests,
-                   {"starting", "recovering", "serving", "paused", "halted"});
-    uint64_t free_slots = 0;
-    for (const api::HostView& host : status->hosts) {
-      if (host.state == "up") free_slots += host.slots - std::min(host.slots, host.replicas);
-    }
-    metrics.gauge("tercet_free_slots", "Empty slots on hosts that are up.", free_slots);
-    metrics.gauge("tercet_damaged_records", "Records in etcd that cannot be used.",
-                  status->damaged_records.size());
-    metrics.gauge("tercet_guests_without_spare",
-                  "Guests that the loss of the wrong host or machine would leave paused.",
-                  status->guests_without_spare);
-    metrics.gauge("tercet_spare_machines", "Machines whose loss there is room for.",
-                  status->spare_machines);
-    metrics.gauge("tercet_spare_zones", "Zones whose loss there is room for.", status->spare_zones);
-    metrics.gauge("tercet_zones", "Zones that have hosts.", status->zones);
-    metrics.gauge("tercet_guests_sharing_a_zone", "Guests with two seats in one zone.",
-                  status->guests_sharing_a_zone);
-    metrics.gauge("tercet_guests_without_standby", "Large guests that have no standby ready.",
-                  std::ranges::count_if(status->guests, [](const api::GuestView& guest) {
-                    return guest.standby_state != "ready" && guest.standby_state != "unneeded";
-                  }));
-    metrics.gauge("tercet_guests_displaced",
-                  "Guests on a shared gateway instead of their tenant's own.",
-                  std::ranges::count(status->guests, true, &api::GuestView::displaced));
-    measure_yields(metrics, status->guests);
+  std::function<void(node::Metrics&)> measure_off_loop() const override {
+    return [snapshot = controller_->snapshot()](node::Metrics& metrics) mutable {
+      if (snapshot) measure_cluster(metrics, view(std::move(*snapshot).finish()));
+    };
   }
 
  private:

@@ -14,7 +14,7 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
   api.serve(verbs::kLeader, [](auto& call) { call.reply_done(); });
   api.serve(verbs::kStatus, [this](auto& call) { status(call); });
   api.serve(verbs::kTargets, [this](auto& call) {
-    call.done(controller_.status().map([this](const Status& status) {
+    call.done(controller_.status_of_nodes().map([this](const Status& status) {
       return scrape_targets(status, std::bind_front(&node::Node::token_for, &node_));
     }));
   });
@@ -60,7 +60,7 @@ void QueryVerbs::status(const node::Exchange& exchange) {
 // done off the loop, once for all who have asked meanwhile.
 void QueryVerbs::print_status() {
   const std::vector<node::Exchange> callers = std::exchange(status_callers_, {});
-  Outcome<Status> status = controller_.status();
+  Outcome<StatusSnapshot> status = controller_.snapshot();
   if (!status) {
     for (const node::Exchange& caller : callers) api_.refuse(caller, status.error());
     return;
@@ -70,7 +70,7 @@ void QueryVerbs::print_status() {
   node_.loop().offload(
       Lane::kBulk,
       [text, status = std::move(*status), usual = usual_]() mutable {
-        *text = json::print(view(std::exchange(status, {}), usual));
+        *text = json::print(view(std::move(status).finish(), usual));
       },
       [this, text, callers] {
         printing_status_ = false;

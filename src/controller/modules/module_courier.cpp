@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/records/env_encryption.h"
 #include "common/base/check.h"
 #include "common/runtime/offload.h"
 #include "controller/policy/timings.h"
@@ -218,8 +219,8 @@ bool ModuleCourier::may_have(const HostId& host, const std::string& hash) const 
 
 // Replicas that vote come first, and count even if the leader does not hear their hosts. A gateway
 // sees a host die sooner, and may reach one that is cut off from the controllers.
-std::vector<HostId> ModuleCourier::find_holders(const HostId& asker,
-                                                const std::string& hash) const {
+std::vector<HostId> ModuleCourier::find_holders(const std::string& hash,
+                                                const HostId& asker) const {
   std::vector<HostId> holders;
   const auto add = [&](const HostId& host, bool even_if_unheard = false) {
     if (holders.size() < kMaxHoldersNamed && host != asker &&
@@ -256,9 +257,13 @@ void ModuleCourier::on_wanted(const HostId& from, const std::string& hash) {
   if (!may_have(from, hash)) return;
   ModuleOrder::FetchFrom answer;
   const auto transit = transits_.find(hash);
-  if (transit != transits_.end() && transit->second.upload)
+  if (transit != transits_.end() && transit->second.upload) {
+    const ByteView upload = transit->second.upload->view();
+    if (upload.size() <= ModuleOrder::Take::kMaxSize)
+      return send(from, hash, ModuleOrder::Take{Bytes(upload)});
     answer.sources.push_back({Role::kController});
-  for (const HostId& holder : find_holders(from, hash)) {
+  }
+  for (const HostId& holder : find_holders(hash, from)) {
     send(holder, hash, ModuleOrder::GiveTo{from});
     answer.sources.push_back(cluster::ModuleSource::of(state_.member_on(holder)));
   }
@@ -271,13 +276,16 @@ void ModuleCourier::on_wanted(const HostId& from, const std::string& hash) {
 void ModuleCourier::on_unused(const HostId& from, const std::string& hash) {
   const RealTime now = context_.loop.now();
   const auto has_as_origin = [&](const Guest* guest) { return guest->record.spec.origin == hash; };
+  const auto needed_it_to_start = [&](const Guest* guest) {
+    return has_as_origin(guest) || cluster::env_key_name(guest->record.spec) == hash;
+  };
   const std::vector<const Guest*> own = users_on(from, hash);
   const auto found = transits_.find(hash);
   const bool is_in_transit =
       found != transits_.end() &&
       (found->second.is_asked_for() || (now < found->second.kept_until && !own.empty()));
   const bool awaited = is_awaited(hash);
-  if (!is_in_transit && !awaited && std::ranges::all_of(own, has_as_origin) &&
+  if (!is_in_transit && !awaited && std::ranges::all_of(own, needed_it_to_start) &&
       state_.quarantined().empty()) {
     return send(from, hash, ModuleOrder::Drop{});
   }

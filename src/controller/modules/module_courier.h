@@ -1,5 +1,6 @@
 // The leader's part in keeping modules on hosts' disks, from format 4 on. etcd has only their
-// hashes, in the guests' specs. A restored guest's origin counts as a module.
+// hashes, in the guests' specs. A restored guest's origin counts as a module, and so does the key
+// of a new guest's environment.
 //
 // The leader holds an uploaded module in memory, has hosts fetch and store it, and only then lets
 // etcd name it. Later it tells a host that lacks a module which others to ask.
@@ -51,6 +52,8 @@ class ModuleCourier {
   void deliver(Order order, const Lifetime& asker, Done<> done);
   // Some guest may need it on a host that has yet to fetch it.
   bool is_awaited(const std::string& hash) const;
+  // Some hosts that probably have a copy, the best for `asker` first.
+  std::vector<HostId> find_holders(const std::string& hash, const HostId& asker = {}) const;
 
   void on_report(const HostId& from, const cluster::ModuleReport& report);
   void serve(std::unique_ptr<Link> link) { server_.serve(std::move(link)); }
@@ -82,7 +85,6 @@ class ModuleCourier {
   bool is_up(const HostId& host) const;
   bool may_have(const HostId& host, const std::string& hash) const;
   std::vector<const Guest*> users_on(const HostId& host, const std::string& hash) const;
-  std::vector<HostId> find_holders(const HostId& asker, const std::string& hash) const;
   void on_wanted(const HostId& from, const std::string& hash);
   void on_stored(const HostId& from, const std::string& hash);
   void on_unused(const HostId& from, const std::string& hash);

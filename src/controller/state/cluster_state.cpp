@@ -212,9 +212,7 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
   TERCET_CHECK(!quarantined_.contains(spec.name));
   spec.id = chain_.take_guest_id();
   spec.format = assignment.format = format_;
-  set_env_key(spec, format_rules::encrypts_at_rest(format_)
-                        ? context_.loop.random_bytes(kEnvKeySize)
-                        : Bytes());
+  TERCET_CHECK(spec.env_key.value.empty() != format_rules::encrypts_at_rest(format_));
   assignment.version = 1;
   amend_new_guest_(spec, assignment);
   Guest& guest = admit({.spec = std::move(spec),
@@ -239,9 +237,10 @@ void ClusterState::revive(GuestRecord record) {
 }
 
 bool ClusterState::take_env_key(GuestId id, ByteView key) {
-  const auto guest = guests_.find(id);
-  return guest != guests_.end() && lacks_env_key(guest->second.record.spec) &&
-         decrypt_env(guest->second.record.spec, key);
+  if (!without_env_keys_.contains(id) || !decrypt_env(guests_.at(id).record.spec, key))
+    return false;
+  without_env_keys_.erase(id);
+  return true;
 }
 
 void ClusterState::choose_gateway(GuestId id, const GatewayId& gateway) {
@@ -271,14 +270,6 @@ void ClusterState::hand_over(GuestId id, const GatewayId& gateway, const Takeove
 
 void ClusterState::revise(GuestRecord record, Assignment assignment, ByteView token) {
   Guest& guest = guests_.at(record.spec.id);
-  // A key that was lost while there was nothing to encrypt cannot be used for the first variables.
-  if (const auto& upgrade = record.spec.upgrade; upgrade && !upgrade->to.env.empty() &&
-                                                 lacks_env_key(record.spec) &&
-                                                 !is_env_encrypted(record.spec)) {
-    context_.log(fmt::format("{}: no node has its key, so etcd holds its environment unencrypted",
-                             guest.name()));
-    set_env_key(record.spec, {});
-  }
   // Or its hosts would take this etcd for an old one.
   note_ended_upgrade(record.spec, last_ended_upgrade(guest.record.spec));
   if (assignment.format >= Format::kThird) {
@@ -338,6 +329,7 @@ const std::set<GuestId>& ClusterState::guests_naming(const std::string& hash) co
 void ClusterState::index_modules(const GuestSpec& spec, bool is_listed) {
   std::vector<std::string> hashes = modules_of(spec);
   if (!spec.origin.empty()) hashes.push_back(spec.origin);
+  if (!spec.env_key_hash.value.empty()) hashes.push_back(env_key_name(spec));
   for (const std::string& hash : hashes) {
     std::set<GuestId>& users = module_users_[hash];
     users.erase(spec.id);
@@ -502,6 +494,7 @@ void ClusterState::sample_rate(Guest& guest) {
 void ClusterState::enter(const Guest& guest) {
   by_tenant_[guest.tenant()].insert(guest.id());
   if (!guest.assignment().forgotten.empty()) with_forgotten_seats_.insert(guest.id());
+  if (lacks_env_key(guest.record.spec)) without_env_keys_.insert(guest.id());
   fleet_.put(guest.id(), footprint_of(guest, fleet_));
   if (const auto& reserve = guest.assignment().reserve) {
     reserves_.put(guest.id(), fleet_.place_of(reserve->member.host));
@@ -516,6 +509,7 @@ void ClusterState::withdraw(const Guest& guest) {
   TERCET_CHECK(siblings.erase(guest.id()) == 1);
   if (siblings.empty()) by_tenant_.erase(guest.tenant());
   with_forgotten_seats_.erase(guest.id());
+  without_env_keys_.erase(guest.id());
   fleet_.erase(guest.id());
   reserves_.put(guest.id(), std::nullopt);
   const auto load = loads_.find(guest.assignment().gateway);

@@ -38,6 +38,7 @@ class ClusterState {
   size_t guests_of(const Tenant& tenant) const;
   std::vector<const Guest*> list_guests_of(const Tenant& tenant) const;
   const std::set<GuestId>& with_forgotten_seats() const { return with_forgotten_seats_; }
+  const std::set<GuestId>& without_env_keys() const { return without_env_keys_; }
   const Guest* find(GuestId id) const;
   const Guest* find(const std::string& name) const;
   // By name. None of these is among guests().
@@ -51,7 +52,7 @@ class ClusterState {
   void write_again(GuestId id);
   // A restored guest's origin counts as a module, for as long as a replica may start from it.
   bool uses_module(const std::string& hash) const;
-  // Those whose specs have it as a module, or as an origin whether or not that is still needed.
+  // The guests whose specs name it: as a module, or as an origin or a key, needed or not.
   const std::set<GuestId>& guests_naming(const std::string& hash) const;
 
   const Guest& add(GuestSpec spec, Assignment assignment, std::optional<GatewayId> chosen_gateway,
@@ -148,6 +149,7 @@ class ClusterState {
   std::map<std::string, GuestId> names_;
   std::map<Tenant, std::set<GuestId>> by_tenant_;
   std::set<GuestId> with_forgotten_seats_;
+  std::set<GuestId> without_env_keys_;
   std::map<std::string, QuarantinedGuest> quarantined_;
   std::map<HostId, cluster::HostRecord> hosts_;
   std::set<HostId> draining_;

@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::string_view kPrefix = "module-";
 constexpr size_t kMaxJobsAheadOfARead = 64;
+constexpr size_t kMaxBytesInMemory = 256 << 20;
+constexpr ByteView kWasmMagic("\0asm", 4);
 
 std::string name_of(const std::string& hash) { return fmt::format("{}{}", kPrefix, hash); }
 
@@ -35,6 +37,23 @@ Result<> write_module(Disk& disk, const std::string& hash, ByteView wasm, bool i
   }
   TERCET_TRY((*file)->sync());
   return disk.sync_names();
+}
+
+// Origins and keys are tenants' secrets, which a stop must destroy. A deleted file's blocks stay on
+// the disk, so whatever is not WebAssembly is overwritten first.
+Result<> remove_from_shelf(Disk& disk, const std::string& hash) {
+  constexpr uint64_t kAtOnce = 4 << 20;
+  const auto file = disk.open(name_of(hash));
+  TERCET_TRY(file);
+  if (read_part(**file, 0, kWasmMagic.size()).value_or("") != kWasmMagic) {
+    const Result<uint64_t> size = (*file)->size();
+    TERCET_TRY(size);
+    const Bytes zeros(std::min(*size, kAtOnce), '\0');
+    for (uint64_t offset = 0; offset < *size; offset += kAtOnce)
+      TERCET_TRY((*file)->trickle(offset, ByteView(zeros).substr(0, *size - offset)));
+    TERCET_TRY((*file)->sync());
+  }
+  return disk.remove(name_of(hash));
 }
 
 Bytes nothing() { return {}; }
@@ -74,6 +93,7 @@ Result<> ModuleShelf::read_disk() {
 
 void ModuleShelf::put(const std::string& hash, SharedBytes wasm) {
   hashes_.insert(hash);
+  keep_in_memory(hash, wasm);
   const bool is_damaged = damaged_.contains(hash);
   if (!written_.insert(hash).second && !is_damaged) return;
   auto work = [&disk = disk_, hash, wasm = std::move(wasm), is_damaged]() mutable {
@@ -82,6 +102,24 @@ void ModuleShelf::put(const std::string& hash, SharedBytes wasm) {
   const auto write = unsynced_.insert(hash);
   enqueue({std::move(work), [this, write](const Bytes&) { unsynced_.erase(write); }});
   damaged_.erase(hash);
+}
+
+void ModuleShelf::keep_in_memory(const std::string& hash, const SharedBytes& wasm) {
+  size_t total = wasm.size();
+  for (const auto& [other, copy] : in_memory_) total += other == hash ? 0 : copy.size();
+  if (wasm.view().starts_with(kWasmMagic) && total <= kMaxBytesInMemory)
+    in_memory_.try_emplace(hash, wasm);
+}
+
+void ModuleShelf::mend_from_memory(const std::string& hash) {
+  const auto found = in_memory_.find(hash);
+  if (found == in_memory_.end()) return;
+  const SharedBytes wasm = found->second;
+  enqueue({[wasm] { return to_hex(sha256(wasm.view())); },
+           [this, hash, wasm](const Bytes& actual) {
+             if (actual != hash) in_memory_.erase(hash);
+             if (actual == hash && damaged_.contains(hash)) put(hash, wasm);
+           }});
 }
 
 void ModuleShelf::when_durable(const std::string& hash, Task done) {
@@ -106,9 +144,11 @@ void ModuleShelf::remove_unless(const std::function<bool(const std::string& hash
   for (auto next = hashes_.begin(); next != hashes_.end();) {
     const auto at = next++;
     if (is_needed(*at)) continue;
-    enqueue({[&disk = disk_, name = name_of(*at)] { return disk.remove(name).map(nothing); }});
+    enqueue({[&disk = disk_, hash = *at] { return remove_from_shelf(disk, hash).map(nothing); }});
     damaged_.erase(*at);
     written_.erase(*at);
+    if (auto copy = in_memory_.extract(*at))
+      free_off_loop(loop_, std::make_shared<SharedBytes>(std::move(copy.mapped())));
     hashes_.erase(at);
   }
 }
@@ -124,7 +164,10 @@ std::vector<DiskScrubber::Step> ModuleShelf::scrubs(const OnDamage& on_damage) {
         return Bytes();
       };
       enqueue({work, [this, hash, on_damage, scrub, done, before = scrub->read](const Bytes&) {
-                 if (scrub->is_damaged && hashes_.contains(hash)) on_damage(hash, damaged_[hash]);
+                 if (scrub->is_damaged && hashes_.contains(hash)) {
+                   on_damage(hash, damaged_[hash]);
+                   mend_from_memory(hash);
+                 }
                  done(scrub->read - before, scrub->is_finished);
                }});
     });

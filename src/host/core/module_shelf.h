@@ -1,5 +1,6 @@
-// The modules that this host's replicas run, and restored guests' origins, one file each. From
-// format 4 these are the cluster's only copies: see controller/modules/module_courier.h.
+// The modules that this host's replicas run, restored guests' origins and new guests' keys, one
+// file each. From format 4 these are the cluster's only copies: see
+// controller/modules/module_courier.h.
 #pragma once
 
 #include <deque>
@@ -46,6 +47,8 @@ class ModuleShelf {
     std::function<void(Bytes)> done;
   };
 
+  void keep_in_memory(const std::string& hash, const SharedBytes& wasm);
+  void mend_from_memory(const std::string& hash);
   void enqueue(Job job);
   void run_next();
 
@@ -56,6 +59,8 @@ class ModuleShelf {
   std::set<std::string> written_;        // Those of them that this process has put().
   std::multiset<std::string> unsynced_;  // The writes among the jobs.
   std::map<std::string, Lifetime> damaged_;
+  // For when the files of all of a guest's seats rot: a translation cannot be turned back.
+  std::map<std::string, SharedBytes> in_memory_;
   std::deque<Job> jobs_;  // One at a time, so that a removal cannot overtake a write.
   Lifetime lifetime_;
 };

@@ -282,7 +282,10 @@ void Node::add_routes(NodeRole& role) {
         role.measure(metrics);
         exchange.reply_printed(
             loop_, "text/plain; version=0.0.4",
-            [metrics = std::move(metrics)]() mutable { return std::move(metrics).print(); });
+            [metrics = std::move(metrics), measure_rest = role.measure_off_loop()]() mutable {
+              measure_rest(metrics);
+              return std::move(metrics).print();
+            });
       },
       Audience::kViewersToo);
   router_->add("GET", "/v1/credentials",

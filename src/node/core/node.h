@@ -37,6 +37,10 @@ class NodeRole {
   virtual bool ready() const = 0;
   virtual void count(api::NodeCounters&) const {}
   virtual void measure(Metrics& metrics) const = 0;
+  // For metrics that take long to work out. What it returns is called once, on another thread.
+  virtual std::function<void(Metrics&)> measure_off_loop() const {
+    return [](Metrics&) {};
+  }
   virtual bool corrupt(GuestId) { return false; }
   // The process was asked to stop, and will when `done` is called.
   virtual void leave(Task done) { done(); }

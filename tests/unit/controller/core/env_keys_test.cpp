@@ -45,21 +45,47 @@ TEST_F(EnvKeysOfGuests, OneSeatIsEnoughToGiveItToANewLeaderGatewayAndSeat) {
   EXPECT_EQ(status("shop").spec.env, env);
 }
 
-TEST_F(EnvKeysOfGuests, ADeploymentWhoseKeyDiedWithItsLeaderIsGivenUpOnceAllSeatsAreUp) {
+TEST_F(EnvKeysOfGuests, ADeploymentThatEtcdListsSurvivesABlackoutAndALostDisk) {
   start_cluster(3, 1, 1);
+  gateways.at("g1").unreachable = {"h1", "h2", "h3"};
   deploy_with_env([](const auto&) {});
   ASSERT_TRUE(eventually([&] { return count_keys(keys::kGuests) == 1; }));
+  const std::string key = env_key_name(record("shop").spec);
+  const auto shelf_of_h2 = hosts.at("h2").modules, shelf_of_h3 = hosts.at("h3").modules;
   for (const char* node : {"c1", "g1", "h1", "h2", "h3"}) kill(node);
   start_controller("c1");
-  start_gateway("g1");
   start_host("h1");
-  start_host("h2");
   wait(20s);
-  EXPECT_TRUE(hosts.at("h1").configs.empty() && gateways.at("g1").guests.empty());
-  EXPECT_EQ(count_keys(keys::kGuests), 1);
+  EXPECT_TRUE(hosts.at("h1").configs.empty());
+  start_host("h2");
   start_host("h3");
-  ASSERT_TRUE(eventually([&] { return count_keys(keys::kGuests) == 0; }));
-  EXPECT_TRUE(ask<GuestStatus>([&](auto done) { deploy_with_env(done); }));
+  hosts.at("h2").modules = shelf_of_h2;
+  hosts.at("h3").modules = shelf_of_h3;
+  EXPECT_FALSE(may_drop("h2", key, 20s)) << "The guest has not started.";
+
+  start_gateway("g1");
+  ASSERT_EQ(count_keys(keys::kGuests), 1);
+  ASSERT_TRUE(eventually([&] { return status("shop").state == GuestState::kServing; }));
+  EXPECT_TRUE(has_env("h1") && has_env("h2") && has_env("h3"));
+  EXPECT_TRUE(may_drop("h2", key));
+}
+
+TEST_F(EnvKeysOfGuests, AGuestsFirstVariablesWaitUntilANewLeaderHasItsKey) {
+  start_cluster(3, 1, 1);
+  const GuestSpec spec = deploy("shop").value().spec;
+  for (const char* node : {"c1", "g1", "h1", "h2", "h3"}) kill(node);
+  start_cluster(3, 1, 1);
+  UpgradeOrder order{"order", spec, {revision_of(spec)}};
+  order.upgrade.to.env = env;
+  std::optional<Refusal> refusal;
+  const Lifetime asker;
+  leader().upgrade(
+      order, asker.guard([&](const Outcome<GuestStatus>& outcome) { refusal = outcome.error(); }));
+  wait(1s);
+  for (const Store::Item& item : world.etcd.list("/").items)
+    EXPECT_EQ(item.value->find("very secret"), Bytes::npos) << item.key;
+  ASSERT_TRUE(refusal);
+  EXPECT_EQ(refusal->kind, Refusal::Kind::kNotYet);
 }
 
 TEST_F(EnvKeysOfGuests, AnUpgradeCanEndWhileTheLeaderLacksTheKey) {

@@ -46,6 +46,17 @@ TEST_F(ModuleShelfTest, LoadsOnlyACopyThatHasItsHash) {
   EXPECT_THAT(loaded, testing::ElementsAre("", "sound", ""));
 }
 
+TEST_F(ModuleShelfTest, ARestoredStateIsOverwrittenBeforeItIsRemoved) {
+  shelf.put("m", SharedBytes("card"));
+  ASSERT_EQ(read("m", 0, 100), "card");
+  const auto blocks = disk.open("module-m").value();
+  shelf.remove_unless([](const std::string&) { return false; });
+  world.scheduler.run_until([&] { return disk.list().value().empty(); });
+  Bytes left(4, 'x');
+  ASSERT_TRUE(blocks->read(0, left));
+  EXPECT_EQ(left, Bytes(4, '\0'));
+}
+
 TEST_F(ModuleShelfTest, AModuleThatIsWantedAgainOutlivesItsRemoval) {
   shelf.put("m", SharedBytes("module"));
   shelf.put("n", SharedBytes("another"));
