@@ -78,7 +78,7 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
   if (!guest) {
     // So says a controller of the last release, of the part that names the format.
     const std::string why = harmless(guest.error().message);
-    if (backup->format < Format::kThird || why.find("a part is malformed") == std::string::npos)
+    if (backup->format == kOldestFormat || why.find("a part is malformed") == std::string::npos)
       return fail("{}", why);
     return fail("{}. The backup is of format {}, which every node of the cluster must know", why,
                 number_of(backup->format));
