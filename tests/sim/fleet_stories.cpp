@@ -56,6 +56,8 @@ uint64_t zone_lost_with_little_cpu(uint64_t seed, bool tracing) {
 uint64_t leader_out_of_reach(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.controllers = 2 + seed % 2;
+  // The request is not repeated, so the gateway must not give it up before the story does.
+  setup.fleet.gateway.reply_timeout = 10s;
   Simulation run(seed, tracing, setup);
   const GuestId guest = run.census.guests().begin()->first;
   run.pass(4s);

@@ -33,7 +33,12 @@ std::vector<ModuleSource> HostModules::locate(const std::string& hash, bool is_r
       format_rules::keeps_modules_on_hosts(uplink_.cluster_format()) || storing_.contains(hash);
   if (are_on_hosts) uplink_.send(ModuleReport{hash, ModuleReport::State::kWanted});
   std::vector<ModuleSource> sources;
-  if (!uplink_.hears_leader() || !are_on_hosts) sources.push_back({Role::kEtcd});
+  const auto is_from_etcd = [](const auto& entry) {
+    const auto& config = entry.second.config;
+    return config && !format_rules::keeps_modules_on_hosts(config->spec.format);
+  };
+  if (!are_on_hosts || (!uplink_.hears_leader() && std::ranges::any_of(placements_, is_from_etcd)))
+    sources.push_back({Role::kEtcd});
   if (!uplink_.hears_leader() || (are_on_hosts && is_retry)) {
     for (const Member& peer : shelf_.peers(hash)) sources.push_back(ModuleSource::of(peer));
   }

@@ -103,6 +103,11 @@ void StoreProxy::receive(const std::shared_ptr<Session>& session, const SharedBy
   auto call = decode<ToProxy>(message);
   if (!call) return close(*session);
   const uint64_t number = call->number;
+  if (const auto* list = std::get_if<ListCall>(&call->body);
+      list && session->rights.may_follow(list->prefix) &&
+      list->prefix != session->rights.own_prefix()) {
+    return join_shared_listing(session, number, list->prefix);
+  }
   std::visit(Overloaded{[&](const ProxyPing& ping) { send(*session->link, number, ping); },
                         [&](const WatchCall& watch) { follow(*session, number, watch); },
                         [&](const WatchEnd&) { session->watches.erase(number); },
@@ -140,6 +145,34 @@ SharedWatch& StoreProxy::watch_for(const std::string& prefix) {
   const std::string& whole =
       prefix.starts_with(keys::kReplicaConfigs) ? keys::kReplicaConfigs : prefix;
   return shared_watches_.try_emplace(whole, context_.store, whole).first->second;
+}
+
+void StoreProxy::join_shared_listing(const std::shared_ptr<Session>& session, uint64_t number,
+                                     const std::string& prefix) {
+  const HostId& host = session->rights.host();
+  if (!account_of(host).reads.take(context_.loop.now()))
+    return send(*session->link, number, refuse(host, "it reads too often"));
+  shared_listings_[prefix].next.emplace_back(
+      [weak = std::weak_ptr(session), number](FromProxy::Body body) {
+        if (const std::shared_ptr<Session> asker = weak.lock())
+          send(*asker->link, number, std::move(body));
+      });
+  start_shared_listing(prefix);
+}
+
+void StoreProxy::start_shared_listing(const std::string& prefix) {
+  SharedListing& shared = shared_listings_[prefix];
+  if (shared.next.empty() || std::exchange(shared.is_under_way, true)) return;
+  const Answer answer_all = [this, prefix,
+                             askers = std::exchange(shared.next, {})](const FromProxy::Body& body) {
+    for (const Answer& answer : askers) answer(body);
+    shared_listings_[prefix].is_under_way = false;
+    start_shared_listing(prefix);
+  };
+  list(prefix, answer_all, [this, prefix, answer_all](const Store::Listing& listing) {
+    watch_for(prefix).open(listing.revision);
+    answer_all(listing);
+  });
 }
 
 // A refusal ends its turn at once, from inside this loop.

@@ -51,6 +51,11 @@ class StoreProxy {
     RealTime next_complaint;
   };
   using Answer = std::function<void(FromProxy::Body)>;
+  // Of a prefix that all hosts follow. One read answers all who had asked before it began.
+  struct SharedListing {
+    bool is_under_way = false;
+    std::vector<Answer> next;
+  };
 
   Account& account_of(const HostId& host);
   void broadcast(const FromProxy::Body& body);
@@ -58,6 +63,10 @@ class StoreProxy {
   void receive(const std::shared_ptr<Session>& session, const SharedBytes& message);
   void follow(Session& session, uint64_t number, const WatchCall& call);
   SharedWatch& watch_for(const std::string& prefix);
+
+  void join_shared_listing(const std::shared_ptr<Session>& session, uint64_t number,
+                           const std::string& prefix);
+  void start_shared_listing(const std::string& prefix);
 
   void take_turns();
   void carry_out(const HostRights& rights, const ListCall& call, const Answer& answer);
@@ -74,6 +83,7 @@ class StoreProxy {
 
   const Context context_;
   std::map<std::string, SharedWatch> shared_watches_;  // By prefix.
+  std::map<std::string, SharedListing> shared_listings_;
   std::map<uint64_t, std::unique_ptr<Link>> strangers_;
   uint64_t accepted_ = 0;
   std::map<HostId, Account> accounts_;

@@ -11,6 +11,8 @@ namespace {
 
 // Soon, or a controller will take a link that broke for a node that died.
 constexpr Duration kReconnect = 20ms;
+// A leader whose link holds is only busy, and it is through that leader that hosts would ask.
+constexpr Duration kRelistUnderABusyLeader = 8s;
 
 }  // namespace
 
@@ -124,7 +126,8 @@ void Uplink::beat() {
   const Duration period = heartbeat_period(self_.hello.role);
   timer_->set(context_.loop.now() + period);
   if (registered_at_ == 0) register_self();
-  if (++beats_without_leader_ > ControllerLink::kPatience / period) {
+  const Duration patience = leader() ? kRelistUnderABusyLeader : ControllerLink::kPatience;
+  if (++beats_without_leader_ > patience / period) {
     beats_without_leader_ = 0;
     controllers_.refresh();
   }

@@ -31,8 +31,8 @@ class Link {
   virtual void send(Bytes message) = 0;
   // Bytes given to send() that the kernel has not yet taken.
   virtual size_t backlog() const = 0;
-  // The peer's kernel is known to have all that was sent. If the peer is silent then, it is busy or
-  // frozen, and a new link would only cost it a handshake.
+  // The peer's kernel acknowledges what is sent in good time. If the peer is silent then, it is
+  // busy or frozen, and a new link would only cost it a handshake.
   virtual bool is_acknowledged() const { return false; }
 
   // Who the other end has proved to be. Null in a cluster without TLS, where nobody proves

@@ -1,6 +1,7 @@
 #include "controller/placement/separator.h"
 
 #include <algorithm>
+#include <span>
 
 #include "controller/placement/small_cluster.h"
 #include "controller/placement/tenant_rules.h"
@@ -9,7 +10,9 @@
 namespace tercet::placement {
 namespace {
 
-// A call ends after this many hosts, or after the host on which it reached this many searches.
+// A call ends after this many hosts, or after the host on which it reached this many searches. In a
+// dense fleet nearly every seat calls for a search, so one host may also take several calls.
+constexpr size_t kGuestsEachVisit = 16;
 constexpr size_t kHostsEachCall = 64;
 constexpr size_t kSearchesEachCall = 8;
 
@@ -59,9 +62,12 @@ std::optional<Move> Separator::next_move(const Fleet& fleet, const Permit& permi
   size_t searches = 0;
   for (size_t hosts = std::min(kHostsEachCall, fleet.hosts().size());
        hosts > 0 && searches < kSearchesEachCall; --hosts) {
-    cursor_ = (cursor_ + 1) % fleet.hosts().size();
+    if (guests_seen_ == 0) cursor_ = (cursor_ + 1) % fleet.hosts().size();
+    std::span<const GuestId> guests = fleet.host(cursor_).guests;
+    guests = guests.subspan(std::min(guests_seen_, guests.size()));
+    guests_seen_ = guests.size() > kGuestsEachVisit ? guests_seen_ + kGuestsEachVisit : 0;
     if (!fleet.host(cursor_).open) continue;
-    for (const GuestId guest : fleet.host(cursor_).guests) {
+    for (const GuestId guest : guests.first(std::min(kGuestsEachVisit, guests.size()))) {
       const Footprint& footprint = fleet.footprint(guest);
       if (footprint.learner) continue;
       if (could_use_another_zone(fleet, guest, cursor_)) {

@@ -23,6 +23,7 @@ class Separator {
 
  private:
   Place cursor_ = 0;
+  size_t guests_seen_ = 0;  // On that host, if it has more.
 };
 
 }  // namespace tercet::placement

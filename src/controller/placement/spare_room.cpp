@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 
 #include "controller/placement/room.h"
 #include "controller/placement/small_cluster.h"
@@ -59,6 +60,43 @@ size_t replace_on_paper(Fleet fleet, const std::vector<Place>& lost) {
     stranded += !to;
   }
   return stranded;
+}
+
+using LostSeats = std::vector<std::pair<GuestId, Place>>;
+
+// Backtracks until `steps` are used up, and leaves the fleet as it was.
+bool can_replace_all(Fleet& fleet, std::span<const LostSeats::value_type> seats, size_t& steps) {
+  if (seats.empty()) return true;
+  const auto [guest, from] = seats.front();
+  for (Place to = 0; to < fleet.hosts().size() && steps > 0; ++to) {
+    if (!can_be_learner(fleet, {guest, from, true}, to)) continue;
+    --steps;
+    apply(fleet, {guest, from, to});
+    const bool can = can_replace_all(fleet, seats.subspan(1), steps);
+    apply(fleet, {guest, to, from});
+    if (can) return true;
+  }
+  return false;
+}
+
+// The seats with the fewest choices are tried first.
+bool can_replace_all_lost_seats(Fleet& fleet) {
+  constexpr size_t kMostBacktracks = 256;
+  std::multimap<size_t, LostSeats::value_type> by_choices;
+  for (Place from = 0; from < fleet.hosts().size(); ++from) {
+    if (fleet.host(from).open) continue;
+    for (const GuestId guest :
+         std::set(fleet.host(from).guests.begin(), fleet.host(from).guests.end())) {
+      size_t choices = 0;
+      for (Place to = 0; to < fleet.hosts().size(); ++to)
+        choices += can_be_learner(fleet, {guest, from, true}, to);
+      by_choices.emplace(choices, std::pair(guest, from));
+    }
+  }
+  LostSeats seats;
+  for (const auto& [choices, seat] : by_choices) seats.push_back(seat);
+  size_t steps = seats.size() + kMostBacktracks;
+  return can_replace_all(fleet, seats, steps);
 }
 
 // What the loss of machines or zones would do to a fleet, which must not change while this lives.
@@ -216,6 +254,16 @@ bool has_slots_for_a_lost_host(const Fleet& fleet) {
 bool are_losses_tried_on_paper(const Fleet& fleet) {
   return fleet.members() <= SmallCluster::kMaxHosts && fleet.can_spare_a_machine() &&
          (fleet.machines() < fleet.members() || fleet.zones() >= kSeats);
+}
+
+bool would_strand_others(const Fleet& fleet, GuestId guest, Place from, Place to) {
+  if (!are_losses_tried_on_paper(fleet)) return false;
+  Fleet settled = with_seats_only(fleet);
+  settled.put(guest, {fleet.footprint(guest).demand, fleet.footprint(guest).seats});
+  apply(settled, {guest, from, to});
+  if (can_replace_all_lost_seats(settled)) return false;
+  apply(settled, {guest, to, from});
+  return can_replace_all_lost_seats(settled);
 }
 
 SpareRoom measure_spare_room(const Fleet& fleet) {

@@ -33,4 +33,8 @@ bool takes_spare_room(Fleet& fleet, GuestId guest, Footprint footprint);
 // If so, the two functions above take milliseconds.
 bool are_losses_tried_on_paper(const Fleet& fleet);
 
+// In a small fleet, the host that one lost seat takes may be the last that would do for another.
+// True if all seats on closed hosts could be replaced, but not once that one has gone to `to`.
+bool would_strand_others(const Fleet& fleet, GuestId guest, Place from, Place to);
+
 }  // namespace tercet::placement

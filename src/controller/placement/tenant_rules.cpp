@@ -113,8 +113,11 @@ unsigned TenantCost::of_seat(Place place, const std::vector<Place>& seats,
 }
 
 unsigned TenantCost::rules_out(Place place) const {
-  return std::ranges::count_if(fleet_.host(place).partners,
-                               [this](Place partner) { return of_host(partner) == 0; });
+  is_costless_.resize(fleet_.hosts().size());
+  return std::ranges::count_if(fleet_.host(place).partners, [this](Place partner) {
+    if (!is_costless_[partner].has_value()) is_costless_[partner] = of_host(partner) == 0;
+    return *is_costless_[partner];
+  });
 }
 
 }  // namespace tercet::placement

@@ -65,6 +65,7 @@ class TenantCost {
   std::optional<Fleet::TenantNumber> tenant_;
   std::vector<uint16_t> siblings_;  // By place. Empty if the tenant has no guest.
   std::vector<Place> own_places_;
+  mutable std::vector<std::optional<bool>> is_costless_;  // By host: a cache for rules_out().
 };
 
 }  // namespace tercet::placement

@@ -103,20 +103,29 @@ Triple cheapest_triple(const Fleet& fleet, const std::vector<Place>& places, Spr
   const std::vector<Candidate> candidates = list_candidates(places, cost);
   Triple best = known;
   unsigned least = cost_of(cost, known);
-  for (auto first = candidates.begin(); first != candidates.end(); ++first) {
-    if (kSeats * first->cost >= least) break;
-    std::vector<Candidate> rest;
-    for (auto other = first + 1; other != candidates.end(); ++other) {
-      if (!are_compatible(fleet, first->place, other->place, spread)) continue;
-      rest.push_back({other->place, other->cost + cost.of_pair(first->place, other->place)});
+  // A pair's cost takes a walk through two lists of tenants, and is needed for many triples.
+  const size_t count = candidates.size();
+  std::vector<std::optional<unsigned>> pair_costs(count * count);
+  const auto of_pair = [&](size_t one, size_t other) {
+    std::optional<unsigned>& cached = pair_costs[one * count + other];
+    if (!cached) cached = cost.of_pair(candidates[one].place, candidates[other].place);
+    return *cached;
+  };
+  for (size_t first = 0; first < count && kSeats * candidates[first].cost < least; ++first) {
+    std::vector<std::pair<size_t, unsigned>> rest;  // With what each would add to the first.
+    for (size_t other = first + 1; other < count; ++other) {
+      if (are_compatible(fleet, candidates[first].place, candidates[other].place, spread))
+        rest.emplace_back(other, candidates[other].cost + of_pair(first, other));
     }
     for (auto second = rest.begin(); second != rest.end(); ++second) {
+      if (candidates[first].cost + second->second >= least) continue;
       for (auto third = second + 1; third != rest.end(); ++third) {
-        unsigned sum = first->cost + second->cost + third->cost;
+        unsigned sum = candidates[first].cost + second->second + third->second;
         if (sum >= least) continue;
-        sum += cost.of_pair(second->place, third->place);
-        const Triple triple{first->place, second->place, third->place};
-        if (sum >= least || !are_compatible(fleet, second->place, third->place, spread) ||
+        sum += of_pair(second->first, third->first);
+        const Triple triple{candidates[first].place, candidates[second->first].place,
+                            candidates[third->first].place};
+        if (sum >= least || !are_compatible(fleet, triple[1], triple[2], spread) ||
             !has_spread(fleet, triple, spread)) {
           continue;
         }

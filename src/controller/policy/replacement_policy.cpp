@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/placement/spare_room.h"
 #include "controller/policy/host_ranking.h"
 #include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
@@ -133,6 +134,28 @@ bool has_vacated_a_host_that_is_back(const Observation& seen, const Guest& guest
   });
 }
 
+// `best`, unless it would leave another guest with no host, and some sound host would not.
+AddLearner leave_room_for_others(const Observation& seen, const Guest& guest,
+                                 const AddLearner& best) {
+  const SeatNeed& wanted = best.serves;
+  const placement::Replacement keeping_seat = seen.replacing(guest, wanted.seat);
+  if (wanted.need != Need::kDown || !keeping_seat.leaving) return best;
+  const auto strands = [&](placement::Place to) {
+    return would_strand_others(seen.fleet, guest.id(), *keeping_seat.leaving, to);
+  };
+  if (!strands(*seen.fleet.find(best.host))) return best;
+  const placement::Replacement replacement = may_be_the_last_copy(seen, guest, wanted.seat)
+                                                 ? keeping_seat
+                                                 : last_resort(seen, guest, wanted);
+  const auto other = choose_best_learner(seen.fleet, replacement, [&](placement::Place place) {
+    const placement::Penalty penalty = rank_host(seen, guest, replacement, true, place);
+    return penalty && *penalty < placement::kGravePenalty && !strands(place) ? penalty
+                                                                             : std::nullopt;
+  });
+  if (!other) return best;
+  return {seen.fleet.host(*other).id, wanted, !can_be_learner(seen.fleet, keeping_seat, *other)};
+}
+
 std::optional<AddLearner> place_learner(const Observation& seen, const Guest& guest,
                                         const SeatNeed& wanted) {
   const auto will_do = [&](placement::Place place) {
@@ -146,7 +169,7 @@ std::optional<AddLearner> place_learner(const Observation& seen, const Guest& gu
       !place && wanted.need == Need::kDown && !may_be_the_last_copy(seen, guest, wanted.seat);
   if (vacates) place = find_host(seen, guest, last_resort(seen, guest, wanted), true);
   if (!place || !will_do(*place)) return std::nullopt;
-  return AddLearner{seen.fleet.host(*place).id, wanted, vacates};
+  return leave_room_for_others(seen, guest, {seen.fleet.host(*place).id, wanted, vacates});
 }
 
 std::optional<ReplacementBudget::Account> account_for(const Observation& seen, const Guest& guest,

@@ -12,8 +12,6 @@
 #include <cstring>
 #include <optional>
 
-#include <sys/ioctl.h>
-#include "common/runtime/lifetime.h"
 #include "platform/loop/poller.h"
 #include "platform/loop/resolver.h"
 #include "platform/streams/address_race.h"
@@ -119,10 +117,12 @@ class TcpStream final : public Stream, private Poller::Watcher {
 
   bool is_connecting() const override { return !connected_; }
 
+  // Bytes that were only just sent say nothing, so it goes by whether any had to be sent again.
   bool is_acknowledged() const override {
-    int unacknowledged = 0;
-    return connected_ && backlog() == 0 && ::ioctl(socket_.get(), TIOCOUTQ, &unacknowledged) == 0 &&
-           unacknowledged == 0;
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    return connected_ && ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+           info.tcpi_retransmits == 0;
   }
 
   void prefetch_for_writing() const override { prefetch_object(*this); }

@@ -57,6 +57,8 @@ TEST_P(EitherLinkTest, ALinkIsAcknowledgedOnceThePeersKernelHasAllThatWasSent) {
   dialler.link->send("unanswered");
   EXPECT_FALSE(dialler.link->is_acknowledged());
   EXPECT_TRUE(eventually([&] { return dialler.link->is_acknowledged(); }));
+  dialler.link->send(Bytes(8 << 20, 'x'));
+  EXPECT_TRUE(dialler.link->is_acknowledged()) << "What was only just sent is not overdue.";
 }
 
 TEST_P(EitherLinkTest, AMessageThatIsTooLongCostsItsLinkAndNoMore) {
