@@ -189,8 +189,8 @@ class AnothersGuest(Intrusion):
 
     def claim_a_later_replica(self, seal_key):
         """As after a restore of etcd, when that suspends the guest."""
-        lineage = self.victim["lineage"] | {"swaps": 1}
-        sealed = links.encode("h1", self.id, 1, 1, 0, 3, *lineage["first_seats"], 1)
+        lineage = self.victim["lineage"] | {"swaps": 9}  # A false gateway may cost it a real swap.
+        sealed = links.encode("h1", self.id, 1, 1, 0, 3, *lineage["first_seats"], 9)
         replica = {"guest": self.id, "name": "victim", "epoch": 1, "version": 1, "lineage": lineage,
                    "seal": hmac.new(seal_key, sealed, "sha256").hexdigest()[:32]}
         self.assertTrue(self.proxies(self.stolen, "h1")[0].write(
