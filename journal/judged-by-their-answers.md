@@ -28,4 +28,4 @@ What mended it: a host that wakes reports one long round trip, so the count now 
 
 A gateway with no guests has no links, so it is not known to be cut off until it is given one. Each such gateway costs about a second more.
 
-`leader-out-of-reach` still misses its 2 s in 6 seeds of 800, such as 231, 622 and 661. In those three the new leader had replaced the seat within 1.1 s, and the guest's slip had ended. We take the rest for its rung, and have not traced it.
+`leader-out-of-reach` seemed to miss its 2 s in 6 seeds of 800, and we blamed the guest's rung. That was wrong. In the trace of seed 661 the reply was released after 1.04 s. But three seeds in ten draw a gateway that gives up a request after 1 s, and the story's one request is not repeated. The story now sets 10 s there, and keeps its own 2 s. All 800 seeds pass.

@@ -33,3 +33,9 @@ The count keeps an eighth more than the lost replicas, up to 16 slots, since the
 | Tenants start 111 guests on ten machines, and one is lost | 9 paused | 5 starts refused, none paused |
 
 `tercet plan --hosts 6000 --machines 1000 --zones 3 --slots 16 --guests 20000 --churn 2000 --tenants 1000 --duration 2m --lose-zones 1` replaced 20,000 seats in one wave, and the rule held after each of 64,031 steps. A decision took 0.4 ms at the median, and 2.5 ms at p99.
+
+## Room on paper was not room in fact
+
+Admission tries a small fleet's losses on paper, with one greedy order. Real repairs come in another order, and rank hosts by more. When an unrelated change shifted the random draws, `AFleetThatTenantsFilled` lost a zone of 18 hosts, and one guest of 16 stayed paused although the status had counted a spare zone. No search for room mended it within 20 s.
+
+To admit fewer would only have made that rarer. Now a repair in such a fleet first checks that the other lost seats can still be placed, by a bounded search that backtracks, and takes another sound host if not. So a solution that exists at the loss is kept at each step, as far as that search finds it.

@@ -192,7 +192,7 @@ class AnothersGuest(Intrusion):
         lineage = self.victim["lineage"] | {"swaps": 9}  # A false gateway may cost it a real swap.
         sealed = links.encode("h1", self.id, 1, 1, 0, 3, *lineage["first_seats"], 9)
         replica = {"guest": self.id, "name": "victim", "epoch": 1, "version": 1, "lineage": lineage,
-                   "seal": hmac.new(seal_key, sealed, "sha256").hexdigest()[:32]}
+                   "seal": hmac.new(hmac.digest(seal_key, b"place", "sha256"), sealed, "sha256").hexdigest()[:32]}
         self.assertTrue(self.proxies(self.stolen, "h1")[0].write(
             "/tercet/state/kept/h1", {"format": self.victim["format"], "replicas": [replica]}))
 

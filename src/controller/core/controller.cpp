@@ -104,9 +104,16 @@ void Controller::follow_format(const Store::Item& item) {
   is_fit_ = context_.check_format(format);
 }
 
+// A timer that is always due leaves the loop almost no time for its sockets. So however long a tick
+// takes, twice as long is left for heartbeats, reports and etcd's answers.
 void Controller::tick() {
-  const RealTime now = context_.loop.now();
-  timer_->set(now + timings::kTick);
+  const RealTime began = context_.loop.now();
+  run_periodic_work(began);
+  const Duration took = context_.loop.now() - began;
+  timer_->set(began + std::max(timings::kTick, took + std::min(2 * took, timings::kLongestRest)));
+}
+
+void Controller::run_periodic_work(RealTime now) {
   if (!is_fit_) return;
   detector_.tick();
   memory_.tick();

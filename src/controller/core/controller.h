@@ -11,8 +11,8 @@
 
 #include "cluster/membership/mirror.h"
 #include "cluster/membership/uplink.h"
-#include "controller/commands/status_snapshot.h"
 #include "controller/commands/hold_change.h"
+#include "controller/commands/status_snapshot.h"
 #include "controller/core/election.h"
 #include "controller/state/failure_detector.h"
 #include "controller/state/lineage_memory.h"
@@ -115,6 +115,7 @@ class Controller {
   void note_tokens(const std::string& tenant, const cluster::TenantRecord& tokens);
   void follow_format(const Store::Item& item);
   void tick();
+  void run_periodic_work(RealTime now);
   Election::Incumbent judge_incumbent() const;
   void step_down();
   bool is_replaced() const;

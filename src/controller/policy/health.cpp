@@ -265,6 +265,11 @@ void Health::find_starved(const Gateways& gateways, RealTime now) {
     return now - entry.second.found_at > timings::kMoveRest ||
            status_of(entry.first).incarnation != entry.second.incarnation;
   });
+  // Once most of the others miss ticks too, they need its help.
+  const size_t as_bad = std::ranges::count_if(gateways, [&](const auto& each) {
+    return !is_starved(each.first) && status_of(each.first).load.misses >= kStarved;
+  });
+  if (2 * as_bad + starved_.size() > gateways.size()) starved_.clear();
   if (!is_calm()) return;
   for (const auto& [id, record] : gateways) {
     if (starved_.size() > (gateways.size() - 1) / 4) return;

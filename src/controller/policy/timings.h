@@ -11,6 +11,8 @@ namespace tercet::controller::timings {
 
 // Reports are acted on as they come, so only noticing silence and waiting hang on this.
 constexpr Duration kTick = 25ms;
+// After a tick that took long.
+constexpr Duration kLongestRest = 100ms;
 // A longer gap between two ticks means that this process was paused, and so could hear nobody.
 constexpr Duration kOwnPause = 250ms;
 // A message that a live node has sent has arrived by then.

@@ -137,8 +137,11 @@ void FailureDetector::judge(const Name& name, Member& member, bool changed) {
   if (now - ticked_at_ > timings::kOwnPause) wake();
   if (member.connection) member.heard_at = member.connection->heard_at;
   const bool heard = member.connection && now - member.heard_at < silence_limit(name.first);
+  const bool may_lie_unread =
+      member.connection && now - member.heard_at < silence_limit(name.first) + reading_lag();
   const bool excused = member.liveness != Liveness::kDown &&
-                       now < std::max(member.excused_until, woke_at_ + silence_limit(name.first));
+                       (may_lie_unread ||
+                        now < std::max(member.excused_until, woke_at_ + silence_limit(name.first)));
 
   Liveness liveness = Liveness::kDown;
   if (heard && !member.lost_track) {
@@ -167,7 +170,16 @@ FailureDetector::Member* FailureDetector::member_on(const Connection& connection
   return same ? &found->second : nullptr;
 }
 
+Duration FailureDetector::reading_lag() const {
+  return ticked_at_ - lagged_at_ < silence_limit(Role::kGateway) ? longest_lag_ : 0ns;
+}
+
 void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
+  if (const Duration lag = context_.loop.now() - context_.loop.received_at();
+      lag >= reading_lag()) {
+    longest_lag_ = lag;
+    lagged_at_ = context_.loop.now();
+  }
   Connection& connection = connections_.at(number);
   const auto decoded = decode<ToController>(message);
   if (decoded && !connection.hello && std::holds_alternative<ProxyHello>(*decoded)) {
@@ -355,8 +367,8 @@ NodeStatus FailureDetector::status_of(Role role, const std::string& id) const {
 }
 
 bool FailureDetector::is_overdue(Role role, const Member& member) const {
-  return member.heard_at != RealTime() &&
-         ticked_at_ - std::max(member.heard_at, woke_at_) > heartbeat_period(role) * 3 / 2;
+  return member.heard_at != RealTime() && ticked_at_ - std::max(member.heard_at, woke_at_) >
+                                              heartbeat_period(role) * 3 / 2 + reading_lag();
 }
 
 bool FailureDetector::awaits(Role role) const {

@@ -123,6 +123,8 @@ class FailureDetector {
   void echo(Connection& connection);
   void close(uint64_t number);
   void wake();
+  // The longest that a message has lately waited on this machine. That is nobody else's silence.
+  Duration reading_lag() const;
   void excuse_the_unheard();
   void excuse_common_silence();
   void excuse_common_lag();
@@ -142,6 +144,8 @@ class FailureDetector {
   Handler handler_;
   RealTime ticked_at_;
   RealTime woke_at_;
+  Duration longest_lag_{};
+  RealTime lagged_at_;
   std::deque<RealTime> losses_;  // The last few.
   RealTime mass_repair_until_;
   RealTime many_were_stuck_at_;

@@ -60,7 +60,10 @@ class EtcdStore final : public Store {
   // because of the handshakes, and copies would only add to them.
   void call(ByteView path, Bytes body, size_t max_copies, HedgedCall::Done done) {
     if (members_.count() == 1 || !members_.has_succeeded()) max_copies = 1;
-    const Duration spacing = options_.hedge_after * (1 + body.size() / kQuickRequest);
+    // Copies would only feed an etcd that is slow for all of them.
+    const Duration spacing =
+        std::max<Duration>(options_.hedge_after * (1 + body.size() / kQuickRequest),
+                           std::min(2 * members_.usual_round_trip(), options_.timeout / 2));
     HedgedCall::start(loop_, members_,
                       {path, std::move(body), max_copies, spacing, options_.timeout},
                       std::move(done));

@@ -31,7 +31,7 @@ void HedgedCall::send_copy() {
   ++sent_;
   ++unanswered_[member];
   members_.post(member, plan_.path, plan_.body, deadline_ - now,
-                std::bind_front(&HedgedCall::take_answer, shared_from_this(), member));
+                std::bind_front(&HedgedCall::take_answer, shared_from_this(), member, now));
   if (unanswered() < plan_.max_copies) timer_->set(now + plan_.spacing);
 }
 
@@ -39,7 +39,7 @@ size_t HedgedCall::unanswered() const {
   return std::reduce(unanswered_.begin(), unanswered_.end());
 }
 
-void HedgedCall::take_answer(Members::Member from, const Result<ByteView>& body) {
+void HedgedCall::take_answer(Members::Member from, RealTime sent_at, const Result<ByteView>& body) {
   if (!done_) return;
   const bool was_full = unanswered() == plan_.max_copies;
   --unanswered_[from];
@@ -48,7 +48,10 @@ void HedgedCall::take_answer(Members::Member from, const Result<ByteView>& body)
     return;
   }
   timer_->cancel();
-  if (body) members_.note_success(from);
+  if (body) {
+    members_.note_success(from);
+    members_.note_round_trip(loop_.now() - sent_at);
+  }
   std::exchange(done_, {})(body, sent_ > 1);
 }
 

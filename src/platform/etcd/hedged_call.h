@@ -32,7 +32,7 @@ class HedgedCall : public std::enable_shared_from_this<HedgedCall> {
 
   void send_copy();
   size_t unanswered() const;
-  void take_answer(Members::Member from, const Result<ByteView>& body);
+  void take_answer(Members::Member from, RealTime sent_at, const Result<ByteView>& body);
 
   Loop& loop_;
   Members& members_;

@@ -29,12 +29,16 @@ class Members {
   void post(Member member, ByteView path, ByteView body, Duration timeout, Done done);
   std::unique_ptr<http::Client::Download> stream(Member member, ByteView path, ByteView body,
                                                  http::Client::DownloadHandler handler);
+  // Of the copies that were answered first, so a member that is away adds nothing.
+  void note_round_trip(Duration took) { usual_round_trip_ += (took - usual_round_trip_) / 8; }
+  Duration usual_round_trip() const { return usual_round_trip_; }
 
  private:
   std::vector<std::string> endpoints_;
   Member current_;
   bool has_succeeded_ = false;
   http::Client client_;
+  Duration usual_round_trip_{};
 };
 
 }  // namespace tercet::etcd

@@ -161,6 +161,13 @@ TEST_F(AGateway, ThatKeepsMissingTicksLosesAGuestASecondAndGetsNoNewOnes) {
   EXPECT_EQ(handovers(), count);
 }
 
+TEST_F(AGateway, ThatWasEmptiedIsFilledAgainOnceTheOthersMissTicksToo) {
+  gateways.at("g1").waiting = 0.05;
+  ASSERT_TRUE(eventually([&] { return guests_on("g1") == 0; }, 30s));
+  for (auto& [id, gateway] : gateways) gateway.waiting = 0.05;
+  EXPECT_TRUE(eventually([&] { return guests_on("g1") > 0; }, 30s));
+}
+
 TEST_F(AGateway, KeepsItsGuestsIfMostOthersMissTicksToo) {
   for (const char* id : {"g1", "g2", "g3"}) gateways.at(id).waiting = 0.05;
   wait(1min);
