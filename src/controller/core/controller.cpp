@@ -104,9 +104,16 @@ void Controller::follow_format(const Store::Item& item) {
   is_fit_ = context_.check_format(format);
 }
 
+// A timer that is always due leaves the loop almost no time for its sockets. So however long a tick
+// takes, twice as long is left for heartbeats, reports and etcd's answers.
 void Controller::tick() {
-  const RealTime now = context_.loop.now();
-  timer_->set(now + timings::kTick);
+  const RealTime began = context_.loop.now();
+  run_periodic_work(began);
+  const Duration took = context_.loop.now() - began;
+  timer_->set(began + std::max(timings::kTick, took + std::min(2 * took, timings::kLongestRest)));
+}
+
+void Controller::run_periodic_work(RealTime now) {
   if (!is_fit_) return;
   detector_.tick();
   memory_.tick();
@@ -184,9 +191,19 @@ bool Controller::takes_command(const Done<T>& done) const {
   return able.has_value();
 }
 
-Outcome<Status> Controller::status() const {
+Outcome<StatusSnapshot> Controller::snapshot() const {
   return check_leads().map([this] {
-    Status status = leader_->reporter().status(self_);
+    StatusSnapshot snapshot = leader_->reporter().snapshot(self_);
+    snapshot.unfinished.archivers = leader_->archivers().status();
+    return snapshot;
+  });
+}
+
+Outcome<Status> Controller::status() const { return snapshot().map(&StatusSnapshot::finish); }
+
+Outcome<Status> Controller::status_of_nodes() const {
+  return check_leads().map([this] {
+    Status status = leader_->reporter().status_of_nodes(self_);
     status.archivers = leader_->archivers().status();
     return status;
   });

@@ -1,6 +1,7 @@
 #include "controller/main/query_verbs.h"
 
 #include "controller/main/page.h"
+#include "platform/http/headers.h"
 
 namespace tercet::controller {
 namespace {
@@ -14,7 +15,7 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
   api.serve(verbs::kLeader, [](auto& call) { call.reply_done(); });
   api.serve(verbs::kStatus, [this](auto& call) { status(call); });
   api.serve(verbs::kTargets, [this](auto& call) {
-    call.done(controller_.status().map([this](const Status& status) {
+    call.done(controller_.status_of_nodes().map([this](const Status& status) {
       return scrape_targets(status, std::bind_front(&node::Node::token_for, &node_));
     }));
   });
@@ -28,6 +29,14 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
   api.serve(verbs::kGuest, [this](auto& call) { call.done(api_.find_guest(call)); });
   api.serve(verbs::kLogs, [this](auto& call) { relay(call, "logs"); });
   api.serve(verbs::kUsage, [this](auto& call) { relay(call, "usage"); });
+  api.serve(verbs::kGuestMetrics, [this](auto& call) { relay(call, "metrics"); });
+  api.serve(verbs::kGuestTargets, [this](auto& call) {
+    if (!call.tenant) return call.refuse(400, "this is for tenants: the operator has /v1/targets");
+    call.done(controller_.status_of(*call.tenant).map([&](const Status& own) {
+      return scrape_targets(tenant_view(own, *call.tenant, api_.pacer().unanswered()),
+                            controller_.leader()->admin);
+    }));
+  });
   api.serve(verbs::kHeldCalls, [this](auto& call) { relay(call, "calls"); });
   api.serve(verbs::kDecideCall, [this](auto& call) { decide_call(call, call.request); });
   api.serve(verbs::kDecisions, [this](auto& call) { relay(call, "decisions"); });
@@ -59,7 +68,7 @@ void QueryVerbs::status(const node::Exchange& exchange) {
 // done off the loop, once for all who have asked meanwhile.
 void QueryVerbs::print_status() {
   const std::vector<node::Exchange> callers = std::exchange(status_callers_, {});
-  Outcome<Status> status = controller_.status();
+  Outcome<StatusSnapshot> status = controller_.snapshot();
   if (!status) {
     for (const node::Exchange& caller : callers) api_.refuse(caller, status.error());
     return;
@@ -69,7 +78,7 @@ void QueryVerbs::print_status() {
   node_.loop().offload(
       Lane::kBulk,
       [text, status = std::move(*status), usual = usual_]() mutable {
-        *text = json::print(view(std::exchange(status, {}), usual));
+        *text = json::print(view(std::move(status).finish(), usual));
       },
       [this, text, callers] {
         printing_status_ = false;
@@ -107,12 +116,14 @@ void QueryVerbs::relay(const node::Exchange& exchange, const char* topic, ByteVi
 
   const AdminPort& gateway = guest->gateway_admin;
   const Bytes headers = node_.headers_for(gateway.node);
-  const std::string url = fmt::format("{}/v1/hosted/{}/{}", gateway.url, guest->spec.id, topic);
+  const std::string url =
+      fmt::format("{}/v1/hosted/{}/{}{}", gateway.url, guest->spec.id, topic, exchange.query);
   gateways_.send({posted.empty() ? "GET" : "POST", url, headers, posted}, kGatewayTimeout,
                  [exchange, instead](const Result<Response>& got) {
                    if (got && got->status == 200 && instead) return instead();
                    if (got && got->status == 200)
-                     return exchange.reply_bytes("application/json", got->body);
+                     return exchange.reply_bytes(
+                         http::find_header(got->headers, "Content-Type").value_or(""), got->body);
                    if (got && (got->status == 400 || got->status == 409))
                      return exchange.responder.send(
                          {got->status, "Content-Type: application/problem+json\r\n", got->body});

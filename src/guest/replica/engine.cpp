@@ -64,7 +64,7 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       requests_(core.requests),
       keys_(supervisor_.spec(), format_, memories, std::move(core.keys),
             std::move(core.checked_tokens)),
-      key_fill_(std::move(core.key_fill.value)),
+      fill_(std::move(core.fill.value)),
       random_(spec.seed, core.draws.value.value_or(0)),
       plain_(std::move(core.plain)),
       withheld_(std::move(core.withheld)),
@@ -86,7 +86,7 @@ Bytes Engine::save(bool with_kept_requests) const {
                             format3_ ? format3_->state() : Format3Streams::State{},
                             {format3_ ? std::nullopt : std::optional(random_.draws())},
                             plain_,
-                            {key_fill_},
+                            {fill_},
                             keys_.format3().tokens(),
                             withheld_,
                             with_kept_requests ? kept_.state() : kept_.state_without_requests(),
@@ -195,7 +195,7 @@ std::vector<Output> Engine::open_outputs() const {
   // It says which calls are allowed.
   if (plain_.upgrade_ended) outputs.insert(outputs.begin(), *plain_.upgrade_ended);
   outputs.insert(outputs.end(), plain_.log.lines().begin(), plain_.log.lines().end());
-  if (key_fill_) outputs.push_back(*key_fill_);
+  if (fill_) outputs.push_back(*fill_);
   if (plain_.halt) outputs.push_back(*plain_.halt);
   return outputs;
 }
@@ -264,18 +264,10 @@ VirtualTime Engine::braked_until() const {
                                    oldest, plain_.held_clock.value.held_until()});
 }
 
-std::optional<DataFill> Engine::data_fill() const {
-  return supervisor_.is_busy() ? std::nullopt : std::optional(process().data_fill());
-}
-
 // See guest/files/store_reserve.h.
 bool Engine::keeps_reserve_for_open_calls() const {
-  const std::vector<Output>& calls = plain_.calls.outputs();
-  return !calls.empty() && !supervisor_.is_busy() && !is_halted() && process().is_store_full() &&
-         std::ranges::any_of(calls, [](const Output& open) {
-           const auto call = decode<Call>(open.payload.view());
-           return !call || files::needs_reserve(call->request.method);
-         });
+  return !plain_.calls.outputs().empty() && !supervisor_.is_busy() && !is_halted() &&
+         process().holds_requests_for_bookings();
 }
 
 bool Engine::takes_requests() const {
@@ -350,6 +342,7 @@ void Engine::wake(VirtualTime time) {
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
   if (time < process().deadline()) return;  // The brake has let go.
   if (finishes_as_format3()) return supervisor_.time_out();
+  report_fill(time);  // For a guest that works only on timers.
   if (format3_) format3_->on_timeout(time, has_waited, requests_.size() > 0);
   if (process().request_about_to_be_read()) withheld_.begin_turn();
   supervisor_.time_out();
@@ -503,7 +496,7 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
   const GuestSpec& spec = supervisor_.spec();
   TERCET_CHECK(memories_.make_room_for_keys(spec).has_value());
   keys_.table().set_limits(spec, at);
-  report_key_fill(at);
+  report_fill(at);
 
   bandwidth_mib_ = spec.bandwidth_mib;
   plain_.halt.reset();
@@ -717,25 +710,32 @@ bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is
       break;
     case KeyJudge::Action::kRefuse:
       send(id, decode<Response>(verdict.response).value(), now);
-      report_key_fill(now);
+      report_fill(now);
       break;
   }
   return true;
 }
 
-void Engine::report_key_fill(VirtualTime at) {
-  const uint8_t percent = keys_.table().fill_percent();
-  const uint8_t reported = key_fill_ ? key_fill_->payload.view().front() : 0;
-  if (percent == reported || !format_rules::keeps_keys_for_their_lifetime(format_)) return;
-  key_fill_ = {OutputKind::kKeyFill, key_fill_ ? key_fill_->id + 1 : 1, at,
-               SharedBytes(encode(percent))};
-  emit(*key_fill_);
+void Engine::report_fill(VirtualTime at) {
+  if (!format_rules::keeps_keys_for_their_lifetime(format_)) return;
+  const GuestFill last =
+      fill_ ? decode<GuestFill>(fill_->payload).value_or(GuestFill{}) : GuestFill{};
+  GuestFill fill = last;
+  fill.keys_percent = keys_.table().fill_percent();
+  if (!supervisor_.is_busy()) {  // Otherwise its memory and files may yet be taken back.
+    const uint64_t limit = uint64_t{supervisor_.spec().memory_mib} << 20;
+    fill.memory_percent = 100 * memories_.guest->size() / std::max<uint64_t>(limit, 1);
+    fill.data = process().data_fill();
+  }
+  if (fill == last) return;
+  fill_ = {OutputKind::kFill, fill_ ? fill_->id + 1 : 1, at, SharedBytes(encode(fill))};
+  emit(*fill_);
   constexpr uint8_t kWorthAWarning = 80;
-  if (reported >= kWorthAWarning || percent < kWorthAWarning) return;
+  if (last.keys_percent >= kWorthAWarning || fill.keys_percent < kWorthAWarning) return;
   tell_tenant(
       fmt::format("[tercet: the room for idempotency keys is {}% full. At 100%, new keys get 503 "
                   "unless they are UUIDv7s. Send those, or shorten --key-lifetime.]\n",
-                  percent),
+                  fill.keys_percent),
       at);
 }
 
@@ -807,7 +807,7 @@ bool Engine::answer(uint64_t request, const Response& response, VirtualTime at) 
   send(closed->input, response, at);
   const ByteView encoded = ByteView(payload_).substr(kFlagSize);
   if (closed->key) keys_.remember(*closed->key, response, encoded, at);
-  report_key_fill(at);
+  report_fill(at);
   if (!closed->repeats.empty()) {
     plain_.owed = {{closed->repeats.rbegin(), closed->repeats.rend()}, Bytes(encoded)};
   }

@@ -48,7 +48,6 @@ class Engine final : private Supervisor::Effects {
   Lifecycle lifecycle() const;
   Format format() const override { return format_; }
   uint64_t crashes() const { return plain_.crashes; }
-  std::optional<DataFill> data_fill() const;
   const Supervisor& supervisor() const { return supervisor_; }
 
   uint64_t instructions() const { return process().instructions(); }
@@ -150,7 +149,7 @@ class Engine final : private Supervisor::Effects {
   bool repeats_an_untried(const Key& key, ByteView encoded) const;
   void dismiss(InputId first, InputId last, VirtualTime now);
   void take_result(const CallResult& result, InputId id, SharedBytes encoded, VirtualTime now);
-  void report_key_fill(VirtualTime at);
+  void report_fill(VirtualTime at);
   bool settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged, VirtualTime now);
 
   bool answer(uint64_t request, const Response& response, VirtualTime at);
@@ -171,7 +170,7 @@ class Engine final : private Supervisor::Effects {
   KeptRequests kept_;
   OpenRequests requests_;
   KeyJudge keys_;
-  std::optional<Output> key_fill_;
+  std::optional<Output> fill_;
   RandomStream random_;
   // Null in format 4, once any work that was restored in format 3 has been done under its seeds.
   std::unique_ptr<Format3Draws> format3_;

@@ -64,13 +64,13 @@ struct EngineState {
   Format3Streams::State streams;
   Since<Format::kFourth, std::optional<uint64_t>> draws;  // Empty while `streams` are in use.
   Plain plain;
-  Since<Format::kFourth, std::optional<Output>> key_fill;  // The last such output.
-  std::vector<Bytes> checked_tokens;                       // See Format3Callers.
+  Since<Format::kFourth, std::optional<Output>> fill;  // The last such output.
+  std::vector<Bytes> checked_tokens;                   // See Format3Callers.
   WithheldReplies withheld;
   KeptRequests::State kept;
   std::vector<Inbox::Batch> parked;
 
-  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, draws, plain, key_fill,
+  TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, draws, plain, fill,
                 checked_tokens, withheld, kept, parked)
 };
 

@@ -266,8 +266,6 @@ Lifecycle Replica::lifecycle() const { return parts_->engine->lifecycle(); }
 
 uint64_t Replica::crashes() const { return parts_->engine->crashes(); }
 
-std::optional<DataFill> Replica::data_fill() const { return parts_->engine->data_fill(); }
-
 void Replica::raise_format(Format format) {
   change_idly([&] { parts_->engine->raise_format(format); });
 }

@@ -56,7 +56,6 @@ class GuestReporter {
   const ProgressTracker& tracker_;
   const Parts parts_;
   Lifecycle lifecycle_ = Lifecycle::kStartingUp;
-  DataFill data_fill_;
   uint64_t crashes_ = 0;
   std::optional<RealTime> slow_to_repeat_until_;
   std::optional<RealTime> paused_since_;
