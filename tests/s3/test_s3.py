@@ -27,8 +27,9 @@ class Store:
                  for server in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")}
         self.bucket = f"http://127.0.0.1:{ports['s3.port']}/archive"
         self.process = subprocess.Popen(
-            [BUILD / "seaweedfs/bin/weed", "server", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
-             f"-dir={folder}", "-s3", f"-s3.config={folder}/s3.json", "-s3.port.iceberg=0", "-volume.max=100",
+            [BUILD / "seaweedfs/bin/weed", f"-logdir={folder}", "server", "-ip=127.0.0.1", "-ip.bind=127.0.0.1",
+             "-master.telemetry=false", f"-dir={folder}",
+             "-s3", f"-s3.config={folder}/s3.json", "-s3.port.iceberg=0", "-volume.max=100",
              "-master.volumeSizeLimitMB=64", "-volume.minFreeSpace=0",
              *(f"-{name}={port}" for name, port in ports.items())],
             stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, cwd=folder)

@@ -266,11 +266,11 @@ void ModuleCourier::on_wanted(const HostId& from, const std::string& hash) {
     if (upload.size() <= ModuleOrder::Take::kMaxSize)
       return send(from, hash, ModuleOrder::Take{Bytes(upload)});
     answer.sources.push_back({Role::kController});
-    for (const Guest* guest : users_on(from, hash)) {
-      const auto& archiver = guest->record.spec.archive.value.origin_source;
-      if (archiver && guest->needs_origin())
-        answer.sources.push_back({Role::kArchiver, archiver->id, archiver->address});
-    }
+  }
+  for (const Guest* guest : users_on(from, hash)) {
+    const auto& archiver = guest->record.spec.archive.value.origin_source;
+    if (archiver && guest->needs_origin())
+      answer.sources.push_back({Role::kArchiver, archiver->id, archiver->address});
   }
   for (const HostId& holder : find_holders(hash, from)) {
     send(holder, hash, ModuleOrder::GiveTo{from});
