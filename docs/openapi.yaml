@@ -174,7 +174,7 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/uploads/{piece}:
-    parameters: [{name: piece, in: path, required: true, description: "ID.OFFSET", schema: {type: string}}]
+    parameters: [{name: piece, in: path, required: true, description: "ID.OFFSET, or ID.OFFSET.SIZE for over 700 MiB", schema: {type: string}}]
     put:
       summary: The next 2 MiB or less of a backup's state, under an id of the caller's choice.
       operationId: upload

@@ -31,7 +31,7 @@ class Backups(LimitTest):
             copies = 2 if node.startswith("h") else 1
             self.assertLess(peak, copies * MAX_STATE // MIB + SLACK_MIB, node)
 
-    def test_the_largest_state_and_module_are_restored_and_no_neighbour_loses_a_seat(self):
+    def test_a_state_of_700_mib_and_the_largest_module_are_restored_and_no_neighbour_loses_a_seat(self):
         self.start(hosts=9)
         self.cluster.run("deploy", "shop", self.write_module(64 * MIB), "--on=h1,h2,h3",
                          "--memory-mib=512", "--data-mib=192")
@@ -42,10 +42,6 @@ class Backups(LimitTest):
         self.assertAlmostEqual(path.stat().st_size, MAX_STATE + 64 * MIB, delta=2 * MIB)
         self.check_neighbours()
         self.check_memory()
-
-        self.cluster.run("upgrade", "shop", "--data-mib=1024", "--force")
-        self.hoard("shop", "data")
-        self.assertRefused(self.cluster.run("backup", "shop", path, check=False), "700 MiB")
 
         self.start_afresh(hosts=9)
         self.start_neighbours()
@@ -63,6 +59,17 @@ class Backups(LimitTest):
         self.cluster.run("restore", "shop", path, "--on=h1,h2,h3")
         check("shop")
         self.check_neighbours()
+
+    def test_a_tenant_backs_up_and_restores_a_gibibyte_of_files_that_do_not_compress(self):
+        file = self.start(hosts=4).folder / "ann.json"
+        self.cluster.run("token", "ann", "--out", file, "--max-guest-data-mib=1024")
+        tercet("deploy", "shop", wasm("hoarder"), "--data-mib=1024", "--cluster", file)
+        self.assertEqual(self.hoard("shop", "data"), 1024)
+        before, path = self.ask("shop", "/sum"), self.cluster.folder / "shop.backup"
+        tercet("stop", "shop", "--yes", "--backup", path, "--cluster", file)
+        self.assertGreater(path.stat().st_size, 1024 * MIB)
+        tercet("restore", "shop", path, "--cluster", file)
+        self.assertEqual(self.ask("shop", "/sum"), before)
 
     def test_a_tenant_backs_up_and_restores_a_guest_that_has_filled_the_default_limits(self):
         def as_tenant(*arguments):

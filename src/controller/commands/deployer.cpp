@@ -198,7 +198,6 @@ void Deployer::start(Deployment deployment, Done<GuestId> done) {
   pending.lot = checksum(context_.loop.random_bytes(8));
 
   if (pending.deployment.spec.archive.value.origin_source) {
-    pending.delivery = Pending::Delivery::kDone;  // Its hosts fetch the module from that archiver.
     pending.deadline = context_.loop.now() + timings::kRoomLimit;
     return place(name);
   }
@@ -231,8 +230,12 @@ void Deployer::deliver(Pending& pending, std::vector<HostId> seats) {
   const cluster::PackedModule key = cluster::hash_module(SharedBytes(pending.env_key));
   if (const Outcome<> held = modules_.courier().hold(spec.tenant, key, pending.lifetime); !held)
     return finish(std::string(spec.name), tl::unexpected(held.error()));
-  std::vector<std::string> modules{key.hash, spec.module};
-  if (!spec.origin.empty() && !spec.archive.value.origin_source) modules.push_back(spec.origin);
+  std::vector<std::string> modules{key.hash};
+// Otherwise the seats fetch these from that archiver.
+if (!spec.archive.value.origin_source) {
+modules.push_back(spec.module);
+if (!spec.origin.empty()) modules.push_back(spec.origin);
+}
   const size_t quorum = std::min(seats.size(), kQuorum);
   pending.delivery = Pending::Delivery::kUnderWay;
   modules_.courier().deliver({std::move(modules), std::move(seats), quorum}, pending.lifetime,
