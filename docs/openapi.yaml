@@ -1450,6 +1450,7 @@ components:
         role: {enum: [controller, gateway, host, archiver]}
         node: {type: string}
         machine: {type: string}
+        zone: {type: string}
 
     Counters:
       type: object

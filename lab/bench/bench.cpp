@@ -4,6 +4,7 @@
 
 #include "lab/bench/bench_session.h"
 #include "lab/bench/etcd_stream.h"
+#include "lab/bench/padded_module.h"
 #include "lab/load/side_by_side.h"
 #include "lab/load/waiting.h"
 #include "platform/os/process_limits.h"
@@ -141,7 +142,8 @@ class GuestPool {
 
   Result<> deploy(size_t place) {
     TERCET_TRY(load::wait_until(real_now()));
-    const auto guest = cluster_.deploy(next_deployment(place), plan_.wasm);
+    const auto guest =
+        cluster_.deploy(next_deployment(place), padded_module(plan_.wasm, plan_.padding_kib));
     TERCET_TRY(guest);
     places_[place].guest = *guest;
     slips_.enter(*guest);

@@ -16,7 +16,8 @@ struct Plan {
   std::vector<std::string> placements;  // For the first guests: "host,host,host[@gateway]".
   uint32_t guests_per_tenant = 0;       // 0 if the guests have no tenant.
   Bytes wasm;
-  bool keep = false;  // Leave the guests running.
+  uint32_t padding_kib = 0;  // Added to `wasm`, so that no two guests have the same module.
+  bool keep = false;         // Leave the guests running.
 
   double rate = 2000;  // Requests per second, of all guests together.
   double skew = 1;     // The exponent of the guests' Zipf shares.

@@ -129,6 +129,10 @@ void add_guest_options(Command command, BenchArguments& arguments) {
   add_timing_options(command, plan.deployment);
   add_limit_options(command, plan.deployment);
   command.option("--guests-dir", &arguments.guests_dir, "Where payments.wasm is").value_name("DIR");
+  command.flag("--listen", plan.deployment.listen, "It is an ordinary server, as in Go");
+  command
+      .option("--module-kib", &plan.padding_kib, "Make each guest's module its own, by this much")
+      .between(0, 1 << 16);
   command.flag("--keep", plan.keep, "Leave the guests running");
 }
 

@@ -242,6 +242,20 @@ tests:
         eval_time: 10m
         exp_samples: [{labels: '{guest="fast"}', value: 1}, {labels: '{guest="high"}', value: 1}]
 
+  - name: a disk raises an alert when it is nearly full, or half full and filling fast
+    interval: 1m
+    input_series:
+      - {series: 'tercet_disk_free_bytes{machine="full"}', values: 90x12}
+      - {series: 'tercet_disk_free_bytes{machine="fast"}', values: 600-20x12}
+      - {series: 'tercet_disk_free_bytes{machine="slow"}', values: 300-2x12}
+      - {series: 'tercet_disk_size_bytes{machine="full"}', values: 1000x12}
+      - {series: 'tercet_disk_size_bytes{machine="fast"}', values: 1000x12}
+      - {series: 'tercet_disk_size_bytes{machine="slow"}', values: 1000x12}
+    promql_expr_test:
+      - expr: sum by (machine) (ALERTS{alertname="TercetDiskFilling", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{machine="full"}', value: 1}, {labels: '{machine="fast"}', value: 1}]
+
   - name: a certificate raises an alert two weeks before it expires, and the authority three months before
     interval: 5s
     input_series:

@@ -4,6 +4,7 @@ import json
 import os
 import pathlib
 import pwd
+import random
 import re
 import shutil
 import ssl
@@ -62,7 +63,7 @@ class Package(unittest.TestCase):
         for unit in units.glob("*.service"):
             unit.write_text(unit.read_text().replace("ExecStart=", f"ExecStart={self.root}/usr/bin/"))
         environment = {**os.environ, "SYSTEMD_UNIT_PATH": f"{units}:"}
-        for role in ("host", "gateway", "controller", "archiver"):
+        for role in ("host", "gateway", "controller", "archiver", "node"):
             unit = f"tercet-{role}@one.service"
             self.assertEqual(run("systemd-analyze", "verify", unit, env=environment), "")
             # An unconfined service scores 96, so this shows that the common settings apply.
@@ -95,7 +96,7 @@ class Package(unittest.TestCase):
         return process
 
     def test_systemd_never_gives_up_on_a_node(self):
-        for role in ("host", "gateway", "controller", "archiver"):
+        for role in ("host", "gateway", "controller", "archiver", "node"):
             unit = self.unit(role, "one")
             self.assertEqual(unit["Service.Restart"], ["on-failure"])
             self.assertEqual(unit.get("Unit.StartLimitIntervalSec"), ["0"])
@@ -130,6 +131,27 @@ class Package(unittest.TestCase):
         wait_until("it shows the first", lambda: certificate_at(port) == first)
         second = renew()
         wait_until("it shows the second", lambda: certificate_at(port) == second)
+
+    def test_the_units_that_a_machines_target_wants_make_a_cluster(self):
+        """Their commands run without systemd, on the folders that it would bind."""
+        tercet, fleet = self.root / "usr/bin/tercet", self.folder / "fleet"
+        address = f"127.{random.randrange(1, 255)}.{random.randrange(255)}.1"
+        (self.folder / "fleet.toml").write_text(
+            f'machines.m1 = {{address = "{address}", listen = "{address}", '
+            "etcd = true, controllers = 1, gateways = 1, hosts = 3}")
+        run(tercet, "fleet", self.folder / "fleet.toml", "--out", fleet)
+        target = fleet / "machines/m1/tercet.target"
+        self.assertEqual(run("systemd-analyze", "verify", target), "")
+        for node in re.findall(r"^Wants=tercet-node@(.+)\.service$", target.read_text(), re.M):
+            [command] = self.unit("node", node)["Service.ExecStart"]
+            command = command.replace("/run/tercet", f"{target.parent}/{node}")
+            self.start(f"{tercet.parent}/" + command.replace("%S", f"{self.folder}/state"),
+                       stderr=subprocess.DEVNULL)
+        cluster = ["--cluster", fleet / "cluster.json"]
+        wait_until("all are up", lambda: re.search(r"Hosts: +3 up.*\nGateways: +1 up", subprocess.run(
+            [tercet, "status", *cluster], capture_output=True, text=True).stdout))
+        run(tercet, "bench", *cluster, "--guests=1", "--rate=100", "--warmup=0", "--duration=500ms",
+            "--module-kib=10")
 
     def test_etcd_can_read_its_keys_where_the_manual_puts_them(self):
         """Only root can run etcd as its own user. Others close /etc/tercet to themselves."""

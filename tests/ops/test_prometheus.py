@@ -1,7 +1,9 @@
 """A real Prometheus, with the files of `tercet prometheus`, finds every node and raises alerts."""
 
+import json
 import pathlib
 import re
+import shutil
 import subprocess
 import urllib.parse
 
@@ -57,6 +59,26 @@ class Monitoring(ClusterTest):
         self.assertEqual(self.await_alert("TercetGuestPaused")["guest"], "shop")
         self.await_alert("TercetNoSpareRoom", "pending")
         self.assertEqual(self.await_alert("TercetNodeDown", "pending")["node"], "h2")
+
+    def test_every_query_of_the_dashboard_has_figures_and_the_labels_of_its_legend(self):
+        cluster = self.start(hosts=3, zones=3, archivers=1)
+        url = cluster.deploy("shop")
+        self.start_prometheus()
+        panels = json.loads((self.folder / "grafana.json").read_text())["panels"]
+        self.assertGreater(len(panels), 10)
+
+        def figures(expression):
+            request("GET", url + "/total")
+            return [series for series in self.query(expression.replace("$__rate_interval", "1m"))
+                    if series["value"][1] != "NaN"]
+        for target in (target for panel in panels for target in panel["targets"]):
+            for series in wait_until(target["expr"], lambda: figures(target["expr"])):
+                legend = set(re.findall(r"{{(\w+)}}", target.get("legendFormat", "")))
+                self.assertLessEqual(legend, set(series["metric"]), target["expr"])
+
+        size = shutil.disk_usage(cluster.folder).total
+        wait_until("each host and the archiver tell of their disk", lambda: len(self.query(
+            f"0 < tercet_disk_free_bytes < (tercet_disk_size_bytes == {size})")) == 4)
 
     def check_metrics(self):
         """They are well formed, the rules use no other, and each alert has its advice."""

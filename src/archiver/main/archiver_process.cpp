@@ -51,9 +51,7 @@ class ArchiverRole final : public node::NodeRole {
     metrics.gauge("tercet_archiver_followed_guests", "Guests whose gateways feed it.",
                   archiver_->count_followed());
     metrics.gauge("tercet_archiver_stored_bytes", "The size of its archive.", health.bytes);
-    std::error_code ignored;
-    metrics.gauge("tercet_archiver_free_bytes", "The room that is left on its disk.",
-                  std::filesystem::space(options_.data_dir, ignored).available);
+    node::measure_disk(metrics, options_.data_dir);
   }
 
  private:

@@ -231,8 +231,9 @@ struct ScrapeTarget {
     std::string role;
     std::string node;
     std::string machine;
+    std::string zone;
 
-    TERCET_FIELDS(scheme, path, role, node, machine)
+    TERCET_FIELDS(scheme, path, role, node, machine, zone)
   };
   std::vector<std::string> targets;
   Labels labels;

@@ -244,7 +244,8 @@ std::vector<api::ScrapeTarget> scrape_targets(
       const std::pair<std::string, std::string> url = absl::StrSplit(record.admin, "://");
       const std::string path =
           fmt::format("{}{}/metrics", api::kViewPrefix, api::viewer_token(token_for(record.id)));
-      targets.push_back({{url.second}, {url.first, path, role, record.id, record.machine}});
+      targets.push_back(
+          {{url.second}, {url.first, path, role, record.id, record.machine, record.zone}});
     }
   };
   add("controller", status.controllers);

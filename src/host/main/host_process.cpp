@@ -101,6 +101,7 @@ class HostRole final : public node::NodeRole {
   }
 
   void measure(node::Metrics& metrics) const override {
+    node::measure_disk(metrics, options_.data_dir);
     const HostCounters counters = host_->counters();
     metrics.gauge("tercet_host_replicas", "Replicas here, learners and standbys included.",
                   counters.replicas);

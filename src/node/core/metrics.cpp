@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include <filesystem>
+
 namespace tercet::node {
 
 void Metrics::counter(const std::string& name, const char* help, double value, Labels labels) {
@@ -38,6 +40,14 @@ std::string Metrics::print() && {
   std::vector<prometheus::MetricFamily> families;
   for (auto& [name, family] : families_) families.push_back(std::move(family));
   return prometheus::TextSerializer().Serialize(families);
+}
+
+void measure_disk(Metrics& metrics, const std::string& folder) {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(folder, error);
+  if (error) return;
+  metrics.gauge("tercet_disk_free_bytes", "The room that is left for its data.", space.available);
+  metrics.gauge("tercet_disk_size_bytes", "The size of its data's file system.", space.capacity);
 }
 
 }  // namespace tercet::node

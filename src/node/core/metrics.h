@@ -29,4 +29,7 @@ class Metrics {
   std::map<std::string, prometheus::MetricFamily> families_;
 };
 
+// The size of the file system that holds `folder`, and the room that is left on it.
+void measure_disk(Metrics& metrics, const std::string& folder);
+
 }  // namespace tercet::node

@@ -2,7 +2,7 @@ tercet_library(
   tercet::archiver::main
   tercet::gateway::main
   tercet::host::main
-  tercet::tools::launch
+  tercet::tools::fleet
   tercet::tools::rotation
   tercet::tools::tenant
 )

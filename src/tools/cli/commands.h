@@ -8,6 +8,8 @@ namespace tercet::cli {
 // Running a cluster.
 void add_up(Command root);
 void add_down(Command root);
+void add_fleet(Command root);
+void add_machine(Command root);
 void add_host(Command root);
 void add_gateway(Command root);
 void add_controller(Command root);
@@ -23,6 +25,7 @@ void add_prometheus(Command root);
 void add_quota(Command root);
 void add_inject(Command root);
 void add_drain(Command root);
+void add_roll(Command root);
 void add_move(Command root);
 void add_recover(Command root);
 void add_forget(Command root);

@@ -1,59 +1,64 @@
 #include <algorithm>
-#include <thread>
-#include <utility>
 
 #include "tools/cli/commands.h"
 #include "tools/command/common.h"
-
-#include "common/base/clock.h"
+#include "tools/fleet/draining.h"
+#include "tools/fleet/selection.h"
 
 namespace tercet::cli {
 namespace {
 
 struct DrainArguments {
-  std::string host;
+  std::vector<std::string> hosts;
+  fleet::MachineSelection selection;
   bool undo = false;
   Duration wait = 60s;
 };
 
-Result<std::string> drain(const client::Cluster& cluster, const DrainArguments& options) {
-  TERCET_TRY(cluster.call(options.undo ? api::verbs::kUndrain : api::verbs::kDrain, options.host));
-  if (options.undo) return fmt::format("{} takes replicas again.", options.host);
-  if (options.wait == 0s) return fmt::format("{} is draining.", options.host);
-
-  const RealTime deadline = real_now() + options.wait;
-  for (bool is_committed = false;; std::this_thread::sleep_for(100ms)) {
+Result<std::vector<std::string>> hosts_to_drain(const client::Cluster& cluster,
+                                                const DrainArguments& options) {
+  std::vector<std::string> hosts = options.hosts;
+  if (!options.selection.is_empty()) {
     const Result<api::ClusterView> status = cluster.status();
     TERCET_TRY(status);
-    const auto host = std::ranges::find(status->hosts, options.host, &api::HostView::id);
-    if (host == status->hosts.end() || host->replicas == 0) {
-      // The status is ahead of etcd, and so of the gateways. An order is answered only when all
-      // that was decided before it is committed. After that the status must still say the same.
-      if (host != status->hosts.end() && host->state == "drained" &&
-          !std::exchange(is_committed, true)) {
-        TERCET_TRY(cluster.call(api::verbs::kDrain, options.host));
-        continue;
-      }
-      return fmt::format("{} has no replicas, and can be stopped.", options.host);
-    }
-    is_committed = false;
-    if (real_now() >= deadline) {
-      return fail(
-          "{} still has {} replicas, and goes on draining. If no other host can take "
-          "them, add hosts, or give up with --undo",
-          options.host, host->replicas);
+    TERCET_TRY(options.selection.check(*status));
+    for (const api::HostView& host : status->hosts) {
+      const bool is_named = std::ranges::count(options.hosts, host.id) > 0;
+      if (options.selection.has(host) && !is_named) hosts.push_back(host.id);
     }
   }
+  if (hosts.empty()) return fail("give a HOST, or a --machine or --zone that has hosts");
+  return hosts;
+}
+
+Result<std::string> drain(const client::Cluster& cluster, const DrainArguments& options) {
+  const Result<std::vector<std::string>> hosts = hosts_to_drain(cluster, options);
+  TERCET_TRY(hosts);
+  const std::string which =
+      hosts->size() == 1 ? hosts->front() : fmt::format("Each of {} hosts", hosts->size());
+  TERCET_TRY(fleet::set_draining(cluster, *hosts, !options.undo));
+  if (options.undo) return which + " takes replicas again.";
+  if (options.wait == 0s) return which + " is draining.";
+  TERCET_TRY(fleet::await_drained(cluster, *hosts, options.wait));
+  return which + " has no replicas, and can be stopped.";
 }
 
 }  // namespace
 
 void add_drain(Command root) {
-  Command command = root.subcommand("drain", "Move every replica off a host, with no pause");
+  Command command =
+      root.subcommand("drain", "Move every replica off a host, machine or zone, with no pause");
   auto& options = command.keep<DrainArguments>();
-  command.option("HOST", &options.host, "It takes no replicas until --undo").required();
-  command.flag("--undo", options.undo, "Let it take replicas again");
-  command.option("--wait", &options.wait, "How long to wait for it to be empty; 0 for not at all");
+  command.option("HOST", &options.hosts, "It takes no replicas until --undo");
+  command.option("--machine", &options.selection.machines, "Every host of these machines")
+      .comma_separated()
+      .value_name("NAME,...");
+  command.option("--zone", &options.selection.zones, "Every host of these zones")
+      .comma_separated()
+      .value_name("NAME,...");
+  command.flag("--undo", options.undo, "Let them take replicas again");
+  command.option("--wait", &options.wait,
+                 "How long to wait until they are empty; 0 for not at all");
   cluster_order(command, [&](const client::Cluster& cluster) { return drain(cluster, options); });
 }
 

@@ -21,6 +21,8 @@ void add_commands(Command root) {
   // Running a cluster.
   add_up(root);
   add_down(root);
+  add_fleet(root);
+  add_machine(root);
   add_host(root);
   add_gateway(root);
   add_controller(root);
@@ -44,6 +46,7 @@ void add_commands(Command root) {
   add_quota(root);
   add_inject(root);
   add_drain(root);
+  add_roll(root);
   add_move(root);
   add_recover(root);
   add_forget(root);

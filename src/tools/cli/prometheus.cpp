@@ -40,7 +40,9 @@ Result<> write_files(const std::filesystem::path& folder, const client::ClusterF
   if (!cluster.authority.empty()) {
     TERCET_TRY(write_private_file(folder / "ca.crt", cluster.authority));
   }
-  TERCET_TRY(write_private_file(folder / "alerts.yml", *assets::find("prometheus/alerts.yml")));
+  for (const std::string name : {"alerts.yml", "grafana.json"}) {
+    TERCET_TRY(write_private_file(folder / name, *assets::find("prometheus/" + name)));
+  }
   return write_private_file(folder / "prometheus.yml", configuration(cluster));
 }
 
@@ -49,7 +51,7 @@ Result<> write_files(const std::filesystem::path& folder, const client::ClusterF
 void add_prometheus(Command root) {
   Command command = root.subcommand(
       "prometheus",
-      "Write a configuration with which Prometheus finds every node, and alert rules");
+      "Write Prometheus's configuration and alert rules, and a dashboard for Grafana");
   auto& folder = command.keep<std::string>();
   command.option("--dir", &folder, "Where they go").value_name("DIR").required();
 

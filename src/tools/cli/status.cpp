@@ -6,6 +6,7 @@
 #include "cluster/api/names.h"
 #include "tools/cli/commands.h"
 #include "tools/command/common.h"
+#include "tools/fleet/status_summary.h"
 
 namespace tercet::cli {
 namespace {
@@ -248,15 +249,22 @@ void print_damaged_records(const api::ClusterView& status) {
 void add_status(Command root) {
   Command command = root.subcommand("status", "Show the nodes and the guests");
   auto& json = command.keep<bool>();
+  auto& only_summary = command.keep<bool>();
+  command.flag("--summary", only_summary, "Only the first lines, without each node and guest");
   add_json_flag(command, json);
 
   cluster_action(command, [&](const client::Cluster& cluster) -> Result<> {
     const Result<api::ClusterView> status = cluster.status();
     TERCET_TRY(status);
     if (!json) {
+      if (!status->is_for_tenant()) {
+        fmt::print("{}", fleet::summarize_status(*status));
+        print_spare_room(*status);
+        if (only_summary) return {};
+        fmt::print("\n");
+      }
       print_nodes(*status);
       print_guests(*status);
-      print_spare_room(*status);
       print_yields(*status);
       print_upgrade_under_way(*status);
       print_kept_replicas(*status);

@@ -293,6 +293,7 @@ Result<std::vector<api::NodeCounters>> Cluster::counters(const api::ClusterView&
   add_questions(questions, nodes.hosts, "GET", "/v1/counters");
   add_questions(questions, nodes.gateways, "GET", "/v1/counters");
   add_questions(questions, nodes.controllers, "GET", "/v1/counters");
+  add_questions(questions, nodes.archivers, "GET", "/v1/counters");
   for (const Result<ApiResponse>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
     if (!answer) continue;  // It is down. One that refuses runs, and its CPU must not go uncounted.
     auto one = answer->outcome().and_then(json::parse<api::NodeCounters>);

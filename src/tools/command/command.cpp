@@ -135,6 +135,23 @@ void Command::action(std::function<Result<>()> run) {
   });
 }
 
+Result<> Command::check_flags(void (*declare)(Command root),
+                              const std::vector<std::string>& flags) {
+  Kept kept;
+  CLI::App root;
+  root.set_help_flag();
+  declare(Command(&root, &kept));
+  CLI::App* command = root.get_subcommand(0);
+  command->callback(nullptr);
+  for (CLI::Option* option : command->get_options()) option->required(false);
+  try {
+    command->parse(std::vector(flags.rbegin(), flags.rend()));
+  } catch (const CLI::ParseError& error) {
+    return fail("{}. See `tercet {} --help`", error.what(), command->get_name());
+  }
+  return {};
+}
+
 int Command::main(int argc, char** argv, const std::string& description, const std::string& version,
                   const std::function<void(Command root)>& declare) {
   std::signal(SIGPIPE, SIG_IGN);

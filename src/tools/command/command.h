@@ -77,6 +77,9 @@ class Command {
   // An error goes to stderr and makes the exit status 1. It should say what to do next.
   void action(std::function<Result<>()> run);
 
+  // Whether the one command that `declare` adds would take these flags, beside those it requires.
+  static Result<> check_flags(void (*declare)(Command root), const std::vector<std::string>& flags);
+
   // Lets `declare` add the commands, runs the chosen one, and returns the exit status.
   static int main(int argc, char** argv, const std::string& description, const std::string& version,
                   const std::function<void(Command root)>& declare);

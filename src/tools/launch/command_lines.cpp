@@ -35,38 +35,15 @@ std::string etcd_url(const ClusterSettings& settings, uint16_t port) {
 
 CommandLine for_etcd(const fs::path& folder, const Layout& layout, const Place& place) {
   const ClusterSettings& settings = layout.settings;
-  std::vector<std::string> peers;
+  EtcdMemberSetup member{.name = place.id(), .data_dir = folder / "etcd" / place.id()};
+  member.listen_client_url = member.client_url = etcd_url(settings, place.port);
+  member.listen_peer_url = member.peer_url = etcd_url(settings, place.admin_port);
   for (const Place& peer : layout.all("etcd")) {
-    peers.push_back(peer.id() + "=" + etcd_url(settings, peer.admin_port));
+    member.peers.push_back(peer.id() + "=" + etcd_url(settings, peer.admin_port));
   }
-  CommandLine line{{"etcd"}};
-  line.add("name", place.id());
-  line.add("data-dir", (folder / "etcd" / place.id()).string());
-  line.add("listen-client-urls", etcd_url(settings, place.port));
-  line.add("advertise-client-urls", etcd_url(settings, place.port));
-  line.add("listen-peer-urls", etcd_url(settings, place.admin_port));
-  line.add("initial-advertise-peer-urls", etcd_url(settings, place.admin_port));
-  line.add("initial-cluster", fmt::to_string(fmt::join(peers, ",")));
-  // The leading controller writes several times a second for ever, and nobody needs the history.
-  line.add("auto-compaction-mode", "periodic");
-  line.add("auto-compaction-retention", "30s");
-  line.add("snapshot-count", 1000);
-  // A guest whose replica was lost with etcd's leader waits for the election.
-  line.add("heartbeat-interval", 50);
-  line.add("election-timeout", 400);
-  line.add("pre-vote", true);
-  line.add("logger", "zap");
-  line.add("log-outputs", "stderr");
-  line.add("log-level", "warn");
-  if (settings.no_tls) return line;
-
-  const net::TlsFiles files = local_credentials(folder).of(place.id()).tls_files();
-  for (const std::string prefix : {"", "peer-"}) {
-    line.add(prefix + "cert-file", files.certificate.string());
-    line.add(prefix + "key-file", files.key.string());
-    line.add(prefix + "trusted-ca-file", files.authority.string());
-    line.add(prefix + "client-cert-auth", true);
-  }
+  if (!settings.no_tls) member.tls = local_credentials(folder).of(place.id()).tls_files();
+  CommandLine line{etcd_flags(member)};
+  line.words.insert(line.words.begin(), "etcd");
   return line;
 }
 
@@ -127,6 +104,37 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
 }
 
 }  // namespace
+
+std::vector<std::string> etcd_flags(const EtcdMemberSetup& member) {
+  CommandLine line;
+  line.add("name", member.name);
+  line.add("data-dir", member.data_dir);
+  line.add("listen-client-urls", member.listen_client_url);
+  line.add("advertise-client-urls", member.client_url);
+  line.add("listen-peer-urls", member.listen_peer_url);
+  line.add("initial-advertise-peer-urls", member.peer_url);
+  line.add("initial-cluster", fmt::to_string(fmt::join(member.peers, ",")));
+  // The leading controller writes several times a second for ever, and nobody needs the history.
+  line.add("auto-compaction-mode", "periodic");
+  line.add("auto-compaction-retention", "30s");
+  line.add("snapshot-count", 1000);
+  // A guest whose replica was lost with etcd's leader waits for the election.
+  line.add("heartbeat-interval", 50);
+  line.add("election-timeout", 400);
+  line.add("pre-vote", true);
+  line.add("logger", "zap");
+  line.add("log-outputs", "stderr");
+  line.add("log-level", "warn");
+  if (!member.tls) return line.words;
+
+  for (const std::string prefix : {"", "peer-"}) {
+    line.add(prefix + "cert-file", member.tls->certificate.string());
+    line.add(prefix + "key-file", member.tls->key.string());
+    line.add(prefix + "trusted-ca-file", member.tls->authority.string());
+    line.add(prefix + "client-cert-auth", true);
+  }
+  return line.words;
+}
 
 node::ClusterCredentials local_credentials(const fs::path& folder) {
   return {folder / "credentials"};

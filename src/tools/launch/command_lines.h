@@ -10,6 +10,19 @@
 
 namespace tercet::launch {
 
+struct EtcdMemberSetup {
+  std::string name;
+  std::string data_dir;
+  std::string listen_client_url;
+  std::string client_url;
+  std::string listen_peer_url;
+  std::string peer_url;
+  std::vector<std::string> peers;  // Each member's NAME=URL, its own included.
+  std::optional<net::TlsFiles> tls;
+};
+
+std::vector<std::string> etcd_flags(const EtcdMemberSetup& member);
+
 node::ClusterCredentials local_credentials(const std::filesystem::path& folder);
 NodeIdentity identity_of(const ClusterSettings& settings, const Place& place);
 

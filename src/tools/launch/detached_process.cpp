@@ -7,7 +7,9 @@
 
 #include <csignal>
 #include <cstring>
+#include <thread>
 
+#include "common/base/clock.h"
 #include "common/base/files.h"
 
 namespace tercet::launch {
@@ -75,6 +77,23 @@ DetachedProcess::State DetachedProcess::state() const {
 
 void DetachedProcess::signal(int number) const {
   if (state() != State::kGone) ::kill(static_cast<pid_t>(pid), number);
+}
+
+Result<> stop_processes(std::vector<DetachedProcess> left) {
+  for (const int signal : {SIGTERM, SIGKILL}) {
+    for (const DetachedProcess& process : left) {
+      process.signal(signal);
+      process.signal(SIGCONT);
+    }
+    for (const RealTime deadline = real_now() + 10s; !left.empty() && real_now() < deadline;) {
+      std::this_thread::sleep_for(25ms);
+      std::erase_if(left, [](const DetachedProcess& process) {
+        return process.state() == DetachedProcess::State::kGone;
+      });
+    }
+  }
+  if (!left.empty()) return fail("process {} will not stop: is it yours?", left.front().pid);
+  return {};
 }
 
 }  // namespace tercet::launch

@@ -31,4 +31,7 @@ struct DetachedProcess {
   TERCET_FIELDS(pid, started, boot)
 };
 
+// Asks them all to end, and kills any that has not after 10 s.
+Result<> stop_processes(std::vector<DetachedProcess> left);
+
 }  // namespace tercet::launch

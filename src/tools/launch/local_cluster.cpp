@@ -1,10 +1,6 @@
 #include "tools/launch/local_cluster.h"
 
-#include <dirent.h>
-#include <sys/file.h>
-
 #include <algorithm>
-#include <csignal>
 #include <fstream>
 #include <set>
 #include <thread>
@@ -17,6 +13,7 @@
 #include "platform/os/address.h"
 #include "tools/client/cluster.h"
 #include "tools/launch/command_lines.h"
+#include "tools/launch/folder_lock.h"
 
 #include "common/base/clock.h"
 
@@ -29,15 +26,7 @@ using State = DetachedProcess::State;
 // Since the last process became ready, so that a large cluster on few cores has the time it needs.
 constexpr Duration kStartPatience = 30s;
 constexpr Duration kRecoveryPatience = 5s;  // Some guests never recover without the operator.
-constexpr Duration kStopPatience = 10s;
 constexpr Duration kPollPeriod = 25ms;
-
-// Two commands at once would both start a dead node, and `down` would know of only one of them.
-auto lock_folder(const fs::path& folder) {
-  std::unique_ptr<DIR, int (*)(DIR*)> held(opendir(folder.c_str()), closedir);
-  if (held) TEMP_FAILURE_RETRY(flock(dirfd(held.get()), LOCK_EX));
-  return held;
-}
 
 std::string last_line_of(const fs::path& log) {
   std::ifstream file(log);
@@ -165,6 +154,7 @@ Result<> LocalCluster::revive(Member& member) const {
 
 Result<api::ClusterView> LocalCluster::start_all_but(
     const std::vector<std::string>& left_out) const {
+  // Two commands at once would both start a dead node, and `down` would know of only one of them.
   const auto lock = lock_folder(folder_);
   const bool was_running = is_running();
   std::vector<Member> all = members();
@@ -271,18 +261,7 @@ Result<size_t> LocalCluster::stop(const std::vector<Member>& members) {
       if (member.place.role == role && !is_gone(member.process)) left.push_back(member.process);
     }
     stopped += left.size();
-    for (const int signal : {SIGTERM, SIGKILL}) {
-      for (const DetachedProcess& process : left) {
-        process.signal(signal);
-        process.signal(SIGCONT);
-      }
-      for (const RealTime deadline = real_now() + kStopPatience;
-           !left.empty() && real_now() < deadline;) {
-        std::this_thread::sleep_for(kPollPeriod);
-        std::erase_if(left, is_gone);
-      }
-    }
-    if (!left.empty()) return fail("process {} will not stop: is it yours?", left.front().pid);
+    TERCET_TRY(stop_processes(std::move(left)));
   }
   return stopped;
 }

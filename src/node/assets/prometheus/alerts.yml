@@ -154,6 +154,16 @@ groups:
         annotations:
           summary: "{{ $labels.node }} on {{ $labels.machine }} does not answer, or is not ready."
 
+      - alert: TercetDiskFilling
+        expr: >
+          min by (machine) (tercet_disk_free_bytes / tercet_disk_size_bytes < 0.1
+            or tercet_disk_free_bytes / tercet_disk_size_bytes < 0.5
+              and predict_linear(tercet_disk_free_bytes[10m], 1800) < 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A disk of {{ $labels.machine }} has {{ $value | humanizePercentage }} left."
+
       - alert: TercetCertificateExpiring
         expr: >-
           min by (holder, node) (tercet_certificate_expiry_seconds{holder=~"node|site"}) - time() < 14 * 86400

@@ -1,0 +1,52 @@
+#include "tools/fleet/draining.h"
+
+#include <algorithm>
+#include <thread>
+#include <utility>
+
+#include "common/base/clock.h"
+
+namespace tercet::fleet {
+
+Result<> set_draining(const client::Cluster& cluster, const std::vector<std::string>& hosts,
+                      bool draining) {
+  for (const std::string& host : hosts) {
+    TERCET_TRY(cluster.call(draining ? api::verbs::kDrain : api::verbs::kUndrain, host));
+  }
+  return {};
+}
+
+Result<> await_drained(const client::Cluster& cluster, const std::vector<std::string>& hosts,
+                       Duration patience) {
+  const RealTime deadline = real_now() + patience;
+  for (bool is_committed = false;; std::this_thread::sleep_for(100ms)) {
+    const Result<api::ClusterView> status = cluster.status();
+    TERCET_TRY(status);
+    std::string drained;
+    std::vector<std::string> occupied;
+    uint32_t replicas = 0;
+    for (const api::HostView& host : status->hosts) {
+      if (std::ranges::count(hosts, host.id) == 0) continue;
+      if (host.state == "drained") drained = host.id;
+      if (host.replicas > 0) occupied.push_back(host.id);
+      replicas += host.replicas;
+    }
+    if (replicas == 0) {
+      // The status is ahead of etcd, and so of the gateways. An order is answered only when all
+      // that was decided before it is committed. After that the status must still say the same.
+      if (drained.empty() || std::exchange(is_committed, true)) return {};
+      TERCET_TRY(cluster.call(api::verbs::kDrain, drained));
+      continue;
+    }
+    is_committed = false;
+    if (real_now() < deadline) continue;
+    const bool is_one = occupied.size() == 1;
+    return fail(
+        "{} still {} {} replicas, and {} on draining. If no other host can take them, add hosts, "
+        "or give up with `tercet drain --undo`",
+        is_one ? occupied.front() : fmt::format("{} hosts", occupied.size()),
+        is_one ? "has" : "have", replicas, is_one ? "goes" : "go");
+  }
+}
+
+}  // namespace tercet::fleet

@@ -1,0 +1,158 @@
+#include "tools/fleet/rolling_restart.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <cstdlib>
+#include <map>
+#include <set>
+#include <thread>
+
+#include "cluster/records/records.h"
+#include "common/base/clock.h"
+#include "tools/fleet/draining.h"
+
+namespace tercet::fleet {
+namespace {
+
+// Fails, with the reason, unless the cluster could lose any one machine.
+Result<> check_whole(const client::Cluster& cluster) {
+  const Result<api::ClusterView> status = cluster.status();
+  TERCET_TRY(status);
+  for (const api::NodeView& node : all_nodes(*status)) {
+    if (node.state == "down") return fail("{} is down: start it, or `tercet forget` it", node.id);
+  }
+  for (const api::GuestView& guest : status->guests) {
+    if (guest.state == "starting" || guest.state == "halted") continue;
+    if (guest.state != "serving") return fail("{} is {}", guest.name, guest.state);
+    for (const api::ReplicaView& replica : guest.replicas) {
+      if (replica.learner || replica.state == "voting" || replica.state == "slow") continue;
+      return fail("{}'s replica on {} is {}", guest.name, replica.host, replica.state);
+    }
+    if (guest.archive.behind.empty()) continue;
+    return fail("the archiver {} is behind {}", guest.archive.behind.front(), guest.name);
+  }
+  const auto members = cluster.call(api::verbs::kEtcdCredentials);
+  TERCET_TRY(members);
+  for (const api::EtcdCredentialsView& member : *members) {
+    if (!member.fault.empty()) return fail("etcd at {}: {}", member.endpoint, member.fault);
+  }
+  return {};
+}
+
+class MachineRestart {
+ public:
+  MachineRestart(const client::Cluster& cluster, const RollPlan& plan, std::string machine)
+      : cluster_(cluster), plan_(plan), machine_(std::move(machine)) {}
+
+  Result<> run() {
+    TERCET_TRY(await_whole());
+    TERCET_TRY(find_nodes());
+    const Result<> outcome = drain_and_restart();
+    if (outcome || to_drain_.empty()) return outcome.and_then([this] { return await_whole(); });
+    return fail("{}. Its hosts take no replicas until `tercet drain --machine {} --undo`",
+                outcome.error().message, machine_);
+  }
+
+ private:
+  using Incarnations = std::map<std::string, uint64_t>;
+
+  Result<> await(const std::function<Result<>()>& check) const {
+    for (const RealTime deadline = real_now() + plan_.patience;;) {
+      Result<> outcome = check();
+      if (outcome || real_now() >= deadline) return outcome;
+      std::this_thread::sleep_for(200ms);
+    }
+  }
+
+  Result<> await_whole() const {
+    return await([this] { return check_whole(cluster_); });
+  }
+
+  // A host that the operator has drained is to stay so.
+  Result<> find_nodes() {
+    Result<api::ClusterView> status = cluster_.status();
+    TERCET_TRY(status);
+    own_ = std::move(*status);
+    const auto is_elsewhere = [&](const api::NodeView& node) { return node.machine != machine_; };
+    std::erase_if(own_.hosts, is_elsewhere);
+    std::erase_if(own_.gateways, is_elsewhere);
+    std::erase_if(own_.controllers, is_elsewhere);
+    std::erase_if(own_.archivers, is_elsewhere);
+    if (plan_.skip_drain) return {};
+    for (const api::HostView& host : own_.hosts) {
+      to_empty_.push_back(host.id);
+      if (host.state == "up") to_drain_.push_back(host.id);
+    }
+    return {};
+  }
+
+  Result<Incarnations> incarnations() const {
+    const auto counters = cluster_.counters(own_);
+    TERCET_TRY(counters);
+    Incarnations found;
+    for (const api::NodeCounters& node : *counters) found[node.id] = node.incarnation;
+    for (const api::NodeView& node : all_nodes(own_)) {
+      if (!found.contains(node.id)) return fail("{} does not answer", node.id);
+    }
+    return found;
+  }
+
+  Result<> check_restarted(const Incarnations& before) const {
+    const Result<Incarnations> now = incarnations();
+    TERCET_TRY(now);
+    const std::vector<api::NodeView> nodes = all_nodes(own_);
+    const std::vector<client::Readiness> health = cluster_.health(nodes);
+    for (size_t at = 0; at < nodes.size(); ++at) {
+      const std::string& id = nodes[at].id;
+      if (now->at(id) == before.at(id)) return fail("the command did not restart {}", id);
+      if (health[at] != client::Readiness::kReady) return fail("{} is not ready", id);
+    }
+    return {};
+  }
+
+  Result<> drain_and_restart() const {
+    if (!to_empty_.empty()) plan_.on_progress(fmt::format("Draining {}.", machine_));
+    TERCET_TRY(set_draining(cluster_, to_drain_, true));
+    TERCET_TRY(await_drained(cluster_, to_empty_, plan_.patience));
+    TERCET_TRY(await_whole());
+    const Result<Incarnations> before = incarnations();
+    TERCET_TRY(before);
+    plan_.on_progress(fmt::format("Restarting {}.", machine_));
+    const std::string command = absl::StrReplaceAll(plan_.command, {{"{machine}", machine_}});
+    if (std::system(command.c_str()) != 0) return fail("`{}` failed", command);
+    TERCET_TRY(await([&] { return check_restarted(*before); }));
+    return await([this] { return set_draining(cluster_, to_drain_, false); });
+  }
+
+  const client::Cluster& cluster_;
+  const RollPlan& plan_;
+  const std::string machine_;
+  api::ClusterView own_;  // With only this machine's nodes.
+  std::vector<std::string> to_empty_;
+  std::vector<std::string> to_drain_;
+};
+
+}  // namespace
+
+Result<size_t> roll(const client::Cluster& cluster, const RollPlan& plan) {
+  const Result<api::ClusterView> status = cluster.status();
+  TERCET_TRY(status);
+  TERCET_TRY(plan.selection.check(*status));
+  std::set<std::pair<std::string, std::string>> zones_and_machines;
+  for (const api::NodeView& node : all_nodes(*status)) {
+    if (!plan.selection.is_empty() && !plan.selection.has(node)) continue;
+    // It goes into a shell's command, and a node without credentials chooses it.
+    TERCET_TRY(cluster::check_name("machine", node.machine));
+    zones_and_machines.emplace(node.zone, node.machine);
+  }
+  if (zones_and_machines.size() > 1 && plan.command.find("{machine}") == std::string::npos) {
+    return fail("the command needs {{machine}}, which stands for each machine's name");
+  }
+  for (const auto& [zone, machine] : zones_and_machines) {
+    const Result<> outcome = MachineRestart(cluster, plan, machine).run();
+    if (!outcome) return fail("stopped at {}: {}", machine, outcome.error().message);
+  }
+  return zones_and_machines.size();
+}
+
+}  // namespace tercet::fleet

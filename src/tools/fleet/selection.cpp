@@ -1,0 +1,33 @@
+#include "tools/fleet/selection.h"
+
+#include <algorithm>
+
+namespace tercet::fleet {
+
+std::vector<api::NodeView> all_nodes(const api::ClusterView& status) {
+  std::vector<api::NodeView> nodes(status.controllers.begin(), status.controllers.end());
+  nodes.insert(nodes.end(), status.gateways.begin(), status.gateways.end());
+  nodes.insert(nodes.end(), status.archivers.begin(), status.archivers.end());
+  nodes.insert(nodes.end(), status.hosts.begin(), status.hosts.end());
+  return nodes;
+}
+
+bool MachineSelection::has(const api::NodeView& node) const {
+  return std::ranges::count(machines, node.machine) + std::ranges::count(zones, node.zone) > 0;
+}
+
+Result<> MachineSelection::check(const api::ClusterView& status) const {
+  if (status.is_for_tenant()) return fail("this needs the operator's token");
+  const std::vector<api::NodeView> nodes = all_nodes(status);
+  for (const std::string& machine : machines) {
+    if (std::ranges::count(nodes, machine, &api::NodeView::machine) > 0) continue;
+    return fail("there is no machine '{}': see `tercet status`", machine);
+  }
+  for (const std::string& zone : zones) {
+    if (!zone.empty() && std::ranges::count(nodes, zone, &api::NodeView::zone) > 0) continue;
+    return fail("there is no zone '{}': see `tercet status`", zone);
+  }
+  return {};
+}
+
+}  // namespace tercet::fleet
