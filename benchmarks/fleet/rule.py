@@ -74,5 +74,5 @@ class RuleWatcher(threading.Thread):
         self.violations += [f"{name} and {other} share {count} hosts"
                             for other, count in shared.items() if other != name and count > 1]
         machines = {self.machines[host] for host in hosts[:3]}
-        if hosts and len(machines) < 3 <= len(set(self.machines.values())):
+        if len(machines) < len(hosts[:3]) and len(set(self.machines.values())) >= 3:
             self.violations.append(f"{name} has two seats on one machine")
