@@ -47,8 +47,8 @@ class KeyTable {
     ForgottenKeys::State forgotten;
     std::optional<ClockSetting> clocks;  // Empty for a new guest.
     Bytes inherited_seed;                // Empty unless the guest was restored: see KeyHasher.
-    Since<Format::kThird, std::optional<Stamp>> restored_at;  // By the first calendar to be voted.
-    Since<Format::kThird, std::vector<Arrival>> arrivals;
+    std::optional<Stamp> restored_at;    // By the first calendar to be voted.
+    std::vector<Arrival> arrivals;
 
     TERCET_FIELDS(records, count, history, forgotten, clocks, inherited_seed, restored_at, arrivals)
   };
@@ -68,14 +68,13 @@ class KeyTable {
   // `memories` must outlive the table, and hold the pages that go with `state`.
   KeyTable(const GuestSpec& spec, Format format, const Memories& memories, State state);
   State state() const {
-    return {records_.state(), count_,
-            history_.state(), forgotten_.state(),
-            clocks_,          inherited_seed_,
-            {restored_at_},   {{arrivals_.begin(), arrivals_.end()}}};
+    return {
+        records_.state(), count_,          history_.state(), forgotten_.state(),
+        clocks_,          inherited_seed_, restored_at_,     {arrivals_.begin(), arrivals_.end()}};
   }
 
   void set_format(Format format) { history_.set_format(format); }
-  void set_clocks(const ClockSetting& clocks, Format format);
+  void set_clocks(const ClockSetting& clocks);
 
   // A request that is parked is judged as of when it came, however long it waits. So no key grows
   // older than it was then, until the guest has come to a later batch.
@@ -128,11 +127,11 @@ class KeyTable {
                 const std::function<void(const Key&, Duration, Bytes)>& visit) const;
   // The history's runs, oldest first, with their times counted from `now`.
   void for_each_run(VirtualTime now,
-                    const std::function<void(KeyHistory::Run, Bytes)>& visit) const;
+                    const std::function<void(KeyHistory::Run, Bytes, bool)>& visit) const;
   // These two take from the guest that this one is restored from. Runs come before any remember(),
   // and the table is then good only for its state().
-  void inherit_run(const KeyHistory::Run& run, ByteView fingerprints) {
-    history_.import_run(run, fingerprints, forgotten_.stamps());
+  void inherit_run(const KeyHistory::Run& run, ByteView fingerprints, bool only_uuids) {
+    history_.import_run(run, fingerprints, only_uuids, forgotten_.stamps());
   }
   const Bytes& inherited_seed() const { return inherited_seed_; }
   // If it was restored as a fork, and so refuses every older key.

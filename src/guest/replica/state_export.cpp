@@ -55,11 +55,19 @@ struct ExportedRun {
   TERCET_FIELDS(run, fingerprints)
 };
 
+// A run that is known to hold no ordinary key.
+struct ExportedUuids {
+  ExportedRun keys;
+
+  TERCET_FIELDS(keys)
+};
+
 // The core comes last, so a state that is cut off has none. Runs and then keys come oldest first.
-// From the third format on, the Format comes first. An earlier release does not know that part.
-using ExportedPart = std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore,
-                                  ExportedRun, std::vector<RandomStreams::Interrupted>,
-                                  std::vector<Bytes>, TimerWork, Format, ContinuedCalls>;
+// The Format comes first. A backup of format 2 lacks that part, and is read as one of format 3.
+using ExportedPart =
+    std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
+                 std::vector<RandomStreams::Interrupted>, std::vector<Bytes>, TimerWork, Format,
+                 ContinuedCalls, ExportedUuids>;
 
 class ExportWriter {
  public:
@@ -98,10 +106,11 @@ class ExportWriter {
   }
 
   void add_keys(const KeyTable& table, VirtualTime now) {
-    table.for_each_run(now, [&](KeyHistory::Run run, Bytes fingerprints) {
+    table.for_each_run(now, [&](KeyHistory::Run run, Bytes fingerprints, bool only_uuids) {
       run.last_answered = std::clamp(run.last_answered, -kMaxAge, 0ns);
       run.first_answered = std::clamp(run.first_answered, -kMaxAge, run.last_answered);
-      add(ExportedRun{std::move(run), std::move(fingerprints)});
+      ExportedRun part{std::move(run), std::move(fingerprints)};
+      only_uuids ? add(ExportedUuids{std::move(part)}) : add(std::move(part));
     });
     std::vector<ExportedKey> keys;
     size_t size = 0;
@@ -132,8 +141,9 @@ bool is_valid(const ExportedKey& key) {
   if (!is_valid(key.key) || key.age < 0ns || key.age > kMaxAge) return false;
   if (KeyTable::is_token(key.key, key.response)) return true;
   const auto response = decode<Response>(key.response);
-  return response && guest::check_reply(response->status, response->headers, response->body,
-                                        Format::kThird) == guest::MessageVerdict::kAccepted;
+  return response &&
+         guest::check_reply(response->status, response->headers, response->body,
+                            /*may_be_replayed=*/true) == guest::MessageVerdict::kAccepted;
 }
 
 bool is_valid(const ExportedRun& part) {
@@ -224,13 +234,15 @@ class ExportReader {
     return {};
   }
 
-  Result<> add(const ExportedRun& run) {
+  Result<> add(const ExportedUuids& run) { return add(run.keys, /*only_uuids=*/true); }
+
+  Result<> add(const ExportedRun& run, bool only_uuids = false) {
     // Every snapshot lists the runs. A guest has a few hundred, or more for a while after upgrades.
     constexpr size_t kMaxRuns = 4096;
     if (!is_valid(run) || has_keys_ || ++runs_ > kMaxRuns) {
       return fail("its history of keys is malformed");
     }
-    keys_.inherit_run(run.run, run.fingerprints);
+    keys_.inherit_run(run.run, run.fingerprints, only_uuids);
     return {};
   }
 
@@ -331,7 +343,7 @@ class ExportReader {
 std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
                                   ExportedCore core) {
   ExportWriter writer(consuming);
-  if (engine.format() >= Format::kThird) writer.add(engine.format());
+  writer.add(engine.format());
   writer.add_pages(*memories.guest, false, [](size_t) { return true; });
   const files::Volume volume(*memories.files);
   writer.add_pages(*memories.files, true, [&](size_t page) { return volume.is_in_use(page); });
@@ -348,7 +360,9 @@ Format format_of_export(ByteView state) {
   constexpr size_t kMostForAFormat = 8;
   const Result<Bytes> first = decompress(Decoder(state).take<ByteView>(), kMostForAFormat);
   const std::optional<ExportedPart> part = decode<ExportedPart>(first.value_or(""));
-  return part && std::holds_alternative<Format>(*part) ? std::get<Format>(*part) : Format::kFirst;
+  return part && std::holds_alternative<Format>(*part)
+             ? std::max(std::get<Format>(*part), kOldestFormat)
+             : kOldestFormat;
 }
 
 Bytes key_seed_of_export(ByteView state) {

@@ -5,6 +5,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/files.h"
+#include "guest/keys/memories.h"
 
 namespace tercet::replica {
 namespace {
@@ -61,7 +62,7 @@ void Driver::provide_modules(Replica& replica) const {
 }
 
 InputId Driver::park(const Sent& request) {
-  replica_->raise_format(test::tested_format(Format::kThird));
+  replica_->raise_format(test::tested_format());
   replica_->park(++last_batch_, now_, SharedBytes(encode(request.input())));
   return input_id(last_batch_, 0);
 }
@@ -94,6 +95,13 @@ Received Driver::ask(const Sent& request) {
   throw std::runtime_error("no reply to " + request.target + ". The log: " + log());
 }
 
+Received Driver::ask_and_dismiss(const Sent& request) {
+  const InputId input = send(request);
+  deliver(Dismissal{input});
+  run_for(10s);
+  return reply_to(input).value();
+}
+
 std::optional<Received> Driver::reply_to(InputId input) const {
   std::optional<Received> received;
   for (const Output& output : outputs_) {
@@ -124,6 +132,14 @@ Bytes Driver::back_up() {
   if (Replica::is_incomplete(forecast))
     forecast = or_throw(rebuild(deltas_, hash))->complete(forecast);
   return replica_->export_state(/*consuming=*/false, forecast).value();
+}
+
+void Driver::edit_core(const std::function<void(Bytes&)>& edit) {
+  snapshot();
+  edit(deltas_.back().core);
+  StateHasher hasher;
+  for (const Delta& delta : deltas_) hasher.add(delta);
+  replica_ = or_throw(rebuild(deltas_, hasher.finish()));
 }
 
 Digest Driver::snapshot() {

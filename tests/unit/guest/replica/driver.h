@@ -67,6 +67,8 @@ class Driver {
   void run_for(Duration span);
   // Sends, and runs until the reply. Throws if none comes.
   Received ask(const Sent& request);
+  // For a held guest, which keeps a request until its gateway dismisses that.
+  Received ask_and_dismiss(const Sent& request);
 
   // Throws if there is more than one.
   std::optional<Received> reply_to(InputId input) const;
@@ -77,6 +79,8 @@ class Driver {
   Bytes back_up();
   Digest snapshot();
   // Takes a snapshot, and goes on with a replica built from it and the earlier ones.
+  // Goes on from a snapshot whose core has been changed so.
+  void edit_core(const std::function<void(Bytes&)>& edit);
   Digest restore();
   Result<std::unique_ptr<Replica>> rebuild(const std::vector<Delta>& deltas,
                                            const Digest& hash) const;
