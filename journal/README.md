@@ -48,6 +48,7 @@ before any code.
 - [Interpreting large programs](large-programs.md): Go's gotos and pointers, and half the jumps for little gain.
 - [Large modules](large-modules.md): a validator of our own, standbys, and a pause that turned out to be replay.
 - [Modules on hosts](modules-on-hosts.md): etcd has only hashes, and a host asks the leader before it deletes a copy.
+- [A tenant's metrics, log and manifest](a-tenants-view-of-its-guest.md): the fill is a scheduled output, and a cursor has a tag.
 - [Charging for locality](charging-for-locality.md): the slowest guest went from 159 times its clock to 2.7, for a tenth of the interpreter's speed.
 - [A replica is always cold](cold-replicas.md): it learns which lines it uses, and fetches them all at once.
 - [Paged memory](paged-memory.md): state is hashed and saved by dirty page.
@@ -83,6 +84,7 @@ before any code.
 
 ## Cost and scale
 
+- [A tenth of the fleet, with the defaults](a-tenth-of-the-fleet-with-the-defaults.md)
 - [Where the CPU goes](where-the-cpu-goes.md): v0.1.0's figures; wake-ups and our own checkpoints, not the interpreter.
 - [Earlier speeds](earlier-speeds.md): the figures of older versions, on two kinds of machine, and a profile from before the schedule.
 - [A cadence for each guest](a-cadence-for-each-guest.md): a third more replies for the CPU, at 7 ms for quiet guests.
@@ -130,6 +132,7 @@ before any code.
 
 ## Tenants and operators
 
+- [A cluster from one file](a-cluster-from-one-file.md): a unit for each node, and a roll that needs no shell of its own.
 - [What a tenant may ask](what-a-tenant-may-ask.md): anything that tells of hosts is the timing channel again.
 - [Screening modules](screening-modules.md): a hostile module could keep wabt busy for over 20 s.
 - [Checking modules in a child](checking-modules-in-a-child.md): 48 bytes killed a controller.
@@ -191,6 +194,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): without their limit, a tick shut out all requests.
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
 - [An archive](an-archive.md): recording the log, so that a restore need not guess.
+- [A restore guesses nothing](a-restore-guesses-nothing.md): what replaced the seeds of unfinished work, and the facts that a review and a rebuild now record.
 - [A job that polls or sleeps between two calls loses its keys in a restore](a-job-that-pauses-loses-its-keys.md): three mends were tried, and each broke other keys.
 - [A timer's later call holds the time, and is charged twice](a-later-call-held-the-time.md): previews with false clocks mended that, and were undone.
 - [A timer's later call takes the key of a like order](a-later-call-takes-a-like-orders-key.md), which commit 9f02c04a did not.
@@ -347,6 +351,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A panic after an early reply cost the next client's request](early-reply-fails-the-next-client.md): Go's server had read one byte of it.
 - [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
 - [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
+- [Cryptography by the host](cryptography-by-the-host.md): pure functions, priced by size, behind each language's own API.
 - [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
 - [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
 - [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.

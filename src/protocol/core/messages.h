@@ -203,10 +203,9 @@ struct GuestDemand {
   uint32_t snapshot_pages = 0;
   Since<Format::kSecond, uint64_t> crashes;
   Since<Format::kThird, Bytes> unused;  // Format 3 has a field here.
-  Since<Format::kFourth, std::optional<DataFill>> data_fill;
 
   TERCET_FIELDS(next_activity, backlog, has_run, lifecycle, replay_is_long, snapshot_pages, crashes,
-                unused, data_fill)
+                unused)
 };
 
 // Whatever it carries rests on synced entries alone, but for the offer. That need not outlive the
