@@ -12,6 +12,7 @@
 #include "cluster/membership/mirror.h"
 #include "cluster/membership/uplink.h"
 #include "controller/commands/hold_change.h"
+#include "controller/commands/status_snapshot.h"
 #include "controller/core/election.h"
 #include "controller/state/failure_detector.h"
 #include "controller/state/lineage_memory.h"
@@ -43,7 +44,11 @@ class Controller {
 
   // Only the leader answers the rest.
 
+  Outcome<StatusSnapshot> snapshot() const;
+  // The snapshot, finished on this thread. That is too slow for a large fleet's leader.
   Outcome<Status> status() const;
+  // With no guests.
+  Outcome<Status> status_of_nodes() const;
   // With that tenant's guests, and nothing else.
   Outcome<Status> status_of(const std::string& tenant) const;
   Outcome<GuestStatus> guest_status(const std::string& name) const;
@@ -110,6 +115,7 @@ class Controller {
   void note_tokens(const std::string& tenant, const cluster::TenantRecord& tokens);
   void follow_format(const Store::Item& item);
   void tick();
+  void run_periodic_work(RealTime now);
   Election::Incumbent judge_incumbent() const;
   void step_down();
   bool is_replaced() const;
