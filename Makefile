@@ -6,7 +6,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 WITH ?=
 OPTIONAL := asan clients fuzz languages last-release linters tsan
 
-.PHONY: all demo test test-programs configure-tests language-guests lint lint-tools planted-bugs limits
+.PHONY: all demo manual test test-programs configure-tests language-guests lint lint-tools planted-bugs limits
 .PHONY: every-package sqlite-source rewrite-expected package format check-format clean
 .PHONY: $(OPTIONAL) $(OPTIONAL:%=for-%)
 
@@ -14,6 +14,11 @@ all:
 	@tools/install-packages packages.txt
 	@test -f $(BUILD)/build.ninja || cmake --preset $(PRESET) -DBUILD_TESTING=OFF
 	cmake --build $(BUILD)
+
+# The manual as a site, in build/manual. A dead link is an error.
+manual:
+	@tools/install-packages tests/packages.txt
+	/usr/bin/mkdocs build
 
 demo: all
 	tools/demo $(BUILD)
