@@ -1541,6 +1541,7 @@ components:
         role: {enum: [controller, gateway, host, archiver]}
         node: {type: string}
         machine: {type: string}
+        zone: {type: string}
 
     Counters:
       type: object

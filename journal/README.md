@@ -84,6 +84,7 @@ before any code.
 
 ## Cost and scale
 
+- [A tenth of the fleet, with the defaults](a-tenth-of-the-fleet-with-the-defaults.md)
 - [Where the CPU goes](where-the-cpu-goes.md): v0.1.0's figures; wake-ups and our own checkpoints, not the interpreter.
 - [Earlier speeds](earlier-speeds.md): the figures of older versions, on two kinds of machine, and a profile from before the schedule.
 - [A cadence for each guest](a-cadence-for-each-guest.md): a third more replies for the CPU, at 7 ms for quiet guests.
@@ -131,6 +132,7 @@ before any code.
 
 ## Tenants and operators
 
+- [A cluster from one file](a-cluster-from-one-file.md): a unit for each node, and a roll that needs no shell of its own.
 - [What a tenant may ask](what-a-tenant-may-ask.md): anything that tells of hosts is the timing channel again.
 - [Screening modules](screening-modules.md): a hostile module could keep wabt busy for over 20 s.
 - [Checking modules in a child](checking-modules-in-a-child.md): 48 bytes killed a controller.
