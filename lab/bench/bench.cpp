@@ -218,6 +218,9 @@ Result<Observations> run(const client::Cluster& cluster, const Plan& plan) {
   if (plan.churn > 0 && !plan.existing.empty()) {
     return fail("--churn would stop the guests named by --use: leave one of them out");
   }
+  if (plan.churn > 0 && plan.sale_length > 0ns) {
+    return fail("--churn and a sale do not go together: run two benches with one --start-at");
+  }
   const auto settings = PaymentsModel::Settings::from_environment(plan.deployment.env);
   TERCET_TRY(settings);
   return GuestPool(cluster, plan, *settings).run();

@@ -22,6 +22,9 @@ struct Plan {
   double skew = 1;     // The exponent of the guests' Zipf shares.
   double guest_cap = 5000;
   bool bursts = false;
+  // So long after the warm-up, every guest jumps to `guest_cap` for `sale_length`.
+  Duration sale_at{};
+  Duration sale_length{};
   double churn = 0;  // Guests replaced per minute.
   BodyProfile bodies = BodyProfile::kWide;
   PaymentOptions payments;
@@ -38,6 +41,9 @@ struct Plan {
   uint64_t seed = 0;
   bool metered = true;
 
+  // Optional. It is given lines of "GUEST,UNIX_SECONDS,MILLISECONDS", a guest's at a time: when
+  // each measured request was due, and how long its reply took.
+  std::function<void(const std::string&)> on_reply_times;
   std::function<void(const std::string&)> on_progress = [](const std::string&) {};
 };
 

@@ -24,14 +24,14 @@ constexpr Duration kLongestOpening = 20s;  // A guest that is not serving must n
 double own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 size_t threads_for(const Plan& plan, size_t places) {
-  const size_t suited =
-      std::min<size_t>(std::ceil(plan.rate / kRatePerThread), std::thread::hardware_concurrency());
+  const double in_a_sale =
+      plan.sale_length == 0ns ? 0 : plan.guest_cap * static_cast<double>(places);
+  const size_t suited = std::min<size_t>(std::ceil(std::max(plan.rate, in_a_sale) / kRatePerThread),
+                                         std::thread::hardware_concurrency());
   return std::clamp<size_t>(plan.threads ? plan.threads : suited, 1, places);
 }
 
-double connections_wanted(load::ArrivalRate pace) {
-  return kFewestConnections + pace.peak * kUsualSeconds;
-}
+double connections_wanted(double rate) { return kFewestConnections + rate * kUsualSeconds; }
 
 // Half are left for guests that move to another gateway, and for everything else.
 double connections_allowed() {
@@ -48,12 +48,14 @@ BenchSession::BenchSession(const Plan& plan, size_t places, double skew)
       bodies_(plan.bodies, plan.seed),
       crew_(threads_for(plan, places), rates_) {
   double wanted = 0;
-  for (size_t place = 0; place < places; ++place) wanted += connections_wanted(pace_of(place));
+  for (size_t place = 0; place < places; ++place)
+    wanted += connections_wanted(pace_of(place).highest());
   connection_supply_ = connections_allowed() / wanted;
 
   run_.start = run_.measured_from = run_.end = RealTime::max();
   run_.overload = plan.payments.caller.accept_refusal;
   run_.most_unanswered = plan.most_unanswered;
+  run_.keeps_reply_times = plan.on_reply_times != nullptr;
   observed_.seeds = {plan.seed};
 }
 
@@ -76,21 +78,27 @@ Result<> BenchSession::start() {
 
 load::ArrivalRate BenchSession::pace_of(size_t place) const {
   const double mean = rates_[place];
-  return {mean, plan_.bursts ? std::min(mean * kBurstFactor, plan_.guest_cap) : mean};
+  load::ArrivalRate pace{mean,
+                         plan_.bursts ? std::min(mean * kBurstFactor, plan_.guest_cap) : mean};
+  if (plan_.sale_length > 0ns) {
+    pace.sale = load::Sale{plan_.warmup + plan_.sale_at, plan_.sale_length, plan_.guest_cap};
+  }
+  return pace;
 }
 
 load::GuestClient::Options BenchSession::caller_of(size_t place) const {
   load::GuestClient::Options options = plan_.payments.caller;
   const double most_growth = to_seconds(plan_.connections_for) / kUsualSeconds;
   const double growth = std::min(options.http.pipeline > 1 ? 1 : most_growth, connection_supply_);
-  options.http.connections =
-      std::clamp<size_t>(connections_wanted(pace_of(place)) * growth, 1, options.http.connections);
+  options.http.connections = std::clamp<size_t>(
+      connections_wanted(pace_of(place).highest()) * growth, 1, options.http.connections);
   return options;
 }
 
 size_t BenchSession::usual_connections_of(size_t place) const {
   if (plan_.cold) return 0;
-  return std::min<size_t>(connections_wanted(pace_of(place)), caller_of(place).http.connections);
+  return std::min<size_t>(connections_wanted(pace_of(place).peak),
+                          caller_of(place).http.connections);
 }
 
 bool BenchSession::wait_until(RealTime time) {
@@ -151,7 +159,15 @@ void BenchSession::add(GuestSummary guest, LoadStream::Outcome outcome,
   guest.p99_ms = to_milliseconds(figures.latency.quantile(0.99));
   guest.longest_stall_ms = to_milliseconds(figures.longest_stall);
 
+  std::string lines;
+  for (const auto& [due, took] : outcome.reply_times) {
+    const WallTime wall = observed_.measured_from + (due - run_.measured_from.load());
+    lines += fmt::format("{},{:.4f},{:.2f}\n", guest.name, to_seconds(wall.time_since_epoch()),
+                         to_milliseconds(took));
+  }
+
   const std::lock_guard lock(mutex_);
+  if (plan_.on_reply_times) plan_.on_reply_times(lines);
   observed_.figures.add(figures);
   observed_.guests.push_back(std::move(guest));
   if (started && outcome.first_reply) {

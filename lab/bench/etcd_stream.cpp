@@ -14,7 +14,7 @@ constexpr uint64_t kKeys = 100'000;
 EtcdStream::EtcdStream(net::EventLoop& loop, BenchRun& run, const Bodies& bodies,
                        const load::GuestClient::Options& options, const std::string& member,
                        load::ArrivalRate pace, uint64_t seed)
-    : LoadStream(loop, run, pace, seed),
+    : LoadStream(loop, run, std::move(pace), seed),
       bodies_(bodies),
       random_(~seed),
       caller_(loop, member, none_, options) {}
@@ -35,7 +35,7 @@ void EtcdStream::issue(RealTime intended) {
       return figures_.note_failure(&Counts::wrong,
                                    fmt::format("got {} {}", response.status, response.body));
     }
-    add_time(figures_.latency, intended);
+    add_latency(intended);
     ++figures_.counts.verified;
     count_reply();
   });

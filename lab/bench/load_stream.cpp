@@ -15,7 +15,7 @@ constexpr Duration kPollPeriod = 5ms;
 }  // namespace
 
 LoadStream::LoadStream(Loop& loop, BenchRun& run, load::ArrivalRate pace, uint64_t seed)
-    : loop_(loop), run_(run), pace_(pace), seed_(seed), timer_(loop.make_timer([this] {
+    : loop_(loop), run_(run), pace_(std::move(pace)), seed_(seed), timer_(loop.make_timer([this] {
         if (on_finished_) return poll_for_finish();
         arrivals_ ? send_due() : poll_for_start();
       })) {
@@ -86,6 +86,13 @@ void LoadStream::count_reply() {
   ++run_.replies;
 }
 
+void LoadStream::add_latency(RealTime intended) {
+  add_time(figures_.latency, intended);
+  if (run_.keeps_reply_times && intended >= run_.measured_from.load()) {
+    reply_times_.push_back({intended, loop_.now() - intended});
+  }
+}
+
 void LoadStream::add_time(load::Histogram& histogram, RealTime intended) {
   if (intended >= run_.measured_from.load()) histogram.add(loop_.now() - intended);
 }
@@ -100,7 +107,8 @@ void LoadStream::poll_for_finish() {
   if (settled() && !std::exchange(wound_up_, true)) wind_up();
   if (!settled()) return timer_->set(loop_.now() + kPollPeriod);
   conclude();
-  std::exchange(on_finished_, nullptr)({std::move(figures_), first_reply_});
+  std::exchange(on_finished_,
+                nullptr)({std::move(figures_), first_reply_, std::move(reply_times_)});
 }
 
 }  // namespace tercet::bench

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <optional>
 
 #include "common/runtime/loop.h"
@@ -21,6 +22,7 @@ struct BenchRun {
   std::atomic<RealTime> end;                   // It may be brought forward.
   bool overload = false;                       // Refusals are counted, and are no failure.
   uint64_t most_unanswered = kMostUnanswered;  // By one guest. A request beyond that is not sent.
+  bool keeps_reply_times = false;
 
   std::atomic<size_t> ready = 0;  // Streams that are waiting, and have opened their connections.
 
@@ -31,9 +33,14 @@ struct BenchRun {
 
 class LoadStream {
  public:
+  struct ReplyTime {
+    RealTime due;
+    Duration took;
+  };
   struct Outcome {
     Figures figures;
     std::optional<RealTime> first_reply;
+    std::deque<ReplyTime> reply_times;  // See BenchRun::keeps_reply_times.
   };
 
   LoadStream(Loop& loop, BenchRun& run, load::ArrivalRate pace, uint64_t seed);
@@ -54,6 +61,7 @@ class LoadStream {
   void acknowledged() { strike_off(); }
   void abandoned(bool refused);
   void count_reply();
+  void add_latency(RealTime intended);
   void add_time(load::Histogram& histogram, RealTime intended);
 
   // The stream does not finish while a copy of the result is alive.
@@ -78,6 +86,7 @@ class LoadStream {
   uint64_t unanswered_ = 0;
   RealTime owed_since_;
   std::optional<RealTime> first_reply_;
+  std::deque<ReplyTime> reply_times_;
   std::shared_ptr<void> holds_ = std::make_shared<char>();
   bool wound_up_ = false;
   std::function<void(Outcome)> on_finished_;

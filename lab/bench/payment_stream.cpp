@@ -73,7 +73,7 @@ void PaymentStream::on_first_response(const ExchangePointer& exchange, Ending en
     return repeat_later(exchange);
   }
   answered();
-  add_time(figures_.latency, exchange->intended);
+  add_latency(exchange->intended);
   take(*exchange, response);
   if (!random_.chance(options_.duplicates / 2)) return;
   ++figures_.counts.duplicates;

@@ -16,6 +16,7 @@ struct BenchArguments {
   std::string spread = "zipf";
   std::string bodies = "wide";
   std::string guests_dir;
+  std::string reply_times;
   double start_at = 0;
   uint64_t connections = 1024;
   uint64_t pipeline = 1;
@@ -90,6 +91,17 @@ Result<> fit_to(const client::Cluster& cluster, bench::Plan& plan) {
   });
 }
 
+Result<bench::Observations> run_with_reply_times(const client::Cluster& cluster, bench::Plan plan,
+                                                 const std::string& file) {
+  if (file.empty()) return bench::run(cluster, plan);
+  std::string lines = "guest,due,latency_ms\n";
+  TERCET_TRY(write_private_file(file, lines));  // A bad path must not cost a whole run.
+  plan.on_reply_times = [&lines](const std::string& more) { lines += more; };
+  auto observed = bench::run(cluster, plan);
+  TERCET_TRY(write_private_file(file, lines));
+  return observed;
+}
+
 Result<> run_on(const client::Cluster& cluster, const BenchArguments& arguments) {
   bench::Plan plan = complete_plan(arguments);
   if (arguments.guests == 0 && plan.existing.empty() && plan.placements.empty()) {
@@ -101,10 +113,11 @@ Result<> run_on(const client::Cluster& cluster, const BenchArguments& arguments)
     TERCET_TRY(wasm);
     plan.wasm = *wasm;
   }
-  if (!arguments.audit) return show(bench::run(cluster, plan), std::nullopt, arguments.json);
+  const auto run = [&] { return run_with_reply_times(cluster, plan, arguments.reply_times); };
+  if (!arguments.audit) return show(run(), std::nullopt, arguments.json);
 
   TERCET_TRY(cluster.set_recording(true));
-  auto observed = bench::run(cluster, plan);
+  auto observed = run();
   stop_recording(cluster);
   TERCET_TRY(observed);
   const Result<audit::AuditReport> report = audit_cluster(cluster, {}, "");
@@ -142,6 +155,9 @@ void add_load_options(Command command, BenchArguments& arguments) {
       .one_of({"zipf", "even"});
   command.option("--guest-cap", &plan.guest_cap, "The highest rate of one guest, if --rate allows");
   command.flag("--bursts", plan.bursts, "Send at 8 times a guest's rate for 4% of the time");
+  command.option("--sale-length", &plan.sale_length,
+                 "Every guest jumps to --guest-cap for so long");
+  command.option("--sale-at", &plan.sale_at, "That begins so long after the warm-up");
   command.option("--churn", &plan.churn, "Stop this many guests a minute, and start as many")
       .between(0, 1e5);
   command
@@ -189,6 +205,8 @@ void add_bench(Command root) {
   command.option("--merge", &arguments.merge, "Only add up these --json reports").comma_separated();
   command.option("--etcd", &arguments.etcd, "Write the load to the etcd members at these URLs")
       .comma_separated();
+  command.option("--reply-times", &arguments.reply_times, "Write each reply's latency, as CSV")
+      .value_name("FILE");
   command.flag("--quiet", arguments.quiet, "Show no progress");
   add_json_flag(command, arguments.json);
 

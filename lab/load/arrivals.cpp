@@ -27,20 +27,28 @@ std::vector<double> share_out(double total, size_t count, double skew, double ca
 }
 
 Arrivals::Arrivals(ArrivalRate pace, RealTime start, uint64_t seed)
-    : pace_{pace.mean, std::clamp(pace.peak, pace.mean, pace.mean / kBurstShare / 2)},
-      random_(seed),
-      time_(start) {
+    : pace_(std::move(pace)), random_(seed), start_(start), time_(start) {
+  pace_.peak = std::clamp(pace_.peak, pace_.mean, pace_.mean / kBurstShare / 2);
   begin_phase(random_.chance(kBurstShare));
 }
 
 void Arrivals::begin_phase(bool bursting) {
+  const std::optional<Sale> sale = pace_.sale;
+  if (sale && start_ + sale->after <= time_) {
+    pace_.sale.reset();
+    bursting_ = true;
+    rate_ = sale->rate;
+    phase_end_ = time_ + sale->length;
+    return;
+  }
   bursting_ = bursting;
+  rate_ = bursting ? pace_.peak : (pace_.mean - kBurstShare * pace_.peak) / (1 - kBurstShare);
   phase_end_ = time_ + random_.wait(1 / (bursting ? kBurstSeconds : kCalmSeconds));
+  if (sale) phase_end_ = std::min(phase_end_, start_ + sale->after);
 }
 
 RealTime Arrivals::next() {
-  const double calm = (pace_.mean - kBurstShare * pace_.peak) / (1 - kBurstShare);
-  while ((time_ += random_.wait(bursting_ ? pace_.peak : calm)) > phase_end_) {
+  while ((time_ += random_.wait(rate_)) > phase_end_) {
     time_ = phase_end_;
     begin_phase(!bursting_);
   }

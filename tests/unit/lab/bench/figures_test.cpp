@@ -77,5 +77,16 @@ TEST(Bodies, AreJsonOfTheLengthsPromised) {
   }
 }
 
+TEST(Arrivals, JumpToTheRateOfASaleForItsLength) {
+  load::Arrivals arrivals({20, 160, load::Sale{2s, 3s, 5000}}, RealTime{}, 1);
+  int within = 0;
+  int outside = 0;
+  for (RealTime time = arrivals.next(); time < RealTime(10s); time = arrivals.next()) {
+    ++(time >= RealTime(2s) && time <= RealTime(5s) ? within : outside);
+  }
+  EXPECT_NEAR(within, 15'000, 500);
+  EXPECT_NEAR(outside, 140, 100);
+}
+
 }  // namespace
 }  // namespace tercet::bench
