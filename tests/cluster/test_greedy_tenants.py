@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import os
 import pathlib
 import re
 import time
@@ -62,6 +63,14 @@ class Fetching(Greed):
         # comes until the gateway has heard of that.
         self.begin("--env=NAP_SECONDS=4")
         self.assertLess(self.await_results(50)["hoarded"], 40)
+
+    def test_a_guest_wakes_from_its_nap_though_its_hosts_take_seconds_for_each_checkpoint(self):
+        self.begin("--env=NAP_SECONDS=4")
+        core = max(os.sched_getaffinity(0))
+        for host in self.cluster.ids("h"):
+            for thread in pathlib.Path(f"/proc/{self.cluster.pid(host)}/task").iterdir():
+                os.sched_setaffinity(int(thread.name), {core})
+        self.await_results(1)
 
 
 class Upgrading(Greed):

@@ -72,10 +72,16 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
   look_ahead();
 }
 
-Bytes Engine::save(bool with_kept_requests) const {
+Bytes Engine::save_waiting_inputs() const {
+  const Inbox::State inbox = inbox_.state();
+  const bool is_empty = inbox.batches.empty() && inbox.aside.empty() && !has_parked();
+  return is_empty ? Bytes() : encode(inbox, parked_);
+}
+
+Bytes Engine::save(bool with_inputs) const {
   return encode(EngineState{format_,
                             supervisor_.state(),
-                            inbox_.state(),
+                            with_inputs ? inbox_.state() : Inbox::State{},
                             requests_.state(),
                             keys_.table().state(),
                             streams_.state(),
@@ -83,8 +89,8 @@ Bytes Engine::save(bool with_kept_requests) const {
                             {key_fill_},
                             keys_.format3().tokens(),
                             withheld_,
-                            with_kept_requests ? kept_.state() : kept_.state_without_requests(),
-                            parked_});
+                            with_inputs ? kept_.state() : kept_.state_without_requests(),
+                            with_inputs ? parked_ : decltype(parked_){}});
 }
 
 void Engine::raise_format(Format format) {

@@ -57,8 +57,10 @@ class Engine final : private Supervisor::Effects {
   // As the Process's.
   void watch() { process().watch(); }
   void add_to(memory::GuestLines& lines);
-  // All of the state that is not paged.
-  Bytes save(bool with_kept_requests = true) const;
+  // All of the state that is not paged. The inputs are those that are untaken, parked or kept.
+  Bytes save(bool with_inputs = true) const;
+  // The untaken and the parked. Empty if there are none.
+  Bytes save_waiting_inputs() const;
   bool scrub_kept_requests(double fraction) { return kept_.scrub(fraction); }
 
   // For backups: see state_export.h.

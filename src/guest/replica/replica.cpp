@@ -29,15 +29,20 @@ struct Replica::Parts {
   // Of the core at the last checkpoint or restore, until the guest does something. One that does
   // has another checkpoint soon, at which the seats compare their cores.
   std::optional<Digest> idle_core;
+  Digest idle_inputs;   // Of Engine::save_waiting_inputs(), as of then.
   double scrubbed = 0;  // Rounds, since that was compared.
 
-  // For `idle_core`. It leaves out the kept requests, which are scrubbed a few at a time.
+  // For `idle_core`. It leaves out the inputs, which can be tens of megabytes: a frozen guest
+  // needs this digest several times for each entry.
   Digest digest_of_core() const {
-    return memories.hasher.bytes(engine->save(/*with_kept_requests=*/false));
+    return memories.hasher.bytes(engine->save(/*with_inputs=*/false));
   }
-  // The same, given the core as it has just been saved.
-  Digest digest_of_core(ByteView saved) const {
-    return engine->kept().empty() ? memories.hasher.bytes(saved) : digest_of_core();
+  // `saved` is the core, if that has just been saved.
+  void begin_idling(ByteView saved = {}) {
+    const Bytes inputs = engine->save_waiting_inputs();
+    idle_inputs = memories.hasher.bytes(inputs);
+    const bool is_the_same = !saved.empty() && inputs.empty() && engine->kept().empty();
+    idle_core = is_the_same ? memories.hasher.bytes(saved) : digest_of_core();
   }
 };
 
@@ -182,7 +187,7 @@ Result<> Replica::provide(const std::string& module,
   if (parts.is_imported) TERCET_TRY((*engine)->finish_import());
   parts.engine = std::move(*engine);
   parts.core = {};
-  parts.idle_core = parts.digest_of_core();
+  parts.begin_idling();
   return {};
 }
 
@@ -289,14 +294,14 @@ std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_
 
 Replica::Snapshot Replica::snapshot() {
   Delta delta{.core = parts_->engine->save()};
-  parts_->idle_core = parts_->digest_of_core(delta.core);
+  parts_->begin_idling(delta.core);
   for (memory::PagedMemory* memory : parts_->memories.all()) memory->commit(delta);
   return {parts_->memories.hash(delta.core), std::move(delta)};
 }
 
 size_t Replica::begin_checkpoint(bool copying) {
   parts_->core = parts_->engine->save();
-  parts_->idle_core = parts_->digest_of_core(parts_->core);
+  parts_->begin_idling(parts_->core);
   parts_->copying = copying;
   size_t pages = 0;
   for (memory::PagedMemory* memory : parts_->memories.all()) pages += memory->freeze(copying);
@@ -400,7 +405,8 @@ bool Replica::scrub(double fraction) {
   parts_->scrubbed += fraction;
   if (parts_->idle_core && parts_->scrubbed >= 1) {
     parts_->scrubbed = 0;
-    if (!is_core_unchanged()) return false;
+    const Digest inputs = parts_->memories.hasher.bytes(parts_->engine->save_waiting_inputs());
+    if (!is_core_unchanged() || inputs != parts_->idle_inputs) return false;
   }
   const Memories& memories = parts_->memories;
   return std::ranges::all_of(memories.all(), [&](memory::PagedMemory* memory) {
