@@ -8,6 +8,7 @@ namespace {
 // An entry of its own costs three syncs. So a checkpoint may come this share of its age early, and
 // the agreement on a mere hash this much late, to go with a batch.
 constexpr int kLeewaysPerAge = 16;
+constexpr VirtualTime kAtOnce{};
 
 Duration share_of(Duration whole, double share) {
   return std::chrono::duration_cast<Duration>(share * whole);
@@ -27,6 +28,7 @@ void Checkpointer::note(const Entry& entry) {
   }
   if (entry.checkpoint) {
     marked_ = entry.index;
+    marked_anchor_ = entry.anchor;
     checkpoint_due_.reset();
   }
   if (entry.checkpoint && !entry.compares_only) {
@@ -60,6 +62,20 @@ void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
   }
 }
 
+// The guest may run for as long as the last checkpoint has held it up.
+void Checkpointer::on_quorum_progress(Index executed, Index stored, VirtualTime now) {
+  if (awaits_execution() && executed >= marked_) {
+    rests_until_ = now + std::min(now - marked_anchor_, ages_.checkpoint);
+  }
+  executed_ = std::max(executed_, executed);
+  stored_ = stored;
+}
+
+// The last snapshot may never be stored, as when its replicas were rebuilt meanwhile.
+VirtualTime Checkpointer::disks_free_at() const {
+  return stored_.value_or(snapshot_) < snapshot_ ? snapshot_anchor_ + kMaxGap : VirtualTime{};
+}
+
 VirtualTime Checkpointer::soonest_snapshot() const {
   const Duration writing = share_of(1s, 1.0 * (snapshot_size_ + parked_) / kSnapshotBytesPerSecond);
   return snapshot_anchor_ + std::max(kLeastSnapshotGap, writing);
@@ -84,7 +100,9 @@ size_t Checkpointer::most_log() const {
 
 // A guest that still runs has its snapshot at one of the checkpoints that come anyway.
 std::optional<VirtualTime> Checkpointer::next_checkpoint() const {
-  return checkpoint_due_ ? checkpoint_due_ : snapshot_due_;
+  const std::optional<VirtualTime> due = checkpoint_due_ ? checkpoint_due_ : snapshot_due_;
+  if (!due || due == kAtOnce) return due;
+  return std::max({*due, rests_until_, checkpoint_due_ ? kAtOnce : disks_free_at()});
 }
 
 std::optional<VirtualTime> Checkpointer::due(bool may_mark) const {
@@ -100,8 +118,8 @@ bool Checkpointer::wants_snapshot(VirtualTime anchor) const {
   const bool pays =
       !is_upgrading_ &&
       (replay_is_long_ || log_weight_ >= std::max(kLeastLogPerSnapshot, snapshot_size_ + parked_));
-  return snapshot_ == 0 || announced_ < snapshot_ || pays ||
-         snapshot_due_.value_or(VirtualTime::max()) <= anchor;
+  if (snapshot_ == 0 || announced_ < snapshot_ || snapshot_due_ == kAtOnce) return true;
+  return disks_free_at() <= anchor && (pays || snapshot_due_.value_or(kNever) <= anchor);
 }
 
 void Checkpointer::stamp(Entry& entry, bool may_mark) const {

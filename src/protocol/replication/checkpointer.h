@@ -2,6 +2,10 @@
 //
 // Hashes go by time, since they bound how long a divergence can hide. Snapshots cost far more, and
 // go by how much log and work they would save a new replica.
+//
+// Neither is ordered faster than the hosts get it done. A checkpoint copies all of a guest's
+// untaken inputs, which can take a short host longer than the time between two. They would then
+// queue up without end, and the guest would never run again.
 #pragma once
 
 #include <map>
@@ -31,6 +35,9 @@ class Checkpointer {
   void note(const Entry& entry);
   // How a replica stood once it had executed this entry.
   void hear_demand(Index executed, const GuestDemand& demand);
+  // Two seats have executed the log this far, and have stored that snapshot.
+  void on_quorum_progress(Index executed, Index stored, VirtualTime now);
+  bool awaits_execution() const { return executed_ < marked_; }
   // Repeating an upgrade takes a new replica long, so a snapshot follows each at once.
   void on_upgrade_ended();
   // A held guest with many kept requests stands for as long as each checkpoint hashes them.
@@ -70,6 +77,7 @@ class Checkpointer {
   std::optional<VirtualTime> next_checkpoint() const;
   size_t most_log() const;
   VirtualTime soonest_snapshot() const;
+  VirtualTime disks_free_at() const;
   bool wants_snapshot(VirtualTime anchor) const;
 
   GuestId guest_;
@@ -78,6 +86,10 @@ class Checkpointer {
   VirtualTime last_anchor_;
 
   Index marked_ = 0;
+  VirtualTime marked_anchor_;
+  Index executed_ = 0;
+  std::optional<Index> stored_;
+  VirtualTime rests_until_;
   std::optional<VirtualTime> checkpoint_due_;
 
   Index snapshot_ = 0;  // The last checkpoint that has one.

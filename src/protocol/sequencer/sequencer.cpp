@@ -298,7 +298,8 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
 // once, and so each checkpoint of the pause would hold another copy of all the inputs before it.
 bool Sequencer::takes_checkpoints() const {
   const Decider::Batch* undecided = decider_.first_undecided();
-  return !undecided || checkpointer_.last_marked() <= undecided->id.index;
+  return !checkpointer_.awaits_execution() &&
+         (!undecided || checkpointer_.last_marked() <= undecided->id.index);
 }
 
 // The old program may be unable to finish without the result of a call that is parked.
@@ -474,6 +475,9 @@ void Sequencer::advance_commit_index() {
 void Sequencer::hear_demand(const Progress& progress, RealTime now) {
   checkpointer_.set_keeps_much(has_halted(lifecycle()) && tracker_.agreed_backlog().was_full());
   checkpointer_.hear_demand(progress.executed, progress.demand);
+  checkpointer_.on_quorum_progress(tracker_.pace().passed(),
+                                   tracker_.reached(tracker_.quorum(), &Replicator::stored),
+                                   clock_.anchor(now));
   forecast_.hear(progress.executed, progress.demand.next_activity);
   reporter_.hear_demand(progress, now);
 }

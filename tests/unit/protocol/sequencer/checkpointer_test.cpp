@@ -60,6 +60,16 @@ class CheckpointerTest : public testing::Test {
   Checkpointer checkpointer{GuestId{1}, {}};
 };
 
+TEST_F(CheckpointerTest, LetsTheGuestRunForAsLongAsACheckpointHeldItUp) {
+  take_first_snapshot();
+  seal(sized_batch(4, 15s));
+  checkpointer.on_quorum_progress(1, 0, at(17s));
+  EXPECT_TRUE(checkpointer.awaits_execution());
+  checkpointer.on_quorum_progress(4, 2, at(17s));
+  EXPECT_FALSE(checkpointer.awaits_execution());
+  EXPECT_EQ(checkpointer.due(), at(20s));
+}
+
 TEST_F(CheckpointerTest, AnIdleGuestNeedsNoCheckpoint) {
   checkpointer.note({.index = 1, .anchor = at(1h)});
   EXPECT_EQ(checkpointer.due(), std::nullopt);
