@@ -42,10 +42,7 @@ and when those were 3 s old the brake took the bank for hung, and let the whole 
 A longer patience, or no end to the wait at 768, would let a hung partner stop the guest. Counting every result would do so too, by that partner's timeouts or another's answers.
 The cost: a guest whose slow partner needs over 768 calls at once now queues all its requests, and a partner that hangs after being slow stops it for 10 s.
 
-**Still open.** On one core, the napping guest of `test_greedy_tenants.Fetching` stops answering, with a state of 38 to 53 MiB and hosts that cannot keep up. Format 3's release passes there. Keeping pauses from renewing the brake's patience changed nothing, and was undone.
-An untested guess: its hoarded results make the hosts slip, each slip stops its clock, and so its nap does not end.
-
-Of 2,000 seeds of `same-slips-with-calls`, seed 1332 fails, and is not mended. A host dies 0.6 ms before a tick in one run and 3.8 ms before it in the other. In the first, the gateway's tick comes 1 ms late, and so does a 504 that it gives. The slips are the same, and the guest's clock has no part in it.
+A napping guest that stopped answering on one core, and a seed of `same-slips-with-calls`, were [mended later](work-that-outran-its-hosts.md).
 
 ## Tests
 

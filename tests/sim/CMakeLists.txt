@@ -133,6 +133,8 @@ foreach(story key-in-a-rush key-behind-a-backlog blamed-but-not-slowed)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --first 2 --seeds 1)
 endforeach()
 # In this seed a deadline falls on the tick that times a request out.
+add_test(NAME sim.timeout-on-a-held-tick
+         COMMAND simulate --story same-slips-with-calls --first 597 --seeds 1)
 add_test(NAME sim.deadline-on-a-tick COMMAND simulate --story same-slips --first 3341 --seeds 1)
 # These two seeds draw disks that could not keep up with the snapshots that they draw.
 add_test(NAME sim.passing-queue-on-a-slow-disk

@@ -266,6 +266,7 @@ void Gateway::on_tick() {
   while (!ticks_.empty() && ticks_.begin()->first <= now) {
     const GuestId id = ticks_.begin()->second;
     Guest& guest = guests_.at(id);
+    guest.frontend->time_out_requests(now);
     const std::optional<RealTime> held_until = guest.frontend->sequencer().holds_tick_until(now);
     set_next_tick(id, guest, held_until);
     guest.is_tick_held = held_until.has_value();

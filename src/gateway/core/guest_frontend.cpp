@@ -287,6 +287,15 @@ void GuestFrontend::watch_for_pauses(std::optional<RealTime> due, RealTime now) 
   }
 }
 
+void GuestFrontend::time_out_requests(RealTime now) {
+  const RealTime tick = round_down(now, spec_.timing.tick);
+  pending_.refuse_unsealed(tick - kUnsealedPatience,
+                           move_.has_begun() ? "the guest is moving" : kNotNow);
+  // By whole ticks, since a batch is sealed late in one that was held.
+  pending_.abandon_sealed(round_up(tick - options_.reply_timeout, spec_.timing.tick),
+                          "the guest has not answered in time");
+}
+
 void GuestFrontend::tick(RealTime now) {
   const RealTime tick = round_down(now, spec_.timing.tick);
   if (std::exchange(last_tick_, tick) == tick) return;
@@ -306,9 +315,6 @@ void GuestFrontend::tick(RealTime now) {
   const bool was_free = sequencer_.can_seal() && sequencer_.tick_is_free(now);
   seal(now);
   if (was_free && !sequencer_.tick_is_free(now)) unsent_tick_ = tick;
-  pending_.refuse_unsealed(now - kUnsealedPatience,
-                           move_.has_begun() ? "the guest is moving" : kNotNow);
-  pending_.abandon_sealed(now - options_.reply_timeout, "the guest has not answered in time");
 }
 
 void GuestFrontend::on_frames_sent(RealTime now) {
@@ -353,7 +359,9 @@ std::optional<RealTime> GuestFrontend::next_tick(std::optional<RealTime> for_egr
   if (calls_.has_open() && !sequencer_.deposed()) by(now + kTickBesideCalls);
   if (for_egress) by(*for_egress);
   if (const auto deadline = move_.deadline()) by(*deadline);
-  if (const auto sealed = pending_.oldest_sealed()) by(*sealed + options_.reply_timeout);
+  if (const auto sealed = pending_.oldest_sealed()) {
+    by(round_down(*sealed, spec_.timing.tick) + options_.reply_timeout);
+  }
   if (next == RealTime::max()) return std::nullopt;
   return round_up(std::max(next, now + 1ns), spec_.timing.tick);
 }

@@ -67,6 +67,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool is_eager() const;
   // Does what is due on a tick: seals, and gives up on those who have waited too long.
   void tick(RealTime now);
+  // Call it first on each tick, even on one that is held: a host must not choose when a 504 leaves.
+  void time_out_requests(RealTime now);
   // What tick() had to say to the hosts has left.
   void on_frames_sent(RealTime now);
   // Follows up on whatever has happened. Returns when tick() is next needed.
