@@ -13,6 +13,11 @@ constexpr uint32_t kMostSamples = 5min / DeadlinePolicy::kSamplePeriod;
 // So that a time near the edge between two deadlines does not keep changing it.
 constexpr int kPercentToShorten = 110;
 
+// A quarter of the usual budget. Holds space slips out, so this takes half a minute of lateness.
+constexpr int64_t kLateStepsOwed = 16;
+// Only busy guests have steps enough to spend a budget, and most tenants have none of those.
+constexpr size_t kOneTenantIn = 10;
+
 // Of two, the lower, so that one tenant cannot lengthen the other's deadline.
 Duration median_of(std::vector<Duration> times) {
   const auto middle = times.begin() + (std::ssize(times) - 1) / 2;
@@ -25,33 +30,52 @@ Duration shortest_listed(Duration needed) {
   return listed == kDeadlines.end() ? kDeadlines.back() : *listed;
 }
 
+bool is_spending_its_budget(const Guest& guest) {
+  const Timing& timing = guest.record.spec.timing;
+  const std::vector<uint64_t>& slips = guest.report->counters.slips_by_kind;
+  const auto late_step = static_cast<size_t>(SlipKind::kLateStep);
+  return !timing.deadline_is_fixed && late_step < slips.size() &&
+         slips[late_step] >= kLateStepsOwed &&
+         slips_owed(timing, guest.report->slip_debt) >= kLateStepsOwed;
+}
+
+using NeedsByTenant = std::map<Tenant, std::vector<Duration>>;
+
+Duration median_of(const NeedsByTenant& needs) {
+  std::vector<Duration> votes;
+  for (const auto& [tenant, times] : needs) votes.push_back(median_of(times));
+  return median_of(std::move(votes));
+}
+
 }  // namespace
 
 void DeadlinePolicy::sample(const std::map<GuestId, Guest>& guests) {
-  std::map<Tenant, std::vector<Duration>> by_tenant;
+  NeedsByTenant all;
+  NeedsByTenant spenders;
   for (const auto& [id, guest] : guests) {
     if (!guest.is(GuestState::kServing) || guest.report->deadline_needed == 0ns) continue;
-    by_tenant[guest.tenant()].push_back(guest.report->deadline_needed);
+    const Duration needed = guest.report->deadline_needed;
+    all[guest.tenant()].push_back(needed);
+    if (is_spending_its_budget(guest)) spenders[guest.tenant()].push_back(needed);
   }
-  if (by_tenant.empty()) return;
-  std::vector<Duration> votes;
-  for (auto& [tenant, times] : by_tenant) votes.push_back(median_of(std::move(times)));
-  recent_.push_back(median_of(std::move(votes)));
+  if (all.empty()) return;
+  recent_.push_back(median_of(all));
   if (recent_.size() > kMostSamples) recent_.pop_front();
 
   samples_taken_ = std::min(samples_taken_ + 1, 4 * kMostSamples);
   record_.samples = std::bit_floor(samples_taken_);
   if (++since_change_ < std::clamp(samples_taken_ / 2, kFewestSamples, kMostSamples)) return;
-  const Duration chosen = choose();
+  const bool is_too_short = spenders.size() * kOneTenantIn >= all.size();
+  const Duration chosen = choose(is_too_short ? median_of(spenders) : 0ns);
   if (chosen == record_.deadline) return;
   record_.deadline = chosen;
   since_change_ = 0;
 }
 
-Duration DeadlinePolicy::choose() const {
-  const Duration usual = median_of({recent_.begin(), recent_.end()});
+Duration DeadlinePolicy::choose(Duration needed_by_spenders) const {
+  const Duration usual = median_of(std::vector(recent_.begin(), recent_.end()));
   if (usual > kDeadlines.back() && recent_.size() < kMostSamples) return record_.deadline;
-  return std::clamp(record_.deadline, shortest_listed(usual),
+  return std::clamp(record_.deadline, shortest_listed(std::min(usual, needed_by_spenders)),
                     shortest_listed(usual * kPercentToShorten / 100));
 }
 

@@ -1,17 +1,21 @@
 // Chooses the deadline that fits the cluster's machines, from how close its guests' steps come.
 //
-// A deadline that is too short is far worse than one too long: guests spend their slips, and then
-// stay on rungs. Each guest's gateway says what deadline that guest needs: see DeadlineMeter. The
-// cluster's is the median of those, taken three times over, so that no few can move it:
+// Every reply pays for a longer deadline, and a slip delays only a few. So the deadline grows only
+// while guests are in fact spending their budgets on late steps. If they went on, they would end on
+// rungs, which is far worse.
+//
+// How far it grows, and when it shrinks, is estimated. Each guest's gateway says what deadline that
+// guest needs: see DeadlineMeter. The cluster's is the median of those, taken three times over, so
+// that no few can move it:
 //
 //   over a tenant's guests,   since some are heavy, or are failing over;
 //   over tenants,             since one may have many guests, and make them all slow on purpose;
 //   over five minutes,        since a flood of some seconds says nothing of the next hour.
 //
 // Each change is a slip for every guest. A cluster that has just begun to measure has no better
-// knowledge to protect, so it follows after ten seconds. The wait grows with the time measured, to
-// five minutes. Steps that no deadline would fit are more likely a fault than the machines' pace,
-// so those are believed only after the whole five minutes.
+// knowledge to protect, so it may follow after ten seconds. The wait grows with the time measured,
+// to five minutes. Steps that no deadline would fit are more likely a fault than the machines'
+// pace, so those are believed only after the whole five minutes.
 #pragma once
 
 #include <deque>
@@ -34,7 +38,7 @@ class DeadlinePolicy {
   const cluster::DeadlineRecord& record() const { return record_; }
 
  private:
-  Duration choose() const;
+  Duration choose(Duration needed_by_spenders) const;
 
   cluster::DeadlineRecord record_;
   std::deque<Duration> recent_;

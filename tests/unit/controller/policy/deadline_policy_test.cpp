@@ -7,11 +7,14 @@ namespace {
 
 class DeadlinePolicyTest : public testing::Test {
  protected:
-  void add_guests(const Tenant& tenant, int count, Duration deadline_needed) {
+  void add_guests(const Tenant& tenant, int count, Duration deadline_needed,
+                  int64_t late_steps = 20) {
     for (; count > 0; --count) {
       Guest& guest = guests[GuestId{guests.size()}];
       guest.record.spec.tenant = tenant;
       guest.report = {.state = GuestState::kServing, .deadline_needed = deadline_needed};
+      guest.report->slip_debt = late_steps * Timing{}.slip_refill;
+      guest.report->counters.slips_by_kind[static_cast<size_t>(SlipKind::kLateStep)] = late_steps;
     }
   }
   Duration after(Duration span) {
@@ -56,6 +59,32 @@ TEST_F(DeadlinePolicyTest, IgnoresAFloodAndFollowsALastingChange) {
   EXPECT_EQ(after(3min, 26ms), 27ms);
   EXPECT_EQ(after(4min, 9ms), 27ms) << "it changes once in five minutes at most";
   EXPECT_EQ(after(1min, 9ms), 12ms);
+}
+
+TEST_F(DeadlinePolicyTest, DoesNotGrowOnAnEstimateWhileGuestsSeldomSlip) {
+  for (const Tenant tenant : {"ann", "bob", "cat"}) add_guests(tenant, 5, 45ms, /*late_steps=*/3);
+  EXPECT_EQ(after(1h), 12ms);
+}
+
+TEST_F(DeadlinePolicyTest, DoesNotGrowForADebtOfOtherSlips) {
+  add_guests("ann", 1, 45ms, /*late_steps=*/3);
+  guests.begin()->second.report->slip_debt = 1h;
+  EXPECT_EQ(after(1h), 12ms);
+}
+
+TEST_F(DeadlinePolicyTest, GrowsOnceATenthOfTheTenantsSpendAndOnlyAsFarAsTheyNeed) {
+  for (int tenant = 0; tenant < 18; ++tenant) add_guests(std::to_string(tenant), 5, 60ms, 0);
+  add_guests("ann", 1, 20ms);
+  EXPECT_EQ(after(1h), 12ms);
+  add_guests("bob", 1, 20ms);
+  EXPECT_EQ(after(2s), 21ms);
+}
+
+TEST_F(DeadlinePolicyTest, StaysLongWhenThatHasEndedTheSlips) {
+  EXPECT_EQ(after(10min, 26ms), 27ms);
+  guests.clear();
+  add_guests("ann", 3, 26ms, /*late_steps=*/0);
+  EXPECT_EQ(after(1h), 27ms);
 }
 
 TEST_F(DeadlinePolicyTest, DoesNotShortenForALittle) {
