@@ -1068,6 +1068,7 @@ components:
         slips_left: {type: integer, description: "How many more it may have now before it is beyond its budget."}
         slip_budget: {type: integer, description: "How many it has left when it owes none."}
         debt_s: {type: number, description: "How long its slips will take to pay off."}
+        one_host_bits: {type: number, description: "What one host can have told it through late steps and late saves, in this epoch."}
         deadline_ms: {type: number, description: "From a step to the release of its outputs, on rung 0."}
         rung: {type: integer, description: "Rungs add 8, 16, ... 256 ms to its deadline, and then 256 ms more each."}
         slowdown: {type: integer, description: "How often its speed is cut by a sixth, for work that took longer than its clock said."}

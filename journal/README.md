@@ -37,6 +37,9 @@ before any code.
 - [One debt, and a ladder that lets go](one-debt-and-a-ladder-that-lets-go.md): three debts became one, and the places where the design had to give.
 - [One stall, one slip](one-stall-one-slip.md): what a stall cost beyond the model, and what large requests cost.
 - [A deadline that the cluster measures](a-deadline-that-the-cluster-measures.md): a cliff and a slope, and why a change of deadline is a slip.
+- [A deadline that wandered](a-deadline-that-wandered.md): it now grows only while budgets are being spent.
+- [A meter that only counts](a-meter-that-only-counts.md): what one host can have told a guest.
+- [Work that outran its hosts](work-that-outran-its-hosts.md): a napping guest, snapshots that queued, and a 504 that showed a reset.
 - [A replacement could be seen](a-replacement-could-be-seen.md): no median moved, and the guest read 85% of the bits.
 
 ## Running a guest

@@ -139,6 +139,7 @@ struct GuestView : TenantGuestView {
   uint32_t slips_left = 0;                   // Before it is beyond its budget,
   uint32_t slip_budget = 0;                  // of this many.
   double debt_s = 0;                         // How long its slips will take to pay off.
+  double one_host_bits = 0;                  // See LeakCount.
   double deadline_ms = 0;                    // On rung 0.
   unsigned rung = 0;
   unsigned slowdown = 0;                // How often its speed is cut by a sixth.
@@ -163,9 +164,9 @@ struct GuestView : TenantGuestView {
                 key_fill_percent, upgrading, slowed, gateway, displaced, epoch, replicas, standby,
                 standby_state, reserve, reserve_state, snapshot_mib, requests, replies, refused,
                 batches, late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget,
-                debt_s, deadline_ms, rung, slowdown, suspended, leak_bound, divergences,
-                last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms, yields,
-                format, clock_format, crashes, data_used_percent, store_full, archive,
+                debt_s, one_host_bits, deadline_ms, rung, slowdown, suspended, leak_bound,
+                divergences, last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms,
+                yields, format, clock_format, crashes, data_used_percent, store_full, archive,
                 awaits_review)
 };
 

@@ -12,6 +12,7 @@
 #include "common/model/data_fill.h"
 #include "common/model/known_token.h"
 #include "common/model/latency.h"
+#include "common/model/leak_count.h"
 #include "common/model/lifecycle.h"
 #include "common/spec/archive_settings.h"
 #include "common/spec/revision.h"
@@ -243,13 +244,14 @@ struct GuestReport {
   Since<Format::kThird, bool> is_stranded;
   Since<Format::kThird, Bytes> unused;  // Format 3 has a field here.
   Since<Format::kFourth, ArchiveReport> archive;
+  Since<Format::kFourth, LeakCount> leak;
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby,
                 snapshot_mib, wants_swap, slips, slip_debt, deadline, rung, slowdown, slowed_for,
                 straggler_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
                 settled_upgrade, crashes, data_fill, has_saved_tokens, key_fill_percent, saved,
                 is_handed_over, upgraded_at, has_acknowledged, reserve, is_slow_to_repeat,
-                is_stranded, unused, archive)
+                is_stranded, unused, archive, leak)
 };
 
 }  // namespace tercet

@@ -73,6 +73,7 @@ GuestStatus StatusReporter::describe(const Guest& guest) const {
   status.data_fill = report.data_fill.value;
   status.archive = report.archive.value;
   status.counters = report.counters;
+  status.leak = report.leak.value;
   status.counters.rebuilds = guest.record.rebuilds;
   if (guest.ladder && status.spec.timing.is_scheduled()) {
     status.counters.slips = guest.ladder->slips;

@@ -74,6 +74,7 @@ void show_slips(const GuestStatus& guest, api::GuestView& view) {
   view.suspended = guest.slip_debt > most_debt(timing);
   view.deadline_ms = to_milliseconds(guest.deadline);
   view.debt_s = to_seconds(guest.slip_debt);
+  view.one_host_bits = guest.leak.bits();
   view.leak_bound = leak_bound(timing);
 }
 

@@ -188,6 +188,7 @@ struct GuestStatus {
   // bring forward. So this is for tenants too.
   bool slowed = false;
   Duration slip_debt{};
+  LeakCount leak;
   GuestYields yields;
   Format format = kOldestFormat;  // Of its log.
   uint8_t key_fill_percent = 0;

@@ -93,6 +93,17 @@ void measure_leak(node::Metrics& metrics, const GuestSpec& spec, const GuestRepo
   gauge("slowdown", "How often its speed is cut by a sixth.", report.slowdown);
   gauge("suspended", "1 if it owes so many slips that it is given nothing.",
         report.slip_debt > most_debt(timing));
+  const LeakCount& leak = report.leak.value;
+  metrics.counter("tercet_guest_one_host_leak_total", "The bits that one host can have told it.",
+                  leak.bits(), {{"guest", spec.name}});
+  gauge("one_host_debt", "The bits that it would owe, paying off 120 an hour.", leak.bits_owed());
+  const auto count_tries = [&](const char* copies, uint64_t tries) {
+    metrics.counter("tercet_guest_close_tries_total", "Tries of a step that found under 3 copies.",
+                    tries, {{"guest", spec.name}, {"copies", copies}});
+  };
+  count_tries("0", leak.tries_with_no_copy);
+  count_tries("1", leak.tries_with_one_copy);
+  count_tries("2", leak.tries_with_two_copies);
   for (const SlipType& type : kSlipTypes) {
     metrics.counter("tercet_guest_slips_total", "Times that its schedule could not be kept.",
                     report.counters.slips_by_kind[static_cast<size_t>(type.kind)],

@@ -39,6 +39,12 @@ std::optional<VirtualTime> Frontier::first_undecided() const {
   return first == undelivered_.end() ? std::nullopt : std::optional(first->anchor);
 }
 
+Index Frontier::last_needed_for(VirtualTime due) const {
+  const auto later = std::ranges::lower_bound(undelivered_, due, {}, &Undelivered::anchor);
+  if (later == undelivered_.begin()) return 0;
+  return std::prev(later)->decided_in.value_or(std::prev(later)->batch);
+}
+
 void Frontier::on_executed(Index executed, std::optional<VirtualTime> next_activity) {
   if (executed < executed_) return;
   executed_ = executed;

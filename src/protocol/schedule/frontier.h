@@ -32,6 +32,9 @@ class Frontier {
   }
   // The anchor of the oldest batch that has been neither decided nor parked.
   std::optional<VirtualTime> first_undecided() const;
+  // The last entry that a replica needs in order to deliver the unsettled batches from before
+  // `due`, or zero. For a batch that is undecided, that is the batch itself.
+  Index last_needed_for(VirtualTime due) const;
   // Whether the last entry parked.
   bool has_parked() const { return has_parked_; }
   // Whether the last entry gave the guest no time.

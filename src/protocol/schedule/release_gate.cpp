@@ -32,10 +32,12 @@ void ReleaseGate::note_arrival(VirtualTime made, VirtualTime now) {
 
 VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) {
   TERCET_CHECK(now == round_down(now, timing_.tick));
+  last_try_.reset();
   const bool had_latecomer = std::exchange(has_latecomer_, false);
   if (budget_.is_suspended(now) || (slip_ && now < slip_->next_try)) return kNothing;
 
   const VirtualTime due = due_before(now, rung(now));
+  last_try_ = {due, watermarks.settled >= due && !had_latecomer};
   if (!slip_ && (watermarks.settled < due || had_latecomer)) {
     TERCET_PROBE("gate: slipped");
     budget_.charge(kind_, now);

@@ -55,6 +55,12 @@ class ReleaseGate {
     Rung rung_at(VirtualTime now) const { return now < until ? rung : 0; }
   };
 
+  // The gate has looked whether all that was made before `due` has come.
+  struct Try {
+    VirtualTime due;
+    bool has_come = false;
+  };
+
   // A late step is charged as `kind`.
   ReleaseGate(const Timing& timing, SlipBudget& budget, SlipKind kind)
       : timing_(timing), budget_(budget), kind_(kind) {}
@@ -64,6 +70,8 @@ class ReleaseGate {
   void note_arrival(VirtualTime made, VirtualTime now);
   // Whatever was made before the time that this returns is to leave now.
   VirtualTime advance(VirtualTime now, const Watermarks& watermarks);
+  // Empty if the last advance() did not look.
+  const std::optional<Try>& last_try() const { return last_try_; }
   // When advance() is next needed, unless the watermarks move. That may be in the past.
   std::optional<VirtualTime> next_try(VirtualTime now, const Watermarks& watermarks) const;
 
@@ -109,6 +117,7 @@ class ReleaseGate {
   SlipBudget& budget_;
   const SlipKind kind_;
   bool has_latecomer_ = false;  // Since the last advance().
+  std::optional<Try> last_try_;
   std::optional<Slip> slip_;
   Hold hold_;
   Hold floor_;

@@ -20,6 +20,11 @@ constexpr Duration kAcknowledgementsWait = 64ms;
 
 static_assert(static_cast<uint32_t>(Congestion::kLongPause) + 1 == kCongestionCauses);
 
+// The gate knows whether two had come. It goes by more than the seats' progress, such as the vote.
+size_t copies_at(const ReleaseGate::Try& attempt, size_t by_progress) {
+  return attempt.has_come ? std::max(by_progress, kQuorum) : std::min(by_progress, kQuorum - 1);
+}
+
 }  // namespace
 
 Schedule::Schedule(const Timing& timing, VirtualTime paid_at, const Tracer* tracer)
@@ -387,7 +392,12 @@ VirtualTime Schedule::release_outputs(VirtualTime now, VirtualTime anchor, Virtu
 
 VirtualTime Schedule::release_acknowledgements(VirtualTime now, VirtualTime anchor,
                                                const ReleaseGate::Watermarks& watermarks) {
-  return judge(anchor, [&] { return acknowledgements_.advance(now, watermarks); });
+  const VirtualTime due = judge(anchor, [&] { return acknowledgements_.advance(now, watermarks); });
+  const auto& attempt = acknowledgements_.last_try();
+  if (seats_ && attempt && watermarks.oldest_held < attempt->due) {
+    leak_meter_.on_try(copies_at(*attempt, seats_->count_logged(attempt->due)), now);
+  }
+  return due;
 }
 
 VirtualTime Schedule::release_archived(VirtualTime now, VirtualTime anchor,
@@ -402,6 +412,10 @@ VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held, Vi
   marks.settled = std::min(marks.settled, unsaved);
   VirtualTime due = outputs_.advance(now, marks);
   TERCET_CHECK(due <= marks.settled);
+  if (const auto& attempt = outputs_.last_try(); seats_ && attempt) {
+    const Index needed = frontier_.last_needed_for(attempt->due);
+    leak_meter_.on_try(copies_at(*attempt, seats_->count_completed(attempt->due, needed)), now);
+  }
   // One host alone can hold up a decision, so a step that waited for one is no second witness.
   const bool has_slipped = outputs_.is_slipping() && !was_slipping;
   if (has_slipped && !frontier_.has_waited_for_a_decision()) governor_.on_late_step(now);

@@ -39,6 +39,7 @@
 #include "protocol/schedule/congestion.h"
 #include "protocol/schedule/frontier.h"
 #include "protocol/schedule/held_spans.h"
+#include "protocol/schedule/leak_meter.h"
 #include "protocol/schedule/release_gate.h"
 #include "protocol/schedule/slow_logger.h"
 #include "protocol/schedule/speed_governor.h"
@@ -54,12 +55,25 @@ class Schedule {
     std::optional<Congestion> congestion;
   };
 
+  // Each seat's own progress, which only the LeakMeter may hear of.
+  class Seats {
+   public:
+    // How many have sent all that was made before `due`. That takes this entry, if no later one.
+    virtual size_t count_completed(VirtualTime due, Index needed) const = 0;
+    // How many have logged every entry from before `due`.
+    virtual size_t count_logged(VirtualTime due) const = 0;
+
+   protected:
+    ~Seats() = default;
+  };
+
   // `paid_at` is the debt that the guest was born with. An adopted log overrides it.
   Schedule(const Timing& timing, VirtualTime paid_at, const Tracer* tracer = nullptr);
   Schedule(const Schedule&) = delete;
 
   // What the guest's tenant owed for stragglers when it was born. An adopted log overrides it.
   void inherit_straggler_debt(VirtualTime paid_at) { governor_.inherit({}, paid_at); }
+  void meter_leak_through(const Seats& seats) { seats_ = &seats; }
   void allow_for_bandwidth(uint32_t mib) { slow_logger_.allow_for(mib); }
 
   // The log.
@@ -160,6 +174,7 @@ class Schedule {
 
   LadderState state(VirtualTime now) const;
   const SlipBudget& budget() const { return budget_; }
+  LeakCount leak_count(VirtualTime now) const { return leak_meter_.count(now); }
 
  private:
   struct Congested {
@@ -206,6 +221,8 @@ class Schedule {
   ReleaseGate acknowledgements_{timing_, budget_, SlipKind::kLateSave};
   ReleaseGate archive_gate_{timing_, budget_, SlipKind::kLateArchive};
   Frontier frontier_{timing_.tick};
+  const Seats* seats_ = nullptr;
+  LeakMeter leak_meter_;
   HeldSpans held_{timing_.tick};
   Timetable timetable_{timing_};
   SlowLogger slow_logger_;

@@ -60,7 +60,7 @@ class AtOncePolicy final : public ReleasePolicy {
 };
 
 // Tells a Schedule what the followers do, and measures how close to its deadline they come.
-class ScheduledPolicy final : public ReleasePolicy {
+class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
  public:
   ScheduledPolicy(const GuestSpec& spec, const Dependencies& parts)
       : timing_(spec.timing),
@@ -72,6 +72,7 @@ class ScheduledPolicy final : public ReleasePolicy {
         meter_(spec.timing) {
     schedule_.inherit_straggler_debt(VirtualTime(spec.straggler_debt));
     schedule_.allow_for_bandwidth(spec.bandwidth_mib);
+    schedule_.meter_leak_through(*this);
   }
 
   Schedule* schedule() override { return &schedule_; }
@@ -189,6 +190,7 @@ class ScheduledPolicy final : public ReleasePolicy {
     report.straggler_debt = std::max(
         0ns, schedule_.bequest_paid_at(clock_.virtual_time(now)) - clock_.virtual_time(now));
     report.deadline_needed = meter_.deadline_needed(clock_.virtual_time(now));
+    report.leak = {schedule_.leak_count(clock_.virtual_time(now))};
     report.counters.slips = slips() - start;
     for (const SlipType& type : kSlipTypes) {
       report.counters.slips_by_kind[static_cast<size_t>(type.kind)] =
@@ -207,6 +209,30 @@ class ScheduledPolicy final : public ReleasePolicy {
   }
 
  private:
+  size_t count_completed(VirtualTime due, Index needed) const override {
+    needed = std::max(needed, last_entry_before(due));
+    return count_seats(
+        [&](const Replicator& seat) { return seat.reached() >= due || seat.settled() >= needed; });
+  }
+  size_t count_logged(VirtualTime due) const override {
+    const Index needed = last_entry_before(due);
+    return count_seats([&](const Replicator& seat) { return seat.synced() >= needed; });
+  }
+
+  // While a seat is down nothing is delivered, whatever one of the others does.
+  size_t count_seats(std::predicate<const Replicator&> auto has_come) const {
+    if (!tracker_.no_seat_is_down()) return 0;
+    return std::ranges::count_if(tracker_.slots(), [&](Slot slot) {
+      return tracker_.is_seat(slot) && tracker_[slot].is_admitted() && has_come(tracker_[slot]);
+    });
+  }
+
+  Index last_entry_before(VirtualTime time) const {
+    Index index = log_.last();
+    while (index > log_.first() && log_[index].anchor >= time) --index;
+    return index;
+  }
+
   Schedule::Hosts look_at_hosts(const Position& position) const {
     if (!position.can_seal) return {};
     std::optional<Congestion> congestion = backpressure_.past_a_bound(position.now);
