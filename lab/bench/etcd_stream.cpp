@@ -14,7 +14,7 @@ constexpr uint64_t kKeys = 100'000;
 EtcdStream::EtcdStream(net::EventLoop& loop, BenchRun& run, const Bodies& bodies,
                        const load::GuestClient::Options& options, const std::string& member,
                        load::ArrivalRate pace, uint64_t seed)
-    : LoadStream(loop, run, std::move(pace), seed),
+    : LoadStream(loop, run, pace, seed),
       bodies_(bodies),
       random_(~seed),
       caller_(loop, member, none_, options) {}

@@ -15,7 +15,7 @@ constexpr Duration kPollPeriod = 5ms;
 }  // namespace
 
 LoadStream::LoadStream(Loop& loop, BenchRun& run, load::ArrivalRate pace, uint64_t seed)
-    : loop_(loop), run_(run), pace_(std::move(pace)), seed_(seed), timer_(loop.make_timer([this] {
+    : loop_(loop), run_(run), pace_(pace), seed_(seed), timer_(loop.make_timer([this] {
         if (on_finished_) return poll_for_finish();
         arrivals_ ? send_due() : poll_for_start();
       })) {

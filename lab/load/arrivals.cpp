@@ -27,7 +27,7 @@ std::vector<double> share_out(double total, size_t count, double skew, double ca
 }
 
 Arrivals::Arrivals(ArrivalRate pace, RealTime start, uint64_t seed)
-    : pace_(std::move(pace)), random_(seed), start_(start), time_(start) {
+    : pace_(pace), random_(seed), start_(start), time_(start) {
   pace_.peak = std::clamp(pace_.peak, pace_.mean, pace_.mean / kBurstShare / 2);
   begin_phase(random_.chance(kBurstShare));
 }
