@@ -51,6 +51,7 @@ before any code.
 - [Interpreting large programs](large-programs.md): Go's gotos and pointers, and half the jumps for little gain.
 - [Large modules](large-modules.md): a validator of our own, standbys, and a pause that turned out to be replay.
 - [Modules on hosts](modules-on-hosts.md): etcd has only hashes, and a host asks the leader before it deletes a copy.
+- [A tenant's metrics, log and manifest](a-tenants-view-of-its-guest.md): the fill is a scheduled output, and a cursor has a tag.
 - [Charging for locality](charging-for-locality.md): the slowest guest went from 159 times its clock to 2.7, for a tenth of the interpreter's speed.
 - [A replica is always cold](cold-replicas.md): it learns which lines it uses, and fetches them all at once.
 - [Paged memory](paged-memory.md): state is hashed and saved by dirty page.
@@ -172,12 +173,14 @@ before any code.
 - [Going back](going-back.md): one savepoint for crashes and upgrades, and why it is in the replicated state.
 - [One store for four languages](one-store-for-four-languages.md): a panic in a timer lost a ledger. A tree in the host needs no journal, since a guest cannot crash inside a call.
 - [A full store](a-full-store.md): merging pages, and why a reserve must stop calls and not commits.
+- [Room for each booking](room-for-each-booking.md): a reserve that grows with the open calls, and that timers cannot use.
 - [A backup is a deployment](a-backup-is-a-deployment.md): how a state gets to three hosts, what a backup must not tell, and a restore that was confirmed too early.
 - [Calls after a restore](calls-after-a-restore.md): the same keys for unfinished work, and new ones for new work.
 - [Limits at their maximum](limits-at-their-maximum.md): one rule too many for etcd, copies that nobody had counted, and a stall that was blamed on the wrong command.
 - [What a tenant may choose, and see](quotas-and-usage.md): a table of quotas, a count in each reply, and a profiler that the interpreter knows nothing of.
 - [JavaScript](javascript.md): an interpreter on an interpreter, and where its instructions went.
 - [JavaScript beside its two suites](javascript-conformance.md): which library replaced what, and what test262 and the Web Platform Tests found.
+- [JavaScript's last silent differences, and its forms and encodings](javascript-iterators-and-forms.md): the packages that were tried, and a bug in `new`.
 - [Time zones and money in JavaScript](javascript-intl.md): the usual polyfill differed from Node in one date of nine, so the build reads Node's own ICU.
 
 ## Bugs, one by one
@@ -194,6 +197,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): without their limit, a tick shut out all requests.
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
 - [An archive](an-archive.md): recording the log, so that a restore need not guess.
+- [A restore guesses nothing](a-restore-guesses-nothing.md): what replaced the seeds of unfinished work, and the facts that a review and a rebuild now record.
 - [A job that polls or sleeps between two calls loses its keys in a restore](a-job-that-pauses-loses-its-keys.md): three mends were tried, and each broke other keys.
 - [A timer's later call holds the time, and is charged twice](a-later-call-held-the-time.md): previews with false clocks mended that, and were undone.
 - [A timer's later call takes the key of a like order](a-later-call-takes-a-like-orders-key.md), which commit 9f02c04a did not.
@@ -350,6 +354,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A panic after an early reply cost the next client's request](early-reply-fails-the-next-client.md): Go's server had read one byte of it.
 - [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
 - [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
+- [Cryptography by the host](cryptography-by-the-host.md): pure functions, priced by size, behind each language's own API.
 - [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
 - [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
 - [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.
@@ -494,3 +499,4 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [Two long checks on an idle machine](two-long-checks-on-an-idle-machine.md): no wrong answer, and four bounds on time broken.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
 - [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.
+- [Formats 1 and 2 stop running, but stay readable](formats-1-and-2-stop-running.md): format 3 itself writes the one, and leaves the other on disks.

@@ -56,6 +56,8 @@ uint64_t zone_lost_with_little_cpu(uint64_t seed, bool tracing) {
 uint64_t leader_out_of_reach(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.controllers = 2 + seed % 2;
+  // The request is not repeated, so the gateway must not give it up before the story does.
+  setup.fleet.gateway.reply_timeout = 10s;
   Simulation run(seed, tracing, setup);
   const GuestId guest = run.census.guests().begin()->first;
   run.pass(4s);
@@ -75,6 +77,22 @@ uint64_t leader_out_of_reach(uint64_t seed, bool tracing) {
   run.pass(10ms);
   expect_replies(run, "a reply under another leader", 2s);
   run.world.fabric.slow_down(leader, {0ns, 0ns});
+  return conclude(run, nemesis);
+}
+
+uint64_t seat_lies_about_the_module(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_setup_of_one_guest(seed));
+  const GuestId guest = run.census.guests().begin()->first;
+  run.pass(4s);
+  warm_up(run);
+
+  const std::vector<Machine*> seats = seats_of(run, guest);
+  const size_t liar = run.random.below(kSeats);
+  seats[liar]->host()->lie_about_modules(run.random.spread(10ms, 6s));
+  run.fleet.kill(*seats[(liar + run.random.between(1, 2)) % kSeats]);
+  run.pass(10ms);
+  expect_replies(run, "a reply from a new seat", 2s);
+  Nemesis nemesis(run);
   return conclude(run, nemesis);
 }
 

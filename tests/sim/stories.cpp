@@ -15,6 +15,7 @@
 #include "sim/etcd_lost.h"
 #include "sim/etcd_restored.h"
 #include "sim/fleet_stories.h"
+#include "sim/full_store_story.h"
 #include "sim/held_story.h"
 #include "sim/hostile_host.h"
 #include "sim/key_stories.h"
@@ -634,10 +635,12 @@ constexpr std::array kStories = {
     Story{"upgrade-outlives", 0, upgrade_outlives_gateway},
     Story{"upgrades-unheard", 0, upgrades_unheard},
     Story{"upgrade-old-disk", 0, upgrade_and_old_disk},
+    Story{"full-store", 0, full_store_among_faults},
     Story{"held", 0, held_and_revived},
     Story{"forced", 0, forced_at_any_moment},
     Story{"restores", 0, restores_among_faults},
     Story{"site-lost", 0, site_is_lost},
+    Story{"fork-reviewed", 0, fork_is_reviewed},
     Story{"original-cut-off", 0, original_is_cut_off},
     Story{"restores-race", 0, restores_race},
     Story{"one-archiver-lost", 0, one_archiver_is_lost},
@@ -657,6 +660,7 @@ constexpr std::array kStories = {
     Story{"gateway-cut-from-one-seat", 0, gateway_cut_from_one_seat},
     Story{"zone-lost-with-little-cpu", 0, zone_lost_with_little_cpu},
     Story{"leader-out-of-reach", 0, leader_out_of_reach},
+    Story{"seat-lies-about-the-module", 0, seat_lies_about_the_module},
     Story{"zones-cut-apart", 0, zones_cut_apart},
     Story{"dawdling-learner", 0, dawdling_learner},
     Story{"dawdling-standby", 0, dawdling_standby},

@@ -11,6 +11,8 @@
 
 #include "cluster/membership/mirror.h"
 #include "cluster/membership/uplink.h"
+#include "controller/commands/hold_change.h"
+#include "controller/commands/status_snapshot.h"
 #include "controller/core/election.h"
 #include "controller/state/failure_detector.h"
 #include "controller/state/lineage_memory.h"
@@ -42,7 +44,11 @@ class Controller {
 
   // Only the leader answers the rest.
 
+  Outcome<StatusSnapshot> snapshot() const;
+  // The snapshot, finished on this thread. That is too slow for a large fleet's leader.
   Outcome<Status> status() const;
+  // With no guests.
+  Outcome<Status> status_of_nodes() const;
   // With that tenant's guests, and nothing else.
   Outcome<Status> status_of(const std::string& tenant) const;
   Outcome<GuestStatus> guest_status(const std::string& name) const;
@@ -59,8 +65,8 @@ class Controller {
   // Likewise. See ArchiveRestorer and SiteRestorer.
   void restore_from_archive(ArchiveRestore order, Done<GuestStatus> done);
   void restore_site(Done<std::vector<ArchivedGuest>> done);
-  // See ArchiveSettings::awaits_review.
-  void set_review(const std::string& name, bool awaits_review, Done<> done, const Actor& by = {});
+  void change_hold(const std::string& name, const HoldChange& change, Done<> done,
+                   const Actor& by = {});
   // Done once the new program has taken over, or the old one goes on.
   void upgrade(UpgradeOrder order, Done<GuestStatus> done);
   // Done once the guest can confirm nothing more, and is deleted. It is refused if the guest may
@@ -109,6 +115,7 @@ class Controller {
   void note_tokens(const std::string& tenant, const cluster::TenantRecord& tokens);
   void follow_format(const Store::Item& item);
   void tick();
+  void run_periodic_work(RealTime now);
   Election::Incumbent judge_incumbent() const;
   void step_down();
   bool is_replaced() const;

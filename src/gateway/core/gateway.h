@@ -66,7 +66,9 @@ class Gateway {
 
   std::vector<GuestReport> reports() const;
   // The guest's newest voted log output, oldest first.
-  std::vector<Output> log_of(GuestId guest) const;
+  std::vector<Output> log_of(GuestId guest, std::optional<uint64_t> after = {}) const;
+  // Null if it does not have the guest.
+  const GuestSpec* spec_of(GuestId guest) const;
   Usage usage_of(GuestId guest) const;
   // The guest's newest decisions, oldest first, each with every proposal heard so far.
   std::vector<trace::Decided> decisions_of(GuestId guest) const;
@@ -76,7 +78,7 @@ class Gateway {
   bool conclude_backup(GuestId guest, Index snapshot);
   // These two likewise.
   ReviewStatus review_of(GuestId guest) const;
-  bool decide_call(GuestId guest, uint64_t number, const std::optional<Response>& response);
+  bool decide_call(GuestId guest, uint64_t number, const CallVerdict& verdict);
   DeadlineTrials deadline_trials_of(GuestId guest) const;
 
   // Null to stop recording.

@@ -13,10 +13,10 @@
 #include "gateway/core/egress.h"
 #include "gateway/core/guest_log.h"
 #include "gateway/core/host_links.h"
-#include "gateway/core/key_fill.h"
 #include "gateway/core/options.h"
 #include "gateway/core/outbound_calls.h"
 #include "gateway/core/planned_move.h"
+#include "gateway/core/reported_fill.h"
 #include "gateway/core/token_log.h"
 #include "gateway/requests/pending_requests.h"
 #include "protocol/sequencer/sequencer.h"
@@ -45,8 +45,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   // As PendingRequests::spare_for_backup().
   bool conclude_backup(Index snapshot);
   ReviewStatus review() const;
-  // Sends a held call, or gives the guest `response` for it. False if it is not held.
-  bool decide_call(uint64_t number, const std::optional<Response>& response);
+  // Sends a held call, or gives the guest a response for it. False if it is not held.
+  bool decide_call(uint64_t number, const CallVerdict& verdict);
   const std::vector<Member>& members() const { return members_; }
   // Passes on the requests that no host has seen, and answers everybody else who still waits.
   void close(ByteView reason);
@@ -75,10 +75,11 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   std::optional<RealTime> poll(protocol::Sequencer::Now now);
 
   GuestReport report(RealTime now) const;
+  const GuestSpec& spec() const { return spec_; }
   Usage usage() const;
   uint64_t late_inputs() const { return late_inputs_; }
   const Latencies& latencies() const { return latencies_; }
-  const std::deque<Output>& log_lines() const { return log_.lines(); }
+  const GuestLog& log() const { return log_; }
 
  private:
   void send(const Member& to, protocol::Session session,
@@ -102,7 +103,9 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void watch_for_pauses(std::optional<RealTime> due, RealTime now);
   void notice_halt();
   void release(const Output& output, RealTime leave_at);
-  bool awaits_review() const { return spec_.archive.value.awaits_review; }
+  Hold hold() const { return spec_.archive.value.hold; }
+  bool holds_calls() const { return spec_.archive.value.holds_calls(); }
+  bool doubts_keys() const;
   void place_call(const Output& call);
   // These two are CallHandler's is_current and is_confirmed.
   bool is_current() const;
@@ -128,12 +131,12 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   PendingRequests pending_{spec_, usage_};
   OutboundCalls calls_;
   CallReview review_;
-  bool is_unreviewed_fork_ = spec_.archive.value.is_fork && awaits_review();
+  std::optional<VirtualTime> quiet_at_;  // In a review: see kQuietAfterReview.
   const std::unique_ptr<Egress> egress_;
   TokenLog tokens_;
   PlannedMove move_{sequencer_};
   GuestLog log_;
-  KeyFill key_fill_;
+  ReportedFill fill_;
 
   CalendarDoubt calendar_doubt_;
   RealTime last_tick_;

@@ -396,8 +396,12 @@ Format Sequencer::format() const {
 }
 
 Entry Sequencer::next_entry(VirtualTime anchor) const {
-  return {
-      .format = format(), .index = log_.last() + 1, .epoch = assignment_.epoch, .anchor = anchor};
+  const bool has_archivers = !log_.empty() && !assignment_.archivers.empty();
+  return {.format = format(),
+          .index = log_.last() + 1,
+          .epoch = assignment_.epoch,
+          .anchor = anchor,
+          .is_archived = {format_rules::has_archive(format()) && (has_archivers || is_archived())}};
 }
 
 const Entry& Sequencer::append(Entry entry, Sealing sealing) {
