@@ -35,7 +35,7 @@ void EtcdStream::issue(RealTime intended) {
       return figures_.note_failure(&Counts::wrong,
                                    fmt::format("got {} {}", response.status, response.body));
     }
-    add_time(figures_.latency, intended);
+    add_latency(intended);
     ++figures_.counts.verified;
     count_reply();
   });
