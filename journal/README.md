@@ -37,6 +37,9 @@ before any code.
 - [One debt, and a ladder that lets go](one-debt-and-a-ladder-that-lets-go.md): three debts became one, and the places where the design had to give.
 - [One stall, one slip](one-stall-one-slip.md): what a stall cost beyond the model, and what large requests cost.
 - [A deadline that the cluster measures](a-deadline-that-the-cluster-measures.md): a cliff and a slope, and why a change of deadline is a slip.
+- [A deadline that wandered](a-deadline-that-wandered.md): it now grows only while budgets are being spent.
+- [A meter that only counts](a-meter-that-only-counts.md): what one host can have told a guest.
+- [Work that outran its hosts](work-that-outran-its-hosts.md): a napping guest, snapshots that queued, and a 504 that showed a reset.
 - [A replacement could be seen](a-replacement-could-be-seen.md): no median moved, and the guest read 85% of the bits.
 
 ## Running a guest
@@ -84,6 +87,7 @@ before any code.
 
 ## Cost and scale
 
+- [A tenth of the fleet, with the defaults](a-tenth-of-the-fleet-with-the-defaults.md)
 - [Where the CPU goes](where-the-cpu-goes.md): v0.1.0's figures; wake-ups and our own checkpoints, not the interpreter.
 - [Earlier speeds](earlier-speeds.md): the figures of older versions, on two kinds of machine, and a profile from before the schedule.
 - [A cadence for each guest](a-cadence-for-each-guest.md): a third more replies for the CPU, at 7 ms for quiet guests.
@@ -131,6 +135,7 @@ before any code.
 
 ## Tenants and operators
 
+- [A cluster from one file](a-cluster-from-one-file.md): a unit for each node, and a roll that needs no shell of its own.
 - [What a tenant may ask](what-a-tenant-may-ask.md): anything that tells of hosts is the timing channel again.
 - [Screening modules](screening-modules.md): a hostile module could keep wabt busy for over 20 s.
 - [Checking modules in a child](checking-modules-in-a-child.md): 48 bytes killed a controller.

@@ -67,12 +67,10 @@ class ArchiverRole final : public node::NodeRole {
     metrics.gauge("tercet_archiver_followed_guests", "Guests whose gateways feed it.",
                   archiver_->count_followed());
     metrics.gauge("tercet_archiver_stored_bytes", "The size of its archive.", health.bytes);
-    if (s3_copy_)
-      metrics.gauge("tercet_archiver_s3_lag_seconds",
-                    "How long ago S3 last had all its closed files.", to_seconds(s3_copy_->lag()));
-    std::error_code ignored;
-    metrics.gauge("tercet_archiver_free_bytes", "The room that is left on its disk.",
-                  std::filesystem::space(options_.data_dir, ignored).available);
+    metrics.gauge("tercet_archiver_s3_lag_seconds",
+                  "How long ago S3 last had all its closed files. Zero without --s3-url.",
+                  s3_copy_ ? to_seconds(s3_copy_->lag()) : 0);
+    node::measure_disk(metrics, options_.data_dir);
   }
 
  private:

@@ -231,11 +231,11 @@ void Deployer::deliver(Pending& pending, std::vector<HostId> seats) {
   if (const Outcome<> held = modules_.courier().hold(spec.tenant, key, pending.lifetime); !held)
     return finish(std::string(spec.name), tl::unexpected(held.error()));
   std::vector<std::string> modules{key.hash};
-// Otherwise the seats fetch these from that archiver.
-if (!spec.archive.value.origin_source) {
-modules.push_back(spec.module);
-if (!spec.origin.empty()) modules.push_back(spec.origin);
-}
+  // Otherwise the seats fetch these from that archiver.
+  if (!spec.archive.value.origin_source) {
+    modules.push_back(spec.module);
+    if (!spec.origin.empty()) modules.push_back(spec.origin);
+  }
   const size_t quorum = std::min(seats.size(), kQuorum);
   pending.delivery = Pending::Delivery::kUnderWay;
   modules_.courier().deliver({std::move(modules), std::move(seats), quorum}, pending.lifetime,

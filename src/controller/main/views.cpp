@@ -74,6 +74,7 @@ void show_slips(const GuestStatus& guest, api::GuestView& view) {
   view.suspended = guest.slip_debt > most_debt(timing);
   view.deadline_ms = to_milliseconds(guest.deadline);
   view.debt_s = to_seconds(guest.slip_debt);
+  view.one_host_bits = guest.leak.bits();
   view.leak_bound = leak_bound(timing);
 }
 
@@ -244,7 +245,8 @@ std::vector<api::ScrapeTarget> scrape_targets(
       const std::pair<std::string, std::string> url = absl::StrSplit(record.admin, "://");
       const std::string path =
           fmt::format("{}{}/metrics", api::kViewPrefix, api::viewer_token(token_for(record.id)));
-      targets.push_back({{url.second}, {url.first, path, role, record.id, record.machine}});
+      targets.push_back(
+          {{url.second}, {url.first, path, role, record.id, record.machine, record.zone}});
     }
   };
   add("controller", status.controllers);

@@ -54,7 +54,9 @@ Result<> write_files(const std::filesystem::path& folder, const client::ClusterF
     TERCET_TRY(write_private_file(folder / "ca.crt", cluster.authority));
   }
   if (job.is_of_nodes) {
-    TERCET_TRY(write_private_file(folder / "alerts.yml", *assets::find("prometheus/alerts.yml")));
+    for (const std::string name : {"alerts.yml", "grafana.json"}) {
+      TERCET_TRY(write_private_file(folder / name, *assets::find("prometheus/" + name)));
+    }
   }
   return write_private_file(folder / "prometheus.yml", configuration(cluster, job));
 }
