@@ -297,7 +297,7 @@ class ByHand(RotationTest):
         self.start_callers(["shop"])
         self.assertTrue(self.step()["restart_etcd"])
         self.assertRefused(self.rotate("token", folder=self.own, check=False), "under way")
-        self.copy("h1", "h2", "g1", "c1", "e1")
+        self.copy("h1", "h2", "g1", "c1", "a1", "e1")
         self.assertAwaits("h3", "e1")
         self.restart_etcd()
         self.copy("h3")
@@ -305,7 +305,7 @@ class ByHand(RotationTest):
         self.assertEqual(self.step()["step"], 2)
         self.copy("h1", files="node.crt")
         wait_until("h1 finds the key wrong", lambda: cluster.metrics("h1")["tercet_credentials_fault"])
-        self.copy("h1", "h2", "h3", "g1", "c1")
+        self.copy("h1", "h2", "h3", "g1", "c1", "a1")
         self.assertAwaits("e1")
         self.copy("e1")
 

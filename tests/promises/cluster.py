@@ -17,6 +17,7 @@ from record import Guest
 
 HOSTS = [f"h{number}" for number in range(1, 16)]
 ETCD = ["e1", "e2", "e3"]
+ARCHIVERS = ["a1"]
 MACHINES = [f"m{number}" for number in range(1, 6)]
 
 
@@ -46,7 +47,7 @@ class Cluster:
 
     @property
     def nodes(self):
-        return [node for node in HOSTS + self.gateways + self.controllers + ETCD
+        return [node for node in HOSTS + self.gateways + self.controllers + ARCHIVERS + ETCD
                 if node not in self.revoked]
 
     def command(self, *arguments):

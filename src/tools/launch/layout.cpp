@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/records/records.h"
+#include "common/base/format_rules.h"
 #include "tools/launch/ports.h"
 
 namespace tercet::launch {
@@ -82,7 +83,10 @@ Result<> Layout::grow_to(const Size& size, const std::filesystem::path& folder) 
     TERCET_TRY(grow("gateway", 1, 1, tenant));
   }
   TERCET_TRY(grow("host", size.hosts, kDefaultSize.hosts));
-  const uint32_t archivers = size.archivers.value_or(places.empty() ? *kDefaultSize.archivers : 0);
+  const bool is_archived_unasked =
+      places.empty() && format_rules::has_archive(Format{known_formats().newest});
+  const uint32_t archivers =
+      size.archivers.value_or(is_archived_unasked ? *kDefaultSize.archivers : 0);
   if (archivers > 1 && (archivers % 3 != 0 || all("archiver").size() == 1))
     return fail("a cluster has one archiver for good, or sets of three");
   if (size.archivers == 0U && !all("archiver").empty())
