@@ -907,8 +907,9 @@ components:
         name: {type: string}
         wasm: {type: string, description: "The module, in base64. It may first be compressed, as one Zstandard frame that states its size."}
         env: {type: array, items: {type: string}, description: "Each is KEY=VALUE."}
-        allowed_calls: {type: array, items: {type: string}, description: "The origins that the guest may call."}
+        allowed_calls: {type: array, items: {type: string}, description: "The origins that the guest may call, classes such as `https://*`, and its tenant's guests as `http://NAME.tercet`."}
         idempotent_origins: {type: array, items: {type: string}, description: "Each is ORIGIN or ORIGIN=HEADER: an allowed origin that acts once for each key, so that a call to it may be sent again."}
+        partners: {$ref: "#/components/schemas/PartnerChanges"}
         caller_token: {type: string, minLength: 1, description: "Callers must then present it."}
         credential_headers: {type: array, items: {type: string}, description: "Headers that usually may change on a retry, but here must not."}
         key_scope: {type: array, items: {type: string}, description: "Headers each value of which has its own idempotency keys."}
@@ -918,6 +919,9 @@ components:
         continues: {type: boolean, default: false, description: "For a restore: no call needs review."}
         former_tenant: {type: string, description: "For a restore by the operator that names no tenant."}
         caller_token_hash: {type: string, description: "For a restore that gives no token. SHA-256, in hex."}
+        public_only: {type: array, items: {type: string}, description: "For a restore: the allowed origins that lead only to public addresses."}
+        secrets: {type: array, items: {type: string}, description: "For a restore: the kind and name of each that the guest had."}
+        encrypted_secrets: {type: string, description: "For a restore: as in the backup."}
         restart_on_crash: {type: boolean, default: false, description: "After a crash that cannot be undone, it starts again on its files."}
         listen: {type: boolean, default: false, description: "Its requests come as HTTP/1.1, on the socket LISTEN_FD."}
         host_name: {type: string, description: "A DNS name at which the guest has the whole path. A tenant's must be under `TENANT.DOMAIN`, for a `--tenant-domain` of the controllers."}
@@ -962,6 +966,7 @@ components:
         key_lifetime_s: {type: [number, "null"]}
         allowed_calls: {type: [array, "null"], items: {type: string}}
         idempotent_origins: {type: [array, "null"], items: {type: string}}
+        partners: {$ref: "#/components/schemas/PartnerChanges"}
         caller_token: {type: [string, "null"], description: Not empty.}
         no_caller_token: {type: boolean, description: Anyone may call it.}
         credential_headers: {type: [array, "null"], items: {type: string}}
@@ -1017,6 +1022,7 @@ components:
         upgrading: {type: boolean}
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
         awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
+        secrets: {type: array, items: {$ref: "#/components/schemas/Secret"}}
 
     Guest:
       type: object
@@ -1036,6 +1042,7 @@ components:
         key_fill_percent: {type: integer, description: Of its room for idempotency keys that are no UUIDv7.}
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
         awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
+        secrets: {type: array, items: {$ref: "#/components/schemas/Secret"}}
         id: {type: integer}
         gateway: {type: string}
         displaced: {type: boolean, description: "Its tenant has a dedicated gateway, but it is on a shared one."}
@@ -1182,7 +1189,33 @@ components:
         max_guest_key_limit: {type: integer}
         max_guest_key_history: {type: integer}
         max_guest_retention_hours: {type: integer}
+        max_guest_open_calls: {type: integer}
+        max_guest_reply_seconds: {type: integer}
         max_deployments: {type: integer, description: "Deployments, upgrades and restores in a minute."}
+
+    PartnerChanges:
+      type: object
+      description: What is left out stays as it is, or has its default.
+      properties:
+        open_calls: {type: [integer, "null"], description: "From 4 to 200,000. By default 50,000."}
+        reply_timeout_s: {type: [number, "null"], description: "From 1 to 120. By default 10."}
+        client_certs: {type: array, items: {$ref: "#/components/schemas/OriginPem"}, description: "Each with its issuers, and its unencrypted key unless that stays."}
+        call_authorities: {type: array, items: {$ref: "#/components/schemas/OriginPem"}}
+        unset_client_certs: {type: array, items: {type: string}, description: Origins.}
+        unset_call_authorities: {type: array, items: {type: string}, description: Origins.}
+
+    OriginPem:
+      type: object
+      properties:
+        origin: {type: string, description: "May be empty, if the guest may call only one by HTTPS."}
+        pem: {type: string}
+
+    Secret:
+      type: object
+      properties:
+        kind: {enum: [client-cert, call-authority]}
+        name: {type: string, description: The origin.}
+        expires: {type: [number, "null"], description: In Unix time.}
 
     QuotaLine:
       type: object

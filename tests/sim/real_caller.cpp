@@ -10,8 +10,9 @@ class RealCaller::Transport final : public front::CallTransport {
  public:
   Transport(RealCaller& owner, Loop& loop) : CallTransport(loop), owner_(owner) {}
 
-  void send(const std::string&, const Request& request, Duration timeout, http::Client::Done done,
-            http::Client::OnLarge, http::Client::Reuse) override {
+  Send sender_for(const Path&) override { return std::bind_front(&Transport::send, this); }
+  void send(const Request& request, Duration timeout, const http::Client::Done& done,
+            const http::Client::OnLarge&, http::Client::Reuse) {
     const Bytes key(http::find_header(request.headers, "idempotency-key").value());
     const auto [guest, number] = owner_.calls_by_key_.at(key);
     owner_.fleet_.on_call(owner_.machine_, {.id = guest}, number, {timeout, request}, done);
@@ -28,7 +29,13 @@ RealCaller::RealCaller(Fleet& fleet, Machine& machine)
       machine_(machine),
       caller_(machine.node->process.loop,
               std::make_unique<Transport>(*this, machine.node->process.loop),
-              std::bind_front(&RealCaller::inquire, this)) {}
+              std::bind_front(&RealCaller::inquire, this)) {
+  const auto find = [&machine](const std::string& name) {
+    const cluster::GatewayAgent::Route route = machine.gateway()->agent().find(name);
+    return front::SiblingCalls::Callee{route.spec, route.format};
+  };
+  caller_.reach_siblings_by({find, std::bind_front(&RealCaller::pass_on, this)});
+}
 
 void RealCaller::place(const GuestSpec& spec, uint64_t number, const Call& call,
                        gateway::CallHandler handler) {
@@ -56,6 +63,40 @@ size_t RealCaller::inquire(const gateway::CallId& call, const gateway::HearCallN
     });
   }
   return asked;
+}
+
+// To any gateway that believes that it has the guest. As with a Relay, the outcome is unknown if
+// that is silent, and an answer is to leave one hop after its owner's schedule says.
+void RealCaller::pass_on(GuestId guest, const ClientInput& input, gateway::Await await,
+                         gateway::Respond respond, Arrival arrival) {
+  static constexpr Duration kHop = 1ms, kLost = 2s;
+  std::vector<GatewayNode*> owners;
+  for (const Machine* other : fleet_.with_role(Role::kGateway)) {
+    if (other->node && other->gateway()->agent().find(guest).local)
+      owners.push_back(other->gateway());
+  }
+  GatewayNode* owner = owners.empty() ? machine_.gateway() : owners[hops_++ % owners.size()];
+  if (owner == machine_.gateway())
+    return owner->gateway().submit(guest, input, await, std::move(respond), arrival);
+
+  const auto once = [first = std::make_shared<gateway::Respond>(std::move(respond))](
+                        const gateway::Answer& answer) {
+    if (*first) std::exchange(*first, nullptr)(answer);
+  };
+  machine_.node->process.loop.after(kLost,
+                                    [once] { once({.verdict = gateway::Verdict::kUnknown}); });
+  const auto send_back = [once, &asker = machine_, life = machine_.lives,
+                          owner](gateway::Answer answer) {
+    if (!asker.node || asker.lives != life) return;
+    const RealTime now = owner->process.loop.now();
+    const Duration early =
+        std::max(std::exchange(answer.leave_at, std::nullopt).value_or(now), now) - now;
+    asker.node->process.loop.after(
+        early + kHop, [once, kept = gateway::KeptAnswer(answer)] { once(kept.answer()); });
+  };
+  owner->process.loop.after(kHop, [=, sent = encode(input)] {
+    owner->gateway().submit(guest, decode<ClientInput>(sent).value(), await, send_back, arrival);
+  });
 }
 
 }  // namespace tercet::sim

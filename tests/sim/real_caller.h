@@ -20,10 +20,13 @@ class RealCaller {
   class Transport;
 
   size_t inquire(const gateway::CallId& call, const gateway::HearCallNews& hear);
+  void pass_on(GuestId guest, const ClientInput& input, gateway::Await await,
+               gateway::Respond respond, Arrival arrival);
 
   Fleet& fleet_;
   Machine& machine_;
   std::map<Bytes, std::pair<GuestId, uint64_t>, std::less<>> calls_by_key_;
+  size_t hops_ = 0;
   front::OutboundCaller caller_;
 };
 

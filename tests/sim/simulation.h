@@ -41,6 +41,8 @@ class Simulation {
   // Asks the leader, if there is one, and does not wait.
   void deploy(const std::string& name, const std::string& tenant = {},
               const std::vector<HostId>& on = {});
+  // Likewise, with any module and settings.
+  void start(controller::Deployment deployment);
   // Likewise, with the settings that `original` has.
   void restore(const std::string& name, const GuestSpec& original,
                std::shared_ptr<const Bytes> origin);
@@ -88,7 +90,6 @@ class Simulation {
 
  private:
   void observe(Machine& machine, GuestId guest, const trace::Event& event);
-  void start(controller::Deployment deployment);
   bool all_healthy();
   bool upgrades_have_ended();
   void check_revision(GuestId guest);

@@ -25,6 +25,7 @@
 #include "sim/rot_stories.h"
 #include "sim/scenes.h"
 #include "sim/schedule_stories.h"
+#include "sim/sibling_stories.h"
 #include "sim/slow_guests.h"
 #include "sim/upgrades_story.h"
 #include "sim/wrong_calendars.h"
@@ -625,6 +626,8 @@ constexpr std::array kStories = {
     Story{"overruns-on-uneven-hosts", 0, overruns_on_uneven_hosts},
     Story{"calls", 100, calls_across_restarts},
     Story{"keyless-partner", 0, keyless_partner},
+    Story{"siblings", 0, siblings},
+    Story{"siblings-noisy-neighbour", 0, siblings_noisy_neighbour},
     Story{"same-slips-with-calls", 0, same_slips_with_calls},
     Story{"wrong-calendar", 0, one_wrong_calendar},
     Story{"all-calendars-wrong", 0, all_calendars_wrong},

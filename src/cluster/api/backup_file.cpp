@@ -71,10 +71,13 @@ BackupFile BackupFile::of(const GuestSpec& spec, Bytes wasm, Bytes state) {
   settings.protect = spec.protect;
   settings.archive = kArchiveModes[spec.archive.value.holds_replies ? 1 : 0];
   settings.retention_hours = spec.archive.value.retention / 1h;
-  return {std::move(settings),
-          {spec.tenant, spec.caller_token_hash},
-          std::move(wasm),
-          std::move(state)};
+  const CallSettings& calls = spec.calls.value;
+  if (calls.open_calls != CallSettings::kUsualOpenCalls)
+    settings.partners.open_calls = calls.open_calls;
+  if (calls.reply_timeout) settings.partners.reply_timeout_s = to_seconds(*calls.reply_timeout);
+  Provenance provenance{spec.tenant, spec.caller_token_hash, calls.public_only};
+  for (const GuestSecret& secret : spec.secrets.value) provenance.secrets.push_back(secret.label());
+  return {std::move(settings), std::move(provenance), std::move(wasm), std::move(state)};
 }
 
 bool BackupFile::is_one(ByteView file) { return file.starts_with(kMagic); }

@@ -28,6 +28,29 @@ struct Pacing {
   TERCET_FIELDS(tick_ms, delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms)
 };
 
+// Certificates, and perhaps a key, for the calls to one origin.
+struct OriginPem {
+  std::string origin;  // May be empty, if the guest may call only one by HTTPS.
+  std::string pem;
+
+  bool operator==(const OriginPem&) const = default;
+  TERCET_FIELDS(origin, pem)
+};
+
+// What is left out stays as it is, or has its default.
+struct PartnerChanges {
+  std::optional<uint32_t> open_calls;
+  std::optional<double> reply_timeout_s;
+  std::vector<OriginPem> client_certs;
+  std::vector<OriginPem> call_authorities;
+  std::vector<std::string> unset_client_certs;  // Origins.
+  std::vector<std::string> unset_call_authorities;
+
+  bool operator==(const PartnerChanges&) const = default;
+  TERCET_FIELDS(open_calls, reply_timeout_s, client_certs, call_authorities, unset_client_certs,
+                unset_call_authorities)
+};
+
 // A GuestSpec as its tenant writes it.
 struct DeployRequest : Pacing {
   std::string name;
@@ -48,6 +71,7 @@ struct DeployRequest : Pacing {
   double key_lifetime_s = to_seconds(GuestSpec{}.key_lifetime);
   std::vector<std::string> allowed_calls;
   std::vector<std::string> idempotent_origins;
+  PartnerChanges partners;
   std::string caller_token;  // Callers must present it as a bearer token. Only its hash is kept.
   std::vector<std::string> credential_headers;
   std::vector<std::string> ignored_headers;
@@ -63,9 +87,9 @@ struct DeployRequest : Pacing {
   TERCET_FIELDS(name, tenant, restart_on_crash, listen, env, on, gateway, timing, release, tick_ms,
                 delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib,
                 rate_limit, key_limit, key_history, key_lifetime_s, allowed_calls,
-                idempotent_origins, caller_token, credential_headers, ignored_headers, key_scope,
-                bandwidth_mib, data_mib, data_path, host_name, protect, archive, retention_hours,
-                continues)
+                idempotent_origins, partners, caller_token, credential_headers, ignored_headers,
+                key_scope, bandwidth_mib, data_mib, data_path, host_name, protect, archive,
+                retention_hours, continues)
 };
 
 // What is left out stays as it is.
@@ -83,6 +107,7 @@ struct UpgradeRequest {
   std::optional<double> key_lifetime_s;
   std::optional<std::vector<std::string>> allowed_calls;
   std::optional<std::vector<std::string>> idempotent_origins;
+  PartnerChanges partners;
   std::optional<std::string> caller_token;
   bool no_caller_token = false;  // Anyone may call it.
   std::optional<std::vector<std::string>> credential_headers;
@@ -96,7 +121,7 @@ struct UpgradeRequest {
   std::optional<double> time_limit_s;
 
   TERCET_FIELDS(id, env, unset_env, mips, memory_mib, data_mib, rate_limit, bandwidth_mib,
-                key_limit, key_history, key_lifetime_s, allowed_calls, idempotent_origins,
+                key_limit, key_history, key_lifetime_s, allowed_calls, idempotent_origins, partners,
                 caller_token, no_caller_token, credential_headers, ignored_headers, key_scope,
                 restart_on_crash, listen, force, discard_memory, done_at, time_limit_s)
 };
@@ -111,10 +136,13 @@ struct ModuleUpload {
 // What a backup says of its guest that no DeployRequest can. In a request to restore, its members
 // are beside those of the deployment.
 struct Provenance {
-  std::string former_tenant;      // For the operator, who may choose another.
-  std::string caller_token_hash;  // Unless the deployment gives a token.
+  std::string former_tenant;             // For the operator, who may choose another.
+  std::string caller_token_hash;         // Unless the deployment gives a token.
+  std::vector<std::string> public_only;  // See CallSettings.
+  std::vector<std::string> secrets;      // Each as its option and name: "client-cert https://bank".
+  std::string encrypted_secrets;         // In hex. Only the cluster that wrote them has the key.
 
-  TERCET_FIELDS(former_tenant, caller_token_hash)
+  TERCET_FIELDS(former_tenant, caller_token_hash, public_only, secrets, encrypted_secrets)
 };
 
 // Bytes that wait on an admin port to be downloaded.

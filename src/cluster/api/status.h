@@ -76,6 +76,15 @@ struct ReplicaView {
   TERCET_FIELDS(host, state, lag_ms, learner, newcomer, late)
 };
 
+// All that is ever shown of a GuestSecret.
+struct SecretView {
+  std::string kind;
+  std::string name;
+  std::optional<double> expires;  // In Unix time.
+
+  TERCET_FIELDS(kind, name, expires)
+};
+
 // All that a tenant may know: nothing here tells more of a host than the guest's slips have.
 struct TenantGuestView {
   std::string name;
@@ -93,9 +102,10 @@ struct TenantGuestView {
   bool slowed =
       false;  // Its work has taken longer than its clock says, so its speed is cut for now.
   bool awaits_review = false;
+  std::vector<SecretView> secrets;
 
   TERCET_FIELDS(name, tenant, url, host_name, state, reason, timing, release, module, revision,
-                upgrading, slowed, awaits_review)
+                upgrading, slowed, awaits_review, secrets)
 };
 
 // Where placement has had to yield in keeping tenants apart. All are empty if it has not.
@@ -166,7 +176,7 @@ struct GuestView : TenantGuestView {
                 debt_s, deadline_ms, rung, slowdown, suspended, leak_bound, divergences,
                 last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms, yields,
                 format, clock_format, crashes, data_used_percent, store_full, archive,
-                awaits_review)
+                awaits_review, secrets)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.

@@ -15,7 +15,7 @@ Result<> check_rates(const Revision& revision) {
       revision.bandwidth_mib == 0) {
     return fail("--mips, --memory-mib, --rate-limit and --bandwidth-mib must each be at least 1");
   }
-  return {};
+  return revision.calls.value.check();
 }
 
 ptrdiff_t seats_on(const Assignment& assignment, const HostId& host) {

@@ -31,8 +31,9 @@ bool finish_siv(const Cipher& cipher, ByteView from, char* to) {
          EVP_CipherFinal_ex(cipher.get(), out + size, &size) > 0;
 }
 
-Bytes encrypt_variables(ByteView key, const std::vector<std::string>& env) {
-  const Bytes plain = encode(env);
+template <class T>
+Bytes encrypt_list(ByteView key, const std::vector<T>& list) {
+  const Bytes plain = encode(list);
   Bytes encrypted(kSivSize + plain.size(), '\0');
   const Cipher cipher = begin_siv(key, true);
   TERCET_CHECK(
@@ -41,20 +42,30 @@ Bytes encrypt_variables(ByteView key, const std::vector<std::string>& env) {
   return encrypted;
 }
 
-std::optional<std::vector<std::string>> decrypt_variables(ByteView key, Bytes encrypted) {
+template <class T>
+std::optional<std::vector<T>> decrypt_list(ByteView key, Bytes encrypted) {
   if (encrypted.size() <= kSivSize) return std::nullopt;
   Bytes plain(encrypted.size() - kSivSize, '\0');
   const Cipher cipher = begin_siv(key, false);
   TERCET_CHECK(
       EVP_CIPHER_CTX_ctrl(cipher.get(), EVP_CTRL_AEAD_SET_TAG, kSivSize, encrypted.data()) > 0);
   if (!finish_siv(cipher, ByteView(encrypted).substr(kSivSize), plain.data())) return std::nullopt;
-  return decode<std::vector<std::string>>(ByteView(plain));
+  return decode<std::vector<T>>(ByteView(plain));
 }
 
-void for_each_revision(auto& spec, const auto& visit) {
-  visit(spec);
-  if (spec.first_revision) visit(*spec.first_revision);
-  if (spec.upgrade) visit(spec.upgrade->to);
+// Gives `visit` each list of each revision, and the member that holds it encrypted.
+void for_each_list(auto& spec, const auto& visit) {
+  const auto visit_both = [&](auto& revision) {
+    visit(revision.env, revision.encrypted_env.value);
+    visit(revision.secrets.value, revision.encrypted_secrets.value);
+  };
+  visit_both(spec);
+  if (spec.first_revision) visit_both(*spec.first_revision);
+  if (spec.upgrade) visit_both(spec.upgrade->to);
+}
+
+Bytes key_of_backups(ByteView cluster_key, ByteView tenant) {
+  return sha256(encode(ByteView("secrets in backups"), tenant, cluster_key));
 }
 
 }  // namespace
@@ -72,10 +83,8 @@ Bytes stored_spec(const GuestSpec& spec) {
     return encode(spec);
   GuestSpec stored = spec;
   stored.env_key = {};
-  for_each_revision(stored, [&](auto& revision) {
-    if (revision.env.empty()) return;
-    revision.encrypted_env.value +=
-        encrypt_variables(spec.env_key.value, std::exchange(revision.env, {}));
+  for_each_list(stored, [&](auto& list, Bytes& encrypted) {
+    if (!list.empty()) encrypted += encrypt_list(spec.env_key.value, std::exchange(list, {}));
   });
   return encode(stored);
 }
@@ -86,8 +95,7 @@ bool lacks_env_key(const GuestSpec& spec) {
 
 bool is_env_encrypted(const GuestSpec& spec) {
   bool any = false;
-  for_each_revision(spec,
-                    [&](const auto& revision) { any |= !revision.encrypted_env.value.empty(); });
+  for_each_list(spec, [&](const auto&, const Bytes& encrypted) { any |= !encrypted.empty(); });
   return any;
 }
 
@@ -96,14 +104,27 @@ bool decrypt_env(GuestSpec& spec, ByteView key) {
   GuestSpec plain = spec;
   plain.env_key = {Bytes(key)};
   bool is_whole = true;
-  for_each_revision(plain, [&](auto& revision) {
-    if (revision.encrypted_env.value.empty()) return;
-    auto env = decrypt_variables(key, std::exchange(revision.encrypted_env.value, {}));
-    is_whole &= env.has_value();
-    if (env) revision.env = std::move(*env);
+  for_each_list(plain, [&]<class T>(std::vector<T>& list, Bytes& encrypted) {
+    if (encrypted.empty()) return;
+    auto decrypted = decrypt_list<T>(key, std::exchange(encrypted, {}));
+    is_whole &= decrypted.has_value();
+    if (decrypted) list = std::move(*decrypted);
   });
   if (is_whole) spec = std::move(plain);
   return is_whole;
+}
+
+Bytes encrypt_for_backup(const std::vector<GuestSecret>& secrets, ByteView cluster_key,
+                         ByteView tenant) {
+  if (secrets.empty() || cluster_key.empty()) return {};
+  return encrypt_list(key_of_backups(cluster_key, tenant), secrets);
+}
+
+std::vector<GuestSecret> decrypt_from_backup(Bytes encrypted, ByteView cluster_key,
+                                             ByteView tenant) {
+  if (cluster_key.empty()) return {};
+  return decrypt_list<GuestSecret>(key_of_backups(cluster_key, tenant), std::move(encrypted))
+      .value_or(std::vector<GuestSecret>());
 }
 
 }  // namespace tercet::cluster

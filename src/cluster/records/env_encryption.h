@@ -1,4 +1,4 @@
-// Keeps a guest's environment, which holds its tenant's secrets, out of etcd.
+// Keeps a guest's environment and its GuestSecrets out of etcd. Below, the first stands for both.
 //
 // etcd's files keep old values long after they are deleted and compacted. So neither the
 // environment nor its key may ever be there. The leader draws the key at the deployment, and nodes
@@ -24,5 +24,12 @@ bool lacks_env_key(const GuestSpec& spec);
 bool is_env_encrypted(const GuestSpec& spec);
 // False, with nothing changed, unless that is the guest's key.
 bool decrypt_env(GuestSpec& spec, ByteView key);
+
+// A backup outlives its guest's key, so there the secrets are under one that follows from the
+// controllers' own and the tenant's name. Both give nothing if that key is empty, or is another.
+Bytes encrypt_for_backup(const std::vector<GuestSecret>& secrets, ByteView cluster_key,
+                         ByteView tenant);
+std::vector<GuestSecret> decrypt_from_backup(Bytes encrypted, ByteView cluster_key,
+                                             ByteView tenant);
 
 }  // namespace tercet::cluster

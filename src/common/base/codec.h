@@ -9,6 +9,7 @@
 #include <chrono>
 #include <concepts>
 #include <cstdint>
+#include <deque>
 #include <limits>
 #include <optional>
 #include <type_traits>
@@ -72,6 +73,11 @@ class Encoder {
 
   template <class T>
   void put(const std::vector<T>& items) {
+    put(items.size());
+    for (const T& item : items) put(item);
+  }
+  template <class T>
+  void put(const std::deque<T>& items) {
     put(items.size());
     for (const T& item : items) put(item);
   }
@@ -178,6 +184,11 @@ class Decoder {
 
   template <class T>
   void get(std::vector<T>& items) {
+    items.clear();
+    for (size_t left = length(); left > 0 && ok_; --left) get(items.emplace_back());
+  }
+  template <class T>
+  void get(std::deque<T>& items) {
     items.clear();
     for (size_t left = length(); left > 0 && ok_; --left) get(items.emplace_back());
   }

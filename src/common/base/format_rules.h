@@ -48,6 +48,9 @@ constexpr Rule marks_held_spans{Format::kFourth};
 constexpr Rule holds_requests_near_limits{Format::kFourth};
 // A guest's settings can name origins that honour idempotency keys.
 constexpr Rule has_idempotent_origins{Format::kFourth};
+// They have CallSettings and secrets, and can name classes of origins and the tenant's other
+// guests.
+constexpr Rule has_partner_settings{Format::kFourth};
 // A former gateway lists the epochs in which it did not send a call.
 constexpr Rule lists_unsent_epochs{Format::kFourth};
 // No poll ends a step of an upgrade, and an upgrade has UpgradeTerms.

@@ -14,6 +14,12 @@ uint64_t setting(const GuestSpec& spec) {
 
 uint64_t one(const GuestSpec&) { return 1; }
 uint64_t module_mib(const GuestSpec& spec) { return (spec.program_size + (1 << 20) - 1) >> 20; }
+uint64_t open_calls(const GuestSpec& spec) { return spec.calls.value.open_calls; }
+uint64_t reply_seconds(const GuestSpec& spec) {
+  const Duration timeout =
+      spec.calls.value.reply_timeout.value_or(CallSettings::kUsualReplyTimeout);
+  return std::chrono::ceil<std::chrono::seconds>(timeout).count();
+}
 
 }  // namespace
 
@@ -50,6 +56,10 @@ std::span<const QuotaKind> quota_kinds() {
       {"--max-guest-retention-hours", "hours of one guest's past in the archive",
        &Quota::max_guest_retention_hours, kEachGuest,
        [](const GuestSpec& spec) -> uint64_t { return spec.archive.value.retention / 1h; }, 1},
+      {"--max-guest-open-calls", "open calls of one guest", &Quota::max_guest_open_calls,
+       kEachGuest, open_calls, CallSettings::kUsualOpenCalls},
+      {"--max-guest-reply-seconds", "seconds for a reply of one guest",
+       &Quota::max_guest_reply_seconds, kEachGuest, reply_seconds, 60},
       {"--max-deployments", "deployments, upgrades and restores a minute", &Quota::max_deployments,
        kEachMinute, nullptr, 300}};
   return kinds;

@@ -30,6 +30,8 @@ struct Quota {
   Limit max_guest_key_history;
   Limit max_deployments;
   Limit max_guest_retention_hours;
+  Limit max_guest_open_calls;
+  Limit max_guest_reply_seconds;
 
   // The value in force of one of those members.
   uint64_t most(Limit Quota::*limit) const;
@@ -43,7 +45,8 @@ struct Quota {
   TERCET_FIELDS(max_guests, max_mips, max_memory_mib, max_data_mib, max_module_mib, max_guest_mips,
                 max_guest_memory_mib, max_guest_data_mib, max_guest_rate_limit,
                 max_guest_bandwidth_mib, max_guest_key_limit, max_guest_key_history,
-                max_deployments, max_guest_retention_hours)
+                max_deployments, max_guest_retention_hours, max_guest_open_calls,
+                max_guest_reply_seconds)
 };
 
 struct QuotaKind {

@@ -10,6 +10,8 @@
 #include "common/base/fields.h"
 #include "common/base/format.h"
 #include "common/base/time.h"
+#include "common/spec/call_settings.h"
+#include "common/spec/guest_secret.h"
 
 namespace tercet {
 
@@ -45,11 +47,15 @@ struct Revision {
   bool listen = false;
   Since<Format::kFourth, std::vector<std::string>> idempotent_origins;
   Since<Format::kFourth, Bytes> encrypted_env;
+  Since<Format::kFourth, CallSettings> calls;
+  Since<Format::kFourth, std::vector<GuestSecret>> secrets;
+  Since<Format::kFourth, Bytes> encrypted_secrets;
 
   bool operator==(const Revision&) const = default;
   TERCET_FIELDS(format, number, module, program_size, env, mips, memory_mib, data_mib, rate_limit,
                 bandwidth_mib, key_limit, key_history, key_lifetime, key_headers, allowed_calls,
-                caller_token_hash, restart_on_crash, listen, idempotent_origins, encrypted_env)
+                caller_token_hash, restart_on_crash, listen, idempotent_origins, encrypted_env,
+                calls, secrets, encrypted_secrets)
 };
 
 // Whether a program that runs under `from` must be replaced for `to` to take effect.

@@ -18,7 +18,8 @@ auto revisable_fields(Spec& spec) {
                   spec.memory_mib, spec.data_mib, spec.rate_limit, spec.bandwidth_mib,
                   spec.key_limit, spec.key_history, spec.key_lifetime, spec.key_headers,
                   spec.allowed_calls, spec.caller_token_hash, spec.restart_on_crash, spec.listen,
-                  spec.idempotent_origins, spec.encrypted_env);
+                  spec.idempotent_origins, spec.encrypted_env, spec.calls, spec.secrets,
+                  spec.encrypted_secrets);
 }
 
 }  // namespace
@@ -78,7 +79,8 @@ GuestSpec upgraded(const GuestSpec& spec, const Revision& revision, VirtualTime 
   if (former.size() > kOlderOrigins) former.resize(kOlderOrigins);
   for (const std::string& origin : spec.allowed_calls) {
     if (std::ranges::count(next.allowed_calls, origin) == 0)
-      former.insert(former.begin(), {origin, at});
+      former.insert(former.begin(),
+                    {origin, at, {std::ranges::count(spec.calls.value.public_only, origin) > 0}});
   }
   return next;
 }

@@ -80,10 +80,11 @@ struct Timing {
 // there again, by a new gateway.
 struct FormerOrigin {
   std::string origin;
-  VirtualTime until;  // When the upgrade ended.
+  VirtualTime until;                            // When the upgrade ended.
+  Since<Format::kFourth, bool> is_public_only;  // See CallSettings.
 
   bool operator==(const FormerOrigin&) const = default;
-  TERCET_FIELDS(origin, until)
+  TERCET_FIELDS(origin, until, is_public_only)
 };
 
 struct GuestSpec {
@@ -111,7 +112,7 @@ struct GuestSpec {
   uint32_t key_limit = 300'000;                 // How many idempotency keys keep their replies,
   uint32_t key_history = 5'000'000;             // how many older ones are still recognised,
   Duration key_lifetime = 24h;                  // and for how long both are.
-  // Origins that it may call, as "https://host:port". There are none by default, since a guest
+  // Origins that it may call, each an OriginPattern. There are none by default, since a guest
   // could call a host's port and time the refusal. List the partners that it needs. There is no
   // gain to measure. See journal/what-a-tenant-may-ask.md.
   std::vector<std::string> allowed_calls;
@@ -169,6 +170,9 @@ struct GuestSpec {
   Since<Format::kFourth, Bytes> encrypted_env;
   Since<Format::kFourth, Bytes> env_key;
   Since<Format::kFourth, Bytes> env_key_hash;
+  Since<Format::kFourth, CallSettings> calls;
+  Since<Format::kFourth, std::vector<GuestSecret>> secrets;
+  Since<Format::kFourth, Bytes> encrypted_secrets;  // In etcd, in place of `secrets`.
 
   TERCET_FIELDS(format, id, name, tenant, module, program_size, env, seed, born, timing, slip_debt,
                 straggler_debt, mips, memory_mib, rate_limit, key_limit, key_history, key_lifetime,
@@ -176,7 +180,7 @@ struct GuestSpec {
                 bandwidth_mib, data_mib, data_path, host_name, restart_on_crash, revision,
                 first_revision, upgrade, retired, protect, origin, listen, former_calls,
                 inherited_key_seed, idempotent_origins, idempotent_since, archive, encrypted_env,
-                env_key, env_key_hash)
+                env_key, env_key_hash, calls, secrets, encrypted_secrets)
 };
 
 // The number of the last upgrade that is over: it took over, was undone, or was given up.

@@ -34,7 +34,7 @@ void EnvKeyKeeper::on_message(const Hello& from, const EnvKeys& message) {
 }
 
 void EnvKeyKeeper::on_added(const Guest& guest) {
-  if (guest.record.spec.env.empty()) return;
+  if (guest.record.spec.env.empty() && guest.record.spec.secrets.value.empty()) return;
   give(Role::kGateway, guest.assignment().gateway.value, {guest.id()});
   for (const Member& seat : guest.assignment().seats)
     give(Role::kHost, seat.host.value, {guest.id()});

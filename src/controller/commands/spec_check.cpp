@@ -3,6 +3,7 @@
 #include "cluster/membership/record_checks.h"
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
+#include "common/exchange/siblings.h"
 #include "controller/commands/host_name.h"
 
 namespace tercet::controller {
@@ -25,7 +26,8 @@ Result<> check_spec(const GuestSpec& spec) {
     }
   }
   if (encode(spec).size() > kMaxSpecSize) {
-    return fail("its settings take more than {} KiB: shorten --env", kMaxSpecSize >> 10);
+    return fail("its settings take more than {} KiB: shorten --env, or give fewer certificates",
+                kMaxSpecSize >> 10);
   }
   return {};
 }
@@ -36,6 +38,17 @@ Result<> check_fits_format(const GuestSpec& spec, Format format) {
         "--key-scope, and a change of the headers that are compared, need format {}, and this "
         "cluster still uses {}: finish its upgrade first",
         number_of(format_rules::identifies_callers.first), number_of(format));
+  }
+  const auto is_new_kind = [](ByteView origin) {
+    return origin.find('*') != ByteView::npos || sibling_in(origin);
+  };
+  if (!format_rules::has_partner_settings(format) &&
+      (spec.calls.value != CallSettings{} || !spec.secrets.value.empty() ||
+       std::ranges::any_of(spec.allowed_calls, is_new_kind))) {
+    return fail(
+        "certificates, classes of origins, calls between guests, --open-calls and --reply-timeout "
+        "need format {}, and this cluster still uses {}: finish its upgrade first",
+        number_of(format_rules::has_partner_settings.first), number_of(format));
   }
   if (spec.idempotent_origins.value.empty() || format_rules::has_idempotent_origins(format))
     return {};

@@ -99,6 +99,7 @@ class Controller {
   Outcome<std::vector<QuotaUse>> quota_of(const std::string& tenant) const;
   // Counts a deployment, upgrade or restore, before any work is done on it. False if it must wait.
   bool take_deployment(const std::string& tenant);
+  const Bytes& seal_key() const { return context_.seal_key; }
 
  private:
   Controller(cluster::Context context, cluster::ControllerRecord self, std::shared_ptr<Disk> disk);

@@ -5,5 +5,6 @@ tercet_library(
   tercet::node::assets
   tercet::node::core
   tercet::platform::disk
+  tercet::platform::partners
   tercet::platform::sandbox
 )

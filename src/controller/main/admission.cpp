@@ -14,11 +14,11 @@
 #include "common/model/caller_identity.h"
 #include "controller/commands/host_name.h"
 #include "controller/main/module_check.h"
+#include "controller/main/partner_admission.h"
 #include "controller/state/quotas.h"
 #include "guest/replica/state_export.h"
 #include "node/core/credentials.h"
 #include "platform/http/idempotent_origin.h"
-#include "platform/os/address.h"
 
 namespace tercet::controller {
 namespace {
@@ -49,7 +49,7 @@ Result<> check_settings_are_short(const json::Value& value) {
   constexpr size_t kMaxSettings = 128 << 10;
   const json::Value* module = value.find("wasm");
   if (text_in(value) - (module ? text_in(*module) : 0) <= kMaxSettings) return {};
-  return fail("its settings are too long: shorten --env");
+  return fail("its settings are too long: shorten --env, or give fewer certificates");
 }
 
 // A DeployRequest cannot tell an empty token from none.
@@ -72,13 +72,7 @@ Result<> parse_upload(ByteView body, Parts&... parts) {
   });
 }
 
-Result<> check_tenant_may_call(const std::string& origin, const Applicant& applicant) {
-  if (std::ranges::count(applicant.rules.tenant_calls, origin) != 0) return {};
-  return fail("the operator must first allow calls to {}, with --tenant-call", origin);
-}
-
-// A tenant who could choose its hosts, or loosen its timing, could watch its neighbours. One who
-// could call any address could time the hosts themselves.
+// A tenant who could choose its hosts, or loosen its timing, could watch its neighbours.
 Result<> check_tenant_may(const api::DeployRequest& asked, const Applicant& applicant) {
   const api::DeployRequest usual;
   const std::pair<const char*, bool> privileges[] = {
@@ -91,8 +85,6 @@ Result<> check_tenant_may(const api::DeployRequest& asked, const Applicant& appl
   for (const auto& [what, wanted] : privileges) {
     if (wanted) return fail("only the cluster's operator may {}: ask them to deploy it", what);
   }
-  for (const std::string& origin : asked.allowed_calls)
-    TERCET_TRY(check_tenant_may_call(origin, applicant));
   if (asked.host_name.empty()) return {};
   return check_tenant_has(asked.host_name, *applicant.tenant, applicant.rules.tenant_domains);
 }
@@ -146,11 +138,15 @@ Outcome<> check_may_unpack(const GuestSpec& spec, const Applicant& applicant) {
   return {};
 }
 
-// It may keep what the operator has given it.
-Result<> check_tenant_may(const Revision& next, const GuestSpec& now, const Applicant& applicant) {
+// A tenant who could call any address could time the hosts. It may keep what it has already.
+Outcome<> limit_tenants_calls(auto& next, const std::vector<std::string>& allowed_now,
+                              const Applicant& applicant) {
+  if (!applicant.tenant) return {};
   for (const std::string& origin : next.allowed_calls) {
-    if (std::ranges::count(now.allowed_calls, origin) != 0) continue;
-    TERCET_TRY(check_tenant_may_call(origin, applicant));
+    if (std::ranges::count(allowed_now, origin) != 0) continue;
+    const Result<> allowed =
+        allow_for_tenant(origin, applicant.rules.tenant_calls, next.calls.value);
+    if (!allowed) return refuse(Refusal::Kind::kForbidden, "{}", allowed.error().message);
   }
   return {};
 }
@@ -195,7 +191,7 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
                               asked.key_scope.value_or(now.scope)};
   }
   TERCET_TRY(check_key_headers(revised(guest, next), key_headers_of(guest).scope));
-  for (const std::string& origin : next.allowed_calls) TERCET_TRY(net::parse_origin(origin));
+  TERCET_TRY(change_partners(asked.partners, next));
   std::vector<std::string>& idempotent = next.idempotent_origins.value;
   idempotent =
       asked.idempotent_origins.value_or(http::still_allowed(idempotent, next.allowed_calls));
@@ -256,7 +252,7 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                     asked.release == api::kOldNameOfAtOnce ? api::kReleaseRules[0] : asked.release,
                     api::kReleaseRules));
   TERCET_TRY(convert(spec.key_lifetime, "the keys' lifetime", asked.key_lifetime_s * 1000));
-  for (const std::string& origin : asked.allowed_calls) TERCET_TRY(net::parse_origin(origin));
+  TERCET_TRY(change_partners(asked.partners, spec));
   TERCET_TRY(http::check_idempotent_origins(asked.idempotent_origins, asked.allowed_calls));
   spec.idempotent_origins = {asked.idempotent_origins};
   if (!asked.caller_token.empty()) {
@@ -312,6 +308,12 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
   Result<Deployment> deployment = prepare(asked, module, applicant.rules.timing);
   if (!deployment) return refuse(Kind::kInvalid, "{}", deployment.error().message);
   if (asked.caller_token.empty()) deployment->spec.caller_token_hash = provenance.caller_token_hash;
+  if (origin) {
+    const Result<> restored =
+        restore_partners(provenance, asked.partners, applicant.rules.seal_key, deployment->spec);
+    if (!restored) return refuse(Kind::kInvalid, "{}", restored.error().message);
+  }
+  TERCET_TRY(limit_tenants_calls(deployment->spec, {}, applicant));
   deployment->origin = origin;
   deployment->spec.archive.value.is_fork = origin != nullptr;
   deployment->spec.archive.value.awaits_review =
@@ -337,16 +339,12 @@ Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
   constexpr size_t kLongestId = 64;
   api::UpgradeRequest asked;
   api::ModuleUpload module;
-  const Result<Revision> next =
+  Result<Revision> next =
       parse_upload(body, asked, module).and_then([&] { return make_revision(asked, guest); });
   if (!next) return refuse(Kind::kInvalid, "{}", next.error().message);
   if (asked.id.size() > kLongestId)
     return refuse(Kind::kInvalid, "id: {} bytes at most", kLongestId);
-  if (applicant.tenant) {
-    if (const Result<> allowed = check_tenant_may(*next, guest, applicant); !allowed) {
-      return refuse(Kind::kForbidden, "{}", allowed.error().message);
-    }
-  }
+  TERCET_TRY(limit_tenants_calls(*next, guest.allowed_calls, applicant));
 
   const Result<UpgradeTerms> terms = make_terms(asked, !module.wasm.empty());
   if (!terms) return refuse(Kind::kInvalid, "{}", terms.error().message);

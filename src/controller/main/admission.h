@@ -15,6 +15,7 @@ struct HouseRules {
   std::vector<std::string> tenant_calls;    // The origins that tenants' guests may be allowed.
   std::vector<std::string> tenant_domains;  // See check_tenant_has().
   Timing timing;                            // Unless the operator gives a guest its own.
+  Bytes seal_key;                           // See cluster::decrypt_from_backup().
 };
 
 struct Applicant {

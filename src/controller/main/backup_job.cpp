@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/api/backup_file.h"
+#include "cluster/records/env_encryption.h"
 #include "common/runtime/offload.h"
 #include "common/spec/replica_memory.h"
 #include "guest/replica/state_export.h"
@@ -218,8 +219,11 @@ void BackupJob::download(const std::shared_ptr<Fetching>& fetching) {
 void BackupJob::assemble(SharedBytes wasm) {
   offload(
       node_.loop(), Lane::kBulk,
-      [spec = guest_.spec, wasm = std::move(wasm), state = std::move(state_)]() mutable {
+      [spec = guest_.spec, wasm = std::move(wasm), state = std::move(state_),
+       key = controller_.seal_key()]() mutable {
         auto file = api::BackupFile::of(spec, Bytes(wasm.view()), std::move(state));
+        file.provenance.encrypted_secrets =
+            to_hex(cluster::encrypt_for_backup(spec.secrets.value, key, spec.tenant));
         file.format = replica::format_of_export(file.state);
         return std::move(file).print();
       },

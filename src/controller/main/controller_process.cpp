@@ -16,6 +16,7 @@
 #include "controller/main/views.h"
 #include "node/core/node.h"
 #include "platform/disk/folder_disk.h"
+#include "platform/os/origin_pattern.h"
 
 namespace tercet::controller {
 namespace {
@@ -47,6 +48,8 @@ class ControllerRole final : public node::NodeRole {
 
   Result<> start() {
     for (const std::string& domain : options_.tenant_domains) TERCET_TRY(check_host_name(domain));
+    for (const std::string& origin : options_.tenant_calls)
+      TERCET_TRY(net::OriginPattern::parse(origin));
     TERCET_TRY(node_.check_link_exposure(options_.listen));
     const Result<Timing> timing = paced({}, options_.pacing);
     TERCET_TRY(timing);
@@ -73,8 +76,8 @@ class ControllerRole final : public node::NodeRole {
     serve_operator_verbs(*api_);
     credential_verbs_.emplace(*api_);
     query_verbs_.emplace(*api_, *timing);
-    guest_verbs_.emplace(*api_,
-                         HouseRules{options_.tenant_calls, options_.tenant_domains, *timing});
+    guest_verbs_.emplace(*api_, HouseRules{options_.tenant_calls, options_.tenant_domains, *timing,
+                                           context.seal_key});
     serve_archive_verbs(*api_, *guest_verbs_);
     return {};
   }

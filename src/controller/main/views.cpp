@@ -136,6 +136,11 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
   const GuestSpec& spec = guest.spec;
   const bool starting = guest.assignment.fresh || is_among(unanswered, spec);
   const bool halted = !starting && !guest.halt_reason.empty();
+  std::vector<api::SecretView> secrets;
+  for (const GuestSecret& secret : spec.secrets.value) {
+    secrets.push_back({secret.option(), secret.name});
+    if (secret.expires) secrets.back().expires = to_seconds(secret.expires->time_since_epoch());
+  }
   return {
       .name = spec.name,
       .tenant = spec.tenant,
@@ -154,7 +159,8 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
       .revision = spec.revision,
       .upgrading = spec.upgrade.has_value(),
       .slowed = guest.slowed,
-      .awaits_review = format_rules::has_archive(spec.format) && spec.archive.value.awaits_review};
+      .awaits_review = format_rules::has_archive(spec.format) && spec.archive.value.awaits_review,
+      .secrets = std::move(secrets)};
 }
 
 api::GuestView view(const GuestStatus& guest) {

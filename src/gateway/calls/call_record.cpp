@@ -8,6 +8,7 @@ namespace tercet::gateway {
 
 void CallRecord::end(VirtualTime inherited_until) {
   if (!has_ended()) epoch_ = {epoch(), true, inherited_until};
+  room_.stop_waiting();
 }
 
 void CallRecord::on_sending(const CallId& call) {

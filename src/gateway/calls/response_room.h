@@ -2,11 +2,14 @@
 //
 // A guest chooses how much it fetches: 256 calls of a few bytes each can bring in 256 MiB. So large
 // responses are read only while there is room for them. The rest wait in their servers' sockets.
+// A small one is always read, but while the room is full its call keeps its place in CallTurns.
 #pragma once
 
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
+#include <vector>
 
 #include "common/base/check.h"
 #include "common/exchange/exchange.h"
@@ -38,6 +41,14 @@ class ResponseRoom {
     TERCET_CHECK(bytes <= used_);
     used_ -= bytes;
     admit();
+    if (!is_full()) stop_waiting();
+  }
+
+  bool is_full() const { return used_ >= size_t{mib_} << 20; }
+  // Requires is_full(). `task` is called once that is over, or by stop_waiting().
+  void when_not_full(Task task) { when_not_full_.push_back(std::move(task)); }
+  void stop_waiting() {
+    for (const Task& task : std::exchange(when_not_full_, {})) task();
   }
 
  private:
@@ -55,6 +66,7 @@ class ResponseRoom {
   uint32_t mib_ = kLeastMib;
   size_t used_ = 0;
   std::map<uint64_t, Task> awaiting_;
+  std::vector<Task> when_not_full_;
   std::set<uint64_t> being_read_;  // Each counts as kMaxBody.
 };
 

@@ -308,7 +308,7 @@ void GuestFrontend::tick(RealTime now) {
   if (was_free && !sequencer_.tick_is_free(now)) unsent_tick_ = tick;
   pending_.refuse_unsealed(now - kUnsealedPatience,
                            move_.has_begun() ? "the guest is moving" : kNotNow);
-  pending_.abandon_sealed(now - options_.reply_timeout, "the guest has not answered in time");
+  pending_.abandon_sealed(now - reply_timeout(), "the guest has not answered in time");
 }
 
 void GuestFrontend::on_frames_sent(RealTime now) {
@@ -353,7 +353,7 @@ std::optional<RealTime> GuestFrontend::next_tick(std::optional<RealTime> for_egr
   if (calls_.has_open() && !sequencer_.deposed()) by(now + kTickBesideCalls);
   if (for_egress) by(*for_egress);
   if (const auto deadline = move_.deadline()) by(*deadline);
-  if (const auto sealed = pending_.oldest_sealed()) by(*sealed + options_.reply_timeout);
+  if (const auto sealed = pending_.oldest_sealed()) by(*sealed + reply_timeout());
   if (next == RealTime::max()) return std::nullopt;
   return round_up(std::max(next, now + 1ns), spec_.timing.tick);
 }

@@ -101,6 +101,9 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void notice_halt();
   void release(const Output& output, RealTime leave_at);
   bool awaits_review() const { return spec_.archive.value.awaits_review; }
+  Duration reply_timeout() const {
+    return spec_.calls.value.reply_timeout.value_or(options_.reply_timeout);
+  }
   void place_call(const Output& call);
   // These two are CallHandler's is_current and is_confirmed.
   bool is_current() const;

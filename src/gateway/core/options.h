@@ -31,7 +31,7 @@ struct CallHandler {
 };
 
 struct GatewayOptions {
-  Duration reply_timeout = 10s;
+  Duration reply_timeout = CallSettings::kUsualReplyTimeout;  // Unless a guest has its own.
   Bytes log_key;  // The secret of protocol::LogAuthenticator.
   protocol::Checkpointer::Ages checkpoint_ages;
   // If other threads read the clients: whether they have submitted all that arrived before a tick.

@@ -57,7 +57,9 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call,
     return options_.place_call(spec_, number, *call, std::move(handler));
   GuestSpec as_it_was = spec_;
   for (const FormerOrigin& former : spec_.former_calls.value) {
-    if (*inherited < former.until) as_it_was.allowed_calls.push_back(former.origin);
+    if (*inherited >= former.until) continue;
+    as_it_was.allowed_calls.push_back(former.origin);
+    if (former.is_public_only.value) as_it_was.calls.value.public_only.push_back(former.origin);
   }
   options_.place_call(as_it_was, number, *call, std::move(handler));
 }

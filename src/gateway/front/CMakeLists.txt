@@ -1,1 +1,1 @@
-tercet_library(tercet::gateway::core tercet::platform::http)
+tercet_library(tercet::gateway::core tercet::platform::partners)

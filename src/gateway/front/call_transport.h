@@ -2,28 +2,49 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "common/runtime/running_clock.h"
 #include "platform/http/client.h"
+#include "platform/http/server.h"
+#include "platform/partners/proxy_tunnel.h"
 
 namespace tercet::front {
 
+struct HttpTransportOptions {
+  // From Tls::for_client(), or null to trust the authorities that the system does.
+  std::shared_ptr<net::Tls> tls;
+  std::optional<net::CallProxy> proxy;
+  http::SharedPort* client_port = nullptr;  // If not null, calls may borrow its unused places.
+};
+
 class CallTransport {
  public:
+  // Calls share connections only if all of this is the same.
+  struct Path {
+    ByteView tenant;
+    bool is_public_only = false;
+    ByteView client_certificate;  // These two are empty, or the values of GuestSecrets.
+    ByteView authorities;
+
+    TERCET_FIELDS(tenant, is_public_only, client_certificate, authorities)
+  };
+  // As http::Client::send(). It must not outlive the transport.
+  using Send = std::function<void(const Request&, Duration timeout, http::Client::Done,
+                                  http::Client::OnLarge, http::Client::Reuse)>;
+
   explicit CallTransport(Loop& loop) : clock_(loop) {}
   virtual ~CallTransport() = default;
 
-  // `tls` is from Tls::for_client(), or null to trust the authorities that the system does.
   static std::unique_ptr<CallTransport> over_http(net::EventLoop& loop,
-                                                  std::shared_ptr<net::Tls> tls);
+                                                  HttpTransportOptions options);
 
-  // As http::Client::send().
-  virtual void send(const std::string& tenant, const Request& request, Duration timeout,
-                    http::Client::Done done, http::Client::OnLarge on_large,
-                    http::Client::Reuse reuse) = 0;
-  // These two are for CallTurns.
+  virtual Send sender_for(const Path& path) = 0;
+  // These four are for CallTurns.
   virtual size_t places() const = 0;
   virtual bool has_time_to_spare() const = 0;
+  virtual bool borrow_place() { return false; }
+  virtual void return_place() {}
 
   // Every timeout of a call runs on this.
   RunningClock& clock() { return clock_; }

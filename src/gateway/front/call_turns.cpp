@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/base/check.h"
+
 namespace tercet::front {
 namespace {
 
@@ -25,7 +27,7 @@ bool CallTurns::take(GuestId guest) {
     tidied_at_ = now;
     std::erase_if(lines_, [now](const auto& each) {
       const Line& line = each.second;
-      return line.under_way == 0 && line.waiting.empty() && line.usual.is_full(now);
+      return line.under_way + line.borrowed == 0 && line.waiting.empty() && line.usual.is_full(now);
     });
   }
   Line& line = lines_[guest];
@@ -35,7 +37,11 @@ bool CallTurns::take(GuestId guest) {
 bool CallTurns::take_turn(Line& line) {
   const size_t unreserved = free_places_ - std::min(free_places_, reserve_);
   const size_t of_reserve = (free_places_ + kReserveShares - 1) / kReserveShares;
-  if (line.under_way >= std::max(2 * unreserved, of_reserve)) return false;
+  if (line.under_way >= std::max(2 * unreserved, of_reserve)) {
+    if (!lender_.borrow || !has_time_() || !lender_.borrow()) return false;
+    ++line.borrowed;
+    return true;
+  }
   if (!line.usual.take(loop_.now()) && !has_time_()) return false;
   ++line.under_way;
   --free_places_;
@@ -58,8 +64,19 @@ void CallTurns::await(GuestId guest, Request request) {
 }
 
 void CallTurns::end(GuestId guest) {
-  --lines_.at(guest).under_way;
+  Line& line = lines_.at(guest);
+  if (line.borrowed > 0) {
+    --line.borrowed;
+    return lender_.give_back();
+  }
+  TERCET_CHECK(line.under_way > 0);
+  --line.under_way;
   ++free_places_;
+}
+
+void CallTurns::end_with_result(GuestId guest, gateway::CallRecord* record) {
+  if (!record || record->has_ended() || !record->room().is_full()) return end(guest);
+  record->room().when_not_full(lifetime_.guard([this, guest] { end(guest); }));
 }
 
 // A guest that has had a turn goes to the back, and one that is passed over keeps its place.

@@ -8,7 +8,8 @@
 // the loop has time to spare. And it may have under way at most twice the places that are still
 // free, not counting a quarter that is in reserve. Of that, it may have a 64th of what is left. So
 // hundreds of guests can be stuck, and leave room for the next. Other calls wait, each guest's in
-// their order, and the guests take turns.
+// their order, and the guests take turns. Beyond its share, a guest may borrow places that the
+// gateway's clients are not using.
 #pragma once
 
 #include <functional>
@@ -18,6 +19,8 @@
 
 #include "common/base/ids.h"
 #include "common/base/token_bucket.h"
+#include "common/runtime/lifetime.h"
+#include "gateway/calls/call_record.h"
 #include "platform/http/call_timer.h"
 
 namespace tercet::front {
@@ -38,10 +41,19 @@ class CallTurns {
   CallTurns(Loop& loop, size_t places, std::function<bool()> has_time,
             RunningClock* clock = nullptr);
 
+  struct Lender {
+    std::function<bool()> borrow;
+    Task give_back;
+  };
+  void set_lender(Lender lender) { lender_ = std::move(lender); }
+
   // True if a call may begin at once. Otherwise it must await().
   bool take(GuestId guest);
   void await(GuestId guest, Request request);
   void end(GuestId guest);
+  // For a call that brings a result. It keeps its place while its guest's ResponseRoom is full, so
+  // the places bound the memory of all guests' results. `record` may be null.
+  void end_with_result(GuestId guest, gateway::CallRecord* record);
 
  private:
   struct Waiting {
@@ -51,6 +63,7 @@ class CallTurns {
   struct Line {
     TokenBucket usual{Duration(1s) / kUsualRate, kUsualBurst};
     size_t under_way = 0;
+    size_t borrowed = 0;         // Beside those.
     std::list<Waiting> waiting;  // A replica bounds them.
   };
 
@@ -62,10 +75,12 @@ class CallTurns {
   const size_t reserve_;
   size_t free_places_;
   const std::function<bool()> has_time_;
+  Lender lender_;
   std::map<GuestId, Line> lines_;
   std::list<GuestId> queue_;  // Each guest whose line has any that wait, in turn.
   RealTime tidied_at_;
   const std::unique_ptr<Timer> timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tercet::front

@@ -11,6 +11,7 @@
 #include "common/model/format3_checked_key.h"
 #include "common/model/token_mark.h"
 #include "gateway/front/idempotency_key.h"
+#include "gateway/front/sibling_calls.h"
 #include "platform/http/headers.h"
 
 namespace tercet::front {
@@ -59,8 +60,12 @@ std::optional<uint64_t> check_token(const GuestSpec& spec, ByteView headers) {
   return is_known ? std::optional(mark_of_token(hash)) : std::nullopt;
 }
 
+bool names_a_sibling(const http::Header& header) { return header.is(kCallerHeader); }
+
 // The token was for the gateway. Passed on, it would be written to three hosts' logs.
-bool is_callers_token(const http::Header& header) { return header.is("authorization"); }
+bool is_callers_token(const http::Header& header) {
+  return header.is("authorization") || names_a_sibling(header);
+}
 
 // A guest must not be able to speak for the gateway.
 bool is_gateways_to_say(const http::Header& header) {
@@ -116,7 +121,7 @@ Route route_and_join(const Directory& directory, const Request& request,
 }  // namespace
 
 bool accepts_token(const GuestSpec& spec, uint64_t token) {
-  return spec.caller_token_hash.empty() ||
+  return spec.caller_token_hash.empty() || token == kSiblingToken ||
          std::ranges::count(caller_token_hashes(spec), token, mark_of_token) > 0;
 }
 
@@ -199,7 +204,7 @@ void Front::submit(const Directory::Here& guest, const Request& request, uint64_
 
   headers_.clear();
   http::append_end_to_end(headers_, request.headers,
-                          spec.caller_token_hash.empty() ? nullptr : is_callers_token);
+                          spec.caller_token_hash.empty() ? names_a_sibling : is_callers_token);
   // Without a key the reply could never be fetched, so the preference is not applied.
   const bool early = wishes->respond_async && !wishes->key.empty();
   Arrival arrival = responder.arrival();

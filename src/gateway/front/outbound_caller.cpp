@@ -8,9 +8,9 @@
 #include "common/runtime/lifetime.h"
 #include "gateway/front/call_history.h"
 #include "gateway/front/call_repeats.h"
+#include "gateway/front/call_target.h"
 #include "platform/http/content_coding.h"
 #include "platform/http/headers.h"
-#include "platform/os/address.h"
 
 namespace tercet::front {
 namespace {
@@ -26,25 +26,6 @@ constexpr Duration kLongestSilence = 8s;
 constexpr Duration kLeastInquiry = 250ms;
 // A sending with less time than this would turn a refusal into a timeout.
 constexpr Duration kLeastTime = 250ms;
-
-// With its origin spelt as at deployment. Each spelling would get connections of its own, so a
-// guest could use up the gateway's descriptors.
-Result<std::string> allowed_url(const GuestSpec& spec, const Request& request) {
-  const bool printable = std::ranges::all_of(
-      request.target, [](char letter) { return letter > ' ' && letter <= '~'; });
-  if (!printable || !http::is_token(request.method) || request.method == "CONNECT") {
-    return fail("the call's method or URL is malformed");
-  }
-  const net::UrlParts url = net::split_url(request.target);
-  const Result<net::Origin> origin = net::parse_origin(url.origin);
-  TERCET_TRY(origin);
-  for (const std::string& allowed : spec.allowed_calls) {
-    const ByteView spelling = net::split_url(allowed).origin;
-    const Result<net::Origin> each = net::parse_origin(spelling);
-    if (each && *each == *origin) return std::string(spelling).append(url.target);
-  }
-  return fail("this guest was not deployed with leave to call {}", origin->server.address());
-}
 
 // A guest's own Host could reach another site behind an allowed address.
 bool is_ours_to_say(const http::Header& header) { return header.is("host"); }
@@ -65,27 +46,28 @@ class OutboundCaller::PlacedCall {
       : caller_(caller),
         clock_(caller.transport_->clock()),
         id_{spec.id, number, checksum(encode(call))},
-        tenant_(spec.tenant),
         handler_(std::move(handler)),
         timeout_(std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout)),
         has_own_key_(has_own_key(call.request)),
         may_repeat_(may_send_again(spec, call.request, handler_.inherited.value_or(kNever))) {}
 
-  void start(std::list<PlacedCall>::iterator place, const GuestSpec& spec, const Call& call) {
+  void start(std::list<PlacedCall>::iterator place, const GuestSpec& spec, const Call& call,
+             const Result<CallTarget>& target) {
     place_ = place;
-    const Result<std::string> url = allowed_url(spec, call.request);
-    if (!url) {
+    if (!target) {
       const ByteView doubt =
           handler_.inherited && spec.revision > 0
               ? "the outcome is unknown: the call may have been sent before an upgrade, but now "
               : "";
-      return after(0ns, [this, why = Bytes(doubt) + url.error().message] { end({.body = why}); });
+      return after(0ns,
+                   [this, why = Bytes(doubt) + target.error().message] { end({.body = why}); });
     }
     Bytes headers;
     http::append_end_to_end(headers, call.request.headers, is_ours_to_say);
     add_call_keys(spec, call, headers);
-    encoded_ = encode(Request{call.request.method, *url, headers, call.request.body});
+    encoded_ = encode(Request{call.request.method, target->url, headers, call.request.body});
     request_ = decode<Request>(encoded_).value();
+    send_ = caller_.transport_->sender_for(target->path);
 
     if (has_epoch_ended()) return drop();
     if (handler_.inherited) return inquire();
@@ -205,8 +187,8 @@ class OutboundCaller::PlacedCall {
     has_room_ = false;
     if (handler_.record) handler_.record->on_sending(id_);
     using enum http::Client::Reuse;
-    caller_.transport_->send(
-        tenant_, request_, time_left(), [this](const auto& response) { take_response(response); },
+    send_(
+        request_, time_left(), [this](const auto& response) { take_response(response); },
         [this](Task read_on) { ask_for_room(std::move(read_on)); },
         request_.method == "GET" && sendings_ == 1 ? kAnyConnection : kCautious);
   }
@@ -217,7 +199,7 @@ class OutboundCaller::PlacedCall {
   }
 
   void take_response(const Result<Response>& response) {
-    caller_.turns_.end(id_.guest);
+    caller_.turns_.end_with_result(id_.guest, handler_.record.get());
     if (!response) {
       const ByteView why = response.error().message;
       if (why != http::Client::kClosedOnReuse || !may_repeat_) return end({.body = why});
@@ -298,12 +280,12 @@ class OutboundCaller::PlacedCall {
   RunningClock& clock_;
   const RunningClock::User clock_user_{clock_};
   const gateway::CallId id_;
-  const std::string tenant_;
   const gateway::CallHandler handler_;
   const Duration timeout_;
   const bool has_own_key_;
   const bool may_repeat_;
   std::list<PlacedCall>::iterator place_;
+  CallTransport::Send send_;
   Bytes encoded_;
   Request request_;  // As it is sent. Its views are into `encoded_`.
 
@@ -327,17 +309,24 @@ OutboundCaller::OutboundCaller(Loop& loop, std::unique_ptr<CallTransport> transp
       inquire_(std::move(inquire)),
       turns_(
           loop, transport_->places(), [this] { return transport_->has_time_to_spare(); },
-          &transport_->clock()) {}
+          &transport_->clock()),
+      siblings_(loop, transport_->clock(), turns_) {
+  turns_.set_lender({std::bind_front(&CallTransport::borrow_place, transport_.get()),
+                     std::bind_front(&CallTransport::return_place, transport_.get())});
+}
 
 OutboundCaller::OutboundCaller(net::EventLoop& loop, std::shared_ptr<net::Tls> tls)
-    : OutboundCaller(loop, CallTransport::over_http(loop, std::move(tls)), nullptr) {}
+    : OutboundCaller(loop, CallTransport::over_http(loop, {std::move(tls)}), nullptr) {}
 
 OutboundCaller::~OutboundCaller() = default;
 
 void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& call,
                            gateway::CallHandler handler) {
+  const Result<CallTarget> target = target_of(spec, call.request);
+  if (target && target->sibling)
+    return siblings_.place(spec, *target->sibling, call, std::move(handler));
   const auto placed = calls_.emplace(calls_.end(), *this, spec, number, call, std::move(handler));
-  placed->start(placed, spec, call);
+  placed->start(placed, spec, call, target);
 }
 
 }  // namespace tercet::front

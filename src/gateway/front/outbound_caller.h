@@ -19,6 +19,7 @@
 #include "gateway/core/options.h"
 #include "gateway/front/call_transport.h"
 #include "gateway/front/call_turns.h"
+#include "gateway/front/sibling_calls.h"
 
 namespace tercet::front {
 
@@ -39,6 +40,10 @@ class OutboundCaller {
   // A call may have to wait for its turn, and its timeout runs meanwhile.
   void place(const GuestSpec& spec, uint64_t number, const Call& call,
              gateway::CallHandler handler);
+  // Until then, a call to another guest fails.
+  void reach_siblings_by(SiblingCalls::Cluster cluster) {
+    siblings_.set_cluster(std::move(cluster));
+  }
 
  private:
   class PlacedCall;
@@ -47,6 +52,7 @@ class OutboundCaller {
   const std::unique_ptr<CallTransport> transport_;
   const Inquire inquire_;
   CallTurns turns_;
+  SiblingCalls siblings_;
   std::list<PlacedCall> calls_;  // Replicas bound them.
 };
 

@@ -6,9 +6,11 @@
 #include <limits>
 
 #include "cluster/api/names.h"
+#include "cluster/api/token_text.h"
 #include "cluster/api/views.h"
 #include "cluster/membership/gateway_agent.h"
 #include "cluster/membership/store_proxy.h"
+#include "common/base/files.h"
 #include "gateway/core/gateway.h"
 #include "gateway/front/outbound_caller.h"
 #include "gateway/main/review_routes.h"
@@ -34,8 +36,8 @@ constexpr Duration kSlowTakeover = 8s;  // Until the first question about a call
 constexpr Duration kLastCalls = 5s;
 constexpr Duration kLongestHop = 500ms;
 constexpr uint32_t kMaxThreads = 64;
-// The most clients that a server takes, and the links and files beside them.
-constexpr size_t kDescriptors = 1 << 15;
+// The most clients that a server takes, and the calls, links and files beside them.
+constexpr size_t kDescriptors = 1 << 16;
 
 void measure_guest(node::Metrics& metrics, const std::string& name, const GuestReport& report) {
   const auto count = [&](const char* what, const char* help, uint64_t value) {
@@ -118,8 +120,10 @@ class GatewayRole final : public node::NodeRole {
     TERCET_TRY(log_key_);
     if (!options_.tenant.empty()) TERCET_TRY(cluster::check_name("tenant", options_.tenant));
     if (options_.threads > kMaxThreads) return fail("give at most {} threads", kMaxThreads);
-    TERCET_TRY(prepare_calls());
+    Result<front::HttpTransportOptions> transport = transport_options();
+    TERCET_TRY(transport);
     TERCET_TRY(listen_for_clients());
+    prepare_calls(std::move(*transport));
     self_ = describe_self();
     TERCET_TRY(listen_for_gateways());
     TERCET_TRY(listen_for_hosts());
@@ -277,11 +281,6 @@ class GatewayRole final : public node::NodeRole {
       return Relay::Owner{route.epoch,  route.local,   route.owner_relay,
                           route.format, route.version, route.spec->bandwidth_mib};
     };
-    const auto admits = [this](GuestId guest, size_t bytes, Duration waited) {
-      if (bytes <= http::Server::kUnpacedBytes) return true;
-      const GuestSpec* spec = agent_->find(guest).spec;
-      return clients_->uploads().admit_passed(spec, bytes, waited, node_.loop().now());
-    };
     const auto accepts = [this](GuestId guest, uint64_t token) {
       return front::accepts_token(*agent_->find(guest).spec, token);
     };
@@ -291,7 +290,7 @@ class GatewayRole final : public node::NodeRole {
     };
     return {find,
             std::bind_front(&Gateway::submit, &gateway_),
-            admits,
+            std::bind_front(&GatewayRole::admits, this),
             set_watchful,
             std::bind_front(&Gateway::withdraw, &gateway_),
             accepts,
@@ -377,15 +376,50 @@ class GatewayRole final : public node::NodeRole {
             .on_routes = std::bind_front(&GatewayRole::publish_routes, this)};
   }
 
-  Result<> prepare_calls() {
+  Result<front::HttpTransportOptions> transport_options() const {
     Result<std::shared_ptr<net::Tls>> tls;
     if (!options_.call_authority.empty()) {
       tls = net::Tls::for_client({.authority = options_.call_authority});
     }
     TERCET_TRY(tls);
-    caller_.emplace(node_.loop(), front::CallTransport::over_http(node_.loop(), *tls),
+    if (options_.call_proxy.empty()) {
+      if (options_.call_proxy_auth.empty() && options_.call_proxy_for.empty())
+        return front::HttpTransportOptions{*tls};
+      return fail("--call-proxy-auth and --call-proxy-for go with --call-proxy");
+    }
+    const Result<Bytes> file =
+        options_.call_proxy_auth.empty() ? Bytes() : read_file(options_.call_proxy_auth);
+    TERCET_TRY(file);
+    const auto proxy = net::CallProxy::parse(options_.call_proxy, api::first_line_of(*file),
+                                             options_.call_proxy_for);
+    TERCET_TRY(proxy);
+    return front::HttpTransportOptions{*tls, *proxy};
+  }
+
+  void prepare_calls(front::HttpTransportOptions transport) {
+    transport.client_port = &clients_->port();
+    caller_.emplace(node_.loop(),
+                    front::CallTransport::over_http(node_.loop(), std::move(transport)),
                     std::bind_front(&GatewayRole::inquire, this));
-    return {};
+    const auto find = [this](const std::string& name) {
+      const cluster::GatewayAgent::Route route = agent_->find(name);
+      return front::SiblingCalls::Callee{route.spec, route.format};
+    };
+    const auto submit = [this](GuestId guest, const ClientInput& input, Await await,
+                               Respond respond, Arrival arrival) {
+      if (agent_->find(guest).local && !admits(guest, size_of(input), 0ns))
+        return respond(
+            {.verdict = Verdict::kRateLimited, .reason = "over the guest's allowance of bytes"});
+      gateway_.submit(guest, input, await, std::move(respond), arrival);
+    };
+    caller_->reach_siblings_by({find, submit, [this] { return agent_->are_all_listed(); }});
+  }
+
+  // Relay::Handler::admits.
+  bool admits(GuestId guest, size_t bytes, Duration waited) {
+    if (bytes <= http::Server::kUnpacedBytes) return true;
+    const GuestSpec* spec = agent_->find(guest).spec;
+    return clients_->uploads().admit_passed(spec, bytes, waited, node_.loop().now());
   }
 
   bool serves_tls() const { return !options_.tls_certificate.empty(); }

@@ -24,6 +24,12 @@ struct GatewayProcessOptions : node::NodeOptions {
   std::string tls_key;
   std::string tls_folder;
   std::string call_authority;
+  // Guests' calls go through it, so partners see one address. It is off because it is the
+  // operator's to run, and adds a round trip to each connection. Turn it on if a bank lists its
+  // callers' addresses. See journal/partners.md.
+  std::string call_proxy;
+  std::string call_proxy_auth;  // A file.
+  std::vector<std::string> call_proxy_for;
   Address relay;  // Empty for any free port beside the admin port.
   // For hosts' calls to etcd. Empty to take none. With it, hosts can start while no controller
   // runs; how often that helps was not measured. It is off because it is one more port, which hosts

@@ -41,6 +41,7 @@ class ClientThreads {
   Address address() const { return port_->address; }
   // For GatewayOptions::have_clients_been_read.
   bool have_been_read(RealTime tick);
+  http::SharedPort& port() { return *port_; }
   front::UploadPacer& uploads() { return uploads_; }
   // Stops listening and reading, and calls `drained` once every request taken has been answered.
   void drain(Task drained);

@@ -76,6 +76,8 @@ class KeyTable {
   void set_format(Format format) { history_.set_format(format); }
   void set_clocks(const ClockSetting& clocks);
 
+  Stamp stamp_at(VirtualTime time) const;
+
   // A request that is parked is judged as of when it came, however long it waits. So no key grows
   // older than it was then, until the guest has come to a later batch.
   void note_parked(Index batch, VirtualTime now);
@@ -168,7 +170,6 @@ class KeyTable {
   Duration age_of(const Record& record, VirtualTime now) const;
   bool has_expired(const Record& record, VirtualTime now) const;
   bool predates_restore(Stamp stamp, VirtualTime now) const;
-  Stamp stamp_at(VirtualTime time) const;
   bool forget_expired(VirtualTime now);
   void forget_oldest(VirtualTime now);
 

@@ -36,8 +36,9 @@ std::vector<RandomStreams::Interrupted> export_interrupted(const ExportSource& s
                                                            const RandomStreams& streams) {
   const auto& heritage = streams.state().heritage;
   std::vector<RandomStreams::Interrupted> all;
-  const std::vector<Output>& calls = source.plain.calls.outputs();
+  const auto& calls = source.plain.calls.outputs();
   for (const RandomStreams::OpenCall& open : streams.state().calls) {
+    if (all.size() == kMaxInterrupted) break;
     const auto found = std::ranges::find(calls, open.number, &Output::id);
     // One that came with a backup has no payload, and is in the heritage.
     const auto call = found == calls.end() ? std::nullopt : decode<Call>(found->payload.view());
@@ -153,7 +154,8 @@ ContinuedCalls continuation_of(const std::vector<Output>& open_outputs, VirtualT
 
 Bytes import_core(ExportedCore exported, KeyTable::State keys, Format format) {
   const std::vector<uint64_t> open_calls = exported.streams.call_numbers();
-  const RandomStreams::State fresh_streams{.calls = exported.streams.open_calls};
+  const RandomStreams::State fresh_streams{
+      .calls = {exported.streams.open_calls.begin(), exported.streams.open_calls.end()}};
   EngineState core{
       .format = format,
       .supervisor = {.plain = {.was_ready = exported.was_ready},

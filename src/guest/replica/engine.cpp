@@ -5,6 +5,7 @@
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
 #include "common/exchange/problems.h"
+#include "common/exchange/siblings.h"
 #include "guest/replica/core_export.h"
 
 namespace tercet::replica {
@@ -171,7 +172,7 @@ Lifecycle Engine::lifecycle() const {
 }
 
 std::vector<Output> Engine::open_outputs() const {
-  std::vector<Output> outputs = plain_.calls.outputs();
+  std::vector<Output> outputs(plain_.calls.outputs().begin(), plain_.calls.outputs().end());
   std::erase_if(outputs, [&](const Output& call) {
     return is_trial() && call.id > plain_.calls_before_upgrade;
   });
@@ -219,7 +220,7 @@ VirtualTime Engine::next_step_of_serving() const {
 }
 
 bool Engine::has_answers_due() const {
-  return !plain_.owed.repeats.empty() || requests_.size() > OpenRequests::kMaxRequests ||
+  return !plain_.owed.repeats.empty() || requests_.size() > limits().requests ||
          plain_.crashed != 0 || plain_.has_orphans || has_withheld_due();
 }
 
@@ -242,15 +243,16 @@ bool Engine::has_input_in_time() const {
 }
 
 VirtualTime Engine::braked_until() const {
-  if (!RequestBrake::is_near_a_limit(plain_.calls, requests_.size())) [[likely]]
+  if (!RequestBrake::is_near_a_limit(plain_.calls, limits(), requests_.size())) [[likely]]
     return RequestBrake::kNoWait;
   if (!format_rules::holds_requests_near_limits(format_) || is_halted())
     return RequestBrake::kNoWait;
   // What a held guest has kept is a backlog too.
   const VirtualTime oldest =
       kept_.empty() ? inbox_.oldest_time().value_or(VirtualTime{}) : VirtualTime{};
-  return plain_.brake.value.until({plain_.calls, requests_.size(), process().deadline() != kNever,
-                                   oldest, plain_.held_clock.value.held_until()});
+  return plain_.brake.value.until({plain_.calls, limits(), requests_.size(),
+                                   process().deadline() != kNever, oldest,
+                                   plain_.held_clock.value.held_until()});
 }
 
 std::optional<DataFill> Engine::data_fill() const {
@@ -259,7 +261,7 @@ std::optional<DataFill> Engine::data_fill() const {
 
 // See guest/files/store_reserve.h.
 bool Engine::keeps_reserve_for_open_calls() const {
-  const std::vector<Output>& calls = plain_.calls.outputs();
+  const auto& calls = plain_.calls.outputs();
   return !calls.empty() && !supervisor_.is_busy() && !is_halted() && process().is_store_full() &&
          std::ranges::any_of(calls, [](const Output& open) {
            const auto call = decode<Call>(open.payload.view());
@@ -670,7 +672,8 @@ void Engine::take_input(VirtualTime now) {
 void Engine::take_result(const CallResult& result, InputId id, SharedBytes encoded,
                          VirtualTime now) {
   const uint64_t call = result.call;
-  if (result.response.status != 0) plain_.brake.value.on_answer(plain_.calls, call, now);
+  if (result.response.status != 0)
+    plain_.brake.value.on_answer(plain_.calls, limits().many, call, now);
   if (!plain_.calls.close(call)) return;
   if (is_halted() || call <= plain_.orphaned_calls) return streams_.drop_calls(call, call);
   // A server that replays its answer gives it new headers, such as the date.
@@ -795,18 +798,19 @@ bool Engine::reply(uint64_t request, const Response& response) {
 }
 
 std::optional<uint64_t> Engine::call(const Call& call) {
-  const bool has_reserve = format_rules::holds_requests_near_limits(supervisor_.spec().format);
-  if (plain_.calls.reaches(has_reserve ? OpenCalls::kMost : OpenCalls::kMany)) {
+  if (plain_.calls.reaches(limits().most)) {
     supervisor_.note_result(0);
     return std::nullopt;
   }
   const VirtualTime now = process().stopped_at();
   const Request& request = call.request;
-  const Digest key = streams_.open_call(
+  Digest key = streams_.open_call(
       plain_.calls.last_number() + 1,
       keys_.hasher().fingerprint({request.method, request.target, request.body}),
       streams_.needs_likeness() ? likeness_of(request, keys_.hasher()) : RandomStreams::Likeness{},
       now);
+  if (format_rules::has_partner_settings(supervisor_.spec().format) && sibling_in(request.target))
+    key = stamped(key, keys_.table().stamp_at(now));
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
   plain_.brake.value.on_call(output.id);
   if (!is_trial()) emit(output);

@@ -92,6 +92,7 @@ class Engine final : private Supervisor::Effects {
   // The inbox, and behind it what is parked.
   Inbox::State untaken() const;
   // Whether a restore could repeat a timer's call, so that TimerWork must be told of timers.
+  OpenCalls::Limits limits() const { return OpenCalls::limits_of(supervisor_.spec()); }
   bool keys_timers() const { return !supervisor_.spec().allowed_calls.empty(); }
   bool has_answers_due() const;
   bool withholds_replies() const;

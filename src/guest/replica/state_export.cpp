@@ -160,7 +160,7 @@ bool is_valid(const OpenRequests::State& state) {
     if ((request.key && !is_valid(*request.key)) || !request.repeats.empty()) return false;
   }
   return last <= state.last_number && state.last_number < kMaxCount &&
-         state.requests.size() <= OpenRequests::kMaxRequests + 1;
+         state.requests.size() <= OpenCalls::kMaxRequests + 1;
 }
 
 // A longer one would have the ids of the first batch of the log.

@@ -2,9 +2,12 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <vector>
 
+#include "common/base/format_rules.h"
 #include "common/exchange/exchange.h"
+#include "common/spec/spec.h"
 
 namespace tercet::replica {
 
@@ -14,14 +17,27 @@ class OpenCalls {
     size_t calls;
     size_t bytes;
   };
-  // Here requests begin to wait: see RequestBrake. A guest whose settings are of a format without
-  // that can make no more calls.
-  static constexpr Limit kMany{256, 4 << 20};
-  // The rest is for the requests that have been taken, each of which may need several calls.
-  static constexpr Limit kMost{1024, 16 << 20};
-  // Here requests wait again, if the partner is slow but does not hang.
-  static constexpr Limit kNearlyFull{768, 12 << 20};
-  static constexpr size_t kMaxCalls = kMost.calls;
+  struct Limits {
+    Limit many;         // Here requests begin to wait: see RequestBrake.
+    Limit nearly_full;  // Here they wait again, if the partner is slow but does not hang.
+    Limit most;  // The rest is for the requests that have been taken, which may each need several.
+    size_t requests;  // That may be open. Each of the `many` calls may have one waiting.
+  };
+  static constexpr size_t kMaxCalls = CallSettings::kMostOpenCalls;
+  static constexpr size_t kMaxRequests = kMaxCalls / 3;
+
+  static Limits limits_of(const GuestSpec& spec) {
+    constexpr Limit kOfFormat3{256, 4 << 20};
+    if (!format_rules::has_partner_settings(spec.format))
+      return {kOfFormat3, {SIZE_MAX, SIZE_MAX}, kOfFormat3, 8192};
+    const size_t calls = spec.calls.value.open_calls;
+    const size_t bytes = std::clamp<size_t>(std::min(calls << 10, size_t{spec.memory_mib} << 19),
+                                            16 << 20, 64 << 20);
+    return {{calls / 4, bytes / 4},
+            {calls / 4 * 3, bytes / 4 * 3},
+            {calls, bytes},
+            std::max<size_t>(calls, CallSettings::kUsualOpenCalls) / 3};
+  }
 
   OpenCalls() = default;
   // Of a restored guest. These are never placed: their results must be waiting already.
@@ -29,7 +45,7 @@ class OpenCalls {
     for (const uint64_t number : open) calls_.push_back({OutputKind::kCall, number});
   }
 
-  const std::vector<Output>& outputs() const { return calls_; }
+  const std::deque<Output>& outputs() const { return calls_; }
   bool reaches(Limit limit) const { return calls_.size() >= limit.calls || bytes_ >= limit.bytes; }
   bool is_open(uint64_t number) const {
     return std::ranges::binary_search(calls_, number, {}, &Output::id);
@@ -48,7 +64,7 @@ class OpenCalls {
 
   // Gives one that came with a restore its payload again, so that it is placed after all.
   void restore(const Output& call) {
-    const auto found = std::ranges::find(calls_, call.id, &Output::id);
+    const auto found = find(call.id);
     if (found == calls_.end()) return;
     *found = call;
     bytes_ += call.payload.size();
@@ -56,7 +72,7 @@ class OpenCalls {
 
   // False if it is not open: each gateway that placed it brings a result.
   bool close(uint64_t number) {
-    const auto found = std::ranges::find(calls_, number, &Output::id);
+    const auto found = find(number);
     if (found == calls_.end()) return false;
     bytes_ -= found->payload.size();
     calls_.erase(found);
@@ -77,9 +93,14 @@ class OpenCalls {
   TERCET_FIELDS(last_number_, bytes_, calls_)
 
  private:
+  std::deque<Output>::iterator find(uint64_t number) {
+    const auto found = std::ranges::lower_bound(calls_, number, {}, &Output::id);
+    return found != calls_.end() && found->id == number ? found : calls_.end();
+  }
+
   uint64_t last_number_ = 0;
   uint64_t bytes_ = 0;
-  std::vector<Output> calls_;
+  std::deque<Output> calls_;
 };
 
 }  // namespace tercet::replica

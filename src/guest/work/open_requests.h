@@ -13,7 +13,6 @@ namespace tercet::replica {
 
 class OpenRequests {
  public:
-  static constexpr size_t kMaxRequests = 8192;
   static constexpr size_t kMaxRepeats = 8192;
 
   struct Open {

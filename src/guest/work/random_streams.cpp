@@ -51,8 +51,8 @@ void RandomStreams::inherit_from(VirtualTime now) {
 
 void RandomStreams::begin_result(uint64_t call, uint64_t content, bool is_of_restore,
                                  VirtualTime now) {
-  const auto found = std::ranges::find(state_.calls, call, &OpenCall::number);
-  TERCET_CHECK(found != state_.calls.end());
+  const auto found = std::ranges::lower_bound(state_.calls, call, {}, &OpenCall::number);
+  TERCET_CHECK(found != state_.calls.end() && found->number == call);
   state_.current = {.seed = found->seed.derive(Purpose::kResult, content)};
   timers().begin_result(call);
   state_.calls.erase(found);
@@ -185,7 +185,8 @@ void RandomStreams::stop_inheriting() {
 
 RandomStreams::Exported RandomStreams::export_begun_work(VirtualTime now) {
   const Seed seed = current_seed(now);
-  return {seed, state_.current.draws, state_.current.calls, state_.calls};
+  return {
+      seed, state_.current.draws, state_.current.calls, {state_.calls.begin(), state_.calls.end()}};
 }
 
 RandomStreams::State RandomStreams::import_state(Exported exported,
@@ -197,7 +198,7 @@ RandomStreams::State RandomStreams::import_state(Exported exported,
                           .interrupted = std::move(interrupted)};
   std::ranges::reverse(exported.waiting);
   return {.current = {.seed = exported.seed, .draws = exported.draws, .calls = exported.calls},
-          .calls = std::move(exported.open_calls),
+          .calls = {exported.open_calls.begin(), exported.open_calls.end()},
           .inherited = std::move(exported.waiting),
           .inherits_until = VirtualTime(kInheritanceLimit),
           .awaits_first_input = true,

@@ -28,6 +28,7 @@
 // stop_inheriting().
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -91,8 +92,8 @@ class RandomStreams {
   };
   struct State {
     Stream current;
-    std::vector<OpenCall> calls;  // In the order of their numbers.
-    uint64_t requests = 0;        // How many have left the inbox, repeats included.
+    std::deque<OpenCall> calls;  // In the order of their numbers.
+    uint64_t requests = 0;       // How many have left the inbox, repeats included.
     // The seeds of the waiting requests that came with a backup, the next one last.
     std::vector<Seed> inherited;
     // Empty unless `current` or `calls` may have inherited seeds.

@@ -1,8 +1,8 @@
 // Has requests wait while their guest is near a limit, so that a backlog fails none of them.
 //
-// The problem: 800 orders gather in a pause of 0.8 s. The guest would take them all before the
-// first result, and have no room for their calls. With the brake it takes 256. The rest are set
-// aside, results pass them, and each result makes room for another.
+// The problem: 2,000 orders gather in a pause, for a guest that may have 1,024 calls open. It would
+// take them all before the first result, and have no room for their calls. With the brake it takes
+// 256. The rest are set aside, results pass them, and each result makes room for another.
 //
 // The brake must not starve a guest whose calls have nothing to do with its requests, nor make all
 // of a guest wait for one partner that hangs. So near the limit on calls, a request waits only
@@ -19,7 +19,6 @@
 #include <algorithm>
 
 #include "guest/work/open_calls.h"
-#include "guest/work/open_requests.h"
 
 namespace tercet::replica {
 
@@ -34,6 +33,7 @@ class RequestBrake {
 
   struct Situation {
     const OpenCalls& calls;
+    OpenCalls::Limits limits;
     size_t open_requests;
     bool has_timer;
     VirtualTime oldest_input;
@@ -41,8 +41,9 @@ class RequestBrake {
   };
 
   // If not, until() is kNoWait.
-  static bool is_near_a_limit(const OpenCalls& calls, size_t open_requests) {
-    return calls.reaches(OpenCalls::kMany) || open_requests >= OpenRequests::kMaxRequests;
+  static bool is_near_a_limit(const OpenCalls& calls, const OpenCalls::Limits& limits,
+                              size_t open_requests) {
+    return calls.reaches(limits.many) || open_requests >= limits.requests;
   }
 
   void on_request() { is_on_request_ = true, call_of_request_ = 0; }
@@ -51,8 +52,8 @@ class RequestBrake {
     if (is_on_request_ && call_of_request_ == 0) call_of_request_ = number;
   }
   // Before the call is closed. A timeout or another failure is no answer.
-  void on_answer(const OpenCalls& calls, uint64_t number, VirtualTime time) {
-    if (calls.reaches(OpenCalls::kMany) && number <= typical_old(calls).id && calls.is_open(number))
+  void on_answer(const OpenCalls& calls, OpenCalls::Limit many, uint64_t number, VirtualTime time) {
+    if (calls.reaches(many) && number <= typical_old(calls, many).id && calls.is_open(number))
       answered_at_ = time;
   }
   // Parked inputs are delivered at this time.
@@ -60,15 +61,15 @@ class RequestBrake {
 
   // When the next request may be taken, if nothing else happens first.
   VirtualTime until(const Situation& now) const {
-    const std::vector<Output>& calls = now.calls.outputs();
-    if (now.open_requests >= OpenRequests::kMaxRequests && (now.has_timer || !calls.empty()))
+    const auto& calls = now.calls.outputs();
+    if (now.open_requests >= now.limits.requests && (now.has_timer || !calls.empty()))
       return kNever;
-    if (!now.calls.reaches(OpenCalls::kMany) || !now.calls.is_open(call_of_request_))
-      return kNoWait;
+    if (!now.calls.reaches(now.limits.many) || !now.calls.is_open(call_of_request_)) return kNoWait;
     if (now.open_requests > 0 && now.oldest_input <= std::max(now.held_until, recalled_at_))
       return kNever;
-    const VirtualTime usual = std::max(typical_old(now.calls).at, now.held_until) + kPatience;
-    if (now.open_requests == 0 || !now.calls.reaches(OpenCalls::kNearlyFull)) return usual;
+    const VirtualTime usual =
+        std::max(typical_old(now.calls, now.limits.many).at, now.held_until) + kPatience;
+    if (now.open_requests == 0 || !now.calls.reaches(now.limits.nearly_full)) return usual;
     return std::max(usual, std::max(answered_at_, now.held_until) + kHungAfter);
   }
 
@@ -76,8 +77,8 @@ class RequestBrake {
 
  private:
   // The median of the oldest calls, so that a few that hang do not count. One must be open.
-  static const Output& typical_old(const OpenCalls& calls) {
-    return calls.outputs()[std::min(calls.outputs().size(), OpenCalls::kMany.calls) / 2];
+  static const Output& typical_old(const OpenCalls& calls, OpenCalls::Limit many) {
+    return calls.outputs()[std::min(calls.outputs().size(), many.calls) / 2];
   }
 
   bool is_on_request_ = false;  // The guest's last event was a request.

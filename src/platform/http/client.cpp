@@ -63,12 +63,12 @@ struct Client::Parts {
       options.tls = net::Tls::for_client({}).value_or(nullptr);
     }
     OriginPool::Dial dial = [&loop = loop, origin, protocol, tls = options.tls,
-                             priority = options.priority] {
+                             priority = options.priority, own_dial = options.dial] {
       if (!origin) return net::failed_stream(loop, origin.error());
-      if (!origin->secure) return net::dial(loop, origin->server, priority);
-      if (!tls) return net::failed_stream(loop, {"cannot set up TLS"});
-      return net::secure_as_client(loop, net::dial(loop, origin->server, priority), *tls,
-                                   origin->server.host, protocol);
+      if (origin->secure && !tls) return net::failed_stream(loop, {"cannot set up TLS"});
+      auto plain = own_dial ? own_dial(*origin) : net::dial(loop, origin->server, priority);
+      if (!origin->secure) return plain;
+      return net::secure_as_client(loop, std::move(plain), *tls, origin->server.host, protocol);
     };
     if (options.party) {
       dial = [dial, party = *options.party] {
@@ -95,9 +95,13 @@ struct Client::Parts {
   }
 
   void tidy() {
+    // An empty pool stays for what it has learnt of its server, but a guest may call any number.
+    constexpr size_t kMostLearntPools = 4096;
     const RealTime now = loop.now();
     for (auto pool = pools.begin(); pool != pools.end();) {
-      pool = pool->second->tidy(now) ? pools.erase(pool) : std::next(pool);
+      pool = pool->second->tidy(pools.size() > kMostLearntPools ? now + 24h : now)
+                 ? pools.erase(pool)
+                 : std::next(pool);
     }
     if (!pools.empty()) tidying->set(now + options.idle / 2);
   }

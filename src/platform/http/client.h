@@ -13,6 +13,8 @@
 #include "platform/faults/faults.h"
 #include "platform/loop/event_loop.h"
 #include "platform/loop/priority.h"
+#include "platform/os/address.h"
+#include "platform/streams/stream.h"
 #include "platform/tls/tls.h"
 
 namespace tercet::http {
@@ -55,6 +57,8 @@ class Client {
     std::optional<net::Party> party;  // Of its sockets, in place of the priority's.
     // If not null, it counts the connections of HTTP/1.1 for send(). Clients may share it.
     size_t* connection_count = nullptr;
+    // If not null, it makes each connection, below any TLS.
+    std::function<std::unique_ptr<net::Stream>(const net::Origin&)> dial;
   };
 
   // The response's views last only for the call. After an error the outcome is unknown.

@@ -3,13 +3,16 @@
 #include <algorithm>
 
 #include "platform/http/headers.h"
+#include "platform/os/origin_pattern.h"
 
 namespace tercet::http {
 namespace {
 
 bool is_among(const net::Origin& origin, const std::vector<std::string>& allowed) {
-  return std::ranges::any_of(
-      allowed, [&](const std::string& each) { return net::parse_origin(each) == origin; });
+  return std::ranges::any_of(allowed, [&](const std::string& each) {
+    const auto pattern = net::OriginPattern::parse(each);
+    return pattern && pattern->covers(origin);
+  });
 }
 
 bool can_carry_a_key(ByteView name) {

@@ -225,8 +225,10 @@ class TcpServer final : public Server, private ConnectionOwner {
 
 }  // namespace
 
+size_t descriptors_for_clients() { return within_descriptor_limit({}).connections; }
+
 size_t descriptors_for_calls() {
-  return descriptor_limit() - within_descriptor_limit({}).connections - spared_descriptors() / 2;
+  return descriptor_limit() - descriptors_for_clients() - spared_descriptors() / 2;
 }
 
 Result<std::unique_ptr<Server>> Server::listen(net::EventLoop& loop, const Address& address,

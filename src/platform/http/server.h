@@ -69,6 +69,8 @@ struct Limits {
 // How many connections this process may open itself, beside one port's usual number of clients and
 // the node's own links and files.
 size_t descriptors_for_calls();
+// That usual number.
+size_t descriptors_for_clients();
 
 struct ServerCounters {
   uint64_t connections = 0;  // Now.

@@ -54,6 +54,11 @@ bool is_loopback(ByteView address) {
   return parsed->host == "localhost";
 }
 
+std::string Origin::text() const {
+  std::string text = (secure ? "https://" : "http://") + server.address();
+  return server.port == (secure ? 443 : 80) ? text.erase(text.rfind(':')) : text;
+}
+
 Result<Origin> parse_origin(ByteView origin) {
   std::string rest(origin);
   absl::AsciiStrToLower(&rest);

@@ -27,6 +27,8 @@ struct Origin {
   bool secure = false;
   HostPort server;  // The host in lower case, and the scheme's port if none was given.
 
+  // One spelling for each, without the scheme's own port.
+  std::string text() const;
   bool operator==(const Origin&) const = default;
 };
 

@@ -81,6 +81,11 @@ class TcpStream final : public Stream, private Poller::Watcher {
         server, lifetime_.guard([this](const Endpoints& found) { try_endpoints(found); }));
   }
 
+  void dial(const HostPort& server, const Resolve& resolve) {
+    server_ = server.address();
+    resolve(server, lifetime_.guard([this](const Endpoints& found) { try_endpoints(found); }));
+  }
+
   void fail_soon(Error error) {
     loop_.defer(lifetime_.guard([this, error = std::move(error)] { fail_now(error.message); }));
   }
@@ -279,6 +284,12 @@ class TcpStream final : public Stream, private Poller::Watcher {
 std::unique_ptr<Stream> dial(EventLoop& loop, const HostPort& server, Priority priority) {
   auto stream = std::make_unique<TcpStream>(loop, priority);
   stream->dial(server);
+  return stream;
+}
+
+std::unique_ptr<Stream> dial(EventLoop& loop, const HostPort& server, const Resolve& resolve) {
+  auto stream = std::make_unique<TcpStream>(loop, Priority::kOrdinary);
+  stream->dial(server, resolve);
   return stream;
 }
 

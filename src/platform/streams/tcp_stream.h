@@ -5,6 +5,7 @@
 
 #include "platform/loop/event_loop.h"
 #include "platform/loop/poller.h"
+#include "platform/loop/resolver.h"
 #include "platform/os/address.h"
 #include "platform/os/descriptor.h"
 #include "platform/streams/stream.h"
@@ -14,6 +15,10 @@ namespace tercet::net {
 // Races the host's addresses: see AddressRace.
 std::unique_ptr<Stream> dial(EventLoop& loop, const HostPort& server,
                              Priority priority = Priority::kOrdinary);
+// As Resolver::resolve(), but it may answer at once.
+using Resolve = std::function<void(const HostPort&, Resolver::Done)>;
+// Connects only to what `resolve` gives, even for a host in numbers.
+std::unique_ptr<Stream> dial(EventLoop& loop, const HostPort& server, const Resolve& resolve);
 // A stream that fails at once, for callers that report errors only through callbacks.
 std::unique_ptr<Stream> failed_stream(EventLoop& loop, Error error);
 // Takes a socket that is connected and does not block.

@@ -98,6 +98,13 @@ Result<std::shared_ptr<Tls>> Tls::for_client(const TlsFiles& files) {
   return std::make_shared<Tls>(*context, true);
 }
 
+Result<std::shared_ptr<Tls>> Tls::for_client_that_trusts_nobody() {
+  const Result<Context> context = load_context({});
+  TERCET_TRY(context);
+  require_certificate(*context);
+  return std::make_shared<Tls>(*context, true);
+}
+
 Result<std::shared_ptr<Tls>> Tls::for_peers(const TlsFiles& files) {
   if (files.authority.empty()) return fail("links need the cluster's certificate authority");
   Result<std::shared_ptr<Tls>> tls = for_server(files);

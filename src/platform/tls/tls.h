@@ -27,6 +27,8 @@ class Tls {
   // The server must be certified for the host that was dialled: by the authority, or without one
   // by any that the system trusts. Certificate and key are optional.
   static Result<std::shared_ptr<Tls>> for_client(const TlsFiles& files);
+  // The caller then adds authorities to its context.
+  static Result<std::shared_ptr<Tls>> for_client_that_trusts_nobody();
   // For links: both ends must show a certificate from the authority, for whatever host.
   static Result<std::shared_ptr<Tls>> for_peers(const TlsFiles& files);
 

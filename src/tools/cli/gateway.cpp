@@ -32,6 +32,15 @@ void add_gateway(Command root) {
       .option("--call-authority", &options.call_authority,
               "Trust this PEM certificate for guests' calls, instead of the system's")
       .value_name("FILE");
+  command.option("--call-proxy", &options.call_proxy, "Make guests' calls through this HTTP proxy")
+      .not_empty()
+      .value_name("URL");
+  command.option("--call-proxy-auth", &options.call_proxy_auth, "A file with its USER:PASSWORD")
+      .value_name("FILE");
+  command
+      .option("--call-proxy-for", &options.call_proxy_for,
+              "Use it only for these origins or classes")
+      .value_name("ORIGIN");
   command.option("--threads", &options.threads,
                  "The most threads that serve clients. 0 suits the cores, and is 7 at most");
   command

@@ -44,7 +44,9 @@ void add_tenant_options(Command command, std::vector<std::string>& origins,
       .option("--tenant-domain", &domains,
               "Tenants may give their guests host names under TENANT.DOMAIN")
       .value_name("DOMAIN");
-  command.option("--tenant-call", &origins, "An origin that tenants may let their guests call")
+  command
+      .option("--tenant-call", &origins,
+              "An origin that tenants may let their guests call, or a class such as https://*")
       .value_name("ORIGIN");
 }
 

@@ -114,6 +114,9 @@ void add_up(Command root) {
               "MiB a second for the snapshots of each such machine; 0 for no limit");
   once.option("--bind", &settings.bind, "The address that nodes listen on").value_name("HOST");
   once.flag("--client-tls", settings.client_tls, "Serve HTTPS; trust DIR/credentials/ca.crt");
+  once.option("--call-proxy", &settings.call_proxy, "Make guests' calls through this HTTP proxy")
+      .not_empty()
+      .value_name("URL");
   once.flag("--no-tls", settings.no_tls, "No TLS between nodes or to etcd");
   once.flag("--insecure", settings.insecure, "Allow unprotected traffic beyond loopback");
 

@@ -119,6 +119,7 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
     return line;
   }
   line.add("proxy", bound_address(settings, place.proxy_port));
+  if (!settings.call_proxy.empty()) line.add("call-proxy", settings.call_proxy);
   if (settings.client_tls) {
     line.add("tls-cert", credentials.tls_files().certificate.string());
     line.add("tls-key", credentials.tls_files().key.string());

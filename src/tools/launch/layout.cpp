@@ -27,6 +27,7 @@ Result<bool> ClusterSettings::amend(const ClusterSettings& asked, const WasGiven
   TERCET_TRY(keep("--no-tls", &ClusterSettings::no_tls));
   TERCET_TRY(keep("--client-tls", &ClusterSettings::client_tls));
   TERCET_TRY(keep("--insecure", &ClusterSettings::insecure));
+  TERCET_TRY(keep("--call-proxy", &ClusterSettings::call_proxy));
 
   // Each of the rest is empty unless it was given.
   bool changed = false;

@@ -37,6 +37,7 @@ struct ClusterSettings {
   // run. See journal/what-http-costs.md.
   bool client_tls = false;
   bool insecure = false;
+  std::string call_proxy;  // As in GatewayProcessOptions.
   // Only controllers read these, as they start.
   std::vector<std::string> tenant_calls;
   std::vector<std::string> tenant_domains;
@@ -47,7 +48,7 @@ struct ClusterSettings {
   Result<bool> amend(const ClusterSettings& asked, const WasGiven& was_given);
 
   TERCET_FIELDS(slots, port, etcd_members, machines, zones, transfer_mib, bind, no_tls, client_tls,
-                insecure, tenant_calls, tenant_domains, pacing)
+                insecure, call_proxy, tenant_calls, tenant_domains, pacing)
 };
 
 // 0 for as many as there are, or in a new cluster the default.

@@ -15,6 +15,7 @@
 #include "controller/main/admission.h"
 #include "node/core/node.h"
 #include "platform/os/address.h"
+#include "platform/partners/proxy_tunnel.h"
 #include "tools/client/cluster.h"
 #include "tools/launch/command_lines.h"
 
@@ -49,7 +50,9 @@ std::string last_line_of(const fs::path& log) {
 // So that no setting is saved with which controllers cannot start, or which matches no call.
 Result<> check_controllers_settings(const ClusterSettings& settings) {
   TERCET_TRY(controller::paced({}, settings.pacing));
-  for (const std::string& origin : settings.tenant_calls) TERCET_TRY(net::parse_origin(origin));
+  for (const std::string& origin : settings.tenant_calls)
+    TERCET_TRY(net::OriginPattern::parse(origin));
+  if (!settings.call_proxy.empty()) TERCET_TRY(net::CallProxy::parse(settings.call_proxy, {}, {}));
   for (const std::string& domain : settings.tenant_domains) {
     TERCET_TRY(controller::check_host_name(domain));
   }

@@ -1,6 +1,7 @@
 #include "common/base/files.h"
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
+#include "tools/tenant/partner_options.h"
 #include "tools/tenant/secrets.h"
 
 namespace tercet::cli {
@@ -10,6 +11,7 @@ struct DeployArguments {
   api::DeployRequest deployment;
   std::string file;
   SecretFiles secrets;
+  PartnerOptions partners;
   bool json = false;
 };
 
@@ -29,6 +31,7 @@ Result<> deploy(const client::Cluster& cluster, DeployArguments options) {
   TERCET_TRY(options.secrets.read_env(options.deployment.env));
   TERCET_TRY(
       options.secrets.read_caller_token(options.deployment.caller_token, "TERCET_CALLER_TOKEN"));
+  TERCET_TRY(options.partners.read(options.deployment.partners));
   const Result<Bytes> wasm = read_file(options.file);
   TERCET_TRY(wasm);
   const Result<api::GuestView> guest = cluster.deploy(options.deployment, *wasm);
@@ -62,7 +65,10 @@ void add_deploy(Command root) {
       "--listen", guest.listen,
       "It is an ordinary server: give it its requests as HTTP/1.1, on the socket LISTEN_FD");
   add_limit_options(command, guest);
-  command.option("--allow-call", &guest.allowed_calls, "An origin that it may call")
+  command
+      .option("--allow-call", &guest.allowed_calls,
+              "An origin that it may call, a class such as https://*, or a guest of yours as "
+              "http://NAME.tercet")
       .value_name("ORIGIN");
   command
       .option("--idempotent-origin", &guest.idempotent_origins,
@@ -82,6 +88,7 @@ void add_deploy(Command root) {
                  "How far back `tercet restore --until` can go");
   command.flag("--protect", guest.protect, "Have `tercet stop` refuse it");
   add_json_flag(command, options.json);
+  options.partners.add_to(command);
   add_operator_options(command, guest);
   cluster_action(command, [&](const client::Cluster& cluster) { return deploy(cluster, options); });
 }

@@ -2,6 +2,7 @@
 #include "common/base/files.h"
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
+#include "tools/tenant/partner_options.h"
 #include "tools/tenant/restore_archive.h"
 #include "tools/tenant/secrets.h"
 
@@ -18,6 +19,7 @@ struct RestoreArguments {
   std::optional<uint32_t> retention_hours;
   std::string file;
   SecretFiles secrets;
+  PartnerOptions partners;
   bool from_archive = false;
   bool site = false;
   std::string until;
@@ -42,6 +44,9 @@ api::DeployRequest settings_for(const RestoreArguments& options, api::DeployRequ
   settings.release = chosen.release;
   if (!options.archive.empty()) settings.archive = options.archive;
   settings.retention_hours = options.retention_hours.value_or(settings.retention_hours);
+  const api::PartnerChanges had = std::exchange(settings.partners, chosen.partners);
+  if (!chosen.partners.open_calls) settings.partners.open_calls = had.open_calls;
+  if (!chosen.partners.reply_timeout_s) settings.partners.reply_timeout_s = had.reply_timeout_s;
   settings.continues = chosen.continues;
   static_cast<api::Pacing&>(settings) = chosen;
   settings.caller_token = chosen.caller_token;
@@ -88,6 +93,7 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
 
 Result<> run_restore(const std::function<Result<client::Cluster>()>& open, const Command& command,
                      RestoreArguments options) {
+  TERCET_TRY(options.partners.read(options.chosen.partners));
   if (!options.until.empty()) {
     const Result<double> time = parse_past_time(options.until);
     TERCET_TRY(time);
@@ -145,6 +151,8 @@ void add_restore(Command root) {
                "Review no calls: FILE is from `tercet stop --backup`, and was never restored");
   command.flag("--protect", guest.protect, "Have `tercet stop` refuse it");
   add_json_flag(command, options.json);
+  options.partners.add_to(command);
+  options.partners.add_unset_options_to(command);
   add_operator_options(command, guest);
   Command archive = command.group("Instead of FILE");
   archive.flag("--from-archive", options.from_archive,

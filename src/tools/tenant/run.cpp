@@ -5,10 +5,12 @@
 #include "common/base/files.h"
 #include "controller/main/admission.h"
 #include "controller/main/module_check.h"
+#include "controller/main/partner_admission.h"
 #include "platform/http/idempotent_origin.h"
 #include "tools/command/common.h"
 #include "tools/solo/solo_guest.h"
 #include "tools/tenant/commands.h"
+#include "tools/tenant/partner_options.h"
 #include "tools/tenant/secrets.h"
 
 namespace tercet::cli {
@@ -17,6 +19,7 @@ namespace {
 struct RunArguments {
   std::string file;
   SecretFiles secrets;
+  PartnerOptions partners;
   uint32_t port = 8080;
   GuestSpec spec{.format = Format{known_formats().newest}};
   bool profile = false;
@@ -34,6 +37,8 @@ Result<GuestSpec> spec_from(const api::BackupFile& backup, const GuestSpec& chos
   spec->born = chosen.born;
   spec->allowed_calls = chosen.allowed_calls;
   spec->idempotent_origins = chosen.idempotent_origins;
+  spec->calls = chosen.calls;
+  spec->secrets = chosen.secrets;
   spec->caller_token_hash.clear();
   spec->host_name.clear();
   return spec;
@@ -89,6 +94,9 @@ void print_profile(const solo::Profile& profile) {
 
 Result<> run(RunArguments options) {
   TERCET_TRY(options.secrets.read_env(options.spec.env));
+  api::PartnerChanges partners;
+  TERCET_TRY(options.partners.read(partners));
+  TERCET_TRY(controller::change_partners(partners, options.spec));
   net::EventLoop loop;
   GuestSpec& spec = options.spec;
   if (spec.name.empty()) spec.name = std::filesystem::path(options.file).stem();
@@ -154,6 +162,7 @@ void add_run(Command root) {
   command.option("--seed", &spec.seed, "Makes its randomness the same in every run");
   command.flag("--profile", options.profile, "When it ends, say which functions used its clock");
   command.flag("--json", options.json, "Give that profile in JSON, with every function");
+  options.partners.add_to(command);
   command.action([&] { return run(options); });
 }
 

@@ -14,13 +14,6 @@
 namespace tercet::cli {
 namespace {
 
-Result<Bytes> read_secret(const std::string& file) {
-  if (file != "-") return read_file(file);
-  static bool stdin_is_spent = false;
-  if (std::exchange(stdin_is_spent, true)) return fail("only one of the files can be stdin");
-  return Bytes(std::istreambuf_iterator<char>(std::cin), {});
-}
-
 std::string name_of(const std::string& variable) { return variable.substr(0, variable.find('=')); }
 
 // No error quotes a line, which may be a secret.
@@ -89,6 +82,13 @@ Result<> SecretFiles::read_caller_token(std::string& caller_token, const char* v
   if (!caller_token.empty()) return api::clean_token("--caller-token", caller_token).map(keep);
   const char* inherited = variable ? std::getenv(variable) : nullptr;
   return inherited ? api::clean_token(variable, inherited).map(keep) : Result<>();
+}
+
+Result<Bytes> read_secret(const std::string& file) {
+  if (file != "-") return read_file(file);
+  static bool stdin_is_spent = false;
+  if (std::exchange(stdin_is_spent, true)) return fail("only one of the files can be stdin");
+  return Bytes(std::istreambuf_iterator<char>(std::cin), {});
 }
 
 Result<std::string> read_token(const std::string& file) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/base/bytes.h"
 #include "tools/command/command.h"
 
 namespace tercet::cli {
@@ -25,6 +26,8 @@ class SecretFiles {
   std::string caller_token_file_;
 };
 
+// The file "-" is stdin.
+Result<Bytes> read_secret(const std::string& file);
 // Without the white space around it. It is not empty.
 Result<std::string> read_token(const std::string& file);
 

@@ -2,6 +2,7 @@
 #include "common/base/files.h"
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
+#include "tools/tenant/partner_options.h"
 #include "tools/tenant/secrets.h"
 
 namespace tercet::cli {
@@ -11,6 +12,7 @@ struct UpgradeArguments {
   std::string name;
   std::string file;
   SecretFiles secrets;
+  PartnerOptions partners;
   api::UpgradeRequest request;
   std::optional<double> time_limit_ms;
   std::optional<double> key_lifetime_ms;
@@ -39,6 +41,7 @@ Result<api::UpgradeRequest> request_of(UpgradeArguments options) {
     return fail("two of the options say the opposite of each other: see --help");
   }
   api::UpgradeRequest request = options.request;
+  TERCET_TRY(options.partners.read(request.partners));
   if (options.time_limit_ms) request.time_limit_s = *options.time_limit_ms / 1000;
   if (options.key_lifetime_ms) request.key_lifetime_s = *options.key_lifetime_ms / 1000;
   if (options.no_calls || !options.allowed_calls.empty())
@@ -131,6 +134,8 @@ void add_upgrade(Command root) {
   settings.flag("--hold-on-crash", options.hold_on_crash, "The opposite, which is the default");
   settings.flag("--listen", options.listen, "As for `tercet deploy`");
   settings.flag("--no-listen", options.no_listen, "It takes its requests with tercet.wait");
+  options.partners.add_to(command);
+  options.partners.add_unset_options_to(command);
 
   cluster_action(command,
                  [&](const client::Cluster& cluster) { return upgrade(cluster, options); });

@@ -82,7 +82,7 @@ class OutboundCallerTest : public test::LoopTest {
   const std::string url = "http://" + issuer->address();
   GuestSpec spec{.id = {42}, .allowed_calls = {url}, .idempotent_origins = {{url}}};
   Digest key;  // Of the next call.
-  OutboundCaller caller{loop, CallTransport::over_http(loop, nullptr),
+  OutboundCaller caller{loop, CallTransport::over_http(loop, {}),
                         [this](const gateway::CallId&, const gateway::HearCallNews& hear) {
                           ++inquiries;
                           for (const gateway::CallNews& news : formers)

@@ -1,6 +1,6 @@
 #include "common/base/codec.h"
 #include "guest/process/message_rules.h"
-#include "guest/work/open_requests.h"
+#include "guest/work/open_calls.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {
@@ -62,11 +62,12 @@ TEST(Requests, AreNumberedWithoutRegardToTheLog) {
 
 TEST(Requests, LeftUnansweredInTooGreatANumberAreGivenUpOldestFirst) {
   Driver driver("puppet");
+  const size_t most = OpenCalls::limits_of(usual_spec()).requests;
   const InputId oldest = driver.send({"/hold"});
-  for (size_t i = 1; i < OpenRequests::kMaxRequests; ++i) driver.send({"/hold"});
+  for (size_t i = 1; i < most; ++i) driver.send({"/hold"});
   driver.run_for(1s);
   EXPECT_FALSE(driver.reply_to(oldest));
-  EXPECT_EQ(driver.ask({"/release"}).number(), OpenRequests::kMaxRequests - 1);
+  EXPECT_EQ(driver.ask({"/release"}).number(), most - 1);
   EXPECT_EQ(driver.reply_to(oldest).value().status, 502);
 }
 

@@ -10,6 +10,7 @@ namespace {
 GuestSpec spec_for_pauses(std::vector<std::string> env = {}) {
   GuestSpec spec = usual_spec(std::move(env));
   spec.format = Format::kFourth;
+  spec.calls.value.open_calls = 1024;
   return spec;
 }
 
@@ -163,7 +164,7 @@ TEST(RequestBrake, LeavesRoomForRequestsThatMakeManyCalls) {
 TEST(RequestBrake, DoesNotLetAHungPartnerStopTheWholeGuest) {
   Driver driver("puppet", spec_for_pauses());
   EXPECT_LT(driver.ask({"/call/2000", "http://a/"}).number(), 0);
-  EXPECT_EQ(driver.outputs_of(OutputKind::kCall).size(), OpenCalls::kMost.calls);
+  EXPECT_EQ(driver.outputs_of(OutputKind::kCall).size(), 1024);
   EXPECT_LT(driver.ask({"/count"}).at, VirtualTime(4s));
   const VirtualTime sent = driver.now();
   EXPECT_LT(driver.ask({"/count"}).at - sent, 1ms);
@@ -174,14 +175,16 @@ TEST(RequestBrake, GivesNoOpenRequestUpWhileAResultMayAnswerIt) {
   Driver driver("puppet", spec_for_pauses());
   driver.ask({"/call/2", "http://a/"});
   const InputId oldest = driver.send({"/hold"});
-  for (size_t more = 0; more < OpenRequests::kMaxRequests + 99; ++more) driver.send({"/hold"});
+  for (size_t more = 0; more < OpenCalls::limits_of(spec_for_pauses()).requests + 99; ++more)
+    driver.send({"/hold"});
   driver.run_for(30s);
   EXPECT_FALSE(driver.reply_to(oldest));
   for (const uint64_t call : {1, 2}) {
     driver.deliver(CallResult{call, {200, "", "release"}});
     driver.run_for(1s);
   }
-  EXPECT_EQ(driver.ask({"/count"}).number(), OpenRequests::kMaxRequests + 101);
+  EXPECT_EQ(driver.ask({"/count"}).number(),
+            OpenCalls::limits_of(spec_for_pauses()).requests + 101);
 }
 
 }  // namespace

@@ -1,0 +1,20 @@
+// A guest calls another of its tenant's, its *sibling*, at http://NAME.tercet/PATH.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/base/hash.h"
+#include "common/exchange/key_stamp.h"
+
+namespace tercet {
+
+// The NAME, in lower case, if that is such a URL or origin.
+std::optional<std::string> sibling_in(ByteView url);
+
+// The sibling gets the call's key as a UUIDv7, since only those work at any rate. The caller's
+// replicas put the time into it, so that every gateway sends the same.
+Digest stamped(Digest key, Stamp stamp);
+std::string as_uuid7(const Digest& stamped_key);
+
+}  // namespace tercet

@@ -1,0 +1,171 @@
+#include "controller/main/partner_admission.h"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+#include <set>
+
+#include "cluster/records/env_encryption.h"
+#include "common/base/codec.h"
+#include "common/exchange/siblings.h"
+#include "platform/os/origin_pattern.h"
+#include "platform/partners/tls_bundle.h"
+
+namespace tercet::controller {
+namespace {
+
+using SecretKind = GuestSecret::Kind;
+
+Result<> check_allowed_call(const std::string& text) {
+  const Result<net::OriginPattern> pattern = net::OriginPattern::parse(text);
+  TERCET_TRY(pattern);
+  if (!pattern->origin.server.host.ends_with(".tercet") ||
+      text == fmt::format("http://{}.tercet", sibling_in(text).value_or("")))
+    return {};
+  return fail(
+      "another guest is called at http://NAME.tercet, with its name in lower case, and not at {}",
+      text);
+}
+
+bool may_call(const std::vector<std::string>& allowed, ByteView text) {
+  const Result<net::Origin> origin = net::parse_origin(text);
+  return origin && std::ranges::any_of(allowed, [&](const std::string& each) {
+           return net::OriginPattern::parse(each).value().covers(*origin);
+         });
+}
+
+// As a GuestSecret's name.
+Result<std::string> secure_origin(ByteView text, const std::vector<std::string>& allowed) {
+  if (text.empty()) {
+    std::set<std::string> secure;
+    for (const std::string& each : allowed) {
+      if (const auto origin = net::parse_origin(each); origin && origin->secure)
+        secure.insert(origin->text());
+    }
+    if (secure.size() == 1) return *secure.begin();
+    return fail(
+        "say which of the origins of --allow-call it is for, as in https://bank.example=FILE");
+  }
+  if (text.ends_with('/')) text.remove_suffix(1);
+  const Result<net::Origin> origin = net::parse_origin(text);
+  if (!origin || !origin->secure)
+    return fail("it is for one origin, which must be https://HOST or https://HOST:PORT");
+  return origin->text();
+}
+
+// A renewed certificate may come without its key, which is then that of `former`.
+Result<net::TlsBundle> read_bundle(SecretKind kind, ByteView pem, const GuestSecret* former) {
+  net::TlsBundle bundle;
+  TERCET_TRY(bundle.add_pem(pem));
+  if (bundle.certificates.empty()) return fail("there is no certificate");
+  if (kind == SecretKind::kCallAuthority) return net::TlsBundle{bundle.certificates};
+  if (bundle.key.empty() && former)
+    bundle.key = decode<net::TlsBundle>(ByteView(former->value)).value_or(net::TlsBundle{}).key;
+  return bundle.as_client_certificate();
+}
+
+Result<> change_secrets(SecretKind kind, const std::vector<api::OriginPem>& given,
+                        const std::vector<std::string>& unset, Revision& next) {
+  std::vector<GuestSecret>& secrets = next.secrets.value;
+  std::set<std::string> named;
+  for (const std::string& text : unset) {
+    const Result<std::string> origin = secure_origin(text, next.allowed_calls);
+    TERCET_TRY(origin);
+    erase_secret(secrets, kind, *origin);
+    named.insert(*origin);
+  }
+  for (const auto& [text, pem] : given) {
+    const Result<std::string> origin = secure_origin(text, next.allowed_calls);
+    TERCET_TRY(origin);
+    if (!may_call(next.allowed_calls, *origin))
+      return fail("the guest may not call {}: give it with --allow-call too", *origin);
+    if (!named.insert(*origin).second) return fail("{} is given twice", *origin);
+    const Result<net::TlsBundle> bundle =
+        read_bundle(kind, pem, find_secret(secrets, kind, *origin));
+    if (!bundle) return fail("for {}, {}", *origin, bundle.error().message);
+    const WallTime expires = bundle->expiry();
+    if (expires.time_since_epoch() < std::chrono::system_clock::now().time_since_epoch()) {
+      return fail("the certificate for {} expired on {:%F}", *origin,
+                  fmt::gmtime(static_cast<std::time_t>(expires.time_since_epoch() / 1s)));
+    }
+    erase_secret(secrets, kind, *origin);
+    secrets.push_back({kind, *origin, encode(*bundle), expires});
+  }
+  std::erase_if(secrets, [&](const GuestSecret& each) {
+    return each.kind == kind && !may_call(next.allowed_calls, each.name);
+  });
+  return {};
+}
+
+}  // namespace
+
+Result<> change_partners(const api::PartnerChanges& asked, Revision& next) {
+  for (const std::string& origin : next.allowed_calls) TERCET_TRY(check_allowed_call(origin));
+  CallSettings& calls = next.calls.value;
+  std::erase_if(calls.public_only, [&](const std::string& origin) {
+    return std::ranges::count(next.allowed_calls, origin) == 0;
+  });
+  calls.open_calls = asked.open_calls.value_or(calls.open_calls);
+  TERCET_TRY(calls.check());
+  if (const std::optional<double> seconds = asked.reply_timeout_s) {
+    constexpr int kMost = CallSettings::kLongestReplyTimeout / 1s;
+    if (*seconds < 1 || *seconds > kMost)
+      return fail("--reply-timeout must be from 1 to {} s", kMost);
+    calls.reply_timeout = from_milliseconds(*seconds * 1000);
+  }
+  Result<> done = change_secrets(SecretKind::kClientCertificate, asked.client_certs,
+                                 asked.unset_client_certs, next);
+  if (!done) return fail("--client-cert: {}", done.error().message);
+  done = change_secrets(SecretKind::kCallAuthority, asked.call_authorities,
+                        asked.unset_call_authorities, next);
+  if (!done) return fail("--call-authority: {}", done.error().message);
+  return {};
+}
+
+Result<> change_partners(const api::PartnerChanges& asked, GuestSpec& spec) {
+  Revision next = revision_of(spec);
+  TERCET_TRY(change_partners(asked, next));
+  spec = revised(spec, next);
+  return {};
+}
+
+Result<> allow_for_tenant(const std::string& origin, const std::vector<std::string>& rules,
+                          CallSettings& calls) {
+  if (sibling_in(origin)) return {};
+  const net::OriginPattern wanted = net::OriginPattern::parse(origin).value();
+  bool is_in_a_class = false;
+  for (const std::string& text : rules) {
+    const Result<net::OriginPattern> rule = net::OriginPattern::parse(text);
+    if (!rule || !rule->covers(wanted)) continue;
+    if (!rule->has_any_host) return {};
+    is_in_a_class = true;
+  }
+  if (!is_in_a_class)
+    return fail("the operator must first allow calls to {}, with --tenant-call", origin);
+  if (std::ranges::count(calls.public_only, origin) == 0) calls.public_only.push_back(origin);
+  return {};
+}
+
+Result<> restore_partners(const api::Provenance& backup, const api::PartnerChanges& asked,
+                          ByteView cluster_key, GuestSpec& spec) {
+  spec.calls.value.public_only = backup.public_only;
+  spec.secrets = {
+      cluster::decrypt_from_backup(from_hex(backup.encrypted_secrets), cluster_key, spec.tenant)};
+  TERCET_TRY(change_partners(asked, spec));
+
+  std::set<std::string> missing(backup.secrets.begin(), backup.secrets.end());
+  for (const GuestSecret& secret : spec.secrets.value) missing.erase(secret.label());
+  const auto excuse = [&](SecretKind kind, const std::vector<std::string>& unset) {
+    for (const std::string& origin : unset)
+      missing.erase(GuestSecret{kind, secure_origin(origin, spec.allowed_calls).value()}.label());
+  };
+  excuse(SecretKind::kClientCertificate, asked.unset_client_certs);
+  excuse(SecretKind::kCallAuthority, asked.unset_call_authorities);
+  if (missing.empty()) return {};
+  return fail(
+      "only the cluster and the tenant that made a backup can read its secrets: give --{0}=FILE "
+      "again, or --unset-{0}",
+      *missing.begin());
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,22 @@
+// The part of a deployment or an upgrade that says whom a guest may call, and how.
+#pragma once
+
+#include "cluster/api/requests.h"
+#include "common/base/result.h"
+
+namespace tercet::controller {
+
+// Requires: `next` has its new `allowed_calls`. Drops what was for origins that it has no longer.
+Result<> change_partners(const api::PartnerChanges& asked, Revision& next);
+Result<> change_partners(const api::PartnerChanges& asked, GuestSpec& spec);
+
+// Fails unless `rules`, which are the operator's, let a tenant allow `origin`. Adds that to
+// `calls.public_only` if only a class with any host does.
+Result<> allow_for_tenant(const std::string& origin, const std::vector<std::string>& rules,
+                          CallSettings& calls);
+
+// Gives a restored guest those of its backup's secrets that `asked` does not replace or unset.
+Result<> restore_partners(const api::Provenance& backup, const api::PartnerChanges& asked,
+                          ByteView cluster_key, GuestSpec& spec);
+
+}  // namespace tercet::controller

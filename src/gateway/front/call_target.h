@@ -1,0 +1,21 @@
+// Whether a guest may make a call, and where that then goes.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/spec/spec.h"
+#include "gateway/front/call_transport.h"
+
+namespace tercet::front {
+
+struct CallTarget {
+  // With one spelling of its origin. Each would get connections of its own.
+  std::string url;
+  std::optional<std::string> sibling;  // See common/exchange/siblings.h.
+  CallTransport::Path path;            // Its views are into the spec.
+};
+
+Result<CallTarget> target_of(const GuestSpec& spec, const Request& call);
+
+}  // namespace tercet::front

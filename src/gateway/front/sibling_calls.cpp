@@ -1,0 +1,222 @@
+#include "gateway/front/sibling_calls.h"
+
+#include <algorithm>
+
+#include "common/base/codec.h"
+#include "common/base/format_rules.h"
+#include "common/base/probe.h"
+#include "common/exchange/problems.h"
+#include "common/exchange/siblings.h"
+#include "common/model/caller_identity.h"
+#include "common/model/token_mark.h"
+#include "gateway/front/idempotency_key.h"
+#include "gateway/front/outbound_caller.h"
+#include "platform/http/headers.h"
+
+namespace tercet::front {
+
+// One call in one epoch. It destroys itself in end() or drop(), so nothing may follow those.
+class SiblingCalls::SiblingCall {
+ public:
+  SiblingCall(SiblingCalls& owner, const GuestSpec& caller, std::string callee,
+              gateway::CallHandler handler)
+      : owner_(owner),
+        guest_(caller.id),
+        tenant_(caller.tenant),
+        callee_(std::move(callee)),
+        handler_(std::move(handler)),
+        may_have_arrived_(handler_.inherited) {}
+
+  void start(std::list<SiblingCall>::iterator place, const GuestSpec& caller, const Call& call) {
+    place_ = place;
+    const Request& request = call.request;
+    const auto own_key = http::find_header(request.headers, "idempotency-key");
+    has_own_key_ = own_key.has_value();
+    Bytes scratch = as_uuid7(call.key);
+    const Result<ByteView> key =
+        own_key ? parse_idempotency_key(*own_key, scratch) : ByteView(scratch);
+    if (!key) return after(0ns, [this, why = key.error().message] { end({.body = why}); });
+    key_ = *key;
+
+    Bytes headers;
+    http::append_header(headers, "Host", callee_ + ".tercet");
+    http::append_header(headers, "Tercet-Caller", caller.name);
+    http::append_end_to_end(headers, request.headers, [](const http::Header& header) {
+      return header.is("host") || header.is(kCallerHeader);
+    });
+    Bytes target(net::split_url(request.target).target);
+    if (!target.starts_with('/')) target.insert(0, "/");
+    if (headers.size() + target.size() > kMaxHeaders)
+      return after(0ns, [this] { end({.body = "the call's URL and headers are too long"}); });
+    encoded_ = encode(Request{request.method, target, headers, request.body});
+
+    timeout_ = std::clamp<Duration>(call.timeout, 0ns, OutboundCaller::kLongestTimeout);
+    deadline_.set(owner_.loop_.now() + timeout_);
+    // The gateway is in the middle of releasing an output.
+    after(0ns, [this] { send_in_turn(); });
+  }
+
+ private:
+  static constexpr Duration kFirstPause = 50ms;
+  static constexpr Duration kLongestPause = 400ms;
+  // A gateway hears of a new guest within this time.
+  static constexpr Duration kPatienceForAName = 2s;
+  // A batch is in the order of its connections, and no client's has so high a number.
+  static constexpr uint64_t kFirstConnection = uint64_t{1} << 47;
+
+  bool has_epoch_ended() const { return handler_.record && handler_.record->has_ended(); }
+
+  void after(Duration wait, Task task) {
+    // The task may replace the timer.
+    timer_ = owner_.loop_.make_timer(
+        [this, task = std::move(task)] { owner_.loop_.defer(lifetime_.guard(task)); });
+    timer_->set(owner_.loop_.now() + wait);
+  }
+
+  void send_in_turn() {
+    CallTurns& turns = owner_.turns_;
+    if (turns.take(guest_)) return send();
+    const auto begin = [this, alive = lifetime_.observe(), &turns, guest = guest_] {
+      alive.expired() ? turns.end(guest) : send();
+    };
+    turns.await(guest_, {begin, [] {}, timeout_});
+  }
+
+  void send() {
+    has_turn_ = true;
+    if (has_epoch_ended()) return drop();
+    const Cluster& cluster = owner_.cluster_;
+    if (!cluster.find) return end({.body = "only a guest on a cluster can call another"});
+    if (handler_.is_current && !handler_.is_current())
+      return send_again("the caller was recovering");
+    // Another tenant's guest is as one that does not exist, in words and in time.
+    const Callee callee = cluster.find(callee_);
+    if (!callee.spec || callee.spec->tenant != tenant_) {
+      obstacle_ = "this tenant has no guest named " + callee_;
+      if (owner_.clock_.now() - began_ < kPatienceForAName || !cluster.are_all_listed())
+        return send_again(obstacle_);
+      return may_have_arrived_ ? end({.body = "the outcome is unknown: " + obstacle_}) : give_up();
+    }
+    if (!format_rules::identifies_callers(std::max(callee.format, callee.spec->format)))
+      return send_again("it has yet to take the cluster's new format");
+
+    Bytes storage;
+    const Request request = decode<Request>(encoded_).value();
+    const ClientInput input{key_, request,
+                            identify_caller(*callee.spec, request.headers, {}, storage)};
+    is_repeat_ = std::exchange(may_have_arrived_, true);
+    if (is_repeat_) TERCET_PROBE("calls: one to a sibling was sent again");
+    cluster.submit(callee.spec->id, input, gateway::Await::kReply,
+                   lifetime_.guard([this](const gateway::Answer& answer) { hold(answer); }),
+                   {.connection = kFirstConnection + guest_.value, .token = kSiblingToken});
+  }
+
+  // When the answer came here may depend on the callee's hosts. When it is to leave does not.
+  void hold(const gateway::Answer& answer) {
+    const RealTime now = owner_.loop_.now();
+    after(std::max(answer.leave_at.value_or(now), now) - now,
+          [this, kept = gateway::KeptAnswer(answer)] { take(kept.answer()); });
+  }
+
+  void take(const gateway::Answer& answer) {
+    using enum gateway::Verdict;
+    timer_.reset();
+    if (has_epoch_ended()) return drop();
+    if (answer.verdict != kReplied) {
+      may_have_arrived_ = is_repeat_ || answer.verdict == kUnknown;
+      return send_again(std::string(answer.reason));
+    }
+    const Response& response = answer.reply.response;
+    // A refusal is not recorded under the key, so it says nothing of an earlier sending.
+    if (is_repeat_ && problem::is_refusal(response))
+      return send_again(fmt::format("a repeat of it got {}", response.status));
+    if (response.status < 200 || response.status > 599)
+      return end({.body = "the guest replied with a status that HTTP does not allow"});
+    if (response.body.size() > http::Client::kLargeResponse && !find_room()) return;
+
+    Bytes headers;
+    http::append_end_to_end(headers, response.headers, [](const http::Header& header) {
+      return header.is("idempotent-replayed");
+    });
+    // The guest is told only of what may be its own repeat. See PlacedCall::take_outcome().
+    if (answer.reply.replayed && has_own_key_ && (!is_repeat_ || response.status >= 400))
+      http::append_header(headers, "Idempotent-Replayed", "true");
+    if (headers.size() > kMaxHeaders) return end({.body = "the response's headers are too long"});
+    end({response.status, headers, response.body});
+  }
+
+  // If there is none, the reply waits in the callee's key table, and is asked for again.
+  bool find_room() {
+    if (has_room_ || !handler_.on_large) return true;
+    handler_.on_large(lifetime_.guard([this] {
+      has_room_ = true;
+      if (!has_turn_) after(0ns, [this] { send_in_turn(); });
+    }));
+    if (!has_room_) end_turn();
+    return has_room_;
+  }
+
+  void send_again(std::string obstacle) {
+    obstacle_ = std::move(obstacle);
+    end_turn();
+    after(std::exchange(pause_, std::min(2 * pause_, kLongestPause)), [this] { send_in_turn(); });
+  }
+
+  void end_turn() {
+    if (std::exchange(has_turn_, false))
+      owner_.turns_.end_with_result(guest_, handler_.record.get());
+  }
+
+  void give_up() {
+    if (has_epoch_ended()) return drop();
+    end({.body = may_have_arrived_ ? "no response in time"
+                                   : "the call was not carried out: " + obstacle_});
+  }
+
+  void end(const Response& result) {
+    handler_.on_end(result);
+    drop();
+  }
+
+  // Unless it has ended, the guest's next gateway goes on with it.
+  void drop() {
+    end_turn();
+    owner_.calls_.erase(place_);
+  }
+
+  SiblingCalls& owner_;
+  const RunningClock::User clock_user_{owner_.clock_};
+  const GuestId guest_;
+  const std::string tenant_;
+  const std::string callee_;
+  const gateway::CallHandler handler_;
+  const RealTime began_ = owner_.clock_.now();
+  std::list<SiblingCall>::iterator place_;
+  Bytes key_;
+  Bytes encoded_;  // The Request that the callee gets.
+  Duration timeout_{};
+  Duration pause_ = kFirstPause;
+  std::string obstacle_ = "the gateway had no room for it in time";
+
+  bool has_own_key_ = false;
+  bool may_have_arrived_;   // Some sending, of any epoch, may reach the callee or have done so.
+  bool is_repeat_ = false;  // That was so before the last one.
+  bool has_turn_ = false;
+  bool has_room_ = false;  // For a large reply.
+  std::unique_ptr<Timer> timer_;
+  http::CallTimer deadline_{owner_.loop_, false, [this] { give_up(); }, &owner_.clock_};
+  Lifetime lifetime_;
+};
+
+SiblingCalls::SiblingCalls(Loop& loop, RunningClock& clock, CallTurns& turns)
+    : loop_(loop), clock_(clock), turns_(turns) {}
+
+SiblingCalls::~SiblingCalls() = default;
+
+void SiblingCalls::place(const GuestSpec& caller, const std::string& callee, const Call& call,
+                         gateway::CallHandler handler) {
+  const auto placed = calls_.emplace(calls_.end(), *this, caller, callee, std::move(handler));
+  placed->start(placed, caller, call);
+}
+
+}  // namespace tercet::front
