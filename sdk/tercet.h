@@ -54,7 +54,7 @@ typedef enum {
   TERCET_BAD_HEADERS = -3,      // Malformed, reserved, or an empty or second key.
   TERCET_TOO_LARGE = -4,        // Over 1 MiB of body or 16 KiB of headers, or a buffer too small.
   TERCET_BAD_CALL = -5,         // The method, URL or timeout.
-  TERCET_TOO_MANY_CALLS = -6,   // 1,024 calls, or 16 MiB of them, are still unanswered.
+  TERCET_TOO_MANY_CALLS = -6,   // Too many calls, or bytes of them, are still unanswered.
   TERCET_NO_EVENT = -7,         // The last wait timed out, or its event was already read.
   TERCET_NO_ROOM = -8,          // The store is full, so the call's outcome could not be recorded.
 } tercet_error;

@@ -45,7 +45,7 @@ pub enum Error {
     TooLarge,
     /// The method, URL or timeout.
     BadCall,
-    /// 1,024 calls, or 16 MiB of them, are still unanswered.
+    /// Too many calls, or bytes of them, are still unanswered.
     TooManyCalls,
     /// The store is full, so the call's outcome could not be recorded.
     NoRoom,

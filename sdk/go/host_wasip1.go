@@ -67,7 +67,7 @@ var refusals = map[int64]error{
 	-3: errors.New("tercet: a header is malformed, or there is an empty or second Idempotency-Key"),
 	-4: errors.New("tercet: a call may have 1 MiB of body and 16 KiB of headers at most"),
 	-5: errors.New("tercet: a call needs a method other than CONNECT, and an http or https URL"),
-	-6: errors.New("tercet: 1,024 calls, or 16 MiB of them, are still unanswered"),
+	-6: errors.New("tercet: too many calls, or bytes of them, are still unanswered"),
 	-8: errors.New("tercet: the call was not sent, since the store is full: delete some keys, or raise --data-mib"),
 }
 

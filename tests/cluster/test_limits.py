@@ -77,21 +77,21 @@ class OfOneGuest(LimitTest):
         threading.Thread(target=partner.serve_forever, daemon=True).start()
         self.addCleanup(partner.shutdown)
         origin = f"http://127.0.0.1:{partner.server_port}"
-        self.deploy("caller", "hoarder", "--allow-call", origin)
+        self.deploy("caller", "hoarder", "--allow-call", origin, "--open-calls=1024")
         self.assertEqual(self.ask("caller", "/calls/0", origin + "/0"), 1024)
         wait_until("all have their results", lambda: self.ask("caller", "/results") == 1024)
         self.assertEqual(self.ask("caller", f"/calls/{MIB}", f"{origin}/{MIB}"), 16)
         wait_until("those have too", lambda: self.ask("caller", "/received") == 16 * MIB)
 
-    def test_8192_requests_may_be_unanswered_and_one_more_pushes_out_the_oldest(self):
+    def test_16666_requests_may_be_unanswered_and_one_more_pushes_out_the_oldest(self):
         url = self.deploy("slow", "hoarder", "--rate-limit=100000")
-        clients = self.connect(url, 65)
-        for client, count in zip(clients, [128] * 64 + [1]):
+        clients = self.connect(url, 131)
+        for client, count in zip(clients, [128] * 130 + [27]):
             client.sendall(get(url + "/hold") * count)
         readable, _, _ = select.select(clients, [], [], PATIENCE)
         self.assertIn(b" 502 ", readable[0].recv(100))
         # This request is itself one too many.
-        self.assertEqual(self.ask("slow", "/release"), 8191)
+        self.assertEqual(self.ask("slow", "/release"), 16665)
 
     def test_8192_repeats_may_wait_and_one_more_gets_409(self):
         url = self.deploy("slow", "hoarder", "--rate-limit=100000")

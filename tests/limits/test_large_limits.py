@@ -128,7 +128,7 @@ class OfOneGuest(LimitTest):
 
     def test_calls_may_take_nearly_a_minute(self):
         with Outside(lambda *_: time.sleep(55)) as partner:
-            self.start(hosts=3).deploy("caller", "hoarder", "--allow-call", partner.origin)
+            self.start(hosts=3).deploy("caller", "hoarder", "--allow-call", partner.origin, "--open-calls=1024")
             self.assertEqual(self.ask("caller", "/calls/0", partner.origin + "/"), 1024)
             wait_until("all have their results", lambda: self.ask("caller", "/results") == 1024, 2 * PATIENCE)
 

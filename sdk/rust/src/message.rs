@@ -114,7 +114,7 @@ pub enum Error {
     BadRequest,
     /// Over 1 MiB of body or 16 KiB of headers.
     TooLarge,
-    /// 1,024 calls, or 16 MiB of them, are still unanswered.
+    /// Too many calls, or bytes of them, are still unanswered.
     TooManyCalls,
     /// The store is full, so the call's outcome could not be recorded.
     NoRoom,

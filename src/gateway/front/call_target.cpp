@@ -19,6 +19,8 @@ Result<CallTarget> target_of(const GuestSpec& spec, const Request& call) {
   TERCET_TRY(origin);
   const std::string name = origin->text();
   const std::optional<std::string> sibling = sibling_in(name);
+  if (sibling != sibling_in(call.target))
+    return fail("another guest is called at http://NAME.tercet");
 
   CallTarget target{.url = name, .path = {.tenant = spec.tenant, .is_public_only = true}};
   bool is_allowed = false;

@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/spec/call_settings.h"
 #include "guest/process/guest_event.h"
 #include "guest/process/reply_parser.h"
 
@@ -24,7 +25,8 @@ class SocketTable {
   static constexpr size_t kMaxConnections = 512;
   static constexpr size_t kMaxIdle = 64;  // A server polls each of them for every request.
   static constexpr size_t kMaxEvents = 256;
-  static constexpr size_t kMaxEventsWithReserve = 1024;  // One for each call that may be open.
+  static constexpr size_t kMaxEventsWithReserve =
+      CallSettings::kMostOpenCallsOfAServer;  // One for each call that may be open.
   static constexpr size_t kMaxBytes = 4
                                       << 20;  // Of unread requests, half replies, and events, each.
 

@@ -30,7 +30,8 @@ class OpenCalls {
     constexpr Limit kOfFormat3{256, 4 << 20};
     if (!format_rules::has_partner_settings(spec.format))
       return {kOfFormat3, {SIZE_MAX, SIZE_MAX}, kOfFormat3, 8192};
-    const size_t calls = spec.calls.value.open_calls;
+    const size_t calls = std::min(spec.calls.value.open_calls,
+                                  spec.listen ? CallSettings::kMostOpenCallsOfAServer : UINT32_MAX);
     const size_t bytes = std::clamp<size_t>(std::min(calls << 10, size_t{spec.memory_mib} << 19),
                                             16 << 20, 64 << 20);
     return {{calls / 4, bytes / 4},

@@ -1,4 +1,4 @@
-foreach(guest churner clerk dialler fetcher go_between hoarder mortal renewer till)
+foreach(guest churner clerk dialler fetcher go_between hoarder mortal renewer till trader)
   tercet_guest(${guest} ${guest}.c)
   add_dependencies(tests ${guest}_wasm)
 endforeach()

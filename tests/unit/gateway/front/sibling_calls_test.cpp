@@ -1,0 +1,133 @@
+#include "gateway/front/sibling_calls.h"
+
+#include <gtest/gtest.h>
+
+#include "common/exchange/problems.h"
+#include "common/exchange/siblings.h"
+#include "gateway/front/call_target.h"
+#include "sim/fakes/world.h"
+
+namespace tercet::front {
+namespace {
+
+class SiblingCallsTest : public testing::Test {
+ protected:
+  SiblingCallsTest() {
+    calls.set_cluster({[this](const std::string&) {
+                         return SiblingCalls::Callee{&callee, Format::kFourth};
+                       },
+                       [this](GuestId, const ClientInput& input, gateway::Await,
+                              gateway::Respond respond, Arrival) {
+                         keys.emplace_back(input.key);
+                         respond_to_last = std::move(respond);
+                       }});
+  }
+  ~SiblingCallsTest() override { process.loop.stop(); }
+
+  void place(Duration timeout = 10s) {
+    calls.place({.name = "shop", .tenant = "ann"}, "books",
+                {timeout, {"POST", "http://books.tercet"}, stamped({1, 2}, 1234)},
+                {[this](const Response& response) {
+                   result = {response.status, Bytes(response.headers), Bytes(response.body)};
+                 },
+                 [this](Task task) { read_on = std::move(task); }});
+    pass(1ms);
+  }
+  void pass(Duration span) {
+    world.scheduler.run_until([] { return false; }, span);
+  }
+  void answer(const gateway::Answer& answer) {
+    std::exchange(respond_to_last, nullptr)(answer);
+    pass(500ms);
+  }
+  void reply(const Response& response) {
+    answer({.verdict = gateway::Verdict::kReplied, .reply = {.response = response}});
+  }
+
+  sim::World world{1};
+  sim::Process process{world, "gateway"};
+  RunningClock clock{process.loop};
+  CallTurns turns{process.loop, 900, [] { return true; }};
+  SiblingCalls calls{process.loop, clock, turns};
+  GuestSpec callee{.tenant = "ann"};
+  std::vector<Bytes> keys;
+  gateway::Respond respond_to_last;
+  Task read_on;
+  std::optional<http::OwnedResponse> result;
+};
+
+TEST_F(SiblingCallsTest, ARefusalIsTheResultOnlyIfNoOtherSendingCanHaveArrived) {
+  place();
+  answer({.verdict = gateway::Verdict::kUnavailable});
+  reply(problem::kHalted);
+  EXPECT_EQ(std::exchange(result, {}).value().status, 503);
+
+  place();
+  answer({.verdict = gateway::Verdict::kUnknown});
+  answer({.verdict = gateway::Verdict::kUnavailable});
+  reply(problem::kHalted);
+  EXPECT_FALSE(result);
+  reply({402});
+  EXPECT_EQ(result.value().status, 402);
+  EXPECT_EQ(std::ranges::count(keys, keys[0]), 6);
+  EXPECT_EQ(stamp_of(keys[0]), 1234);
+}
+
+TEST_F(SiblingCallsTest, ATimeoutSaysThatNothingWasDoneOnlyIfThatIsKnown) {
+  place(20ms);
+  answer({.verdict = gateway::Verdict::kRateLimited, .reason = "too fast"});
+  EXPECT_EQ(result.value().body, "the call was not carried out: too fast");
+  place(20ms);
+  answer({.verdict = gateway::Verdict::kUnknown});
+  EXPECT_EQ(result.value().body, "no response in time");
+}
+
+TEST_F(SiblingCallsTest, AReplyIsTakenNoSoonerThanItWouldLeaveForAClient) {
+  place();
+  answer({.verdict = gateway::Verdict::kReplied,
+          .reply = {.response = {200}},
+          .leave_at = process.loop.now() + 502ms});
+  EXPECT_FALSE(result);
+  pass(4ms);
+  EXPECT_TRUE(result);
+}
+
+TEST_F(SiblingCallsTest, ALargeReplyThatFindsNoRoomIsAskedForAgain) {
+  const Bytes large(kMaxBody, 'x');
+  place();
+  reply({200, "", large});
+  ASSERT_FALSE(result || respond_to_last);
+  read_on();
+  pass(1ms);
+  reply({200, "", large});
+  EXPECT_EQ(result.value().body, large);
+}
+
+TEST_F(SiblingCallsTest, ACallKeepsItsPlaceWhileItsGuestHasNoRoomForResults) {
+  CallTurns one(process.loop, 1, [] { return true; });
+  gateway::CallRecord record(Epoch{1});
+  ASSERT_TRUE(one.take({1}));
+  record.room().occupy(1, 100 << 20);
+  one.end_with_result({1}, &record);
+  EXPECT_FALSE(one.take({1}));
+  record.room().release(100 << 20);
+  EXPECT_TRUE(one.take({1}));
+}
+
+TEST(CallTarget, IsPrivateOrASiblingOnlyIfARuleNamesIt) {
+  GuestSpec spec{
+      .format = Format::kFourth,
+      .allowed_calls = {"http://*", "http://bank.test", "http://own.test", "http://books.tercet"}};
+  spec.calls.value.public_only = {"http://own.test"};
+  const auto target = [&](ByteView url) { return target_of(spec, {"GET", url}); };
+  EXPECT_FALSE(target("http://bank.test/").value().path.is_public_only);
+  EXPECT_TRUE(target("http://own.test/").value().path.is_public_only);
+  EXPECT_TRUE(target("http://shop.test/").value().path.is_public_only);
+  EXPECT_EQ(target("http://SHOP.test:080/Hook").value().url, "http://shop.test/Hook");
+  EXPECT_EQ(target("http://Books.tercet:80/").value().sibling, "books");
+  EXPECT_FALSE(target("http://vault.tercet/"));
+  EXPECT_FALSE(target("http://books.tercet:080/")) << "its replicas have not stamped its key";
+}
+
+}  // namespace
+}  // namespace tercet::front
