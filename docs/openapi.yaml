@@ -205,6 +205,7 @@ paths:
     get:
       summary: A guest's newest voted stdout and stderr.
       operationId: getLogs
+      parameters: [{name: after, in: query, schema: {type: string}, description: "Only what follows the entry with this cursor. An empty one stands for the start."}]
       tags: [controller]
       security: [operator: [], tenant: []]
       responses:
@@ -224,6 +225,31 @@ paths:
         "200":
           description: Since it came to its gateway.
           content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/metrics:
+    parameters: [$ref: "#/components/parameters/guest"]
+    get:
+      summary: A guest's answers, calls, clock, memory and store.
+      operationId: getGuestMetrics
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200":
+          description: In Prometheus's text format.
+          content: {text/plain: {}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guest-targets:
+    get:
+      summary: A tenant's guests, for Prometheus's HTTP service discovery.
+      operationId: getGuestTargets
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200":
+          description: Each is scraped through the leader. The operator gets 400.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/GuestTarget"}}}}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/guests/{guest}/decisions:
@@ -391,7 +417,7 @@ paths:
   /v1/guests/{guest}/review:
     parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
     put:
-      summary: Refuse the guest's requests, and hold its calls.
+      summary: Refuse the guest's requests, and hold its calls and replies.
       operationId: beginReview
       tags: [controller]
       security: [operator: [], tenant: []]
@@ -401,6 +427,28 @@ paths:
     delete:
       summary: Let the guest serve, and send any call that is still held.
       operationId: endReview
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/drain:
+    parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
+    put:
+      summary: Refuse the guest's requests, and let its open work end.
+      operationId: drainGuest
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/accept-keys:
+    parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
+    post:
+      summary: Let a released fork take an ordinary key that it does not know for a new one.
+      operationId: acceptKeys
       tags: [controller]
       security: [operator: [], tenant: []]
       responses:
@@ -764,6 +812,7 @@ paths:
     get:
       summary: The log of a guest of this gateway, for controllers to relay.
       operationId: getHostedLogs
+      parameters: [{name: after, in: query, schema: {type: string}, description: "Only what follows the entry with this cursor. An empty one stands for the start."}]
       tags: [gateway]
       responses:
         "200":
@@ -781,6 +830,18 @@ paths:
         "200":
           description: Since it came to this gateway.
           content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/hosted/{id}/metrics:
+    parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
+    get:
+      summary: The metrics of a guest of this gateway, for controllers to relay.
+      operationId: getHostedMetrics
+      tags: [gateway]
+      responses:
+        "200":
+          description: In Prometheus's text format.
+          content: {text/plain: {}}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/hosted/{id}/snapshot:
@@ -1231,6 +1292,18 @@ components:
         mips: {type: integer}
         present_mips: {type: integer, description: Less than mips while it is slowed for overruns.}
         instructions: {type: integer, description: From the guest's start to its latest reply.}
+        calls: {type: integer}
+        call_results:
+          type: array
+          items:
+            type: object
+            properties:
+              status: {type: integer, description: 0 if the call failed.}
+              count: {type: integer}
+        memory_used_percent: {type: integer, description: Of its memory_mib.}
+        data_used_percent: {type: integer, description: Of its data_mib.}
+        store_full: {type: boolean, description: Only the store's reserve is left.}
+        key_fill_percent: {type: integer, description: Of its room for idempotency keys that are no UUIDv7.}
         answers:
           type: array
           items:
@@ -1309,8 +1382,11 @@ components:
       type: object
       properties:
         awaits_review: {type: boolean}
-        has_open_work: {type: boolean, description: "A request from before the review still waits, or a call has no result."}
+        has_open_work: {type: boolean, description: "The guest is still at work, or a call that is not held has no result."}
         held: {type: integer}
+        hold: {type: string, enum: [none, draining, stopping, review]}
+        doubts_keys: {type: boolean, description: "An ordinary key that it does not know gets 423."}
+        unsent: {type: array, items: {type: integer}, description: "The held calls that no earlier gateway can have sent."}
         calls:
           type: array
           items:
@@ -1321,12 +1397,14 @@ components:
               url: {type: string}
               headers: {type: string}
               body: {type: string, description: "Its first 2 KiB."}
+              was_open: {type: boolean, description: "In the state that the guest was restored from."}
 
     CallDecision:
       type: object
       properties:
         number: {type: integer}
         status: {type: integer, description: "Leave it out to send the call. 0 says that its outcome is unknown."}
+        is_first_sending: {type: boolean, description: "The controller sets it, for the gateway."}
         body: {type: string}
 
     ArchivedGuest:
@@ -1394,6 +1472,19 @@ components:
         number: {type: integer}
         at_ns: {type: integer, description: "Virtual time."}
         text: {type: string}
+        cursor: {type: string}
+        lost: {type: integer, description: How many entries just before it are no longer kept.}
+
+    GuestTarget:
+      type: object
+      properties:
+        targets: {type: array, items: {type: string}}
+        labels:
+          type: object
+          properties:
+            scheme: {type: string}
+            path: {type: string}
+            instance: {type: string, description: The guest's name.}
 
     Decision:
       type: object

@@ -5,6 +5,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/probe.h"
+#include "common/exchange/key_stamp.h"
 #include "common/exchange/problems.h"
 #include "common/model/format3_checked_key.h"
 #include "common/model/token_mark.h"
@@ -22,6 +23,9 @@ constexpr Duration kConfirmedFor = 250ms;
 // began. And it seals an entry that often, so that its successor knows about when it was lost.
 constexpr Duration kTickBesideCalls = 16ms;
 constexpr Duration kEntryBesideCalls = 1s;
+// A review is not over until the guest has run for this long after its last result, and after this
+// gateway took it: its seats must have offered their open calls again.
+constexpr Duration kQuietAfterReview = 1s;
 constexpr size_t kBulkBytes = 64 << 10;
 
 // Whatever the hosts have to do with a refusal, its words are the same.
@@ -100,9 +104,9 @@ void GuestFrontend::reassign(const GuestSpec& spec, const Assignment& assignment
   set_members(assignment.members());
   sequencer_.reassign(assignment, loop_.now());
   archive_.reassign(assignment);
-  if (awaits_review()) return;
-  is_unreviewed_fork_ = false;
+  if (holds_calls()) return;
   for (const auto& [number, call] : review_.take_all()) place_call(call);
+  for (const Output& held : review_.take_replies()) reply(held, loop_.now());
 }
 
 void GuestFrontend::on_cluster_deadline(Duration deadline) {
@@ -131,8 +135,11 @@ protocol::CalendarVote GuestFrontend::calendar_vote(const Assignment& assignment
 // Inbound.
 
 void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
-  if (await == Await::kSaved && !key_fill_.allows_acknowledging(sent.key)) await = Await::kReply;
-  const ClientInput input{sent.key, sent.request, sent.caller, await == Await::kSaved};
+  const bool is_doubted =
+      doubts_keys() && !sent.key.empty() && stamp_of(CheckedKey::of(sent).key) == kNoStamp;
+  if (await == Await::kSaved && (is_doubted || !fill_.allows_acknowledging(sent.key)))
+    await = Await::kReply;
+  const ClientInput input{sent.key, sent.request, sent.caller, await == Await::kSaved, is_doubted};
   const RealTime now = loop_.now();
   const auto refuse = [&](Verdict verdict, ByteView reason) {
     ++refused_;
@@ -151,12 +158,14 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
     return;
   }
   if (archive_.is_fenced()) return refuse(Verdict::kUnavailable, kContinuedElsewhere);
-  if (is_unreviewed_fork_ && !input.key.empty()) {
+  // An input that names no caller has no room for `needs_known_key`.
+  if ((hold() == Hold::kReview && !input.key.empty()) || (is_doubted && !input.caller)) {
     ++refused_;
     usage_.count({Verdict::kUnavailable});
     return respond({.verdict = Verdict::kReplied, .reply = {.response = kForkInReview}});
   }
-  if (awaits_review()) return refuse(Verdict::kUnavailable, "the guest awaits its tenant's review");
+  if (hold() != Hold::kNone)
+    return refuse(Verdict::kUnavailable, "the guest awaits its tenant's review");
   if (archive_.blocks_replies(now)) return refuse(Verdict::kUnavailable, kNotNow);
   if (pending_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
   if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
@@ -231,6 +240,7 @@ void GuestFrontend::seal(RealTime now) {
   if (!has_inputs_for(tick) || !sequencer_.takes_batch(now)) return sequencer_.seal_if_needed(now);
 
   auto results = takes_results(tick) ? calls_.take_results(tick) : OutboundCalls::Results{};
+  usage_.count_results(results.inputs);
   // While it quiesces, those who are already in may be waiting for these results.
   const bool had_token_news = tokens_.has_news();
   if (move_.has_begun() || had_token_news) pending_.hold_back();
@@ -243,6 +253,7 @@ void GuestFrontend::seal(RealTime now) {
   pending_.sealed_as(entry, now);
   // A continuation that lacks a result must tell its guest that the outcome is unknown.
   if (has_results) archive_.hurry(entry.index);
+  if (has_results) quiet_at_.reset();
   calls_.on_sealed(entry.index);
 }
 
@@ -300,8 +311,8 @@ void GuestFrontend::tick(RealTime now) {
   if (sequencer_.can_seal()) {
     protocol::HeldSpans& spans = sequencer_.held_spans();
     const VirtualTime anchor = sequencer_.clock().anchor(now);
-    awaits_review() ? spans.begin(protocol::HoldCause::kReview, anchor)
-                    : spans.end(protocol::HoldCause::kReview, anchor);
+    holds_calls() ? spans.begin(protocol::HoldCause::kReview, anchor)
+                  : spans.end(protocol::HoldCause::kReview, anchor);
   }
   const bool was_free = sequencer_.can_seal() && sequencer_.tick_is_free(now);
   seal(now);
@@ -318,6 +329,11 @@ void GuestFrontend::on_frames_sent(RealTime now) {
 std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
   sequencer_.poll(now);
   archive_.poll();
+  if (hold() == Hold::kReview && sequencer_.can_seal()) [[unlikely]] {
+    const VirtualTime sealed = sequencer_.log()[sequencer_.log().last()].anchor;
+    quiet_at_ = quiet_at_.value_or(sequencer_.clock().anchor(now.real) + kQuietAfterReview);
+    if (sealed < *quiet_at_) sequencer_.want_entry();
+  }
   if (saved_ != sequencer_.commit_index()) saved_at_ = now.real;
   saved_ = sequencer_.commit_index();
   calls_.on_saved(saved_);
@@ -373,8 +389,8 @@ bool GuestFrontend::awaits(OutputKind kind, uint64_t id) const {
       return !halt_voted_ && id >= spec_.revision;
     case OutputKind::kUpgrade:
       return id > voted_upgrade_;
-    case OutputKind::kKeyFill:
-      return key_fill_.awaits(id);
+    case OutputKind::kFill:
+      return fill_.awaits(id);
   }
   return false;
 }
@@ -404,8 +420,8 @@ void GuestFrontend::on_voted(Output output) {
     case OutputKind::kUpgrade:
       voted_upgrade_ = output.id;
       break;
-    case OutputKind::kKeyFill:
-      key_fill_.on_voted(output.id);
+    case OutputKind::kFill:
+      fill_.on_voted(output.id);
       break;
   }
   archive_.on_voted(output);
@@ -420,13 +436,14 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
   }
   switch (output.kind) {
     case OutputKind::kReply:
-      return reply(output, leave_at);
+      return hold() == Hold::kStopping ? review_.hold_reply(output) : reply(output, leave_at);
     case OutputKind::kCall:
-      return awaits_review() ? review_.hold(output) : place_call(output);
+      usage_.count_call();
+      return holds_calls() ? review_.hold(output) : place_call(output);
     case OutputKind::kLog:
-      return log_.on_released(output);
-    case OutputKind::kKeyFill:
-      return key_fill_.on_released(output);
+      return log_.on_released(output, leave_at);
+    case OutputKind::kFill:
+      return fill_.on_released(output);
     case OutputKind::kUpgrade:
       return end_upgrade(output);
     case OutputKind::kHalt:
@@ -439,15 +456,37 @@ void GuestFrontend::place_call(const Output& call) {
                sequencer_.is_inherited(call.at) ? std::optional(call.at) : std::nullopt);
 }
 
-ReviewStatus GuestFrontend::review() const {
-  return {awaits_review(), pending_.has_unsealed() || pending_.has_sealed() || calls_.has_open(),
-          review_.held()};
+bool GuestFrontend::doubts_keys() const {
+  const WallTime until = spec_.archive.value.doubts_keys_until;
+  return until != WallTime{} && loop_.wall_time() < until;
 }
 
-bool GuestFrontend::decide_call(uint64_t number, const std::optional<Response>& response) {
+ReviewStatus GuestFrontend::review() const {
+  ReviewStatus status{.hold = hold(), .doubts_keys = doubts_keys(), .calls = review_.held()};
+  status.has_open_work =
+      pending_.has_unsealed() || !sequencer_.can_seal() ||
+      calls_.count_open() > status.calls.size() ||
+      (hold() == Hold::kDraining && pending_.has_sealed()) ||
+      (hold() == Hold::kReview && sequencer_.time_reached() < quiet_at_.value_or(kNever));
+  for (const auto& [number, call] : status.calls) {
+    if (!sequencer_.is_inherited(call.at)) status.unsent.push_back(number);
+  }
+  return status;
+}
+
+bool GuestFrontend::decide_call(uint64_t number, const CallVerdict& verdict) {
   const std::optional<Output> call = review_.take(number);
-  if (call) response ? calls_.answer(number, *response) : place_call(*call);
-  return call.has_value();
+  if (!call) return false;
+  // The archive may lack the end of its predecessor's `sent_in_review`.
+  const bool is_predecessors = spec_.archive.value.is_continuation() && call->at == VirtualTime{};
+  if (verdict.response) {
+    calls_.answer(number, *verdict.response);
+  } else if (verdict.is_first_sending && !is_predecessors) {
+    calls_.place(number, call->payload.view());
+  } else {
+    place_call(*call);
+  }
+  return true;
 }
 
 bool GuestFrontend::is_current() const {
@@ -496,6 +535,7 @@ void GuestFrontend::end_upgrade(const Output& output) {
 Usage GuestFrontend::usage() const {
   Usage usage = usage_.usage();
   usage.mips = spec_.mips;
+  usage.fill = fill_.last();
   usage.slowdown = sequencer_.report(loop_.now()).slowdown;
   return usage;
 }
@@ -504,7 +544,8 @@ GuestReport GuestFrontend::report(RealTime now) const {
   GuestReport report = sequencer_.report(now);
   report.halt_reason = halt_reason_.value_or("");
   report.has_saved_tokens = {has_saved_tokens()};
-  report.key_fill_percent = {key_fill_.percent()};
+  report.key_fill_percent = {fill_.last().keys_percent};
+  report.data_fill = {fill_.last().data};
   report.upgrade = upgrade_;
   report.upgraded_at = {upgraded_at_};
   report.has_acknowledged = {pending_.has_acknowledged()};
