@@ -42,13 +42,15 @@ struct HoldChange {
   // Sets `*is_first` if no gateway can have sent the call.
   static HoldChange send(uint64_t call, const std::shared_ptr<bool>& is_first) {
     return {"release", "call " + std::to_string(call), [call, is_first](GuestSpec& spec) {
-              // Several times as many as a guest may have open.
+              // The lowest numbers make room, so any below a full list may have been sent.
               constexpr size_t kMostListed = 4096;
               std::vector<uint64_t>& sent = spec.archive.value.sent_in_review;
-              *is_first =
-                  spec.archive.value.hold == Hold::kReview && std::ranges::count(sent, call) == 0;
+              const bool may_be_dropped =
+                  sent.size() == kMostListed && call < std::ranges::min(sent);
+              *is_first = spec.archive.value.hold == Hold::kReview && !may_be_dropped &&
+                          std::ranges::count(sent, call) == 0;
               if (*is_first) sent.push_back(call);
-              if (sent.size() > kMostListed) sent.erase(sent.begin());
+              if (sent.size() > kMostListed) sent.erase(std::ranges::min_element(sent));
             }};
   }
 };

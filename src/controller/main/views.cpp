@@ -160,7 +160,7 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
           .slowed = guest.slowed,
           .awaits_review =
               format_rules::has_archive(spec.format) && spec.archive.value.hold != Hold::kNone,
- .secrets = std::move(secrets)};
+          .secrets = std::move(secrets)};
 }
 
 api::GuestView view(const GuestStatus& guest) {

@@ -304,9 +304,11 @@ class ExportReader {
     OpenCalls made;
     for (const ExportedCall& each : calls) {
       const auto call = decode<Call>(each.encoded.view());
-      if (!call || guest::check_call(*call) != guest::MessageVerdict::kAccepted ||
-          made.reaches(OpenCalls::kMost))
+      if (!call || guest::check_call(*call) != guest::MessageVerdict::kAccepted)
         return fail("its open calls are malformed");
+      if (made.reaches(OpenCalls::limits_of(spec_).most))
+        return fail(
+            "its open calls are malformed, or more than its --open-calls and --memory-mib allow");
       made.open({}, Bytes(each.encoded.view()));
     }
     if (std::ranges::adjacent_find(calls, std::greater_equal(), &ExportedCall::number) !=

@@ -24,6 +24,7 @@ class OpenCalls {
     size_t requests;  // That may be open. Each of the `many` calls may have one waiting.
   };
   static constexpr size_t kMaxCalls = CallSettings::kMostOpenCalls;
+  static constexpr size_t kMaxBytes = 64 << 20;
   static constexpr size_t kMaxRequests = kMaxCalls / 3;
 
   static Limits limits_of(const GuestSpec& spec) {
@@ -33,7 +34,7 @@ class OpenCalls {
     const size_t calls = std::min(spec.calls.value.open_calls,
                                   spec.listen ? CallSettings::kMostOpenCallsOfAServer : UINT32_MAX);
     const size_t bytes = std::clamp<size_t>(std::min(calls << 10, size_t{spec.memory_mib} << 19),
-                                            16 << 20, 64 << 20);
+                                            16 << 20, kMaxBytes);
     return {{calls / 4, bytes / 4},
             {calls / 4 * 3, bytes / 4 * 3},
             {calls, bytes},
