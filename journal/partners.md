@@ -26,7 +26,7 @@ A proxy would resolve the name again, so it is given the address that was checke
 
 - A limit of 16,384 with the brake at three quarters was rejected: a backlog whose requests each make three calls after their first would fail. Braking only a pause's backlog at a quarter would stall a steady 10,000 at every slip. The ratios stay, and the limit is 50,000.
 - Results under 16 KiB were bounded only by the number of calls, which would now be 800 MB a guest. A call keeps its place while its guest's room is full, so the places bound them for the whole gateway.
-- The calls' bytes, 49 MiB by default, are not counted by placement. They are tied to half of the guest's memory, which is counted three times.
+- The calls' bytes, 49 MiB by default, are not counted by placement. So their number is tied to the guest's memory, which is counted three times. Before that, a guest of 4 MiB with 50,000 calls for documents of 1 MiB took its gateway to 237 MiB. One of the default size still can.
 
 ## Between guests
 

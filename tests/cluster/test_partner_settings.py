@@ -122,12 +122,11 @@ class OwnCluster(WithABank):
         first.kill(*first.ids(""))
         first.up()
         self.assertEqual(self.call(), "200 shop")
-        self.ann("backup", "shop", "shop.backup")
+        self.assertLacksTheKey((first.run("status", "--json").stdout + first.run("history").stdout).encode())
+        self.ann("stop", "shop", "--backup=shop.backup", "--yes")
         for path in (self.files / "shop.backup", *first.folder.glob("etcd/**/member/*/*"), *first.folder.glob("logs/*")):
             self.assertLacksTheKey(path.read_bytes().strip(b"\0") if path.suffix != ".tmp" else b"")
-        self.assertLacksTheKey((first.run("status", "--json").stdout + first.run("history").stdout).encode())
 
-        self.ann("stop", "shop", "--yes")
         restore = ["restore", "shop", self.files / "shop.backup", "--continue"]
         self.assertRefused(first.run(*restore, "--tenant=bob", check=False), "=FILE again")
         self.ann(*restore)

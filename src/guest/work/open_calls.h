@@ -24,17 +24,17 @@ class OpenCalls {
     size_t requests;  // That may be open. Each of the `many` calls may have one waiting.
   };
   static constexpr size_t kMaxCalls = CallSettings::kMostOpenCalls;
-  static constexpr size_t kMaxBytes = 64 << 20;
   static constexpr size_t kMaxRequests = kMaxCalls / 3;
 
   static Limits limits_of(const GuestSpec& spec) {
     constexpr Limit kOfFormat3{256, 4 << 20};
     if (!format_rules::has_partner_settings(spec.format))
       return {kOfFormat3, {SIZE_MAX, SIZE_MAX}, kOfFormat3, 8192};
-    const size_t calls = std::min(spec.calls.value.open_calls,
-                                  spec.listen ? CallSettings::kMostOpenCallsOfAServer : UINT32_MAX);
-    const size_t bytes = std::clamp<size_t>(std::min(calls << 10, size_t{spec.memory_mib} << 19),
-                                            16 << 20, kMaxBytes);
+    // Placement counts a guest by its memory, so its calls, at 1 KiB each, may take half as much.
+    const size_t affordable = std::max<size_t>(1024, size_t{spec.memory_mib} * 512);
+    const size_t calls = std::min<size_t>({spec.calls.value.open_calls, affordable,
+                                           spec.listen ? CallSettings::kMostOpenCallsOfAServer : SIZE_MAX});
+    const size_t bytes = std::clamp<size_t>(calls << 10, 16 << 20, 64 << 20);
     return {{calls / 4, bytes / 4},
             {calls / 4 * 3, bytes / 4 * 3},
             {calls, bytes},

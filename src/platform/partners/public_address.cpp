@@ -15,7 +15,7 @@ namespace {
 constexpr size_t kMostWaitersOfATenant = 1 << 14;
 
 // The first bits of an address.
-struct Block {
+struct AddressBlock {
   uint32_t start;
   int bits;
 };
@@ -24,7 +24,7 @@ constexpr uint32_t dotted(uint32_t a, uint32_t b = 0, uint32_t c = 0) {
   return a << 24 | b << 16 | c << 8;
 }
 
-constexpr Block kSpecial4[] = {
+constexpr AddressBlock kSpecial4[] = {
     {dotted(0), 8},                   // This network.
     {dotted(10), 8},                  // Private.
     {dotted(100, 64), 10},            // Behind a carrier's NAT.
@@ -41,14 +41,14 @@ constexpr Block kSpecial4[] = {
     {dotted(203, 0, 113), 24},        // Documentation.
     {dotted(224), 3}};                // Multicast, reserved and broadcast.
 
-constexpr Block kGlobal6[] = {{0x2000'0000, 3}};
-constexpr Block kSpecial6[] = {{0x2001'0000, 23},   // Protocols' own, such as Teredo.
+constexpr AddressBlock kGlobal6[] = {{0x2000'0000, 3}};
+constexpr AddressBlock kSpecial6[] = {{0x2001'0000, 23},   // Protocols' own, such as Teredo.
                                {0x2001'0db8, 32},   // Documentation.
                                {0x2002'0000, 16},   // 6to4.
                                {0x3fff'0000, 20}};  // Documentation.
 
-bool is_in(uint32_t first_bits, std::span<const Block> blocks) {
-  return std::ranges::any_of(blocks, [&](const Block& block) {
+bool is_in(uint32_t first_bits, std::span<const AddressBlock> blocks) {
+  return std::ranges::any_of(blocks, [&](const AddressBlock& block) {
     return (first_bits ^ block.start) >> (32 - block.bits) == 0;
   });
 }

@@ -9,7 +9,7 @@
 #include "common/setting.h"
 #include "tercet.h"
 
-static uint64_t held[10000];
+static uint64_t held[20000];
 static size_t held_count;
 static int64_t count;
 static char large[(1 << 20) + 1];
