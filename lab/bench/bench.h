@@ -16,12 +16,16 @@ struct Plan {
   std::vector<std::string> placements;  // For the first guests: "host,host,host[@gateway]".
   uint32_t guests_per_tenant = 0;       // 0 if the guests have no tenant.
   Bytes wasm;
-  bool keep = false;  // Leave the guests running.
+  uint32_t padding_kib = 0;  // Added to `wasm`, so that no two guests have the same module.
+  bool keep = false;         // Leave the guests running.
 
   double rate = 2000;  // Requests per second, of all guests together.
   double skew = 1;     // The exponent of the guests' Zipf shares.
   double guest_cap = 5000;
   bool bursts = false;
+  // So long after the warm-up, every guest jumps to `guest_cap` for `sale_length`.
+  Duration sale_at{};
+  Duration sale_length{};
   double churn = 0;  // Guests replaced per minute.
   BodyProfile bodies = BodyProfile::kWide;
   PaymentOptions payments;
@@ -38,6 +42,9 @@ struct Plan {
   uint64_t seed = 0;
   bool metered = true;
 
+  // Optional. It is given lines of "GUEST,UNIX_SECONDS,MILLISECONDS", a guest's at a time: when
+  // each measured request was due, and how long its reply took.
+  std::function<void(const std::string&)> on_reply_times;
   std::function<void(const std::string&)> on_progress = [](const std::string&) {};
 };
 

@@ -137,6 +137,8 @@ foreach(story key-in-a-rush key-behind-a-backlog blamed-but-not-slowed)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --first 2 --seeds 1)
 endforeach()
 # In this seed a deadline falls on the tick that times a request out.
+add_test(NAME sim.timeout-on-a-held-tick
+         COMMAND simulate --story same-slips-with-calls --first 597 --seeds 1)
 add_test(NAME sim.deadline-on-a-tick COMMAND simulate --story same-slips --first 3341 --seeds 1)
 # These two seeds draw disks that could not keep up with the snapshots that they draw.
 add_test(NAME sim.passing-queue-on-a-slow-disk
@@ -159,7 +161,7 @@ foreach(story dawdling-host-and-a-deaf-gateway dawdling-learner dawdling-standby
 endforeach()
 foreach(story two-gateways-cut-from-the-hosts start-on-a-cut-gateway gateway-cut-from-the-spares
               mended-gateway mended-gateway-is-filled gateway-cut-from-its-hosts far-gateway
-              gateway-cut-from-one-seat leader-out-of-reach zones-cut-apart)
+              gateway-cut-from-one-seat leader-out-of-reach seat-lies-about-the-module zones-cut-apart)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
 endforeach()
 add_test(NAME sim.zone-lost-with-little-cpu

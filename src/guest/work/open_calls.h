@@ -32,8 +32,9 @@ class OpenCalls {
       return {kOfFormat3, {SIZE_MAX, SIZE_MAX}, kOfFormat3, 8192};
     // Placement counts a guest by its memory, so its calls, at 1 KiB each, may take half as much.
     const size_t affordable = std::max<size_t>(1024, size_t{spec.memory_mib} * 512);
-    const size_t calls = std::min<size_t>({spec.calls.value.open_calls, affordable,
-                                           spec.listen ? CallSettings::kMostOpenCallsOfAServer : SIZE_MAX});
+    const size_t calls =
+        std::min<size_t>({spec.calls.value.open_calls, affordable,
+                          spec.listen ? CallSettings::kMostOpenCallsOfAServer : SIZE_MAX});
     const size_t bytes = std::clamp<size_t>(calls << 10, 16 << 20, 64 << 20);
     return {{calls / 4, bytes / 4},
             {calls / 4 * 3, bytes / 4 * 3},

@@ -43,9 +43,9 @@ constexpr AddressBlock kSpecial4[] = {
 
 constexpr AddressBlock kGlobal6[] = {{0x2000'0000, 3}};
 constexpr AddressBlock kSpecial6[] = {{0x2001'0000, 23},   // Protocols' own, such as Teredo.
-                               {0x2001'0db8, 32},   // Documentation.
-                               {0x2002'0000, 16},   // 6to4.
-                               {0x3fff'0000, 20}};  // Documentation.
+                                      {0x2001'0db8, 32},   // Documentation.
+                                      {0x2002'0000, 16},   // 6to4.
+                                      {0x3fff'0000, 20}};  // Documentation.
 
 bool is_in(uint32_t first_bits, std::span<const AddressBlock> blocks) {
   return std::ranges::any_of(blocks, [&](const AddressBlock& block) {

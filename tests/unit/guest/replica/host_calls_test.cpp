@@ -96,7 +96,9 @@ TEST(Calls, StandUntilTheirFirstResultWhichAloneIsDelivered) {
 }
 
 TEST(Calls, AreCheckedAndLimited) {
-  Driver driver("puppet");
+  GuestSpec spec = usual_spec();
+  spec.calls.value.open_calls = 1024;
+  Driver driver("puppet", spec);
   for (const char* url : {"", "file:///etc/passwd", "http://a/ HTTP/1.1\r\nX: y"}) {
     EXPECT_EQ(verdict_of(driver, {"/call", url}), MessageVerdict::kBadCall) << url;
   }
@@ -105,6 +107,18 @@ TEST(Calls, AreCheckedAndLimited) {
   EXPECT_EQ(verdict_of(driver, {"/call/1100", "http://a/"}), MessageVerdict::kTooManyCalls);
   EXPECT_THAT(driver.outputs_of(OutputKind::kCall),
               SizeIs(test::tested_format() == Format::kThird ? 256 : 1024));
+}
+
+TEST(Calls, ByDefaultReachFiftyThousandOrWhatTheGuestsMemoryAllows) {
+  for (const auto& [memory_mib, most] : {std::pair(128, 50'000), {4, 2048}}) {
+    GuestSpec spec = usual_spec();
+    spec.format = Format::kFourth;
+    spec.memory_mib = memory_mib;
+    Driver driver("puppet", spec);
+    driver.send({"/call/60000", "http://a/"});
+    driver.run_for(10s);
+    EXPECT_EQ(driver.outputs_of(OutputKind::kCall).size(), most);
+  }
 }
 
 TEST(Calls, MayHaveOneKeyOfTheGuestsChoosing) {
