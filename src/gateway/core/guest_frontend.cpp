@@ -303,7 +303,7 @@ void GuestFrontend::time_out_requests(RealTime now) {
   pending_.refuse_unsealed(tick - kUnsealedPatience,
                            move_.has_begun() ? "the guest is moving" : kNotNow);
   // By whole ticks, since a batch is sealed late in one that was held.
-  pending_.abandon_sealed(round_up(tick - options_.reply_timeout, spec_.timing.tick),
+  pending_.abandon_sealed(round_up(tick - reply_timeout(), spec_.timing.tick),
                           "the guest has not answered in time");
 }
 
@@ -376,7 +376,7 @@ std::optional<RealTime> GuestFrontend::next_tick(std::optional<RealTime> for_egr
   if (for_egress) by(*for_egress);
   if (const auto deadline = move_.deadline()) by(*deadline);
   if (const auto sealed = pending_.oldest_sealed()) {
-    by(round_down(*sealed, spec_.timing.tick) + options_.reply_timeout);
+    by(round_down(*sealed, spec_.timing.tick) + reply_timeout());
   }
   if (next == RealTime::max()) return std::nullopt;
   return round_up(std::max(next, now + 1ns), spec_.timing.tick);

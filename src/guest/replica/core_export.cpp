@@ -24,7 +24,7 @@ std::vector<Format3Streams::Interrupted> export_interrupted(const ExportSource& 
                                                             const Format3Streams& streams) {
   const auto& heritage = streams.state().heritage;
   std::vector<Format3Streams::Interrupted> all;
-  const std::vector<Output>& calls = source.plain.calls.outputs();
+  const auto& calls = source.plain.calls.outputs();
   for (const Format3Streams::OpenCall& open : streams.state().calls) {
     const auto found = std::ranges::find(calls, open.number, &Output::id);
     // One that came with a backup has no payload, and is in the heritage.

@@ -5,6 +5,7 @@
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
 #include "common/exchange/problems.h"
+#include "common/exchange/siblings.h"
 #include "guest/replica/core_export.h"
 
 namespace tercet::replica {
@@ -188,7 +189,7 @@ Lifecycle Engine::lifecycle() const {
 }
 
 std::vector<Output> Engine::open_outputs() const {
-  std::vector<Output> outputs = plain_.calls.outputs();
+  std::vector<Output> outputs(plain_.calls.outputs().begin(), plain_.calls.outputs().end());
   std::erase_if(outputs, [&](const Output& call) {
     return is_trial() && call.id > plain_.calls_before_upgrade;
   });
@@ -236,7 +237,7 @@ VirtualTime Engine::next_step_of_serving() const {
 }
 
 bool Engine::has_answers_due() const {
-  return !plain_.owed.repeats.empty() || requests_.size() > OpenRequests::kMaxRequests ||
+  return !plain_.owed.repeats.empty() || requests_.size() > limits().requests ||
          plain_.crashed != 0 || plain_.has_orphans || has_withheld_due();
 }
 
@@ -259,15 +260,16 @@ bool Engine::has_input_in_time() const {
 }
 
 VirtualTime Engine::braked_until() const {
-  if (!RequestBrake::is_near_a_limit(plain_.calls, requests_.size())) [[likely]]
+  if (!RequestBrake::is_near_a_limit(plain_.calls, limits(), requests_.size())) [[likely]]
     return RequestBrake::kNoWait;
   if (!format_rules::holds_requests_near_limits(format_) || is_halted())
     return RequestBrake::kNoWait;
   // What a held guest has kept is a backlog too.
   const VirtualTime oldest =
       kept_.empty() ? inbox_.oldest_time().value_or(VirtualTime{}) : VirtualTime{};
-  return plain_.brake.value.until({plain_.calls, requests_.size(), process().deadline() != kNever,
-                                   oldest, plain_.held_clock.value.held_until()});
+  return plain_.brake.value.until({plain_.calls, limits(), requests_.size(),
+                                   process().deadline() != kNever, oldest,
+                                   plain_.held_clock.value.held_until()});
 }
 
 // See guest/files/store_reserve.h.
@@ -614,7 +616,8 @@ void Engine::take_input(VirtualTime now) {
 void Engine::take_result(const CallResult& result, InputId id, SharedBytes encoded,
                          VirtualTime now) {
   const uint64_t call = result.call;
-  if (result.response.status != 0) plain_.brake.value.on_answer(plain_.calls, call, now);
+  if (result.response.status != 0)
+    plain_.brake.value.on_answer(plain_.calls, limits().many, call, now);
   if (!plain_.calls.close(call)) return;
   if (is_halted() || call <= plain_.orphaned_calls) {
     if (format3_) format3_->drop_calls(call, call);
@@ -755,16 +758,16 @@ bool Engine::reply(uint64_t request, const Response& response) {
 }
 
 std::optional<uint64_t> Engine::call(const Call& call) {
-  const bool has_reserve = format_rules::holds_requests_near_limits(supervisor_.spec().format);
-  if (plain_.calls.reaches(has_reserve ? OpenCalls::kMost : OpenCalls::kMany)) {
+  if (plain_.calls.reaches(limits().most)) {
     supervisor_.note_result(0);
     return std::nullopt;
   }
   const VirtualTime now = process().stopped_at();
   const Request& request = call.request;
   const uint64_t number = plain_.calls.last_number() + 1;
-  const Digest key =
-      format3_ ? format3_->key_of_call(number, request, now) : random_.key_of_call(number);
+  Digest key = format3_ ? format3_->key_of_call(number, request, now) : random_.key_of_call(number);
+  if (format_rules::has_partner_settings(supervisor_.spec().format) && sibling_in(request.target))
+    key = stamped(key, keys_.table().stamp_at(now));
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
   plain_.brake.value.on_call(output.id);
   if (!is_trial()) emit(output);
