@@ -128,6 +128,7 @@ before any code.
 - [A generator that never read](a-generator-that-never-read.md): clusters that seemed to stop answering for good, and where the requests were.
 - [Storms](storms.md): when many nodes look slow, repair only what is dead; and what a second of silence, a starved gateway and a hot host cost.
 - [The queue of repairs](the-queue-of-repairs.md): the avalanche was handshakes, and a fixed window was not enough.
+- [The fleet at full size](the-fleet-at-full-size.md): a starved leader never read its heartbeats, and nodes hung up on it.
 - [Judged by their answers](judged-by-their-answers.md): how a gateway or a leader that is mute or far gives way.
 - [The leader's work](the-leaders-work.md): indexes in place of scans, and listings paged by size.
 - [Short stalls, and late seats](short-stalls-and-late-seats.md): build at once, but swap only when the trouble has lasted.

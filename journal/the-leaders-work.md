@@ -13,7 +13,7 @@ At 10,000 guests the idle leader took half of its thread, and a tenant's status 
 | To save lineages, after each change | With 25 µs of rest for each guest in between |
 | And at each neighbour of each, for yields | It intersects sorted lists of tenants |
 
-**The operator's status is still gathered on the leader's thread**, and only printed off it. We weighed gathering it in slices, and did not: guests from different instants could seem to break the placement rule.
+The operator's status was [at first](the-fleet-at-full-size.md#the-operators-status) still gathered on the leader's thread, and only printed off it. We weighed gathering it in slices, and did not: guests from different instants could seem to break the placement rule.
 
 ## Listings
 

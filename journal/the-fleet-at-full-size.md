@@ -1,0 +1,36 @@
+# The fleet at full size
+
+Tests: `benchmarks/fleet/repair`, `tcp_network_test.cpp`. Script: `own-modules-stretch-a-failover`.
+
+600 hosts on 99 machines in three zones, 39 gateways, and 2,000 guests with a module each of 0.5 to 2 MiB. They take 100 payments a second, beside 200 starts and stops a minute.
+All are processes on one idle machine of 32 cores, with disks in memory. A module is the payments guest with a custom section, so it costs its transfer and not a large translation. Each figure is of one run.
+
+| fault | guests served again: median, longest | moves made, and needed |
+| --- | --- | --- |
+| A machine, with a gateway, a standby controller and a member of etcd | 0.57, 1.08 s | 126 of 126, and 11 to keep tenants apart |
+| A cold start | 13.4, 13.5 s | |
+| A zone | 7.5, 12.2 s | 2,748 of 2,635 |
+| Ten machines, with all confined to eight cores: before | not within 150 s | |
+| The same, after | 2.8, 30.9 s | 894 of 869 |
+
+In the last row, 3,438 payments to untouched guests took 1.2 s at p99, and 2.1 s at most. The fleet takes about six of the eight cores by itself. Tenants' starts were refused meanwhile, since the spare room was in use.
+Wherever a run ended, every balance was right and the rule held at every revision. `own-modules-stretch-a-failover` had a longest pause of 1.5 s on eight idle cores, and 2.9 s, which fails, on four busy ones.
+
+## Why eight cores collapsed
+
+The queue of repairs held: only 509 replicas were begun. But the leader called hosts down 4,610 times, and gateways 192 times.
+
+| cause | mend | its own effect |
+| --- | --- | --- |
+| A node kept its link to a silent controller only if no byte was unacknowledged *at that instant*. One that had just sent something hung up. | Go by whether TCP has had to retransmit, which is what the simulator had modelled. | In starved clusters of 150 and 240 hosts, "its link closed" fell from 632 to under 10. |
+| The leader set its next tick before this one's work. Once a tick took 25 ms, the timer was always due, and the loop gave sockets 0.25 ms between two ticks. No gap was long enough to count as its own pause, so everybody seemed silent. | Rest for twice as long as the tick took. And time for which messages wait in the leader's own kernel is not silence. | Not measured alone. |
+| A call to etcd was copied each 150 ms, so a slow etcd got up to 13 of each. | Wait for twice its usual time. | Likewise. |
+| Each host listed the controllers every 2 s while the leader was slow, and sought in etcd modules that are never there. | One read answers all hosts that wait for a common prefix. They ask less often, and seek in etcd only for guests of format 3. | Likewise. |
+
+The simulator could see neither of the first two: a tick takes it no time, and its links had the meaning that the real ones lacked. Only the first has a test. Hosts were still called silent 378 times, so this is not the end of it.
+
+**Wrong guesses.** We expected to need TLS resumption, since a third of the controllers' time was in libcrypto. After the mends it is under a tenth: the handshakes were the redials. And we expected every gateway's watch of every record to limit a zone's repair. The zone's run used 21 cores of 32, with the leader at one, so that thread is the likelier limit.
+
+## The operator's status
+
+Slices were rejected before, since guests of different instants could seem to break the rule. Now the leader copies the records and the placement's books at one instant, and another thread works out yields and spare room. Metrics go the same way, and scrape targets need no guests.
