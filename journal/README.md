@@ -58,6 +58,7 @@ before any code.
 - [A replica's steps](replica-steps.md): why no horizon, budget or restore leaves a trace.
 - [The key table](key-table.md): 300,000 idempotency keys inside the replicated state.
 - [Five million keys in ten bytes each](key-history.md): refusing a repeat whose reply is gone, and what that costs.
+- [Partners](partners.md): where a client key lives, classes of origins, 10,000 open calls, and calls between guests.
 - [No key is forgotten early](no-key-is-forgotten-early.md): a full guest refuses ordinary keys, and stops its 202s first.
 - [Who is the caller?](who-is-the-caller.md): all headers but those that retries change, scopes, freeing a key, and empty tokens.
 - [Tokens live as long as their replies](tokens-live-as-long-as-their-replies.md): records in the key table, in place of two bounded lists.
@@ -128,6 +129,7 @@ before any code.
 - [A generator that never read](a-generator-that-never-read.md): clusters that seemed to stop answering for good, and where the requests were.
 - [Storms](storms.md): when many nodes look slow, repair only what is dead; and what a second of silence, a starved gateway and a hot host cost.
 - [The queue of repairs](the-queue-of-repairs.md): the avalanche was handshakes, and a fixed window was not enough.
+- [The fleet at full size](the-fleet-at-full-size.md): a starved leader never read its heartbeats, and nodes hung up on it.
 - [Judged by their answers](judged-by-their-answers.md): how a gateway or a leader that is mute or far gives way.
 - [The leader's work](the-leaders-work.md): indexes in place of scans, and listings paged by size.
 - [Short stalls, and late seats](short-stalls-and-late-seats.md): build at once, but swap only when the trouble has lasted.
