@@ -317,6 +317,7 @@ void GuestFrontend::tick(RealTime now) {
   }
   sequencer_.on_tick(now);
   egress_->on_tick(now);
+  calls_.place_backlog(now);
   if (sequencer_.can_seal()) {
     protocol::HeldSpans& spans = sequencer_.held_spans();
     const VirtualTime anchor = sequencer_.clock().anchor(now);

@@ -49,6 +49,8 @@ struct GatewayOptions {
   // Makes a voted outbound call. The call's views last only until this returns. Every gateway that
   // makes it is given the same `number`.
   std::function<void(const GuestSpec&, uint64_t number, const Call&, CallHandler)> place_call;
+  // Optional. While it is true, the guest's further calls are kept from `place_call`.
+  std::function<bool(GuestId)> has_many_calls_waiting;
 };
 
 }  // namespace tercet::gateway

@@ -53,6 +53,8 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call,
   const auto call = decode<Call>(encoded_call);
   if (!call) return handler.on_end({.body = "the call is malformed"});
   if (!options_.place_call) return handler.on_end({.body = "this gateway makes no outbound calls"});
+  if (!inherited && (!backlog_.empty() || must_wait()))
+    return backlog_.push_back({number, Bytes(encoded_call), backlog_clock_});
   if (!inherited || spec_.former_calls.value.empty())
     return options_.place_call(spec_, number, *call, std::move(handler));
   GuestSpec as_it_was = spec_;
@@ -62,6 +64,26 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call,
     if (former.is_public_only.value) as_it_was.calls.value.public_only.push_back(former.origin);
   }
   options_.place_call(as_it_was, number, *call, std::move(handler));
+}
+
+void OutboundCalls::place_backlog(RealTime now) {
+  // A freeze of this gateway, or a recovery, uses up no call's timeout.
+  const Duration step =
+      std::min<Duration>(now - std::exchange(last_tick_, now), 100ms + spec_.timing.tick);
+  if (backlog_.empty() || !is_current_()) return;
+  backlog_clock_ += step;
+  for (size_t left = kMaxResultsPerBatch; left > 0 && !backlog_.empty();
+       --left, backlog_.pop_front()) {
+    const Unplaced& next = backlog_.front();
+    Call call = decode<Call>(next.encoded_call).value();
+    if (call.timeout <= backlog_clock_ - next.since) {
+      answer(next.number, {.body = "the gateway had no room for the call in time"});
+      continue;
+    }
+    if (must_wait()) return;
+    call.timeout -= backlog_clock_ - next.since;
+    options_.place_call(spec_, next.number, call, handler_for(next.number, std::nullopt));
+  }
 }
 
 void OutboundCalls::answer(uint64_t number, const Response& response) {

@@ -44,6 +44,9 @@ class OutboundCalls {
   // When a voted call is due to leave. If an earlier epoch may have sent it, `inherited` is when
   // the guest made it.
   void place(uint64_t number, ByteView encoded_call, std::optional<VirtualTime> inherited = {});
+  // A placed call takes ten times the memory of a small one's bytes. So behind a long queue, calls
+  // are kept as bytes until this finds room for them. Call it at each tick.
+  void place_backlog(RealTime now);
   // Whether any has been voted whose result is not sealed.
   bool has_open() const { return voted_ > sealed_; }
   size_t count_open() const { return voted_ - sealed_; }
@@ -71,6 +74,15 @@ class OutboundCalls {
     Index entry = 0;  // Zero until it is sealed.
   };
 
+  struct Unplaced {
+    uint64_t number;
+    Bytes encoded_call;
+    Duration since;  // By `backlog_clock_`.
+  };
+
+  bool must_wait() const {
+    return options_.has_many_calls_waiting && options_.has_many_calls_waiting(spec_.id);
+  }
   CallHandler handler_for(uint64_t number, std::optional<VirtualTime> inherited);
   void add_result(Waiting result, bool has_wasted_reading);
 
@@ -85,6 +97,9 @@ class OutboundCalls {
   NumberSet settled_;
   std::multimap<RealTime, Waiting> results_;  // By arrival. At most one for each open call.
   std::deque<Unsaved> unsaved_;
+  std::deque<Unplaced> backlog_;  // A replica bounds it.
+  Duration backlog_clock_{};
+  RealTime last_tick_;
   uint64_t voted_ = 0;
   uint64_t sealed_ = 0;
   ByteAllowance<RealTime> allowance_;

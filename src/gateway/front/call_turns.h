@@ -50,6 +50,10 @@ class CallTurns {
   // True if a call may begin at once. Otherwise it must await().
   bool take(GuestId guest);
   void await(GuestId guest, Request request);
+  size_t waiting(GuestId guest) const {
+    const auto line = lines_.find(guest);
+    return line == lines_.end() ? 0 : line->second.waiting.size();
+  }
   void end(GuestId guest);
   // For a call that brings a result. It keeps its place while its guest's ResponseRoom is full, so
   // the places bound the memory of all guests' results. `record` may be null.

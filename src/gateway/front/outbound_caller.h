@@ -40,6 +40,8 @@ class OutboundCaller {
   // A call may have to wait for its turn, and its timeout runs meanwhile.
   void place(const GuestSpec& spec, uint64_t number, const Call& call,
              gateway::CallHandler handler);
+  // GatewayOptions::has_many_calls_waiting.
+  bool has_many_waiting(GuestId guest) const { return turns_.waiting(guest) >= kManyWaiting; }
   // Until then, a call to another guest fails.
   void reach_siblings_by(SiblingCalls::Cluster cluster) {
     siblings_.set_cluster(std::move(cluster));
@@ -47,6 +49,9 @@ class OutboundCaller {
 
  private:
   class PlacedCall;
+
+  // Several times what a guest can make in a tick.
+  static constexpr size_t kManyWaiting = 1024;
 
   Loop& loop_;
   const std::unique_ptr<CallTransport> transport_;

@@ -366,6 +366,9 @@ class GatewayRole final : public node::NodeRole {
     options.on_barely_saved = [this](GuestId guest, const SavedMark& saved) {
       agent_->tell_saved(guest, saved);
     };
+    options.has_many_calls_waiting = [this](GuestId guest) {
+      return caller_->has_many_waiting(guest);
+    };
     options.place_call = [this](const GuestSpec& spec, uint64_t number, const Call& call,
                                 gateway::CallHandler handler) {
       caller_->place(spec, number, call, std::move(handler));
