@@ -29,7 +29,8 @@ TEST(CallBacklog, IsPlacedInOrderOnceThereIsRoomAndItsTimeoutsRunButForFaults) {
   EXPECT_TRUE(placed.empty());
   is_current = true;
   calls.place_backlog(RealTime(1h));
-  EXPECT_EQ(placed, (decltype(placed){{2, 600ms}, {3, 800ms}}));
+  EXPECT_EQ(placed,
+            (decltype(placed){{2, 600ms - spec.timing.tick}, {3, 800ms - spec.timing.tick}}));
 }
 
 }  // namespace
