@@ -50,15 +50,17 @@ async function offer(shop, origin) {
   const outcomes = {};
   /** @type {number[]} */
   const latencies = [];
+  const booked = new Uint8Array(65536);
   const began = performance.now();
   for (let sent = 0; latencies.length < count; await sleep(1)) {
     for (; sent < count && sent < (performance.now() - began) * rate / 1000; ++sent) {
       // The guest has room for 65,536 orders, and counts how often each was booked.
-      const order = sent % 65536, expected = `${order} ${1 + (sent >> 16)} `, due = began + sent * 1000 / rate;
+      const order = sent % 65536, due = began + sent * 1000 / rate;
       const stream = sessions[sent % sessions.length].request({ ":method": "POST", ":path": `${shop.pathname}/call` });
       let body = "";
       stream.on("data", (piece) => body += piece).on("error", (error) => body = error.message).on("close", () => {
-        const outcome = body.startsWith(expected) ? "right" : body.slice(0, 120);
+        const outcome = body.startsWith(`${order} ${booked[order] + 1} `) ? "right" : body.replace(/^\d+/, "N").slice(0, 120);
+        if (outcome === "right") ++booked[order];
         outcomes[outcome] = (outcomes[outcome] ?? 0) + 1;
         latencies.push(performance.now() - due);
       }).end(`${origin}/book/${order}`);
