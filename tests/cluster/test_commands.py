@@ -192,7 +192,7 @@ class UpAndDown(ClusterTest):
         fixed = ["--slots=12", "--port=8080", "--etcd-members=3", "--machines=2", "--bind=127.0.0.2",
                  "--client-tls", "--no-tls", "--insecure", "--hosts=2", "--gateways=1",
                  "--controllers=1", "--transfer-mib=50", "--zones=3", "--archivers=0",
-                 "--s3-url=http://127.0.0.1:1/bucket"]
+                 "--s3-url=http://127.0.0.1:1/bucket", "--call-proxy=http://127.0.0.1:1"]
         changing = ["--tenant-call=https://a.test", "--tenant-domain=b.test", "--tick=9ms",
                     "--delay=1ms", "--grace=30ms", "--deadline=12ms", "--slip-burst=400",
                     "--slip-refill=20000ms"]
