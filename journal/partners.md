@@ -34,3 +34,21 @@ Sending the call to a gateway's own port would have kept all the rules for outsi
 Ordinary keys last for 60 a second, so the key is a UUIDv7. No gateway can choose its time, since the next would choose another. The caller's replicas put it into the key.
 
 An answer reaches the caller's gateway before it is due, at a time that its hosts may have set. So it is held until a client would have had it.
+
+## What was measured
+
+`benchmarks/partners`, with six hosts, the gateway, the clients and the partner on four cores of a machine whose load was about 100, and 20,000 open files.
+
+| calls a second, to | right replies | p99 |
+| --- | --- | --- |
+| 5,000, HTTP of 2 s | 50,000 of 50,000, twice. 100,000 of 100,000, twice. In a fifth run 5,267 of 100,000 got 503. | 2.3 to 2.9 s, and 3.7 |
+| 5,000, another guest | 50,000 of 50,000 | 364 ms |
+| 5,000, HTTPS of 2 s with a client certificate | 1,454 of 50,000, and 2,216 with 64 handshakes at once | over 10 s |
+| 1,000, the same of 300 ms, any number of handshakes at once | 9,773 of 10,000 | over 10 s |
+| The same, 256 at once (chosen) | all, with a median of 358 ms | 3.5 s |
+| The same, 64 at once | all, twice, with medians of 586 and 1,045 ms | 2.1 and 2.5 s |
+
+Handshakes share two threads of low priority with those of clients. Resuming sessions, or HTTP/2 to partners, is what the third row needs. Neither was tried.
+
+The higher limit made `failing-calls-stall-the-gateway` worse: a neighbour's longest wait went from 0.05 s to between 0.23 and 0.37, and once to 0.87 beside a build. A burst of calls was the wrong guess, since each costs 100 us of its guest's clock.
+A profile showed the kernel clearing fresh pages for 300,000 placed calls. Keeping those behind a queue of 1,024 as their bytes brought it to 0.10 s.

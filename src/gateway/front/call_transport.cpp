@@ -59,6 +59,8 @@ class HttpTransport final : public CallTransport {
   static constexpr Duration kBusy = 4ms;
   // One guest gets under half, and so fewer than a machine has ports for to one origin.
   static constexpr size_t kMostConnections = 40'000;
+  // To one origin. Further calls take the next connection that is free, or that opens.
+  static constexpr size_t kMostHandshakes = 256;
   static constexpr size_t kKeptForClients = 3000;
   // Shorter than the 5 s after which many servers close a connection, perhaps just as it is reused.
   static constexpr Duration kIdle = 2s;
@@ -88,6 +90,7 @@ class HttpTransport final : public CallTransport {
       resolve = std::bind_front(&net::PublicResolver::resolve, &public_resolver_, tenant);
     return {.tls = tls.value_or(options_.tls),
             .connections = kMostConnections,
+            .handshakes = kMostHandshakes,
             .body = kMaxBody,
             .idle = kIdle,
             .is_lenient = true,
