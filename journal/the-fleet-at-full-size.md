@@ -34,3 +34,17 @@ The simulator could see neither of the first two: a tick takes it no time, and i
 ## The operator's status
 
 Slices were rejected before, since guests of different instants could seem to break the rule. Now the leader copies the records and the placement's books at one instant, and another thread works out yields and spare room. Metrics go the same way, and scrape targets need no guests.
+
+## 20,000 guests
+
+A first try had not deployed them after 230 s. Placement then got caches of the costs of pairs and hosts, which were not measured alone. In a second, nodes died beyond 16,000 guests, probably for want of memory: a ledger's replica takes 2.3 MB with its disk, and the machine had 128 GiB.
+The third had 2,000 ledgers and 18,000 tiny idle guests, with 2,000 starts and stops a minute for 21 s. Other work took about 2.5 of that machine's cores.
+
+| | measured | aim |
+| --- | --- | --- |
+| elections, with three scrapes of 0.5 s | none | none |
+| the leader's cores | 1.04 | under 1 |
+| a start: median, p99 | 0.63, 2.5 s | under 1 s at p99 |
+| a tenant's status: median, p99 | 15, 179 ms | under 100 ms |
+
+The controllers' largest symbols were `TenantCost::of_pair` and lookups of guests. Each deployment is placed twice, and each guest is reported every second whether or not it has changed. Those two are next.
