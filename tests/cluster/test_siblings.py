@@ -5,10 +5,11 @@ import itertools
 import signal
 import threading
 
-from harness import ClusterTest, fresh_key, request, tercet, wait_until, wasm
+from harness import fresh_key, request, tercet, wait_until, wasm
+from shops import ShopTest
 
 
-class Siblings(ClusterTest):
+class Siblings(ShopTest):
     def call(self, name, url):
         reply = self.cluster.insist(name, "POST", "/call", url)
         return f"{reply.status} {reply.body.decode()}"
@@ -70,3 +71,18 @@ class Siblings(ClusterTest):
             client.result()
         self.assertEqual({order: answer for order, answer in answers.items() if not answer.startswith(f"200 {order} 1 shop ")}, {})
         self.assertEqual(self.call("shop", "http://books.tercet/books"), f"200 {len(answers)} 0")
+
+    def test_a_lost_site_loses_no_call_that_its_caller_has_heard_the_reply_to(self):
+        cluster = self.start(hosts=5, gateways=2, archivers=1)
+        cluster.deploy("shop", "trader", "--allow-call=http://books.tercet")
+        cluster.deploy("books", "trader")
+        for order, gateway in enumerate(("g1", "g2", "g2"), start=1):
+            cluster.run("move", "shop", "g1")
+            cluster.run("move", "books", gateway)
+            self.await_archived()
+            self.assertRegex(self.call("shop", f"http://books.tercet/book/{order}"), f"^200 {order} 1 ")
+            cluster.send(signal.SIGSTOP, "a1")
+            self.destroy_site()
+            cluster.up()
+            cluster.run("restore", "--site")
+            self.assertEqual(cluster.insist("books", "POST", "/books").body.decode(), f"{order} 0")

@@ -65,14 +65,13 @@ void ArchiveFeed::reassign(const Assignment& assignment) {
   }
 }
 
-bool ArchiveFeed::holds(OutputKind kind) const {
-  return (kind == OutputKind::kCall ||
-          (kind == OutputKind::kReply && spec_.archive.value.holds_replies)) &&
-         is_archived();
+bool ArchiveFeed::holds(const Output& output, const PendingRequests& pending) const {
+  if (output.kind != OutputKind::kReply) return output.kind == OutputKind::kCall && is_archived();
+  return holds_replies() || (pending.is_from_sibling(output.id) && is_archived());
 }
 
-void ArchiveFeed::on_voted(const Output& output) {
-  if (!holds(output.kind)) return;
+void ArchiveFeed::on_voted(const Output& output, const PendingRequests& pending) {
+  if (!holds(output, pending)) return;
   if (!is_listed_) links_.subscribe(spec_.id, *this);
   hurry(entry_that_makes(output.at));
   const protocol::Tracer& tracer = sequencer_.tracer();
@@ -282,8 +281,8 @@ Duration ArchiveFeed::lag(RealTime now) const {
   return sequencer_.commit_index() > replayable_ ? now - lagging_since_.value_or(now) : 0ns;
 }
 
-bool ArchiveFeed::blocks_replies(RealTime now) const {
-  return holds(OutputKind::kReply) && lag(now) > kLongArchiveLag;
+bool ArchiveFeed::blocks_replies(RealTime now, bool to_sibling) const {
+  return (to_sibling ? is_archived() : holds_replies()) && lag(now) > kLongArchiveLag;
 }
 
 ArchiveReport ArchiveFeed::report(RealTime now) const {

@@ -10,6 +10,7 @@
 #pragma once
 
 #include "gateway/archive/archive_links.h"
+#include "gateway/requests/pending_requests.h"
 #include "protocol/follower/apply_cursor.h"
 #include "protocol/sequencer/sequencer.h"
 
@@ -33,10 +34,13 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   // Call it whenever the sequencer may have sealed or saved an entry.
   void poll();
 
-  // Whether outputs of this kind wait for the archive. 202s do if replies do.
-  bool holds(OutputKind kind) const;
+  // Whether replies to clients wait for the archive, and 202s with them.
+  bool holds_replies() const { return spec_.archive.value.holds_replies && is_archived(); }
+  // Calls always wait. So do replies to siblings, whose archives are to know of nothing that this
+  // guest's lacks.
+  bool holds(const Output& output, const PendingRequests& pending) const;
   // If it must wait, its entries are sent now, while its deadline is yet to come.
-  void on_voted(const Output& output);
+  void on_voted(const Output& output, const PendingRequests& pending);
   // The entry up to which a replay must go to make an output of that time again,
   Index entry_that_makes(VirtualTime made);
   // and the last entry with an earlier anchor than this.
@@ -49,7 +53,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   // The guest has a continuation, and must do nothing more here.
   bool is_fenced() const { return is_fenced_; }
   // Replies have waited so long that no more should pile up behind them.
-  bool blocks_replies(RealTime now) const;
+  bool blocks_replies(RealTime now, bool to_sibling) const;
   ArchiveReport report(RealTime now) const;
 
  private:

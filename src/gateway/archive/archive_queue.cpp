@@ -19,7 +19,7 @@ void ArchiveQueue::add(VirtualTime due, Output output) {
 }
 
 VirtualTime ArchiveQueue::filter_acknowledgements(VirtualTime due, VirtualTime anchor) {
-  if (!holds(OutputKind::kReply)) return anchor;
+  if (!feed_ || !feed_->holds_replies()) return anchor;
   if (pending_.first_to_acknowledge_after(acknowledgements_queued_).value_or(kNever) < anchor) {
     acknowledgements_queued_ = feed_->last_entry_before(anchor);
     push({due, acknowledgements_queued_, anchor});

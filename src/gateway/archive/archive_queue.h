@@ -15,7 +15,7 @@ class ArchiveQueue {
   ArchiveQueue(ArchiveFeed* feed, const PendingRequests& pending)
       : feed_(feed), pending_(pending) {}
 
-  bool holds(OutputKind kind) const { return feed_ && feed_->holds(kind); }
+  bool holds(const Output& output) const { return feed_ && feed_->holds(output, pending_); }
   bool empty() const { return waiting_.empty(); }
 
   // `due` is the step at which it is to leave, if the archive has it by then and all before it has

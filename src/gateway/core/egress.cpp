@@ -14,7 +14,7 @@ class DirectEgress final : public Egress {
       : tick_(tick), loop_(loop), clock_(clock), pending_(pending), handler_(std::move(handler)) {}
 
   void take(Output output) override {
-    if (unarchived_.holds(output.kind)) return unarchived_.add(next_turn(), std::move(output));
+    if (unarchived_.holds(output)) return unarchived_.add(next_turn(), std::move(output));
     handler_.release(output, loop_.now());
   }
   void on_tick(RealTime now) override {

@@ -166,7 +166,8 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   }
   if (hold() != Hold::kNone)
     return refuse(Verdict::kUnavailable, "the guest awaits its tenant's review");
-  if (archive_.blocks_replies(now)) return refuse(Verdict::kUnavailable, kNotNow);
+  if (archive_.blocks_replies(now, arrival.token == kSiblingToken))
+    return refuse(Verdict::kUnavailable, kNotNow);
   if (pending_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
   if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
   // What a held guest keeps is a backlog that no wait would end. A request adds nothing to it, as
@@ -433,7 +434,7 @@ void GuestFrontend::on_voted(Output output) {
       fill_.on_voted(output.id);
       break;
   }
-  archive_.on_voted(output);
+  archive_.on_voted(output, pending_);
   egress_->take(std::move(output));
 }
 

@@ -140,7 +140,7 @@ void ScheduledEgress::on_timer() {
     Output output = std::move(held_.front());
     held_.pop_front();
     held_bytes_ -= weight_of(output);
-    if (unarchived_.holds(output.kind)) {
+    if (unarchived_.holds(output)) {
       unarchived_.add(now + archive_allowance(), std::move(output));
     } else {
       let_out(std::move(output), leave_at);

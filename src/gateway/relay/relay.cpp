@@ -65,7 +65,9 @@ void Relay::take(const PassedRequest& request, AcceptedToken token, Respond resp
   // Of two gateways that disagree about the token, the one that has heard more is right.
   const std::optional<Owner> known = token.mark == 0 ? std::nullopt : handler_.find(request.guest);
   // But the mark stays on a key that lacks its token, so that the guest's frontend refuses it.
-  const bool needs_mark = is_mark_of_a_token(token.mark) && CheckedKey::lacks_token(request.input);
+  // And on a sibling's call, whose reply must wait for the archive.
+  const bool needs_mark = token.mark == kSiblingToken || (is_mark_of_a_token(token.mark) &&
+                                                          CheckedKey::lacks_token(request.input));
   if (known && known->version < token.version && !needs_mark) token.mark = kNewerToken;
   Errand errand{.guest = request.guest,
                 .await = request.await,

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "common/base/codec.h"
+#include "common/model/token_mark.h"
 
 namespace tercet::gateway {
 namespace {
@@ -73,6 +74,7 @@ void PendingRequests::add(const ClientInput& input, Await await, Respond respond
     unsealed_.back().clients.reserve(usual_clients_);
   }
   if (!acknowledging_) await = Await::kReply;
+  has_had_siblings_ |= arrival.token == kSiblingToken;
   Batch& batch = unsealed_.back();
   const size_t offset = batch.inputs.size();
   encode_to(batch.inputs, Input(input));
@@ -217,6 +219,11 @@ bool PendingRequests::awaits_reply(InputId input) const {
   if (!batch || place_of(input) >= batch->clients.size()) return false;
   const Client& client = batch->clients[place_of(input)];
   return client.respond && !client.has_reply;
+}
+
+bool PendingRequests::is_from_sibling(InputId input) const {
+  const Batch* batch = has_had_siblings_ ? find(batch_of(input)) : nullptr;
+  return batch && batch->clients[place_of(input)].token == kSiblingToken;
 }
 
 InputId PendingRequests::first_awaited() const {

@@ -56,6 +56,7 @@ class PendingRequests {
 
   bool has_sealed() const { return !sealed_.empty(); }
   bool awaits_reply(InputId input) const;
+  bool is_from_sibling(InputId input) const;
   InputId first_awaited() const;
   // The reply has been voted. False if its client is only to hear that the input is saved.
   bool note_reply(InputId input);
@@ -142,6 +143,7 @@ class PendingRequests {
   std::deque<Index> unacknowledged_;
   bool acknowledging_ = true;
   bool has_acknowledged_ = false;
+  bool has_had_siblings_ = false;  // Spares the replies of other guests a search.
   bool is_next_batch_dismissed_ = false;
   std::deque<InputId> to_dismiss_;  // Of clients in `sealed_`, in order.
   bool does_next_batch_dismiss_earlier_ = false;
