@@ -1265,6 +1265,14 @@ components:
         call_authorities: {type: array, items: {$ref: "#/components/schemas/OriginPem"}}
         unset_client_certs: {type: array, items: {type: string}, description: Origins.}
         unset_call_authorities: {type: array, items: {type: string}, description: Origins.}
+        secrets: {type: array, items: {$ref: "#/components/schemas/NamedSecret"}, description: For the program to read.}
+        unset_secrets: {type: array, items: {type: string}, description: Names.}
+
+    NamedSecret:
+      type: object
+      properties:
+        name: {type: string}
+        base64: {type: string, description: Its value.}
 
     OriginPem:
       type: object
@@ -1275,8 +1283,8 @@ components:
     Secret:
       type: object
       properties:
-        kind: {enum: [client-cert, call-authority]}
-        name: {type: string, description: The origin.}
+        kind: {enum: [client-cert, call-authority, secret]}
+        name: {type: string, description: "The origin, or the name by which the program reads it."}
         expires: {type: [number, "null"], description: In Unix time.}
 
     QuotaLine:

@@ -34,6 +34,7 @@ typedef enum {
   TERCET_REQUEST = 1,      // From a client. Answer it with tercet_reply(), now or later.
   TERCET_CALL_RESULT = 2,  // The end of a tercet_call().
   TERCET_SAVE = 3,         // An upgrade is under way: see tercet_ask_to_save().
+  TERCET_TIMER = 4,        // Only for a program that asks: see tercet_timers.h.
 } tercet_event_kind;
 
 // Each text is followed by a zero byte, and the body by eight, so it can be scanned by words.
@@ -78,6 +79,9 @@ TERCET_IMPORT(call)
 int64_t tercet_host_call(const char* method, size_t method_size, const char* url, size_t url_size,
                          const char* headers, size_t headers_size, const char* body,
                          size_t body_size, int64_t timeout_ns);
+
+TERCET_IMPORT(secret)
+int tercet_host_secret(const char* name, size_t name_size, char* buffer, size_t capacity);
 
 // The time since the guest was deployed. The same clock as CLOCK_MONOTONIC.
 TERCET_IMPORT(now) int64_t tercet_now(void);
@@ -157,6 +161,12 @@ static inline tercet_text tercet_header(const tercet_event* event, const char* n
     return tercet_text_of(value, (size_t)(end - value));
   }
   return tercet_text_of(NULL, 0);
+}
+
+// Returns the size of the secret as it is now, and copies it if it fits. Or -1 if there is none of
+// that name. See docs/secrets.md.
+static inline int tercet_secret(const char* name, char* buffer, size_t capacity) {
+  return tercet_host_secret(name, strlen(name), buffer, capacity);
 }
 
 // Answers a request. Returns 0 or a tercet_error. Tercet adds Content-Length.

@@ -158,6 +158,19 @@ pub fn call(
     check(code).map(CallId)
 }
 
+/// The secret as it is now. Call it at each use, since `tercet secret set` changes it with no restart.
+pub fn secret(name: &str) -> Option<Vec<u8>> {
+    let mut value = vec![0; 128];
+    loop {
+        let capacity = value.len();
+        let size = unsafe { host::secret(name.as_ptr(), name.len(), value.as_mut_ptr(), capacity) };
+        value.resize(size.try_into().ok()?, 0);
+        if value.len() <= capacity {
+            return Some(value);
+        }
+    }
+}
+
 fn wait(timeout_ns: i64) -> Option<Event> {
     match wake(timeout_ns) {
         Waking::Event(event) => Some(event),
@@ -176,6 +189,9 @@ fn wake(timeout_ns: i64) -> Waking {
     assert_eq!(unsafe { host::read(&mut event, buffer.as_mut_ptr(), size) }, 0);
     if event.kind == host::SAVE {
         return Waking::Save;
+    }
+    if event.kind == host::TIMER {
+        return Waking::Timeout;
     }
 
     let [method, target, headers, body] =
@@ -198,7 +214,7 @@ fn wake(timeout_ns: i64) -> Waking {
     })
 }
 
-fn header_lines(headers: &[(&str, &str)]) -> Result<String, Error> {
+pub(crate) fn header_lines(headers: &[(&str, &str)]) -> Result<String, Error> {
     let mut lines = String::new();
     for &(name, value) in headers {
         // The host would take a line break inside a value for the start of another header.
@@ -230,6 +246,7 @@ fn check(code: i64) -> Result<u64, Error> {
 mod host {
     pub const REQUEST: u32 = 1;
     pub const SAVE: u32 = 3;
+    pub const TIMER: u32 = 4;
 
     #[derive(Default)]
     #[repr(C)]
@@ -246,6 +263,7 @@ mod host {
         pub fn ask_to_stop();
         pub fn saved();
         pub fn ready();
+        pub fn secret(name: *const u8, name_size: usize, buffer: *mut u8, capacity: usize) -> i32;
         pub fn wait(timeout_ns: i64) -> usize;
         pub fn read(event: *mut Event, buffer: *mut u8, capacity: usize) -> i32;
         pub fn reply(

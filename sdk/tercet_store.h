@@ -29,6 +29,7 @@ typedef enum {
   TERCET_STORE_TOO_LARGE = -2,
   TERCET_STORE_FULL = -3,     // Delete some keys, or raise --data-mib.
   TERCET_STORE_DAMAGED = -4,  // Something else has written to /data/tercet.store.
+  TERCET_STORE_BAD_WEBHOOK = -5,
 } tercet_store_error;
 
 // The host's functions, which every SDK uses. `writes` is the transaction so far. Each write is the
@@ -75,13 +76,19 @@ static inline void tercet_reserve(tercet_buffer* buffer, size_t capacity) {
   tercet_store_require(buffer->data != NULL, "out of memory: raise --memory-mib");
 }
 
-static inline void tercet_add_write(tercet_text key, tercet_text value, uint32_t marked_size) {
-  const uint32_t sizes[] = {(uint32_t)key.size, marked_size};
-  const tercet_text parts[] = {{(const char*)sizes, sizeof sizes}, key, value};
-  tercet_reserve(&tercet_writes, tercet_writes.size + sizeof sizes + key.size + value.size);
-  for (int i = 0; i < 3; tercet_writes.size += parts[i++].size) {
-    memcpy(tercet_writes.data + tercet_writes.size, parts[i].data, parts[i].size);
-  }
+static inline void tercet_extend_write(tercet_text bytes) {
+  if (bytes.size == 0) return;
+  tercet_reserve(&tercet_writes, tercet_writes.size + bytes.size);
+  memcpy(tercet_writes.data + tercet_writes.size, bytes.data, bytes.size);
+  tercet_writes.size += bytes.size;
+}
+
+// `kind` is zero, or a tercet_write_kind. The value must follow.
+static inline void tercet_begin_write(uint32_t kind, tercet_text key, uint32_t value_size) {
+  const uint32_t sizes[] = {
+      kind | (key.size > TERCET_MAX_KEY ? TERCET_MAX_KEY + 1 : (uint32_t)key.size), value_size};
+  tercet_extend_write(tercet_text_of((const char*)sizes, sizeof sizes));
+  tercet_extend_write(key);
 }
 
 // In words, for a log.
@@ -89,6 +96,8 @@ static inline const char* tercet_store_describe(int error) {
   if (error == TERCET_STORE_TOO_LARGE) {
     return "a key may have 512 bytes, a value 1 MiB, and a transaction 1,000 writes or 2 MiB";
   }
+  if (error == TERCET_STORE_BAD_WEBHOOK)
+    return "a webhook is too large, or its URL, headers or signing key are malformed";
   if (error == TERCET_STORE_FULL) return "the store is full: delete some keys, or raise --data-mib";
   return "/data/tercet.store is damaged: restore a backup";
 }
@@ -128,12 +137,11 @@ static inline bool tercet_get(tercet_text key, tercet_text* value) {
 }
 
 static inline void tercet_put(tercet_text key, tercet_text value) {
-  tercet_add_write(key, value, (uint32_t)value.size);
+  tercet_begin_write(0, key, (uint32_t)value.size);
+  tercet_extend_write(value);
 }
 
-static inline void tercet_delete(tercet_text key) {
-  tercet_add_write(key, TERCET_TEXT(""), UINT32_MAX);
-}
+static inline void tercet_delete(tercet_text key) { tercet_begin_write(0, key, UINT32_MAX); }
 
 // Drops the transaction's writes.
 static inline void tercet_rollback(void) { tercet_writes.size = 0; }

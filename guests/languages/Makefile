@@ -3,10 +3,10 @@ ROOT := $(abspath ../..)
 OUT ?= $(ROOT)/build/languages
 TESTS := $(ROOT)/tests/languages
 
-GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock hoarder-go jobs-go sdk-go stock-go
+GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock hoarder-go jobs-go notifier-go sdk-go stock-go
 GUESTS += checkout-rust ledger-rust sdk-rust stock-rust
 GUESTS += ledger-sqlite
-GUESTS += ledger-hono javascript conformance hoarder starting stripe
+GUESTS += ledger-hono javascript conformance hoarder notifier notifier-rust starting stripe
 GUESTS += crypto-c crypto-go crypto-js crypto-rust tokens-go tokens-js
 
 .PHONY: all always
@@ -31,7 +31,7 @@ $(OUT)/ledger-go-%.wasm: always | $(OUT)
 	cd ledger-go && $(GO_BUILD) -tags $* -o $@ .
 $(OUT)/sdk-go.wasm $(OUT)/stock-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
 	cd $(TESTS)/servers && $(GO_BUILD) -tags $* -o $@ .
-$(OUT)/hoarder-go.wasm $(OUT)/jobs-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
+$(OUT)/hoarder-go.wasm $(OUT)/jobs-go.wasm $(OUT)/notifier-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
 	cd $(TESTS)/servers && $(GO_BUILD) -o $@ ./$*
 
 # Debian's compiler and Debian's crates, so nothing is fetched.
@@ -47,6 +47,9 @@ $(OUT)/libtercet.rlib: $(wildcard $(ROOT)/sdk/rust/src/*) | $(OUT)
 $(OUT)/sdk-rust.wasm $(OUT)/stock-rust.wasm: $(OUT)/%-rust.wasm: $(TESTS)/servers/%.rs $(OUT)/libtercet.rlib
 	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
 $(OUT)/crypto-rust.wasm: $(TESTS)/crypto/signer.rs $(OUT)/libtercet.rlib
+	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
+
+$(OUT)/notifier-rust.wasm: $(TESTS)/servers/notifier.rs $(OUT)/libtercet.rlib
 	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
 
 # SQLite is no part of the project. This npm package has its source.
@@ -78,7 +81,7 @@ $(OUT)/javascript.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(TESTS)/javascript/guest.js $@
 $(OUT)/conformance.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/conformance/guest.js $@
-$(OUT)/hoarder.wasm $(OUT)/starting.wasm $(OUT)/stripe.wasm: $(OUT)/%.wasm: $(OUT)/javascript.wasm
+$(OUT)/hoarder.wasm $(OUT)/notifier.wasm $(OUT)/starting.wasm $(OUT)/stripe.wasm: $(OUT)/%.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/$*.js $@
 $(OUT)/tokens-js.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(ROOT)/benchmarks/crypto/acquirer.mjs $@

@@ -31,3 +31,8 @@ func onUpgrade(func() error) {}
 func onStop(func() error) {}
 
 func ready() {}
+
+func secret(name string) ([]byte, bool) {
+	value, isSet := os.LookupEnv(name)
+	return []byte(value), isSet
+}

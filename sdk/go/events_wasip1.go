@@ -13,6 +13,7 @@ var waiting struct {
 	calls map[uint64]chan<- event
 	stop  func() error
 	save  func() error
+	timer func(*Tx, Timer) error
 }
 
 // Once this is closed no call leaves, and no deadline waits for the gateway.
@@ -56,6 +57,9 @@ func dispatch(next event) {
 	waiting.Lock()
 	result, stop, save := waiting.calls[next.id], waiting.stop, waiting.save
 	delete(waiting.calls, next.id)
+	if next.kind == kindTimer {
+		go runDueTimer(waiting.timer)
+	}
 	waiting.Unlock()
 
 	if next.kind == kindSave {
@@ -126,6 +130,16 @@ func onUpgrade(save func() error) {
 func onStop(stop func() error) {
 	setHook(&waiting.stop, stop)
 	hostAskToStop()
+}
+
+func onTimer(handle func(*Tx, Timer) error) {
+	if err := watchEvents(); err != nil {
+		exitWith(err)
+	}
+	waiting.Lock()
+	defer waiting.Unlock()
+	waiting.timer = handle
+	hostWatchTimers()
 }
 
 func ready() { hostReady() }

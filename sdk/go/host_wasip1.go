@@ -52,9 +52,25 @@ func hostStoreSeek(writes unsafe.Pointer, writesSize uint32, from unsafe.Pointer
 //go:noescape
 func hostStoreCommit(writes unsafe.Pointer, writesSize uint32) int32
 
+//go:wasmimport tercet watch_timers
+func hostWatchTimers()
+
+//go:wasmimport tercet take_timer
+//go:noescape
+func hostTakeTimer(buffer unsafe.Pointer, capacity uint32) int32
+
+//go:wasmimport tercet failed_webhook
+//go:noescape
+func hostFailedWebhook(after unsafe.Pointer, afterSize uint32, buffer unsafe.Pointer, capacity uint32) int32
+
+//go:wasmimport tercet secret
+//go:noescape
+func hostSecret(name unsafe.Pointer, nameSize uint32, buffer unsafe.Pointer, capacity uint32) int32
+
 const (
-	kindSave = 3
-	maxBody  = 1 << 20
+	kindSave  = 3
+	kindTimer = 4
+	maxBody   = 1 << 20
 )
 
 // What hostCheckInput says.
@@ -121,6 +137,29 @@ func storeSeek(writes []byte, from string, buffer []byte) int32 {
 
 func storeCommit(writes []byte) int32 {
 	return hostStoreCommit(unsafe.Pointer(unsafe.SliceData(writes)), uint32(len(writes)))
+}
+
+func takeTimer(_ []byte, _ string, buffer []byte) int32 {
+	return hostTakeTimer(unsafe.Pointer(unsafe.SliceData(buffer)), uint32(len(buffer)))
+}
+
+func failedWebhook(_ []byte, after string, buffer []byte) int32 {
+	return hostFailedWebhook(unsafe.Pointer(unsafe.StringData(after)), uint32(len(after)),
+		unsafe.Pointer(unsafe.SliceData(buffer)), uint32(len(buffer)))
+}
+
+// The secret may change between two calls.
+func secret(name string) ([]byte, bool) {
+	for buffer := make([]byte, 128); ; {
+		size := int(hostSecret(unsafe.Pointer(unsafe.StringData(name)), uint32(len(name)),
+			unsafe.Pointer(unsafe.SliceData(buffer)), uint32(len(buffer))))
+		if size < 0 {
+			return nil, false
+		} else if size <= len(buffer) {
+			return buffer[:size], true
+		}
+		buffer = make([]byte, size)
+	}
 }
 
 func preopened(variable string) (*os.File, error) {

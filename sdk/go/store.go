@@ -13,9 +13,10 @@ import (
 
 // Why a transaction was not committed. The store is then as it was.
 var (
-	ErrTooLarge = errors.New("tercet: a key may have 512 bytes, a value 1 MiB, and a transaction 1,000 writes or 2 MiB")
-	ErrFull     = errors.New("tercet: the store is full: delete some keys, or raise --data-mib")
-	ErrDamaged  = errors.New("tercet: /data/tercet.store is damaged: restore a backup")
+	ErrTooLarge   = errors.New("tercet: a key may have 512 bytes, a value 1 MiB, and a transaction 1,000 writes or 2 MiB")
+	ErrFull       = errors.New("tercet: the store is full: delete some keys, or raise --data-mib")
+	ErrDamaged    = errors.New("tercet: /data/tercet.store is damaged: restore a backup")
+	ErrBadWebhook = errors.New("tercet: a webhook is too large, or its URL, headers or signing key are malformed")
 	// A crash would drop the transaction, and could not take back the call or the inner transaction.
 	ErrInTransaction = errors.New("tercet: a transaction must end before a call or another transaction")
 )
@@ -26,7 +27,7 @@ const (
 	deletion = math.MaxUint32
 )
 
-var storeErrors = map[int32]error{-2: ErrTooLarge, -3: ErrFull, -4: ErrDamaged}
+var storeErrors = map[int32]error{-2: ErrTooLarge, -3: ErrFull, -4: ErrDamaged, -5: ErrBadWebhook}
 
 var store struct {
 	sync.Mutex
@@ -113,10 +114,10 @@ func (tx *Tx) Get(key string) ([]byte, bool) {
 }
 
 // Put gives the key a copy of value.
-func (tx *Tx) Put(key string, value []byte) { tx.write(key, value, uint32(len(value))) }
+func (tx *Tx) Put(key string, value []byte) { tx.write(0, key, value, uint32(len(value))) }
 
 // Delete removes the key, if it is there.
-func (tx *Tx) Delete(key string) { tx.write(key, nil, deletion) }
+func (tx *Tx) Delete(key string) { tx.write(0, key, nil, deletion) }
 
 // Keys gives visit the keys that begin with prefix and are not before from, in the order of their
 // bytes, for as long as it returns true. It may read and write meanwhile.
@@ -153,8 +154,9 @@ func (tx *Tx) read(find func(writes []byte, key string, buffer []byte) int32, ke
 	}
 }
 
-func (tx *Tx) write(key string, value []byte, markedSize uint32) {
+// A key that is too long must not spill into the kind, which is in the top byte of its size.
+func (tx *Tx) write(kind uint64, key string, value []byte, markedSize uint32) {
 	tx.checkOpen()
-	store.writes = binary.LittleEndian.AppendUint64(store.writes, uint64(markedSize)<<32|uint64(len(key)))
+	store.writes = binary.LittleEndian.AppendUint64(store.writes, uint64(markedSize)<<32|kind|uint64(min(len(key), 1<<24-1)))
 	store.writes = append(append(store.writes, key...), value...)
 }

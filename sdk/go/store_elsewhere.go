@@ -11,22 +11,27 @@ import (
 var stored = map[string]string{}
 
 // A deleted key has nil.
-func parseWrites(writes []byte) map[string][]byte {
+func parseWrites(writes []byte, wanted uint32) map[string][]byte {
 	parsed := map[string][]byte{}
 	for len(writes) > 0 {
 		keySize, valueSize := binary.LittleEndian.Uint32(writes), binary.LittleEndian.Uint32(writes[4:])
+		kind := keySize >> 24 << 24
+		keySize -= kind
 		key := string(writes[8:][:keySize])
 		writes = writes[8+keySize:]
-		parsed[key] = nil
+		var value []byte
 		if valueSize != deletion {
-			parsed[key], writes = writes[:valueSize], writes[valueSize:]
+			value, writes = writes[:valueSize], writes[valueSize:]
+		}
+		if kind == wanted {
+			parsed[key] = value
 		}
 	}
 	return parsed
 }
 
-func apply(writes []byte, values map[string]string) map[string]string {
-	for key, value := range parseWrites(writes) {
+func apply(writes []byte, kind uint32, values map[string]string) map[string]string {
+	for key, value := range parseWrites(writes, kind) {
 		values[key] = string(value)
 		if value == nil {
 			delete(values, key)
@@ -44,7 +49,7 @@ func give(text string, isFound bool, buffer []byte) int32 {
 }
 
 func storeGet(writes []byte, key string, buffer []byte) int32 {
-	if value, isWritten := parseWrites(writes)[key]; isWritten {
+	if value, isWritten := parseWrites(writes, 0)[key]; isWritten {
 		return give(string(value), value != nil, buffer)
 	}
 	value, isFound := stored[key]
@@ -53,7 +58,7 @@ func storeGet(writes []byte, key string, buffer []byte) int32 {
 
 func storeSeek(writes []byte, from string, buffer []byte) int32 {
 	first, isFound := "", false
-	for key := range apply(writes, maps.Clone(stored)) {
+	for key := range apply(writes, 0, maps.Clone(stored)) {
 		if key >= from && (!isFound || key < first) {
 			first, isFound = key, true
 		}
@@ -62,6 +67,7 @@ func storeSeek(writes []byte, from string, buffer []byte) int32 {
 }
 
 func storeCommit(writes []byte) int32 {
-	apply(writes, stored)
+	apply(writes, 0, stored)
+	apply(writes, timerWrite, timers)
 	return 0
 }

@@ -44,6 +44,10 @@ func Listen() (net.Listener, error) { return listen() }
 // retry with the same random key of your own on every attempt.
 var Transport http.RoundTripper = newTransport()
 
+// Secret returns the secret as it is now, and whether there is one. Call it at each use, since
+// `tercet secret set` changes it with no restart. Outside Tercet it reads the variable of that name.
+func Secret(name string) ([]byte, bool) { return secret(name) }
+
 // OnUpgrade is for state that is not in the store, and that a crash may lose.
 //
 // It has save called when the guest is about to be replaced, with no request open. It must

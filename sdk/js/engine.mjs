@@ -52,7 +52,7 @@ async function compileInto(folder, sdk, quickjs) {
 export async function buildEngine(sdk, quickjs) {
   const ownFiles = filesIn(sdk, "native");
   const hash = createHash("sha256");
-  const others = ["engine.mjs", "mends.mjs", "../tercet.h", "../tercet_store.h", "../tercet_crypto.h"].map((name) => path.join(sdk, name));
+  const others = ["engine.mjs", "mends.mjs", "../tercet.h", "../tercet_store.h", "../tercet_timers.h", "../tercet_crypto.h"].map((name) => path.join(sdk, name));
   for (const file of [...ownFiles, ...others, path.join(quickjs, "quickjs.c")]) hash.update(fs.readFileSync(file));
   const engine = path.join(CACHE, `quickjs-${hash.digest("hex").slice(0, 16)}`);
   if (fs.existsSync(engine)) return engine;

@@ -5,6 +5,7 @@
 #include <wasi/libc-environ.h>
 
 #include "runtime.h"
+#include "tercet_store.h"
 
 bool has_made_call;
 
@@ -66,6 +67,20 @@ NATIVE(environment) {
   return variables;
 }
 
+// secret(name, asText): a string, an ArrayBuffer or undefined.
+NATIVE(secret) {
+  BORROWED name = borrow_string(js, argv[0]);
+  if (!name.text.data) return JS_EXCEPTION;
+  static tercet_buffer value;
+  int size = 0;
+  do {
+    tercet_reserve(&value, (size_t)size + 1);
+    size = tercet_host_secret(name.text.data, name.text.size, value.data, value.capacity);
+    if (size < 0) return JS_UNDEFINED;
+  } while ((size_t)size > value.capacity);
+  return (JS_ToBool(js, argv[1]) ? new_string : new_buffer)(js, tercet_text_of(value.data, size));
+}
+
 // exit(status)
 NATIVE(exit_with) {
   int32_t status;
@@ -86,6 +101,7 @@ void define_host_functions(JSContext* js, JSValueConst native) {
                                                    JS_CFUNC_DEF("log", 1, log_line),
                                                    JS_CFUNC_DEF("fillRandomly", 1, fill_randomly),
                                                    JS_CFUNC_DEF("environment", 0, environment),
+                                                   JS_CFUNC_DEF("secret", 2, secret),
                                                    JS_CFUNC_DEF("exit", 1, exit_with),
                                                    JS_CFUNC_DEF("saved", 0, saved)};
   DEFINE_NATIVES(js, native, functions);

@@ -16,16 +16,17 @@ extern const size_t kBytecodeCount;
 // Low enough that deep recursion is an exception before it is a trap at Tercet's own limits.
 enum { kMostStack = 192 << 10 };
 
-static JSValue on_request, on_call_result, on_save, on_timer, on_rejection;
+static JSValue on_request, on_call_result, on_save, on_timer, on_rejection, on_stored_timer;
 static int64_t wake_at_ns = TERCET_FOREVER;
 // The promise of the program's top level, while that has yet to end.
 static JSValue top_level;
 static bool is_starting;
 static bool has_read_result;  // Since the last timer.
 
-// setHooks(onRequest, onCallResult, onSave, onTimer, onRejection)
+// setHooks(onRequest, onCallResult, onSave, onTimer, onRejection, onStoredTimer)
 NATIVE(set_hooks) {
-  JSValue* hooks[] = {&on_request, &on_call_result, &on_save, &on_timer, &on_rejection};
+  JSValue* hooks[] = {&on_request, &on_call_result, &on_save,
+                      &on_timer,   &on_rejection,   &on_stored_timer};
   for (size_t i = 0; i < sizeof hooks / sizeof hooks[0]; ++i) *hooks[i] = JS_DupValue(js, argv[i]);
   return JS_UNDEFINED;
 }
@@ -92,6 +93,7 @@ static void track_rejection(JSContext* js, JSValueConst promise, JSValueConst re
 
 static void dispatch(JSContext* js, const tercet_event* event) {
   if (event->kind == TERCET_SAVE) return call_hook(js, on_save, 0, NULL);
+  if (event->kind == TERCET_TIMER) return call_hook(js, on_stored_timer, 0, NULL);
   const JSValue id = JS_NewInt64(js, event->id);
   const JSValue lines = new_header_lines(js, event->headers);
   const JSValue body = new_buffer(js, event->body);
@@ -135,7 +137,7 @@ static JSContext* start(const char* guest_name) {
   JS_SetHostPromiseRejectionTracker(runtime, track_rejection, NULL);
   JSContext* js = JS_NewContext(runtime);
 
-  static const JSCFunctionListEntry functions[] = {JS_CFUNC_DEF("setHooks", 5, set_hooks),
+  static const JSCFunctionListEntry functions[] = {JS_CFUNC_DEF("setHooks", 6, set_hooks),
                                                    JS_CFUNC_DEF("loadLibrary", 1, load_library),
                                                    JS_CFUNC_DEF("wakeAt", 1, wake_at)};
   const JSValue native = JS_NewObject(js);
@@ -146,6 +148,7 @@ static JSContext* start(const char* guest_name) {
   define_crypto_functions(js, native);
   define_file_functions(js, native);
   define_store_functions(js, native);
+  define_timer_functions(js, native);
   JS_SetPropertyStr(js, native, "guestName", JS_NewString(js, guest_name));
   JS_SetPropertyStr(js, JS_GetGlobalObject(js), "tercetNative", native);
 

@@ -23,6 +23,7 @@ void define_header_functions(JSContext* js, JSValueConst native);
 void define_crypto_functions(JSContext* js, JSValueConst native);
 void define_file_functions(JSContext* js, JSValueConst native);
 void define_store_functions(JSContext* js, JSValueConst native);
+void define_timer_functions(JSContext* js, JSValueConst native);
 
 // The bytes of a JavaScript value, which are let go at the end of the variable's scope.
 typedef struct {

@@ -3,9 +3,10 @@
 #include "tercet_store.h"
 
 static JSValue throw_store_error(JSContext* js, int code) {
-  const char* name = code == TERCET_STORE_TOO_LARGE ? "TOO_LARGE"
-                     : code == TERCET_STORE_FULL    ? "FULL"
-                                                    : "DAMAGED";
+  const char* name = code == TERCET_STORE_TOO_LARGE     ? "TOO_LARGE"
+                     : code == TERCET_STORE_FULL        ? "FULL"
+                     : code == TERCET_STORE_BAD_WEBHOOK ? "BAD_WEBHOOK"
+                                                        : "DAMAGED";
   const JSValue error = JS_NewError(js);
   JS_SetPropertyStr(js, error, "message", JS_NewString(js, tercet_store_describe(code)));
   JS_SetPropertyStr(js, error, "code", JS_NewString(js, name));

@@ -5,6 +5,7 @@ import { reportError } from "./console.js";
 import { onCallResult } from "./fetch.js";
 import { linesIn, requestOf, Response, takeContent } from "./messages.js";
 import { BAD_HEADERS, internal, native, refusal, unnoted } from "./native.js";
+import { runDueTimer } from "./store.js";
 import { onTimer, setTimeout } from "./timers.js";
 import { URL } from "./url.js";
 
@@ -70,6 +71,14 @@ async function onSave() {
   }
 }
 
+function onStoredTimer() {
+  try {
+    runDueTimer((transaction, timer) => handler.timer(transaction, timer, env));
+  } catch (error) {
+    reportError(error);
+  }
+}
+
 // A promise may be rejected before its handler is attached, so the verdict waits for a timer.
 const unhandled = new Map();
 
@@ -84,10 +93,11 @@ function onRejection(promise, reason, isHandled) {
   unhandled.set(promise, reason);
 }
 
-native.setHooks(onRequest, onCallResult, onSave, onTimer, onRejection);
+native.setHooks(onRequest, onCallResult, onSave, onTimer, onRejection, onStoredTimer);
 
 export function serve(program) {
   if (typeof program?.fetch !== "function") throw new TypeError("The default export has no fetch()");
   handler = program;
+  if (program.timer) native.watchTimers();
   started.resolve();
 }

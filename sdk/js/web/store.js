@@ -1,4 +1,5 @@
 // The guest's key-value store, which outlives any crash and any upgrade. See docs/store.md.
+import { linesIn, Request } from "./messages.js";
 import { copyOf, isBytes, native } from "./native.js";
 
 let open = null;
@@ -15,6 +16,8 @@ function checked(transaction, text) {
   if (isBytes(text)) return copyOf(text);
   throw new TypeError("A key or a value must be a string or bytes");
 }
+
+const stringOrBytes = (value) => (typeof value === "string" ? value : new Uint8Array(value));
 
 // Its reads see its own writes.
 class Transaction {
@@ -41,9 +44,52 @@ class Transaction {
   // Each is a string, or a Uint8Array if it is not UTF-8.
   *keys(prefix = "", from = "") {
     for (let next; (next = native.storeNextKey(checked(this, prefix), checked(this, from))); from = next[1]) {
-      yield typeof next[0] === "string" ? next[0] : new Uint8Array(next[0]);
+      yield stringOrBytes(next[0]);
     }
   }
+
+  // Replaces any timer of that name. `at` is a Date, or milliseconds since 1970. See docs/timers.md.
+  setTimer(name, at, payload = "") {
+    const time = new Date(at ?? NaN).getTime();
+    if (Number.isNaN(time)) throw new RangeError("A timer's time must be a Date, or milliseconds since 1970");
+    native.setTimer(checked(this, name), time, checked(this, payload));
+  }
+
+  cancelTimer(name) {
+    native.setTimer(checked(this, name), undefined, "");
+  }
+
+  // Tercet posts it once the transaction has committed. `retryFor` is in milliseconds. See docs/webhooks.md.
+  sendWebhook(url, { headers, body = "", signingKey = "", retryFor = 0 } = {}) {
+    if (!(retryFor >= 0)) throw new RangeError("retryFor must be a number of milliseconds");
+    const request = new Request(url, { method: "POST", headers });
+    const seconds = Math.min(Math.ceil(retryFor / 1000), 2 ** 32 - 1);
+    const lines = native.withoutReservedHeaders(linesIn(request));
+    native.sendWebhook(request.url.split("#")[0], lines, checked(this, body), checked(this, signingKey), seconds);
+  }
+
+  // Those that were given up, as { id, attempts, lastStatus, url, body }. It does not see this transaction's writes.
+  *failedWebhooks(after = "") {
+    for (let next; (next = native.failedWebhook(checked(this, after))); after = next.id) {
+      yield { ...next, body: stringOrBytes(next.body) };
+    }
+  }
+
+  resendWebhook(id) {
+    native.settleFailedWebhook(checked(this, id), true);
+  }
+
+  discardWebhook(id) {
+    native.settleFailedWebhook(checked(this, id), false);
+  }
+}
+
+// The transaction also removes the timer, so unless it commits, the timer comes again.
+export function runDueTimer(handle) {
+  transact((transaction) => {
+    const timer = native.takeTimer();
+    return timer && handle(transaction, { name: timer.name, payload: stringOrBytes(timer.payload) });
+  });
 }
 
 // Runs `body`, and returns what it does. Then all of its writes stand. If this throws, none does.

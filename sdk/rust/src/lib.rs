@@ -20,12 +20,15 @@ mod message;
 mod raw;
 mod reactor;
 mod store;
+mod timers;
 
 use std::future::Future;
 use std::time::Duration;
 
 pub use message::{Error, Headers, Request, Response};
+pub use raw::secret;
 pub use store::{transact, StoreError, Transaction};
+pub use timers::{on_timer, FailedWebhook, Timer, Webhook};
 
 /// Gives each request to `handler`, and runs the futures concurrently.
 ///

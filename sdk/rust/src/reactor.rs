@@ -45,7 +45,7 @@ pub fn wait() -> Outcome {
     match raw::next_or_save(timeout) {
         Waking::Event(Event::Request(request)) => return Outcome::Request(request),
         Waking::Event(Event::CallResult(id, result)) => end_call(id, result),
-        Waking::Timeout => {}
+        Waking::Timeout => crate::timers::run_due_timer(),
         Waking::Save => return Outcome::Upgrade,
     }
     Outcome::Progress

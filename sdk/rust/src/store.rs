@@ -46,11 +46,11 @@ impl Transaction {
     }
 
     pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
-        self.write(key.as_ref(), value.as_ref(), value.as_ref().len() as u32);
+        self.write(0, key.as_ref(), value.as_ref(), value.as_ref().len() as u32);
     }
 
     pub fn delete(&mut self, key: impl AsRef<[u8]>) {
-        self.write(key.as_ref(), &[], host::DELETION);
+        self.write(0, key.as_ref(), &[], DELETION);
     }
 
     /// The keys that begin with `prefix` and are not before `from`, in the order of their bytes.
@@ -69,27 +69,36 @@ impl Transaction {
     }
 
     fn read(&self, find: host::Find, key: &[u8]) -> Option<Vec<u8>> {
-        let (writes, mut found) = (&self.writes, Vec::with_capacity(512));
-        loop {
-            let (buffer, capacity) = (found.as_mut_ptr(), found.capacity());
-            match unsafe {
-                find(writes.as_ptr(), writes.len(), key.as_ptr(), key.len(), buffer, capacity)
-            } {
-                host::NO_KEY => return None,
-                code if code < 0 => panic!("{}", StoreError::of(code)),
-                size if size as usize > capacity => found.reserve(size as usize),
-                size => {
-                    unsafe { found.set_len(size as usize) };
-                    return Some(found);
-                }
-            }
-        }
+        let writes = &self.writes;
+        read_from_host(|buffer, capacity| unsafe {
+            find(writes.as_ptr(), writes.len(), key.as_ptr(), key.len(), buffer, capacity)
+        })
     }
 
-    fn write(&mut self, key: &[u8], value: &[u8], marked_size: u32) {
+    /// A key that is too long must not spill into `kind`, which is in the top byte of its size.
+    pub(crate) fn write(&mut self, kind: u32, key: &[u8], value: &[u8], marked_size: u32) {
+        let key_size = kind | key.len().min(0xff_ffff) as u32;
         self.writes.reserve(8 + key.len() + value.len());
-        for part in [&(key.len() as u32).to_le_bytes(), &marked_size.to_le_bytes(), key, value] {
+        for part in [&key_size.to_le_bytes(), &marked_size.to_le_bytes(), key, value] {
             self.writes.extend_from_slice(part);
+        }
+    }
+}
+
+pub(crate) const DELETION: u32 = u32::MAX;
+
+/// `read` returns a size or an error, and has filled the buffer if that size fits.
+pub(crate) fn read_from_host(read: impl Fn(*mut u8, usize) -> i32) -> Option<Vec<u8>> {
+    let mut found = Vec::with_capacity(512);
+    loop {
+        match read(found.as_mut_ptr(), found.capacity()) {
+            host::NO_KEY => return None,
+            code if code < 0 => panic!("{}", StoreError::of(code)),
+            size if size as usize > found.capacity() => found.reserve(size as usize),
+            size => {
+                unsafe { found.set_len(size as usize) };
+                return Some(found);
+            }
         }
     }
 }
@@ -100,6 +109,7 @@ pub enum StoreError {
     TooLarge,
     Full,
     Damaged,
+    BadWebhook,
 }
 
 impl StoreError {
@@ -107,6 +117,7 @@ impl StoreError {
         match code {
             -2 => StoreError::TooLarge,
             -3 => StoreError::Full,
+            -5 => StoreError::BadWebhook,
             _ => StoreError::Damaged,
         }
     }
@@ -120,6 +131,9 @@ impl fmt::Display for StoreError {
             }
             StoreError::Full => "the store is full: delete some keys, or raise --data-mib",
             StoreError::Damaged => "/data/tercet.store is damaged: restore a backup",
+            StoreError::BadWebhook => {
+                "a webhook is too large, or its URL, headers or signing key are malformed"
+            }
         })
     }
 }
@@ -128,7 +142,6 @@ impl std::error::Error for StoreError {}
 
 mod host {
     pub const NO_KEY: i32 = -1;
-    pub const DELETION: u32 = u32::MAX;
 
     pub type Find = unsafe extern "C" fn(*const u8, usize, *const u8, usize, *mut u8, usize) -> i32;
 

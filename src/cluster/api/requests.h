@@ -37,6 +37,15 @@ struct OriginPem {
   TERCET_FIELDS(origin, pem)
 };
 
+// One that the guest's program reads.
+struct NamedSecret {
+  std::string name;
+  std::string base64;
+
+  bool operator==(const NamedSecret&) const = default;
+  TERCET_FIELDS(name, base64)
+};
+
 // What is left out stays as it is, or has its default.
 struct PartnerChanges {
   std::optional<uint32_t> open_calls;
@@ -45,10 +54,12 @@ struct PartnerChanges {
   std::vector<OriginPem> call_authorities;
   std::vector<std::string> unset_client_certs;  // Origins.
   std::vector<std::string> unset_call_authorities;
+  std::vector<NamedSecret> secrets;
+  std::vector<std::string> unset_secrets;
 
   bool operator==(const PartnerChanges&) const = default;
   TERCET_FIELDS(open_calls, reply_timeout_s, client_certs, call_authorities, unset_client_certs,
-                unset_call_authorities)
+                unset_call_authorities, secrets, unset_secrets)
 };
 
 // A GuestSpec as its tenant writes it.

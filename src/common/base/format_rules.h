@@ -79,5 +79,7 @@ constexpr Rule keeps_modules_on_hosts{Format::kFourth};
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
 // commits cost, so it goes by the format of the guest's settings.
 constexpr Rule manages_store_space{Format::kFourth};
+// A store has timers and an outbox. It goes by the settings too.
+constexpr Rule has_agenda{Format::kFourth};
 
 }  // namespace tercet::format_rules

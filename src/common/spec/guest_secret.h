@@ -14,9 +14,9 @@
 namespace tercet {
 
 struct GuestSecret {
-  // For both, `name` is an origin as Origin::text() spells it, and `value` an encoded TlsBundle.
-  // Only gateways use them.
-  enum class Kind : uint8_t { kClientCertificate, kCallAuthority };
+  // For the first two, `name` is an origin as Origin::text() spells it, and `value` an encoded
+  // TlsBundle. Only gateways use them. The guest reads only the third, by its name.
+  enum class Kind : uint8_t { kClientCertificate, kCallAuthority, kForProgram };
 
   Kind kind = Kind::kClientCertificate;
   std::string name;
@@ -25,6 +25,7 @@ struct GuestSecret {
 
   // The option that gives it, without the dashes.
   const char* option() const {
+    if (kind == Kind::kForProgram) return "secret";
     return kind == Kind::kClientCertificate ? "client-cert" : "call-authority";
   }
   std::string label() const { return option() + (' ' + name); }

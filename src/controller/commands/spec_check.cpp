@@ -26,8 +26,9 @@ Result<> check_spec(const GuestSpec& spec) {
     }
   }
   if (encode(spec).size() > kMaxSpecSize) {
-    return fail("its settings take more than {} KiB: shorten --env, or give fewer certificates",
-                kMaxSpecSize >> 10);
+    return fail(
+        "its settings take more than {} KiB: shorten --env, or give fewer secrets or certificates",
+        kMaxSpecSize >> 10);
   }
   return {};
 }

@@ -191,11 +191,11 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
     if (!spec.env_key_hash.value.empty())
       return refuse(Kind::kNotYet, "the controller has yet to get the key of {}: try again",
                     spec.name);
-    return refuse(
-        Kind::kConflict,
-        "{} was deployed before settings were encrypted, so etcd would hold its "
-        "certificates in the clear: give them to `tercet restore`, after `tercet stop --backup`",
-        spec.name);
+    return refuse(Kind::kConflict,
+                  "{} was deployed before settings were encrypted, so etcd would hold its "
+                  "secrets and certificates in the clear: give them to `tercet restore`, after "
+                  "`tercet stop --backup`",
+                  spec.name);
   }
   const bool by_tenant = !order.by.tenant.empty();
   if (by_tenant) TERCET_TRY(quotas_.check(spec));

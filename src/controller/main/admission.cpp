@@ -163,6 +163,8 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
     }
   }
   next.env.insert(next.env.end(), asked.env.begin(), asked.env.end());
+  // A manifest names every variable each time, and their order alone must not restart a program.
+  if (std::ranges::is_permutation(next.env, guest.env)) next.env = guest.env;
   next.mips = asked.mips.value_or(next.mips);
   next.memory_mib = asked.memory_mib.value_or(next.memory_mib);
   next.data_mib = asked.data_mib.value_or(next.data_mib);
@@ -210,8 +212,8 @@ bool names_a_setting(const api::UpgradeRequest& asked) {
   return asked.fields() != bare.fields();
 }
 
-Result<UpgradeTerms> make_terms(const api::UpgradeRequest& asked, bool has_module) {
-  UpgradeTerms terms{.keeps_running = !has_module && names_a_setting(asked),
+Result<UpgradeTerms> make_terms(const api::UpgradeRequest& asked, bool has_new_module) {
+  UpgradeTerms terms{.keeps_running = !has_new_module && names_a_setting(asked),
                      .discards_memory = asked.discard_memory};
   TERCET_TRY(choose(terms.done_at, asked.done_at, api::kDoneAt));
   if (!asked.time_limit_s) return terms;
@@ -352,13 +354,14 @@ Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
     return refuse(Kind::kInvalid, "id: {} bytes at most", kLongestId);
   TERCET_TRY(limit_tenants_calls(*next, guest.allowed_calls, applicant));
 
-  const Result<UpgradeTerms> terms = make_terms(asked, !module.wasm.empty());
+  Result<Bytes> wasm = module_in(module);
+  if (!wasm) return refuse(Kind::kInvalid, "{}", wasm.error().message);
+  const Result<UpgradeTerms> terms =
+      make_terms(asked, !wasm->empty() && to_hex(sha256(*wasm)) != guest.module);
   if (!terms) return refuse(Kind::kInvalid, "{}", terms.error().message);
   UpgradeOrder order{asked.id.empty() ? node::draw_token() : asked.id, guest, {*next, asked.force}};
   order.caller_token = api::clean_token({}, asked.caller_token.value_or("")).value_or("");
   order.upgrade.terms = {*terms};
-  Result<Bytes> wasm = module_in(module);
-  if (!wasm) return refuse(Kind::kInvalid, "{}", wasm.error().message);
   order.wasm = std::move(*wasm);
   // The module that it has was tried when it came. The replicas find out whether it still fits.
   if (order.wasm.empty()) return order;

@@ -1,5 +1,7 @@
 #include "controller/main/partner_admission.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <fmt/chrono.h>
 
 #include <algorithm>
@@ -97,6 +99,28 @@ Result<> change_secrets(SecretKind kind, const std::vector<api::OriginPem>& give
   return {};
 }
 
+// A wrong name is not repeated, since it may be a value that was put in the wrong place.
+Result<> change_program_secrets(const api::PartnerChanges& asked,
+                                std::vector<GuestSecret>& secrets) {
+  constexpr size_t kLongestName = 64;
+  const auto is_of_name = [](char letter) {
+    return absl::ascii_isalnum(letter) || letter == '_' || letter == '-' || letter == '.';
+  };
+  std::set<std::string> named(asked.unset_secrets.begin(), asked.unset_secrets.end());
+  for (const std::string& name : named) erase_secret(secrets, SecretKind::kForProgram, name);
+  for (const auto& [name, base64] : asked.secrets) {
+    if (name.empty() || name.size() > kLongestName || !std::ranges::all_of(name, is_of_name))
+      return fail("a secret's name is 1 to {} letters, digits, _, - or .", kLongestName);
+    if (!named.insert(name).second) return fail("the secret {} is given twice", name);
+    Bytes value;
+    if (!absl::Base64Unescape(base64, &value)) return fail("the secret {} is not in base64", name);
+    if (value.empty()) return fail("the secret {} is empty", name);
+    erase_secret(secrets, SecretKind::kForProgram, name);
+    secrets.push_back({SecretKind::kForProgram, name, std::move(value)});
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> change_partners(const api::PartnerChanges& asked, Revision& next) {
@@ -119,7 +143,7 @@ Result<> change_partners(const api::PartnerChanges& asked, Revision& next) {
   done = change_secrets(SecretKind::kCallAuthority, asked.call_authorities,
                         asked.unset_call_authorities, next);
   if (!done) return fail("--call-authority: {}", done.error().message);
-  return {};
+  return change_program_secrets(asked, next.secrets.value);
 }
 
 Result<> change_partners(const api::PartnerChanges& asked, GuestSpec& spec) {
@@ -161,6 +185,8 @@ Result<> restore_partners(const api::Provenance& backup, const api::PartnerChang
   };
   excuse(SecretKind::kClientCertificate, asked.unset_client_certs);
   excuse(SecretKind::kCallAuthority, asked.unset_call_authorities);
+  for (const std::string& name : asked.unset_secrets)
+    missing.erase(GuestSecret{SecretKind::kForProgram, name}.label());
   if (missing.empty()) return {};
   return fail(
       "only the cluster and the tenant that made a backup can read its secrets: give --{0}=FILE "

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -50,6 +51,7 @@ class StorePages {
 
   // The root of the tree, or 0 if there is none yet.
   PageId& root() { return header_.root; }
+  PageId& agenda_root() { return header_.agenda_root; }
 
   // Both stay valid as long as this object does.
   ByteView read(PageId page);
@@ -83,6 +85,7 @@ class StorePages {
     // each commit counts some more of them.
     uint32_t counted_free;
     PageId first_uncounted;
+    PageId agenda_root;
   };
   static constexpr std::array<char, 8> kMagic = {'T', 'e', 'r', 'c', 'e', 't', 'K', 'V'};
   static constexpr size_t kChainedBytes = kBlockSize - sizeof(PageId);
@@ -102,5 +105,16 @@ class StorePages {
   std::map<PageId, Page> changed_;
   std::optional<Errno> error_;
 };
+
+// Calls `read` with the store's pages. A host may ask at any moment, so it costs the guest nothing.
+template <class Read>
+auto inspect_store(FileSystem& files, const Read& read) {
+  const uint64_t owed = files.take_cost();
+  StorePages pages(files, /*counts_free_pages=*/true);
+  auto result = std::invoke(read, pages);
+  files.take_cost();
+  files.charge(owed);
+  return result;
+}
 
 }  // namespace tercet::files

@@ -19,19 +19,10 @@ size_t margin_of(const NodeTable& nodes) {
   return std::min(kLargestMargin, nodes.quota_blocks() / 4);
 }
 
-// A host may ask at any moment, so this must leave the guest's clock as it was.
-StorePages inspect_store(FileSystem& files) {
-  const uint64_t owed = files.take_cost();
-  StorePages pages(files, /*counts_free_pages=*/true);
-  files.take_cost();
-  files.charge(owed);
-  return pages;
-}
-
 bool lacks_room(FileSystem& files, size_t blocks) {
   const size_t unused = files.nodes().unused_blocks();
   if (unused >= blocks) return false;
-  const std::optional<size_t> free = inspect_store(files).free_pages();
+  const std::optional<size_t> free = inspect_store(files, &StorePages::free_pages);
   return free && unused + *free < blocks;
 }
 
@@ -42,7 +33,7 @@ bool is_store_full(FileSystem& files) { return lacks_room(files, margin_of(files
 DataFill measure_fill(FileSystem& files) {
   const NodeTable& nodes = files.nodes();
   if (nodes.used_blocks() == 0) return {};
-  const size_t free = inspect_store(files).free_pages().value_or(0);
+  const size_t free = inspect_store(files, &StorePages::free_pages).value_or(0);
   TERCET_CHECK(free <= nodes.used_blocks());
   return {static_cast<uint8_t>(100 * (nodes.used_blocks() - free) / nodes.quota_blocks()),
           is_store_full(files)};
@@ -66,7 +57,7 @@ bool StoreReserve::holds_requests(FileSystem& files) const {
       std::max(blocks_for(calls), unknown * kBlocksOfUnknownBooking) + margin_of(files.nodes());
   if (files.nodes().unused_blocks() >= wanted) return false;
   // The first booking may be what makes the store.
-  return lacks_room(files, wanted) || (results_ == 0 && !inspect_store(files).exists());
+  return lacks_room(files, wanted) || (results_ == 0 && !inspect_store(files, &StorePages::exists));
 }
 
 size_t StoreReserve::blocks_to_keep_free(const NodeTable& nodes) const {
@@ -76,7 +67,7 @@ size_t StoreReserve::blocks_to_keep_free(const NodeTable& nodes) const {
 
 void StoreReserve::on_call(FileSystem& files, uint64_t call) {
   // Every JavaScript guest can commit, but many never do.
-  if (results_ > 0 && mean_booking_ == 0 && !inspect_store(files).exists()) return;
+  if (results_ > 0 && mean_booking_ == 0 && !inspect_store(files, &StorePages::exists)) return;
   open_calls_.push_back(call);
 }
 

@@ -80,7 +80,7 @@ std::vector<StoreTree::Cell> StoreTree::cells_of(const Step& node) {
 
 StoreTree::Descent StoreTree::descend(ByteView key) {
   Descent descent;
-  for (PageId page = pages_.root(); pages_.root() != 0 && pages_.check();) {
+  for (PageId page = root_; root_ != 0 && pages_.check();) {
     const ByteView bytes = pages_.read(page);
     Step node{page, bytes, load_at<NodeHeader>(bytes, 0), 0};
     const bool is_leaf = node.header.height == 0;
@@ -135,7 +135,7 @@ std::optional<ByteView> StoreTree::seek(ByteView from) {
 
 void StoreTree::set(ByteView key, std::optional<ByteView> value) {
   TERCET_CHECK(key.size() <= kMaxKey && value.value_or("").size() <= kMaxValue);
-  if (pages_.root() == 0 && value) write_node(pages_.root() = pages_.allocate(), 0, {});
+  if (root_ == 0 && value) write_node(root_ = pages_.allocate(), 0, {});
   Descent descent = descend(key);
   if (descent.empty()) return;
   const Step leaf = descent.back();
@@ -172,7 +172,7 @@ void StoreTree::rewrite(Descent descent, std::vector<Cell> cells, bool has_shrun
   const size_t kept = count_to_keep(cells);
 
   if (descent.empty() && height > 0 && cells.size() == 1) {
-    pages_.root() = load_at<PageId>(cells.front().value, 0);
+    root_ = load_at<PageId>(cells.front().value, 0);
     return pages_.free(node.page);
   }
   // A commit must never become too large by its merges.
@@ -201,7 +201,7 @@ void StoreTree::rewrite(Descent descent, std::vector<Cell> cells, bool has_shrun
   if (descent.empty()) {
     if (height == kMaxHeight) pages_.set_error(kNoSpace);
     const std::array<Cell, 2> halves{Cell{"", bytes_of(node.page)}, link};
-    return write_node(pages_.root() = pages_.allocate(), height + 1, halves);
+    return write_node(root_ = pages_.allocate(), height + 1, halves);
   }
 
   std::vector<Cell> parents = cells_of(descent.back());

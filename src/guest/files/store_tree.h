@@ -22,8 +22,9 @@ class StoreTree {
   static constexpr size_t kMaxKey = 512;
   static constexpr size_t kMaxValue = 1 << 20;
 
-  // `pages` must outlive it.
-  StoreTree(StorePages& pages, bool merges_nodes) : pages_(pages), merges_nodes_(merges_nodes) {}
+  // `pages` must outlive it. `root` is one of their two.
+  StoreTree(StorePages& pages, PageId& root, bool merges_nodes)
+      : pages_(pages), root_(root), merges_nodes_(merges_nodes) {}
 
   std::optional<Bytes> get(ByteView key);
   // The first key that is not before `from`. The view is good until the next change.
@@ -60,6 +61,7 @@ class StoreTree {
   void write_node(PageId page, uint16_t height, std::span<const Cell> cells);
 
   StorePages& pages_;
+  PageId& root_;
   const bool merges_nodes_;
 };
 

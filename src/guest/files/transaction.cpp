@@ -7,9 +7,13 @@ namespace tercet::files {
 
 Transaction::Transaction(FileSystem& files, ByteView writes, Format format)
     : pages_(files, format_rules::manages_store_space(format)),
-      tree_(pages_, format_rules::manages_store_space(format)) {
+      tree_(pages_, pages_.root(), format_rules::manages_store_space(format)) {
   for (size_t count = 1, total = 0; !writes.empty(); ++count) {
-    const auto [key_size, marked_size] = load_at<WriteHeader>(writes, 0);
+    auto [key_size, marked_size] = load_at<WriteHeader>(writes, 0);
+    const auto queue = static_cast<AgendaQueue>(key_size >> 24);
+    const bool is_of_agenda = queue >= AgendaQueue::kTimers && queue <= AgendaQueue::kGivenUp &&
+                              format_rules::has_agenda(format);
+    if (is_of_agenda) key_size &= 0xff'ffff;
     const size_t value_size = marked_size == kDeletion ? 0 : marked_size;
     const size_t size = sizeof(WriteHeader) + key_size + value_size;
     total += key_size + value_size;
@@ -19,7 +23,9 @@ Transaction::Transaction(FileSystem& files, ByteView writes, Format format)
       break;
     }
     pages_.charge(cost::of_listed_write(key_size));
-    std::optional<ByteView>& value = writes_[writes.substr(sizeof(WriteHeader), key_size)];
+    const ByteView key = writes.substr(sizeof(WriteHeader), key_size);
+    if (is_of_agenda) agenda_writes_.push_back({queue, Bytes(key)});
+    std::optional<ByteView>& value = is_of_agenda ? agenda_writes_.back().value : writes_[key];
     value = writes.substr(size - value_size, value_size);
     if (marked_size == kDeletion) value.reset();
     writes.remove_prefix(size);
@@ -57,6 +63,10 @@ Outcome<> Transaction::commit(Timestamp now) {
       TERCET_TRY(pages_.check());
       if (deletes != value.has_value()) tree_.set(key, value);
     }
+  }
+  for (const AgendaWrite& write : agenda_writes_) {
+    TERCET_TRY(pages_.check());
+    Agenda(pages_).apply(write, now);
   }
   return pages_.flush(now);
 }

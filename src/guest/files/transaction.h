@@ -10,7 +10,7 @@
 #include <optional>
 
 #include "common/base/format.h"
-#include "guest/files/store_tree.h"
+#include "guest/files/agenda.h"
 
 namespace tercet::files {
 
@@ -23,7 +23,7 @@ class Transaction {
 
   // A write is this, its key and its value.
   struct WriteHeader {
-    uint32_t key_size;
+    uint32_t key_size;  // Its top byte is zero, or else an AgendaQueue.
     uint32_t value_size;
   };
   static constexpr uint32_t kDeletion = UINT32_MAX;  // As the size of a value.
@@ -35,6 +35,8 @@ class Transaction {
   Outcome<Bytes> get(ByteView key);
   // The first key that is not before `from`.
   Outcome<Bytes> seek(ByteView from);
+  // The caller names each new webhook.
+  std::vector<AgendaWrite>& agenda_writes() { return agenda_writes_; }
   // It may also fail with kNoSpace. After any failure, the store is as it was.
   Outcome<> commit(Timestamp now);
 
@@ -44,6 +46,7 @@ class Transaction {
   StorePages pages_;
   StoreTree tree_;
   std::map<ByteView, std::optional<ByteView>> writes_;  // The last to each key.
+  std::vector<AgendaWrite> agenda_writes_;
 };
 
 }  // namespace tercet::files

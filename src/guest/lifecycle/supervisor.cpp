@@ -69,7 +69,7 @@ GuestSpec Supervisor::spec_of_process() const {
 GuestSpec Supervisor::spec_of_savepoint() const {
   GuestSpec spec = spec_;
   if (const auto& settings = plain_.replay_settings.value)
-    std::tie(spec.memory_mib, spec.data_mib, spec.format) = settings->fields();
+    std::tie(spec.memory_mib, spec.data_mib, spec.format, spec.secrets) = settings->fields();
   return spec;
 }
 
@@ -122,6 +122,13 @@ void Supervisor::give_result(guest::GuestEvent result) {
   may_be_undone ? results.keep(result) : clear_suspect();
   plain_.is_unused = {false};
   process_->wake(std::move(result));
+}
+
+// Undoing needs no record of it: the process then watches again, and the timer is still due.
+void Supervisor::give_timer_event() {
+  const guest::GuestEvent event = guest::GuestEvent::timer();
+  savepoint_.note_waking(*process_, &event);
+  process_->wake(event);
 }
 
 void Supervisor::time_out() {
@@ -317,7 +324,7 @@ void Supervisor::change_settings(VirtualTime at) {
   }
   TERCET_PROBE("replica: changed a guest's settings as it ran");
   if (!plain_.replay_settings.value)
-    plain_.replay_settings.value = {spec_.memory_mib, spec_.data_mib, spec_.format};
+    plain_.replay_settings.value = {spec_.memory_mib, spec_.data_mib, spec_.format, spec_.secrets};
   plain_.revision = plain_.order->upgrade.to;
   spec_ = next;
   set_speed();

@@ -73,8 +73,9 @@ class Supervisor {
     uint32_t memory_mib = 0;
     uint32_t data_mib = 0;
     Format format = kOldestFormat;
+    Since<Format::kFourth, std::vector<GuestSecret>> secrets;
 
-    TERCET_FIELDS(memory_mib, data_mib, format)
+    TERCET_FIELDS(memory_mib, data_mib, format, secrets)
   };
   struct Plain {
     Stage stage = Stage::kServing;
@@ -144,6 +145,7 @@ class Supervisor {
   void give_request(guest::GuestEvent request);
   void give_result(guest::GuestEvent result);
   void give_owed_result() { give_result(plain_.results.value.take_due()); }
+  void give_timer_event();
   void time_out();
   void run(VirtualTime horizon, uint64_t limit);
   // At the end of each call to the outside. For a reply or a call, zero says that it was refused.

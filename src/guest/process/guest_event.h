@@ -1,4 +1,4 @@
-// What wakes a guest: a request, the result of a call, or the word to save.
+// What wakes a guest: a request, the result of a call, a timer that is due, or the word to save.
 #pragma once
 
 #include <cstdint>
@@ -10,7 +10,10 @@ namespace tercet::guest {
 
 struct GuestEvent {
   uint64_t id = 0;    // The number by which the guest knows the request or the call.
-  SharedBytes input;  // One encoded Input. Empty for the word to save.
+  SharedBytes input;  // One encoded Input. Empty for the word to save, and for a timer.
+
+  static GuestEvent timer() { return {UINT64_MAX}; }
+  bool is_timer() const { return id == UINT64_MAX; }
 
   TERCET_FIELDS(id, input)
 };

@@ -29,6 +29,9 @@ std::span<const HostFunction> tercet_functions();
 // What `wait` returns for this event: the size of the buffer that `read` needs.
 uint32_t buffer_size_for(const GuestEvent& event);
 
+// Of the same module: see sdk/tercet_store.h and sdk/tercet_timers.h.
+std::span<const HostFunction> store_functions();
+
 // Of the same module: see sdk/tercet_crypto.h.
 std::span<const HostFunction> crypto_functions();
 

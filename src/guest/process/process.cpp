@@ -10,9 +10,10 @@ struct SavedProcess {
   ByteView machine;
   ProcessState state;
   std::optional<ServerState> server;  // The settings say whether it is there, so no flag does.
-  // These two come last, and only if either is set.
+  // These come last, and only if any is set.
   std::optional<VirtualTime> uptime_stopped_at;
   files::StoreReserve reserve;
+  bool watches_timers = false;
 
   static std::optional<SavedProcess> parse(ByteView bytes, const GuestSpec& spec) {
     Decoder decoder(bytes);
@@ -22,17 +23,18 @@ struct SavedProcess {
     if (!decoder.at_end()) {
       decoder.get(saved.uptime_stopped_at);
       decoder.get(saved.reserve);
+      decoder.get(saved.watches_timers);
     }
     return decoder.ok() && decoder.at_end() ? std::optional(std::move(saved)) : std::nullopt;
   }
   static Bytes print(ByteView machine, const ProcessState& state,
                      const std::optional<ServerState>& server, const files::StoreReserve& reserve,
-                     std::optional<VirtualTime> uptime_stopped_at = {}) {
+                     bool watches_timers, std::optional<VirtualTime> uptime_stopped_at = {}) {
     Bytes bytes = encode(machine, state);
     if (server) encode_to(bytes, *server);
-    const bool has_tail = uptime_stopped_at || reserve != files::StoreReserve{};
+    const bool has_tail = uptime_stopped_at || reserve != files::StoreReserve{} || watches_timers;
     if (server && (server->can_wait || has_tail)) encode_to(bytes, server->can_wait);
-    if (has_tail) encode_to(bytes, uptime_stopped_at, reserve);
+    if (has_tail) encode_to(bytes, uptime_stopped_at, reserve, watches_timers);
     return bytes;
   }
 };
@@ -95,7 +97,9 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                  .uptime_stopped_at = past->uptime_stopped_at,
                                  .reserve = std::move(past->reserve),
                                  .can_commit = executable.imports_store_commit &&
-                                               format_rules::manages_store_space(spec.format)}));
+                                               format_rules::manages_store_space(spec.format),
+                                 .watches_timers = past->watches_timers,
+                                 .secrets = spec.secrets.value}));
   process->context_.apply_reserve();
   process->context_.checks_input = executable.imports_check_input;
   if (!fresh) return process;
@@ -130,6 +134,7 @@ bool Process::run(VirtualTime horizon, uint64_t limit) {
 void Process::wake(GuestEvent event) {
   TERCET_CHECK(phase() == Phase::kWaiting);
   context_.state.phase = Phase::kRunning;
+  if (event.is_timer()) context_.watches_timers = false;
   if (context_.keeps_reserve()) tell_reserve_of(event);
   if (context_.server) return give_to_sockets(std::move(event));
   context_.instance.finish_host_call(buffer_size_for(event));
@@ -232,6 +237,17 @@ void Process::inherit_reserve(files::StoreReserve reserve) {
   context_.apply_reserve();
 }
 
+void Process::read_first_due() const {
+  first_due_ = {file_writes()};
+  if (!format_rules::has_agenda(context_.format)) return;
+  first_due_ = files::inspect_store(*context_.files, [&](files::StorePages& pages) {
+    if (pages.agenda_root() == 0) return first_due_;
+    files::Agenda agenda(pages);
+    return FirstDue{file_writes(), agenda.first_due_time(files::AgendaQueue::kTimers),
+                    agenda.first_due_time(files::AgendaQueue::kOutbox)};
+  });
+}
+
 void Process::add_to(memory::GuestLines& lines) {
   lines.data.add_object(*this);
   lines.code.add_object(executable_);
@@ -243,7 +259,7 @@ void Process::add_to(memory::GuestLines& lines) {
 Bytes Process::save() const {
   const Bytes machine = context_.instance.save();
   return SavedProcess::print(machine, context_.state, context_.server, context_.reserve,
-                             context_.uptime_stopped_at);
+                             context_.watches_timers, context_.uptime_stopped_at);
 }
 
 Bytes Process::export_state() {
@@ -260,7 +276,8 @@ Bytes Process::export_state() {
   charge(-count);
   const Bytes machine = context_.instance.save();
   charge(count);
-  return SavedProcess::print(machine, state, context_.server, context_.reserve);
+  return SavedProcess::print(machine, state, context_.server, context_.reserve,
+                             context_.watches_timers);
 }
 
 Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
@@ -284,7 +301,8 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
   state.earlier_uptime += passed.count();
   if (state.deadline != kNever) state.deadline = std::max(VirtualTime{}, state.deadline - passed);
   state.log_limiter = {};
-  return SavedProcess::print(past->machine, state, past->server, past->reserve);
+  return SavedProcess::print(past->machine, state, past->server, past->reserve,
+                             past->watches_timers);
 }
 
 Result<> Process::check_import() const {

@@ -126,6 +126,17 @@ class Process {
   const files::StoreReserve& reserve() const { return context_.reserve; }
   void inherit_reserve(files::StoreReserve reserve);
 
+  // When the first timer that it watches for is due, and the first webhook. Or kNever.
+  VirtualTime next_timer() const {
+    return context_.watches_timers ? when_calendar_shows(first_due().timer) : kNever;
+  }
+  VirtualTime next_webhook() const { return when_calendar_shows(first_due().webhook); }
+  uint64_t calendar_time() const { return context_.calendar_time(); }
+  template <class Change>
+  files::Outcome<> change_agenda(const Change& change) {
+    return context_.change_agenda(change);
+  }
+
   // For work that is done on the guest's behalf.
   void charge(uint64_t instructions) { context_.instance.charge(instructions); }
   void charge(Duration time) { charge(context_.state.clock.worth(time)); }
@@ -146,11 +157,27 @@ class Process {
   Result<> check_import() const;
 
  private:
+  // What the store said when the files had had so many writes.
+  struct FirstDue {
+    std::optional<uint64_t> file_writes;
+    uint64_t timer = files::Agenda::kNothingDue;
+    uint64_t webhook = files::Agenda::kNothingDue;
+  };
+
   Process(const Executable& executable, ProcessContext context)
       : executable_(executable), context_(std::move(context)) {}
 
   const ServerState::Blocked* blocked() const {
     return context_.server && context_.server->blocked ? &*context_.server->blocked : nullptr;
+  }
+  const FirstDue& first_due() const {
+    if (first_due_.file_writes != file_writes()) read_first_due();
+    return first_due_;
+  }
+  void read_first_due() const;
+  VirtualTime when_calendar_shows(uint64_t time) const {
+    if (time == files::Agenda::kNothingDue) return kNever;
+    return deadline_after(now(), time - std::min(time, calendar_time()));
   }
   void listen();
   void tell_reserve_of(const GuestEvent& event);
@@ -163,6 +190,7 @@ class Process {
   const Executable& executable_;
   ProcessContext context_;
   VirtualTime stopped_at_;
+  mutable FirstDue first_due_;
 };
 
 }  // namespace tercet::guest

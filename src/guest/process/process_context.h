@@ -9,6 +9,8 @@
 
 #include "common/base/format_rules.h"
 #include "common/model/secret.h"
+#include "common/spec/guest_secret.h"
+#include "guest/files/agenda.h"
 #include "guest/files/descriptor_table.h"
 #include "guest/files/store_reserve.h"
 #include "guest/memory/paged_memory.h"
@@ -79,7 +81,9 @@ struct ProcessContext {
   // While the uptime stands. The state's deadline is then counted as if it were still this time.
   std::optional<VirtualTime> uptime_stopped_at;
   files::StoreReserve reserve;
-  bool can_commit = false;  // It imports tercet.store_commit, in a format that has the reserve.
+  bool can_commit = false;      // It imports tercet.store_commit, in a format that has the reserve.
+  bool watches_timers = false;  // It is to be given one event, when a timer is due.
+  std::vector<GuestSecret> secrets;
 
   VirtualTime now() const { return state.clock.at(instance.instructions()); }
   // The clock that never goes back, as the guest reads it.
@@ -100,6 +104,19 @@ struct ProcessContext {
   // After any change to `reserve`.
   void apply_reserve() const {
     if (keeps_reserve()) files->nodes().keep_free(reserve.blocks_to_keep_free(files->nodes()));
+  }
+  // Commits what `change` does to the agenda, and charges for that. It may use the reserve, since
+  // it only moves or removes entries.
+  template <class Change>
+  files::Outcome<> change_agenda(const Change& change) {
+    files::StorePages pages(*files, /*counts_free_pages=*/true);
+    files::Agenda agenda(pages);
+    change(agenda);
+    files->nodes().keep_free(0);
+    const files::Outcome<> committed = pages.flush(calendar_time());
+    apply_reserve();
+    instance.charge(files->take_cost());
+    return committed;
   }
   bool is_socket(const files::OpenFile& open) const { return server && open.is_socket(); }
 
@@ -125,6 +142,12 @@ struct ProcessContext {
     instance.charge(cost::of_bytes(size));
     instance.charge_for_access(address, size);
     return memory.write(address, size);
+  }
+
+  // Returns the size of `bytes`.
+  size_t copy_if_fits(ByteView bytes, uint64_t address, uint64_t capacity) {
+    if (bytes.size() <= capacity) std::ranges::copy(bytes, writable(address, bytes.size()));
+    return bytes.size();
   }
 
   // T must have no padding, which would carry the host's bytes into the guest.

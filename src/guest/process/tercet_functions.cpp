@@ -1,11 +1,10 @@
-// The host's side of sdk/tercet.h and sdk/tercet_store.h.
+// The host's side of sdk/tercet.h.
 #include <algorithm>
 #include <array>
 
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
 #include "common/base/overloaded.h"
-#include "guest/files/transaction.h"
 #include "guest/process/host_functions.h"
 #include "guest/process/message_rules.h"
 #include "guest/process/socket_calls.h"
@@ -28,12 +27,13 @@ struct EventLayout {
 };
 
 struct EventContent {
-  enum Kind : uint32_t { kRequest = 1, kCallResult = 2, kSave = 3 } kind;
+  enum Kind : uint32_t { kRequest = 1, kCallResult = 2, kSave = 3, kTimer = 4 } kind;
   uint16_t status;
   std::array<ByteView, 4> texts;
 };
 
 EventContent content_of(const GuestEvent& event) {
+  if (event.is_timer()) return {EventContent::kTimer, 0, {}};
   if (event.input.empty()) return {EventContent::kSave, 0, {}};
   return std::visit(
       Overloaded{[](const ClientInput& input) {
@@ -185,47 +185,12 @@ Value check_input(ProcessContext& context, Arguments) {
   return kInputDue;
 }
 
-// A size, or else a tercet_store_error. It also charges for the file system's work.
-Value store_result(ProcessContext& context, files::Outcome<size_t> outcome) {
-  context.instance.charge(context.files->take_cost());
-  if (outcome) return *outcome;
-  switch (outcome.error()) {
-    case files::kNoEntry:
-      return static_cast<uint32_t>(-1);
-    case files::kTooBig:
-      return static_cast<uint32_t>(-2);
-    case files::kNoSpace:
-      return static_cast<uint32_t>(-3);
-    default:
-      return static_cast<uint32_t>(-4);
-  }
-}
-
-// The arguments are the transaction's writes, a key and a buffer, each with its size.
-template <files::Outcome<Bytes> (files::Transaction::*find)(ByteView)>
-Value store_read(ProcessContext& context, Arguments arguments) {
-  const ByteView writes = context.view(arguments[0], arguments[1]);
-  // No key is longer, so the rest makes no difference to which is found.
-  const ByteView key =
-      context.view(arguments[2], arguments[3]).substr(0, files::StoreTree::kMaxKey + 1);
-  context.view(arguments[4], arguments[5]);
-  files::Transaction transaction(*context.files, writes, context.format);
-  return store_result(context, (transaction.*find)(key).map([&](const Bytes& found) {
-    if (found.size() <= arguments[5]) {
-      std::ranges::copy(found, context.writable(arguments[4], found.size()));
-    }
-    return found.size();
-  }));
-}
-
-Value store_commit(ProcessContext& context, Arguments arguments) {
-  files::Transaction transaction(*context.files, context.view(arguments[0], arguments[1]),
-                                 context.format);
-  return store_result(context, transaction.commit(context.calendar_time()).map([&] {
-    context.reserve.on_commit(arguments[1]);
-    context.apply_reserve();
-    return size_t{0};
-  }));
+Value read_secret(ProcessContext& context, Arguments arguments) {
+  const GuestSecret* found = find_secret(context.secrets, GuestSecret::Kind::kForProgram,
+                                         context.view(arguments[0], arguments[1]));
+  context.instance.charge(cost::kHostCall * context.secrets.size());
+  if (!found) return static_cast<uint32_t>(-1);
+  return context.copy_if_fits(found->value, arguments[2], arguments[3]);
 }
 
 constexpr HostFunction kTercetFunctions[] = {
@@ -239,9 +204,7 @@ constexpr HostFunction kTercetFunctions[] = {
     {"saved", "", "", saved, Format::kFourth},
     {"ready", "", "", ready, Format::kFourth},
     {"check_input", "", "i", check_input, Format::kFourth},
-    {"store_get", "iiiiii", "i", store_read<&files::Transaction::get>},
-    {"store_seek", "iiiiii", "i", store_read<&files::Transaction::seek>},
-    {"store_commit", "ii", "i", store_commit},
+    {"secret", "iiii", "i", read_secret, Format::kFourth},
 };
 
 }  // namespace

@@ -114,6 +114,7 @@ ExportedCore core_for_backup(ExportSource source, std::optional<TimerWork::Forec
                     .has_orphans = source.plain.has_orphans,
                     .last_call = source.plain.calls.last_number(),
                     .orphaned_calls = source.plain.orphaned_calls};
+  core.webhooks = source.plain.agenda.value.outbox.in_flight();
   if (source.plain.halt) core.halt_reason = source.plain.halt->payload.view();
   core.requests.forget_clients();
   std::optional<Format3Streams> streams;
@@ -148,6 +149,10 @@ Bytes import_core(ExportedCore exported, KeyTable::State keys, Format format) {
     core.streams = Format3Streams::import_state(
         std::move(exported.streams), std::move(exported.interrupted), std::move(exported.timers));
   }
+  std::erase_if(exported.webhooks, [&](const OutboxSender::InFlight& attempt) {
+    return !format_rules::has_agenda(format) || !core.plain.calls.is_open(attempt.call);
+  });
+  core.plain.agenda.value.outbox = OutboxSender(std::move(exported.webhooks));
   for (const ExportedCall& call : exported.whole_calls)
     core.plain.calls.restore({OutputKind::kCall, call.number, {}, call.encoded});
   if (exported.halt_reason) {

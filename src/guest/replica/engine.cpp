@@ -6,6 +6,7 @@
 #include "common/base/format_rules.h"
 #include "common/exchange/problems.h"
 #include "common/exchange/siblings.h"
+#include "guest/process/webhook.h"
 #include "guest/replica/core_export.h"
 
 namespace tercet::replica {
@@ -178,7 +179,9 @@ std::optional<VirtualTime> Engine::oldest_waiting() const {
   return oldest ? std::max(*oldest, plain_.resumed_at) : oldest;
 }
 
-void Engine::set_clocks(const ClockSetting& clocks) {
+void Engine::set_clocks(const ClockSetting& clocks, VirtualTime at) {
+  if (format_rules::has_agenda(format_) && clocks.calendar_origin != process().calendar_origin())
+    plain_.agenda.value.calendar_set_at = at;
   supervisor_.set_clocks(clocks);
   keys_.table().set_clocks(clocks);
 }
@@ -233,6 +236,7 @@ VirtualTime Engine::next_step_of_serving() const {
     return now;
   VirtualTime event = takes_input_next() ? inbox_.next_time() : process().deadline();
   if (const VirtualTime until = braked_until(); until > now) event = std::min(event, until);
+  event = std::min(event, next_agenda_step());
   return std::max(now, format3_ ? std::min(event, format3_->inherits_until()) : event);
 }
 
@@ -346,6 +350,8 @@ void Engine::wake(VirtualTime time) {
   const bool has_waited = time > process().now();
   process().jump_to(time);
   if (format3_ && time >= format3_->inherits_until()) return format3_->expire(time);
+  if (is_agendas_turn(time)) [[unlikely]]
+    return serve_agenda(time);
   if (takes_input_next())
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
   if (time < process().deadline()) return;  // The brake has let go.
@@ -359,6 +365,12 @@ void Engine::wake(VirtualTime time) {
 void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
   supervisor_.run(withheld_.empty() ? horizon : std::min(horizon, withheld_.until()), limit);
   if (process().phase() == Phase::kRunning || finishes_as_format3()) return;
+  // However long a timer's handler takes, inputs have their turn after it.
+  if (auto& agenda = plain_.agenda.value; agenda.is_in_timer) [[unlikely]] {
+    agenda.last_step = process().now();
+    agenda.is_in_timer =
+        !process().context().watches_timers && process().deadline() <= process().now();
+  }
   const VirtualTime deadline = process().deadline();
   if (deadline > process().now() || supervisor_.plain().suspect == 0) withheld_.end_turn();
   if (format3_) format3_->on_waiting();
@@ -370,6 +382,66 @@ void Engine::take_result_or_set_aside(VirtualTime now) {
   process().charge(cost::kInput);
   inbox_.set_aside();
   look_ahead();
+}
+
+// Timers and webhooks.
+
+VirtualTime Engine::next_timer() const {
+  return process().phase() == Phase::kWaiting && !is_closed() ? process().next_timer() : kNever;
+}
+
+VirtualTime Engine::next_webhook() const {
+  const VirtualTime due = process().next_webhook();
+  const OutboxSender& outbox = plain_.agenda.value.outbox;
+  if (due == kNever || !outbox.has_room(plain_.calls, limits())) return kNever;
+  return std::max(due, outbox.paused_until());
+}
+
+// A request that has stopped only to poll may yet crash, and no webhook may leave for what is
+// undone.
+VirtualTime Engine::next_agenda_step() const {
+  const VirtualTime due = std::min(next_timer(), next_webhook());
+  if (due == kNever || is_halted()) [[likely]]
+    return kNever;
+  if (supervisor_.plain().suspect != 0 && process().deadline() <= process().now()) return kNever;
+  return std::max(due, plain_.agenda.value.calendar_set_at);
+}
+
+// Inputs go first, but a guest that always has one waiting still gets 1,000 steps a second.
+bool Engine::is_agendas_turn(VirtualTime time) const {
+  constexpr Duration kLongestWaitBehindInputs = 1ms;
+  if (next_agenda_step() > time) return false;
+  const bool has_other_work =
+      takes_input_next() ? inbox_.next_time() <= time : process().deadline() <= time;
+  return !has_other_work || time >= plain_.agenda.value.last_step + kLongestWaitBehindInputs;
+}
+
+void Engine::serve_agenda(VirtualTime time) {
+  EngineState::AgendaWork& agenda = plain_.agenda.value;
+  agenda.last_step = time;
+  if (next_webhook() > time) {
+    agenda.is_in_timer = true;
+    report_fill(time);
+    return supervisor_.give_timer_event();
+  }
+  supervisor_.note_interruption();
+  const auto attempt =
+      agenda.outbox.begin_attempt(process(), plain_.calls.last_number() + 1, limits());
+  if (!attempt) return;
+  supervisor_.clear_suspect();
+  open_call(
+      {guest::Webhook::kAttemptTimeout, {"POST", attempt->url, attempt->headers, attempt->body}},
+      time);
+  agenda.last_step = process().now();
+}
+
+// A held guest's files stay as they were at its crash. It sends the webhook again once revived.
+void Engine::record_webhook_result(ByteView id, const Response& response, VirtualTime now) {
+  if (is_halted()) return;
+  supervisor_.note_interruption();
+  const std::string complaint = plain_.agenda.value.outbox.record_result(process(), id, response);
+  if (!complaint.empty()) tell_tenant(complaint, now);
+  report_fill(now);
 }
 
 // Backups.
@@ -619,6 +691,10 @@ void Engine::take_result(const CallResult& result, InputId id, SharedBytes encod
   if (result.response.status != 0)
     plain_.brake.value.on_answer(plain_.calls, limits().many, call, now);
   if (!plain_.calls.close(call)) return;
+  if (const auto webhook = plain_.agenda.value.outbox.end_attempt(call)) {
+    if (format3_) format3_->drop_calls(call, call);
+    return record_webhook_result(*webhook, result.response, now);
+  }
   if (is_halted() || call <= plain_.orphaned_calls) {
     if (format3_) format3_->drop_calls(call, call);
     return;
@@ -762,18 +838,22 @@ std::optional<uint64_t> Engine::call(const Call& call) {
     supervisor_.note_result(0);
     return std::nullopt;
   }
-  const VirtualTime now = process().stopped_at();
+  const uint64_t number = open_call(call, process().stopped_at());
+  plain_.brake.value.on_call(number);
+  supervisor_.note_result(number);
+  return number;
+}
+
+uint64_t Engine::open_call(const Call& call, VirtualTime now) {
   const Request& request = call.request;
   const uint64_t number = plain_.calls.last_number() + 1;
   Digest key = format3_ ? format3_->key_of_call(number, request, now) : random_.key_of_call(number);
   if (format_rules::has_partner_settings(supervisor_.spec().format) && sibling_in(request.target))
     key = stamped(key, keys_.table().stamp_at(now));
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
-  plain_.brake.value.on_call(output.id);
   if (!is_trial()) emit(output);
   if (format3_) format3_->timers().note_output();
   process().charge(cost::kCall);
-  supervisor_.note_result(output.id);
   return output.id;
 }
 

@@ -40,7 +40,7 @@ class Engine final : private Supervisor::Effects {
   void skip_to(VirtualTime time);
   void hold(const HeldSpan& span);
   std::optional<VirtualTime> oldest_waiting() const;
-  void set_clocks(const ClockSetting& clocks);
+  void set_clocks(const ClockSetting& clocks, VirtualTime at);
   void raise_format(Format format);
   std::vector<Output> open_outputs() const;
   // `fits` says whether its limits are allowed.
@@ -133,7 +133,19 @@ class Engine final : private Supervisor::Effects {
   bool finishes_as_format3() const {
     return is_closed() && supervisor_.plain().order->is_of_format3();
   }
-  bool awaits_calls() const { return plain_.calls.has_any_through(plain_.calls_before_upgrade); }
+  bool awaits_calls() const { return program_calls_through(plain_.calls_before_upgrade) > 0; }
+  // How many of the open calls up to that one are not webhooks.
+  size_t program_calls_through(uint64_t call) const {
+    return plain_.calls.count_through(call) - plain_.agenda.value.outbox.count_through(call);
+  }
+  // Timers and webhooks. Requires: the process is not running.
+  VirtualTime next_timer() const;
+  VirtualTime next_webhook() const;
+  VirtualTime next_agenda_step() const;
+  bool is_agendas_turn(VirtualTime time) const;
+  void serve_agenda(VirtualTime time);
+  void record_webhook_result(ByteView id, const Response& response, VirtualTime now);
+  uint64_t open_call(const Call& call, VirtualTime now);
   bool has_input_for_save() const;
   Finishing finishing() const {
     return {supervisor_, requests_.size() > 0, awaits_calls(), plain_.refusal};

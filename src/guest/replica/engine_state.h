@@ -14,6 +14,7 @@
 #include "guest/work/kept_requests.h"
 #include "guest/work/open_calls.h"
 #include "guest/work/open_requests.h"
+#include "guest/work/outbox_sender.h"
 #include "guest/work/request_brake.h"
 #include "guest/work/withheld_replies.h"
 
@@ -26,6 +27,15 @@ struct EngineState {
     Bytes response;
 
     TERCET_FIELDS(repeats, response)
+  };
+  // Of timers and webhooks, all that is not in the store.
+  struct AgendaWork {
+    OutboxSender outbox;
+    VirtualTime last_step;        // When it ended.
+    bool is_in_timer = false;     // The guest has yet to deal with the last timer's event.
+    VirtualTime calendar_set_at;  // What fell due by that correction is due then, and no earlier.
+
+    TERCET_FIELDS(outbox, last_step, is_in_timer, calendar_set_at)
   };
   // The state that needs no rebuilding after a restore.
   struct Plain {
@@ -50,10 +60,11 @@ struct EngineState {
     uint64_t crashes = 0;
     Since<Format::kFourth, HeldClock> held_clock;
     Since<Format::kFourth, RequestBrake> brake;
+    Since<Format::kFourth, AgendaWork> agenda;
 
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
                   resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes,
-                  held_clock, brake)
+                  held_clock, brake, agenda)
   };
 
   Format format = kOldestFormat;

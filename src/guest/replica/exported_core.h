@@ -10,6 +10,7 @@
 #include "guest/keys/forgotten_keys.h"
 #include "guest/work/format3_streams.h"
 #include "guest/work/open_requests.h"
+#include "guest/work/outbox_sender.h"
 
 namespace tercet::replica {
 
@@ -48,7 +49,8 @@ struct ExportedCore {
   std::vector<Format3Streams::Interrupted> interrupted;
   std::vector<Bytes> checked_tokens;
   std::optional<TimerWork> timers;
-  std::vector<ExportedCall> whole_calls;  // The open calls that a gateway may take over.
+  std::vector<ExportedCall> whole_calls;         // The open calls that a gateway may take over.
+  std::vector<OutboxSender::InFlight> webhooks;  // The open calls that are the outbox's.
 
   TERCET_FIELDS(process, was_ready, halt_reason, key_seed, forgotten, requests, crashed,
                 has_orphans, batches, last_call, orphaned_calls, streams)

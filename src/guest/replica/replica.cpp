@@ -268,8 +268,8 @@ void Replica::raise_format(Format format) {
   change_idly([&] { parts_->engine->raise_format(format); });
 }
 
-void Replica::set_clocks(const ClockSetting& clocks) {
-  change_idly([&] { parts_->engine->set_clocks(clocks); });
+void Replica::set_clocks(const ClockSetting& clocks, VirtualTime at) {
+  change_idly([&] { parts_->engine->set_clocks(clocks, at); });
 }
 
 std::optional<VirtualTime> Replica::next_activity() const {

@@ -66,7 +66,7 @@ class Replica {
   // about to skip there.
   void hold(const HeldSpan& span);
   // Corrects its calendar and the age of its keys. Only at a reached horizon.
-  void set_clocks(const ClockSetting& clocks);
+  void set_clocks(const ClockSetting& clocks, VirtualTime at = {});
   // For its state, from now on. An earlier one than it has changes nothing.
   void raise_format(Format format);
 

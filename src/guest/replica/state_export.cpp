@@ -67,7 +67,7 @@ struct ExportedUuids {
 using ExportedPart =
     std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
                  std::vector<Format3Streams::Interrupted>, std::vector<Bytes>, TimerWork, Format,
-                 std::vector<ExportedCall>, ExportedUuids>;
+                 std::vector<ExportedCall>, ExportedUuids, std::vector<OutboxSender::InFlight>>;
 
 class ExportWriter {
  public:
@@ -318,6 +318,15 @@ class ExportReader {
     return {};
   }
 
+  Result<> add(std::vector<OutboxSender::InFlight> attempts) {
+    if (attempts.size() > OutboxSender::kMostInFlight ||
+        std::ranges::adjacent_find(attempts, std::greater_equal(), &OutboxSender::InFlight::call) !=
+            attempts.end())
+      return fail("its open webhooks are malformed");
+    webhooks_ = std::move(attempts);
+    return {};
+  }
+
   // `size` is that of its part.
   Result<Bytes> finish(ExportedCore core, size_t size, Format written_in) {
     TERCET_TRY(check(core, !format_rules::restores_without_seeds(written_in)));
@@ -327,6 +336,7 @@ class ExportReader {
     core.checked_tokens = std::move(checked_tokens_);
     core.timers = std::move(timers_);
     core.whole_calls = std::move(whole_calls_);
+    core.webhooks = std::move(webhooks_);
     auto process = guest::Process::import_state(core.process, spec_);
     TERCET_TRY(process);
     core.process = std::move(*process);
@@ -368,6 +378,7 @@ class ExportReader {
   std::vector<Bytes> checked_tokens_;
   std::optional<TimerWork> timers_;
   std::vector<ExportedCall> whole_calls_;
+  std::vector<OutboxSender::InFlight> webhooks_;
   size_t file_pages_ = 0;
   size_t runs_ = 0;
   bool has_keys_ = false;
@@ -387,6 +398,7 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool
   if (!core.checked_tokens.empty()) writer.add(core.checked_tokens);
   if (core.timers) writer.add(*core.timers);
   if (!core.whole_calls.empty()) writer.add(core.whole_calls);
+  if (!core.webhooks.empty()) writer.add(core.webhooks);
   writer.add(std::move(core));
   return std::move(writer).finish();
 }

@@ -55,8 +55,8 @@ class OpenCalls {
   }
 
   uint64_t last_number() const { return last_number_; }
-  bool has_any_through(uint64_t number) const {
-    return !calls_.empty() && calls_.front().id <= number;
+  size_t count_through(uint64_t number) const {
+    return std::ranges::upper_bound(calls_, number, {}, &Output::id) - calls_.begin();
   }
 
   const Output& open(VirtualTime at, Bytes call) {

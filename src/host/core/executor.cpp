@@ -105,7 +105,7 @@ bool Executor::take(const protocol::HoldOutputs& hold, Slice& slice) {
 
 bool Executor::take(const protocol::SetClocks& order, Slice& slice) {
   if (!run_to(order.time, slice)) return false;
-  replica_->set_clocks(order.setting);
+  replica_->set_clocks(order.setting, order.time);
   return true;
 }
 

@@ -34,6 +34,7 @@ void add_commands(Command root) {
   // Using one.
   add_deploy(root);
   add_upgrade(root);
+  add_secret(root);
   add_backup(root);
   add_restore(root);
   add_calls(root);

@@ -14,6 +14,7 @@ void add_stop(Command root);
 void add_logs(Command root);
 void add_usage(Command root);
 void add_caller_token(Command root);
+void add_secret(Command root);
 void add_new(Command root);
 void add_run(Command root);
 

@@ -81,7 +81,7 @@ Result<> apply_setting(const Command& command, const std::string& name, Option o
   resolve_paths(name == "FILE" ? name : option.value_name(), folder, *values);
 
   const SettingValues given = option.given();
-  if (name == "--env") {  // The command line wins for each variable by itself.
+  if (name == "--env" || name == "--secret") {  // The command line wins for each name by itself.
     for (const std::string& variable : given) {
       const std::string start = variable.substr(0, variable.find('=')) + '=';
       std::erase_if(*values, [&](const std::string& each) { return each.starts_with(start); });

@@ -34,6 +34,8 @@ Result<> read_pems(const std::vector<std::string>& arguments, const std::optiona
 }  // namespace
 
 void PartnerOptions::add_to(Command command) {
+  command.option("--secret", &secrets_, "A secret for the program to read. The file - is stdin")
+      .value_name("NAME=FILE");
   Command group = command.group(kPartnersTitle);
   group
       .option("--client-cert", &certificates_,
@@ -52,6 +54,7 @@ void PartnerOptions::add_to(Command command) {
 }
 
 void PartnerOptions::add_unset_options_to(Command command) {
+  command.option("--unset-secret", &changes_.unset_secrets, "Removes one").value_name("NAME");
   Command group = command.group(kPartnersTitle);
   group
       .option("--unset-client-cert", &changes_.unset_client_certs,
@@ -66,6 +69,13 @@ void PartnerOptions::add_unset_options_to(Command command) {
 Result<> PartnerOptions::read(api::PartnerChanges& into) const {
   into = changes_;
   if (reply_timeout_ms_) into.reply_timeout_s = *reply_timeout_ms_ / 1000;
+  for (const std::string& argument : secrets_) {
+    const size_t equals = argument.find('=');
+    if (equals == std::string::npos) return fail("--secret takes NAME=FILE");
+    const auto secret = read_named_secret(argument.substr(0, equals), argument.substr(equals + 1));
+    TERCET_TRY(secret);
+    into.secrets.push_back(*secret);
+  }
   std::optional<Bytes> password;
   if (!password_file_.empty()) {
     const Result<Bytes> file = read_secret(password_file_);

@@ -1,4 +1,5 @@
-// The options for a guest's partners, which `deploy`, `upgrade`, `restore` and `run` share.
+// The options for a guest's partners and secrets, which `deploy`, `upgrade`, `restore` and `run`
+// share.
 #pragma once
 
 #include "cluster/api/requests.h"
@@ -22,6 +23,7 @@ class PartnerOptions {
   std::vector<std::string> keys_;
   std::vector<std::string> authorities_;
   std::string password_file_;
+  std::vector<std::string> secrets_;  // Each is "NAME=FILE".
 };
 
 }  // namespace tercet::cli

@@ -1,6 +1,10 @@
 #include "tools/tenant/secrets.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <nlohmann/json.hpp>
+
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -36,6 +40,16 @@ Result<std::vector<std::string>> read_variables(const std::string& file) {
     variables.push_back(std::move(line));
   }
   return variables;
+}
+
+// In UTF-8. A random key that happens to end in a line feed is not.
+bool is_line_of_text(const Bytes& bytes) {
+  const auto printed = [&](auto bad_bytes) {
+    return nlohmann::json(bytes).dump(-1, ' ', false, bad_bytes);
+  };
+  return std::ranges::none_of(bytes, absl::ascii_iscntrl) &&
+         printed(nlohmann::json::error_handler_t::ignore) ==
+             printed(nlohmann::json::error_handler_t::replace);
 }
 
 }  // namespace
@@ -89,6 +103,16 @@ Result<Bytes> read_secret(const std::string& file) {
   static bool stdin_is_spent = false;
   if (std::exchange(stdin_is_spent, true)) return fail("only one of the files can be stdin");
   return Bytes(std::istreambuf_iterator<char>(std::cin), {});
+}
+
+Result<api::NamedSecret> read_named_secret(const std::string& name, const std::string& file) {
+  const Result<Bytes> value = read_secret(file);
+  // The file is not named, since it may be the value itself.
+  if (!value)
+    return fail("cannot read a secret: give the name of a file that holds it, or - once for stdin");
+  Bytes line = value->substr(0, value->find_last_not_of("\r\n") + 1);
+  if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);
+  return api::NamedSecret{name, absl::Base64Escape(is_line_of_text(line) ? line : *value)};
 }
 
 Result<std::string> read_token(const std::string& file) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/api/requests.h"
 #include "common/base/bytes.h"
 #include "tools/command/command.h"
 
@@ -28,6 +29,8 @@ class SecretFiles {
 
 // The file "-" is stdin.
 Result<Bytes> read_secret(const std::string& file);
+// One line of text loses its byte order mark and line ending. Anything else is kept byte for byte.
+Result<api::NamedSecret> read_named_secret(const std::string& name, const std::string& file);
 // Without the white space around it. It is not empty.
 Result<std::string> read_token(const std::string& file);
 

@@ -1,0 +1,148 @@
+// The host's side of sdk/tercet_store.h and sdk/tercet_timers.h.
+#include <sodium.h>
+
+#include <algorithm>
+
+#include "common/base/hash.h"
+#include "guest/files/transaction.h"
+#include "guest/process/host_functions.h"
+#include "guest/process/process_context.h"
+#include "guest/process/webhook.h"
+
+namespace tercet::guest {
+namespace {
+
+using files::AgendaQueue;
+using wasm::Value;
+
+// tercet_store_error.
+enum class StoreError : int32_t {
+  kNoKey = -1,
+  kTooLarge = -2,
+  kFull = -3,
+  kDamaged = -4,
+  kBadWebhook = -5,
+};
+
+Value value_of(StoreError error) { return static_cast<uint32_t>(error); }
+
+// A size, or else a StoreError. It also charges for the file system's work.
+Value store_result(ProcessContext& context, files::Outcome<size_t> outcome) {
+  context.instance.charge(context.files->take_cost());
+  if (outcome) return *outcome;
+  switch (outcome.error()) {
+    case files::kNoEntry:
+      return value_of(StoreError::kNoKey);
+    case files::kTooBig:
+      return value_of(StoreError::kTooLarge);
+    case files::kNoSpace:
+      return value_of(StoreError::kFull);
+    default:
+      return value_of(StoreError::kDamaged);
+  }
+}
+
+// The arguments are the transaction's writes, a key and a buffer, each with its size.
+template <files::Outcome<Bytes> (files::Transaction::*find)(ByteView)>
+Value store_read(ProcessContext& context, Arguments arguments) {
+  const ByteView writes = context.view(arguments[0], arguments[1]);
+  // No key is longer, so the rest makes no difference to which is found.
+  const ByteView key =
+      context.view(arguments[2], arguments[3]).substr(0, files::StoreTree::kMaxKey + 1);
+  context.view(arguments[4], arguments[5]);
+  files::Transaction transaction(*context.files, writes, context.format);
+  return store_result(context, (transaction.*find)(key).map([&](const Bytes& found) {
+    return context.copy_if_fits(found, arguments[4], arguments[5]);
+  }));
+}
+
+// A UUIDv4.
+Bytes draw_webhook_id(ProcessContext& context) {
+  std::array<uint8_t, 16> bytes;
+  context.instance.charge(cost::of_random(bytes.size(), context.format));
+  const Draw draw = context.outside.draw();
+  crypto_stream_chacha20(bytes.data(), bytes.size(),
+                         reinterpret_cast<const unsigned char*>(&draw.nonce), draw.key.data());
+  bytes[6] = (bytes[6] & 0x0f) | 0x40;
+  bytes[8] = (bytes[8] & 0x3f) | 0x80;
+  Bytes id = to_hex(files::bytes_of(bytes));
+  for (const size_t dash : {8, 13, 18, 23}) id.insert(dash, "-");
+  return id;
+}
+
+Value store_commit(ProcessContext& context, Arguments arguments) {
+  files::Transaction transaction(*context.files, context.view(arguments[0], arguments[1]),
+                                 context.format);
+  for (files::AgendaWrite& write : transaction.agenda_writes()) {
+    if (write.queue != AgendaQueue::kOutbox || !write.value) continue;
+    context.instance.charge(context.files->take_cost() +
+                            std::min(write.value->size(), 2 * kMaxHeaders));
+    if (!Webhook::parse(*write.value)) return value_of(StoreError::kBadWebhook);
+    write.name = draw_webhook_id(context);
+  }
+  return store_result(context, transaction.commit(context.calendar_time()).map([&] {
+    context.reserve.on_commit(arguments[1]);
+    context.apply_reserve();
+    return size_t{0};
+  }));
+}
+
+Value watch_timers(ProcessContext& context, Arguments) {
+  context.watches_timers = true;
+  return 0;
+}
+
+// The timer is put off, and not removed. Its handler's transaction removes it, so a handler that
+// fails or crashes is tried again, and keeps no other timer waiting.
+Value take_timer(ProcessContext& context, Arguments arguments) {
+  context.view(arguments[0], arguments[1]);
+  const uint64_t time = context.calendar_time();
+  files::Outcome<size_t> size = files::refuse(files::kNoEntry);
+  const files::Outcome<> changed = context.change_agenda([&](files::Agenda& agenda) {
+    std::optional<files::AgendaEntry> timer = agenda.first_due_by(AgendaQueue::kTimers, time);
+    if (!timer) return;
+    const auto name_size = static_cast<uint32_t>(timer->name.size());
+    size = context.copy_if_fits(Bytes(files::bytes_of(name_size)) + timer->name + timer->payload,
+                                arguments[0], arguments[1]);
+    if (*size > arguments[1]) return;
+    agenda.erase(*timer);
+    ++timer->progress.attempts;
+    timer->progress.due = time + timer->retry_delay();
+    agenda.insert(*timer);
+  });
+  // A full store still runs its timers, which may be what empties it.
+  context.watches_timers = changed || changed.error() == files::kNoSpace;
+  return store_result(context, context.watches_timers ? size : files::refuse(changed.error()));
+}
+
+Value failed_webhook(ProcessContext& context, Arguments arguments) {
+  const ByteView after = context.view(arguments[0], arguments[1]);
+  context.view(arguments[2], arguments[3]);
+  files::Outcome<size_t> size = files::refuse(files::kNoEntry);
+  const files::Outcome<> read = context.change_agenda([&](files::Agenda& agenda) {
+    const auto entry = agenda.first_named_after(AgendaQueue::kGivenUp, after);
+    if (!entry) return;
+    context.instance.charge(std::min(entry->payload.size(), 2 * kMaxHeaders));
+    const Webhook webhook = Webhook::parse(entry->payload).value_or(Webhook{});
+    size = context.copy_if_fits(
+        fmt::format("{}\n{}\n{}\n{}\n{}", entry->name, entry->progress.attempts,
+                    entry->progress.last_status, webhook.url, webhook.body),
+        arguments[2], arguments[3]);
+  });
+  return store_result(context, read.and_then([&] { return size; }));
+}
+
+constexpr HostFunction kStoreFunctions[] = {
+    {"store_get", "iiiiii", "i", store_read<&files::Transaction::get>},
+    {"store_seek", "iiiiii", "i", store_read<&files::Transaction::seek>},
+    {"store_commit", "ii", "i", store_commit},
+    {"watch_timers", "", "", watch_timers, Format::kFourth},
+    {"take_timer", "ii", "i", take_timer, Format::kFourth},
+    {"failed_webhook", "iiii", "i", failed_webhook, Format::kFourth},
+};
+
+}  // namespace
+
+std::span<const HostFunction> store_functions() { return kStoreFunctions; }
+
+}  // namespace tercet::guest
