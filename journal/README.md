@@ -501,6 +501,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [The older unit tests never met format 4](old-tests-in-the-newest-format.md): they now run in it too, which showed that a rehearsal mounted the files.
 - [A last sweep of the simulator](a-last-sweep.md): one seed in 100,000 fails, for a drain that it never undid.
 - [Two long checks on an idle machine](two-long-checks-on-an-idle-machine.md): no wrong answer, and four bounds on time broken.
+- [Timers, webhooks and secrets](timers-webhooks-and-secrets.md): the engine owns the outbox, and the store alone says what is to be sent.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
 - [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.
 - [Formats 1 and 2 stop running, but stay readable](formats-1-and-2-stop-running.md): format 3 itself writes the one, and leaves the other on disks.

@@ -4,6 +4,7 @@ tercet_guest(tally tally/tally.c tally/direct.c)
 tercet_guest(listening_tally tally/tally.c tally/sockets.c)
 tercet_guest(booking_tally tally/tally.c tally/booking.c)
 tercet_guest(simulated_trader ../cluster/guests/trader.c)
+tercet_guest(simulated_notifier ../cluster/guests/notifier.c)
 tercet_guest(signing_tally tally/tally.c tally/signing.c)
 tercet_guest(late_spy tally/late_spy.c)
 
@@ -13,13 +14,13 @@ target_link_libraries(simulate PRIVATE tercet::fakes tercet::lab::audit tercet::
                                        tercet::gateway::front tercet::host::core tercet::lab::key
                                        tercet::archiver::core
                                        CLI11::CLI11)
-set_property(SOURCE simulation.cpp sibling_stories.cpp PROPERTY COMPILE_DEFINITIONS
+set_property(SOURCE simulation.cpp notifier_story.cpp sibling_stories.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_TALLY_FOLDER="${CMAKE_CURRENT_BINARY_DIR}")
 set_property(SOURCE key_stories.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_SPY="${PROJECT_BINARY_DIR}/guests/spy.wasm"
              TERCET_LATE_SPY="${CMAKE_CURRENT_BINARY_DIR}/late_spy.wasm")
 add_dependencies(simulate booking_tally_wasm)
-add_dependencies(simulate simulated_trader_wasm)
+add_dependencies(simulate simulated_trader_wasm simulated_notifier_wasm)
 add_dependencies(simulate spy_wasm late_spy_wasm tally_wasm listening_tally_wasm signing_tally_wasm)
 add_dependencies(tests simulate)
 
@@ -49,7 +50,7 @@ foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               passing-queue ladder-outlives noisy-standby large-guest-fails-over)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
-foreach(story full-store keyless-partner siblings siblings-noisy-neighbour same-slips-with-calls)
+foreach(story full-store keyless-partner notifier siblings siblings-noisy-neighbour same-slips-with-calls)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 100)
 endforeach()
 add_test(NAME sim.etcd-older-than-upgrade

@@ -1,23 +1,15 @@
 #include "sim/sibling_stories.h"
 
 #include "common/base/files.h"
-#include "sim/scenes.h"
+#include "sim/questioner.h"
 
 namespace tercet::sim {
 namespace {
 
 // Ann's guests "shop" and "books", Bob's "rival", and their clients.
-class Traders {
+class Traders : public Questioner {
  public:
-  struct Question {
-    std::string guest;
-    std::string target;
-    std::string body;
-    uint16_t status = 0;
-    Bytes reply;
-  };
-
-  explicit Traders(Simulation& run) : run_(run) {
+  explicit Traders(Simulation& run) : Questioner(run) {
     static const Bytes module = read_file(TERCET_TALLY_FOLDER "/simulated_trader.wasm").value();
     for (const auto& [name, tenant] :
          {std::pair("shop", "ann"), {"books", "ann"}, {"rival", "bob"}}) {
@@ -31,55 +23,12 @@ class Traders {
     await_health();
   }
 
-  GuestId id_of(const std::string& name) const {
-    for (const auto& [guest, record] : run_.census.guests()) {
-      if (record.spec.name == name) return guest;
-    }
-    return {};
-  }
-
   void await_health() {
     run_.await("the guests to serve", 30s, [&] {
       return run_.healthy(id_of("shop")) && run_.healthy(id_of("books")) &&
              run_.healthy(id_of("rival"));
     });
   }
-
-  const Question& ask(Duration delay, Question question) {
-    questions_.push_back(std::move(question));
-    run_.world.scheduler.after(delay, [this, number = questions_.size() - 1] { attempt(number); });
-    return questions_.back();
-  }
-
-  void await_answers() {
-    run_.await("every answer", 60s,
-               [&] { return std::ranges::count(questions_, 0, &Question::status) == 0; });
-  }
-
- private:
-  void attempt(size_t number) {
-    Question& question = questions_[number];
-    if (question.status != 0) return;
-    run_.world.scheduler.after(700ms, [this, number] { attempt(number); });
-    const auto hear = [&question](const gateway::Answer& answer) {
-      if (answer.verdict != gateway::Verdict::kReplied) return;
-      question.status = answer.reply.response.status;
-      question.reply = answer.reply.response.body;
-    };
-    const GuestId guest = id_of(question.guest);
-    for (const Machine* machine : run_.fleet.with_role(Role::kGateway)) {
-      GatewayNode* node = machine->gateway();
-      if (!node || !node->agent().find(guest).local) continue;
-      node->process.loop.defer([=, &question] {
-        node->gateway().submit(
-            guest, {std::to_string(number), {"POST", question.target, "", question.body}},
-            gateway::Await::kReply, hear);
-      });
-    }
-  }
-
-  Simulation& run_;
-  std::deque<Question> questions_;
 };
 
 Simulation::Setup setup_for_traders(Simulation::Setup setup, size_t gateways) {

@@ -21,6 +21,7 @@
 #include "sim/key_stories.h"
 #include "sim/many_tenants.h"
 #include "sim/noisy_neighbour.h"
+#include "sim/notifier_story.h"
 #include "sim/parking_story.h"
 #include "sim/restores_story.h"
 #include "sim/rot_stories.h"
@@ -627,6 +628,7 @@ constexpr std::array kStories = {
     Story{"overruns-on-uneven-hosts", 0, overruns_on_uneven_hosts},
     Story{"calls", 100, calls_across_restarts},
     Story{"keyless-partner", 0, keyless_partner},
+    Story{"notifier", 0, notifier_among_faults},
     Story{"siblings", 0, siblings},
     Story{"siblings-noisy-neighbour", 0, siblings_noisy_neighbour},
     Story{"same-slips-with-calls", 0, same_slips_with_calls},

@@ -44,7 +44,7 @@ async fn serve(request: Request) -> Response {
             "/charge" => reply = format!("{} {}", add_one(tx, "charges"), std::env::var("VERSION").unwrap()),
             "/set" => {
                 let (name, delay) = body.split_once(' ').unwrap();
-                let at = SystemTime::now() + Duration::from_millis(delay.parse().unwrap());
+                let at = SystemTime::now() + Duration::from_millis(delay.parse().unwrap_or(0));
                 tx.set_timer(name, at, format!("{name} fired"));
             }
             "/cancel" => tx.cancel_timer(&body),

@@ -11,6 +11,7 @@ target_compile_definitions(replica_test PRIVATE BUILD_FOLDER="${PROJECT_BINARY_D
                            KEPT_BACKUP="${PROJECT_SOURCE_DIR}/tests/golden/probe.backup"
                            FORMAT2_BACKUP="${PROJECT_SOURCE_DIR}/tests/golden/format2_keys.backup")
 tercet_guest(signaller server.c FLAGS -DSIGNALS)
-add_dependencies(replica_test signaller_wasm)
+tercet_guest(driven_notifier ../../../cluster/guests/notifier.c)
+add_dependencies(replica_test signaller_wasm driven_notifier_wasm)
 
 tercet_test_in_oldest_format(replica 4)

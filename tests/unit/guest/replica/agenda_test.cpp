@@ -1,0 +1,141 @@
+// Timers, the outbox and secrets, on the guest's clock.
+#include "unit/guest/replica/notifier.h"
+
+namespace tercet::replica {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+GuestSpec with_secret(const std::string& name, const std::string& value) {
+  GuestSpec spec = Notifier::spec();
+  spec.secrets.value = {{GuestSecret::Kind::kForProgram, name, value}};
+  return spec;
+}
+
+TEST(Timers, FireOnTimeAndOnceUnlessCancelled) {
+  Notifier shop;
+  const VirtualTime set = shop.ask({"/set", "kept 5000"}).at;
+  shop.ask({"/set", "dropped 4000"});
+  shop.ask({"/cancel", "dropped"});
+  shop.restore();
+  shop.run_for(10s);
+  const std::vector<Output> calls = shop.new_calls();
+  ASSERT_THAT(calls, SizeIs(1));
+  EXPECT_LT(std::chrono::abs(calls[0].at - set - 5s), 1ms);
+  EXPECT_EQ(shop.ask({"/get", "kept"}).body, "1");
+}
+
+TEST(Timers, OneThatACorrectedCalendarMakesDueFiresNoEarlierThanTheCorrection) {
+  Notifier shop;
+  shop.ask({"/set", "late 3600000"});
+  shop.run_for(10s);
+  const VirtualTime corrected = shop.now();
+  shop.replica().set_clocks({Notifier::spec().born + 2h}, corrected);
+  shop.run_for(1s);
+  EXPECT_GE(shop.new_calls().at(0).at, corrected);
+}
+
+TEST(Timers, OneThatCrashesComesEverMoreSeldomAndKeepsNoOtherWaiting) {
+  Notifier shop;
+  shop.ask({"/set", "faulty 1000"});
+  shop.ask({"/set", "sound 1000"});
+  shop.run_for(20s);
+  EXPECT_THAT(shop.new_calls(), SizeIs(1));
+  EXPECT_THAT(shop.outputs_of(OutputKind::kLog), SizeIs(5));
+  shop.set_terms({.keeps_running = true});
+  EXPECT_EQ(shop.upgrade(with_secret("mended", "yes")), "");
+  shop.run_for(20s);
+  EXPECT_EQ(shop.ask({"/get", "faulty"}).body, "1");
+}
+
+TEST(Outbox, SendsNothingForARequestThatIsUndone) {
+  Notifier shop;
+  shop.run_for(1s);
+  EXPECT_EQ(shop.ask({"/doomed", "http://merchant/"}).status, 500);
+  shop.run_for(1h);
+  EXPECT_THAT(shop.new_calls(), IsEmpty());
+}
+
+TEST(Outbox, RetriesUnderOneKeyForThreeDaysAndKeepsWhatItGivesUp) {
+  Notifier shop;
+  shop.ask({"/send", "http://merchant/"});
+  std::set<Bytes> headers;
+  while (shop.now() < VirtualTime(80h)) {
+    shop.run_for(10s);
+    for (const Output& call : shop.new_calls()) {
+      headers.emplace(Notifier::request_of(call).headers);
+      shop.answer(call, 500);
+    }
+  }
+  const std::string failed = shop.ask({"/failed"}).body;
+  EXPECT_THAT(failed, ::testing::ContainsRegex(" 8[0-9] 500 http://merchant/"));
+  EXPECT_THAT(headers, ::testing::ElementsAre("Idempotency-Key: " + failed.substr(0, 36) + "\r\n"));
+  EXPECT_THAT(shop.log(), HasSubstr("status 500. It is given up."));
+  shop.ask({"/discard", failed.substr(0, 36)});
+  EXPECT_EQ(shop.ask({"/failed"}).body, "");
+}
+
+TEST(Outbox, AnOriginThatHangsLeavesRoomForOthers) {
+  GuestSpec spec = Notifier::spec();
+  spec.calls.value.open_calls = 80;
+  Notifier shop(spec);
+  for (int each = 0; each < 50; ++each) shop.ask({"/send", "http://hangs/"});
+  shop.run_for(10min);
+  EXPECT_THAT(shop.new_calls(), SizeIs(5));
+  shop.ask({"/send", "http://sound/"});
+  shop.run_for(10ms);
+  EXPECT_THAT(shop.new_calls(), SizeIs(1));
+}
+
+TEST(Outbox, DrainsAStoreThatItHasFilled) {
+  GuestSpec spec = Notifier::spec();
+  spec.data_mib = 1;
+  spec.calls.value.open_calls = 800;
+  Notifier shop(spec);
+  const std::string url = "http://merchant/" + std::string(1000, 'x');
+  size_t waiting = 0;
+  while (shop.ask({"/send", url}).status == 200) ++waiting;
+  EXPECT_GT(waiting, 300);
+  while (waiting > 0 && shop.now() < VirtualTime(1h)) {
+    for (const Output& call : shop.new_calls()) shop.answer(call, 200), --waiting;
+    shop.run_for(100ms);
+  }
+  EXPECT_EQ(waiting, 0);
+  EXPECT_EQ(shop.ask({"/send", url}).status, 200);
+}
+
+// The guest would crash on a result that is not its own.
+TEST(Outbox, AnAttemptThatWasOpenAtABackupIsMadeAgainUnderItsKey) {
+  Notifier shop;
+  shop.ask({"/send", "http://merchant/"});
+  shop.run_for(10ms);
+  const Output first = shop.new_calls().at(0);
+  Notifier copy(Notifier::spec(), shop.back_up());
+  copy.run_for(5s);
+  const Output second = copy.new_calls().at(0);
+  EXPECT_EQ(Notifier::request_of(second).headers, Notifier::request_of(first).headers);
+  EXPECT_THAT(copy.log(), Not(HasSubstr("trapped")));
+}
+
+TEST(Secrets, ChangeUnderARunningProgram) {
+  Notifier shop(with_secret("key", "first"));
+  shop.send({"/charge", "http://bank/"});
+  EXPECT_EQ(shop.ask({"/secret", "key"}).body, "first");
+  shop.set_terms({.keeps_running = true});
+  EXPECT_EQ(shop.upgrade(with_secret("key", "second")), "");
+  shop.restore();
+  EXPECT_EQ(shop.ask({"/secret", "key"}).body, "second");
+  shop.answer(shop.new_calls().at(0), 200);
+  EXPECT_EQ(shop.ask({"/get", "charges"}).body, "1");
+}
+
+TEST(Secrets, DoNotIncludeClientCertificates) {
+  GuestSpec spec = Notifier::spec();
+  spec.secrets.value = {{GuestSecret::Kind::kClientCertificate, "https://bank", "key"}};
+  EXPECT_EQ(Notifier(spec).ask({"/secret", "https://bank"}).status, 404);
+}
+
+}  // namespace
+}  // namespace tercet::replica
