@@ -21,7 +21,7 @@ class TimersAndSecrets(NotifierCases, ClusterTest):
         cluster.await_whole()
         self.ask("/set", "late 3000")
         cluster.run("stop", "shop", "--yes", "--backup", cluster.folder / "shop.backup")
-        cluster.run("restore", "shop", cluster.folder / "shop.backup")
+        cluster.run("restore", "shop", cluster.folder / "shop.backup", "--continue")
         self.merchant.refused = set()
         for name in ("early", "late"):
             self.merchant.await_post(f"{name} fired")

@@ -454,6 +454,8 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(std::move(*timers)));
     } else if (auto* whole = std::get_if<std::vector<ExportedCall>>(&*part)) {
       TERCET_TRY(reader.add(std::move(*whole)));
+    } else if (auto* webhooks = std::get_if<std::vector<OutboxSender::InFlight>>(&*part)) {
+      TERCET_TRY(reader.add(std::move(*webhooks)));
     } else if (const auto* format = std::get_if<Format>(&*part)) {
       if (*format > spec.format) return fail("it needs format {}", number_of(*format));
     } else if (frames.at_end()) {
