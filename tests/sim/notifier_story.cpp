@@ -18,7 +18,7 @@ const Bytes& notifier_module() {
 // Takes webhooks, of which it fails a third, and charges, which may be slow.
 struct WebhookReceiver {
   explicit WebhookReceiver(Simulation& run) {
-    run.fleet.on_call = [this, &run](Machine&, const GuestSpec&, uint64_t, const Call& call,
+    run.fleet.on_call = [this, &run](Machine& gateway, const GuestSpec&, uint64_t, const Call& call,
                                      std::function<void(const Response&)> respond) {
       const bool is_webhook = call.request.target.ends_with("/hook");
       const uint16_t status = is_webhook && is_flaky && run.random.percent(33) ? 400 : 200;
@@ -28,7 +28,7 @@ struct WebhookReceiver {
             headers.substr(headers.find("Idempotency-Key: "), 53));
         if (status == 200) delivered.emplace(call.request.body);
       }
-      run.world.scheduler.after(run.random.spread(1ms, is_webhook ? 200ms : 4s), [=] {
+      gateway.node->process.loop.after(run.random.spread(1ms, is_webhook ? 200ms : 4s), [=] {
         respond({status, "", ""});
       });
     };
@@ -88,7 +88,7 @@ uint64_t notifier_among_faults(uint64_t seed, bool tracing) {
     }
     upgrade_notifier(run, clients.id_of("shop"));
     run.pass(run.random.between(100ms, 1500ms));
-    nemesis.strike();
+    strike_any_guest(run, nemesis);
     run.pass(run.random.spread(10ms, 5s));
   }
   nemesis.heal();

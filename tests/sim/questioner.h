@@ -64,4 +64,20 @@ class Questioner {
   std::deque<Question> questions_;
 };
 
+// Only faults that ask nothing of the guest's program.
+inline void strike_any_guest(Simulation& run, Nemesis& nemesis) {
+  const Duration lasts = run.random.spread(10ms, 3s);
+  const bool is_gateway = run.random.percent(60);
+  Machine& machine = is_gateway ? nemesis.some_gateway() : nemesis.some_seat();
+  const uint64_t how = run.random.below(15);
+  run.narration.say("FAULT: {} is struck, in manner {}", machine.name, how);
+  if (how < 3) return nemesis.kill(machine, lasts);
+  if (how < 5) return nemesis.cut_power(machine, lasts);
+  if (how < 8) return nemesis.pause(machine, lasts);
+  if (how < 10) return nemesis.isolate(machine, lasts);
+  if (how < 12) return nemesis.move_guest(machine, lasts);
+  if (how < 14) return is_gateway ? nemesis.retire(machine, lasts) : nemesis.drain(machine, lasts);
+  nemesis.black_out(machine, lasts);
+}
+
 }  // namespace tercet::sim

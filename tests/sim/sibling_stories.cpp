@@ -39,21 +39,6 @@ Simulation::Setup setup_for_traders(Simulation::Setup setup, size_t gateways) {
   return setup;
 }
 
-void strike_a_trader(Simulation& run, Nemesis& nemesis) {
-  const Duration lasts = run.random.spread(10ms, 3s);
-  const bool is_gateway = run.random.percent(60);
-  Machine& machine = is_gateway ? nemesis.some_gateway() : nemesis.some_seat();
-  const uint64_t how = run.random.below(15);
-  run.narration.say("FAULT: {} is struck, in manner {}", machine.name, how);
-  if (how < 3) return nemesis.kill(machine, lasts);
-  if (how < 5) return nemesis.cut_power(machine, lasts);
-  if (how < 8) return nemesis.pause(machine, lasts);
-  if (how < 10) return nemesis.isolate(machine, lasts);
-  if (how < 12) return nemesis.move_guest(machine, lasts);
-  if (how < 14) return is_gateway ? nemesis.retire(machine, lasts) : nemesis.drain(machine, lasts);
-  nemesis.black_out(machine, lasts);
-}
-
 std::vector<Bytes> times_of_trades(uint64_t seed, bool tracing, bool is_noisy) {
   // With no jitter, so that the two runs differ by the slow host alone.
   Simulation run(seed, tracing, setup_for_traders({.latency = {200us, 0us}}, 1 + seed % 2));
@@ -91,7 +76,7 @@ uint64_t siblings(uint64_t seed, bool tracing) {
     intrusions.push_back(&traders.ask(0ns, {"rival", "/call", "http://books.tercet/book/0"}));
     run.pass(run.random.between(10ms, 120ms));
     for (uint64_t faults = run.random.between(1, 2); faults > 0; --faults)
-      strike_a_trader(run, nemesis);
+      strike_any_guest(run, nemesis);
     run.pass(run.random.spread(10ms, 3s));
   }
   nemesis.heal();

@@ -438,6 +438,7 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
     if (!part) return fail("a part is malformed");
     const bool is_list = !std::holds_alternative<ExportedCore>(*part) &&
                          !std::holds_alternative<ExportedRun>(*part) &&
+                         !std::holds_alternative<ExportedUuids>(*part) &&
                          !std::holds_alternative<std::vector<ExportedCall>>(*part);
     if (is_list && size > kMaxListSize) return fail("a part is too large");
     if (const auto* pages = std::get_if<ExportedPages>(&*part)) {
@@ -446,6 +447,8 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(*keys));
     } else if (const auto* run = std::get_if<ExportedRun>(&*part)) {
       TERCET_TRY(reader.add(*run));
+    } else if (const auto* uuids = std::get_if<ExportedUuids>(&*part)) {
+      TERCET_TRY(reader.add(*uuids));
     } else if (auto* calls = std::get_if<std::vector<Format3Streams::Interrupted>>(&*part)) {
       TERCET_TRY(reader.add(std::move(*calls)));
     } else if (auto* tokens = std::get_if<std::vector<Bytes>>(&*part)) {
