@@ -1,23 +1,15 @@
 #include "sim/sibling_stories.h"
 
 #include "common/base/files.h"
-#include "sim/scenes.h"
+#include "sim/questioner.h"
 
 namespace tercet::sim {
 namespace {
 
 // Ann's guests "shop" and "books", Bob's "rival", and their clients.
-class Traders {
+class Traders : public Questioner {
  public:
-  struct Question {
-    std::string guest;
-    std::string target;
-    std::string body;
-    uint16_t status = 0;
-    Bytes reply;
-  };
-
-  explicit Traders(Simulation& run) : run_(run) {
+  explicit Traders(Simulation& run) : Questioner(run) {
     static const Bytes module = read_file(TERCET_TALLY_FOLDER "/simulated_trader.wasm").value();
     for (const auto& [name, tenant] :
          {std::pair("shop", "ann"), {"books", "ann"}, {"rival", "bob"}}) {
@@ -31,55 +23,12 @@ class Traders {
     await_health();
   }
 
-  GuestId id_of(const std::string& name) const {
-    for (const auto& [guest, record] : run_.census.guests()) {
-      if (record.spec.name == name) return guest;
-    }
-    return {};
-  }
-
   void await_health() {
     run_.await("the guests to serve", 30s, [&] {
       return run_.healthy(id_of("shop")) && run_.healthy(id_of("books")) &&
              run_.healthy(id_of("rival"));
     });
   }
-
-  const Question& ask(Duration delay, Question question) {
-    questions_.push_back(std::move(question));
-    run_.world.scheduler.after(delay, [this, number = questions_.size() - 1] { attempt(number); });
-    return questions_.back();
-  }
-
-  void await_answers() {
-    run_.await("every answer", 60s,
-               [&] { return std::ranges::count(questions_, 0, &Question::status) == 0; });
-  }
-
- private:
-  void attempt(size_t number) {
-    Question& question = questions_[number];
-    if (question.status != 0) return;
-    run_.world.scheduler.after(700ms, [this, number] { attempt(number); });
-    const auto hear = [&question](const gateway::Answer& answer) {
-      if (answer.verdict != gateway::Verdict::kReplied) return;
-      question.status = answer.reply.response.status;
-      question.reply = answer.reply.response.body;
-    };
-    const GuestId guest = id_of(question.guest);
-    for (const Machine* machine : run_.fleet.with_role(Role::kGateway)) {
-      GatewayNode* node = machine->gateway();
-      if (!node || !node->agent().find(guest).local) continue;
-      node->process.loop.defer([=, &question] {
-        node->gateway().submit(
-            guest, {std::to_string(number), {"POST", question.target, "", question.body}},
-            gateway::Await::kReply, hear);
-      });
-    }
-  }
-
-  Simulation& run_;
-  std::deque<Question> questions_;
 };
 
 Simulation::Setup setup_for_traders(Simulation::Setup setup, size_t gateways) {
@@ -88,21 +37,6 @@ Simulation::Setup setup_for_traders(Simulation::Setup setup, size_t gateways) {
   setup.fleet.gateways = gateways;
   setup.fleet.has_real_callers = true;
   return setup;
-}
-
-void strike_a_trader(Simulation& run, Nemesis& nemesis) {
-  const Duration lasts = run.random.spread(10ms, 3s);
-  const bool is_gateway = run.random.percent(60);
-  Machine& machine = is_gateway ? nemesis.some_gateway() : nemesis.some_seat();
-  const uint64_t how = run.random.below(15);
-  run.narration.say("FAULT: {} is struck, in manner {}", machine.name, how);
-  if (how < 3) return nemesis.kill(machine, lasts);
-  if (how < 5) return nemesis.cut_power(machine, lasts);
-  if (how < 8) return nemesis.pause(machine, lasts);
-  if (how < 10) return nemesis.isolate(machine, lasts);
-  if (how < 12) return nemesis.move_guest(machine, lasts);
-  if (how < 14) return is_gateway ? nemesis.retire(machine, lasts) : nemesis.drain(machine, lasts);
-  nemesis.black_out(machine, lasts);
 }
 
 std::vector<Bytes> times_of_trades(uint64_t seed, bool tracing, bool is_noisy) {
@@ -142,7 +76,7 @@ uint64_t siblings(uint64_t seed, bool tracing) {
     intrusions.push_back(&traders.ask(0ns, {"rival", "/call", "http://books.tercet/book/0"}));
     run.pass(run.random.between(10ms, 120ms));
     for (uint64_t faults = run.random.between(1, 2); faults > 0; --faults)
-      strike_a_trader(run, nemesis);
+      strike_any_guest(run, nemesis);
     run.pass(run.random.spread(10ms, 3s));
   }
   nemesis.heal();
