@@ -37,6 +37,8 @@ class Manifest(ClusterTest):
         self.assertIn("line 3: protect stays", self.command("upgrade").stderr)
         self.assertEqual(self.ask("/env/MODE").body, b"live")
         self.assertEqual(self.cluster.report("usage", "shop")["mips"], 300)
+        self.command("upgrade", "--unset-env=MODE")
+        self.assertEqual(self.ask("/env/MODE").status, 404)
 
     def test_paths_are_relative_to_a_manifest_that_windows_saved(self):
         (self.project / "token").write_text("a-long-enough-token-of-callers")

@@ -64,6 +64,20 @@ class Settings(WithABank):
         days = {each["kind"]: round((each["expires"] - time.time()) / 86400) for each in view["secrets"]}
         self.assertEqual(days, {"client-cert": 90, "call-authority": 30})
 
+    def test_a_manifest_names_certificates_by_origin_from_its_own_folder(self):
+        manifest = self.files / "project/tercet.toml"
+        manifest.parent.mkdir()
+        manifest.write_text(f"""
+            allow-call = "{self.bank.origin}"
+            client-cert = ["../shop.crt", "../middle-ca.crt"]
+            client-key = "../shop.key"
+            call-authority."{self.bank.origin}" = "../ca.crt"
+            """)
+        self.serve("shop", "--manifest", manifest)
+        self.assertEqual(self.call(), "200 shop")
+        self.ann("upgrade", "shop", "--manifest", manifest, "--unset-client-cert", self.bank.origin)
+        self.assertRegex(self.call(), "^599")
+
     def test_files_are_taken_as_people_have_them(self):
         for line in ("pkcs12 -export -in shop.crt -inkey shop.key -certfile middle-ca.crt -out new.p12 -passout pass:word",
                      "pkcs12 -export -in shop.crt -inkey shop.key -certfile middle-ca.crt -out old.pfx -passout pass:word -legacy",

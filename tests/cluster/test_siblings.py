@@ -5,7 +5,7 @@ import itertools
 import signal
 import threading
 
-from harness import fresh_key, request, tercet, wait_until, wasm
+from harness import Outside, fresh_key, request, tercet, wait_until, wasm
 from shops import ShopTest
 
 
@@ -86,3 +86,29 @@ class Siblings(ShopTest):
             cluster.up()
             cluster.run("restore", "--site")
             self.assertEqual(cluster.insist("books", "POST", "/books").body.decode(), f"{order} 0")
+
+    def call_a_callee_that_stops(self, pool):
+        cluster, called = self.start(hosts=5, archivers=1), threading.Event()
+        bank = self.enterContext(Outside(lambda *_: called.set() or True))
+        cluster.deploy("shop", "trader", "--allow-call=http://books.tercet")
+        cluster.deploy("books", "go_between", f"--env=BANK={bank.origin}/", "--allow-call", bank.origin,
+                       "--idempotent-origin", bank.origin)
+        answer = pool.submit(self.call, "shop", "http://books.tercet/")
+        wait_until("the callee is at work", called.is_set)
+        cluster.run("stop", "books", "--yes")
+        # This one is given up once the name has been missing for a while.
+        self.assertRegex(self.call("shop", "http://books.tercet/"), "^599 the call was not carried out")
+        bank.answering.set()
+        return answer
+
+    def test_a_call_that_may_have_arrived_waits_for_its_callee_to_be_restored(self):
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            answer = self.call_a_callee_that_stops(pool)
+            self.cluster.run("restore", "books", "--from-archive")
+            self.assertRegex(answer.result(), "^200")
+
+    def test_a_call_that_may_have_arrived_is_not_given_to_a_new_guest_of_that_name(self):
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            answer = self.call_a_callee_that_stops(pool)
+            self.cluster.deploy("books", "trader")
+            self.assertRegex(answer.result(), "^599 the outcome is unknown: books was stopped and deployed anew")

@@ -93,10 +93,18 @@ class SiblingCalls::SiblingCall {
     const Callee callee = cluster.find(callee_);
     if (!callee.spec || callee.spec->tenant != tenant_) {
       obstacle_ = "this tenant has no guest named " + callee_;
-      if (owner_.clock_.now() - began_ < kPatienceForAName || !cluster.are_all_listed())
+      const RealTime now = owner_.clock_.now();
+      if (!missing_since_) missing_since_ = now;
+      // One that may have had the call may yet be restored, and is then the only witness.
+      if (may_have_arrived_ || now - *missing_since_ < kPatienceForAName ||
+          !cluster.are_all_listed())
         return send_again(obstacle_);
-      return may_have_arrived_ ? end({.body = "the outcome is unknown: " + obstacle_}) : give_up();
+      return give_up();
     }
+    missing_since_.reset();
+    if (may_have_arrived_ && sent_to_ && sent_to_ != callee.spec->id &&
+        callee.spec->archive.value.restored_as == RestoredAs::kNothing)
+      return end({.body = "the outcome is unknown: " + callee_ + " was stopped and deployed anew"});
     if (!format_rules::identifies_callers(std::max(callee.format, callee.spec->format)))
       return send_again("it has yet to take the cluster's new format");
 
@@ -104,6 +112,7 @@ class SiblingCalls::SiblingCall {
     const Request request = decode<Request>(encoded_).value();
     const ClientInput input{key_, request,
                             identify_caller(*callee.spec, request.headers, {}, storage)};
+    sent_to_ = callee.spec->id;
     is_repeat_ = std::exchange(may_have_arrived_, true);
     if (is_repeat_) TERCET_PROBE("calls: one to a sibling was sent again");
     cluster.submit(callee.spec->id, input, gateway::Await::kReply,
@@ -190,7 +199,8 @@ class SiblingCalls::SiblingCall {
   const std::string tenant_;
   const std::string callee_;
   const gateway::CallHandler handler_;
-  const RealTime began_ = owner_.clock_.now();
+  std::optional<RealTime> missing_since_;  // The callee has not been listed since then.
+  std::optional<GuestId> sent_to_;
   std::list<SiblingCall>::iterator place_;
   Bytes key_;
   Bytes encoded_;  // The Request that the callee gets.

@@ -64,9 +64,25 @@ void resolve_paths(const std::string& kind, const std::filesystem::path& folder,
                    SettingValues& values) {
   if (!kind.ends_with("FILE")) return;
   for (std::string& value : values) {
-    const size_t start = kind.ends_with("=FILE") ? value.find('=') + 1 : 0;
+    const size_t equals = value.find('=');
+    const bool has_origin = kind.starts_with("[ORIGIN=]") && value.find("://") < equals;
+    const size_t start = kind.ends_with("=FILE") || has_origin ? equals + 1 : 0;
     const std::string path = value.substr(start);
     if (!path.empty() && path != "-") value.replace(start, path.size(), folder / path);
+  }
+}
+
+// The command line wins, so `--unset-env K` takes K from the values of `env`.
+void drop_what_is_unset(const Command& command, const std::string& name, SettingValues& values) {
+  const std::string setting = name == "--client-key" ? "client-cert" : name.substr(2);
+  const std::optional<Option> unset = command.find_option("--unset-" + setting);
+  if (!unset) return;
+  for (const std::string& key : unset->given()) {
+    std::erase_if(values, [&](const std::string& each) {
+      const bool is_for_only_origin =
+          unset->value_name() == "ORIGIN" && each.find("://") == std::string::npos;
+      return each.starts_with(key + '=') || is_for_only_origin;
+    });
   }
 }
 
@@ -79,6 +95,8 @@ Result<> apply_setting(const Command& command, const std::string& name, Option o
   }
   if (!option.is_list() && !setting.is_value()) return fail("it takes one value");
   resolve_paths(name == "FILE" ? name : option.value_name(), folder, *values);
+
+  drop_what_is_unset(command, name, *values);
 
   const SettingValues given = option.given();
   if (name == "--env" || name == "--secret") {  // The command line wins for each name by itself.
