@@ -1,4 +1,6 @@
 tercet_library(fmt::fmt nlohmann_json::nlohmann_json OpenSSL::Crypto PkgConfig::xxhash PkgConfig::zstd
-               tl::expected)
+               ipsec_mb tl::expected)
+# The macros of intel-ipsec-mb.h rename OpenSSL's functions.
+set_source_files_properties(aes_gcm.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 # Tests link their own copy of this object ahead of the library.
 set_source_files_properties(format.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include <sodium.h>
 #include "common/base/codec.h"
+#include "common/base/hash.h"
 #include "common/exchange/header_lines.h"
 #include "common/exchange/retry_rules.h"
 
@@ -11,14 +11,6 @@ namespace tercet {
 namespace {
 
 using header_lines::is_named, header_lines::lower, header_lines::take_until;
-
-// As sha256(), without OpenSSL's set-up for each call. See journal/who-is-the-caller.md.
-Bytes short_sha256(ByteView text) {
-  Bytes digest(crypto_hash_sha256_BYTES, '\0');
-  crypto_hash_sha256(reinterpret_cast<unsigned char*>(digest.data()),
-                     reinterpret_cast<const unsigned char*>(text.data()), text.size());
-  return digest;
-}
 
 bool lists_header(const std::vector<std::string>& names, ByteView name) {
   return std::ranges::any_of(names, [&](ByteView listed) { return is_named(listed, name); });
@@ -71,7 +63,7 @@ class HeaderHasher {
     constexpr size_t kHashSize = 16;
     std::ranges::stable_sort(lines_, {}, &Line::name);
     std::ranges::sort(cookies_);
-    return short_sha256(encode(lines_, cookies_)).erase(kHashSize);
+    return sha256(encode(lines_, cookies_)).erase(kHashSize);
   }
 
  private:
@@ -114,7 +106,7 @@ CallerIdentity identify_caller(const GuestSpec& spec, ByteView headers, ByteView
     // The key itself may be quoted in one try and bare in the next.
     if (name == "idempotency-key" || lists_header(ignored, name)) return;
     if (const ByteView token = bearer_token_in(name, value); !token.empty() && storage.empty()) {
-      storage = short_sha256(token);
+      storage = sha256(token);
     } else if (lists_header(compared, name)) {
       hasher.add(name, value);
     } else if (const ByteView signer = signer_in(name, value);

@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <algorithm>
+
 #include "common/base/check.h"
 #include "host/storage/block.h"
 #include "host/storage/encrypted_file.h"
@@ -15,11 +17,15 @@ constexpr FileKind kKeyFormat{"TercetKy", 1};
 // The file has the key twice, so that one bad sector does not cost the whole replica.
 constexpr size_t kKeyCopySize = 4096;
 constexpr size_t kKeyFileSize = 2 * kKeyCopySize;
-constexpr size_t kKeyIdSize = crypto_kdf_BYTES_MIN;
-static_assert(ReplicaKey::kNonceSize == crypto_stream_chacha20_ietf_NONCEBYTES);
 
-uint8_t* octets(char* bytes) { return reinterpret_cast<uint8_t*>(bytes); }
 const uint8_t* octets(const char* bytes) { return reinterpret_cast<const uint8_t*>(bytes); }
+
+AesGcm::Nonce to_nonce(ByteView bytes) {
+  AesGcm::Nonce nonce{};
+  TERCET_CHECK(bytes.size() == nonce.size());
+  std::copy_n(octets(bytes.data()), nonce.size(), nonce.begin());
+  return nonce;
+}
 
 Result<> overwrite(Disk& disk, const std::string& name, ByteView content) {
   const auto file = disk.open(name);
@@ -89,17 +95,17 @@ Result<ReplicaKey::OnDisk> ReplicaKey::read_all(Disk& disk) {
 ReplicaKey::ReplicaKey(Disk& disk, uint64_t serial, GuestId guest, ByteView secret)
     : disk_(disk), file_name_(file_name(kKeyPrefix, serial)), guest_(guest), secret_(secret) {
   TERCET_CHECK(secret.size() == crypto_kdf_KEYBYTES && sodium_init() >= 0);
-  crypto_kdf_derive_from_key(record_key_.data(), record_key_.size(), 1, "TercetKy",
+  AesGcm::Key record_key{};
+  crypto_kdf_derive_from_key(record_key.data(), record_key.size(), 1, "TercetKy",
                              octets(secret.data()));
+  record_cipher_.emplace(record_key);
+  sodium_memzero(record_key.data(), record_key.size());
   crypto_kdf_derive_from_key(page_key_.data(), page_key_.size(), 2, "TercetKy",
                              octets(secret.data()));
-  id_.resize(kKeyIdSize);
-  crypto_kdf_derive_from_key(octets(id_.data()), id_.size(), 3, "TercetKy", octets(secret.data()));
 }
 
 ReplicaKey::~ReplicaKey() {
   sodium_memzero(secret_.data(), secret_.size());
-  sodium_memzero(record_key_.data(), record_key_.size());
   sodium_memzero(page_key_.data(), page_key_.size());
 }
 
@@ -140,19 +146,17 @@ Result<> ReplicaKey::destroy() {
 }
 
 void ReplicaKey::encrypt_record(Bytes& buffer, ByteView nonce) const {
-  TERCET_CHECK(nonce.size() == kNonceSize);
-  crypto_stream_chacha20_ietf_xor(octets(buffer.data()), octets(buffer.data()), buffer.size(),
-                                  octets(nonce.data()), record_key_.data());
-  buffer.append(id_).append(nonce);
+  buffer.resize(buffer.size() + AesGcm::kTagSize);
+  record_cipher_.value().seal(to_nonce(nonce), {}, buffer);
+  buffer.append(nonce);
 }
 
 std::optional<Bytes> ReplicaKey::decrypt_record(ByteView encrypted) const {
-  if (encrypted.size() < kKeyIdSize + kNonceSize) return std::nullopt;
-  const size_t size = encrypted.size() - kKeyIdSize - kNonceSize;
-  if (encrypted.substr(size, kKeyIdSize) != id_) return std::nullopt;
-  Bytes record(size, '\0');
-  crypto_stream_chacha20_ietf_xor(octets(record.data()), octets(encrypted.data()), size,
-                                  octets(&encrypted[size + kKeyIdSize]), record_key_.data());
+  if (encrypted.size() < AesGcm::kTagSize + kNonceSize) return std::nullopt;
+  const ByteView sealed = take_prefix(encrypted, encrypted.size() - kNonceSize);
+  Bytes record(sealed.size() - AesGcm::kTagSize, '\0');
+  if (!record_cipher_.value().open(to_nonce(encrypted), {}, sealed, record.data()))
+    return std::nullopt;
   return record;
 }
 

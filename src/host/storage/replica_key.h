@@ -15,6 +15,7 @@
 #include <mutex>
 #include <optional>
 
+#include "common/base/aes_gcm.h"
 #include "common/base/ids.h"
 #include "common/runtime/disk.h"
 
@@ -46,9 +47,8 @@ class ReplicaKey {
   Result<bool> scrub();
   Result<> destroy();
 
-  // Encrypts `buffer` in place by ChaCha20, and appends this key's id and `nonce`, which must never
-  // be used again. Nothing is authenticated: the log has checksums, and a forger would have the
-  // key.
+  // Encrypts `buffer` in place by AES-128-GCM, and appends its tag and `nonce`, which must never
+  // be used again.
   void encrypt_record(Bytes& buffer, ByteView nonce) const;
   // Empty if it was encrypted under another key.
   std::optional<Bytes> decrypt_record(ByteView encrypted) const;
@@ -61,13 +61,12 @@ class ReplicaKey {
 
   Bytes file_content() const;
 
+  std::optional<AesGcm> record_cipher_;
   Disk& disk_;
   const std::string file_name_;
   const GuestId guest_;
   Bytes secret_;
-  std::array<uint8_t, 32> record_key_{};
   std::array<uint8_t, 64> page_key_{};
-  Bytes id_;
   std::mutex file_mutex_;
   State state_ = State::kInMemory;
 };

@@ -9,7 +9,7 @@
 
 #include <optional>
 
-#include "platform/tls/aes_gcm.h"
+#include "common/base/aes_gcm.h"
 
 namespace tercet::net {
 

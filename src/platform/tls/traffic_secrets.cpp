@@ -14,7 +14,7 @@ int slot_in_session() {
 }  // namespace
 
 void TrafficSecrets::ask_of(SSL_CTX* context) {
-  if (!AesGcm::is_available()) return;
+  if (!AesGcm::can_be_fast()) return;
   SSL_CTX_set_keylog_callback(context, note);
   // Or OpenSSL could have taken in the first records when the handshake ends.
   SSL_CTX_set_read_ahead(context, 0);

@@ -18,7 +18,7 @@ Bytes pattern(size_t size) {
 class RecordLayerTest : public testing::Test {
  protected:
   void SetUp() override {
-    if (!AesGcm::is_available()) GTEST_SKIP() << "OpenSSL keeps the records on this machine";
+    if (!AesGcm::can_be_fast()) GTEST_SKIP() << "OpenSSL keeps the records on this machine";
     sender.emplace(kOne, kOther);
     restart_receiver();
   }
