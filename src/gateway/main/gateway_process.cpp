@@ -13,6 +13,7 @@
 #include "common/base/files.h"
 #include "gateway/core/gateway.h"
 #include "gateway/front/outbound_caller.h"
+#include "gateway/main/heap_grower.h"
 #include "gateway/main/review_routes.h"
 #include "gateway/main/tenant_routes.h"
 #include "gateway/relay/relay.h"
@@ -514,6 +515,7 @@ class GatewayRole final : public node::NodeRole {
   }
 
   node::Node& node_;
+  HeapGrower heap_grower_{node_.loop()};
   const GatewayProcessOptions& options_;
   std::unordered_map<GuestId, std::string> names_;
   const Result<std::string> log_key_;
