@@ -113,6 +113,7 @@ class Node {
 
   const NodeOptions options_;
   const std::string role_name_;
+  const bool ticks_;  // It wakes on every tick, and so gains by staying on one core.
   const Logger log_;
   net::EventLoop loop_;
   const uint64_t incarnation_;

@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "platform/os/core_pin.h"
+
 namespace tercet::node {
 
 Error restart_process() {
@@ -19,6 +21,7 @@ Error restart_process() {
   for (std::string& word : words) arguments.push_back(word.data());
   arguments.push_back(nullptr);
 
+  net::unpin_this_thread();
   // By its own name, which the process then keeps. Else the file has been replaced meanwhile.
   std::error_code unknown;
   ::execv(std::filesystem::read_symlink("/proc/self/exe", unknown).c_str(), arguments.data());

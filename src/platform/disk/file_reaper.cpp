@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include "common/base/clock.h"
+#include "platform/os/core_pin.h"
 
 namespace tercet::net {
 namespace {
@@ -42,6 +43,7 @@ void FileReaper::take(Descriptor file) {
 }
 
 void FileReaper::work() {
+  unpin_this_thread();
   pthread_setname_np(pthread_self(), "reaper");
   while (true) {
     std::unique_lock lock(mutex_);

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/base/clock.h"
+#include "platform/os/core_pin.h"
 
 namespace tercet::net {
 namespace {
@@ -25,6 +26,7 @@ constexpr size_t kHelperStack = 256 << 10;
 // else.
 CpuDenial::CpuDenial(Plan plan)
     : plan_(plan), victim_(getpid()), parent_([this] {
+        unpin_this_thread();
         sigset_t all;
         sigfillset(&all);
         pthread_sigmask(SIG_SETMASK, &all, nullptr);

@@ -1,7 +1,6 @@
 #include "platform/loop/event_loop.h"
 
 #include <openssl/rand.h>
-#include <sched.h>
 #include <sys/prctl.h>
 
 #include <algorithm>
@@ -18,6 +17,7 @@
 #include "platform/loop/standby_thread.h"
 #include "platform/loop/timer_queue.h"
 #include "platform/loop/worker_pool.h"
+#include "platform/os/core_pin.h"
 #include "platform/os/process_limits.h"
 #include "platform/os/real_stopwatch.h"
 #include "platform/os/thread_cpu_meter.h"
@@ -31,8 +31,10 @@ constexpr unsigned kMaxGuestThreads = 8;
 // A small part of a tick, and several times what a guest needs for a batch of payments.
 constexpr Duration kGuestPatience = 1ms;
 // What comes during a sync needs the next one anyway, so only a disk that stalls is worth a second
-// thread. This is half a tick, and several times what a sound disk takes.
-constexpr Duration kSyncPatience = 4ms;
+// thread. This is half a tick, and several times what a sound disk takes. Guests give the thread
+// back by themselves, unless one is stuck. A nearer alarm would come before the kernel's own tick,
+// and to set and cancel such a one costs 20 us in a virtual machine.
+constexpr Duration kLongestAbsence = 4ms;
 // A sync and the guests get a thread each only if that is likely to save this much time, since
 // waking the second costs about 50 us of CPU.
 constexpr Duration kWorthASecondThread = 300us;
@@ -43,9 +45,8 @@ constexpr Duration kPunctuality = 500us;
 
 unsigned EventLoop::guest_threads(const Options& options) {
   if (options.guest_threads > 0) return options.guest_threads;
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return kMaxGuestThreads;
-  return std::min<unsigned>(CPU_COUNT(&cores), kMaxGuestThreads);
+  const unsigned cores = count_usable_cores();
+  return cores == 0 ? kMaxGuestThreads : std::min(cores, kMaxGuestThreads);
 }
 
 struct EventLoop::Parts {
@@ -125,21 +126,24 @@ struct EventLoop::Parts {
     if (!log.has_submitted() && !guest.has_submitted()) return false;
     const bool syncs = std::min(log.expected_work(), guest.expected_work()) < kWorthASecondThread &&
                        !guest.needs_workers(now) && log.borrow(now);
-    if (syncs) lend_thread_to(log, kSyncPatience);
+    if (syncs) lend_thread_to(log);
     const bool runs_guests = !stopping && guest.borrow(real_now());
-    if (runs_guests) lend_thread_to(guest, kGuestPatience);
+    if (runs_guests) lend_thread_to(guest);
     return syncs || runs_guests;
   }
 
-  // The standby thread steps in after `longest_absence`, or sooner if a timer or a job is due.
-  void lend_thread_to(WorkerPool& borrower, Duration longest_absence) {
+  // The standby thread steps in after kLongestAbsence, or sooner if a timer or another lane's job
+  // is due.
+  void lend_thread_to(WorkerPool& borrower) {
     if (!standby) standby.emplace(poller, [this] { return take_turn_on_standby(); });
     const RealTime now = real_now();
     RealTime overdue_at =
-        std::min({now + longest_absence, timers.earliest(), punctual_timers.earliest()});
+        std::min({now + kLongestAbsence, timers.earliest(), punctual_timers.earliest()});
     for (WorkerPool* pool : pools()) {
       const bool borrows_next = pool == &guest && &borrower == &log;
-      if (!borrows_next) overdue_at = std::min(overdue_at, pool->dispatch(now));
+      if (borrows_next) continue;
+      const RealTime due = pool->dispatch(now);
+      if (pool != &borrower) overdue_at = std::min(overdue_at, due);
     }
     standby->stand_in_during([&] { borrower.work_as_borrowed(); }, overdue_at);
     borrower.give_back();
@@ -179,10 +183,13 @@ EventLoop::EventLoop(Options options) : parts_(std::make_unique<Parts>(options))
 
 EventLoop::~EventLoop() { abandon_work(); }
 
-void EventLoop::run() {
+void EventLoop::run(Pinning pinning) {
   prctl(PR_SET_TIMERSLACK, 1000);  // Or the kernel may let a doze run 50 us past a timer.
   Parts& parts = *parts_;
+  std::optional<CorePin> pin;
+  if (pinning == Pinning::kWhileHarmless) pin.emplace();
   while (!parts.stopping) {
+    if (pin) pin->on_turn(now());
     if (parts.lend_thread()) {
       if (!parts.stopping) parts.look(now());
       continue;

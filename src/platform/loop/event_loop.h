@@ -23,6 +23,9 @@ class EventLoop final : public Loop {
     unsigned bulk_threads = 4;
   };
 
+  // Of the loop's thread, to one core. See platform/os/core_pin.h.
+  enum class Pinning { kNever, kWhileHarmless };
+
   // How many threads the guests' lane has with these options.
   static unsigned guest_threads(const Options& options);
 
@@ -32,7 +35,7 @@ class EventLoop final : public Loop {
 
   // Returns after stop(), and may then be called again. While the caller's thread runs offloaded
   // work, callbacks come on another, but never two at once.
-  void run();
+  void run(Pinning pinning = Pinning::kNever);
   // Runs until `condition` holds, which is asked after every turn and at least every 10 ms.
   // False if `timeout` passed or stop() was called first.
   bool run_until(const std::function<bool()>& condition, Duration timeout);

@@ -5,6 +5,7 @@
 
 #include "common/base/check.h"
 #include "common/base/clock.h"
+#include "platform/os/core_pin.h"
 
 namespace tercet::net {
 
@@ -41,6 +42,7 @@ void StandbyThread::stand_in_during(const Task& work, RealTime overdue_at) {
 }
 
 void StandbyThread::serve() {
+  unpin_this_thread();
   pthread_setname_np(pthread_self(), "standby");
   while (true) {
     if (epoll_event event; epoll_wait(post_.get(), &event, 1, -1) != 1) continue;

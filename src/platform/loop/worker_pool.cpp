@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "common/base/clock.h"
+#include "platform/os/core_pin.h"
 
 namespace tercet::net {
 namespace {
@@ -57,6 +58,7 @@ void WorkerPool::call_worker() {
 }
 
 void WorkerPool::serve(Worker& self) {
+  unpin_this_thread();
   pthread_setname_np(pthread_self(), options_.name);
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + options_.niceness);
 

@@ -96,6 +96,7 @@ void allow_serving(Filter& filter) {
   // Code comes only from files.
   filter.allow("mmap", {argument(2, 0, PROT_WRITE), argument(3, 0, MAP_ANONYMOUS)});
   filter.allow("clone", {argument(0, CLONE_THREAD, CLONE_THREAD | kNewNamespaces)});
+  filter.allow("sched_setaffinity", {argument(0, 0)});  // Only of the calling thread.
   filter.allow("ioctl", {argument(1, FIONREAD)});
   for (const int command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_DUPFD_CLOEXEC}) {
     filter.allow("fcntl", {argument(1, command)});
