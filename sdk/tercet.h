@@ -52,7 +52,7 @@ typedef enum {
   TERCET_UNKNOWN_REQUEST = -1,  // Never taken, or already answered.
   TERCET_BAD_STATUS = -2,       // Not 200 to 599, or 204 or 304 with a body.
   TERCET_BAD_HEADERS = -3,      // Malformed, reserved, or an empty or second key.
-  TERCET_TOO_LARGE = -4,        // Over 1 MiB of body or 16 KiB of headers, or a buffer too small.
+  TERCET_TOO_LARGE = -4,        // Over 16 MiB of body or 16 KiB of headers, or a buffer too small.
   TERCET_BAD_CALL = -5,         // The method, URL or timeout.
   TERCET_TOO_MANY_CALLS = -6,   // Too many calls, or bytes of them, are still unanswered.
   TERCET_NO_EVENT = -7,         // The last wait timed out, or its event was already read.

@@ -41,7 +41,7 @@ pub enum Error {
     BadStatus,
     /// Malformed, or a header that only Tercet may set.
     BadHeaders,
-    /// Over 1 MiB of body or 16 KiB of headers.
+    /// Over 16 MiB of body or 16 KiB of headers.
     TooLarge,
     /// The method, URL or timeout.
     BadCall,

@@ -54,7 +54,7 @@ func hostStoreCommit(writes unsafe.Pointer, writesSize uint32) int32
 
 const (
 	kindSave = 3
-	maxBody  = 1 << 20
+	maxBody  = 16 << 20
 )
 
 // What hostCheckInput says.
@@ -65,7 +65,7 @@ const (
 
 var refusals = map[int64]error{
 	-3: errors.New("tercet: a header is malformed, or there is an empty or second Idempotency-Key"),
-	-4: errors.New("tercet: a call may have 1 MiB of body and 16 KiB of headers at most"),
+	-4: errors.New("tercet: a call may have 16 MiB of body and 16 KiB of headers at most"),
 	-5: errors.New("tercet: a call needs a method other than CONNECT, and an http or https URL"),
 	-6: errors.New("tercet: too many calls, or bytes of them, are still unanswered"),
 	-8: errors.New("tercet: the call was not sent, since the store is full: delete some keys, or raise --data-mib"),

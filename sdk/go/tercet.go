@@ -33,7 +33,7 @@ func Listen() (net.Listener, error) { return listen() }
 // http.DefaultTransport hands every request to it.
 //
 // Other requests are served while one waits for its response. A request has 30 seconds unless its
-// context has a deadline, and a minute at most. Bodies are limited to 1 MiB.
+// context has a deadline, and a minute at most. Bodies are limited to 16 MiB.
 //
 // The time that is left until a deadline counts from when the request really leaves. So a response
 // can come past the deadline, and is returned all the same. To cancel ends the wait at once. A

@@ -21,7 +21,7 @@ export const isBytes = (value) => value instanceof ArrayBuffer || ArrayBuffer.is
 const REFUSALS = {
   "-2": "its status is not from 200 to 599, or allows no body",
   "-3": "a header is malformed, or is not for a guest to set",
-  "-4": "it has over 1 MiB of body or 16 KiB of headers",
+  "-4": "it has over 16 MiB of body or 16 KiB of headers",
   "-5": "its method or URL is not valid",
   "-6": "too many calls are still unanswered",
   "-8": "the store is full. Delete some keys, or raise --data-mib",

@@ -112,7 +112,7 @@ impl From<raw::Response> for Response {
 pub enum Error {
     /// The method, URL, headers or timeout.
     BadRequest,
-    /// Over 1 MiB of body or 16 KiB of headers.
+    /// Over 16 MiB of body or 16 KiB of headers.
     TooLarge,
     /// Too many calls, or bytes of them, are still unanswered.
     TooManyCalls,
@@ -137,7 +137,7 @@ impl fmt::Display for Error {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         out.write_str(match self {
             Error::BadRequest => "the call's method, URL, headers or timeout are not allowed",
-            Error::TooLarge => "a call may have 1 MiB of body and 16 KiB of headers at most",
+            Error::TooLarge => "a call may have 16 MiB of body and 16 KiB of headers at most",
             Error::TooManyCalls => "too many calls are still unanswered",
             Error::NoRoom => "the store is full: delete some keys, or raise --data-mib",
             Error::NoResponse(reason) => reason,

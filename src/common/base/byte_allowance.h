@@ -13,7 +13,7 @@ namespace tercet {
 template <class Time>
 class ByteAllowance {
  public:
-  // So that the largest message, after a lull, does not wait.
+  // So that a message of 1 MiB, after a lull, does not wait.
   static constexpr uint64_t kBurstBytes = 2 << 20;
 
   // When these bytes could pass, after all that have been taken.
@@ -26,6 +26,15 @@ class ByteAllowance {
   Time take(uint64_t bytes, uint32_t mib_per_second, Time now) {
     const Time turn = turn_of(bytes, mib_per_second, now);
     paid_until_ = std::max(paid_until_, now) + cost(bytes, mib_per_second);
+    return turn;
+  }
+
+  // The same, but more than the burst waits only as long as half the burst would. Those that come
+  // later wait for the rest.
+  static constexpr uint64_t paid_ahead(uint64_t bytes) { return bytes > kBurstBytes ? kBurstBytes / 2 : bytes; }
+  Time take_on_credit(uint64_t bytes, uint32_t mib_per_second, Time now) {
+    const Time turn = turn_of(paid_ahead(bytes), mib_per_second, now);
+    take(bytes, mib_per_second, now);
     return turn;
   }
 

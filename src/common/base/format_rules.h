@@ -66,6 +66,8 @@ constexpr Rule identifies_callers{Format::kFourth};
 constexpr Rule keeps_keys_for_their_lifetime{Format::kFourth};
 // A reply that says "nothing was done" is not recorded under its key.
 constexpr Rule frees_keys{Format::kFourth};
+// A body may pass 1 MiB: see large_body.h. It goes by the format of the guest's settings.
+constexpr Rule allows_large_bodies{Format::kFourth};
 
 // Hosts encrypt a replica's log and snapshots, and etcd has a new guest's environment encrypted.
 constexpr Rule encrypts_at_rest{Format::kFourth};

@@ -13,6 +13,11 @@ void give_back_pages(std::span<char> memory) {
   }
 }
 
+void reserve_if_long(Bytes& buffer, size_t limit) {
+  constexpr size_t kLong = 1 << 20, kRoom = 17 << 20;
+  if (buffer.size() > kLong) buffer.reserve(std::min(limit, kRoom));
+}
+
 std::shared_ptr<Bytes> share_large(Bytes bytes) {
   return {new Bytes(std::move(bytes)), [](Bytes* last) {
             give_back_pages(*last);

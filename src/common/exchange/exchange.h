@@ -15,7 +15,7 @@
 
 namespace tercet {
 
-constexpr size_t kMaxBody = 1 << 20;
+constexpr size_t kMaxBody = 1 << 20;  // That travels whole. See large_body.h for longer ones.
 constexpr size_t kMaxHeaders = 16 << 10;
 constexpr size_t kMaxKey = 255;
 
@@ -55,6 +55,8 @@ struct ClientInput {
   std::optional<CallerIdentity> caller;
   bool may_be_acknowledged = false;  // Its client may get a 202, and never see a later refusal.
   bool needs_known_key = false;      // See ArchiveSettings::doubts_keys_until.
+  // Not encoded. If not null, the body lies in it, and can be kept without a copy.
+  const SharedBytes* body_owner = nullptr;
 
   TERCET_FIELDS(key, request)
 
@@ -158,6 +160,10 @@ enum class OutputKind : uint8_t {
   // `id` counts these; `payload` is a uint8_t: the percentage of the room for idempotency keys that
   // is taken. From format 4 on, whenever that changes.
   kFill,
+  // The guest is about to take or send a large body. `id` counts these, and there is no payload.
+  kLargeBodyNotice,
+  // Only on the way from a seat to the vote: see protocol/core/output_pieces.h.
+  kPiece,
 };
 
 // The reason of a halt that is no failure.

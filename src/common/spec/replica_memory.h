@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "common/base/format_rules.h"
 #include "common/spec/spec.h"
 
 namespace tercet {
@@ -23,9 +24,14 @@ struct ReplicaMemory {
   static constexpr size_t kFilePagesPerMib = 1120 << 10;
   static constexpr size_t kFileIndexPerMib = 64 << 10;
 
+  // The largest reply must fit.
+  static constexpr size_t least_key_records(Format format) {
+    return (16 << 20) + (format_rules::allows_large_bodies(format) ? 64 << 10 : 0);
+  }
+
   explicit ReplicaMemory(const GuestSpec& spec)
       : guest(size_t{spec.memory_mib} << 20),
-        key_records(std::max(size_t{spec.key_limit} << 10, size_t{16} << 20)),
+        key_records(std::max(size_t{spec.key_limit} << 10, least_key_records(spec.format))),
         key_history(spec.key_history * kHistoryBytesPerKey),
         key_index(spec.key_limit * kIndexBytesPerKey + spec.key_history * kHistoryIndexBytesPerKey),
         files(spec.data_mib * kFilePagesPerMib),

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "common/base/check.h"
-#include "common/exchange/exchange.h"
+#include "common/exchange/large_body.h"
 #include "common/runtime/loop.h"
 
 namespace tercet::gateway {
@@ -23,17 +23,23 @@ class ResponseRoom {
   void allow(uint32_t bandwidth_mib) { mib_ = std::max(bandwidth_mib, kLeastMib); }
 
   size_t used() const { return used_; }
-  bool is_being_read(uint64_t call) const { return being_read_.contains(call); }
+  // How much of its response a call may have had read.
+  size_t room_of(uint64_t call) const {
+    return large_.contains(call) ? kMaxLargeBody : being_read_.count(call) * kMaxBody;
+  }
 
+  // A call's first wait is for room for kMaxBody, and its second for kMaxLargeBody.
   void await(uint64_t call, Task read_on) {
-    being_read_.erase(call);  // If the call has been sent again.
-    awaiting_[call] = std::move(read_on);
+    if (large_.contains(call)) return read_on();
+    (being_read_.contains(call) ? awaiting_large_ : awaiting_)[call] = std::move(read_on);
     admit();
   }
   // The call has ended, and its result takes so many bytes until release().
   void occupy(uint64_t call, size_t bytes) {
     used_ += bytes;
     awaiting_.erase(call);
+    awaiting_large_.erase(call);
+    large_.erase(call);
     being_read_.erase(call);
     admit();
   }
@@ -54,8 +60,14 @@ class ResponseRoom {
  private:
   // So that a few slow servers cannot take all of it.
   static constexpr uint32_t kLeastMib = 8;
+  static constexpr size_t kMostLarge = 2;
 
   void admit() {
+    while (!awaiting_large_.empty() && large_.size() < kMostLarge && used_ < size_t{mib_} << 20) {
+      const auto oldest = awaiting_large_.extract(awaiting_large_.begin());
+      large_.insert(oldest.key());
+      oldest.mapped()();
+    }
     while (!awaiting_.empty() && used_ + being_read_.size() * kMaxBody < size_t{mib_} << 20) {
       const auto oldest = awaiting_.extract(awaiting_.begin());
       being_read_.insert(oldest.key());
@@ -68,6 +80,9 @@ class ResponseRoom {
   std::map<uint64_t, Task> awaiting_;
   std::vector<Task> when_not_full_;
   std::set<uint64_t> being_read_;  // Each counts as kMaxBody.
+  // These two are of calls that are being read.
+  std::map<uint64_t, Task> awaiting_large_;
+  std::set<uint64_t> large_;
 };
 
 }  // namespace tercet::gateway

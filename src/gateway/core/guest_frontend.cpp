@@ -36,6 +36,8 @@ constexpr Response kForkInReview =
                    "The guest was restored to an earlier state, and awaits review, so this request "
                    "was not carried out now. It may have been before the restore: look up its "
                    "outcome before you repeat it.");
+constexpr Response kBodyOverFormat = TERCET_PROBLEM(413, "Content Too Large", "invalid_request_error",
+ "The body is too long: this guest takes 1 MiB until it is upgraded.");
 constexpr ByteView kContinuedElsewhere = "it has been restored from the archive, and goes on there";
 
 ByteView tell_client(protocol::Congestion why) {
@@ -139,7 +141,7 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
       doubts_keys() && !sent.key.empty() && stamp_of(CheckedKey::of(sent).key) == kNoStamp;
   if (await == Await::kSaved && (is_doubted || !fill_.allows_acknowledging(sent.key)))
     await = Await::kReply;
-  const ClientInput input{sent.key, sent.request, sent.caller, await == Await::kSaved, is_doubted};
+  const ClientInput input{sent.key, sent.request, sent.caller, await == Await::kSaved, is_doubted, sent.body_owner};
   const RealTime now = loop_.now();
   const auto refuse = [&](Verdict verdict, ByteView reason) {
     ++refused_;
@@ -152,6 +154,13 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   ++requests_;
   if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, "the guest has moved");
   if (may_lack_its_token(spec_, sent, arrival.token)) return refuse(Verdict::kUnavailable, kNotNow);
+  const size_t size = input.request.body.size();
+  if (size > max_body(spec_.format)) [[unlikely]] {
+    const Answer refusal{.verdict = Verdict::kReplied, .reply = {.response = kBodyOverFormat}};
+    ++refused_;
+    usage_.count(refusal);
+    return respond(refusal);
+  }
   pending_.note_overdue(round_down(now, spec_.timing.tick) - OverdueRequests::kAge);
   if (pending_.join_original(input, await, respond)) {
     TERCET_PROBE("gateway: a retry joined its original");
@@ -167,7 +176,7 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   if (hold() != Hold::kNone)
     return refuse(Verdict::kUnavailable, "the guest awaits its tenant's review");
   if (archive_.blocks_replies(now)) return refuse(Verdict::kUnavailable, kNotNow);
-  if (pending_.full()) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
+  if (pending_.full() || (is_large(size) && !pending_.has_room_for_large(size))) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
   if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
   // What a held guest keeps is a backlog that no wait would end. A request adds nothing to it, as
   // it is dismissed with its batch, and a repeat must get its reply or its 409.
@@ -210,7 +219,7 @@ RealTime GuestFrontend::note_arrival(RealTime received) {
 }
 
 bool GuestFrontend::has_bulk_waiting() const {
-  return pending_.next_batch_bytes() + calls_.waiting_bytes() > kBulkBytes;
+  return pending_.next_batch_bytes() + calls_.waiting_bytes() > kBulkBytes || pending_.has_large_for(RealTime::max());
 }
 
 // A result cannot be refused, so it waits. Its guest learns no more of the hosts from that than its
@@ -224,12 +233,35 @@ bool GuestFrontend::takes_results(RealTime now) const {
 
 bool GuestFrontend::has_inputs_for(RealTime tick) const {
   return (!move_.has_begun() && pending_.has_inputs_for(tick)) || has_dismissals() ||
-         tokens_.has_news() || (calls_.has_results_for(tick) && takes_results(tick));
+         tokens_.has_news() || (calls_.has_results_for(tick) && takes_results(tick)) || piece_source(tick) != PieceSource::kNone;
+}
+
+// One that has begun goes on through a congestion or a move, or its pieces would be wasted.
+GuestFrontend::PieceSource GuestFrontend::piece_source(RealTime tick) const {
+  if (pending_.is_amid_large()) return PieceSource::kRequest;
+  if (calls_.is_amid_large() || (calls_.has_large_for(tick) && takes_results(tick))) return PieceSource::kResult;
+  const bool begins_request = pending_.has_large_for(tick) && !move_.has_begun() && takes_results(tick);
+  return begins_request ? PieceSource::kRequest : PieceSource::kNone;
+}
+
+Bytes GuestFrontend::cut_piece(RealTime tick) {
+  const PieceSource source = piece_source(tick);
+  if (source == PieceSource::kNone) [[likely]] return {};
+  // Twice the guest's allowance, so that a queue of large inputs shrinks.
+  const auto most = static_cast<size_t>(std::clamp<double>(
+      2.0 * spec_.bandwidth_mib * (1 << 20) * to_seconds(spec_.timing.tick), kBulkBytes, kMaxBody));
+  if (source == PieceSource::kResult) {
+    return calls_.cut_large(most, tick, [this](ByteView whole) { usage_.count_results(whole); });
+  }
+  if (!tokens_.has_news()) return pending_.cut_large(most, tick);
+  // A token must be logged ahead of the requests that were checked against it.
+  pending_.restart_large();
+  return {};
 }
 
 bool GuestFrontend::is_eager() const {
   return egress_->needs_prompt_reads() || sequencer_.state() != GuestState::kServing ||
-         sequencer_.has_newcomer();
+         sequencer_.has_newcomer() || sequencer_.is_joining_output();
 }
 
 void GuestFrontend::seal(RealTime now) {
@@ -239,15 +271,16 @@ void GuestFrontend::seal(RealTime now) {
   const RealTime tick = round_down(now, spec_.timing.tick);
   if (!has_inputs_for(tick) || !sequencer_.takes_batch(now)) return sequencer_.seal_if_needed(now);
 
+  const Bytes piece = cut_piece(tick);
   auto results = takes_results(tick) ? calls_.take_results(tick) : OutboundCalls::Results{};
   usage_.count_results(results.inputs);
   // While it quiesces, those who are already in may be waiting for these results.
   const bool had_token_news = tokens_.has_news();
   if (move_.has_begun() || had_token_news) pending_.hold_back();
-  const bool has_results = results.count > 0;
+  const bool has_results = results.count > 0 || !calls_answered_in(piece).empty();
   results.count += tokens_.take(results.inputs);
   if (halt_voted_) results.count += pending_.take_dismissals(results.inputs);
-  auto batch = pending_.take_batch(tick, results.inputs, results.count);
+  auto batch = pending_.take_batch(tick, results.inputs, results.count, piece);
   const protocol::Entry& entry = sequencer_.seal(std::move(batch), now);
   if (had_token_news) tokens_.on_news_sealed(entry.index);
   pending_.sealed_as(entry, now);
@@ -258,7 +291,7 @@ void GuestFrontend::seal(RealTime now) {
 }
 
 bool GuestFrontend::has_work_in_flight() const {
-  return pending_.has_sealed() || calls_.has_results() || !egress_->is_empty();
+  return pending_.has_sealed() || pending_.is_amid_large() || calls_.has_results() || !egress_->is_empty();
 }
 
 // What an earlier gateway has dismissed is not known here. And a restore may replace the callers'
@@ -399,6 +432,10 @@ bool GuestFrontend::awaits(OutputKind kind, uint64_t id) const {
       return id > voted_upgrade_;
     case OutputKind::kFill:
       return fill_.awaits(id);
+    case OutputKind::kLargeBodyNotice:
+      return id > voted_notice_;
+    case OutputKind::kPiece:
+      break;
   }
   return false;
 }
@@ -431,6 +468,12 @@ void GuestFrontend::on_voted(Output output) {
     case OutputKind::kFill:
       fill_.on_voted(output.id);
       break;
+    case OutputKind::kLargeBodyNotice:
+      voted_notice_ = output.id;
+      if (protocol::Schedule* schedule = sequencer_.schedule()) schedule->on_large_body(output.at);
+      break;
+    case OutputKind::kPiece:
+      return;
   }
   archive_.on_voted(output);
   egress_->take(std::move(output));
@@ -452,6 +495,9 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
       return log_.on_released(output, leave_at);
     case OutputKind::kFill:
       return fill_.on_released(output);
+    case OutputKind::kLargeBodyNotice:
+    case OutputKind::kPiece:
+      return;
     case OutputKind::kUpgrade:
       return end_upgrade(output);
     case OutputKind::kHalt:

@@ -99,6 +99,10 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool has_saved_tokens() const { return tokens_.is_logged_before(sequencer_.commit_index() + 1); }
   void refuse_keys_in_doubt(RealTime now);
   bool has_inputs_for(RealTime tick) const;
+  enum class PieceSource : uint8_t { kNone, kRequest, kResult };
+  PieceSource piece_source(RealTime tick) const;
+  // Of a large input, for the batch of this tick. Usually empty.
+  Bytes cut_piece(RealTime tick);
   void seal(RealTime now);
   void watch_for_pauses(std::optional<RealTime> due, RealTime now);
   void notice_halt();
@@ -149,6 +153,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   Index saved_ = 0;
   RealTime saved_at_;
 
+  uint64_t voted_notice_ = 0;
   uint64_t voted_upgrade_ = 0;
   UpgradeOutcome upgrade_;  // Once released.
   VirtualTime upgraded_at_;

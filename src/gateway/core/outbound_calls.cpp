@@ -29,11 +29,12 @@ void OutboundCalls::note_logged(ByteView inputs) {
 // A result that comes after the epoch's end goes into its record alone.
 CallHandler OutboundCalls::handler_for(uint64_t number, std::optional<VirtualTime> inherited) {
   const auto alive = lifetime_.observe();
-  const auto on_end = [this, alive, record = record_, number](const Response& response) {
+  const auto on_end = [this, alive, record = record_, number, limit = max_body(spec_.format)](const Response& whole) {
+    const Response response = whole.body.size() <= limit ? whole : Response{.body = "bad response: The body is too long"};
     const SharedBytes input(encode(Input(CallResult{number, response})));
     record->on_result(number, input);
     if (!alive.expired())
-      add_result({number, input}, response.status == 0 && record->room().is_being_read(number));
+      add_result({number, input}, response.status == 0 ? record->room().room_of(number) : 0);
     record->room().occupy(number, input.size());
   };
   return {on_end,
@@ -68,12 +69,16 @@ void OutboundCalls::answer(uint64_t number, const Response& response) {
   handler_for(number, std::nullopt).on_end(response);
 }
 
-void OutboundCalls::add_result(Waiting result, bool has_wasted_reading) {
+void OutboundCalls::add_result(Waiting result, size_t wasted_reading) {
   const RealTime arrived = on_result_();
+  if (is_large(result.input.size())) {
+    const RealTime turn = large_allowance_.take_on_credit(result.input.size(), spec_.bandwidth_mib, arrived);
+    return large_.push_back({turn, InputCutter(result.call, std::move(result.input))});
+  }
   results_.emplace(arrived, std::move(result));
   // Otherwise a guest could have the gateway read without limit, from a server whose responses are
   // all too long or too late.
-  if (has_wasted_reading) allowance_.take(kMaxBody, spec_.bandwidth_mib, arrived);
+  if (wasted_reading > 0) allowance_.take(wasted_reading, spec_.bandwidth_mib, arrived);
 }
 
 bool OutboundCalls::has_results_for(RealTime tick) const {
@@ -97,6 +102,24 @@ OutboundCalls::Results OutboundCalls::take_results(RealTime tick) {
   sealed_ += taken.count;
   record_->room().release(taken.inputs.size());
   return taken;
+}
+
+bool OutboundCalls::has_large_for(RealTime tick) const {
+  return !large_.empty() && large_.front().turn < tick;
+}
+
+Bytes OutboundCalls::cut_large(size_t most, RealTime tick, const std::function<void(ByteView)>& on_whole) {
+  TERCET_CHECK(has_large_for(tick));
+  InputCutter& cutter = large_.front().cutter;
+  Bytes piece = cutter.cut(most);
+  if (!cutter.has_ended()) return piece;
+  on_whole(cutter.encoded_result().view());
+  unsaved_.push_back({cutter.call()});
+  ++sealed_;
+  const size_t size = cutter.size();
+  large_.erase(large_.begin());
+  record_->room().release(size);
+  return piece;
 }
 
 void OutboundCalls::on_sealed(Index entry) {

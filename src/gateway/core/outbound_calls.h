@@ -15,6 +15,7 @@
 #include "common/base/byte_allowance.h"
 #include "common/runtime/lifetime.h"
 #include "gateway/calls/number_set.h"
+#include "common/exchange/large_body.h"
 #include "gateway/core/options.h"
 
 namespace tercet::gateway {
@@ -51,12 +52,18 @@ class OutboundCalls {
   // In place of that: the guest is given this response, and nothing is sent.
   void answer(uint64_t number, const Response& response);
 
-  bool has_results() const { return !results_.empty(); }
+  bool has_results() const { return !results_.empty() || !large_.empty(); }
   size_t waiting_bytes() const { return record_->room().used(); }
   // Whether any arrived before this tick, and is within the allowance.
   bool has_results_for(RealTime tick) const;
   // The oldest of those, and no more than one batch should carry.
   Results take_results(RealTime tick);
+  // Large results are sealed in pieces, as PendingRequests seals large requests. They have an
+  // allowance of their own, so that small ones need not wait for them.
+  bool has_large_for(RealTime tick) const;
+  bool is_amid_large() const { return !large_.empty() && large_.front().cutter.has_begun(); }
+  // With the last piece, `on_whole` is given the encoded result.
+  Bytes cut_large(size_t most, RealTime tick, const std::function<void(ByteView)>& on_whole);
   // All that have been taken are in the log, up to this entry.
   void on_sealed(Index entry);
   void on_saved(Index commit_index);
@@ -66,13 +73,17 @@ class OutboundCalls {
     uint64_t call;
     SharedBytes input;
   };
+  struct LargeResult {
+    RealTime turn;
+    InputCutter cutter;
+  };
   struct Unsaved {
     uint64_t call;
     Index entry = 0;  // Zero until it is sealed.
   };
 
   CallHandler handler_for(uint64_t number, std::optional<VirtualTime> inherited);
-  void add_result(Waiting result, bool has_wasted_reading);
+  void add_result(Waiting result, size_t wasted_reading);
 
   const GuestSpec& spec_;
   const GatewayOptions& options_;
@@ -84,10 +95,12 @@ class OutboundCalls {
   // on a call that is open, or was when the adopted log begins. A replica bounds those.
   NumberSet settled_;
   std::multimap<RealTime, Waiting> results_;  // By arrival. At most one for each open call.
+  std::vector<LargeResult> large_;
   std::deque<Unsaved> unsaved_;
   uint64_t voted_ = 0;
   uint64_t sealed_ = 0;
   ByteAllowance<RealTime> allowance_;
+  ByteAllowance<RealTime> large_allowance_;
   const std::shared_ptr<CallRecord> record_;
   Lifetime lifetime_;
 };

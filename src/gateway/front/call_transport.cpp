@@ -5,6 +5,7 @@
 #include "common/base/codec.h"
 #include "platform/loop/poller.h"
 #include "platform/partners/public_address.h"
+#include "common/exchange/large_body.h"
 #include "platform/partners/tls_bundle.h"
 
 namespace tercet::front {
@@ -88,7 +89,7 @@ class HttpTransport final : public CallTransport {
       resolve = std::bind_front(&net::PublicResolver::resolve, &public_resolver_, tenant);
     return {.tls = tls.value_or(options_.tls),
             .connections = kMostConnections,
-            .body = kMaxBody,
+            .body = kMaxLargeBody,
             .idle = kIdle,
             .is_lenient = true,
             .clock = &clock(),

@@ -12,6 +12,7 @@
 #include "common/model/token_mark.h"
 #include "gateway/front/idempotency_key.h"
 #include "gateway/front/sibling_calls.h"
+#include "common/exchange/large_body.h"
 #include "platform/http/headers.h"
 
 namespace tercet::front {
@@ -84,7 +85,7 @@ void send_reply(const http::Responder& responder, const gateway::Answer& answer)
   if (reply.replayed) headers.append("Idempotent-Replayed: true\r\n");
   if (!answer.gateway_url.empty())
     http::append_header(headers, "Tercet-Gateway", answer.gateway_url);
-  responder.send({response.status, headers, response.body});
+  responder.send({response.status, headers, response.body}, is_large(response.body.size()) ? answer.owner : nullptr);
 }
 
 void send_health(const http::Responder& responder, bool healthy) {
@@ -199,6 +200,9 @@ void Front::refuse(http::Responder responder, uint16_t status, ByteView detail, 
 void Front::submit(const Directory::Here& guest, const Request& request, uint64_t token,
                    http::Responder responder) {
   const GuestSpec& spec = *guest.spec;
+  if (request.body.size() > max_body(spec.format)) {
+    return refuse(responder, 413, "The body is too long: this guest takes 1 MiB until it is upgraded");
+  }
   const Result<RequestOptions> wishes = read_wishes(request.headers, key_);
   if (!wishes) return refuse(responder, 400, wishes.error().message);
 
@@ -220,6 +224,12 @@ void Front::submit(const Directory::Here& guest, const Request& request, uint64_
   } else if (is_checked) {
     input.key = caller_ =
         CheckedKey::join(input.key, checked, CheckedKey::print_of(spec, request.headers));
+  }
+  SharedBytes large_body;
+  if (is_large(request.body.size())) [[unlikely]] {
+    large_body = responder.take_body();
+    input.request.body = large_body.view();
+    input.body_owner = &large_body;
   }
   submit_(spec.id, input, early ? gateway::Await::kSaved : gateway::Await::kReply,
           {std::move(responder)}, arrival);

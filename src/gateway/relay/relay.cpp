@@ -121,7 +121,7 @@ void Relay::hold(Errand errand, const ClientInput& input) {
   const size_t cost = cost_of(encoded);
   HeldOfGuest& held = held_[errand.guest];
   if (held.errands.empty()) review_soon();
-  if (held.bytes + cost > kMaxHeldOfGuest || held_bytes_ + cost > kMaxHeld) {
+  if ((held.bytes > 0 && held.bytes + cost > kMaxHeldOfGuest) || held_bytes_ + cost > kMaxHeld) {
     return errand.respond({.verdict = Verdict::kUnavailable,
                            .reason = "too many requests are waiting for the guest's gateway"});
   }

@@ -2,6 +2,7 @@
 
 #include "common/base/codec.h"
 #include "common/spec/spec.h"
+#include "common/base/large_buffer.h"
 
 namespace tercet::gateway {
 namespace {
@@ -69,10 +70,22 @@ void RelayLink::send(GuestId guest, const RelayMessage& message) {
   if (!must_slice(guest, size)) return unsent_.size() >= kFullFrame ? flush() : flush_soon();
 
   if (to_slice_.empty()) slice_timer_->set(loop_.now());
-  to_slice_[guest].messages.push_back(unsent_.substr(start));
+  to_slice_[guest].parts.push_back({SharedBytes(unsent_.substr(start))});
   bytes_to_slice_ += size;
   unsent_.resize(start);
   if (size > kLargestUnsliced) unsent_.shrink_to_fit();
+}
+
+// The two encodings first differ at the body's length.
+void RelayLink::send_around(GuestId guest, ByteView bodiless, ByteView with_a_byte, const SharedBytes& body) {
+  const size_t place = std::ranges::mismatch(bodiless, with_a_byte).in1 - bodiless.begin();
+  TERCET_CHECK(place < bodiless.size() && bodiless[place] == 0);
+  if (to_slice_.empty()) slice_timer_->set(loop_.now());
+  for (const Part& part : {Part{SharedBytes(Bytes(bodiless.substr(0, place)) + encode(body.size())), false},
+                           Part{body, false}, Part{SharedBytes(Bytes(bodiless.substr(place + 1)))}}) {
+    to_slice_[guest].parts.push_back(part);
+    bytes_to_slice_ += part.bytes.size();
+  }
 }
 
 void RelayLink::announce_leaving() {
@@ -109,16 +122,16 @@ void RelayLink::send_slices() {
     auto& [guest, queue] = *next;
     last_sliced_ = guest;
     const ByteView part =
-        ByteView(queue.messages.front()).substr(queue.sent, std::min(room, kSliceBytes));
+        queue.parts.front().bytes.view().substr(queue.sent, std::min(room, kSliceBytes));
     room -= part.size();
     bytes_to_slice_ -= part.size();
     queue.sent += part.size();
-    const bool is_last = queue.sent == queue.messages.front().size();
-    encode_to(unsent_, RelayMessage(RelaySlice{guest, is_last, part}));
+    const bool is_last = queue.sent == queue.parts.front().bytes.size();
+    encode_to(unsent_, RelayMessage(RelaySlice{guest, is_last && queue.parts.front().ends_message, part}));
     if (!is_last) continue;
     queue.sent = 0;
-    queue.messages.pop_front();
-    if (queue.messages.empty()) to_slice_.erase(next);
+    queue.parts.pop_front();
+    if (queue.parts.empty()) to_slice_.erase(next);
   }
   if (!unsent_.empty()) flush();
   if (!to_slice_.empty()) slice_timer_->set(loop_.now() + kSlicePeriod);
@@ -158,6 +171,7 @@ bool RelayLink::deliver(const RelayMessage& message, const SharedBytes& frame) {
     handler_.on_message(message, frame);
     return true;
   }
+  reserve_if_long(partial_[slice->guest], Link::kMaxMessage);
   if (partial_[slice->guest].append(slice->bytes).size() > Link::kMaxMessage) return false;
   if (!slice->is_last) return true;
   const SharedBytes bytes(std::move(partial_.extract(slice->guest).mapped()));

@@ -9,6 +9,8 @@
 #include "common/runtime/loop.h"
 #include "common/runtime/network.h"
 #include "gateway/relay/messages.h"
+#include "common/exchange/large_body.h"
+#include "common/base/codec.h"
 #include "gateway/relay/peer_clock.h"
 
 namespace tercet::gateway {
@@ -45,11 +47,24 @@ class RelayLink {
   RealTime allow_for(GuestId guest, uint32_t bandwidth_mib, size_t size, RealTime ready);
   // One guest's messages keep their order.
   void send(GuestId guest, const RelayMessage& message);
+  // The same, but a large `body` that lies in `owner` is not copied. It must be part of `message`.
+  template <class Message>
+  void send(GuestId guest, Message& message, ByteView& body, const SharedBytes* owner) {
+    if (!owner || !is_large(body.size())) return send(guest, message);
+    const SharedBytes shared = owner->slice(std::exchange(body, "?"));
+    const Bytes with_a_byte = encode(RelayMessage(message));
+    body = {};
+    send_around(guest, encode(RelayMessage(message)), with_a_byte, shared);
+  }
   void announce_leaving();
 
  private:
+  struct Part {
+    SharedBytes bytes;
+    bool ends_message = true;
+  };
   struct SliceQueue {
-    std::deque<Bytes> messages;
+    std::deque<Part> parts;
     size_t sent = 0;  // Of the first.
   };
   struct Allowed {
@@ -58,6 +73,7 @@ class RelayLink {
   };
 
   bool must_slice(GuestId guest, size_t size) const;
+  void send_around(GuestId guest, ByteView bodiless, ByteView with_a_byte, const SharedBytes& body);
   void flush_soon();
   void flush();
   int64_t greatest_haste() const;

@@ -26,10 +26,10 @@ void RelayListener::announce_leaving() {
 void RelayListener::accept(std::unique_ptr<Link> link) {
   if (!link->peer_may_be(any_node(Role::kGateway))) return;
   const uint64_t caller = ++accepted_;
-  const auto on_message = [this, caller](const RelayMessage& message, const SharedBytes&) {
-    if (const auto* request = std::get_if<PassedRequest>(&message)) take(caller, *request, {});
+  const auto on_message = [this, caller](const RelayMessage& message, const SharedBytes& bytes) {
+    if (const auto* request = std::get_if<PassedRequest>(&message)) take(caller, *request, {}, bytes);
     if (const auto* with = std::get_if<RequestWithToken>(&message))
-      take(caller, with->request, with->token);
+      take(caller, with->request, with->token, bytes);
     if (const auto* withdrawal = std::get_if<Withdrawal>(&message)) withdraw_(*withdrawal);
     if (const auto* inquiry = std::get_if<CallInquiry>(&message))
       answer(*callers_.at(caller).link, *inquiry);
@@ -40,7 +40,8 @@ void RelayListener::accept(std::unique_ptr<Link> link) {
   if (is_leaving_) made->announce_leaving();
 }
 
-void RelayListener::take(uint64_t caller, PassedRequest request, AcceptedToken token) {
+void RelayListener::take(uint64_t caller, PassedRequest request, AcceptedToken token, const SharedBytes& owner) {
+  request.input.body_owner = &owner;
   Caller& from = callers_.at(caller);
   if (const RealTime now = loop_.now(); now - from.tidied_at > kOrderMemory) {
     from.tidied_at = now;
@@ -99,8 +100,10 @@ void RelayListener::answer(uint64_t caller, GuestId guest, uint64_t number, cons
 }
 
 void RelayListener::send_gathered(Caller& to) {
-  const std::optional<Gathered> gathered = std::exchange(to.gathered, std::nullopt);
-  if (gathered) to.link->send(gathered->guest, gathered->shared);
+  std::optional<Gathered> gathered = std::exchange(to.gathered, std::nullopt);
+  if (!gathered) return;
+  auto& [guest, owner, shared] = *gathered;
+  to.link->send(guest, shared, shared.answer.reply.response.body, &owner);
 }
 
 void RelayListener::answer(RelayLink& link, const CallInquiry& inquiry) {

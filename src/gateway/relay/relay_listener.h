@@ -61,7 +61,7 @@ class RelayListener {
   };
 
   void accept(std::unique_ptr<Link> link);
-  void take(uint64_t caller, PassedRequest request, AcceptedToken token);
+  void take(uint64_t caller, PassedRequest request, AcceptedToken token, const SharedBytes& owner);
   void answer(uint64_t caller, GuestId guest, uint64_t number, const Answer& answer);
   static void send_gathered(Caller& to);
   void answer(RelayLink& link, const CallInquiry& inquiry);

@@ -73,8 +73,10 @@ void RelayPeer::pass_on(PassedRequest request, AcceptedToken token, uint32_t ban
                                  request.epoch,
                                  {.connection = request.connection, .request = request.request},
                                  std::move(respond)});
-  if (token.mark == 0) return link_->send(request.guest, request);
-  link_->send(request.guest, RequestWithToken{request, token});
+  const SharedBytes* owner = request.input.body_owner;
+  if (token.mark == 0) return link_->send(request.guest, request, request.input.request.body, owner);
+  RequestWithToken with{request, token};
+  link_->send(request.guest, with, with.request.input.request.body, owner);
 }
 
 // A withdrawal takes each hop of its request once, so it cannot go round in a loop.

@@ -13,6 +13,7 @@ constexpr size_t kFullBatchBytes = 2 << 20;
 constexpr size_t kMaxBatchClients = kMaxBatchInputs / 2;
 constexpr size_t kMaxBatchDismissals = kMaxBatchInputs / 4;
 constexpr size_t kMaxReserve = 64 << 10;
+constexpr size_t kMaxUnsealedLargeBytes = 3 * kMaxLargeMessage;
 
 }  // namespace
 
@@ -66,19 +67,53 @@ PendingRequests::Batch PendingRequests::Batch::split_off(RealTime tick) {
 }
 
 void PendingRequests::add(const ClientInput& input, Await await, Respond respond, Arrival arrival) {
+  Client client{std::move(respond), acknowledging_ ? await : Await::kReply, arrival.time, arrival.connection, arrival.token, arrival.request};
+  if (is_large(input.request.body.size())) [[unlikely]]
+    return large_.push_back({std::move(client), InputCutter(input)});
   if (unsealed_.empty() || unsealed_.back().inputs.size() >= kFullBatchBytes ||
       unsealed_.back().clients.size() == kMaxBatchClients) {
     unsealed_.emplace_back();
     unsealed_.back().inputs.reserve(usual_bytes_);
     unsealed_.back().clients.reserve(usual_clients_);
   }
-  if (!acknowledging_) await = Await::kReply;
   Batch& batch = unsealed_.back();
   const size_t offset = batch.inputs.size();
   encode_to(batch.inputs, Input(input));
-  batch.enter(
-      {std::move(respond), await, arrival.time, arrival.connection, arrival.token, arrival.request},
-      offset);
+  batch.enter(std::move(client), offset);
+}
+
+bool PendingRequests::has_room_for_large(size_t bytes) const {
+  for (const LargeRequest& each : large_) bytes += each.cutter.size();
+  return bytes <= kMaxUnsealedLargeBytes;
+}
+
+Bytes PendingRequests::cut_large(size_t most, RealTime tick) {
+  TERCET_CHECK(has_large_for(tick));
+  return large_.front().cutter.cut(most);
+}
+
+void PendingRequests::prepend_piece(Batch& batch, ByteView piece) {
+  batch.inputs.insert(0, piece);
+  for (Client& client : batch.clients) client.offset += piece.size();
+  if (large_.empty() || !large_.front().cutter.has_ended()) return;
+  batch.enter(std::move(large_.front().client), batch.inputs.size());
+  std::rotate(batch.clients.begin(), batch.clients.end() - 1, batch.clients.end());
+  large_.erase(large_.begin());
+}
+
+size_t PendingRequests::refuse_large_if(const std::function<bool(const LargeRequest&)>& is_refused, ByteView reason) {
+  if (std::ranges::none_of(large_, is_refused)) return 0;
+  Batch refused;
+  for (LargeRequest& each : std::exchange(large_, {})) {
+    if (is_refused(each)) {
+      refused.clients.push_back(std::move(each.client));
+    } else {
+      large_.push_back(std::move(each));
+    }
+  }
+  const size_t count = refused.clients.size();
+  answer_all(std::move(refused), {.verdict = Verdict::kUnavailable, .reason = reason});
+  return count;
 }
 
 void PendingRequests::answer_all(Batch batch, const Answer& answer) {
@@ -90,6 +125,10 @@ void PendingRequests::answer_all(Batch batch, const Answer& answer) {
 }
 
 void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason) {
+  // While pieces are being sealed, a large request only waits for its turn.
+  if (!large_.empty() && last_piece_at_ < arrived_before) {
+    refuse_large_if([&](const LargeRequest& each) { return each.client.arrived < arrived_before; }, reason);
+  }
   while (!unsealed_.empty() && unsealed_.front().since < arrived_before) {
     Batch batch = std::move(unsealed_.front());
     unsealed_.pop_front();
@@ -99,7 +138,8 @@ void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason) 
 
 size_t PendingRequests::refuse_unsealed_keys(const std::function<bool(ByteView)>& is_refused,
                                              ByteView reason) {
-  return refuse_unsealed_if(
+  const size_t large = refuse_large_if([&](const LargeRequest& each) { return is_refused(each.cutter.request().key); }, reason);
+  return large + refuse_unsealed_if(
       [&](const Batch& batch, const Client& client) {
         const Input input =
             decode<Input>(ByteView(batch.inputs).substr(client.offset, client.size)).value();
@@ -109,6 +149,7 @@ size_t PendingRequests::refuse_unsealed_keys(const std::function<bool(ByteView)>
 }
 
 void PendingRequests::withdraw(const Withdrawal& withdrawal) {
+  refuse_large_if([&](const LargeRequest& each) { return withdrawal.covers(each.client.arrival()); }, kClientHasGone);
   refuse_unsealed_if(
       [&](const Batch&, const Client& client) { return withdrawal.covers(client.arrival()); },
       kClientHasGone);
@@ -148,10 +189,13 @@ void PendingRequests::give_up_unsealed(
       take(std::get<ClientInput>(input), client.await, std::move(client.respond), client.arrival());
     }
   }
+  for (auto& [client, cutter] : std::exchange(large_, {})) {
+    take(cutter.request(), client.await, std::move(client.respond), client.arrival());
+  }
 }
 
 protocol::Sequencer::Inputs PendingRequests::take_batch(RealTime tick, ByteView results,
-                                                        size_t result_count) {
+                                                        size_t result_count, ByteView piece) {
   if (unsealed_.empty()) unsealed_.emplace_back();
   unsealed_.front().sort(tick);
   if (Batch later = unsealed_.front().split_off(tick); !later.clients.empty()) {
@@ -161,6 +205,10 @@ protocol::Sequencer::Inputs PendingRequests::take_batch(RealTime tick, ByteView 
   batch.inputs += results;
   usual_bytes_ = std::min(kMaxReserve, batch.inputs.size() * 5 / 4);
   usual_clients_ = batch.clients.size() * 5 / 4;
+  if (!piece.empty()) {
+    prepend_piece(batch, piece);
+    last_piece_at_ = tick;
+  }
   return {SharedBytes(std::move(batch.inputs)), batch.clients.size() + result_count,
           batch.acknowledges};
 }
@@ -189,7 +237,7 @@ void PendingRequests::note_overdue(RealTime sealed_before) {
     const SharedBytes inputs = std::exchange(batch->sealed_inputs, {});
     for (size_t place = 0; place < batch->clients.size(); ++place) {
       const Client& client = batch->clients[place];
-      if (!client.respond) continue;
+      if (!client.respond || client.size == 0) continue;
       overdue_.add(input_id(last_overdue_, place), inputs.view().substr(client.offset, client.size),
                    client.await);
     }
@@ -197,6 +245,7 @@ void PendingRequests::note_overdue(RealTime sealed_before) {
 }
 
 bool PendingRequests::join_original(const ClientInput& input, Await await, Respond& respond) {
+  if (is_large(input.request.body.size())) return false;
   const std::optional<InputId> original = overdue_.find(input, await);
   if (!original) return false;
   Client& client = find(batch_of(*original))->clients[place_of(*original)];
@@ -273,6 +322,7 @@ void PendingRequests::stop_acknowledging() {
     batch.acknowledges = std::ranges::count(batch.clients, Await::kSaved, &Client::await) > 0;
   };
   for (Batch& batch : unsealed_) await_replies(batch);
+  for (LargeRequest& each : large_) each.client.await = Await::kReply;
   for (const Index index : unacknowledged_) await_replies(*find(index));
   std::erase_if(unacknowledged_, [&](Index index) { return !find(index)->acknowledges; });
   for (const Batch& batch : sealed_) note_unacknowledged(batch);

@@ -8,6 +8,7 @@
 #include "common/model/trace.h"
 #include "gateway/requests/overdue_requests.h"
 #include "gateway/requests/usage_meter.h"
+#include "common/exchange/large_body.h"
 #include "protocol/sequencer/sequencer.h"
 
 namespace tercet::gateway {
@@ -26,10 +27,10 @@ class PendingRequests {
 
   // Inputs that no host has seen. They can still be refused as not saved.
   void add(const ClientInput& input, Await await, Respond respond, Arrival arrival);
-  bool has_unsealed() const { return !unsealed_.empty(); }
+  bool has_unsealed() const { return !unsealed_.empty() || !large_.empty(); }
   // Whether any arrived before this tick.
   bool has_inputs_for(RealTime tick) const {
-    return has_unsealed() && unsealed_.front().since < tick;
+    return !unsealed_.empty() && unsealed_.front().since < tick;
   }
   size_t next_batch_bytes() const {
     return unsealed_.empty() ? 0 : unsealed_.front().inputs.size();
@@ -43,10 +44,22 @@ class PendingRequests {
   void give_up_unsealed(
       const std::function<void(const ClientInput&, Await, Respond, Arrival)>& take);
 
+  // Large requests wait apart, and are sealed one after another, a piece in each batch. Until its
+  // last piece, such a request counts as unsealed: no guest can have seen it.
+  bool has_room_for_large(size_t bytes) const;
+  bool has_large_for(RealTime tick) const {
+    return !large_.empty() && large_.front().client.arrived < tick;
+  }
+  bool is_amid_large() const { return !large_.empty() && large_.front().cutter.has_begun(); }
+  // A batch is sealed without a piece of it.
+  void restart_large() { large_.front().cutter.start_over(); }
+  // The next piece, for the take_batch() that must follow. Requires: has_large_for(tick).
+  Bytes cut_large(size_t most, RealTime tick);
+
   // Puts a batch with no clients ahead of those that wait.
   void hold_back() { unsealed_.emplace_front(); }
-  // The inputs that arrived before `tick`, and then `extra`. Followed by sealed_as().
-  protocol::Sequencer::Inputs take_batch(RealTime tick, ByteView results, size_t result_count);
+  // `piece`, the inputs that arrived before `tick`, and `results`. Followed by sealed_as().
+  protocol::Sequencer::Inputs take_batch(RealTime tick, ByteView results, size_t result_count, ByteView piece = {});
   void sealed_as(const protocol::Entry& entry, RealTime now);
 
   // Lets retries join the requests that were sealed before this, and forgets their bytes.
@@ -100,7 +113,7 @@ class PendingRequests {
     uint64_t token = 0;  // To be checked again, if the request is passed on.
     uint32_t request = 0;
     uint32_t offset = 0;  // Of its input in the batch's.
-    uint32_t size = 0;
+    uint32_t size = 0;  // Zero for a large request, which no batch holds whole.
     bool has_reply = false;  // It was voted.
     uint8_t joined = 0;
 
@@ -128,6 +141,13 @@ class PendingRequests {
     Batch split_off(RealTime tick);
   };
 
+  struct LargeRequest {
+    Client client;
+    InputCutter cutter;
+  };
+
+  size_t refuse_large_if(const std::function<bool(const LargeRequest&)>& is_refused, ByteView reason);
+  void prepend_piece(Batch& batch, ByteView piece);
   const Batch* find(Index batch) const;
   Batch* find(Index batch) { return const_cast<Batch*>(std::as_const(*this).find(batch)); }
   size_t refuse_unsealed_if(const std::function<bool(const Batch&, const Client&)>& is_refused,
@@ -138,6 +158,8 @@ class PendingRequests {
 
   UsageMeter& usage_;
   std::deque<Batch> unsealed_;
+  std::vector<LargeRequest> large_;
+  RealTime last_piece_at_ = RealTime::min();
   std::deque<Batch> sealed_;
   std::deque<Index> unacknowledged_;
   bool acknowledging_ = true;

@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "common/exchange/large_body.h"
 #include "common/base/clock.h"
 
 namespace tercet::gateway {
@@ -41,7 +42,7 @@ ClientThread::ClientThread(Dependencies surroundings)
     front_.handle(request, std::move(responder));
   };
   server_ = http::Server::share(loop_, surroundings.port,
-                                {.tls = std::move(surroundings.tls),
+                                {.limits = {.body = kMaxLargeBody}, .tls = std::move(surroundings.tls),
                                  .pace = pace,
                                  .hold = departures_.hold(),
                                  .hold_flights = departures_.hold(Departures::kFlightSpread),

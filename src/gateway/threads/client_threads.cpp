@@ -80,8 +80,13 @@ void ClientThreads::take_requests(Worker& worker) {
   bool has_time = leftovers_.empty();
   size_t submitted = 0;
   Decoder inputs(parcel_.inputs);
+  auto large_body = parcel_.large_bodies.begin();
   for (const RequestParcel::Item& item : parcel_.items) {
-    const auto input = inputs.take<ClientInput>();
+    auto input = inputs.take<ClientInput>();
+    if (item.is_large) [[unlikely]] {
+      input.body_owner = &*large_body++;
+      input.request.body = input.body_owner->view();
+    }
     if (has_time) {
       submit(index, item, input);
       has_time = ++submitted % kRequestsPerLook != 0 || loop_.now() < until;

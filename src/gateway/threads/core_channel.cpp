@@ -19,6 +19,7 @@ void move_all(Items& from, Items& to) {
 
 void RequestParcel::clear() {
   items.clear();
+  large_bodies.clear();
   shed.clear();
   withdrawals.clear();
   inputs.clear();
@@ -29,8 +30,10 @@ bool CoreChannel::give(RequestParcel& parcel, RealTime read_until) {
   const std::lock_guard lock(mutex_);
   const bool has_news = !parcel.empty();
   backlog_ = requests_.inputs.size();
+  for (const SharedBytes& body : requests_.large_bodies) backlog_ += body.size();
   move_all(parcel.items, requests_.items);
   move_all(parcel.inputs, requests_.inputs);
+  move_all(parcel.large_bodies, requests_.large_bodies);
   move_all(parcel.shed, requests_.shed);
   move_all(parcel.withdrawals, requests_.withdrawals);
   read_until_ = read_until;

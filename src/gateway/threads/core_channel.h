@@ -20,10 +20,12 @@ struct RequestParcel {
     Ticket ticket = 0;
     Await await = Await::kReply;
     Arrival arrival;
+    bool is_large = false;  // Its body is in `large_bodies`.
   };
 
   std::vector<Item> items;
   Bytes inputs;                         // An encoded ClientInput for each.
+  std::vector<SharedBytes> large_bodies;  // In the order of their items.
   std::vector<GuestId> shed;            // One for each request that the client thread refused.
   std::vector<Withdrawal> withdrawals;  // Of these requests, or of earlier ones.
 

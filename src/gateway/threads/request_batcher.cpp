@@ -37,8 +37,15 @@ void RequestBatcher::add(RequestParcel::Item item, const ClientInput& input, Rea
   note_activity(item.arrival.time);
   // Then all of it came after the pass had begun. To take it would show how long the pass lasts.
   if (unready_at >= pass_at_) item.arrival.merged = false;
+  item.is_large = input.body_owner != nullptr;
   parcel_.items.push_back(item);
-  encode_to(parcel_.inputs, input);
+  if (item.is_large) [[unlikely]] {
+    ClientInput bodiless = input;
+    parcel_.large_bodies.push_back(input.body_owner->slice(std::exchange(bodiless.request.body, {})));
+    encode_to(parcel_.inputs, bodiless);
+  } else {
+    encode_to(parcel_.inputs, input);
+  }
   count_request(item.guest);
   if (!routes_.is_local(item.guest)) pass_on_soon();
 }

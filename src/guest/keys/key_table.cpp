@@ -5,6 +5,7 @@
 #include <limits>
 
 #include <bit>
+#include "common/exchange/large_body.h"
 #include "common/spec/replica_memory.h"
 
 namespace tercet::replica {
@@ -29,6 +30,7 @@ KeyTable::KeyTable(const GuestSpec& spec, Format format, const Memories& memorie
       knows_its_past_(spec.archive.value.knows_its_past()),
       arrivals_(state.arrivals.begin(), state.arrivals.end()) {
   std::memcpy(&index_secret_, derive_secret(spec.seed, "key index").data(), sizeof index_secret_);
+  static_assert(kMaxLargeMessage <= ReplicaMemory::least_key_records(Format::kFourth));
   static_assert(KeyIndex::kBytesPerKey <= ReplicaMemory::kIndexBytesPerKey);
   TERCET_CHECK(byte_limit_ <= std::numeric_limits<KeyIndex::Place>::max());
   set_format(format);
@@ -37,7 +39,7 @@ KeyTable::KeyTable(const GuestSpec& spec, Format format, const Memories& memorie
 }
 
 void KeyTable::index_all() {
-  ordinary_records_ = token_records_ = 0;
+  ordinary_records_ = token_records_ = large_records_ = 0;
   for (uint64_t position = records_.begin(); position < records_.end();) {
     const Record record = record_at(position);
     index(record.key.name, position);
@@ -46,7 +48,13 @@ void KeyTable::index_all() {
   }
 }
 
+bool KeyTable::finds_large_reply(const Key& key) const {
+  const auto place = place_of(key.name);
+  return place && is_large(record_at(position_of(*place)).response_size);
+}
+
 void KeyTable::count_in(const Record& record, int change) {
+  if (is_large(record.response_size)) large_records_ += change;
   if (record.response_size == 0) {
     token_records_ += change;
   } else if (record.key.stamp == kNoStamp) {

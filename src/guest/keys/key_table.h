@@ -94,6 +94,7 @@ class KeyTable {
   Finding find(const Key& key, VirtualTime now, Remembered& first) const;
   // Requires: the table has not changed since find().
   Bytes reply_of(const Remembered& first) const;
+  bool has_large_reply(const Key& key) const { return large_records_ > 0 && finds_large_reply(key); }
   // Whether this very key is known to have been answered, and not just one as old.
   bool has(const Key& key, VirtualTime now) const;
   // What the age of such a key makes of it, if it has come from a client just now.
@@ -165,6 +166,7 @@ class KeyTable {
   std::optional<KeyIndex::Place> place_of(const Digest& name) const;
   void index(const Digest& name, uint64_t position);
   void index_all();
+  bool finds_large_reply(const Key& key) const;
   Record record_at(uint64_t position) const;
   Duration measured_for_judging(VirtualTime now) const;
   Duration age_of(const Record& record, VirtualTime now) const;
@@ -183,6 +185,7 @@ class KeyTable {
   uint64_t count_;
   size_t ordinary_records_ = 0;
   size_t token_records_ = 0;
+  size_t large_records_ = 0;
   KeyHistory history_;
   ForgottenKeys forgotten_;
   Record oldest_{};  // A copy, unless the table is empty. Every request looks at its age.

@@ -64,8 +64,8 @@ bool has_value(ByteView line) {
 
 // A server may take an empty key, or two of them, for none.
 MessageVerdict check_headers_and_body(ByteView headers, ByteView body, bool may_have_key,
-                                      bool may_be_replayed) {
-  if (!fits(headers, body)) return MessageVerdict::kTooLarge;
+                                      bool may_be_replayed, size_t body_limit) {
+  if (headers.size() > kMaxHeaders || body.size() > body_limit) return MessageVerdict::kTooLarge;
   while (!headers.empty()) {
     const size_t end = headers.find("\r\n");
     const ByteView line = headers.substr(0, end);
@@ -94,22 +94,21 @@ bool may_be_in_reply(ByteView name) {
   return !is_reserved(name) && !same_name(name, "idempotency-key");
 }
 
-MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body, bool may_be_replayed) {
+MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body, bool may_be_replayed, size_t body_limit) {
   const bool bodiless = status == 204 || status == 304;
   if (status < 200 || status > 599 || (bodiless && !body.empty()))
     return MessageVerdict::kBadStatus;
-  return check_headers_and_body(headers, body, /*may_have_key=*/false, may_be_replayed);
+  return check_headers_and_body(headers, body, /*may_have_key=*/false, may_be_replayed, body_limit);
 }
 
-MessageVerdict check_call(const Call& call) {
+MessageVerdict check_call(const Call& call, size_t body_limit) {
   const Request& request = call.request;
   if (request.method.size() > kMaxMethod || !is_token(request.method) ||
       same_name(request.method, "connect") || !is_url(request.target) || call.timeout <= 0ns ||
       call.timeout > kLongestCall) {
     return MessageVerdict::kBadCall;
   }
-  return check_headers_and_body(request.headers, request.body, /*may_have_key=*/true,
-                                /*may_be_replayed=*/false);
+  return check_headers_and_body(request.headers, request.body, /*may_have_key=*/true, /*may_be_replayed=*/false, body_limit);
 }
 
 }  // namespace tercet::guest

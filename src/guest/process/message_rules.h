@@ -25,11 +25,6 @@ enum class MessageVerdict : int32_t {
   kNoRoom = -8,
 };
 
-// Whether a message is small enough to be looked at, and so to be charged for.
-constexpr bool fits(ByteView headers, ByteView body) {
-  return headers.size() <= kMaxHeaders && body.size() <= kMaxBody;
-}
-
 // In any case of letters.
 bool same_name(ByteView left, ByteView right);
 // False for the name of a header that only Tercet may give a reply.
@@ -38,7 +33,7 @@ bool may_be_in_reply(ByteView name);
 // With `may_be_replayed` it may have Idempotent-Replayed, which its gateway takes out. A guest
 // that passes on a call's result finds that header there only after a change of gateway.
 MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body,
-                           bool may_be_replayed = false);
-MessageVerdict check_call(const Call& call);
+                           bool may_be_replayed = false, size_t body_limit = kMaxBody);
+MessageVerdict check_call(const Call& call, size_t body_limit = kMaxBody);
 
 }  // namespace tercet::guest

@@ -19,6 +19,7 @@
 #include "guest/process/mounted_files.h"
 #include "guest/process/outside.h"
 #include "guest/process/server_state.h"
+#include "common/exchange/large_body.h"
 #include "guest/wasm/instance.h"
 
 namespace tercet::guest {
@@ -108,6 +109,11 @@ struct ProcessContext {
     state.deadline = deadline;
     if (uptime_stopped_at && deadline != kNever) [[unlikely]]
       state.deadline = *uptime_stopped_at + (deadline - now());
+  }
+  // True if a call that sends so many bytes must return now, having done nothing.
+  bool puts_off_sending(size_t bytes) {
+    return is_put_off = is_large(bytes) && format_rules::allows_large_bodies(format) &&
+                        !outside.is_ready_for_large_body();
   }
   void halt(std::string reason) {
     block(Phase::kHalted, kNever);

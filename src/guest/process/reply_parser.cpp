@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "guest/process/message_rules.h"
+#include "common/base/large_buffer.h"
 
 namespace tercet::guest {
 namespace {
@@ -33,11 +34,12 @@ bool lists(ByteView list, ByteView token) {
 
 }  // namespace
 
-ByteView ReplyParser::feed(ByteView bytes) {
+ByteView ReplyParser::feed(ByteView bytes, size_t body_limit) {
   while (!bytes.empty() && !has_ended()) {
     const bool is_in_body =
         stage_ == Stage::kBody || stage_ == Stage::kBodyUntilClose || stage_ == Stage::kChunk;
-    is_in_body ? take_body(bytes) : take_line(bytes);
+    is_in_body ? take_body(bytes, body_limit) : take_line(bytes);
+    if ((stage_ == Stage::kBody || stage_ == Stage::kChunk) && left_ > body_limit) give_up_as_too_large();
   }
   return bytes;
 }
@@ -47,9 +49,10 @@ void ReplyParser::close() {
   if (!has_ended()) stage_ = stage_ == Stage::kBodyUntilClose ? Stage::kComplete : Stage::kCutOff;
 }
 
-void ReplyParser::take_body(ByteView& bytes) {
+void ReplyParser::take_body(ByteView& bytes, size_t body_limit) {
   const ByteView part = bytes.substr(0, left_.value_or(bytes.size()));
-  if (body_.size() + part.size() > kMaxBody) return give_up_as_too_large();
+  if (body_.size() + part.size() > body_limit) return give_up_as_too_large();
+  reserve_if_long(body_, body_limit);
   body_ += part;
   bytes.remove_prefix(part.size());
   if (!left_) return;
@@ -123,14 +126,12 @@ Stage ReplyParser::on_end_of_head() {
   if (answers_head_ || status_ == 204 || status_ == 304) return Stage::kComplete;
   if (is_chunked_) return left_ ? Stage::kMalformed : Stage::kChunkSize;
   if (!left_) return Stage::kBodyUntilClose;
-  if (*left_ > kMaxBody) return Stage::kTooLarge;
   return *left_ == 0 ? Stage::kComplete : Stage::kBody;
 }
 
 Stage ReplyParser::on_chunk_size(ByteView line) {
   left_ = number_in(trim(line.substr(0, line.find(';'))), 16);
   if (!left_) return Stage::kMalformed;
-  if (*left_ > kMaxBody) return Stage::kTooLarge;
   return *left_ == 0 ? Stage::kTrailers : Stage::kChunk;
 }
 

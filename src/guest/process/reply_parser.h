@@ -34,7 +34,7 @@ class ReplyParser {
   explicit ReplyParser(bool answers_head) : answers_head_(answers_head) {}
 
   // Returns what it did not take, because that comes after a final stage.
-  ByteView feed(ByteView bytes);
+  ByteView feed(ByteView bytes, size_t body_limit);
   // The guest will write no more.
   void close();
   void give_up_as_too_large() { stage_ = Stage::kTooLarge; }
@@ -52,7 +52,7 @@ class ReplyParser {
                 body_)
 
  private:
-  void take_body(ByteView& bytes);
+  void take_body(ByteView& bytes, size_t body_limit);
   void take_line(ByteView& bytes);
   // Each returns the next stage.
   Stage on_line(ByteView line);

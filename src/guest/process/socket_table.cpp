@@ -71,13 +71,13 @@ size_t SocketTable::event_bytes() const {
   return bytes;
 }
 
-bool SocketTable::is_within_limits() const {
+bool SocketTable::is_within_limits(size_t body_limit) const {
   const Census now = census();
   // The guest has seen nothing of such a request, so it has written nothing to it.
   const auto has_reply = [](const Delivery& each) { return each.exchange.reply.size() > 0; };
   return size() <= 2 * kMaxConnections && std::ranges::none_of(overtaken_, has_reply) &&
-         events_.size() <= kMaxEventsWithReserve && now.request_bytes <= kMaxBytes + 2 * kMaxBody &&
-         now.reply_bytes <= kMaxBytes && event_bytes() <= kMaxBytes;
+         events_.size() <= kMaxEventsWithReserve && now.request_bytes <= kMaxBytes + 2 * body_limit &&
+         now.reply_bytes <= max_bytes(body_limit) && event_bytes() <= max_bytes(body_limit);
 }
 
 void SocketTable::give_request(Socket socket, uint64_t number, const Request& request,
@@ -135,7 +135,7 @@ std::map<uint64_t, SocketTable::Delivery> SocketTable::unseen_requests() const {
   return unseen;
 }
 
-bool SocketTable::recover_from(const SocketTable& crashed, uint64_t culprit) {
+bool SocketTable::recover_from(const SocketTable& crashed, uint64_t culprit, size_t body_limit) {
   std::erase_if(overtaken_, [&](const Delivery& each) { return each.exchange.request == culprit; });
   for (std::optional<Connection>& connection : connections_) {
     if (connection && connection->exchange && connection->exchange->request == culprit) {
@@ -152,15 +152,15 @@ bool SocketTable::recover_from(const SocketTable& crashed, uint64_t culprit) {
     overtaken_.push_back(std::move(delivery));
   }
   // Each crash brings back what the guest had read since, so it could hoard requests without end.
-  if (is_within_limits()) return true;
+  if (is_within_limits(body_limit)) return true;
   overtaken_.resize(earlier);
   return false;
 }
 
-void SocketTable::give_event(GuestEvent event, size_t most) {
+void SocketTable::give_event(GuestEvent event, size_t most, size_t body_limit) {
   // A slice would keep its whole batch alive.
   events_.push_back({event.id, SharedBytes(Bytes(event.input.view()))});
-  while (events_.size() > most || event_bytes() > kMaxBytes) take_event();
+  while (events_.size() > most || event_bytes() > max_bytes(body_limit)) take_event();
 }
 
 std::optional<GuestEvent> SocketTable::take_event() {
@@ -221,7 +221,12 @@ void SocketTable::take_back_if_overtaken(Connection& connection) {
       {*std::exchange(connection.unread, {}), *std::exchange(connection.exchange, {})});
 }
 
-std::optional<Exchange> SocketTable::write(Socket socket, ByteView bytes) {
+size_t SocketTable::reply_size(Socket socket) const {
+  const Connection* connection = find(socket);
+  return connection && connection->exchange ? connection->exchange->reply.size() : 0;
+}
+
+std::optional<Exchange> SocketTable::write(Socket socket, ByteView bytes, size_t body_limit) {
   Connection* connection = find(socket);
   if (!connection || bytes.empty()) return std::nullopt;
   take_back_if_overtaken(*connection);
@@ -231,9 +236,9 @@ std::optional<Exchange> SocketTable::write(Socket socket, ByteView bytes) {
     return std::nullopt;
   }
   ReplyParser& reply = connection->exchange->reply;
-  const bool has_excess = !reply.feed(bytes).empty();
+  const bool has_excess = !reply.feed(bytes, body_limit).empty();
   const Census now = census();
-  if (!reply.has_ended() && now.reply_bytes > kMaxBytes) reply.give_up_as_too_large();
+  if (!reply.has_ended() && now.reply_bytes > max_bytes(body_limit)) reply.give_up_as_too_large();
   if (!reply.has_ended()) return std::nullopt;
 
   connection->has_answered = true;

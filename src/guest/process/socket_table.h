@@ -27,8 +27,9 @@ class SocketTable {
   static constexpr size_t kMaxEvents = 256;
   static constexpr size_t kMaxEventsWithReserve =
       CallSettings::kMostOpenCallsOfAServer;  // One for each call that may be open.
-  static constexpr size_t kMaxBytes = 4
-                                      << 20;  // Of unread requests, half replies, and events, each.
+  // Of unread requests. Half replies and events each have as much, or room for two bodies.
+  static constexpr size_t kMaxBytes = 4 << 20;
+  static constexpr size_t max_bytes(size_t body_limit) { return std::max(kMaxBytes, 2 * body_limit); }
 
   // A request and all that the guest has written to it. Only one ends in any call.
   struct Exchange {
@@ -59,7 +60,7 @@ class SocketTable {
     return events_.size() < kMaxEvents && event_bytes() <= kMaxBytes / 2;
   }
   // For a state that came from outside.
-  bool is_within_limits() const;
+  bool is_within_limits(size_t body_limit = kMaxBody) const;
 
   // `socket` is the listener with nothing to accept, or an idle connection. `host` is for a request
   // that names none.
@@ -78,10 +79,10 @@ class SocketTable {
   // This table has been taken back to before the guest saw the request `culprit`, and `crashed` is
   // the table as it was at the crash. The culprit's client goes away. Requests that came later,
   // which the guest has not seen, are to be given again. False if there is no room for them.
-  [[nodiscard]] bool recover_from(const SocketTable& crashed, uint64_t culprit);
+  [[nodiscard]] bool recover_from(const SocketTable& crashed, uint64_t culprit, size_t body_limit = kMaxBody);
 
   // Beyond the limits the oldest are dropped, as the guest is not looking for them.
-  void give_event(GuestEvent event, size_t most = kMaxEvents);
+  void give_event(GuestEvent event, size_t most = kMaxEvents, size_t body_limit = kMaxBody);
   std::optional<GuestEvent> take_event();
 
   // Whether the next request could go there.
@@ -96,7 +97,9 @@ class SocketTable {
   void consume(Socket socket, size_t size);
   // No further request will come on it.
   void hang_up(Socket socket);
-  [[nodiscard]] std::optional<Exchange> write(Socket socket, ByteView bytes);
+  // Of what has been written to the request on that socket.
+  size_t reply_size(Socket socket) const;
+  [[nodiscard]] std::optional<Exchange> write(Socket socket, ByteView bytes, size_t body_limit = kMaxBody);
   [[nodiscard]] std::optional<Exchange> end_writing(Socket socket);
   [[nodiscard]] std::optional<Exchange> close(Socket socket);
 

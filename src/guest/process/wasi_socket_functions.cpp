@@ -30,7 +30,7 @@ Response response_of(const ReplyParser& reply) {
   const Response response = reply.response();
   const bool is_allowed =
       reply.stage() == Stage::kComplete &&
-      check_reply(response.status, response.headers, response.body) == MessageVerdict::kAccepted;
+      check_reply(response.status, response.headers, response.body, /*may_be_replayed=*/false, kMaxLargeBody) == MessageVerdict::kAccepted;
   return is_allowed ? response : kMalformedReply;
 }
 
@@ -111,13 +111,14 @@ Outcome<> send(ProcessContext& context, Arguments arguments, uint64_t count_at) 
   if (!sockets.is_writable(open->socket())) return refuse(files::kBrokenPipe);
   const auto buffers = load_buffers(context, arguments, kMaxWrite);
   TERCET_TRY(buffers);
+  if (context.puts_off_sending(sockets.reply_size(open->socket()) + buffers->size)) return {};
   Bytes bytes;
   for (const auto& [address, size] : buffers->vectors) {
     context.instance.charge_for_access(address, size);
     bytes += context.memory.read(address, size);
   }
   context.store(count_at, buffers->size);
-  answer(context, sockets.write(open->socket(), bytes));
+  answer(context, sockets.write(open->socket(), bytes, max_body(context.format)));
   context.instance.charge(cost::of_parsing(bytes));
   return {};
 }

@@ -61,6 +61,7 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       supervisor_(spec, executables, memories, *this),
       inbox_(core.inbox),
       parked_(std::move(core.parked)),
+      joiner_(std::move(core.joiner.value)),
       kept_(core.kept),
       requests_(core.requests),
       keys_(supervisor_.spec(), format_, memories, std::move(core.keys),
@@ -80,8 +81,8 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
 
 Bytes Engine::save_waiting_inputs() const {
   const Inbox::State inbox = inbox_.state();
-  const bool is_empty = inbox.batches.empty() && inbox.aside.empty() && !has_parked();
-  return is_empty ? Bytes() : encode(inbox, parked_);
+  const bool is_empty = inbox.batches.empty() && inbox.aside.empty() && !has_parked() && joiner_.empty();
+  return is_empty ? Bytes() : encode(inbox, parked_, joiner_);
 }
 
 Bytes Engine::save(bool with_inputs) const {
@@ -97,7 +98,7 @@ Bytes Engine::save(bool with_inputs) const {
                             keys_.format3().tokens(),
                             withheld_,
                             with_inputs ? kept_.state() : kept_.state_without_requests(),
-                            with_inputs ? parked_ : decltype(parked_){}});
+                            with_inputs ? parked_ : decltype(parked_){}, {with_inputs ? joiner_ : InputJoiner{}}});
 }
 
 void Engine::raise_format(Format format) {
@@ -113,18 +114,38 @@ void Engine::raise_format(Format format) {
   look_ahead();
 }
 
-void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
+void Engine::join_pieces(Index batch, VirtualTime time, SharedBytes inputs, auto keep) {
   if (inputs.empty()) return;
-  fold(hasher_, plain_.deliveries, inputs.view(), batch, nanoseconds_of(time));
+  InputId next = input_id(batch, 0);
+  if (has_piece(inputs.view()) || !joiner_.empty()) [[unlikely]] {
+    handles_large_body_until_ = std::max(handles_large_body_until_, time + kLargeBodyNoticeSpan);
+    if (std::optional<SharedBytes> whole = joiner_.take(inputs)) {
+      if (!whole->empty()) keep(Inbox::Batch{next, time, std::move(*whole)});
+      ++next;
+    }
+    if (inputs.empty()) return;
+  }
+  keep(Inbox::Batch{next, time, std::move(inputs)});
+}
+
+void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
+  join_pieces(batch, time, std::move(inputs),
+              [this](Inbox::Batch whole) { add_to_inbox(std::move(whole)); });
+}
+
+void Engine::add_to_inbox(Inbox::Batch batch) {
+  fold(hasher_, plain_.deliveries, batch.rest.view(), batch_of(batch.next), nanoseconds_of(batch.time));
   const bool comes_next = inbox_.empty();
-  inbox_.add({input_id(batch, 0), time, std::move(inputs)});
+  inbox_.add(std::move(batch));
   if (comes_next) look_ahead();
 }
 
 // A restored guest's unfinished work may be waiting for a result that is parked.
 void Engine::park(Index batch, VirtualTime now, SharedBytes inputs) {
-  if (inputs.empty()) return;
-  parked_.push_back({input_id(batch, 0), now, std::move(inputs)});
+  const size_t before = parked_.size();
+  join_pieces(batch, now, std::move(inputs),
+              [this](Inbox::Batch whole) { parked_.push_back(std::move(whole)); });
+  if (parked_.size() == before) return;
   if (format3_) format3_->put_off_expiry(true);
   keys_.table().note_parked(batch, now);
 }
@@ -136,7 +157,7 @@ size_t Engine::recall(VirtualTime time) {
   size_t bytes = 0;
   for (Inbox::Batch& batch : std::exchange(parked_, {})) {
     bytes += batch.rest.size();
-    deliver(batch_of(batch.next), time, std::move(batch.rest));
+    add_to_inbox({batch.next, time, std::move(batch.rest)});
   }
   return bytes;
 }
@@ -156,6 +177,7 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
        next = next_step()) {
     goes_on = step(next, horizon, limit);
   }
+  if (is_large(payload_.size())) [[unlikely]] Bytes().swap(payload_);
   outputs_ = nullptr;
   return next >= horizon;
 }
@@ -202,6 +224,7 @@ std::vector<Output> Engine::open_outputs() const {
   // It says which calls are allowed.
   if (plain_.upgrade_ended) outputs.insert(outputs.begin(), *plain_.upgrade_ended);
   outputs.insert(outputs.end(), plain_.log.lines().begin(), plain_.log.lines().end());
+  if (const auto& notice = plain_.notices.value.last()) outputs.push_back(*notice);
   if (fill_) outputs.push_back(*fill_);
   if (plain_.halt) outputs.push_back(*plain_.halt);
   return outputs;
@@ -332,11 +355,13 @@ void Engine::serve(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   if (process().phase() == Phase::kRunning) {
     run_guest(horizon, limit);
   } else if (takes_up_kept()) [[unlikely]] {
-    take_kept(time);
+    if (!is_large(kept_.first().encoded.size()) || !gives_notice(time)) take_kept(time);
   } else if (resumes_deferred_request()) [[unlikely]] {
     inbox_.put_back_first();
     look_ahead();
-    take_input(time);
+    if (!next_input_is_large_work() || !gives_notice(time)) return take_input(time);
+    inbox_.set_aside_first();
+    look_ahead();
   } else {
     wake(time);
   }
@@ -346,8 +371,10 @@ void Engine::wake(VirtualTime time) {
   const bool has_waited = time > process().now();
   process().jump_to(time);
   if (format3_ && time >= format3_->inherits_until()) return format3_->expire(time);
-  if (takes_input_next())
+  if (takes_input_next()) {
+    if (next_input_is_large_work() && gives_notice(time)) [[unlikely]] return;
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
+  }
   if (time < process().deadline()) return;  // The brake has let go.
   if (finishes_as_format3()) return supervisor_.time_out();
   report_fill(time);  // For a guest that works only on timers.
@@ -554,6 +581,7 @@ void Engine::give_due_answer(VirtualTime now) {
     plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
     return;
   }
+  if (is_large(owed.response.size()) && gives_notice(now)) return;
   const Response response = decode<Response>(owed.response).value();
   keys_.is_freed_by(response) ? send(owed.repeats.back(), response, now)
                               : replay(owed.repeats.back(), owed.response, now);
@@ -804,6 +832,27 @@ bool Engine::is_ready_to_draw(size_t bytes) {
   return !format3_ || format3_->is_ready_to_draw(bytes);
 }
 
+bool Engine::is_ready_for_large_body() {
+  const bool is_ready = !gives_notice(process().stopped_at());
+  supervisor_.note_answer(is_ready ? 1 : 0);
+  return is_ready;
+}
+
+bool Engine::gives_notice(VirtualTime at) {
+  LargeBodyNotices& notices = plain_.notices.value;
+  const VirtualTime now = process().now();
+  if (notices.covers(now)) return false;
+  const VirtualTime begins = now + LargeBodyNotices::kTicksAhead * supervisor_.spec().timing.tick;
+  emit(notices.give(at, begins));
+  process().jump_to(begins);
+  return true;
+}
+
+// A repeat of a few bytes may be owed a reply of 16 MiB.
+bool Engine::next_input_is_large_work() const {
+  return is_large(inbox_.next_size()) || (next_key_ && keys().has_large_reply(*next_key_));
+}
+
 guest::Draw Engine::draw() {
   const guest::Draw draw = format3_ ? format3_->draw(process().stopped_at()) : random_.draw();
   supervisor_.note_draw(draw);
@@ -845,6 +894,7 @@ void Engine::emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload
        process().instructions());
   outputs_->push_back({kind, id, at, arena_.copy(payload),
                        kind == OutputKind::kReply ? process().instructions() : 0});
+  if (is_large(payload.size())) [[unlikely]] handles_large_body_until_ = std::max(handles_large_body_until_, at + kLargeBodyNoticeSpan);
   process().charge(cost::of_output(payload.size()));
   // Beyond its allowance a guest waits, as on a full pipe. That is done here, on its own clock, so
   // that a flood is never even sent to the gateway.

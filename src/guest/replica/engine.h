@@ -47,6 +47,8 @@ class Engine final : private Supervisor::Effects {
   void upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits);
   Lifecycle lifecycle() const;
   Format format() const override { return format_; }
+  // Whether the host has lately had to copy a large body. It is not replicated.
+  bool handles_large_body(VirtualTime now) const { return now < handles_large_body_until_; }
   uint64_t crashes() const { return plain_.crashes; }
   const Supervisor& supervisor() const { return supervisor_; }
 
@@ -84,6 +86,7 @@ class Engine final : private Supervisor::Effects {
   void log(ByteView text) override;
   bool is_input_due() override;
   bool is_ready_to_draw(size_t bytes) override;
+  bool is_ready_for_large_body() override;
   guest::Draw draw() override;
   void tell_tenant(ByteView text, VirtualTime at) override;
   void on_contained(uint64_t request) override;
@@ -141,6 +144,12 @@ class Engine final : private Supervisor::Effects {
   void conclude_finishing(VirtualTime time);
   void wake(VirtualTime time);
   void run_guest(VirtualTime horizon, uint64_t limit);
+  // Calls `keep` with each Inbox::Batch that this batch has, once its piece is joined.
+  void join_pieces(Index batch, VirtualTime time, SharedBytes inputs, auto keep);
+  void add_to_inbox(Inbox::Batch batch);
+  // True if a notice had to be given first. The guest then waits, and the work is to be tried again.
+  bool gives_notice(VirtualTime at);
+  bool next_input_is_large_work() const;
   void look_ahead();
   void take_input(VirtualTime now);
   void take_result_or_set_aside(VirtualTime now);
@@ -170,6 +179,7 @@ class Engine final : private Supervisor::Effects {
   Supervisor supervisor_;
   Inbox inbox_;
   std::vector<Inbox::Batch> parked_;  // Each has the time at which it was parked.
+  InputJoiner joiner_;
   KeptRequests kept_;
   OpenRequests requests_;
   KeyJudge keys_;
@@ -181,6 +191,7 @@ class Engine final : private Supervisor::Effects {
   WithheldReplies withheld_;
 
   std::optional<Key> next_key_;  // Of the input that is next in the inbox, if it has one.
+  VirtualTime handles_large_body_until_;
   OutputArena arena_;
   std::vector<Output>* outputs_ = nullptr;  // During run().
   Bytes payload_;                           // Scratch space: the last Reply that was sent.

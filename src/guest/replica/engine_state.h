@@ -15,6 +15,7 @@
 #include "guest/work/open_calls.h"
 #include "guest/work/open_requests.h"
 #include "guest/work/request_brake.h"
+#include "guest/work/large_body_notices.h"
 #include "guest/work/withheld_replies.h"
 
 namespace tercet::replica {
@@ -50,10 +51,11 @@ struct EngineState {
     uint64_t crashes = 0;
     Since<Format::kFourth, HeldClock> held_clock;
     Since<Format::kFourth, RequestBrake> brake;
+    Since<Format::kFourth, LargeBodyNotices> notices;
 
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
                   resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes,
-                  held_clock, brake)
+                  held_clock, brake, notices)
   };
 
   Format format = kOldestFormat;
@@ -69,9 +71,10 @@ struct EngineState {
   WithheldReplies withheld;
   KeptRequests::State kept;
   std::vector<Inbox::Batch> parked;
+  Since<Format::kFourth, InputJoiner> joiner;
 
   TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, draws, plain, fill,
-                checked_tokens, withheld, kept, parked)
+                checked_tokens, withheld, kept, parked, joiner)
 };
 
 }  // namespace tercet::replica

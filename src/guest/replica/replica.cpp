@@ -398,6 +398,10 @@ bool Replica::scrub(double fraction) {
   });
 }
 
+bool Replica::handles_large_body(VirtualTime now) const {
+  return parts_->engine->handles_large_body(now);
+}
+
 void Replica::corrupt(uint64_t entropy) { parts_->memories.guest->corrupt(entropy); }
 
 Restorer::Restorer(const GuestSpec& spec) : spec_(spec), parts_(Replica::Parts::reserve(spec)) {}

@@ -84,6 +84,8 @@ class Replica {
   const GuestSpec& spec() const;
   // Whether an upgrade has been ordered, and has not ended.
   bool is_upgrading() const;
+  // Whether the host has had to copy a large body shortly before that time. It is not replicated.
+  bool handles_large_body(VirtualTime now) const;
   Lifecycle lifecycle() const;
   // Those that cost only their request.
   uint64_t crashes() const;

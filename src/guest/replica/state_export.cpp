@@ -9,6 +9,7 @@
 #include "common/model/format3_checked_key.h"
 #include "common/spec/replica_memory.h"
 #include "guest/process/message_rules.h"
+#include "common/exchange/large_body.h"
 #include "guest/replica/core_export.h"
 
 namespace tercet::replica {
@@ -165,13 +166,12 @@ bool is_valid(const OpenRequests::State& state) {
 
 // A longer one would have the ids of the first batch of the log.
 bool is_valid_batch(const SharedBytes& batch) {
-  constexpr size_t kMaxInputSize = 2 * kMaxBody;
   Decoder decoder(batch.view());
   for (size_t count = 0; !decoder.at_end(); ++count) {
     const size_t before = decoder.rest().size();
     const auto input = decoder.take<Input>();
     if (!is_for_the_guest(input) && !std::holds_alternative<CheckedToken>(input)) return false;
-    if (count == kMaxBatchInputs || before - decoder.rest().size() > kMaxInputSize) return false;
+    if (count == kMaxBatchInputs || before - decoder.rest().size() > kMaxLargeMessage) return false;
   }
   return decoder.ok() && !batch.empty();
 }

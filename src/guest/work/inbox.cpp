@@ -23,6 +23,12 @@ void Inbox::set_aside() {
   aside_.push_back({taken.id, time, std::move(taken.encoded)});
 }
 
+void Inbox::set_aside_first() {
+  set_aside();
+  aside_.push_front(std::move(aside_.back()));
+  aside_.pop_back();
+}
+
 void Inbox::put_back() {
   State now = state();
   now.batches.insert(now.batches.begin(), now.aside.begin(), now.aside.end());

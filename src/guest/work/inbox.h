@@ -41,6 +41,7 @@ class Inbox {
 
   // What take() will give. Null if that is nothing.
   const Input* peek() const { return next_size_ > 0 ? &next_ : nullptr; }
+  size_t next_size() const { return next_size_; }
   // These need an inbox that is not empty.
   VirtualTime next_time() const { return first_.time; }
   InputId next_id() const { return first_.next; }
@@ -53,6 +54,8 @@ class Inbox {
   void put_back();
   // The same for the first of it alone, which must be taken before anything else is set aside.
   void put_back_first();
+  // Undoes that.
+  void set_aside_first();
   bool has_aside() const { return !aside_.empty(); }
   size_t aside_bytes() const { return aside_bytes_; }
   // Of the input that has waited longest.

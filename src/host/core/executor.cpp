@@ -77,13 +77,15 @@ bool Executor::is_starting_or_upgrading() const {
 
 // A snapshot is the host's work, and a slower guest would not make it cheaper. Nor is an upgrade,
 // or a start, which touches all its memory for the first time, a sign of how the guest usually
-// runs.
+// runs. Nor is a large body, for which the schedule makes time.
 void Executor::meter(Slice& slice) {
+  is_excused_ = is_excused_ || replica_->handles_large_body(std::min(metered_to_, running_to_));
   slice.took = is_excused_ ? 0ns : stopwatch_->elapsed();
   const Duration computed = is_excused_ ? 0ns : std::min(slice.took, stopwatch_->computed());
   is_excused_ = is_starting_or_upgrading();
   protocol::Follower::Outcome& outcome = slice.outcome;
   outcome.reached = std::min(running_to_, replica_->next_activity().value_or(running_to_));
+  metered_to_ = outcome.reached;
   outcome.demand.backlog = backlog_;
   if (overrun_.note(slice.took, computed, outcome.reached)) outcome.overran = outcome.reached;
   // See Progress::overran.

@@ -85,6 +85,7 @@ class Executor {
   const size_t pages_at_once_;
   std::optional<protocol::ApplyPlan> plan_;
   size_t next_action_ = 0;
+  VirtualTime metered_to_;
   VirtualTime running_to_;  // No action that is yet to be taken is earlier.
   protocol::BacklogSample backlog_;
   // Of inputs. What the replica had in its inbox when it was restored counts as delivered.

@@ -66,7 +66,7 @@ class Client {
 
   // A response has more than kLargeResponse bytes, and is not yet whole. No more of it is read
   // until `read_on` is called, which must not be after its request has ended. The timeout runs
-  // meanwhile.
+  // meanwhile. It is called once more if the response passes kMaxBody.
   using OnLarge = std::function<void(Task read_on)>;
   static constexpr size_t kLargeResponse = 16 << 10;
 

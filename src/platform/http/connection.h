@@ -20,7 +20,8 @@ class Connection {
   virtual ~Connection() = default;
 
   // For the Responder of the request with this number.
-  virtual void respond(uint64_t number, const Response& response) = 0;
+  virtual void respond(uint64_t number, const Response& response, const SharedBytes* owner) = 0;
+  virtual Bytes take_body(uint64_t number) = 0;
   virtual void join(net::Party party) = 0;
   virtual Arrival arrival() const = 0;
   virtual bool has_ended(uint64_t number) const = 0;

@@ -35,12 +35,13 @@ struct ConnectionPool::Call {
   Client::Done done;  // Null once it has timed out: its response, if any, is then thrown away.
   bool head_only = false;
   Duration timeout;
-  Client::OnLarge on_large;  // Null once it has been called.
+  Client::OnLarge on_large;
   RealTime asked_at;
   Client::Reuse reuse;
   std::unique_ptr<CallTimer> deadline;  // Null while it waits, if that is excused.
   Bytes request;                        // While it waits.
   Connection* connection = nullptr;     // Once it is sent.
+  size_t room = Client::kLargeResponse;  // Beyond this, `on_large` is called.
 };
 
 class ConnectionPool::Connection final : public ClientConnection {
@@ -109,9 +110,11 @@ class ConnectionPool::Connection final : public ClientConnection {
   void on_part() override {
     if (calls_.empty()) return on_failure("a response came unasked");
     Call& call = calls_.front();
-    if (!call.done || !call.on_large || parser().buffered() <= Client::kLargeResponse) return;
+    if (!call.done || !call.on_large || parser().buffered() <= call.room) return;
+    call.room = call.room < kMaxBody ? kMaxBody + 2 * kMaxHeaders : SIZE_MAX;
     pause(true);
-    std::exchange(call.on_large, nullptr)(lifetime().guard([this] { pause(false); }));
+    const Client::OnLarge outlives_call = call.on_large;
+    outlives_call(lifetime().guard([this] { pause(false); }));
   }
 
   void pause(bool paused) {

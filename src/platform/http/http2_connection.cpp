@@ -55,7 +55,7 @@ void Http2Connection::change_request(Exchange& exchange, auto change) {
 void Http2Connection::erase(StreamId stream) {
   const auto node = exchanges_.extract(stream);
   request_bytes_ -= node.mapped().request.buffered();
-  reply_bytes_ -= node.mapped().reply.size();
+  reply_bytes_ -= node.mapped().reply.size() + node.mapped().shared_reply.size();
   changed_.erase(stream);
   if (exchanges_.empty()) waiting_since_ = loop_.now();
 }
@@ -243,7 +243,13 @@ size_t Http2Connection::unsent_bytes() const {
 
 // Replies.
 
-void Http2Connection::respond(uint64_t number, const Response& response) {
+Bytes Http2Connection::take_body(uint64_t number) {
+  Bytes body;
+  change_request(exchanges_.at(static_cast<StreamId>(number)), [&](Http2Request& request) { body = request.take_body(); });
+  return body;
+}
+
+void Http2Connection::respond(uint64_t number, const Response& response, const SharedBytes* owner) {
   const auto stream = static_cast<StreamId>(number);
   Exchange* exchange = find(stream);
   if (is_finished() || !exchange || exchange->stage != Stage::kUnanswered) return;
@@ -256,17 +262,20 @@ void Http2Connection::respond(uint64_t number, const Response& response) {
     return settle_soon();
   }
 
-  if (!exchange->head_only && can_have_body(response.status)) exchange->reply = response.body;
-  exchange->unsent = exchange->reply;
+  if (!exchange->head_only && can_have_body(response.status)) {
+    if (owner) exchange->shared_reply = owner->slice(response.body);
+    if (!owner) exchange->reply = response.body;
+    exchange->unsent = owner ? response.body : exchange->reply;
+  }
   exchange->since = loop_.now();
-  reply_bytes_ += exchange->reply.size();
+  reply_bytes_ += exchange->unsent.size();
   thread_local Bytes headers;
   headers.assign(date_line()).append(response.headers);
   if (has_length(response.status, response.body, exchange->head_only)) {
     append_header(headers, "content-length", Digits(response.body.size()));
   }
   session_.send_response(stream, {{":status", Digits(response.status)}}, headers,
-                         !exchange->reply.empty());
+                         !exchange->unsent.empty());
   // With more answers due, those of this turn share a write. And the next request must not reach
   // the handler from inside this call.
   settling_ || awaits_answers() || !changed_.empty() ? settle_soon() : settle();

@@ -26,7 +26,8 @@ class Http2Connection final : public Connection,
   // Also for the bytes by which the client was recognised.
   void on_bytes(ByteView bytes) override;
 
-  void respond(uint64_t number, const Response& response) override;
+  void respond(uint64_t number, const Response& response, const SharedBytes* owner) override;
+  Bytes take_body(uint64_t number) override;
   void join(net::Party party) override;
   Arrival arrival() const override { return arrival_; }
   bool has_ended(uint64_t number) const override;
@@ -55,7 +56,8 @@ class Http2Connection final : public Connection,
     size_t paced_bytes = 0;
     std::unique_ptr<Timer> turn;  // While it waits for that.
     Bytes reply;
-    ByteView unsent;  // Of `reply`.
+    SharedBytes shared_reply;  // In place of `reply`.
+    ByteView unsent;  // Of either.
     bool head_only = false;
     bool owes_continue = false;
     bool is_whole = false;

@@ -1,6 +1,7 @@
 #include "platform/http/http2_request.h"
 
 #include <charconv>
+#include "common/base/large_buffer.h"
 
 namespace tercet::http {
 
@@ -37,6 +38,7 @@ void Http2Request::end_head() {
 
 void Http2Request::add_to_body(ByteView bytes) {
   if (body_.size() + bytes.size() > limits_.body) refuse(413, "The body is too long");
+  reserve_if_long(body_, limits_.body);
   if (!dropped_) body_.append(bytes);
 }
 

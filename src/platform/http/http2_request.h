@@ -17,6 +17,7 @@ class Http2Request {
   void add_field(const Header& field);
   void end_head();
   void add_to_body(ByteView bytes);
+  Bytes take_body() { return std::exchange(body_, {}); }
   // Frees it, and keeps nothing more.
   void drop();
   // The same, with a fault.

@@ -6,6 +6,7 @@
 #include "platform/http/lax_response.h"
 #include "platform/http/text.h"
 #include "platform/streams/shared_buffer.h"
+#include "common/base/large_buffer.h"
 
 namespace tercet::http {
 namespace {
@@ -175,6 +176,11 @@ void Parser::drop_body() {
   if (!body_.empty()) Bytes().swap(body_);
 }
 
+Bytes Parser::take_body() {
+  body_.append(std::exchange(body_in_input_, {}));
+  return std::exchange(body_, {});
+}
+
 void Parser::drop_message() {
   if (!head_.empty()) heads.take_back(head_);
   target_size_ = head_size_ = 0;
@@ -213,6 +219,7 @@ int Parser::add_to_body(ByteView bytes) {
   if (body().empty()) {
     body_in_input_ = bytes;
   } else {
+    reserve_if_long(body_, body_limit_);
     body_.append(std::exchange(body_in_input_, {})).append(bytes);
   }
   return 0;

@@ -48,6 +48,8 @@ class Parser {
   bool keeps_alive() const { return keeps_alive_; }
   // Forgets the body so far: it no longer takes memory, nor counts towards the limit.
   void drop_body();
+  // The same, and returns it.
+  Bytes take_body();
 
   bool is_inside_message() const { return inside_message_; }
   bool is_between_messages() const {

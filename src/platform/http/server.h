@@ -30,7 +30,8 @@ class Responder {
 
   // The server adds Date, Content-Length and Connection, and leaves out the body where HTTP says
   // so. `response.headers` must be well formed: see append_end_to_end().
-  void send(const Response& response) const;
+  // If the body lies in `owner`, it is written from there, and is not copied.
+  void send(const Response& response, const SharedBytes* owner = nullptr) const;
   // As application/problem+json (RFC 9457).
   void send_problem(uint16_t status, ByteView detail, ByteView headers = {}) const;
   // From the handler: whose share of a busy loop this client's next requests are read in.
@@ -39,6 +40,8 @@ class Responder {
   void wind_down() const;
   // From the handler. A request that had to wait for room or for its turn arrives when it has them.
   Arrival arrival() const;
+  // From the handler, once: the request's body, to keep. The request's own view of it then ends.
+  SharedBytes take_body() const;
   // The client has closed its side of the connection, or has cancelled this request.
   bool has_ended() const;
   // A hint that send() will follow. Asked for many clients in a row, the fetches overlap.

@@ -9,6 +9,7 @@
 #include "platform/http/problem.h"
 #include "platform/http/text.h"
 #include "platform/os/address.h"
+#include "common/base/check.h"
 #include "platform/streams/shared_buffer.h"
 
 namespace tercet::http {
@@ -32,8 +33,13 @@ void append_head(Bytes& out, const Response& response, bool keep_alive, bool ver
 
 }  // namespace
 
-void Responder::send(const Response& response) const {
-  if (const auto connection = alive_.lock()) connection->respond(number_, response);
+void Responder::send(const Response& response, const SharedBytes* owner) const {
+  if (const auto connection = alive_.lock()) connection->respond(number_, response, owner);
+}
+
+SharedBytes Responder::take_body() const {
+  TERCET_CHECK(peek() != nullptr);
+  return SharedBytes(connection_->take_body(number_));
 }
 
 void Responder::send_problem(uint16_t status, ByteView detail, ByteView headers) const {
@@ -218,12 +224,18 @@ void ServerConnection::ask_for_body() {
   });
 }
 
+// A large request takes many ticks to seal, and one that is pipelined behind it must not pass it.
+Bytes ServerConnection::take_body(uint64_t) {
+  awaits_large_ = true;
+  return parser_.take_body();
+}
+
 bool ServerConnection::has_room() const {
-  return exchanges_.size() < limits_.pipeline &&
+  return !awaits_large_ && exchanges_.size() < limits_.pipeline &&
          gathered_.size() + out_of_turn_bytes_ + stream_->backlog() < kMaxUnsent;
 }
 
-void ServerConnection::respond(uint64_t number, const Response& response) {
+void ServerConnection::respond(uint64_t number, const Response& response, const SharedBytes* owner) {
   if (phase_ == Phase::kClosed || number < first_number_) return;
   Exchange& exchange = exchanges_[number - first_number_];
   if (exchange.reply) return;
@@ -242,6 +254,10 @@ void ServerConnection::respond(uint64_t number, const Response& response) {
   finish_exchange();
   if (body.size() <= kLongestCopiedBody) {
     gathered_.append(body);
+  } else if (owner) {
+    write_gathered();
+    written_ += body.size();
+    stream_->write_shared(owner->slice(body));
   } else {
     write_gathered(body);
   }
@@ -257,6 +273,7 @@ void ServerConnection::respond(uint64_t number, const Response& response) {
 void ServerConnection::finish_exchange() {
   exchanges_.pop_front();
   ++first_number_;
+  awaits_large_ = awaits_large_ && awaits_answers();
   if (!awaits_answers() && !parser_.is_inside_message()) waiting_since_ = loop_.now();
 }
 

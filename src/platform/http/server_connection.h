@@ -20,7 +20,8 @@ class ServerConnection final : public Connection,
   ServerConnection(Loop& loop, ConnectionOwner& owner, const Limits& limits, uint64_t number,
                    std::unique_ptr<net::Stream> stream);
 
-  void respond(uint64_t number, const Response& response) override;
+  void respond(uint64_t number, const Response& response, const SharedBytes* owner) override;
+  Bytes take_body(uint64_t number) override;
   void join(net::Party party) override;
   Arrival arrival() const override { return arrival_; }
   bool has_ended(uint64_t) const override { return client_ended_ || phase_ == Phase::kClosed; }
@@ -94,6 +95,7 @@ class ServerConnection final : public Connection,
   size_t buffered_ = 0;  // As last told to the owner.
   uint64_t written_ = 0;
 
+  bool awaits_large_ = false;  // Until all are answered, no later request is read.
   size_t paced_bytes_ = 0;       // Of the request that is being read.
   std::unique_ptr<Timer> turn_;  // While that waits.
 

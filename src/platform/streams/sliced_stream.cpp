@@ -21,6 +21,13 @@ void SlicedStream::write_owned(ByteView head, Bytes body) {
   enqueue(std::move(body));
 }
 
+void SlicedStream::write_shared(const SharedBytes& bytes) {
+  if (bytes.size() <= kSlice) return write(bytes.view());
+  waiting_bytes_ += bytes.size();
+  waiting_.push_back({.shared = bytes});
+  continue_soon();
+}
+
 void SlicedStream::finish() {
   finishing_ = true;
   if (waiting_.empty()) below_->finish();
@@ -37,10 +44,10 @@ void SlicedStream::on_error(ByteView reason) {
 void SlicedStream::enqueue(Bytes bytes) {
   if (bytes.empty()) return;
   waiting_bytes_ += bytes.size();
-  if (!waiting_.empty() && waiting_.back().size() + bytes.size() <= kSlice) {
-    waiting_.back() += bytes;
+  if (!waiting_.empty() && waiting_.back().view().size() + bytes.size() <= kSlice) {
+    waiting_.back().owned += bytes;
   } else {
-    waiting_.push_back(std::move(bytes));
+    waiting_.push_back({std::move(bytes)});
   }
   continue_soon();
 }
@@ -55,12 +62,12 @@ void SlicedStream::continue_soon() {
 
 void SlicedStream::write_slice() {
   for (size_t room = kSlice; room > 0 && !waiting_.empty();) {
-    const ByteView part = ByteView(waiting_.front()).substr(written_, room);
+    const ByteView part = waiting_.front().view().substr(written_, room);
     below_->write(part);
     room -= part.size();
     waiting_bytes_ -= part.size();
     written_ += part.size();
-    if (written_ < waiting_.front().size()) continue;
+    if (written_ < waiting_.front().view().size()) continue;
     waiting_.pop_front();
     written_ = 0;
   }

@@ -21,6 +21,7 @@ class SlicedStream final : public Stream, private Stream::Reader {
   void write(ByteView head, ByteView body = {}) override;
   // The same, but `body` is never copied.
   void write_owned(ByteView head, Bytes body);
+  void write_shared(const SharedBytes& bytes) override;
   size_t backlog() const override { return waiting_bytes_ + below_->backlog(); }
   size_t held() const override { return below_->held(); }
   void set_reading(bool reading) override { below_->set_reading(reading); }
@@ -50,7 +51,13 @@ class SlicedStream final : public Stream, private Stream::Reader {
   Loop& loop_;
   const std::unique_ptr<Stream> below_;
   Stream::Reader* reader_ = nullptr;
-  std::list<Bytes> waiting_;
+  struct Waiting {
+    Bytes owned;
+    SharedBytes shared;  // In its place.
+
+    ByteView view() const { return shared.empty() ? ByteView(owned) : shared.view(); }
+  };
+  std::list<Waiting> waiting_;
   size_t written_ = 0;  // Of the first that waits.
   size_t waiting_bytes_ = 0;
   bool continuing_ = false;

@@ -48,6 +48,8 @@ class Stream {
   virtual void start(Reader& reader) = 0;
   // Writes both at once if it can, and keeps a copy of the rest. Allowed while connecting.
   virtual void write(ByteView head, ByteView body = {}) = 0;
+  // The same. A stream that queues may keep `bytes`, and not copy them.
+  virtual void write_shared(const SharedBytes& bytes) { write(bytes.view()); }
   // Bytes written that the kernel has not yet taken.
   virtual size_t backlog() const = 0;
   // The memory that it takes for what has come and cannot be delivered yet.

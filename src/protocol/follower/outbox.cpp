@@ -1,5 +1,6 @@
 #include "protocol/follower/outbox.h"
 
+#include "protocol/core/output_pieces.h"
 #include "protocol/core/median.h"
 
 namespace tercet::protocol {
@@ -20,6 +21,7 @@ void Outbox::add(Output output) {
 
 std::optional<VirtualTime> Outbox::next_due() const {
   if (sent_ == outputs_.size()) return std::nullopt;
+  if (piece_offset_ > 0) return next_piece_at_;
   // On a schedule, outputs wait at the gateway. An unprotected guest's have no reason to wait.
   if (timing_.is_scheduled() || timing_.rule == TimingRule::kNone) return VirtualTime{};
   return output_tick(timing_, outputs_[sent_].at);
@@ -30,7 +32,14 @@ std::vector<Output> Outbox::take_due(VirtualTime now) {
   for (size_t weight = 0; weight < kMaxMessageWeight; ++sent_) {
     if (const auto when = next_due(); !when || *when > now) break;
     const Output& output = outputs_[sent_];
+    const size_t offset = std::exchange(piece_offset_, 0);
     if (unwanted(output)) continue;
+    if (is_large(output.payload.size())) {
+      piece_offset_ = cut_output(output, offset, due);
+      next_piece_at_ = now + kOutputPiecePeriod;
+      if (piece_offset_ > 0) break;
+      continue;
+    }
     if (due.empty()) due.reserve(outputs_.size() - sent_);
     weight += weight_of(output);
     due.push_back(output);
@@ -40,13 +49,13 @@ std::vector<Output> Outbox::take_due(VirtualTime now) {
 
 void Outbox::rewind() {
   std::erase_if(outputs_, [](const Output& output) { return output.kind == OutputKind::kCall; });
-  sent_ = weight_ = 0;
+  sent_ = piece_offset_ = weight_ = 0;
   for (const Output& output : outputs_) weight_ += weight_of(output);
 }
 
 void Outbox::clear() {
   outputs_.clear();
-  sent_ = weight_ = 0;
+  sent_ = piece_offset_ = weight_ = 0;
 }
 
 void Outbox::trim(bool sending) {
@@ -55,10 +64,13 @@ void Outbox::trim(bool sending) {
     const bool sent = sent_ > 0;
     // All but replies are asked of the replica again. Only the oldest log lines may be lost.
     const bool spent = unwanted(oldest) || (sent && oldest.kind != OutputKind::kReply);
-    if (!spent && !(weight_ > kMaxKeptWeight && (sent || !sending))) return;
+    // A large one is kept until as much has followed it.
+    const size_t counted = weight_ - (is_large(oldest.payload.size()) ? weight_of(oldest) : 0);
+    if (!spent && !(counted > kMaxKeptWeight && (sent || !sending))) return;
     weight_ -= weight_of(oldest);
     outputs_.pop_front();
     if (sent) --sent_;
+    if (!sent) piece_offset_ = 0;
   }
 }
 

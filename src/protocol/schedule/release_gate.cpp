@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/base/check.h"
+#include "common/exchange/large_body.h"
 #include "common/base/probe.h"
 
 namespace tercet::protocol {
@@ -36,6 +37,7 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
   const bool had_latecomer = std::exchange(has_latecomer_, false);
   if (budget_.is_suspended(now) || (slip_ && now < slip_->next_try)) return kNothing;
 
+  if (!slip_) make_time_for_large_bodies(now);
   const VirtualTime due = due_before(now, rung(now));
   last_try_ = {due, watermarks.settled >= due && !had_latecomer};
   if (!slip_ && (watermarks.settled < due || had_latecomer)) {
@@ -51,6 +53,17 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
   }
   if (slip_) end_slip(now);
   return budget_.is_suspended(now) ? kNothing : due;
+}
+
+// A notice that is due and has not come makes its step late. So without a slip, all have come.
+void ReleaseGate::make_time_for_large_bodies(VirtualTime now) {
+  while (!large_bodies_.empty() && *large_bodies_.begin() < due_before(now, rung(now))) {
+    const VirtualTime at = large_bodies_.extract(large_bodies_.begin()).value();
+    // What is made at the end of the notice's span has the whole wait too.
+    const VirtualTime until = at + kLargeBodyNoticeSpan + kTimeForLargeBody + 3 * timing_.tick;
+    for_large_body_ = {rung_within(timing_, kTimeForLargeBody),
+                       std::max(for_large_body_.until, round_up(until, timing_.tick))};
+  }
 }
 
 // The next try is when the same step is due on the next rung.
@@ -118,7 +131,7 @@ std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
   const auto due_under = [&](const Hold& hold) {
     return std::min(step + wait_on(timing_, hold.rung_at(now)), std::max(step, hold.until));
   };
-  return std::max({due_under(hold_), due_under(floor_), budget_.unsuspended_at()});
+  return std::max({due_under(hold_), due_under(floor_), due_under(for_large_body_), budget_.unsuspended_at()});
 }
 
 }  // namespace tercet::protocol

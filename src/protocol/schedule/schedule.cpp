@@ -5,6 +5,7 @@
 
 #include "common/base/check.h"
 #include "common/base/probe.h"
+#include "common/exchange/large_body.h"
 #include "protocol/core/limits.h"
 
 namespace tercet::protocol {
@@ -135,6 +136,7 @@ void Schedule::begin_parking(const Entry& entry) {
 // A frozen guest takes no samples of its backlog, so refusals for that end where its clock jumps.
 void Schedule::note(const Entry& entry) {
   logged_ = entry.ladder;
+  if (has_piece(entry.inputs.view())) outputs_.note_large_body(entry.anchor);
   if (const auto jump = frontier_.note(entry)) samples_[*jump] = std::nullopt;
 }
 

@@ -189,6 +189,10 @@ void Sequencer::poll(Now now) {
   if (reporter_.time_pauses(state(), now.real) && schedule()) schedule()->on_pause_ended();
   if (now.real >= prune_at_) {
     vote_.prune([&](OutputKind kind, uint64_t id) { return effects_.awaits(kind, id); });
+    const Slots admitted = tracker_.admitted();
+    for (Slot slot = 0; slot < joiners_.size(); ++slot) {
+      if (!admitted[slot]) joiners_[slot].clear();
+    }
     prune_at_ = now.real + kPrunePeriod;
   }
 }
@@ -455,6 +459,8 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
                  synced_by_absent_seats(tracker_, now) < std::max(first, log_.first()));
 
   if (!hear_proposals(slot, progress, now)) return supervisor_.convict(slot, now);
+  joiners_[slot].join(progress.outputs);
+  if (!progress.owes_outputs && joiners_[slot].size() > 0) joiners_[slot].clear();
   for (Output& copy : progress.outputs) {
     count_copy(slot, copy, now);
     if (vote_.waiting_bytes(slot) > OutputVote::kMaxWaitingBytes) {
@@ -533,7 +539,11 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
 
 size_t Sequencer::waiting_bytes_of(const HostId& host) const {
   const auto slot = tracker_.find(host);
-  return slot ? vote_.waiting_bytes(*slot) : 0;
+  return slot ? vote_.waiting_bytes(*slot) + joiners_[*slot].size() : 0;
+}
+
+bool Sequencer::is_joining_output() const {
+  return std::ranges::any_of(joiners_, [](const OutputJoiner& each) { return each.size() > 0; });
 }
 
 void Sequencer::drop_copies_of(const HostId& host, RealTime now) {

@@ -19,6 +19,7 @@
 #include "protocol/sequencer/release_policy.h"
 #include "protocol/sequencer/timekeeper.h"
 #include "protocol/sequencer/upgrade_tracker.h"
+#include "protocol/core/output_pieces.h"
 #include "protocol/sequencer/vote.h"
 
 namespace tercet::protocol {
@@ -126,6 +127,8 @@ class Sequencer {
   GuestState state() const;
   // A learner, or a standby that has yet to catch up.
   bool has_newcomer() const;
+  // Whether part of a large output has come.
+  bool is_joining_output() const;
   // The furthest that two replicas have said. No input counts as saved before they have said it.
   Lifecycle lifecycle() const { return reporter_.lifecycle(); }
   // Changes whenever report() changes in more than its lags and counters.
@@ -217,6 +220,7 @@ class Sequencer {
   Checkpointer checkpointer_;
   UpgradeTracker upgrades_{tracker_};
   OutputVote vote_;
+  PerSlot<OutputJoiner> joiners_;
   RealTime prune_at_;
 
   GuestCounters counters_;

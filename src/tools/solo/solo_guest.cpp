@@ -99,6 +99,8 @@ void SoloGuest::release(const Output& output) {
       return observer_.on_log(payload);
     case OutputKind::kUpgrade:
     case OutputKind::kFill:
+    case OutputKind::kLargeBodyNotice:
+    case OutputKind::kPiece:
       return;
     case OutputKind::kHalt:
       for (const auto& [id, client] : clients_) deliver(Dismissal{id});

@@ -1,0 +1,35 @@
+// How a large output goes from a seat to its gateway: see common/exchange/large_body.h.
+//
+// Its payload is sent as outputs of the kind kPiece, with no other output between them. The output
+// itself follows the last piece, in the same message and without its payload.
+#pragma once
+
+#include <vector>
+
+#include "common/exchange/large_body.h"
+
+namespace tercet::protocol {
+
+// Other guests' messages on the same link wait for one piece at most.
+constexpr size_t kOutputPieceSize = 256 << 10;
+constexpr Duration kOutputPiecePeriod = 1ms;
+
+// Appends the piece at `offset`, which becomes its `id`. Returns the next offset, or 0 at the end.
+size_t cut_output(const Output& output, size_t offset, std::vector<Output>& message);
+
+// For the copies of one seat, which may lie.
+class OutputJoiner {
+ public:
+  // Takes the pieces out of one message, and gives the output that they end its payload. An output
+  // that lacks a piece is dropped.
+  void join(std::vector<Output>& message);
+  size_t size() const { return joined_.size(); }
+  void clear() { Bytes().swap(joined_); }
+
+ private:
+  void add(const Output& piece);
+
+  Bytes joined_;
+};
+
+}  // namespace tercet::protocol
