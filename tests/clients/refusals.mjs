@@ -14,7 +14,7 @@ const cases = {
   wrong_token: () => charge(at("shop", "guess")),
   no_such_guest: () => charge(at("nobody")),
   forgotten_key: () => charge(at("shop"), { idempotencyKey: "01000000-0000-7000-8000-000000000000" }),
-  too_long: () => charge(at("shop"), undefined, { note: "x".repeat(1 << 20) }),
+  too_long: () => charge(at("shop"), undefined, { note: "x".repeat(16 << 20) }),
   reused_key: async () => {
     const options = { idempotencyKey: randomUUID() };
     await charge(at("shop"), options);

@@ -119,8 +119,8 @@ class Calling(ClusterTest):
     def test_an_unknown_guest_gets_404(self):
         self.assertProblem(request("GET", self.url + "-not/total"), 404)
 
-    def test_a_body_may_have_one_mebibyte_and_no_more(self):
-        body = json.dumps(TRANSFER).ljust(1 << 20)
+    def test_a_body_may_have_16_mebibytes_and_no_more(self):
+        body = json.dumps(TRANSFER).ljust(16 << 20)
         self.assertEqual(request("POST", self.url + "/transfer", body).status, 200)
         self.assertProblem(request("POST", self.url + "/transfer", body + " "), 413)
 

@@ -182,7 +182,7 @@ class JavaScript(ClusterTest):
         self.assertEqual(self.await_reply("POST", "/evaluate", program).json, "row")
 
     def test_a_request_and_its_reply_arrive_whole(self):
-        for size in (0, 100, 1 << 20):
+        for size in (0, 100, 1 << 20, 16 << 20):
             body = os.urandom(size)
             reply = request("PUT", self.url + "/echo?a=b", body, {"X-Sent": "yes", **fresh_key()})
             self.assertEqual((reply.status, reply.headers["X-Seen"], reply.headers["X-Sent"]),

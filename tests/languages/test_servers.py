@@ -44,7 +44,7 @@ class StockRust(ClusterTest):
         return request("GET", self.url + path, headers=headers)
 
     def test_a_request_and_its_reply_arrive_whole(self):
-        for size in (0, 100, 5000, 1 << 20):
+        for size in (0, 100, 5000, 1 << 20, 16 << 20):
             body = os.urandom(size)
             reply = request("PUT", f"{self.url}/echo?a=b", body, {"X-Sent": "yes"})
             self.assertEqual((reply.status, reply.headers["X-Seen"]), (200, "PUT /echo?a=b yes"))

@@ -142,7 +142,7 @@ class Payments(Workload):
         await asyncio.gather(self.client.insist(first), self.client.insist(self.rival(first)))
 
     async def ask_badly(self):
-        faults = [(413, self.key(), 2**20 + 1), (400, self.client.uuid7(seconds_ahead=3600), 0)]
+        faults = [(413, self.key(), 2**24 + 1), (400, self.client.uuid7(seconds_ahead=3600), 0)]
         if self.client.guest.caller_token:
             faults.append((401, self.key(), 0))
         status, key, padding = self.random.choice(faults)

@@ -5,6 +5,7 @@ tercet_guest(listening_tally tally/tally.c tally/sockets.c)
 tercet_guest(booking_tally tally/tally.c tally/booking.c)
 tercet_guest(simulated_trader ../cluster/guests/trader.c)
 tercet_guest(signing_tally tally/tally.c tally/signing.c)
+tercet_guest(simulated_mirror ../cluster/guests/mirror.c)
 tercet_guest(late_spy tally/late_spy.c)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
@@ -13,7 +14,7 @@ target_link_libraries(simulate PRIVATE tercet::fakes tercet::lab::audit tercet::
                                        tercet::gateway::front tercet::host::core tercet::lab::key
                                        tercet::archiver::core
                                        CLI11::CLI11)
-set_property(SOURCE simulation.cpp sibling_stories.cpp PROPERTY COMPILE_DEFINITIONS
+set_property(SOURCE simulation.cpp large_body_stories.cpp sibling_stories.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_TALLY_FOLDER="${CMAKE_CURRENT_BINARY_DIR}")
 set_property(SOURCE key_stories.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_SPY="${PROJECT_BINARY_DIR}/guests/spy.wasm"
@@ -21,6 +22,7 @@ set_property(SOURCE key_stories.cpp PROPERTY COMPILE_DEFINITIONS
 add_dependencies(simulate booking_tally_wasm)
 add_dependencies(simulate simulated_trader_wasm)
 add_dependencies(simulate spy_wasm late_spy_wasm tally_wasm listening_tally_wasm signing_tally_wasm)
+add_dependencies(simulate simulated_mirror_wasm)
 add_dependencies(tests simulate)
 
 # Left to itself, each run of the simulator would take every core.
@@ -147,6 +149,9 @@ add_test(NAME sim.passing-queue-by-chance
          COMMAND simulate --story passing-queue --first 5083 --seeds 1)
 add_test(NAME sim.one-slow-host-on-a-slow-disk
          COMMAND simulate --story one-slow-host --listen --large --first 7000044 --seeds 1)
+foreach(story large-bodies large-bodies-noisy-neighbour same-slips-with-large-bodies)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 16)
+endforeach()
 add_test(NAME sim.hung-disks COMMAND simulate --story hung-disks --seeds 100)
 add_test(NAME sim.scheming-host COMMAND simulate --story scheming-host --seeds 500)
 add_test(NAME sim.withheld-from-a-new-gateway

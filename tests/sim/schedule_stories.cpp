@@ -204,7 +204,7 @@ void keep_calls_open(Telling& telling) {
   for (int call = 0; call < 2; ++call) clients.send(telling.guest, kTallyCall, 0, {});
 }
 
-enum class Trouble { kDelays, kStraggler, kSeatDown };
+enum class Trouble { kDelays, kDelaysAndLargeBodies, kStraggler, kSeatDown };
 
 uint64_t compare_slips(uint64_t seed, bool tracing, Trouble trouble, bool keeps_calling = false) {
   Comparison comparison(seed, tracing);
@@ -218,6 +218,10 @@ uint64_t compare_slips(uint64_t seed, bool tracing, Trouble trouble, bool keeps_
       setup.spec.mips = 200;
       setup.fleet.pace.guest_piece = 70us;
     }
+    if (trouble == Trouble::kDelaysAndLargeBodies) {
+      setup.spec.mips = 200;
+      setup.spec.memory_mib = 16;
+    }
     Telling telling(seed, tracing, setup);
     for (int round = 0; round < 4; ++round) {
       const Duration span = telling.run.random.spread(100ms, 3s);
@@ -227,6 +231,12 @@ uint64_t compare_slips(uint64_t seed, bool tracing, Trouble trouble, bool keeps_
       telling.send_traffic(span);
       telling.run.pass(telling.run.random.between(0ms, 50ms));
       if (trouble == Trouble::kDelays) delay_hosts(telling, 3s, variant);
+      if (trouble == Trouble::kDelaysAndLargeBodies) {
+        telling.run.clients.send(telling.guest, kTallyCount, 0,
+                                 {.asks_saved = round == 1, .padding = 1'200'000});
+        telling.run.pass(telling.run.random.between(0ms, 600ms));
+        delay_hosts(telling, 1s, variant);
+      }
       if (trouble == Trouble::kStraggler) make_a_straggler(telling, variant);
       if (trouble == Trouble::kSeatDown) take_a_seat_down(telling, variant);
       telling.run.pass(span);
@@ -355,6 +365,10 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
                                    entry->now);
   }
   return comparison.fingerprint;
+}
+
+uint64_t same_slips_with_large_bodies(uint64_t seed, bool tracing) {
+  return compare_slips(seed, tracing, Trouble::kDelaysAndLargeBodies);
 }
 
 uint64_t same_slips(uint64_t seed, bool tracing) {

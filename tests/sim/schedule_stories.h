@@ -14,6 +14,7 @@ uint64_t slow_replicas(uint64_t seed, bool tracing);
 // Any hosts are delayed, in two slightly different ways, under a small budget. The runs look alike
 // for as long as their slips are alike, neither has more than the budget allows, and both recover.
 uint64_t same_slips(uint64_t seed, bool tracing);
+uint64_t same_slips_with_large_bodies(uint64_t seed, bool tracing);
 // Likewise, for a guest that always has a call open, and so can measure each held span.
 uint64_t same_slips_with_calls(uint64_t seed, bool tracing);
 // The guest is sent more than its hosts can run, at two slightly different paces, or more than its

@@ -19,6 +19,7 @@
 #include "sim/held_story.h"
 #include "sim/hostile_host.h"
 #include "sim/key_stories.h"
+#include "sim/large_body_stories.h"
 #include "sim/many_tenants.h"
 #include "sim/noisy_neighbour.h"
 #include "sim/parking_story.h"
@@ -598,6 +599,9 @@ constexpr std::array kStories = {
     Story{"one-slow-host", 0, one_slow_host},
     Story{"slow-replicas", 0, slow_replicas},
     Story{"same-slips", 0, same_slips},
+    Story{"same-slips-with-large-bodies", 0, same_slips_with_large_bodies},
+    Story{"large-bodies", 0, large_bodies},
+    Story{"large-bodies-noisy-neighbour", 0, large_bodies_noisy_neighbour},
     Story{"same-refusals", 0, same_refusals},
     Story{"passing-queue", 0, passing_queue},
     Story{"same-slips-with-a-straggler", 0, same_slips_with_a_straggler},

@@ -31,7 +31,9 @@ class ByteAllowance {
 
   // The same, but more than the burst waits only as long as half the burst would. Those that come
   // later wait for the rest.
-  static constexpr uint64_t paid_ahead(uint64_t bytes) { return bytes > kBurstBytes ? kBurstBytes / 2 : bytes; }
+  static constexpr uint64_t paid_ahead(uint64_t bytes) {
+    return bytes > kBurstBytes ? kBurstBytes / 2 : bytes;
+  }
   Time take_on_credit(uint64_t bytes, uint32_t mib_per_second, Time now) {
     const Time turn = turn_of(paid_ahead(bytes), mib_per_second, now);
     take(bytes, mib_per_second, now);

@@ -18,8 +18,9 @@ void give_back_pages(std::span<char> memory);
 // The last owner frees the bytes in that way.
 std::shared_ptr<Bytes> share_large(Bytes bytes);
 
-// For a buffer that grows to `limit` at most. Once it has passed 1 MiB it gets room for 17, of which
-// only the written pages take memory. To copy it at each doubling would stop a loop for 5 to 10 ms.
+// For a buffer that grows to `limit` at most. Once it has passed 1 MiB it gets room for 17, of
+// which only the written pages take memory. To copy it at each doubling would stop a loop for 5 to
+// 10 ms.
 void reserve_if_long(Bytes& buffer, size_t limit);
 
 }  // namespace tercet

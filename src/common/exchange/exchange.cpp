@@ -1,7 +1,7 @@
 #include "common/exchange/exchange.h"
 
-#include "common/exchange/large_body.h"
 #include "common/base/codec.h"
+#include "common/exchange/large_body.h"
 
 namespace tercet {
 

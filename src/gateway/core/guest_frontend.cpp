@@ -36,8 +36,9 @@ constexpr Response kForkInReview =
                    "The guest was restored to an earlier state, and awaits review, so this request "
                    "was not carried out now. It may have been before the restore: look up its "
                    "outcome before you repeat it.");
-constexpr Response kBodyOverFormat = TERCET_PROBLEM(413, "Content Too Large", "invalid_request_error",
- "The body is too long: this guest takes 1 MiB until it is upgraded.");
+constexpr Response kBodyOverFormat =
+    TERCET_PROBLEM(413, "Content Too Large", "invalid_request_error",
+                   "The body is too long: this guest takes 1 MiB until it is upgraded.");
 constexpr ByteView kContinuedElsewhere = "it has been restored from the archive, and goes on there";
 
 ByteView tell_client(protocol::Congestion why) {
@@ -141,7 +142,8 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
       doubts_keys() && !sent.key.empty() && stamp_of(CheckedKey::of(sent).key) == kNoStamp;
   if (await == Await::kSaved && (is_doubted || !fill_.allows_acknowledging(sent.key)))
     await = Await::kReply;
-  const ClientInput input{sent.key, sent.request, sent.caller, await == Await::kSaved, is_doubted, sent.body_owner};
+  const ClientInput input{sent.key,   sent.request,   sent.caller, await == Await::kSaved,
+                          is_doubted, sent.body_owner};
   const RealTime now = loop_.now();
   const auto refuse = [&](Verdict verdict, ByteView reason) {
     ++refused_;
@@ -176,7 +178,8 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   if (hold() != Hold::kNone)
     return refuse(Verdict::kUnavailable, "the guest awaits its tenant's review");
   if (archive_.blocks_replies(now)) return refuse(Verdict::kUnavailable, kNotNow);
-  if (pending_.full() || (is_large(size) && !pending_.has_room_for_large(size))) return refuse(Verdict::kUnavailable, "too many inputs are waiting");
+  if (pending_.full() || (is_large(size) && !pending_.has_room_for_large(size)))
+    return refuse(Verdict::kUnavailable, "too many inputs are waiting");
   if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
   // What a held guest keeps is a backlog that no wait would end. A request adds nothing to it, as
   // it is dismissed with its batch, and a repeat must get its reply or its 409.
@@ -219,7 +222,8 @@ RealTime GuestFrontend::note_arrival(RealTime received) {
 }
 
 bool GuestFrontend::has_bulk_waiting() const {
-  return pending_.next_batch_bytes() + calls_.waiting_bytes() > kBulkBytes || pending_.has_large_for(RealTime::max());
+  return pending_.next_batch_bytes() + calls_.waiting_bytes() > kBulkBytes ||
+         pending_.has_large_for(RealTime::max());
 }
 
 // A result cannot be refused, so it waits. Its guest learns no more of the hosts from that than its
@@ -233,20 +237,24 @@ bool GuestFrontend::takes_results(RealTime now) const {
 
 bool GuestFrontend::has_inputs_for(RealTime tick) const {
   return (!move_.has_begun() && pending_.has_inputs_for(tick)) || has_dismissals() ||
-         tokens_.has_news() || (calls_.has_results_for(tick) && takes_results(tick)) || piece_source(tick) != PieceSource::kNone;
+         tokens_.has_news() || (calls_.has_results_for(tick) && takes_results(tick)) ||
+         piece_source(tick) != PieceSource::kNone;
 }
 
 // One that has begun goes on through a congestion or a move, or its pieces would be wasted.
 GuestFrontend::PieceSource GuestFrontend::piece_source(RealTime tick) const {
   if (pending_.is_amid_large()) return PieceSource::kRequest;
-  if (calls_.is_amid_large() || (calls_.has_large_for(tick) && takes_results(tick))) return PieceSource::kResult;
-  const bool begins_request = pending_.has_large_for(tick) && !move_.has_begun() && takes_results(tick);
+  if (calls_.is_amid_large() || (calls_.has_large_for(tick) && takes_results(tick)))
+    return PieceSource::kResult;
+  const bool begins_request =
+      pending_.has_large_for(tick) && !move_.has_begun() && takes_results(tick);
   return begins_request ? PieceSource::kRequest : PieceSource::kNone;
 }
 
 Bytes GuestFrontend::cut_piece(RealTime tick) {
   const PieceSource source = piece_source(tick);
-  if (source == PieceSource::kNone) [[likely]] return {};
+  if (source == PieceSource::kNone) [[likely]]
+    return {};
   // Twice the guest's allowance, so that a queue of large inputs shrinks.
   const auto most = static_cast<size_t>(std::clamp<double>(
       2.0 * spec_.bandwidth_mib * (1 << 20) * to_seconds(spec_.timing.tick), kBulkBytes, kMaxBody));
@@ -291,7 +299,8 @@ void GuestFrontend::seal(RealTime now) {
 }
 
 bool GuestFrontend::has_work_in_flight() const {
-  return pending_.has_sealed() || pending_.is_amid_large() || calls_.has_results() || !egress_->is_empty();
+  return pending_.has_sealed() || pending_.is_amid_large() || calls_.has_results() ||
+         !egress_->is_empty();
 }
 
 // What an earlier gateway has dismissed is not known here. And a restore may replace the callers'

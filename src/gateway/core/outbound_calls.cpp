@@ -29,8 +29,10 @@ void OutboundCalls::note_logged(ByteView inputs) {
 // A result that comes after the epoch's end goes into its record alone.
 CallHandler OutboundCalls::handler_for(uint64_t number, std::optional<VirtualTime> inherited) {
   const auto alive = lifetime_.observe();
-  const auto on_end = [this, alive, record = record_, number, limit = max_body(spec_.format)](const Response& whole) {
-    const Response response = whole.body.size() <= limit ? whole : Response{.body = "bad response: The body is too long"};
+  const auto on_end = [this, alive, record = record_, number,
+                       limit = max_body(spec_.format)](const Response& whole) {
+    const Response response =
+        whole.body.size() <= limit ? whole : Response{.body = "bad response: The body is too long"};
     const SharedBytes input(encode(Input(CallResult{number, response})));
     record->on_result(number, input);
     if (!alive.expired())
@@ -72,7 +74,8 @@ void OutboundCalls::answer(uint64_t number, const Response& response) {
 void OutboundCalls::add_result(Waiting result, size_t wasted_reading) {
   const RealTime arrived = on_result_();
   if (is_large(result.input.size())) {
-    const RealTime turn = large_allowance_.take_on_credit(result.input.size(), spec_.bandwidth_mib, arrived);
+    const RealTime turn =
+        large_allowance_.take_on_credit(result.input.size(), spec_.bandwidth_mib, arrived);
     return large_.push_back({turn, InputCutter(result.call, std::move(result.input))});
   }
   results_.emplace(arrived, std::move(result));
@@ -108,7 +111,8 @@ bool OutboundCalls::has_large_for(RealTime tick) const {
   return !large_.empty() && large_.front().turn < tick;
 }
 
-Bytes OutboundCalls::cut_large(size_t most, RealTime tick, const std::function<void(ByteView)>& on_whole) {
+Bytes OutboundCalls::cut_large(size_t most, RealTime tick,
+                               const std::function<void(ByteView)>& on_whole) {
   TERCET_CHECK(has_large_for(tick));
   InputCutter& cutter = large_.front().cutter;
   Bytes piece = cutter.cut(most);

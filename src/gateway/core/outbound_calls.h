@@ -13,9 +13,9 @@
 #include <map>
 
 #include "common/base/byte_allowance.h"
+#include "common/exchange/large_body.h"
 #include "common/runtime/lifetime.h"
 #include "gateway/calls/number_set.h"
-#include "common/exchange/large_body.h"
 #include "gateway/core/options.h"
 
 namespace tercet::gateway {

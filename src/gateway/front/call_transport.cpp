@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "common/base/codec.h"
+#include "common/exchange/large_body.h"
 #include "platform/loop/poller.h"
 #include "platform/partners/public_address.h"
-#include "common/exchange/large_body.h"
 #include "platform/partners/tls_bundle.h"
 
 namespace tercet::front {

@@ -7,12 +7,12 @@
 #include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "common/base/overloaded.h"
+#include "common/exchange/large_body.h"
 #include "common/model/caller_identity.h"
 #include "common/model/format3_checked_key.h"
 #include "common/model/token_mark.h"
 #include "gateway/front/idempotency_key.h"
 #include "gateway/front/sibling_calls.h"
-#include "common/exchange/large_body.h"
 #include "platform/http/headers.h"
 
 namespace tercet::front {
@@ -85,7 +85,8 @@ void send_reply(const http::Responder& responder, const gateway::Answer& answer)
   if (reply.replayed) headers.append("Idempotent-Replayed: true\r\n");
   if (!answer.gateway_url.empty())
     http::append_header(headers, "Tercet-Gateway", answer.gateway_url);
-  responder.send({response.status, headers, response.body}, is_large(response.body.size()) ? answer.owner : nullptr);
+  responder.send({response.status, headers, response.body},
+                 is_large(response.body.size()) ? answer.owner : nullptr);
 }
 
 void send_health(const http::Responder& responder, bool healthy) {
@@ -201,7 +202,8 @@ void Front::submit(const Directory::Here& guest, const Request& request, uint64_
                    http::Responder responder) {
   const GuestSpec& spec = *guest.spec;
   if (request.body.size() > max_body(spec.format)) {
-    return refuse(responder, 413, "The body is too long: this guest takes 1 MiB until it is upgraded");
+    return refuse(responder, 413,
+                  "The body is too long: this guest takes 1 MiB until it is upgraded");
   }
   const Result<RequestOptions> wishes = read_wishes(request.headers, key_);
   if (!wishes) return refuse(responder, 400, wishes.error().message);

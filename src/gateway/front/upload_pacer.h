@@ -23,7 +23,9 @@ class UploadPacer {
     const std::lock_guard lock(mutex_);
     ByteAllowance<RealTime>& allowance = guest ? guests_[guest->id] : strays_;
     const uint32_t rate = guest ? guest->bandwidth_mib : GuestSpec::kUsualBandwidthMib;
-    if (allowance.turn_of(ByteAllowance<RealTime>::paid_ahead(bytes), rate, now) > now + longest_wait) return std::nullopt;
+    if (allowance.turn_of(ByteAllowance<RealTime>::paid_ahead(bytes), rate, now) >
+        now + longest_wait)
+      return std::nullopt;
     return allowance.take_on_credit(bytes, rate, now);
   }
 
@@ -33,7 +35,9 @@ class UploadPacer {
     if (!guest || waited < kHeldUp) return take(guest, bytes, now, kPassedAhead).has_value();
     const std::lock_guard lock(mutex_);
     ByteAllowance<RealTime>& allowance = held_up_[guest->id];
-    if (allowance.turn_of(ByteAllowance<RealTime>::paid_ahead(bytes), guest->bandwidth_mib, now) > now + kHeldUpAhead) return false;
+    if (allowance.turn_of(ByteAllowance<RealTime>::paid_ahead(bytes), guest->bandwidth_mib, now) >
+        now + kHeldUpAhead)
+      return false;
     allowance.take(bytes, guest->bandwidth_mib, now);
     return true;
   }

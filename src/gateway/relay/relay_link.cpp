@@ -1,8 +1,8 @@
 #include "gateway/relay/relay_link.h"
 
 #include "common/base/codec.h"
-#include "common/spec/spec.h"
 #include "common/base/large_buffer.h"
+#include "common/spec/spec.h"
 
 namespace tercet::gateway {
 namespace {
@@ -77,12 +77,14 @@ void RelayLink::send(GuestId guest, const RelayMessage& message) {
 }
 
 // The two encodings first differ at the body's length.
-void RelayLink::send_around(GuestId guest, ByteView bodiless, ByteView with_a_byte, const SharedBytes& body) {
+void RelayLink::send_around(GuestId guest, ByteView bodiless, ByteView with_a_byte,
+                            const SharedBytes& body) {
   const size_t place = std::ranges::mismatch(bodiless, with_a_byte).in1 - bodiless.begin();
   TERCET_CHECK(place < bodiless.size() && bodiless[place] == 0);
   if (to_slice_.empty()) slice_timer_->set(loop_.now());
-  for (const Part& part : {Part{SharedBytes(Bytes(bodiless.substr(0, place)) + encode(body.size())), false},
-                           Part{body, false}, Part{SharedBytes(Bytes(bodiless.substr(place + 1)))}}) {
+  for (const Part& part :
+       {Part{SharedBytes(Bytes(bodiless.substr(0, place)) + encode(body.size())), false},
+        Part{body, false}, Part{SharedBytes(Bytes(bodiless.substr(place + 1)))}}) {
     to_slice_[guest].parts.push_back(part);
     bytes_to_slice_ += part.bytes.size();
   }
@@ -127,7 +129,8 @@ void RelayLink::send_slices() {
     bytes_to_slice_ -= part.size();
     queue.sent += part.size();
     const bool is_last = queue.sent == queue.parts.front().bytes.size();
-    encode_to(unsent_, RelayMessage(RelaySlice{guest, is_last && queue.parts.front().ends_message, part}));
+    encode_to(unsent_,
+              RelayMessage(RelaySlice{guest, is_last && queue.parts.front().ends_message, part}));
     if (!is_last) continue;
     queue.sent = 0;
     queue.parts.pop_front();

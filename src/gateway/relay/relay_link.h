@@ -5,12 +5,12 @@
 #include <map>
 #include <memory>
 
+#include "common/base/codec.h"
+#include "common/exchange/large_body.h"
 #include "common/runtime/lifetime.h"
 #include "common/runtime/loop.h"
 #include "common/runtime/network.h"
 #include "gateway/relay/messages.h"
-#include "common/exchange/large_body.h"
-#include "common/base/codec.h"
 #include "gateway/relay/peer_clock.h"
 
 namespace tercet::gateway {

@@ -27,7 +27,8 @@ void RelayListener::accept(std::unique_ptr<Link> link) {
   if (!link->peer_may_be(any_node(Role::kGateway))) return;
   const uint64_t caller = ++accepted_;
   const auto on_message = [this, caller](const RelayMessage& message, const SharedBytes& bytes) {
-    if (const auto* request = std::get_if<PassedRequest>(&message)) take(caller, *request, {}, bytes);
+    if (const auto* request = std::get_if<PassedRequest>(&message))
+      take(caller, *request, {}, bytes);
     if (const auto* with = std::get_if<RequestWithToken>(&message))
       take(caller, with->request, with->token, bytes);
     if (const auto* withdrawal = std::get_if<Withdrawal>(&message)) withdraw_(*withdrawal);
@@ -40,7 +41,8 @@ void RelayListener::accept(std::unique_ptr<Link> link) {
   if (is_leaving_) made->announce_leaving();
 }
 
-void RelayListener::take(uint64_t caller, PassedRequest request, AcceptedToken token, const SharedBytes& owner) {
+void RelayListener::take(uint64_t caller, PassedRequest request, AcceptedToken token,
+                         const SharedBytes& owner) {
   request.input.body_owner = &owner;
   Caller& from = callers_.at(caller);
   if (const RealTime now = loop_.now(); now - from.tidied_at > kOrderMemory) {

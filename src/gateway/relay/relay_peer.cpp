@@ -74,7 +74,8 @@ void RelayPeer::pass_on(PassedRequest request, AcceptedToken token, uint32_t ban
                                  {.connection = request.connection, .request = request.request},
                                  std::move(respond)});
   const SharedBytes* owner = request.input.body_owner;
-  if (token.mark == 0) return link_->send(request.guest, request, request.input.request.body, owner);
+  if (token.mark == 0)
+    return link_->send(request.guest, request, request.input.request.body, owner);
   RequestWithToken with{request, token};
   link_->send(request.guest, with, with.request.input.request.body, owner);
 }

@@ -67,7 +67,9 @@ PendingRequests::Batch PendingRequests::Batch::split_off(RealTime tick) {
 }
 
 void PendingRequests::add(const ClientInput& input, Await await, Respond respond, Arrival arrival) {
-  Client client{std::move(respond), acknowledging_ ? await : Await::kReply, arrival.time, arrival.connection, arrival.token, arrival.request};
+  Client client{std::move(respond), acknowledging_ ? await : Await::kReply,
+                arrival.time,       arrival.connection,
+                arrival.token,      arrival.request};
   if (is_large(input.request.body.size())) [[unlikely]]
     return large_.push_back({std::move(client), InputCutter(input)});
   if (unsealed_.empty() || unsealed_.back().inputs.size() >= kFullBatchBytes ||
@@ -101,7 +103,8 @@ void PendingRequests::prepend_piece(Batch& batch, ByteView piece) {
   large_.erase(large_.begin());
 }
 
-size_t PendingRequests::refuse_large_if(const std::function<bool(const LargeRequest&)>& is_refused, ByteView reason) {
+size_t PendingRequests::refuse_large_if(const std::function<bool(const LargeRequest&)>& is_refused,
+                                        ByteView reason) {
   if (std::ranges::none_of(large_, is_refused)) return 0;
   Batch refused;
   for (LargeRequest& each : std::exchange(large_, {})) {
@@ -127,7 +130,8 @@ void PendingRequests::answer_all(Batch batch, const Answer& answer) {
 void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason) {
   // While pieces are being sealed, a large request only waits for its turn.
   if (!large_.empty() && last_piece_at_ < arrived_before) {
-    refuse_large_if([&](const LargeRequest& each) { return each.client.arrived < arrived_before; }, reason);
+    refuse_large_if([&](const LargeRequest& each) { return each.client.arrived < arrived_before; },
+                    reason);
   }
   while (!unsealed_.empty() && unsealed_.front().since < arrived_before) {
     Batch batch = std::move(unsealed_.front());
@@ -138,18 +142,22 @@ void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason) 
 
 size_t PendingRequests::refuse_unsealed_keys(const std::function<bool(ByteView)>& is_refused,
                                              ByteView reason) {
-  const size_t large = refuse_large_if([&](const LargeRequest& each) { return is_refused(each.cutter.request().key); }, reason);
-  return large + refuse_unsealed_if(
-      [&](const Batch& batch, const Client& client) {
-        const Input input =
-            decode<Input>(ByteView(batch.inputs).substr(client.offset, client.size)).value();
-        return is_refused(std::get<ClientInput>(input).key);
-      },
-      reason);
+  const size_t large = refuse_large_if(
+      [&](const LargeRequest& each) { return is_refused(each.cutter.request().key); }, reason);
+  return large +
+         refuse_unsealed_if(
+             [&](const Batch& batch, const Client& client) {
+               const Input input =
+                   decode<Input>(ByteView(batch.inputs).substr(client.offset, client.size)).value();
+               return is_refused(std::get<ClientInput>(input).key);
+             },
+             reason);
 }
 
 void PendingRequests::withdraw(const Withdrawal& withdrawal) {
-  refuse_large_if([&](const LargeRequest& each) { return withdrawal.covers(each.client.arrival()); }, kClientHasGone);
+  refuse_large_if(
+      [&](const LargeRequest& each) { return withdrawal.covers(each.client.arrival()); },
+      kClientHasGone);
   refuse_unsealed_if(
       [&](const Batch&, const Client& client) { return withdrawal.covers(client.arrival()); },
       kClientHasGone);

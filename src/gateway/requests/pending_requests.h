@@ -5,10 +5,10 @@
 #include <optional>
 #include <vector>
 
+#include "common/exchange/large_body.h"
 #include "common/model/trace.h"
 #include "gateway/requests/overdue_requests.h"
 #include "gateway/requests/usage_meter.h"
-#include "common/exchange/large_body.h"
 #include "protocol/sequencer/sequencer.h"
 
 namespace tercet::gateway {
@@ -59,7 +59,8 @@ class PendingRequests {
   // Puts a batch with no clients ahead of those that wait.
   void hold_back() { unsealed_.emplace_front(); }
   // `piece`, the inputs that arrived before `tick`, and `results`. Followed by sealed_as().
-  protocol::Sequencer::Inputs take_batch(RealTime tick, ByteView results, size_t result_count, ByteView piece = {});
+  protocol::Sequencer::Inputs take_batch(RealTime tick, ByteView results, size_t result_count,
+                                         ByteView piece = {});
   void sealed_as(const protocol::Entry& entry, RealTime now);
 
   // Lets retries join the requests that were sealed before this, and forgets their bytes.
@@ -112,8 +113,8 @@ class PendingRequests {
     uint64_t connection = 0;
     uint64_t token = 0;  // To be checked again, if the request is passed on.
     uint32_t request = 0;
-    uint32_t offset = 0;  // Of its input in the batch's.
-    uint32_t size = 0;  // Zero for a large request, which no batch holds whole.
+    uint32_t offset = 0;     // Of its input in the batch's.
+    uint32_t size = 0;       // Zero for a large request, which no batch holds whole.
     bool has_reply = false;  // It was voted.
     uint8_t joined = 0;
 
@@ -146,7 +147,8 @@ class PendingRequests {
     InputCutter cutter;
   };
 
-  size_t refuse_large_if(const std::function<bool(const LargeRequest&)>& is_refused, ByteView reason);
+  size_t refuse_large_if(const std::function<bool(const LargeRequest&)>& is_refused,
+                         ByteView reason);
   void prepend_piece(Batch& batch, ByteView piece);
   const Batch* find(Index batch) const;
   Batch* find(Index batch) { return const_cast<Batch*>(std::as_const(*this).find(batch)); }

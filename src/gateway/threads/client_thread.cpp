@@ -6,8 +6,8 @@
 
 #include <map>
 
-#include "common/exchange/large_body.h"
 #include "common/base/clock.h"
+#include "common/exchange/large_body.h"
 
 namespace tercet::gateway {
 namespace {
@@ -42,7 +42,8 @@ ClientThread::ClientThread(Dependencies surroundings)
     front_.handle(request, std::move(responder));
   };
   server_ = http::Server::share(loop_, surroundings.port,
-                                {.limits = {.body = kMaxLargeBody}, .tls = std::move(surroundings.tls),
+                                {.limits = {.body = kMaxLargeBody},
+                                 .tls = std::move(surroundings.tls),
                                  .pace = pace,
                                  .hold = departures_.hold(),
                                  .hold_flights = departures_.hold(Departures::kFlightSpread),

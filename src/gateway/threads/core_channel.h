@@ -24,10 +24,10 @@ struct RequestParcel {
   };
 
   std::vector<Item> items;
-  Bytes inputs;                         // An encoded ClientInput for each.
+  Bytes inputs;                           // An encoded ClientInput for each.
   std::vector<SharedBytes> large_bodies;  // In the order of their items.
-  std::vector<GuestId> shed;            // One for each request that the client thread refused.
-  std::vector<Withdrawal> withdrawals;  // Of these requests, or of earlier ones.
+  std::vector<GuestId> shed;              // One for each request that the client thread refused.
+  std::vector<Withdrawal> withdrawals;    // Of these requests, or of earlier ones.
 
   bool empty() const { return items.empty() && shed.empty() && withdrawals.empty(); }
   void clear();

@@ -41,7 +41,8 @@ void RequestBatcher::add(RequestParcel::Item item, const ClientInput& input, Rea
   parcel_.items.push_back(item);
   if (item.is_large) [[unlikely]] {
     ClientInput bodiless = input;
-    parcel_.large_bodies.push_back(input.body_owner->slice(std::exchange(bodiless.request.body, {})));
+    parcel_.large_bodies.push_back(
+        input.body_owner->slice(std::exchange(bodiless.request.body, {})));
     encode_to(parcel_.inputs, bodiless);
   } else {
     encode_to(parcel_.inputs, input);

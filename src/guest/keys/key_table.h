@@ -94,7 +94,9 @@ class KeyTable {
   Finding find(const Key& key, VirtualTime now, Remembered& first) const;
   // Requires: the table has not changed since find().
   Bytes reply_of(const Remembered& first) const;
-  bool has_large_reply(const Key& key) const { return large_records_ > 0 && finds_large_reply(key); }
+  bool has_large_reply(const Key& key) const {
+    return large_records_ > 0 && finds_large_reply(key);
+  }
   // Whether this very key is known to have been answered, and not just one as old.
   bool has(const Key& key, VirtualTime now) const;
   // What the age of such a key makes of it, if it has come from a client just now.

@@ -94,7 +94,8 @@ bool may_be_in_reply(ByteView name) {
   return !is_reserved(name) && !same_name(name, "idempotency-key");
 }
 
-MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body, bool may_be_replayed, size_t body_limit) {
+MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body, bool may_be_replayed,
+                           size_t body_limit) {
   const bool bodiless = status == 204 || status == 304;
   if (status < 200 || status > 599 || (bodiless && !body.empty()))
     return MessageVerdict::kBadStatus;
@@ -108,7 +109,8 @@ MessageVerdict check_call(const Call& call, size_t body_limit) {
       call.timeout > kLongestCall) {
     return MessageVerdict::kBadCall;
   }
-  return check_headers_and_body(request.headers, request.body, /*may_have_key=*/true, /*may_be_replayed=*/false, body_limit);
+  return check_headers_and_body(request.headers, request.body, /*may_have_key=*/true,
+                                /*may_be_replayed=*/false, body_limit);
 }
 
 }  // namespace tercet::guest

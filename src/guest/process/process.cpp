@@ -156,9 +156,10 @@ void Process::give_to_sockets(GuestEvent event) {
   }
   if (!client) {
     const bool has_reserve = format_rules::holds_requests_near_limits(context_.format);
-    return server.sockets.give_event(std::move(event), has_reserve
-                                                           ? SocketTable::kMaxEventsWithReserve
-                                                           : SocketTable::kMaxEvents, max_body(context_.format));
+    return server.sockets.give_event(
+        std::move(event),
+        has_reserve ? SocketTable::kMaxEventsWithReserve : SocketTable::kMaxEvents,
+        max_body(context_.format));
   }
   server.sockets.give_request(*blocked()->taker, event.id, client->request,
                               context_.arguments.front());
@@ -182,7 +183,8 @@ void Process::time_out() {
 
 Result<> Process::recover_sockets_from(const Process& crashed, uint64_t culprit) {
   if (!context_.server) return {};
-  if (!context_.server->sockets.recover_from(crashed.context_.server->sockets, culprit, max_body(context_.format))) {
+  if (!context_.server->sockets.recover_from(crashed.context_.server->sockets, culprit,
+                                             max_body(context_.format))) {
     return fail("it had left too many requests unread when it crashed");
   }
   if (overtaken_request()) context_.block(phase(), now());
@@ -274,7 +276,7 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
       state.halt_reason.size() > kMaxReasonSize || state.saves > SaveWish::kEvenAtAPoll ||
       state.descriptors.size() > files::DescriptorTable::kMaxOpen ||
       (state.unread && state.unread->input.size() > kMaxEventSize) ||
-      (past->server && !past->server->sockets.is_within_limits(max_body(context_.format)))) {
+      (past->server && !past->server->sockets.is_within_limits(kMaxLargeBody))) {
     return fail("its process is in no possible state");
   }
   const Duration passed =

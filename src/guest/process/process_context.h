@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/base/format_rules.h"
+#include "common/exchange/large_body.h"
 #include "common/model/secret.h"
 #include "guest/files/descriptor_table.h"
 #include "guest/files/store_reserve.h"
@@ -19,7 +20,6 @@
 #include "guest/process/mounted_files.h"
 #include "guest/process/outside.h"
 #include "guest/process/server_state.h"
-#include "common/exchange/large_body.h"
 #include "guest/wasm/instance.h"
 
 namespace tercet::guest {

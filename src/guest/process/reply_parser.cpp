@@ -4,8 +4,8 @@
 #include <charconv>
 #include <utility>
 
-#include "guest/process/message_rules.h"
 #include "common/base/large_buffer.h"
+#include "guest/process/message_rules.h"
 
 namespace tercet::guest {
 namespace {
@@ -39,7 +39,8 @@ ByteView ReplyParser::feed(ByteView bytes, size_t body_limit) {
     const bool is_in_body =
         stage_ == Stage::kBody || stage_ == Stage::kBodyUntilClose || stage_ == Stage::kChunk;
     is_in_body ? take_body(bytes, body_limit) : take_line(bytes);
-    if ((stage_ == Stage::kBody || stage_ == Stage::kChunk) && left_ > body_limit) give_up_as_too_large();
+    if ((stage_ == Stage::kBody || stage_ == Stage::kChunk) && left_ > body_limit)
+      give_up_as_too_large();
   }
   return bytes;
 }

@@ -76,7 +76,8 @@ bool SocketTable::is_within_limits(size_t body_limit) const {
   // The guest has seen nothing of such a request, so it has written nothing to it.
   const auto has_reply = [](const Delivery& each) { return each.exchange.reply.size() > 0; };
   return size() <= 2 * kMaxConnections && std::ranges::none_of(overtaken_, has_reply) &&
-         events_.size() <= kMaxEventsWithReserve && now.request_bytes <= kMaxBytes + 2 * body_limit &&
+         events_.size() <= kMaxEventsWithReserve &&
+         now.request_bytes <= kMaxBytes + 2 * body_limit &&
          now.reply_bytes <= max_bytes(body_limit) && event_bytes() <= max_bytes(body_limit);
 }
 

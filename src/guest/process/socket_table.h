@@ -29,7 +29,9 @@ class SocketTable {
       CallSettings::kMostOpenCallsOfAServer;  // One for each call that may be open.
   // Of unread requests. Half replies and events each have as much, or room for two bodies.
   static constexpr size_t kMaxBytes = 4 << 20;
-  static constexpr size_t max_bytes(size_t body_limit) { return std::max(kMaxBytes, 2 * body_limit); }
+  static constexpr size_t max_bytes(size_t body_limit) {
+    return std::max(kMaxBytes, 2 * body_limit);
+  }
 
   // A request and all that the guest has written to it. Only one ends in any call.
   struct Exchange {
@@ -79,7 +81,8 @@ class SocketTable {
   // This table has been taken back to before the guest saw the request `culprit`, and `crashed` is
   // the table as it was at the crash. The culprit's client goes away. Requests that came later,
   // which the guest has not seen, are to be given again. False if there is no room for them.
-  [[nodiscard]] bool recover_from(const SocketTable& crashed, uint64_t culprit, size_t body_limit = kMaxBody);
+  [[nodiscard]] bool recover_from(const SocketTable& crashed, uint64_t culprit,
+                                  size_t body_limit = kMaxBody);
 
   // Beyond the limits the oldest are dropped, as the guest is not looking for them.
   void give_event(GuestEvent event, size_t most = kMaxEvents, size_t body_limit = kMaxBody);
@@ -99,7 +102,8 @@ class SocketTable {
   void hang_up(Socket socket);
   // Of what has been written to the request on that socket.
   size_t reply_size(Socket socket) const;
-  [[nodiscard]] std::optional<Exchange> write(Socket socket, ByteView bytes, size_t body_limit = kMaxBody);
+  [[nodiscard]] std::optional<Exchange> write(Socket socket, ByteView bytes,
+                                              size_t body_limit = kMaxBody);
   [[nodiscard]] std::optional<Exchange> end_writing(Socket socket);
   [[nodiscard]] std::optional<Exchange> close(Socket socket);
 

@@ -108,8 +108,9 @@ void charge_for_checking(ProcessContext& context, size_t size) {
 Value reply(ProcessContext& context, Arguments arguments) {
   const ByteView headers = context.view(arguments[2], arguments[3]);
   const ByteView body = context.view(arguments[4], arguments[5]);
-  MessageVerdict verdict = check_reply(arguments[1], headers, body,
-                                       format_rules::allows_replayed_header(context.format), max_body(context.format));
+  MessageVerdict verdict =
+      check_reply(arguments[1], headers, body, format_rules::allows_replayed_header(context.format),
+                  max_body(context.format));
   if (verdict == MessageVerdict::kAccepted && context.puts_off_sending(body.size())) return 0;
   if (verdict == MessageVerdict::kAccepted &&
       !context.outside.reply(arguments[0], {static_cast<uint16_t>(arguments[1]), headers, body})) {
@@ -135,7 +136,9 @@ Value call(ProcessContext& context, Arguments arguments) {
   };
   const Call call{Duration(arguments[8]), {text(0), text(2), text(4), text(6)}};
   Value result = as_i64(check_call(call, max_body(context.format)));
-  if (result == as_i64(MessageVerdict::kAccepted) && context.puts_off_sending(call.request.body.size())) return 0;
+  if (result == as_i64(MessageVerdict::kAccepted) &&
+      context.puts_off_sending(call.request.body.size()))
+    return 0;
   const bool reserves = context.keeps_reserve() && files::needs_reserve(call.request.method);
   if (result == as_i64(MessageVerdict::kAccepted) && reserves &&
       !context.reserve.allows_call(*context.files)) {

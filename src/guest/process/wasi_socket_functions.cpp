@@ -30,7 +30,8 @@ Response response_of(const ReplyParser& reply) {
   const Response response = reply.response();
   const bool is_allowed =
       reply.stage() == Stage::kComplete &&
-      check_reply(response.status, response.headers, response.body, /*may_be_replayed=*/false, kMaxLargeBody) == MessageVerdict::kAccepted;
+      check_reply(response.status, response.headers, response.body, /*may_be_replayed=*/false,
+                  kMaxLargeBody) == MessageVerdict::kAccepted;
   return is_allowed ? response : kMalformedReply;
 }
 

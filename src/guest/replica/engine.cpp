@@ -81,7 +81,8 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
 
 Bytes Engine::save_waiting_inputs() const {
   const Inbox::State inbox = inbox_.state();
-  const bool is_empty = inbox.batches.empty() && inbox.aside.empty() && !has_parked() && joiner_.empty();
+  const bool is_empty =
+      inbox.batches.empty() && inbox.aside.empty() && !has_parked() && joiner_.empty();
   return is_empty ? Bytes() : encode(inbox, parked_, joiner_);
 }
 
@@ -98,7 +99,8 @@ Bytes Engine::save(bool with_inputs) const {
                             keys_.format3().tokens(),
                             withheld_,
                             with_inputs ? kept_.state() : kept_.state_without_requests(),
-                            with_inputs ? parked_ : decltype(parked_){}, {with_inputs ? joiner_ : InputJoiner{}}});
+                            with_inputs ? parked_ : decltype(parked_){},
+                            {with_inputs ? joiner_ : InputJoiner{}}});
 }
 
 void Engine::raise_format(Format format) {
@@ -134,7 +136,8 @@ void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
 }
 
 void Engine::add_to_inbox(Inbox::Batch batch) {
-  fold(hasher_, plain_.deliveries, batch.rest.view(), batch_of(batch.next), nanoseconds_of(batch.time));
+  fold(hasher_, plain_.deliveries, batch.rest.view(), batch_of(batch.next),
+       nanoseconds_of(batch.time));
   const bool comes_next = inbox_.empty();
   inbox_.add(std::move(batch));
   if (comes_next) look_ahead();
@@ -177,7 +180,8 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
        next = next_step()) {
     goes_on = step(next, horizon, limit);
   }
-  if (is_large(payload_.size())) [[unlikely]] Bytes().swap(payload_);
+  if (is_large(payload_.size())) [[unlikely]]
+    Bytes().swap(payload_);
   outputs_ = nullptr;
   return next >= horizon;
 }
@@ -372,7 +376,8 @@ void Engine::wake(VirtualTime time) {
   process().jump_to(time);
   if (format3_ && time >= format3_->inherits_until()) return format3_->expire(time);
   if (takes_input_next()) {
-    if (next_input_is_large_work() && gives_notice(time)) [[unlikely]] return;
+    if (next_input_is_large_work() && gives_notice(time)) [[unlikely]]
+      return;
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
   }
   if (time < process().deadline()) return;  // The brake has let go.
@@ -894,7 +899,8 @@ void Engine::emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload
        process().instructions());
   outputs_->push_back({kind, id, at, arena_.copy(payload),
                        kind == OutputKind::kReply ? process().instructions() : 0});
-  if (is_large(payload.size())) [[unlikely]] handles_large_body_until_ = std::max(handles_large_body_until_, at + kLargeBodyNoticeSpan);
+  if (is_large(payload.size())) [[unlikely]]
+    handles_large_body_until_ = std::max(handles_large_body_until_, at + kLargeBodyNoticeSpan);
   process().charge(cost::of_output(payload.size()));
   // Beyond its allowance a guest waits, as on a full pipe. That is done here, on its own clock, so
   // that a flood is never even sent to the gateway.

@@ -147,7 +147,8 @@ class Engine final : private Supervisor::Effects {
   // Calls `keep` with each Inbox::Batch that this batch has, once its piece is joined.
   void join_pieces(Index batch, VirtualTime time, SharedBytes inputs, auto keep);
   void add_to_inbox(Inbox::Batch batch);
-  // True if a notice had to be given first. The guest then waits, and the work is to be tried again.
+  // True if a notice had to be given first. The guest then waits, and the work is to be tried
+  // again.
   bool gives_notice(VirtualTime at);
   bool next_input_is_large_work() const;
   void look_ahead();

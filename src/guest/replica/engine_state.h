@@ -12,10 +12,10 @@
 #include "guest/work/held_clock.h"
 #include "guest/work/inbox.h"
 #include "guest/work/kept_requests.h"
+#include "guest/work/large_body_notices.h"
 #include "guest/work/open_calls.h"
 #include "guest/work/open_requests.h"
 #include "guest/work/request_brake.h"
-#include "guest/work/large_body_notices.h"
 #include "guest/work/withheld_replies.h"
 
 namespace tercet::replica {

@@ -6,10 +6,10 @@
 #include "common/base/codec.h"
 #include "common/base/compression.h"
 #include "common/base/format_rules.h"
+#include "common/exchange/large_body.h"
 #include "common/model/format3_checked_key.h"
 #include "common/spec/replica_memory.h"
 #include "guest/process/message_rules.h"
-#include "common/exchange/large_body.h"
 #include "guest/replica/core_export.h"
 
 namespace tercet::replica {

@@ -38,9 +38,9 @@ struct ConnectionPool::Call {
   Client::OnLarge on_large;
   RealTime asked_at;
   Client::Reuse reuse;
-  std::unique_ptr<CallTimer> deadline;  // Null while it waits, if that is excused.
-  Bytes request;                        // While it waits.
-  Connection* connection = nullptr;     // Once it is sent.
+  std::unique_ptr<CallTimer> deadline;   // Null while it waits, if that is excused.
+  Bytes request;                         // While it waits.
+  Connection* connection = nullptr;      // Once it is sent.
   size_t room = Client::kLargeResponse;  // Beyond this, `on_large` is called.
 };
 

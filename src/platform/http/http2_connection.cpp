@@ -245,7 +245,8 @@ size_t Http2Connection::unsent_bytes() const {
 
 Bytes Http2Connection::take_body(uint64_t number) {
   Bytes body;
-  change_request(exchanges_.at(static_cast<StreamId>(number)), [&](Http2Request& request) { body = request.take_body(); });
+  change_request(exchanges_.at(static_cast<StreamId>(number)),
+                 [&](Http2Request& request) { body = request.take_body(); });
   return body;
 }
 

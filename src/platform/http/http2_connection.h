@@ -57,7 +57,7 @@ class Http2Connection final : public Connection,
     std::unique_ptr<Timer> turn;  // While it waits for that.
     Bytes reply;
     SharedBytes shared_reply;  // In place of `reply`.
-    ByteView unsent;  // Of either.
+    ByteView unsent;           // Of either.
     bool head_only = false;
     bool owes_continue = false;
     bool is_whole = false;

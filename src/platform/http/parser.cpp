@@ -2,11 +2,11 @@
 
 #include <utility>
 
+#include "common/base/large_buffer.h"
 #include "platform/http/headers.h"
 #include "platform/http/lax_response.h"
 #include "platform/http/text.h"
 #include "platform/streams/shared_buffer.h"
-#include "common/base/large_buffer.h"
 
 namespace tercet::http {
 namespace {

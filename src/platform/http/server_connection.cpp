@@ -4,12 +4,12 @@
 
 #include <algorithm>
 
+#include "common/base/check.h"
 #include "platform/http/headers.h"
 #include "platform/http/http2_session.h"
 #include "platform/http/problem.h"
 #include "platform/http/text.h"
 #include "platform/os/address.h"
-#include "common/base/check.h"
 #include "platform/streams/shared_buffer.h"
 
 namespace tercet::http {
@@ -235,7 +235,8 @@ bool ServerConnection::has_room() const {
          gathered_.size() + out_of_turn_bytes_ + stream_->backlog() < kMaxUnsent;
 }
 
-void ServerConnection::respond(uint64_t number, const Response& response, const SharedBytes* owner) {
+void ServerConnection::respond(uint64_t number, const Response& response,
+                               const SharedBytes* owner) {
   if (phase_ == Phase::kClosed || number < first_number_) return;
   Exchange& exchange = exchanges_[number - first_number_];
   if (exchange.reply) return;

@@ -95,7 +95,7 @@ class ServerConnection final : public Connection,
   size_t buffered_ = 0;  // As last told to the owner.
   uint64_t written_ = 0;
 
-  bool awaits_large_ = false;  // Until all are answered, no later request is read.
+  bool awaits_large_ = false;    // Until all are answered, no later request is read.
   size_t paced_bytes_ = 0;       // Of the request that is being read.
   std::unique_ptr<Timer> turn_;  // While that waits.
 

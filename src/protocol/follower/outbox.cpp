@@ -1,7 +1,7 @@
 #include "protocol/follower/outbox.h"
 
-#include "protocol/core/output_pieces.h"
 #include "protocol/core/median.h"
+#include "protocol/core/output_pieces.h"
 
 namespace tercet::protocol {
 namespace {

@@ -38,7 +38,7 @@ class Outbox {
 
   Timing timing_;
   std::deque<Output> outputs_;
-  size_t sent_ = 0;  // How many of them, from the front.
+  size_t sent_ = 0;          // How many of them, from the front.
   size_t piece_offset_ = 0;  // In the first unsent output, if that is large.
   VirtualTime next_piece_at_;
   size_t weight_ = 0;

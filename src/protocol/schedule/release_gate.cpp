@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "common/base/check.h"
-#include "common/exchange/large_body.h"
 #include "common/base/probe.h"
+#include "common/exchange/large_body.h"
 
 namespace tercet::protocol {
 namespace {
@@ -131,7 +131,8 @@ std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
   const auto due_under = [&](const Hold& hold) {
     return std::min(step + wait_on(timing_, hold.rung_at(now)), std::max(step, hold.until));
   };
-  return std::max({due_under(hold_), due_under(floor_), due_under(for_large_body_), budget_.unsuspended_at()});
+  return std::max(
+      {due_under(hold_), due_under(floor_), due_under(for_large_body_), budget_.unsuspended_at()});
 }
 
 }  // namespace tercet::protocol

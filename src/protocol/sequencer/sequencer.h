@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/core/output_pieces.h"
 #include "protocol/core/tracer.h"
 #include "protocol/meters/activity_forecast.h"
 #include "protocol/replication/checkpointer.h"
@@ -19,7 +20,6 @@
 #include "protocol/sequencer/release_policy.h"
 #include "protocol/sequencer/timekeeper.h"
 #include "protocol/sequencer/upgrade_tracker.h"
-#include "protocol/core/output_pieces.h"
 #include "protocol/sequencer/vote.h"
 
 namespace tercet::protocol {

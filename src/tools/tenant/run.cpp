@@ -3,6 +3,7 @@
 
 #include "cluster/api/backup_file.h"
 #include "common/base/files.h"
+#include "common/exchange/large_body.h"
 #include "controller/main/admission.h"
 #include "controller/main/module_check.h"
 #include "controller/main/partner_admission.h"
@@ -12,7 +13,6 @@
 #include "tools/tenant/commands.h"
 #include "tools/tenant/manifest.h"
 #include "tools/tenant/partner_options.h"
-#include "common/exchange/large_body.h"
 #include "tools/tenant/secrets.h"
 
 namespace tercet::cli {
@@ -111,7 +111,8 @@ Result<> run(RunArguments options) {
   TERCET_TRY(replica);
 
   std::unique_ptr<solo::SoloGuest> guest;
-  const auto server = http::Server::listen(loop, fmt::format("127.0.0.1:{}", options.port), {.limits = {.body = kMaxLargeBody}},
+  const auto server = http::Server::listen(loop, fmt::format("127.0.0.1:{}", options.port),
+                                           {.limits = {.body = kMaxLargeBody}},
                                            [&](const Request& request, http::Responder responder) {
                                              guest->handle(request, std::move(responder));
                                            });

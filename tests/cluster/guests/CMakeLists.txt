@@ -1,4 +1,4 @@
-foreach(guest churner clerk dialler diarist fetcher go_between hoarder mortal renewer till trader)
+foreach(guest churner clerk dialler diarist fetcher go_between hoarder mirror mortal renewer till trader)
   tercet_guest(${guest} ${guest}.c)
   add_dependencies(tests ${guest}_wasm)
 endforeach()

@@ -109,6 +109,8 @@ TEST(Golden, TheNumbersOfEnumerators) {
   ADD(OutputKind::kHalt);
   ADD(OutputKind::kUpgrade);
   ADD(OutputKind::kFill);
+  ADD(OutputKind::kLargeBodyNotice);
+  ADD(OutputKind::kPiece);
   ADD(Lifecycle::kStartingUp);
   ADD(Lifecycle::kReady);
   ADD(Lifecycle::kHalted);

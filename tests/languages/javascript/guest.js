@@ -154,7 +154,7 @@ const paths = {
   throw: () => JSON.parse("thrown at once"),
   reject: () => sleep(1).then(() => Promise.reject(new Error("rejected later"))),
   nothing() {},
-  huge: () => new Response(new Uint8Array(2 << 20)),
+  huge: () => new Response(new Uint8Array(17 << 20)),
   recurse: () => Response.json(recurse(0)),
 
   stray() {

@@ -25,7 +25,7 @@ std::shared_ptr<const Program> program_named(const std::string& name) {
   if (!programs.contains(name)) {
     const char* folder = name == "cashier" || name == "planner" || name == "puppet" ||
                                  name == "server" || name == "signaller" || name == "storekeeper" ||
-                                 name == "bookkeeper"
+                                 name == "bookkeeper" || name == "unit_mirror"
                              ? "tests/unit/guest/replica"
                              : "guests";
     const Bytes binary = or_throw(read_file(fmt::format(BUILD_FOLDER "/{}/{}.wasm", folder, name)));

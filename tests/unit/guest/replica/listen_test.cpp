@@ -2,6 +2,7 @@
 // logs must replay as they ran. upgrade_steps_test.cpp has today's.
 #include <gtest/gtest.h>
 
+#include "common/exchange/large_body.h"
 #include "guest/process/socket_table.h"
 #include "unit/guest/replica/driver.h"
 
@@ -512,8 +513,8 @@ TEST(Listening, ABadReplyGives502UnderItsKey) {
       {chunked + "Content-Length: 5\r\n\r\n0\r\n\r\n", "malformed"},
       {chunked + "\r\n1\r\nab\r\n0\r\n\r\n", "malformed"},
       {chunked + "\r\n10000000000000000\r\n", "malformed"},
-      {chunked + "\r\n100001\r\n", "too large"},
-      {ok + "Content-Length: 1048577\r\n\r\n", "too large"},
+      {chunked + "\r\n1000001\r\n", "too large"},
+      {ok + "Content-Length: 16777217\r\n\r\n", "too large"},
       {ok + "A: " + std::string(kMaxHeaders, 'b'), "too large"},
   };
   Server server("keep-alive");
@@ -527,17 +528,19 @@ TEST(Listening, ABadReplyGives502UnderItsKey) {
   EXPECT_EQ(server.ask({"/count"}).number(), std::size(cases) + 1);
 }
 
-TEST(Listening, ABodyMayHaveAMebibyte) {
+TEST(Listening, ABodyIsLimitedByItsFormat) {
   Server server("close");
-  EXPECT_EQ(server.ask({"/flood/1048576"}).body.size(), kMaxBody);
-  EXPECT_THAT(server.ask({"/flood/1048577"}).body, HasSubstr("too large"));
+  const size_t most = max_body(listening("close").format);
+  EXPECT_EQ(server.ask({fmt::format("/flood/{}", most)}).body.size(), most);
+  EXPECT_THAT(server.ask({fmt::format("/flood/{}", most + 1)}).body, HasSubstr("too large"));
 }
 
 TEST(Listening, HalfRepliesAreBoundedTogether) {
   Server server("never-close");
-  const std::vector<InputId> inputs = server.send_many(6, {"/flood/1000000"});
+  const size_t fit = SocketTable::max_bytes(max_body(listening("").format)) / 1'000'000;
+  const std::vector<InputId> inputs = server.send_many(fit + 2, {"/flood/1000000"});
   for (size_t i = 0; i < inputs.size(); ++i)
-    EXPECT_EQ(server.reply_to(inputs[i]).has_value(), i >= 4);
+    EXPECT_EQ(server.reply_to(inputs[i]).has_value(), i >= fit);
 }
 
 TEST(Listening, RequestsWaitOutsideAServerThatIsFull) {
