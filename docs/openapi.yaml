@@ -35,7 +35,7 @@ paths:
       operationId: callGuest
       tags: [client]
       security: [{}, caller: []]
-      requestBody: {content: {"*/*": {}}, description: At most 1 MiB.}
+      requestBody: {content: {"*/*": {}}, description: At most 16 MiB.}
       responses:
         "202": {description: "Saved on two hosts, with `Preference-Applied: respond-async`."}
         "400": {$ref: "#/components/responses/Problem", description: The request or its key is malformed.}

@@ -427,10 +427,15 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
     const bool is_list = !std::holds_alternative<ExportedCore>(*part) &&
                          !std::holds_alternative<ExportedRun>(*part) &&
                          !std::holds_alternative<std::vector<ExportedCall>>(*part);
-    if (is_list && size > kMaxListSize) return fail("a part is too large");
+    const auto* keys = std::get_if<std::vector<ExportedKey>>(&*part);
+    // The last key of a list may have a large reply.
+    const size_t last_reply = keys && !keys->empty() ? keys->back().response.size() : 0;
+    if (last_reply > max_body(spec.format) + kMaxBesideBody / 2 ||
+        (is_list && size - last_reply > kMaxListSize))
+      return fail("a part is too large");
     if (const auto* pages = std::get_if<ExportedPages>(&*part)) {
       TERCET_TRY(reader.add(*pages));
-    } else if (const auto* keys = std::get_if<std::vector<ExportedKey>>(&*part)) {
+    } else if (keys) {
       TERCET_TRY(reader.add(*keys));
     } else if (const auto* run = std::get_if<ExportedRun>(&*part)) {
       TERCET_TRY(reader.add(*run));

@@ -3,6 +3,7 @@
 
 #include "cluster/membership/proxy_messages.h"
 #include "cluster/records/messages.h"
+#include "common/exchange/large_body.h"
 #include "gateway/relay/messages.h"
 #include "golden/checker/listing.h"
 #include "protocol/core/frame.h"
@@ -68,6 +69,7 @@ TEST(Golden, AFrameToAHost) { check_frame<ToFollower>("frame_to_host.hex"); }
 TEST(Golden, AFrameToAGateway) { check_frame<ToSequencer>("frame_to_gateway.hex"); }
 
 TEST(Golden, TheInputsOfABatch) { check_each<Input>("inputs.hex", kWireAndDisk); }
+TEST(Golden, APieceOfAnInput) { check_one("input_piece.hex", kWireAndDisk, sample<InputPiece>()); }
 TEST(Golden, ThePayloadOfAReply) { check_one("reply.hex", kWireAndDisk, sample<Reply>()); }
 TEST(Golden, ThePayloadOfACall) { check_one("call.hex", kWireAndDisk, sample<Call>()); }
 

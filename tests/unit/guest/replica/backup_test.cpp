@@ -486,7 +486,7 @@ TEST_F(Backups, CannotForgeALongListOfKeys) {
 TEST(BackupsOfAServer, CannotForgeAReplyToARequestThatItHasNotSeen) {
   const auto is_possible = [](ByteView written) {
     guest::ReplyParser reply;
-    reply.feed(written);
+    reply.feed(written, kMaxBody);
     // No connection, and one overtaken request.
     const Bytes table = encode(0u, false, 1u, ByteView("GET"), 0u, false, 1u, reply, 0u, true);
     return decode<guest::SocketTable>(table).value().is_within_limits();
