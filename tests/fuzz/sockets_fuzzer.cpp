@@ -14,10 +14,10 @@ namespace {
 
 void check_pieces(ByteView bytes, size_t piece, bool answers_head) {
   ReplyParser whole(answers_head), split(answers_head);
-  const size_t excess = whole.feed(bytes).size();
+  const size_t excess = whole.feed(bytes, kMaxBody).size();
   size_t split_excess = 0;
   for (size_t at = 0; at < bytes.size(); at += piece) {
-    split_excess += split.feed(bytes.substr(at, piece)).size();
+    split_excess += split.feed(bytes.substr(at, piece), kMaxBody).size();
     split = decode<ReplyParser>(encode(split)).value();
   }
   whole.close();

@@ -56,12 +56,12 @@ SocketTable::Census SocketTable::census() const {
     ++census.connections;
     census.idle += connection->is_idle();
     census.unanswered += connection->exchange.has_value();
-    if (connection->unread) census.request_bytes += connection->unread->text.size();
+    if (connection->unread) census.count_request(connection->unread->text.size());
     if (connection->exchange) census.reply_bytes += connection->exchange->reply.size();
   };
   std::ranges::for_each(connections_, count);
   count(unaccepted_);
-  for (const Delivery& delivery : overtaken_) census.request_bytes += delivery.unread.text.size();
+  for (const Delivery& delivery : overtaken_) census.count_request(delivery.unread.text.size());
   return census;
 }
 
@@ -77,7 +77,8 @@ bool SocketTable::is_within_limits(size_t body_limit) const {
   const auto has_reply = [](const Delivery& each) { return each.exchange.reply.size() > 0; };
   return size() <= 2 * kMaxConnections && std::ranges::none_of(overtaken_, has_reply) &&
          events_.size() <= kMaxEventsWithReserve &&
-         now.request_bytes <= kMaxBytes + 2 * body_limit &&
+         now.request_bytes <=
+             kMaxBytes + 2 * std::clamp(now.largest_request, kMaxBody, body_limit) &&
          now.reply_bytes <= max_bytes(body_limit) && event_bytes() <= max_bytes(body_limit);
 }
 

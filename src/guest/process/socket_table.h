@@ -45,8 +45,13 @@ class SocketTable {
     size_t idle = 0;
     size_t unanswered = 0;
     size_t request_bytes = 0;
+    size_t largest_request = 0;
     size_t reply_bytes = 0;
 
+    void count_request(size_t size) {
+      request_bytes += size;
+      largest_request = std::max(largest_request, size);
+    }
     bool has_room_for_request() const { return request_bytes < kMaxBytes; }
     bool has_room_for_connection() const { return connections < kMaxConnections; }
   };

@@ -142,9 +142,9 @@ bool is_valid(const ExportedKey& key) {
   if (!is_valid(key.key) || key.age < 0ns || key.age > kMaxAge) return false;
   if (KeyTable::is_token(key.key, key.response)) return true;
   const auto response = decode<Response>(key.response);
-  return response &&
-         guest::check_reply(response->status, response->headers, response->body,
-                            /*may_be_replayed=*/true) == guest::MessageVerdict::kAccepted;
+  return response && guest::check_reply(response->status, response->headers, response->body,
+                                        /*may_be_replayed=*/true,
+                                        kMaxLargeBody) == guest::MessageVerdict::kAccepted;
 }
 
 bool is_valid(const ExportedRun& part) {

@@ -41,8 +41,8 @@ class OutboundCallerTest : public test::LoopTest {
       return responder.send({200, "Content-Encoding: zstd\r\n",
                              compress(Bytes(std::stoul(Bytes(request.body)), 'x'))});
     if (request.target == "/largest") return responder.send({200, "", Bytes(kMaxBody, 'x')});
-    responder.send(
-        {201, "X-Code: 7\r\n", request.target == "/big" ? Bytes(kMaxBody + 1, 'x') : "approved"});
+    responder.send({201, "X-Code: 7\r\n",
+                    request.target == "/big" ? Bytes(kMaxLargeBody + 1, 'x') : "approved"});
   }
 
   http::OwnedResponse place(const Request& request, uint64_t number = 1, Duration timeout = 30s) {

@@ -91,7 +91,11 @@ static bool act(int connection, const char* path, int number, const char* body, 
   if (IS("/write") || IS("/last")) write_all(connection, body, size, number ? number : size);
   if (IS("/flood")) {
     dprintf(connection, "HTTP/1.1 200 OK\r\n\r\n");
-    write_all(connection, request, number, number);
+    enum { kAtOnce = 1 << 20 };
+    for (size_t left = number, size; left > 0; left -= size) {
+      size = left < kAtOnce ? left : kAtOnce;
+      write_all(connection, request, size, size);
+    }
   }
   if (IS("/request")) reply(connection, request, body + size - request);
   if (IS("/count")) reply_number(connection, count);

@@ -241,8 +241,8 @@ TEST_F(FollowerStuckPastACheckpoint, StillProposesTheAnchor) {
 }
 
 TEST_F(FollowerStuckPastACheckpoint, SaysSoIfItsOutputsDoNotFitInOneReport) {
-  const SharedBytes line(Bytes(3 << 20, 'x'));
-  seat.on_outcome({.outputs = std::vector(3, Output{OutputKind::kLog, 1, at(5ms), line})});
+  const SharedBytes line(Bytes(1 << 20, 'x'));
+  seat.on_outcome({.outputs = std::vector(6, Output{OutputKind::kLog, 1, at(5ms), line})});
   EXPECT_TRUE(report_later().owes_outputs);
   EXPECT_FALSE(report_later().owes_outputs);
 }
