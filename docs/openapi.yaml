@@ -368,6 +368,31 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Guest"}}}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/guests/{guest}/file-ticket:
+    parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: A ticket for the guest's files, with which `tercet cp` calls a gateway. It lasts a minute.
+      operationId: getFileTicket
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200":
+          description: The ticket, and where to use it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FileTicket"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/hosted/{id}/file-ticket:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: A ticket for the guest's files, with which `tercet cp` calls a gateway. It lasts a minute.
+      operationId: getHostedFileTicket
+      tags: [gateway]
+      responses:
+        "200":
+          description: The ticket, and where to use it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FileTicket"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/guests/{guest}/calls:
     parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
     get:
@@ -1378,6 +1403,13 @@ components:
         replace: {type: boolean, default: false, description: "Even if this cluster lists the guest."}
         force: {type: boolean, default: false, description: "For the operator: one archiver will do."}
         until: {type: number, description: "Go back to this Unix time, as a fork."}
+
+    FileTicket:
+      type: object
+      required: [url, ticket]
+      properties:
+        url: {type: string}
+        ticket: {type: string}
 
     HeldCalls:
       type: object

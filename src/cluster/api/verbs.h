@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/api/credentials.h"
+#include "cluster/api/file_access.h"
 #include "cluster/api/history.h"
 #include "cluster/api/rebuild.h"
 #include "cluster/api/requests.h"
@@ -66,6 +67,7 @@ constexpr ApiVerb<Bytes, GuestView> kRestore{
 constexpr ApiVerb<ArchiveRestoreRequest, GuestView> kRestoreFromArchive{
     {"POST", "/v1/archive/guests/*/restore", kTenantsToo}};
 constexpr ApiVerb<NoBody, List<ArchivedGuestView>> kRestoreSite{{"POST", "/v1/archive/site"}};
+constexpr ApiVerb<NoBody, FileTicket> kFileTicket{{"GET", "/v1/guests/*/file-ticket", kTenantsToo}};
 constexpr ApiVerb<NoBody, HeldCallsView> kHeldCalls{{"GET", "/v1/guests/*/calls", kTenantsToo}};
 constexpr ApiVerb<CallDecision, HeldCallsView> kDecideCall{
     {"POST", "/v1/guests/*/calls", kTenantsToo}};

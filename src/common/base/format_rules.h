@@ -68,6 +68,8 @@ constexpr Rule keeps_keys_for_their_lifetime{Format::kFourth};
 constexpr Rule frees_keys{Format::kFourth};
 // A body may pass 1 MiB: see large_body.h. It goes by the format of the guest's settings.
 constexpr Rule allows_large_bodies{Format::kFourth};
+// Likewise, an input may be a FileOrder.
+constexpr Rule takes_file_orders{Format::kFourth};
 
 // Hosts encrypt a replica's log and snapshots, and etcd has a new guest's environment encrypted.
 constexpr Rule encrypts_at_rest{Format::kFourth};

@@ -57,6 +57,8 @@ struct ClientInput {
   bool needs_known_key = false;      // See ArchiveSettings::doubts_keys_until.
   // Not encoded. If not null, the body lies in it, and can be kept without a copy.
   const SharedBytes* body_owner = nullptr;
+  bool is_file_order =
+      false;  // Its body is a FileOrder, which the guest never sees. Needs `caller`.
 
   TERCET_FIELDS(key, request)
 
@@ -67,7 +69,8 @@ struct ClientInput {
     if (caller) {
       encoder.put(kCallerFollows);
       encoder.put(*caller);
-      encoder.put((may_be_acknowledged ? 1U : 0U) | (needs_known_key ? 2U : 0U));
+      encoder.put((may_be_acknowledged ? 1U : 0U) | (needs_known_key ? 2U : 0U) |
+                  (is_file_order ? 4U : 0U));
     }
     encoder.put(key);
     encoder.put(request);
@@ -83,6 +86,7 @@ struct ClientInput {
     }
     may_be_acknowledged = (flags & 1) != 0;
     needs_known_key = (flags & 2) != 0;
+    is_file_order = (flags & 4) != 0;
     decoder.get(request);
   }
 };

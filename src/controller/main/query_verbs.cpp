@@ -37,6 +37,7 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
                             controller_.leader()->admin);
     }));
   });
+  api.serve(verbs::kFileTicket, [this](auto& call) { relay(call, "file-ticket"); });
   api.serve(verbs::kHeldCalls, [this](auto& call) { relay(call, "calls"); });
   api.serve(verbs::kDecideCall, [this](auto& call) { decide_call(call, call.request); });
   api.serve(verbs::kDecisions, [this](auto& call) { relay(call, "decisions"); });

@@ -138,12 +138,12 @@ protocol::CalendarVote GuestFrontend::calendar_vote(const Assignment& assignment
 // Inbound.
 
 void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
-  const bool is_doubted =
-      doubts_keys() && !sent.key.empty() && stamp_of(CheckedKey::of(sent).key) == kNoStamp;
+  const bool is_doubted = doubts_keys() && !sent.is_file_order && !sent.key.empty() &&
+                          stamp_of(CheckedKey::of(sent).key) == kNoStamp;
   if (await == Await::kSaved && (is_doubted || !fill_.allows_acknowledging(sent.key)))
     await = Await::kReply;
-  const ClientInput input{sent.key,   sent.request,   sent.caller, await == Await::kSaved,
-                          is_doubted, sent.body_owner};
+  const ClientInput input{sent.key,   sent.request,    sent.caller,       await == Await::kSaved,
+                          is_doubted, sent.body_owner, sent.is_file_order};
   const RealTime now = loop_.now();
   const auto refuse = [&](Verdict verdict, ByteView reason) {
     ++refused_;

@@ -7,10 +7,12 @@
 #include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "common/base/overloaded.h"
+#include "common/exchange/file_order.h"
 #include "common/exchange/large_body.h"
 #include "common/model/caller_identity.h"
 #include "common/model/format3_checked_key.h"
 #include "common/model/token_mark.h"
+#include "gateway/front/file_ticket.h"
 #include "gateway/front/idempotency_key.h"
 #include "gateway/front/sibling_calls.h"
 #include "platform/http/headers.h"
@@ -99,6 +101,7 @@ struct Route {
   const GuestSpec* guest = nullptr;  // If it is here, and the caller may call it.
   ByteView rest;                     // Of the target, after the guest's name.
   uint64_t token = 0;
+  bool is_for_files = false;
 };
 
 // Only those who may call a guest can use up its share of the gateway.
@@ -111,8 +114,17 @@ Route route_and_join(const Directory& directory, const Request& request,
     const ByteView name = path.substr(0, path.find_first_of("/?#"));
     route = {.location = directory.locate(name), .rest = path.substr(name.size())};
   }
+  if (std::holds_alternative<Directory::Unknown>(route.location) &&
+      request.target.starts_with(kFileOrdersPath)) {
+    route = {.location = directory.locate(request.target.substr(kFileOrdersPath.size())),
+             .is_for_files = true};
+  }
   const auto* here = std::get_if<Directory::Here>(&route.location);
-  if (const auto token = here ? check_token(*here->spec, request.headers) : std::nullopt) {
+  if (here && route.is_for_files) [[unlikely]] {
+    const WallTime now(std::chrono::system_clock::now().time_since_epoch());
+    if (is_file_ticket(http::bearer_token(request.headers).value_or(""), here->ticket_key, now))
+      route.guest = here->spec;
+  } else if (const auto token = here ? check_token(*here->spec, request.headers) : std::nullopt) {
     route.guest = here->spec;
     route.token = *token;
   }
@@ -147,7 +159,13 @@ const GuestSpec* Front::identify(const Request& head, const http::Responder& res
 }
 
 void Front::handle(const Request& request, http::Responder responder) {
-  auto [location, guest, rest, token] = route_and_join(directory_, request, responder);
+  auto [location, guest, rest, token, is_for_files] =
+      route_and_join(directory_, request, responder);
+  if (is_for_files && std::holds_alternative<Directory::Here>(location)) [[unlikely]] {
+    if (guest) return submit_file_order(*guest, request, std::move(responder));
+    return refuse(responder, 401, "A guest's files need a fresh ticket: use `tercet cp`",
+                  "WWW-Authenticate: Bearer\r\n");
+  }
   if (guest) {
     if (!rest.starts_with('/')) rest = target_.assign("/").append(rest);
     return submit(std::get<Directory::Here>(location),
@@ -196,6 +214,23 @@ void Front::refuse(http::Responder responder, uint16_t status, ByteView detail, 
          [status, detail = Bytes(detail), headers = Bytes(headers)](const http::Responder& client) {
            client.send_problem(status, detail, headers);
          });
+}
+
+void Front::submit_file_order(const GuestSpec& spec, const Request& request,
+                              http::Responder responder) {
+  if (!format_rules::takes_file_orders(spec.format))
+    return refuse(responder, 409, "This guest's files can be copied once it has been upgraded");
+  const Result<RequestOptions> options = read_wishes(request.headers, key_);
+  if (!options) return refuse(responder, 400, options.error().message);
+  if (request.body.size() > kMaxBody) return refuse(responder, 413, "An order may have 1 MiB");
+  Arrival arrival = responder.arrival();
+  arrival.token = kSiblingToken;
+  submit_(spec.id,
+          {.key = options->key,
+           .request = {.body = request.body},
+           .caller = CallerIdentity{},
+           .is_file_order = true},
+          gateway::Await::kReply, {std::move(responder)}, arrival);
 }
 
 void Front::submit(const Directory::Here& guest, const Request& request, uint64_t token,

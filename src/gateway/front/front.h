@@ -19,6 +19,7 @@ class Directory {
   struct Here {
     const GuestSpec* spec;
     Format format = kOldestFormat;  // Its assignment's, which may be later than its spec's.
+    ByteView ticket_key;            // See file_ticket.h. If it is empty, no ticket is taken.
   };
   struct Misdirected {};  // This gateway is dedicated to another tenant (421).
   struct Unknown {};      // There is no such guest (404).
@@ -69,6 +70,8 @@ class Front {
   // `request.target` is now below the guest's URL.
   void submit(const Directory::Here& guest, const Request& request, uint64_t token,
               http::Responder responder);
+
+  void submit_file_order(const GuestSpec& spec, const Request& request, http::Responder responder);
 
   const Directory& directory_;
   Submit submit_;

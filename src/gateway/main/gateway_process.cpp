@@ -5,13 +5,16 @@
 
 #include <limits>
 
+#include "cluster/api/file_access.h"
 #include "cluster/api/names.h"
 #include "cluster/api/token_text.h"
 #include "cluster/api/views.h"
 #include "cluster/membership/gateway_agent.h"
 #include "cluster/membership/store_proxy.h"
 #include "common/base/files.h"
+#include "common/exchange/file_order.h"
 #include "gateway/core/gateway.h"
+#include "gateway/front/file_ticket.h"
 #include "gateway/front/outbound_caller.h"
 #include "gateway/main/review_routes.h"
 #include "gateway/main/tenant_routes.h"
@@ -154,6 +157,13 @@ class GatewayRole final : public node::NodeRole {
                     [this](GuestId guest, const node::Exchange& exchange) {
                       exchange.reply(api::view(gateway_.usage_of(guest)));
                     });
+    add_guest_route(
+        "GET", "/v1/hosted/*/file-ticket", [this](GuestId guest, const node::Exchange& exchange) {
+          exchange.reply(api::FileTicket{
+              fmt::format("{}{}{}", self_.url, kFileOrdersPath, gateway_.spec_of(guest)->name),
+              front::make_file_ticket(front::file_ticket_key(*log_key_, guest),
+                                      node_.loop().wall_time())});
+        });
     add_guest_route("GET", "/v1/hosted/*/calls",
                     std::bind_front(list_held_calls, std::cref(gateway_)));
     add_guest_route("POST", "/v1/hosted/*/calls",
@@ -277,8 +287,9 @@ class GatewayRole final : public node::NodeRole {
       }
       std::shared_ptr<RouteTable::Route> route;
       if (found.spec) {
-        route = std::make_shared<RouteTable::Route>(RouteTable::Route{
-            *found.spec, found.local, !self_.may_serve(found.spec->tenant), found.format});
+        route = std::make_shared<RouteTable::Route>(
+            RouteTable::Route{*found.spec, found.local, !self_.may_serve(found.spec->tenant),
+                              found.format, front::file_ticket_key(*log_key_, found.spec->id)});
         if (!found.key_seed.empty()) route->spec.inherited_key_seed.value = found.key_seed;
         // The controller refuses such a name, but this gateway may have come later.
         if (route->spec.host_name == self_.host_name()) route->spec.host_name.clear();

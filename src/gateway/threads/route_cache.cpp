@@ -11,7 +11,7 @@ namespace {
 
 front::Directory::Location location_of(const RouteTable::Route& route) {
   if (route.is_barred) return front::Directory::Misdirected{};
-  return front::Directory::Here{&route.spec, route.format};
+  return front::Directory::Here{&route.spec, route.format, route.ticket_key};
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ class RouteTable {
     bool local = false;             // This process owns it.
     bool is_barred = false;         // This gateway is dedicated to another tenant.
     Format format = kOldestFormat;  // Its assignment's.
+    Bytes ticket_key;
   };
   // The tick of each guest that this process owns.
   using LocalGuests = absl::flat_hash_map<GuestId, Duration, std::hash<GuestId>>;

@@ -13,6 +13,7 @@ struct SavedProcess {
   // These two come last, and only if either is set.
   std::optional<VirtualTime> uptime_stopped_at;
   files::StoreReserve reserve;
+  FileCopier copier;
 
   static std::optional<SavedProcess> parse(ByteView bytes, const GuestSpec& spec) {
     Decoder decoder(bytes);
@@ -23,16 +24,19 @@ struct SavedProcess {
       decoder.get(saved.uptime_stopped_at);
       decoder.get(saved.reserve);
     }
+    if (!decoder.at_end()) decoder.get(saved.copier);
     return decoder.ok() && decoder.at_end() ? std::optional(std::move(saved)) : std::nullopt;
   }
   static Bytes print(ByteView machine, const ProcessState& state,
                      const std::optional<ServerState>& server, const files::StoreReserve& reserve,
-                     std::optional<VirtualTime> uptime_stopped_at = {}) {
+                     std::optional<VirtualTime> uptime_stopped_at = {},
+                     const FileCopier& copier = {}) {
     Bytes bytes = encode(machine, state);
     if (server) encode_to(bytes, *server);
-    const bool has_tail = uptime_stopped_at || reserve != files::StoreReserve{};
+    const bool has_tail = uptime_stopped_at || reserve != files::StoreReserve{} || !copier.empty();
     if (server && (server->can_wait || has_tail)) encode_to(bytes, server->can_wait);
     if (has_tail) encode_to(bytes, uptime_stopped_at, reserve);
+    if (!copier.empty()) encode_to(bytes, copier);
     return bytes;
   }
 };
@@ -76,7 +80,8 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                         : wasm::Instance::restore(executable.module, memory, past->machine);
   TERCET_TRY(instance);
   if (format_rules::charges_for_moves(spec.format)) instance->charge_for_moves();
-  MountedFiles mounted([&files, quota = spec.data_mib, held = past->state.descriptors.nodes()] {
+  MountedFiles mounted([&files, quota = spec.data_mib,
+                        held = past->copier.with_nodes(past->state.descriptors.nodes())] {
     return files::FileSystem::mount(files, quota, held);
   });
   if (!is_brief) TERCET_TRY(mounted.mount());
@@ -94,6 +99,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                  .server = std::move(past->server),
                                  .uptime_stopped_at = past->uptime_stopped_at,
                                  .reserve = std::move(past->reserve),
+                                 .copier = std::move(past->copier),
                                  .can_commit = executable.imports_store_commit &&
                                                format_rules::manages_store_space(spec.format)}));
   process->context_.apply_reserve();
@@ -245,7 +251,22 @@ void Process::add_to(memory::GuestLines& lines) {
 Bytes Process::save() const {
   const Bytes machine = context_.instance.save();
   return SavedProcess::print(machine, context_.state, context_.server, context_.reserve,
-                             context_.uptime_stopped_at);
+                             context_.uptime_stopped_at, context_.copier);
+}
+
+files::Outcome<FileAnswer> Process::carry_out(const FileOrder& order) {
+  // A copy must not take the room that was freed for a result's booking.
+  if (context_.keeps_reserve()) context_.reserve.on_other_work();
+  context_.apply_reserve();
+  auto answer = context_.copier.carry_out(order, *context_.files, now(), context_.calendar_time());
+  charge(context_.files.take_cost());
+  return answer;
+}
+
+bool Process::drop_stale_upload() {
+  if (!context_.copier.drop_stale_upload(*context_.files, now())) return false;
+  charge(context_.files.take_cost());
+  return true;
 }
 
 Bytes Process::export_state() {

@@ -42,6 +42,9 @@ class Process {
   bool holds_requests_for_bookings() const {
     return context_.keeps_reserve() && context_.reserve.holds_requests(*context_.files);
   }
+  // These two are the FileCopier's, and move the clock.
+  files::Outcome<FileAnswer> carry_out(const FileOrder& order);
+  bool drop_stale_upload();
   DataFill data_fill() const { return files::measure_fill(*context_.files); }
   bool has_mounted_files() const { return context_.files.is_mounted(); }
   bool is_server() const { return context_.server.has_value(); }

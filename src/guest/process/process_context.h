@@ -15,6 +15,7 @@
 #include "guest/memory/paged_memory.h"
 #include "guest/process/clock.h"
 #include "guest/process/costs.h"
+#include "guest/process/file_copier.h"
 #include "guest/process/guest_event.h"
 #include "guest/process/log_limiter.h"
 #include "guest/process/mounted_files.h"
@@ -80,6 +81,7 @@ struct ProcessContext {
   // While the uptime stands. The state's deadline is then counted as if it were still this time.
   std::optional<VirtualTime> uptime_stopped_at;
   files::StoreReserve reserve;
+  FileCopier copier;
   bool can_commit = false;  // It imports tercet.store_commit, in a format that has the reserve.
 
   VirtualTime now() const { return state.clock.at(instance.instructions()); }

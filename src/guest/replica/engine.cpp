@@ -382,6 +382,7 @@ void Engine::wake(VirtualTime time) {
   }
   if (time < process().deadline()) return;  // The brake has let go.
   if (finishes_as_format3()) return supervisor_.time_out();
+  drop_stale_upload();
   report_fill(time);  // For a guest that works only on timers.
   if (format3_) format3_->on_timeout(time, has_waited, requests_.size() > 0);
   if (process().request_about_to_be_read()) withheld_.begin_turn();
@@ -623,6 +624,7 @@ void Engine::look_ahead() {
 }
 
 void Engine::take_input(VirtualTime now) {
+  drop_stale_upload();
   std::optional<Key> key = next_key_;
   auto taken = inbox_.take();
   look_ahead();
@@ -636,6 +638,8 @@ void Engine::take_input(VirtualTime now) {
   if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
     if (const uint64_t spent = keys_.on_request(*request, now)) process().charge(spent);
     if (key) key = keys_.as_first_used(*key, *request, requests_, kept_, now);
+    if (request->is_file_order) [[unlikely]]
+      return take_file_order(key, *taken, now);
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
   if (token) return process().charge(keys_.on_logged_token(*token, now));
@@ -678,6 +682,31 @@ void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes
   if (is_halted()) return kept_.add({id, key, stream, std::move(encoded)});
   begin_request(stream, now);
   supervisor_.give_request({requests_.open(id, key), std::move(encoded)});
+}
+
+// A halted guest's files can be copied too.
+void Engine::take_file_order(const std::optional<Key>& key, const Inbox::Taken& taken,
+                             VirtualTime now) {
+  if (key && settle_by_key(taken.id, *key, taken.encoded.view(), /*is_judged=*/true, now)) return;
+  keep_files_as_they_are();
+  const auto order = decode<FileOrder>(std::get<ClientInput>(taken.input).request.body);
+  const auto outcome = order && format_rules::takes_file_orders(supervisor_.spec().format)
+                           ? process().carry_out(*order)
+                           : files::refuse(files::kInvalid);
+  const Bytes body = outcome ? encode(*outcome) : Bytes();
+  answer(requests_.open(taken.id, key),
+         outcome ? Response{200, "", body} : guest::refusal_of_file_order(outcome.error()), now);
+}
+
+void Engine::drop_stale_upload() {
+  if (!process().context().copier.empty() && process().drop_stale_upload()) [[unlikely]]
+    keep_files_as_they_are();
+}
+
+// No replay could repeat what a FileOrder did. So, as after a reply, no crash may undo it.
+void Engine::keep_files_as_they_are() {
+  supervisor_.clear_suspect();
+  supervisor_.note_interruption();
 }
 
 void Engine::begin_request(const Format3Streams::Stream& stream, VirtualTime now) {
@@ -855,6 +884,10 @@ bool Engine::gives_notice(VirtualTime at) {
 
 // A repeat of a few bytes may be owed a reply of 16 MiB.
 bool Engine::next_input_is_large_work() const {
+  if (const auto* request = std::get_if<ClientInput>(inbox_.peek());
+      request && request->is_file_order) [[unlikely]] {
+    if (decode<FileOrder>(request->request.body).value_or(FileOrder{}).is_large_work()) return true;
+  }
   return is_large(inbox_.next_size()) || (next_key_ && keys().has_large_reply(*next_key_));
 }
 

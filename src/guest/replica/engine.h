@@ -156,6 +156,9 @@ class Engine final : private Supervisor::Effects {
   void take_result_or_set_aside(VirtualTime now);
   void take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                     VirtualTime now);
+  void take_file_order(const std::optional<Key>& key, const Inbox::Taken& taken, VirtualTime now);
+  void drop_stale_upload();
+  void keep_files_as_they_are();
   void take_kept(VirtualTime now);
   void settle_tried(InputId id, const Key& key, ByteView encoded, VirtualTime now);
   std::optional<Key> kept_as(Key key, ByteView encoded) const;

@@ -37,6 +37,7 @@ void add_commands(Command root) {
   add_backup(root);
   add_restore(root);
   add_calls(root);
+  add_file_commands(root);
   add_stop(root);
   add_status(root);
   add_page(root);

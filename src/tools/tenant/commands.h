@@ -10,6 +10,7 @@ void add_upgrade(Command root);
 void add_backup(Command root);
 void add_restore(Command root);
 void add_calls(Command root);
+void add_file_commands(Command root);
 void add_stop(Command root);
 void add_logs(Command root);
 void add_usage(Command root);

@@ -3,6 +3,7 @@
 
 #include "cluster/membership/proxy_messages.h"
 #include "cluster/records/messages.h"
+#include "common/exchange/file_order.h"
 #include "common/exchange/large_body.h"
 #include "gateway/relay/messages.h"
 #include "golden/checker/listing.h"
@@ -70,6 +71,8 @@ TEST(Golden, AFrameToAGateway) { check_frame<ToSequencer>("frame_to_gateway.hex"
 
 TEST(Golden, TheInputsOfABatch) { check_each<Input>("inputs.hex", kWireAndDisk); }
 TEST(Golden, APieceOfAnInput) { check_one("input_piece.hex", kWireAndDisk, sample<InputPiece>()); }
+TEST(Golden, AFileOrder) { check_one("file_order.hex", kWireAndDisk, sample<FileOrder>()); }
+TEST(Golden, AFileAnswer) { check_one("file_answer.hex", kWireAndDisk, sample<FileAnswer>()); }
 TEST(Golden, ThePayloadOfAReply) { check_one("reply.hex", kWireAndDisk, sample<Reply>()); }
 TEST(Golden, ThePayloadOfACall) { check_one("call.hex", kWireAndDisk, sample<Call>()); }
 
