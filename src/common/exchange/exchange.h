@@ -164,7 +164,8 @@ enum class OutputKind : uint8_t {
   // `id` counts these; `payload` is a uint8_t: the percentage of the room for idempotency keys that
   // is taken. From format 4 on, whenever that changes.
   kFill,
-  // The guest is about to take or send a large body. `id` counts these, and there is no payload.
+  // The guest is about to take or send a large body. `id` counts these; `payload` is a bool:
+  // whether it is_long_output().
   kLargeBodyNotice,
   // Only on the way from a seat to the vote: see protocol/core/output_pieces.h.
   kPiece,

@@ -6,7 +6,7 @@
 //
 //   1. It travels in pieces. An input has one in each of many batches, and the replica joins them.
 //      An output is cut by its seat, and joined before the vote. A guest sees only whole bodies.
-//   2. Around it, the guest's outputs are due kTimeForLargeBody later. A gateway knows of the
+//   2. Around it, the guest's outputs are due 256 or 512 ms later. A gateway knows of the
 //      pieces that it seals. Of all else the replica gives notice, two ticks ahead of the work.
 //
 // Both follow from the arrivals and the guest's program alone, so they tell nothing of any host.
@@ -31,6 +31,10 @@ constexpr size_t kMaxLargeMessage = kMaxLargeBody + kMaxBesideBody;
 constexpr bool is_large(size_t message_size) { return message_size > kMaxBody + kMaxBesideBody; }
 
 constexpr Duration kTimeForLargeBody = 256ms;
+// An output of 16 MiB is on its way for 0.2 s. Any faster, three copies would fill a gateway's
+// loop.
+constexpr Duration kTimeForLongOutput = 512ms;
+constexpr bool is_long_output(size_t size) { return size > 4 << 20; }
 // How much of the guest's time one notice covers.
 constexpr Duration kLargeBodyNoticeSpan = 256ms;
 

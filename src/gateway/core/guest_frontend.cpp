@@ -480,7 +480,8 @@ void GuestFrontend::on_voted(Output output) {
       break;
     case OutputKind::kLargeBodyNotice:
       voted_notice_ = output.id;
-      if (protocol::Schedule* schedule = sequencer_.schedule()) schedule->on_large_body(output.at);
+      if (protocol::Schedule* schedule = sequencer_.schedule())
+        schedule->on_large_body(output.at, decode<bool>(output.payload).value_or(false));
       break;
     case OutputKind::kPiece:
       return;

@@ -48,9 +48,10 @@ void KeyTable::index_all() {
   }
 }
 
-bool KeyTable::finds_large_reply(const Key& key) const {
+size_t KeyTable::find_large_reply(const Key& key) const {
   const auto place = place_of(key.name);
-  return place && is_large(record_at(position_of(*place)).response_size);
+  const size_t size = place ? record_at(position_of(*place)).response_size : 0;
+  return is_large(size) ? size : 0;
 }
 
 void KeyTable::count_in(const Record& record, int change) {

@@ -94,8 +94,9 @@ class KeyTable {
   Finding find(const Key& key, VirtualTime now, Remembered& first) const;
   // Requires: the table has not changed since find().
   Bytes reply_of(const Remembered& first) const;
-  bool has_large_reply(const Key& key) const {
-    return large_records_ > 0 && finds_large_reply(key);
+  // Zero if it has none.
+  size_t size_of_large_reply(const Key& key) const {
+    return large_records_ > 0 ? find_large_reply(key) : 0;
   }
   // Whether this very key is known to have been answered, and not just one as old.
   bool has(const Key& key, VirtualTime now) const;
@@ -168,7 +169,7 @@ class KeyTable {
   std::optional<KeyIndex::Place> place_of(const Digest& name) const;
   void index(const Digest& name, uint64_t position);
   void index_all();
-  bool finds_large_reply(const Key& key) const;
+  size_t find_large_reply(const Key& key) const;
   Record record_at(uint64_t position) const;
   Duration measured_for_judging(VirtualTime now) const;
   Duration age_of(const Record& record, VirtualTime now) const;

@@ -53,7 +53,7 @@ class Savepoint::Player final : public guest::Outside {
   }
   void log(ByteView) override { result(); }
   bool is_input_due() override { return result() != 0; }
-  bool is_ready_for_large_body() override { return result() != 0; }
+  bool is_ready_for_large_body(size_t) override { return result() != 0; }
   guest::Draw draw() override {
     ByteView key;
     const std::optional<Record> record = next(key);

@@ -30,7 +30,7 @@ class Outside {
   // If not, the process stops in its call of `random_get`, and asks again when it is next run.
   virtual bool is_ready_to_draw(size_t /*bytes*/) { return true; }
   // The same for a call that would send a large body: see large_body.h.
-  virtual bool is_ready_for_large_body() { return true; }
+  virtual bool is_ready_for_large_body(size_t /*bytes*/) { return true; }
   virtual Draw draw() = 0;
 };
 

@@ -115,7 +115,7 @@ struct ProcessContext {
   // True if a call that sends so many bytes must return now, having done nothing.
   bool puts_off_sending(size_t bytes) {
     return is_put_off = is_large(bytes) && format_rules::allows_large_bodies(format) &&
-                        !outside.is_ready_for_large_body();
+                        !outside.is_ready_for_large_body(bytes);
   }
   void halt(std::string reason) {
     block(Phase::kHalted, kNever);

@@ -363,7 +363,7 @@ void Engine::serve(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   } else if (resumes_deferred_request()) [[unlikely]] {
     inbox_.put_back_first();
     look_ahead();
-    if (!next_input_is_large_work() || !gives_notice(time)) return take_input(time);
+    if (!gives_notice_of_next_input(time)) return take_input(time);
     inbox_.set_aside_first();
     look_ahead();
   } else {
@@ -376,7 +376,7 @@ void Engine::wake(VirtualTime time) {
   process().jump_to(time);
   if (format3_ && time >= format3_->inherits_until()) return format3_->expire(time);
   if (takes_input_next()) {
-    if (next_input_is_large_work() && gives_notice(time)) [[unlikely]]
+    if (gives_notice_of_next_input(time)) [[unlikely]]
       return;
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
   }
@@ -587,7 +587,7 @@ void Engine::give_due_answer(VirtualTime now) {
     plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
     return;
   }
-  if (is_large(owed.response.size()) && gives_notice(now)) return;
+  if (is_large(owed.response.size()) && gives_notice(now, owed.response.size())) return;
   const Response response = decode<Response>(owed.response).value();
   keys_.is_freed_by(response) ? send(owed.repeats.back(), response, now)
                               : replay(owed.repeats.back(), owed.response, now);
@@ -866,29 +866,31 @@ bool Engine::is_ready_to_draw(size_t bytes) {
   return !format3_ || format3_->is_ready_to_draw(bytes);
 }
 
-bool Engine::is_ready_for_large_body() {
-  const bool is_ready = !gives_notice(process().stopped_at());
+bool Engine::is_ready_for_large_body(size_t bytes) {
+  const bool is_ready = !gives_notice(process().stopped_at(), bytes);
   supervisor_.note_answer(is_ready ? 1 : 0);
   return is_ready;
 }
 
-bool Engine::gives_notice(VirtualTime at) {
+bool Engine::gives_notice(VirtualTime at, size_t output_size) {
   LargeBodyNotices& notices = plain_.notices.value;
   const VirtualTime now = process().now();
-  if (notices.covers(now)) return false;
+  if (notices.covers(now, is_long_output(output_size))) return false;
   const VirtualTime begins = now + LargeBodyNotices::kTicksAhead * supervisor_.spec().timing.tick;
-  emit(notices.give(at, begins));
+  emit(notices.give(at, begins, is_long_output(output_size)));
   process().jump_to(begins);
   return true;
 }
 
 // A repeat of a few bytes may be owed a reply of 16 MiB.
-bool Engine::next_input_is_large_work() const {
+bool Engine::gives_notice_of_next_input(VirtualTime at) {
   if (const auto* request = std::get_if<ClientInput>(inbox_.peek());
       request && request->is_file_order) [[unlikely]] {
-    if (decode<FileOrder>(request->request.body).value_or(FileOrder{}).is_large_work()) return true;
+    const auto order = decode<FileOrder>(request->request.body);
+    return order && order->is_large_work() && gives_notice(at, kMaxLargeBody);
   }
-  return is_large(inbox_.next_size()) || (next_key_ && keys().has_large_reply(*next_key_));
+  const size_t reply = next_key_ ? keys().size_of_large_reply(*next_key_) : 0;
+  return (reply > 0 || is_large(inbox_.next_size())) && gives_notice(at, reply);
 }
 
 guest::Draw Engine::draw() {

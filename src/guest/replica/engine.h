@@ -86,7 +86,7 @@ class Engine final : private Supervisor::Effects {
   void log(ByteView text) override;
   bool is_input_due() override;
   bool is_ready_to_draw(size_t bytes) override;
-  bool is_ready_for_large_body() override;
+  bool is_ready_for_large_body(size_t bytes) override;
   guest::Draw draw() override;
   void tell_tenant(ByteView text, VirtualTime at) override;
   void on_contained(uint64_t request) override;
@@ -149,8 +149,8 @@ class Engine final : private Supervisor::Effects {
   void add_to_inbox(Inbox::Batch batch);
   // True if a notice had to be given first. The guest then waits, and the work is to be tried
   // again.
-  bool gives_notice(VirtualTime at);
-  bool next_input_is_large_work() const;
+  bool gives_notice(VirtualTime at, size_t output_size = 0);
+  bool gives_notice_of_next_input(VirtualTime at);
   void look_ahead();
   void take_input(VirtualTime now);
   void take_result_or_set_aside(VirtualTime now);

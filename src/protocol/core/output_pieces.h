@@ -11,8 +11,8 @@
 namespace tercet::protocol {
 
 // Other guests' messages on the same link wait for one piece at most.
-constexpr size_t kOutputPieceSize = 256 << 10;
-constexpr Duration kOutputPiecePeriod = 1ms;
+constexpr size_t kOutputPieceSize = 128 << 10;
+constexpr Duration kOutputPiecePeriod = 1600us;
 
 // Appends the piece at `offset`, which becomes its `id`. Returns the next offset, or 0 at the end.
 size_t cut_output(const Output& output, size_t offset, std::vector<Output>& message);

@@ -36,7 +36,8 @@ std::vector<Output> Outbox::take_due(VirtualTime now) {
     if (unwanted(output)) continue;
     if (is_large(output.payload.size())) {
       piece_offset_ = cut_output(output, offset, due);
-      next_piece_at_ = now + kOutputPiecePeriod;
+      next_piece_at_ =
+          std::clamp(next_piece_at_, now - kOutputPiecePeriod / 2, now) + kOutputPiecePeriod;
       if (piece_offset_ > 0) break;
       continue;
     }

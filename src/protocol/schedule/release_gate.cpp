@@ -57,12 +57,13 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
 
 // A notice that is due and has not come makes its step late. So without a slip, all have come.
 void ReleaseGate::make_time_for_large_bodies(VirtualTime now) {
-  while (!large_bodies_.empty() && *large_bodies_.begin() < due_before(now, rung(now))) {
-    const VirtualTime at = large_bodies_.extract(large_bodies_.begin()).value();
+  while (!large_bodies_.empty() && large_bodies_.begin()->first < due_before(now, rung(now))) {
+    const auto [at, is_long] = large_bodies_.extract(large_bodies_.begin()).value();
+    const Duration wait = is_long ? kTimeForLongOutput : kTimeForLargeBody;
     // What is made at the end of the notice's span has the whole wait too.
-    const VirtualTime until = at + kLargeBodyNoticeSpan + kTimeForLargeBody + 3 * timing_.tick;
-    for_large_body_ = {rung_within(timing_, kTimeForLargeBody),
-                       std::max(for_large_body_.until, round_up(until, timing_.tick))};
+    const VirtualTime until = at + kLargeBodyNoticeSpan + wait + 3 * timing_.tick;
+    Hold& hold = is_long ? for_long_output_ : for_large_body_;
+    hold = {rung_within(timing_, wait), std::max(hold.until, round_up(until, timing_.tick))};
   }
 }
 
@@ -131,8 +132,8 @@ std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
   const auto due_under = [&](const Hold& hold) {
     return std::min(step + wait_on(timing_, hold.rung_at(now)), std::max(step, hold.until));
   };
-  return std::max(
-      {due_under(hold_), due_under(floor_), due_under(for_large_body_), budget_.unsuspended_at()});
+  return std::max({due_under(hold_), due_under(floor_), due_under(for_large_body_),
+                   due_under(for_long_output_), budget_.unsuspended_at()});
 }
 
 }  // namespace tercet::protocol

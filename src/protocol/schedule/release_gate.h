@@ -84,7 +84,7 @@ class ReleaseGate {
   void set_floor(const Hold& floor) { floor_ = floor; }
   // The guest handles a large body from this time on, so its outputs wait longer for a while. That
   // begins only when this time is due: how much sooner a notice had come must not show.
-  void note_large_body(VirtualTime at) { large_bodies_.insert(at); }
+  void note_large_body(VirtualTime at, bool is_long = false) { large_bodies_.emplace(at, is_long); }
   // What made the hosts late will be gone by then. So no hold that has begun by then lasts longer,
   // unless the guest owes more than its burst.
   void let_go_by(VirtualTime time);
@@ -96,7 +96,8 @@ class ReleaseGate {
   bool is_slipping() const { return slip_.has_value(); }
   Rung rung(VirtualTime now) const { return slip_ ? slip_->rung : held_rung(now); }
   Rung held_rung(VirtualTime now) const {
-    return std::max({hold_.rung_at(now), floor_.rung_at(now), for_large_body_.rung_at(now)});
+    return std::max({hold_.rung_at(now), floor_.rung_at(now), for_large_body_.rung_at(now),
+                     for_long_output_.rung_at(now)});
   }
   const Hold& hold() const { return hold_; }
   // From the log of an earlier gateway.
@@ -127,7 +128,8 @@ class ReleaseGate {
   Hold hold_;
   Hold floor_;
   Hold for_large_body_;
-  std::set<VirtualTime> large_bodies_;  // Not yet due.
+  Hold for_long_output_;
+  std::set<std::pair<VirtualTime, bool>> large_bodies_;  // Not yet due.
   VirtualTime let_go_by_;
   VirtualTime may_cut_short_at_ = VirtualTime::min();
 };

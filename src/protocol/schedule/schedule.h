@@ -136,7 +136,7 @@ class Schedule {
 
   void on_voted(VirtualTime made, VirtualTime now) { outputs_.note_arrival(made, now); }
   // Two replicas have given notice of one.
-  void on_large_body(VirtualTime at) { outputs_.note_large_body(at); }
+  void on_large_body(VirtualTime at, bool is_long) { outputs_.note_large_body(at, is_long); }
   // The replies and log lines from this step on are not kept, for one stride.
   void on_overflow(VirtualTime step);
   // Judges the step `now`, during the tick whose anchor is `anchor`. Outputs that were made before
