@@ -174,7 +174,7 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/uploads/{piece}:
-    parameters: [{name: piece, in: path, required: true, description: "ID.OFFSET", schema: {type: string}}]
+    parameters: [{name: piece, in: path, required: true, description: "ID.OFFSET, or ID.OFFSET.SIZE for over 700 MiB", schema: {type: string}}]
     put:
       summary: The next 2 MiB or less of a backup's state, under an id of the caller's choice.
       operationId: upload
@@ -1290,6 +1290,14 @@ components:
         call_authorities: {type: array, items: {$ref: "#/components/schemas/OriginPem"}}
         unset_client_certs: {type: array, items: {type: string}, description: Origins.}
         unset_call_authorities: {type: array, items: {type: string}, description: Origins.}
+        secrets: {type: array, items: {$ref: "#/components/schemas/NamedSecret"}, description: For the program to read.}
+        unset_secrets: {type: array, items: {type: string}, description: Names.}
+
+    NamedSecret:
+      type: object
+      properties:
+        name: {type: string}
+        base64: {type: string, description: Its value.}
 
     OriginPem:
       type: object
@@ -1300,8 +1308,8 @@ components:
     Secret:
       type: object
       properties:
-        kind: {enum: [client-cert, call-authority]}
-        name: {type: string, description: The origin.}
+        kind: {enum: [client-cert, call-authority, secret]}
+        name: {type: string, description: "The origin, or the name by which the program reads it."}
         expires: {type: [number, "null"], description: In Unix time.}
 
     QuotaLine:

@@ -37,6 +37,7 @@ struct ClusterSettings {
   // run. See journal/what-http-costs.md.
   bool client_tls = false;
   bool insecure = false;
+  std::string s3_url;      // As in ArchiverProcessOptions.
   std::string call_proxy;  // As in GatewayProcessOptions.
   // Only controllers read these, as they start.
   std::vector<std::string> tenant_calls;
@@ -48,7 +49,7 @@ struct ClusterSettings {
   Result<bool> amend(const ClusterSettings& asked, const WasGiven& was_given);
 
   TERCET_FIELDS(slots, port, etcd_members, machines, zones, transfer_mib, bind, no_tls, client_tls,
-                insecure, call_proxy, tenant_calls, tenant_domains, pacing)
+                insecure, call_proxy, s3_url, tenant_calls, tenant_domains, pacing)
 };
 
 // 0 for as many as there are, or in a new cluster the default.
@@ -59,7 +60,7 @@ struct Size {
   std::vector<std::string> dedicated_to;  // Beside `gateways`, each of these tenants has one.
   std::optional<uint32_t> archivers;      // None, one, or sets of three. Empty for what 0 is above.
 };
-inline const Size kDefaultSize = {.hosts = 9, .gateways = 1, .controllers = 1, .archivers = 0};
+inline const Size kDefaultSize = {.hosts = 9, .gateways = 1, .controllers = 1, .archivers = 1};
 
 struct Place {
   std::string role;  // "etcd", "controller", "gateway", "host" or "archiver".
