@@ -506,3 +506,5 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
 - [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.
 - [Formats 1 and 2 stop running, but stay readable](formats-1-and-2-stop-running.md): format 3 itself writes the one, and leaves the other on disks.
+- [Bodies of 16 MiB](large-bodies.md): pieces, and a notice that moves the deadline before the work.
+- [Copying files into and out of a guest](copying-files.md): requests that the replica answers, by a ticket.

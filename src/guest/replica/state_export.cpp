@@ -303,7 +303,7 @@ class ExportReader {
     OpenCalls made;
     for (const ExportedCall& each : calls) {
       const auto call = decode<Call>(each.encoded.view());
-      if (!call || guest::check_call(*call) != guest::MessageVerdict::kAccepted)
+      if (!call || guest::check_call(*call, kMaxLargeBody) != guest::MessageVerdict::kAccepted)
         return fail("its open calls are malformed");
       if (made.reaches(OpenCalls::limits_of(spec_).most))
         return fail(

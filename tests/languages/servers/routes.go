@@ -83,7 +83,8 @@ func addRoutes() {
 	http.HandleFunc("/count", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, count.Add(1)) })
 	http.HandleFunc("/ticks", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, ticks.Load()) })
 	http.HandleFunc("/echo", func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
+		body := make([]byte, r.ContentLength) // io.ReadAll would take ten times as much.
+		io.ReadFull(r.Body, body)
 		w.Header().Set("X-Seen", r.Method+" "+r.RequestURI+" "+r.Header.Get("X-Sent"))
 		w.Write(body)
 	})

@@ -93,6 +93,17 @@ TEST_F(LargeBodies, ANoticeComesTwoTicksBeforeAReplyAndBeforeItsReplay) {
   }
 }
 
+TEST_F(LargeBodies, ABackupMayHoldOneAsAReplyAnOpenCallAndAWaitingRequest) {
+  const Sent report{"/make/16777216", "", "key"}, waiting{"/echo", large.body, "other"};
+  guest.ask(report);
+  guest.send({.target = "/forward", .body = large.body, .headers = "X-To: http://bank.test/\r\n"});
+  guest.run_for(3s);
+  ASSERT_EQ(guest.outputs_of(OutputKind::kCall).size(), 1);
+  guest.send(waiting);
+  Driver copy("unit_mirror", mirror_spec(Format::kFourth), guest.back_up());
+  EXPECT_TRUE(copy.ask(waiting).replayed);
+}
+
 TEST_F(LargeBodies, EachFormatHasItsLimit) {
   EXPECT_EQ(guest.ask({"/make/16777217"}).body, "too large");
   Driver old("unit_mirror", mirror_spec(Format::kThird));
