@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/base/format_rules.h"
+#include "common/exchange/large_body.h"
 #include "common/model/secret.h"
 #include "common/spec/guest_secret.h"
 #include "guest/files/agenda.h"
@@ -16,6 +17,7 @@
 #include "guest/memory/paged_memory.h"
 #include "guest/process/clock.h"
 #include "guest/process/costs.h"
+#include "guest/process/file_copier.h"
 #include "guest/process/guest_event.h"
 #include "guest/process/log_limiter.h"
 #include "guest/process/mounted_files.h"
@@ -81,6 +83,7 @@ struct ProcessContext {
   // While the uptime stands. The state's deadline is then counted as if it were still this time.
   std::optional<VirtualTime> uptime_stopped_at;
   files::StoreReserve reserve;
+  FileCopier copier;
   bool can_commit = false;      // It imports tercet.store_commit, in a format that has the reserve.
   bool watches_timers = false;  // It is to be given one event, when a timer is due.
   std::vector<GuestSecret> secrets;
@@ -125,6 +128,11 @@ struct ProcessContext {
     state.deadline = deadline;
     if (uptime_stopped_at && deadline != kNever) [[unlikely]]
       state.deadline = *uptime_stopped_at + (deadline - now());
+  }
+  // True if a call that sends so many bytes must return now, having done nothing.
+  bool puts_off_sending(size_t bytes) {
+    return is_put_off = is_large(bytes) && format_rules::allows_large_bodies(format) &&
+                        !outside.is_ready_for_large_body(bytes);
   }
   void halt(std::string reason) {
     block(Phase::kHalted, kNever);
