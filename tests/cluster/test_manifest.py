@@ -62,6 +62,14 @@ class Manifest(ClusterTest):
         self.command("deploy", "shop", "shop.wasm")
         self.assertEqual(self.ask("/env/MODE").status, 404)
 
+    def test_a_server_is_not_upgraded_to_a_module_that_cannot_listen(self):
+        self.command("deploy", "shop", wasm("till"), "--listen")
+        self.write()
+        self.assertRefused(self.command("upgrade", "--force", check=False), "--no-listen")
+        self.write("listen = false")
+        self.command("upgrade", "--force")
+        self.assertEqual(self.ask("/a").status, 200)
+
     def test_a_mistake_is_refused_with_its_line(self):
         self.assertRefused(self.command("deploy", check=False), "NAME is required", "tercet.toml")
         for line, words in [("memroy-mib = 5", "no setting"), ('memory-mib = "much"', "much"),

@@ -91,6 +91,11 @@ void refuse_when_memory_runs_out() {
 Result<CheckedModule> try_module(const CheckRequest& request, ByteView origin) {
   const auto program = replica::load_program(request.wasm);
   if (!program) return fail("the module is refused: {}", program.error().message);
+  if (request.spec.listen && origin.empty() && !replica::accepts_connections(**program)) {
+    return fail(
+        "the module accepts no connections, so with --listen it would get no request. Leave that "
+        "out, or upgrade with --no-listen");
+  }
   net::allow_more_memory(kReplicasInACheck * replica::address_space_for(request.spec));
   TERCET_TRY(replica::check_fits(**program, request.spec, origin));
   return CheckedModule{replica::size_in_memory(**program), replica::key_seed_of_export(origin),

@@ -100,6 +100,11 @@ Result<std::shared_ptr<const Program>> load_program(ByteView wasm) {
 
 size_t size_in_memory(const Program& program) { return program.executable.module.size_in_memory(); }
 
+bool accepts_connections(const Program& program) {
+  return std::ranges::count(program.executable.module.imports(), "sock_accept",
+                            &wasm::Import::name) > 0;
+}
+
 Format least_format_for(const Program& program) { return program.executable.least_format; }
 
 Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView origin) {

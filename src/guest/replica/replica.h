@@ -30,6 +30,8 @@ Result<std::shared_ptr<const Program>> load_program(ByteView wasm);
 size_t size_in_memory(const Program& program);
 // That a cluster must have, for all of its hosts to know the program's imports.
 Format least_format_for(const Program& program);
+// Without this, a program could take no request under --listen.
+bool accepts_connections(const Program& program);
 // Whether a guest of this spec could start. It does once whatever a host does: it starts a replica,
 // runs its first instructions, takes a snapshot and restores that. The guest itself may halt.
 Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView origin = {});
