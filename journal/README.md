@@ -95,6 +95,8 @@ before any code.
 - [Even ticks for quiet guests](even-ticks-for-quiet-guests.md): the cadence again, without a rate or a second delay.
 - [One tick, and standing offers](one-tick-and-standing-offers.md): the renewal of offers woke hosts on the very ticks that they were to sleep through.
 - [A host's turn](a-hosts-turn.md): five sleeps, a direct log, and TLS records beside OpenSSL. Why a host does not wake by the clock.
+- [Pinning loops](pinning-loops.md): what a pin, a cheaper turn and a faster cipher gain, and why gateways are not filled nor batches compressed.
+- [A gateway's tail](a-gateways-tail.md): a heap that grows ahead, and what else stalls a gateway.
 - [A shorter path](a-shorter-path.md): a shorter wait for frames, running beside the sync where that pays, and the date of a copy.
 - [One thread for a turn](one-thread-for-a-turn.md): what hosts had lost was wake-ups, so the standby thread now waits until a job is overdue.
 - [Stalls that come after minutes](stalls-that-come-after-minutes.md): why long runs failed where short ones passed, and a snapshot file that is never compacted.
@@ -506,3 +508,5 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
 - [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.
 - [Formats 1 and 2 stop running, but stay readable](formats-1-and-2-stop-running.md): format 3 itself writes the one, and leaves the other on disks.
+- [Bodies of 16 MiB](large-bodies.md): pieces, and a notice that moves the deadline before the work.
+- [Copying files into and out of a guest](copying-files.md): requests that the replica answers, by a ticket.

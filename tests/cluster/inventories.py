@@ -23,8 +23,8 @@ class Fleet(Cluster):
         for number in (1, 2, 3):
             self.roles[number] |= {"etcd": 1, "controllers": 1, "archivers": 1, "gateways": 1}
 
-    def write(self):
-        (self.root / "fleet.toml").write_text("options.gateway.insecure = true\n" + "".join(
+    def write(self, options=""):
+        (self.root / "fleet.toml").write_text(options + "options.gateway.insecure = true\n" + "".join(
             f'[machines.m{number}]\nzone = "z{(number - 1) % 3 + 1}"\n'
             f'address = "{self.network}.{number}"\nlisten = "{self.network}.{number}"\n'
             + "".join(f"{role} = {count}\n" for role, count in roles.items())

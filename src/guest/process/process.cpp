@@ -13,6 +13,7 @@ struct SavedProcess {
   // These come last, and only if any is set.
   std::optional<VirtualTime> uptime_stopped_at;
   files::StoreReserve reserve;
+  FileCopier copier;
   bool watches_timers = false;
 
   static std::optional<SavedProcess> parse(ByteView bytes, const GuestSpec& spec) {
@@ -25,16 +26,20 @@ struct SavedProcess {
       decoder.get(saved.reserve);
       decoder.get(saved.watches_timers);
     }
+    if (!decoder.at_end()) decoder.get(saved.copier);
     return decoder.ok() && decoder.at_end() ? std::optional(std::move(saved)) : std::nullopt;
   }
   static Bytes print(ByteView machine, const ProcessState& state,
                      const std::optional<ServerState>& server, const files::StoreReserve& reserve,
-                     bool watches_timers, std::optional<VirtualTime> uptime_stopped_at = {}) {
+                     bool watches_timers, std::optional<VirtualTime> uptime_stopped_at = {},
+                     const FileCopier& copier = {}) {
     Bytes bytes = encode(machine, state);
     if (server) encode_to(bytes, *server);
-    const bool has_tail = uptime_stopped_at || reserve != files::StoreReserve{} || watches_timers;
+    const bool has_tail =
+        uptime_stopped_at || reserve != files::StoreReserve{} || watches_timers || !copier.empty();
     if (server && (server->can_wait || has_tail)) encode_to(bytes, server->can_wait);
     if (has_tail) encode_to(bytes, uptime_stopped_at, reserve, watches_timers);
+    if (!copier.empty()) encode_to(bytes, copier);
     return bytes;
   }
 };
@@ -78,7 +83,8 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                         : wasm::Instance::restore(executable.module, memory, past->machine);
   TERCET_TRY(instance);
   if (format_rules::charges_for_moves(spec.format)) instance->charge_for_moves();
-  MountedFiles mounted([&files, quota = spec.data_mib, held = past->state.descriptors.nodes()] {
+  MountedFiles mounted([&files, quota = spec.data_mib,
+                        held = past->copier.with_nodes(past->state.descriptors.nodes())] {
     return files::FileSystem::mount(files, quota, held);
   });
   if (!is_brief) TERCET_TRY(mounted.mount());
@@ -96,6 +102,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                  .server = std::move(past->server),
                                  .uptime_stopped_at = past->uptime_stopped_at,
                                  .reserve = std::move(past->reserve),
+                                 .copier = std::move(past->copier),
                                  .can_commit = executable.imports_store_commit &&
                                                format_rules::manages_store_space(spec.format),
                                  .watches_timers = past->watches_timers,
@@ -161,9 +168,10 @@ void Process::give_to_sockets(GuestEvent event) {
   }
   if (!client) {
     const bool has_reserve = format_rules::holds_requests_near_limits(context_.format);
-    return server.sockets.give_event(std::move(event), has_reserve
-                                                           ? SocketTable::kMaxEventsWithReserve
-                                                           : SocketTable::kMaxEvents);
+    return server.sockets.give_event(
+        std::move(event),
+        has_reserve ? SocketTable::kMaxEventsWithReserve : SocketTable::kMaxEvents,
+        max_body(context_.format));
   }
   server.sockets.give_request(*blocked()->taker, event.id, client->request,
                               context_.arguments.front());
@@ -187,7 +195,8 @@ void Process::time_out() {
 
 Result<> Process::recover_sockets_from(const Process& crashed, uint64_t culprit) {
   if (!context_.server) return {};
-  if (!context_.server->sockets.recover_from(crashed.context_.server->sockets, culprit)) {
+  if (!context_.server->sockets.recover_from(crashed.context_.server->sockets, culprit,
+                                             max_body(context_.format))) {
     return fail("it had left too many requests unread when it crashed");
   }
   if (overtaken_request()) context_.block(phase(), now());
@@ -259,7 +268,22 @@ void Process::add_to(memory::GuestLines& lines) {
 Bytes Process::save() const {
   const Bytes machine = context_.instance.save();
   return SavedProcess::print(machine, context_.state, context_.server, context_.reserve,
-                             context_.watches_timers, context_.uptime_stopped_at);
+                             context_.watches_timers, context_.uptime_stopped_at, context_.copier);
+}
+
+files::Outcome<FileAnswer> Process::carry_out(const FileOrder& order) {
+  // A copy must not take the room that was freed for a result's booking.
+  if (context_.keeps_reserve()) context_.reserve.on_other_work();
+  context_.apply_reserve();
+  auto answer = context_.copier.carry_out(order, *context_.files, now(), context_.calendar_time());
+  charge(context_.files.take_cost());
+  return answer;
+}
+
+bool Process::drop_stale_upload() {
+  if (!context_.copier.drop_stale_upload(*context_.files, now())) return false;
+  charge(context_.files.take_cost());
+  return true;
 }
 
 Bytes Process::export_state() {
@@ -281,7 +305,7 @@ Bytes Process::export_state() {
 }
 
 Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
-  constexpr size_t kMaxEventSize = 2 * kMaxBody;
+  constexpr size_t kMaxEventSize = kMaxLargeMessage;
   constexpr size_t kMaxReasonSize = 1000;
   auto past = SavedProcess::parse(exported, spec);
   if (!past) return fail("its process is malformed");
@@ -291,7 +315,7 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
       state.halt_reason.size() > kMaxReasonSize || state.saves > SaveWish::kEvenAtAPoll ||
       state.descriptors.size() > files::DescriptorTable::kMaxOpen ||
       (state.unread && state.unread->input.size() > kMaxEventSize) ||
-      (past->server && !past->server->sockets.is_within_limits())) {
+      (past->server && !past->server->sockets.is_within_limits(kMaxLargeBody))) {
     return fail("its process is in no possible state");
   }
   const Duration passed =
