@@ -95,11 +95,11 @@ class SiblingCalls::SiblingCall {
       obstacle_ = "this tenant has no guest named " + callee_;
       const RealTime now = owner_.clock_.now();
       if (!missing_since_) missing_since_ = now;
-      // One that may have had the call may yet be restored, and is then the only witness.
-      if (may_have_arrived_ || now - *missing_since_ < kPatienceForAName ||
-          !cluster.are_all_listed())
+      // One that was sent the call may yet be restored, and is then the only witness.
+      const bool awaits_restore = may_have_arrived_ && sent_to_;
+      if (awaits_restore || now - *missing_since_ < kPatienceForAName || !cluster.are_all_listed())
         return send_again(obstacle_);
-      return give_up();
+      return may_have_arrived_ ? end({.body = "the outcome is unknown: " + obstacle_}) : give_up();
     }
     missing_since_.reset();
     if (may_have_arrived_ && sent_to_ && sent_to_ != callee.spec->id &&
