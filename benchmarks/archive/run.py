@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """What the archive costs a guest that makes no calls, and how long a site takes to come back.
 
-It needs `make` and the tests' guests. Clusters are made under TMPDIR.
+It needs `make configure-tests`, and `cmake --build build --target all hoarder_wasm`. Clusters are made under
+TMPDIR. A site takes three times its guests' size in memory, and on disk four times and twice more for each archiver.
 """
 
 import argparse
@@ -14,10 +15,13 @@ import shutil
 import subprocess
 import tempfile
 import time
+import urllib.error
 import urllib.request
+import uuid
 from typing import Iterator
 
 BUILD = pathlib.Path(__file__).resolve().parents[2] / "build"
+AT_ONCE = max(1, len(os.sched_getaffinity(0)) // 4)
 
 
 def tercet(*arguments: object) -> str:
@@ -45,7 +49,7 @@ def cpu_seconds(folder: pathlib.Path, nodes: str) -> float:
 
 
 def measure_cost(options: argparse.Namespace) -> None:
-    for archivers in (0, 3) * options.rounds:
+    for archivers in (0, 1, 3) * options.rounds:
         with cluster("--hosts", 7, "--archivers", archivers) as folder:
             before = cpu_seconds(folder, "*"), cpu_seconds(folder, "a*")
             report = json.loads(tercet("bench", "--json", "--guests", 2, "--rate", options.rate,
@@ -56,8 +60,17 @@ def measure_cost(options: argparse.Namespace) -> None:
 
 
 def post(url: str) -> bytes:
-    with urllib.request.urlopen(url, b"", timeout=60) as reply:
-        return bytes(reply.read())
+    """Repeats under one key, since a guest that fills its memory takes seconds."""
+    request = urllib.request.Request(url, b"", {"Idempotency-Key": str(uuid.uuid4())})
+    until = time.monotonic() + 120
+    while True:
+        try:
+            with urllib.request.urlopen(request, timeout=60) as reply:
+                return bytes(reply.read())
+        except urllib.error.HTTPError as error:
+            if error.code not in (503, 504) or time.monotonic() > until:
+                raise
+            time.sleep(0.5)
 
 
 def fill_guest(number: int, mib: int) -> bytes:
@@ -69,7 +82,7 @@ def fill_guest(number: int, mib: int) -> bytes:
 
 def measure_site(options: argparse.Namespace) -> None:
     with cluster("--hosts", options.hosts, "--slots", 24, "--archivers", 0) as folder:
-        with concurrent.futures.ThreadPoolExecutor(2) as pool:
+        with concurrent.futures.ThreadPoolExecutor(AT_ONCE) as pool:
             sums = list(pool.map(fill_guest, range(options.guests), [options.mib] * options.guests))
         # They join now, so that they hold each state as a snapshot and not as the request that made it.
         tercet("up", "--dir", folder, "--detach", "--archivers", options.archivers)
@@ -86,8 +99,11 @@ def measure_site(options: argparse.Namespace) -> None:
         tercet("restore", "--site")
         took = time.monotonic() - began
         urls = {guest["name"]: guest["url"] for guest in json.loads(tercet("status", "--json"))["guests"]}
-        right = sum(post(urls[f"g{number}"] + "/sum") == each for number, each in enumerate(sums))
+        with concurrent.futures.ThreadPoolExecutor(AT_ONCE) as pool:
+            right = sum(pool.map(lambda at: post(urls[f"g{at}"] + "/sum") == sums[at], range(options.guests)))
         print(f"{right} of {options.guests} guests of {options.mib} MiB serve their state after {took:.1f} s")
+    if right < options.guests:
+        raise SystemExit("some guests have a wrong state")
 
 
 def main() -> None:
