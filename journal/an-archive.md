@@ -45,4 +45,4 @@ A fork's review is one flag in its spec. The gateway then refuses requests and k
 The design had a fork answer 503. But clients repeat that until the release, and then pay twice, so a keyed request gets 423.
 That mends the script `ordinary-key-pays-again-after-a-restore`. `restore --until` stays in the succession, so that it fences the original and the earlier history can still be reached.
 
-Not done: rehearsals and forecasts still run, and give a released fork its keys. A backup file still passes through the leader and etcd, so `encrypted-ledger-has-no-backup` still fails. Nothing copies closed files to S3 yet.
+What came next is in [a-restore-guesses-nothing.md](a-restore-guesses-nothing.md), [a-cheaper-archive.md](a-cheaper-archive.md) and [the-archive-in-s3.md](the-archive-in-s3.md).

@@ -52,7 +52,7 @@ def measure_cost(options: argparse.Namespace) -> None:
     for archivers in (0, 1, 3) * options.rounds:
         with cluster("--hosts", 7, "--archivers", archivers) as folder:
             before = cpu_seconds(folder, "*"), cpu_seconds(folder, "a*")
-            report = json.loads(tercet("bench", "--json", "--guests", 2, "--rate", options.rate,
+            report = json.loads(tercet("bench", "--json", "--quiet", "--guests", 2, "--rate", options.rate,
                                        "--warmup", "0s", "--duration", f"{options.seconds}s"))
             spent, archiving = cpu_seconds(folder, "*") - before[0], cpu_seconds(folder, "a*") - before[1]
         print(f"{archivers} archivers: {report['counts']['verified'] / spent:.0f} replies per CPU-second, "
