@@ -65,7 +65,7 @@ struct ExportedUuids {
 using ExportedPart =
     std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
                  std::vector<Format3Streams::Interrupted>, std::vector<Bytes>, TimerWork, Format,
-                 std::vector<ExportedCall>, ExportedUuids>;
+                 std::vector<ExportedCall>, ExportedUuids, std::vector<OutboxSender::InFlight>>;
 
 class ExportWriter {
  public:
@@ -317,6 +317,15 @@ class ExportReader {
     return {};
   }
 
+  Result<> add(std::vector<OutboxSender::InFlight> attempts) {
+    if (attempts.size() > OutboxSender::kMostInFlight ||
+        std::ranges::adjacent_find(attempts, std::greater_equal(), &OutboxSender::InFlight::call) !=
+            attempts.end())
+      return fail("its open webhooks are malformed");
+    webhooks_ = std::move(attempts);
+    return {};
+  }
+
   // `size` is that of its part.
   Result<Bytes> finish(ExportedCore core, size_t size, Format written_in) {
     TERCET_TRY(check(core, !format_rules::restores_without_seeds(written_in)));
@@ -326,6 +335,7 @@ class ExportReader {
     core.checked_tokens = std::move(checked_tokens_);
     core.timers = std::move(timers_);
     core.whole_calls = std::move(whole_calls_);
+    core.webhooks = std::move(webhooks_);
     auto process = guest::Process::import_state(core.process, spec_);
     TERCET_TRY(process);
     core.process = std::move(*process);
@@ -367,6 +377,7 @@ class ExportReader {
   std::vector<Bytes> checked_tokens_;
   std::optional<TimerWork> timers_;
   std::vector<ExportedCall> whole_calls_;
+  std::vector<OutboxSender::InFlight> webhooks_;
   size_t file_pages_ = 0;
   size_t runs_ = 0;
   bool has_keys_ = false;
@@ -389,6 +400,7 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool
   if (!core.checked_tokens.empty()) writer.add(core.checked_tokens);
   if (core.timers) writer.add(*core.timers);
   if (!core.whole_calls.empty()) writer.add(core.whole_calls);
+  if (!core.webhooks.empty()) writer.add(core.webhooks);
   writer.add(std::move(core));
   return std::move(writer).finish();
 }
@@ -428,6 +440,7 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
     if (!part) return fail("a part is malformed");
     const bool is_list = !std::holds_alternative<ExportedCore>(*part) &&
                          !std::holds_alternative<ExportedRun>(*part) &&
+                         !std::holds_alternative<ExportedUuids>(*part) &&
                          !std::holds_alternative<std::vector<ExportedCall>>(*part);
     if (is_list && size > kMaxListSize) return fail("a part is too large");
     if (const auto* pages = std::get_if<ExportedPages>(&*part)) {
@@ -436,6 +449,8 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(*keys));
     } else if (const auto* run = std::get_if<ExportedRun>(&*part)) {
       TERCET_TRY(reader.add(*run));
+    } else if (const auto* uuids = std::get_if<ExportedUuids>(&*part)) {
+      TERCET_TRY(reader.add(*uuids));
     } else if (auto* calls = std::get_if<std::vector<Format3Streams::Interrupted>>(&*part)) {
       TERCET_TRY(reader.add(std::move(*calls)));
     } else if (auto* tokens = std::get_if<std::vector<Bytes>>(&*part)) {
@@ -444,6 +459,8 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(std::move(*timers)));
     } else if (auto* whole = std::get_if<std::vector<ExportedCall>>(&*part)) {
       TERCET_TRY(reader.add(std::move(*whole)));
+    } else if (auto* webhooks = std::get_if<std::vector<OutboxSender::InFlight>>(&*part)) {
+      TERCET_TRY(reader.add(std::move(*webhooks)));
     } else if (const auto* format = std::get_if<Format>(&*part)) {
       if (*format > spec.format) return fail("it needs format {}", number_of(*format));
     } else if (frames.at_end()) {
