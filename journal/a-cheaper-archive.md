@@ -30,6 +30,10 @@ Archivers no longer check each entry's checksum. A replay does, and refuses the 
 Calls gave the archive one tick. On ten real machines, whose deadline was 37 ms, each guest that made calls then slipped about every 2 s, and would have been suspended. An archiver's round is the same as a seat's, so the allowance is now the whole ticks that are shorter than the deadline. That is still one at the default of 12 ms. It was not run on those machines as part of this change.
 At 245,000 requests a second one set fell behind, and its memory grew without bound. An archiver now closes its gateways' links while four journals' worth of entries wait in memory. No test reaches that bound.
 
+## Replacing a guest that serves
+
+`restore --replace` sealed the archive at once, and so lost the replies of the last batch, with no fault at all. An archiver now tells the gateway first, and seals once that has sent the rest, or after 1.5 s. Stopping the guest first would do as well, but deletes its disks before the replay is known to work.
+
 ## Backups of any size
 
 The limit of 700 MiB came from etcd, which no longer holds a state. An export is now bounded by its guest's own limits, and an upload by its tenant's quota. Raising the leader's room to twice the largest state would have let tenants hold 20 GiB of it, so a large one counts as a whole share, and there is one at a time.

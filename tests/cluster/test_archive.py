@@ -51,6 +51,24 @@ class Archive(ShopTest):
         self.assertEqual(self.charge(7, key).status, 200)
         self.assertEqual(len(self.bank.keys[7]), 1)
 
+    def test_replacing_a_guest_that_serves_loses_none_of_its_replies(self):
+        cluster, replies = self.start(hosts=3), []
+        url = cluster.deploy("ledger") + "/transfer"
+        transfer = {"from": 0, "to": 1, "amount": 1}
+        self.await_archived()
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            for _ in range(3):
+                restore = pool.submit(cluster.run, "restore", "ledger", "--from-archive", "--replace")
+                while not restore.done():
+                    key = fresh_key()
+                    if (reply := request("POST", url, transfer, key)).status == 200:
+                        replies.append((key, reply.body))
+                restore.result()
+                self.await_archived()
+        for key, body in replies:
+            again = cluster.insist("ledger", "POST", "/transfer", transfer, key)
+            self.assertEqual((again.body, again.headers["Idempotent-Replayed"]), (body, "true"))
+
     def test_a_continuation_does_not_repeat_a_call_to_a_bank_that_may_ignore_keys(self):
         cluster = self.start(hosts=3, archivers=1)
         url, key = self.open_shop("shop", "--env=ATTEMPTS=1", bank_honours_keys=False), fresh_key()

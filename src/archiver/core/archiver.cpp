@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMaxArchiverConnections = 4096;
 constexpr Duration kSilentAskerLimit = 30s;
+constexpr Duration kLastEntriesPatience = 1500ms;
 
 }  // namespace
 
@@ -85,7 +86,7 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
                  [&](const AskSuccessions& asked) {
                    answer(*connection, encode(find_successions(asked)));
                  },
-                 [&](const AskSeal& asked) { answer(*connection, encode(seal(asked))); },
+                 [&](const AskSeal& asked) { seal_when_fed(*connection, asked); },
                  [&](const AskFormerSites&) { answer(*connection, encode(site_->former_sites())); },
                  [&](const AskReplay& asked) {
                    keep_alive(*connection);
@@ -162,9 +163,28 @@ AskSuccessions::Answer Archiver::find_successions(const AskSuccessions& asked) c
   return found;
 }
 
-AskSeal::Answer Archiver::seal(const AskSeal& asked) {
+bool Archiver::may_grant(const AskSeal& asked) const {
   const Succession* known = store_->catalog().find(asked.succession);
-  if (asked.generation <= (known ? known->generation : 0)) return std::nullopt;
+  return asked.generation > (known ? known->generation : 0);
+}
+
+// An original that still serves has given replies whose entries wait for the next batch.
+void Archiver::seal_when_fed(Connection& connection, const AskSeal& asked) {
+  if (!may_grant(asked) || !feeds_.follows(asked.succession))
+    return answer(connection, encode(seal(asked)));
+  feeds_.tell_of_seal(asked.succession);
+  const RealTime until = context_.loop.now() + kLastEntriesPatience;
+  connection.heartbeat = context_.loop.make_timer([this, &connection, asked, until] {
+    const RealTime now = context_.loop.now();
+    if (feeds_.follows(asked.succession) && now < until)
+      return connection.heartbeat->set(now + 5ms);
+    answer(connection, encode(seal(asked)));
+  });
+  connection.heartbeat->set(context_.loop.now());
+}
+
+AskSeal::Answer Archiver::seal(const AskSeal& asked) {
+  if (!may_grant(asked)) return std::nullopt;
   feeds_.seal(asked.succession, asked.generation);
   return summarize(*store_->catalog().find(asked.succession));
 }

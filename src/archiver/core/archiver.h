@@ -44,7 +44,7 @@ class Archiver {
     bool has_asked = false;
     std::optional<BlobUpload> upload;
     std::unique_ptr<Timer> patience;
-    std::unique_ptr<Timer> heartbeat;  // While a replay is awaited.
+    std::unique_ptr<Timer> heartbeat;  // While a replay or a seal is awaited.
     Lifetime lifetime;
   };
   using Connections = std::list<Connection>;
@@ -63,6 +63,8 @@ class Archiver {
 
   SuccessionSummary summarize(const Succession& succession) const;
   AskSuccessions::Answer find_successions(const AskSuccessions& asked) const;
+  bool may_grant(const AskSeal& asked) const;
+  void seal_when_fed(Connection& connection, const AskSeal& asked);
   AskSeal::Answer seal(const AskSeal& asked);
 
   const cluster::Context context_;

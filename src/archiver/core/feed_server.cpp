@@ -100,11 +100,15 @@ void FeedServer::seal(GuestId succession, uint64_t generation) {
   const Succession* known = parts_.store.catalog().find(succession);
   if (generation <= (known ? known->generation : 0)) return;
   parts_.store.record(AskSeal{succession, generation});
-  if (const auto session = sessions_.extract(succession)) {
-    TERCET_PROBE("archiver: fenced a guest that it followed");
-    const LogFollower& follower = *session.mapped().follower;
-    session.mapped().gateway->link->send(fenced_frame(follower.spec(), follower.epoch()));
-  }
+  tell_of_seal(succession);
+  sessions_.erase(succession);
+}
+
+void FeedServer::tell_of_seal(GuestId succession) {
+  if (!follows(succession)) return;
+  TERCET_PROBE("archiver: fenced a guest that it followed");
+  const Session& session = sessions_.at(succession);
+  session.gateway->link->send(fenced_frame(session.follower->spec(), session.follower->epoch()));
 }
 
 // Snapshots.

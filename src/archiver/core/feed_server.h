@@ -19,6 +19,9 @@ class FeedServer {
   void adopt(std::unique_ptr<Link> link);
   // Refuses every earlier generation from now on, and tells its gateway so.
   void seal(GuestId succession, uint64_t generation);
+  // Ahead of a seal. The gateway then sends the rest of its log, and closes the feed.
+  void tell_of_seal(GuestId succession);
+  bool follows(GuestId succession) const { return sessions_.contains(succession); }
 
   size_t count_followed() const { return sessions_.size(); }
 

@@ -74,7 +74,11 @@ void ArchiveRestorer::choose_succession(
   }
 
   std::vector<ArchiverAddress> answered;
-  size_t witnesses = 0;
+  size_t witnesses = 0, with_listed = 0;
+  const Guest* listed = state_.find(order.name);
+  const bool is_serving =
+      listed && listed->is(GuestState::kServing) && !listed->report->is_restoring;
+  const uint64_t listed_generation = is_serving ? listed->record.spec.archive.value.generation : 0;
   job.replay.succession = newest->succession;
   job.replay.until = order.until;
   bool has_the_time = !order.until;
@@ -90,12 +94,18 @@ void ArchiveRestorer::choose_succession(
       if (own == summaries.end()) continue;
       job.generation = std::max(job.generation, own->generation + 1);
       witnesses += own->replayable && (!own->is_copy || order.force);
+      with_listed += own->replayable && own->replayable->generation >= listed_generation;
       has_the_time |= own->has_the_time;
     }
   }
   // Before any seal, so that a restore that cannot succeed stops no original.
   if (const Outcome<> enough = check_witnesses(job, witnesses); !enough)
     return finish(job, tl::unexpected(enough.error()));
+  if (with_listed < archive_quorum(job.set_size) && !order.force && !order.until) {
+    return finish(job,
+                  refuse(Refusal::Kind::kNotYet,
+                         "the archive has yet to fetch the state of {}: try again", order.name));
+  }
   if (!has_the_time) {
     return finish(job, refuse(Refusal::Kind::kInvalid,
                               "the archive does not have {} as of that time: see --retention-hours",

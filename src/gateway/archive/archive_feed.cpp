@@ -30,14 +30,19 @@ ArchiveFeed::ArchiveFeed(const GuestSpec& spec, const Assignment& assignment, Lo
   reassign(assignment);
 }
 
-// So a guest that is stopped can be restored with all that it ever saved.
 ArchiveFeed::~ArchiveFeed() {
   links_.unsubscribe(spec_.id, *this);
+  close_feeds();
+}
+
+// So a guest that is stopped or replaced is restored with all that it ever saved.
+void ArchiveFeed::close_feeds() {
   for (Follower& follower : followers_) {
     if (follower.state == Follower::State::kClosed) continue;
     copy_new_entries();
     send_entries(follower);
     links_.send(follower.archiver, spec_, epoch_, archive::CloseFeed{});
+    follower.state = Follower::State::kClosed;
   }
 }
 
@@ -223,6 +228,7 @@ void ArchiveFeed::on_message(const ArchiverAddress& from, Epoch epoch,
   }
   TERCET_PROBE("gateway: heard that its guest has a continuation");
   is_fenced_ = true;
+  close_feeds();
   handler_.request_poll();
 }
 

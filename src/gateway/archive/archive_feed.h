@@ -80,6 +80,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   bool is_archived() const { return is_listed_ || sequencer_.is_archived(); }
   void copy_new_entries();
   void open(Follower& follower);
+  void close_feeds();
   bool is_prefix_of_log(const archive::StoredLog& stored) const;
   void on_stored(Follower& follower, const archive::StoredLog& stored);
   void send_entries(Follower& follower);

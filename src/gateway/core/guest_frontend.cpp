@@ -279,6 +279,7 @@ void GuestFrontend::close(ByteView reason) {
 // The tick.
 
 void GuestFrontend::acknowledge_before(VirtualTime anchor, RealTime leave_at) {
+  if (archive_.is_fenced()) return;
   notice_halt();
   const auto trace = [&](const trace::Acknowledged& event) { sequencer_.tracer().trace(event); };
   while (pending_.first_to_acknowledge_after(0).value_or(anchor) < anchor &&
