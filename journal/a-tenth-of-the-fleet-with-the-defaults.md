@@ -11,3 +11,7 @@ On one machine all nodes share the cores, a frame takes microseconds, and a dead
 
 Ten machines of six hosts are the fewest that have the brief's ten guests on each host, in three zones, with room to lose a machine. They cannot answer for the leader's load at 2,000 guests.
 Nor can they lose a zone with all 200 guests: the 42 hosts that are left have too few pairs for the placement rule. `tercet plan --hosts 60 --machines 10 --zones 3 --slots 18 --lose-zones 1` leaves 76 of 200 guests paused, 23 of 170, and none of 140. So the zone is cut with 140.
+
+## The first run, at 062d7334
+
+It was made early, so that what it showed could be mended before a second. It had no faults and no meter, so it leaves questions 1 and 3 to the second, and no reply in it was wrong or doubled.
