@@ -45,21 +45,30 @@ class ReplacementBudget {
   }
 
   // A guest can make a seat late at will, and must not get a new draw of hosts for it each time.
-  bool covers_a_late_seat(const Tenant& tenant, RealTime now) const {
-    const auto found = draws_.find(tenant);
-    return found == draws_.end() || found->second.has_one(now);
+  // Each guest has a ration too, or one that is late on any host would spend all of a large
+  // tenant's.
+  bool covers_a_late_seat(const Tenant& tenant, GuestId guest, RealTime now) const {
+    const auto has_one = [&](const RationHolder& holder) {
+      const auto found = draws_.find(holder);
+      return found == draws_.end() || found->second.has_one(now);
+    };
+    return has_one(tenant) && has_one(guest);
   }
   bool has_all_draws(const Tenant& tenant, RealTime now) const {
     const auto found = draws_.find(tenant);
     return found == draws_.end() || found->second.debt(now) == 0ns;
   }
-  void charge_for_a_late_seat(const Tenant& tenant, size_t its_guests, RealTime now) {
+  void charge_for_a_late_seat(const Tenant& tenant, size_t its_guests, GuestId guest,
+                              RealTime now) {
     std::erase_if(draws_, [&](const auto& entry) { return entry.second.debt(now) == 0ns; });
     draws_[tenant].charge(its_guests, now);
+    draws_[guest].charge(1, now);
   }
 
  private:
-  std::map<Tenant, DrawRation> draws_;
+  using RationHolder = std::variant<Tenant, GuestId>;
+
+  std::map<RationHolder, DrawRation> draws_;
   std::map<Account, RealTime> paid_until_;
   std::optional<Tenant> turn_;
 };

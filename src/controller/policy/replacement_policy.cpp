@@ -192,7 +192,7 @@ SeatAction decide_without_learner(const Observation& seen, const Guest& guest,
   if (wanted.need == Need::kNone || waits_for_the_storm(seen, guest, wanted)) return Wait{};
   if (wanted.need == Need::kSlow && has_just_left_a_slow_seat(seen, history)) return Wait{};
   const bool is_late = wanted.need == Need::kLate;
-  if (is_late && !budget.covers_a_late_seat(guest.tenant(), seen.now)) return Wait{};
+  if (is_late && !budget.covers_a_late_seat(guest.tenant(), guest.id(), seen.now)) return Wait{};
   const auto account = account_for(seen, guest, wanted);
   if (account && !budget.covers(*account, seen.now)) return Wait{};
   if (account && !budget.is_turn_of(guest.tenant(), *account)) return Wait{};

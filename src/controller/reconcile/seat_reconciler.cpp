@@ -129,7 +129,8 @@ void SeatReconciler::keep_headroom() {
   const Guest& guest = *state_.find(relief->guest);
   context_.log(fmt::format("{}: {} is hot, building a replica on {}", guest.name(), relief->from,
                            relief->to));
-  budget_.charge_for_a_late_seat(guest.tenant(), state_.guests_of(guest.tenant()), seen.now);
+  budget_.charge_for_a_late_seat(guest.tenant(), state_.guests_of(guest.tenant()), guest.id(),
+                                 seen.now);
   Assignment assignment = guest.assignment();
   assignment.learner = {state_.member_on(relief->to), relief->from};
   reassign(guest, std::move(assignment));
@@ -240,7 +241,8 @@ void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
   if (!stood_by) repairs_.begin(guest, now);
   if (add.paid_from) budget_.charge(*add.paid_from, now);
   if (add.serves.need == Need::kLate) {
-    budget_.charge_for_a_late_seat(guest.tenant(), state_.guests_of(guest.tenant()), now);
+    budget_.charge_for_a_late_seat(guest.tenant(), state_.guests_of(guest.tenant()), guest.id(),
+                                   now);
     health_.hear_of_late_seat(guest, add.serves.seat, now);
   }
   ReplacementHistory& history = troubled_.at(guest.id());

@@ -31,7 +31,7 @@ TEST_F(Heat, AHotHostWhoseBusiestReplicaIsAStandbyHasNoSeatToGiveUp) {
 }
 
 TEST_F(Heat, ATenantThatHasSpentADrawMovesNeitherItselfNorItsNeighbour) {
-  budget.charge_for_a_late_seat("heater", 1, now);
+  budget.charge_for_a_late_seat("heater", 1, GuestId{999}, now);
   EXPECT_FALSE(relief());
   now += DrawRation::kLongestGap;
   EXPECT_TRUE(relief());

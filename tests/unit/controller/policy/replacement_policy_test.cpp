@@ -35,8 +35,10 @@ struct Shop : PaperCluster {
   void straggles(int number) {
     guest.report->replicas.push_back({.host = host(number), .state = kVoting, .straggles = true});
   }
-  void spend_draws(const Tenant& tenant) {
-    for (int n = 0; n < DrawRation::kBurst; ++n) budget.charge_for_a_late_seat(tenant, 1, now);
+  void spend_draws(const Tenant& tenant, size_t its_guests = 1, GuestId by = GuestId{999}) {
+    for (int n = 0; n < DrawRation::kBurst; ++n) {
+      budget.charge_for_a_late_seat(tenant, its_guests, by, now);
+    }
   }
   void storm() {
     for (int number = 10; number < 19; ++number) set_host(number, 1);
@@ -211,6 +213,8 @@ TEST(ReplacementPolicy, ReplacesALateSeatWithinItsTenantsRation) {
       {"it needs a draw too", "wait",              [](Shop& s) { s.spend_draws("acme"); s.straggles(2); }},
       {"one earned again",    "h4 for late h2",    [](Shop& s) { s.spend_draws("acme"); s.now += 10min; s.late(2); }},
       {"another has none",    "h4 for late h2",    [](Shop& s) { s.spend_draws("other"); s.late(2); }},
+      {"its own are spent",   "wait",              [](Shop& s) { s.spend_draws("acme", 200, s.guest.id()); s.late(2); }},
+      {"a sibling's are",     "h4 for late h2",    [](Shop& s) { s.spend_draws("acme", 200); s.late(2); }},
       {"none left, and slow", "h4 for slow h1",    [](Shop& s) { s.spend_draws("acme"); s.seat(1, kSlow, 1s); s.late(2); }},
       {"none left, draining", "h4 for planned h3", [](Shop& s) { s.spend_draws("acme"); s.late(2); s.draining = {s.host(3)}; }},
       {"in a storm",          "wait",              [](Shop& s) { s.storm(); s.late(2); }},
