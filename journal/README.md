@@ -89,6 +89,7 @@ before any code.
 ## Cost and scale
 
 - [A tenth of the fleet, with the defaults](a-tenth-of-the-fleet-with-the-defaults.md)
+- [Earlier runs of the fleet](earlier-fleet-runs.md): 600 hosts before scheduled release, and 60 with the second schedule.
 - [Where the CPU goes](where-the-cpu-goes.md): v0.1.0's figures; wake-ups and our own checkpoints, not the interpreter.
 - [Earlier speeds](earlier-speeds.md): the figures of older versions, on two kinds of machine, and a profile from before the schedule.
 - [A cadence for each guest](a-cadence-for-each-guest.md): a third more replies for the CPU, at 7 ms for quiet guests.

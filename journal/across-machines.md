@@ -1,7 +1,7 @@
 # What separate machines showed
 
 On one machine a frame takes microseconds, a killed process keeps its page cache, and a dead peer's
-socket closes. None of that holds on several. [docs/fleet.md](../docs/fleet.md) has the figures. This is how we got to them.
+socket closes. None of that holds on several. [The record of those runs](earlier-fleet-runs.md) has the figures. This is how we got to them.
 
 **Does the power test test anything?** Eight losses of power lost nothing, at the first try. That could
 also mean that the machines drop no unsynced writes. So we ran it again with `fsync` and `fdatasync` stubbed out on

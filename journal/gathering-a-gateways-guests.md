@@ -42,5 +42,5 @@ With this design that also tells roughly which hosts they share. In the same mod
 
 Hosts first, as before. A third fewer messages bought 1 to 4% of the CPU and no latency, and that is not worth making an aimed attack four or five times as likely to land.
 
-**The guess was wrong**, at least at this size. A frame is cheap beside the bytes that it carries and the clients' own packets. A shorter tick later [made half as many again](../docs/fleet.md#buying-latency-with-a-shorter-tick),
+**The guess was wrong**, at least at this size. A frame is cheap beside the bytes that it carries and the clients' own packets. A shorter tick later [made half as many again](earlier-fleet-runs.md#buying-latency-with-a-shorter-tick),
 and the p99 fell by the full amount all the same. At 600 hosts the gain would be larger, and we did not measure it.

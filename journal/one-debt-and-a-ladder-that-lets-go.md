@@ -55,7 +55,7 @@ A share of under a fifth is now taken for a stall, and after two minutes with no
 
 ## What it gives
 
-The bound is 1,489 bits plus 0.98 bit/s. [The fleet's page](../docs/fleet.md#the-second-schedule-on-ten-machines) has the latency on separate machines, and [the attack](attacking-the-second-schedule.md) what still leaks.
+The bound is 1,489 bits plus 0.98 bit/s. [The fleet's page](earlier-fleet-runs.md#the-second-schedule-on-ten-machines) has the latency on separate machines, and [the attack](attacking-the-second-schedule.md) what still leaks.
 
 **The budget does not ride out a long siege.** The long check of promises injects a fault every 17 s. On a machine too small for it, that made 155 slips in 25 minutes, where the budget allows 76 and then 75 more. Its guests were suspended, for up to 30 s at a time, though no answer was wrong. In a second such run the longest pause was 110 s.
 That follows from the bound, and not from how it is kept: at 1 bit/s a guest can have one slip in 20 s, and a failure costs two to four. An operator who would rather leak than stop raises `--slip-burst`.

@@ -4,7 +4,7 @@ Filling up once has since been replaced by [a standing rule](sharing-guests-by-l
 
 ## The problem
 
-After the fleet lost its power, six gateways had over 120 guests each, where 20 is the average ([fleet.md](../docs/fleet.md#loss-of-power)). A guest whose gateway was gone
+After the fleet lost its power, six gateways had over 120 guests each, where 20 is the average ([fleet.md](earlier-fleet-runs.md#loss-of-power)). A guest whose gateway was gone
 went at once to the idlest that was up, and for a moment that was one of very few. Nothing undid it. The only balancing began at 30,000 requests/s, and a gateway on those machines
 is good for 20,000. For the same reason a gateway that was added got only new guests.
 

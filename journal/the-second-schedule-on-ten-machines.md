@@ -1,6 +1,6 @@
 # The second schedule on ten machines
 
-[The fleet's page](../docs/fleet.md#the-second-schedule-on-ten-machines) has the current figures. These are the runs that led to them, all with 60 hosts, 200 guests and 100,000 requests/s unless they say otherwise.
+[The fleet's page](earlier-fleet-runs.md#the-second-schedule-on-ten-machines) has the current figures. These are the runs that led to them, all with 60 hosts, 200 guests and 100,000 requests/s unless they say otherwise.
 
 ## The first attempt
 
