@@ -1,5 +1,7 @@
 #include "controller/policy/host_ranking.h"
 
+#include <algorithm>
+
 namespace tercet::controller {
 namespace {
 
@@ -11,10 +13,10 @@ using Suspicion = Health::Suspicion;
 constexpr size_t kBuildsOverShare = 2;
 
 // What speaks against a host or its machine, least first. Any suspicion weighs more than all of
-// these.
-enum Drawback : unsigned { kNoDrawback, kBusyBuilding, kBesideLeaver, kStrained, kDrawbacks };
+// these. Up to kBusiest, it grows with the learners that the machine has beyond its share.
+enum Drawback : unsigned { kBusiest = 32, kBesideLeaver, kStrained, kDrawbacks };
 
-Drawback drawback_of(const Fleet& fleet, const placement::Replacement& replacement, Place place) {
+unsigned drawback_of(const Fleet& fleet, const placement::Replacement& replacement, Place place) {
   // What ails a host often ails its whole machine, whose other hosts may not have been accused yet.
   if (replacement.leaving && fleet.can_spare_a_machine() &&
       fleet.share_machine(*replacement.leaving, place)) {
@@ -22,9 +24,11 @@ Drawback drawback_of(const Fleet& fleet, const placement::Replacement& replaceme
   }
   // The emptiest hosts are often all on one machine, which has just come back. It would be sent the
   // snapshots of every guest of the next machine to fail, and they would all wait for its network.
+  // This is a matter of degree: learners stay in their zone, whose machines may all be over the
+  // share.
   const size_t builds = fleet.learners_on(fleet.host(place).capacity->machine);
   const size_t share = fleet.learners() / fleet.machines();
-  return builds >= share + kBuildsOverShare ? kBusyBuilding : kNoDrawback;
+  return std::min<unsigned>((builds - std::min(builds, share)) / kBuildsOverShare, kBusiest);
 }
 
 // A zone that vanishes, or is cut from the gateway's, closes no link, so its hosts stay open.
