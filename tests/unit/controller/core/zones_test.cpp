@@ -70,6 +70,30 @@ TEST_F(Zones, TwoSeatsShareAZoneOnlyWhileAnotherIsAway) {
   EXPECT_EQ(learners_added, 121u);
 }
 
+TEST_F(Zones, ALostMachinesLearnersAreSpreadOverItsZoneThoughOneMachineIsEmpty) {
+  start_fleet(54, 9, 3, 18);
+  deploy_guests(72);
+  for (int number = 55; number <= 60; ++number) {
+    const std::string id = fmt::format("h{}", number);
+    machine_of[id] = "empty";
+    zone_of[id] = "z1";
+    start_host(id, 18);
+  }
+  wait(200ms);
+
+  swaps_held = true;
+  lose(machine_of, "m1");
+  wait(300ms);
+  std::map<std::string, int> learners_on;
+  for (int number = 0; number < 72; ++number) {
+    const auto learner = record(fmt::format("g{}", number)).assignment.learner;
+    if (learner) ++learners_on[machine_of[learner->member.host.value]];
+  }
+  const int all = learners_on["empty"] + learners_on["m4"] + learners_on["m7"];
+  ASSERT_GE(all, 20);
+  EXPECT_LE(learners_on["empty"], all / 3 + 3);
+}
+
 TEST_F(Zones, ALostMachineIsReplacedWithinItsZone) {
   start_fleet(27, 9, 3, 12);
   deploy_guests(20);
