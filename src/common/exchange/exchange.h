@@ -15,7 +15,7 @@
 
 namespace tercet {
 
-constexpr size_t kMaxBody = 1 << 20;
+constexpr size_t kMaxBody = 1 << 20;  // That travels whole. See large_body.h for longer ones.
 constexpr size_t kMaxHeaders = 16 << 10;
 constexpr size_t kMaxKey = 255;
 
@@ -55,6 +55,10 @@ struct ClientInput {
   std::optional<CallerIdentity> caller;
   bool may_be_acknowledged = false;  // Its client may get a 202, and never see a later refusal.
   bool needs_known_key = false;      // See ArchiveSettings::doubts_keys_until.
+  // Not encoded. If not null, the body lies in it, and can be kept without a copy.
+  const SharedBytes* body_owner = nullptr;
+  bool is_file_order =
+      false;  // Its body is a FileOrder, which the guest never sees. Needs `caller`.
 
   TERCET_FIELDS(key, request)
 
@@ -65,7 +69,8 @@ struct ClientInput {
     if (caller) {
       encoder.put(kCallerFollows);
       encoder.put(*caller);
-      encoder.put((may_be_acknowledged ? 1U : 0U) | (needs_known_key ? 2U : 0U));
+      encoder.put((may_be_acknowledged ? 1U : 0U) | (needs_known_key ? 2U : 0U) |
+                  (is_file_order ? 4U : 0U));
     }
     encoder.put(key);
     encoder.put(request);
@@ -81,6 +86,7 @@ struct ClientInput {
     }
     may_be_acknowledged = (flags & 1) != 0;
     needs_known_key = (flags & 2) != 0;
+    is_file_order = (flags & 4) != 0;
     decoder.get(request);
   }
 };
@@ -158,6 +164,11 @@ enum class OutputKind : uint8_t {
   // `id` counts these; `payload` is a uint8_t: the percentage of the room for idempotency keys that
   // is taken. From format 4 on, whenever that changes.
   kFill,
+  // The guest is about to take or send a large body. `id` counts these; `payload` is a bool:
+  // whether it is_long_output().
+  kLargeBodyNotice,
+  // Only on the way from a seat to the vote: see protocol/core/output_pieces.h.
+  kPiece,
 };
 
 // The reason of a halt that is no failure.

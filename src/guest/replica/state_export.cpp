@@ -6,6 +6,7 @@
 #include "common/base/codec.h"
 #include "common/base/compression.h"
 #include "common/base/format_rules.h"
+#include "common/exchange/large_body.h"
 #include "common/model/format3_checked_key.h"
 #include "common/spec/replica_memory.h"
 #include "guest/process/message_rules.h"
@@ -140,9 +141,9 @@ bool is_valid(const ExportedKey& key) {
   if (!is_valid(key.key) || key.age < 0ns || key.age > kMaxAge) return false;
   if (KeyTable::is_token(key.key, key.response)) return true;
   const auto response = decode<Response>(key.response);
-  return response &&
-         guest::check_reply(response->status, response->headers, response->body,
-                            /*may_be_replayed=*/true) == guest::MessageVerdict::kAccepted;
+  return response && guest::check_reply(response->status, response->headers, response->body,
+                                        /*may_be_replayed=*/true,
+                                        kMaxLargeBody) == guest::MessageVerdict::kAccepted;
 }
 
 bool is_valid(const ExportedRun& part) {
@@ -164,13 +165,12 @@ bool is_valid(const OpenRequests::State& state) {
 
 // A longer one would have the ids of the first batch of the log.
 bool is_valid_batch(const SharedBytes& batch) {
-  constexpr size_t kMaxInputSize = 2 * kMaxBody;
   Decoder decoder(batch.view());
   for (size_t count = 0; !decoder.at_end(); ++count) {
     const size_t before = decoder.rest().size();
     const auto input = decoder.take<Input>();
     if (!is_for_the_guest(input) && !std::holds_alternative<CheckedToken>(input)) return false;
-    if (count == kMaxBatchInputs || before - decoder.rest().size() > kMaxInputSize) return false;
+    if (count == kMaxBatchInputs || before - decoder.rest().size() > kMaxLargeMessage) return false;
   }
   return decoder.ok() && !batch.empty();
 }
@@ -303,7 +303,7 @@ class ExportReader {
     OpenCalls made;
     for (const ExportedCall& each : calls) {
       const auto call = decode<Call>(each.encoded.view());
-      if (!call || guest::check_call(*call) != guest::MessageVerdict::kAccepted)
+      if (!call || guest::check_call(*call, kMaxLargeBody) != guest::MessageVerdict::kAccepted)
         return fail("its open calls are malformed");
       if (made.reaches(OpenCalls::limits_of(spec_).most))
         return fail(
@@ -442,10 +442,15 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
                          !std::holds_alternative<ExportedRun>(*part) &&
                          !std::holds_alternative<ExportedUuids>(*part) &&
                          !std::holds_alternative<std::vector<ExportedCall>>(*part);
-    if (is_list && size > kMaxListSize) return fail("a part is too large");
+    const auto* keys = std::get_if<std::vector<ExportedKey>>(&*part);
+    // The last key of a list may have a large reply.
+    const size_t last_reply = keys && !keys->empty() ? keys->back().response.size() : 0;
+    if (last_reply > max_body(spec.format) + kMaxBesideBody / 2 ||
+        (is_list && size - last_reply > kMaxListSize))
+      return fail("a part is too large");
     if (const auto* pages = std::get_if<ExportedPages>(&*part)) {
       TERCET_TRY(reader.add(*pages));
-    } else if (const auto* keys = std::get_if<std::vector<ExportedKey>>(&*part)) {
+    } else if (keys) {
       TERCET_TRY(reader.add(*keys));
     } else if (const auto* run = std::get_if<ExportedRun>(&*part)) {
       TERCET_TRY(reader.add(*run));
