@@ -20,6 +20,7 @@ class RestoreScenes(ClusterTest):
             url = cluster.report("deploy", name, PLANNER, "--allow-call", issuer.origin, *variables)["url"]
             wait_until("the order is planned", lambda: request("POST", url + "/plan", "300 A").status == 200)
             cluster.run("backup", name, cluster.folder / name)
+            has_unfinished_order = "/capture" not in keys
             wait_until("the first call has left", lambda: keys)
 
             cluster.run("restore", name, "--from-archive", "--replace")
@@ -30,6 +31,8 @@ class RestoreScenes(ClusterTest):
 
             keys.clear()
             cluster.run("restore", name, cluster.folder / name)
+            if has_unfinished_order:
+                wait_until(f"the fork of {shape!r} holds a call", lambda: cluster.report("calls", name)["held"])
             wait_until("the fork has done what it can", lambda: not cluster.report("calls", name)["has_open_work"])
             held = cluster.report("calls", name)["held"]
             cluster.run("stop", name, "--yes")

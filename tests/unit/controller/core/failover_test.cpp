@@ -109,6 +109,14 @@ TEST_F(Failover, AGatewayThatCannotFollowEtcdLosesItsGuestsOnceThatMatters) {
   EXPECT_TRUE(reaches("g2", 3s));
 }
 
+TEST_F(Failover, AGatewayThatIsCutFromEtcdRightAfterADeploymentLosesItsGuestsToo) {
+  cut_from_etcd("g1");
+  wait(5s);
+  kill("h1");
+  EXPECT_TRUE(reaches("g2", 3s));
+  EXPECT_TRUE(eventually([&] { return status("shop").state == GuestState::kServing; }));
+}
+
 TEST_F(Failover, ABrokenLinkAloneMovesNothing) {
   world.fabric.reset_links("g1");
   EXPECT_FALSE(reaches("g2", 3s));

@@ -36,6 +36,7 @@ TEST_F(CheckedKeys, OneThatLacksItsTokenIsToBeSentAgain) {
       EXPECT_EQ(heard->verdict, Verdict::kUnavailable) << when;
     }
   }
+  EXPECT_TRUE(call(CheckedKey::join("key", "ours")).replayed) << "sent again, with its token";
 }
 
 }  // namespace

@@ -80,6 +80,21 @@ TEST_F(FullStore, BooksEveryChargeThatLeftThoughNewWorkWouldUseUpTheRoom) {
   EXPECT_TRUE(guest_.reply_to(last_note));
 }
 
+TEST_F(FullStore, BooksEveryChargeThoughNewWorkComesBeforeItsFirstResult) {
+  std::vector<InputId> payments(200);
+  for (InputId& payment : payments) payment = guest_.send({"/pay"});
+  InputId last_note = 0;
+  for (int count = 0; count < 4000; ++count) last_note = guest_.send({"/note"});
+  guest_.run_for(1s);
+  EXPECT_FALSE(guest_.reply_to(last_note));
+
+  guest_.restore();
+  EXPECT_EQ(answer_calls(0), payments.size());
+  guest_.run_for(1s);
+  for (const InputId payment : payments) EXPECT_EQ(guest_.reply_to(payment).value().status, 200);
+  EXPECT_TRUE(guest_.reply_to(last_note));
+}
+
 TEST_F(FullStore, BooksEveryChargeThoughATimerStoresAllThatItCan) { pay_beside_a_timer("/hoard"); }
 
 TEST_F(FullStore, BooksEveryChargeThoughATimerFillsAFile) { pay_beside_a_timer("/spool"); }
