@@ -8,6 +8,7 @@ GUESTS += checkout-rust ledger-rust sdk-rust stock-rust
 GUESTS += ledger-sqlite
 GUESTS += ledger-hono javascript conformance hoarder notifier notifier-rust starting stripe
 GUESTS += crypto-c crypto-go crypto-js crypto-rust tokens-go tokens-js
+GUESTS += acquirer-go acquirer-ts fraud-rust
 
 .PHONY: all always
 .DELETE_ON_ERROR:
@@ -83,6 +84,8 @@ $(OUT)/conformance.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/conformance/guest.js $@
 $(OUT)/hoarder.wasm $(OUT)/notifier.wasm $(OUT)/starting.wasm $(OUT)/stripe.wasm: $(OUT)/%.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/$*.js $@
+$(OUT)/acquirer-ts.wasm: $(OUT)/ledger-hono.wasm
+	$(JS_BUILD) ../acquirer-ts/index.ts $@
 $(OUT)/tokens-js.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(ROOT)/benchmarks/crypto/acquirer.mjs $@
 $(OUT)/crypto-js.wasm: $(OUT)/ledger-hono.wasm

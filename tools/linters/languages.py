@@ -63,7 +63,7 @@ def javascript(files: list[str], scratch: pathlib.Path) -> Iterator[Job]:
     if names:
         yield Job("eslint", [NPM / "eslint", "--max-warnings=0",
                              "--config", HERE / "eslint.config.mjs", *names])
-    if typed := list(filter(needs_types, names)):
+    if typed := list(filter(needs_types, names + not_exempt(files, ".ts"))):
         project = scratch / "tsconfig.json"
         project.write_text(json.dumps({
             "extends": f"{HERE}/tsconfig.json",
