@@ -181,6 +181,12 @@ class JavaScript(ClusterTest):
         self.assertEqual(in_node, "row\n")
         self.assertEqual(self.await_reply("POST", "/evaluate", program).json, "row")
 
+    def test_the_largest_bodies_arrive_whole(self):
+        self.cluster.run("stop", "app", "--yes")
+        self.cluster.run("deploy", "app", BUILD / "languages/javascript.wasm")
+        body = os.urandom(16 << 20)
+        self.assertTrue(self.cluster.insist("app", "PUT", "/echo", body).body == body)
+
     def test_a_request_and_its_reply_arrive_whole(self):
         for size in (0, 100, 1 << 20):
             body = os.urandom(size)

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "common/base/clock.h"
+#include "common/exchange/large_body.h"
 
 namespace tercet::gateway {
 namespace {
@@ -41,7 +42,8 @@ ClientThread::ClientThread(Dependencies surroundings)
     front_.handle(request, std::move(responder));
   };
   server_ = http::Server::share(loop_, surroundings.port,
-                                {.tls = std::move(surroundings.tls),
+                                {.limits = {.body = kMaxLargeBody},
+                                 .tls = std::move(surroundings.tls),
                                  .pace = pace,
                                  .hold = departures_.hold(),
                                  .hold_flights = departures_.hold(Departures::kFlightSpread),
@@ -55,7 +57,7 @@ void ClientThread::start() {
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "clients");
     setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kNiceness);
-    loop_.run();
+    loop_.run(net::EventLoop::Pinning::kWhileHarmless);
     loop_.abandon_work();
   });
 }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/core/output_pieces.h"
 #include "protocol/core/tracer.h"
 #include "protocol/meters/activity_forecast.h"
 #include "protocol/replication/checkpointer.h"
@@ -126,6 +127,8 @@ class Sequencer {
   GuestState state() const;
   // A learner, or a standby that has yet to catch up.
   bool has_newcomer() const;
+  // Whether part of a large output has come.
+  bool is_joining_output() const;
   // The furthest that two replicas have said. No input counts as saved before they have said it.
   Lifecycle lifecycle() const { return reporter_.lifecycle(); }
   // Changes whenever report() changes in more than its lags and counters.
@@ -217,6 +220,7 @@ class Sequencer {
   Checkpointer checkpointer_;
   UpgradeTracker upgrades_{tracker_};
   OutputVote vote_;
+  PerSlot<OutputJoiner> joiners_;
   RealTime prune_at_;
 
   GuestCounters counters_;
