@@ -25,11 +25,16 @@ To raise the rung when the notice is *voted* would show when its copies came. To
 
 ## Measured
 
-A neighbour had 500 payments a second, on the same gateway and one of the same hosts, beside echoes of 8 MiB a second. The echoing guest's hosts had two cores, and all else two. The machine's load was 90 to 120 on 32 cores.
+A neighbour had 500 payments a second, on the same gateway and one of the same hosts, beside echoes of 8 MiB a second. The echoing guest's hosts had two cores, and all else two. The machine's load was 50 to 120 on 32 cores.
 
 | the neighbour's p99, in ms | no echoes | of 1 MiB | of 16 MiB |
 | --- | --- | --- | --- |
 | pieces at 256 MB/s | 23, 27, 23 | 23, 38, 22 | 139, 93, 105 |
+| at 80 MB/s | 25, 22, 23 | | 34, 58, 104 |
+| and one buffer for the seats' copies | 22, 26, 23 | | 29, 33, 47 |
+
+A profile of the second row had 11% of the gateway's time in zeroing pages, which led to the third. Its twelve echoes cost their guest no slip, against one and two in the rows above.
+The neighbour never slipped, but its longest replies still took 70 to 120 ms, and that is not traced.
 
 With the wait of 256 ms alone, an upload of 16 MiB took 0.9 s, a download 0.6 and an echo 1.1 to 1.5. Passed on, they took 1.4, 1.1 and 2.2.
 Of those sixteen requests one cost slips, a late step and an overrun, and had a seat replaced. In it the guest filled 16 MiB of fresh memory, before any notice.

@@ -130,7 +130,8 @@ class Description(ClusterTest):
         self.call("endReview", 204, guest="shop")
         for name in ("getLogs", "getDecisions", "getHostedLogs", "getHostedDecisions",
                      "getDeadlines", "getHostedDeadlines", "getEtcdCounters", "getTargets",
-                     "getEtcdCredentials", "getUsage", "getHostedUsage", "getHeldCalls", "getFileTicket", "getHostedCalls", "getHostedFileTicket"):
+                     "getEtcdCredentials", "getUsage", "getHostedUsage", "getHeldCalls", "getHostedCalls",
+                     "getFileTicket", "getHostedFileTicket"):
             wait_until(f"{name} lists something",
                        lambda: self.call(name, 200, guest="shop", id=guest["id"]).json)
         self.assertTrue(self.call("getGuestTargets", 200, who="tenant").json)

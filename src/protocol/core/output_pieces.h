@@ -20,16 +20,24 @@ size_t cut_output(const Output& output, size_t offset, std::vector<Output>& mess
 // For the copies of one seat, which may lie.
 class OutputJoiner {
  public:
+  // The seats' copies are nearly always alike, so they share one buffer for as long as they are.
+  // Fresh pages are most of what a copy costs the gateway.
+  struct Latest {
+    VirtualTime at;  // Of the output.
+    std::weak_ptr<Bytes> buffer;
+  };
+
   // Takes the pieces out of one message, and gives the output that they end its payload. An output
   // that lacks a piece is dropped.
-  void join(std::vector<Output>& message);
-  size_t size() const { return joined_.size(); }
-  void clear() { Bytes().swap(joined_); }
+  void join(std::vector<Output>& message, Latest& latest);
+  size_t size() const { return size_; }
+  void clear() { *this = {}; }
 
  private:
-  void add(const Output& piece);
+  void add(const Output& piece, Latest& latest);
 
-  Bytes joined_;
+  std::shared_ptr<Bytes> buffer_;  // It only grows, and never moves. This copy is its start.
+  size_t size_ = 0;
 };
 
 }  // namespace tercet::protocol

@@ -459,7 +459,7 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
                  synced_by_absent_seats(tracker_, now) < std::max(first, log_.first()));
 
   if (!hear_proposals(slot, progress, now)) return supervisor_.convict(slot, now);
-  joiners_[slot].join(progress.outputs);
+  joiners_[slot].join(progress.outputs, latest_joined_);
   if (!progress.owes_outputs && joiners_[slot].size() > 0) joiners_[slot].clear();
   for (Output& copy : progress.outputs) {
     count_copy(slot, copy, now);

@@ -221,6 +221,7 @@ class Sequencer {
   UpgradeTracker upgrades_{tracker_};
   OutputVote vote_;
   PerSlot<OutputJoiner> joiners_;
+  OutputJoiner::Latest latest_joined_;
   RealTime prune_at_;
 
   GuestCounters counters_;
