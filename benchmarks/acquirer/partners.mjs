@@ -6,6 +6,7 @@ import https from "node:https";
 import { text } from "node:stream/consumers";
 
 const ISSUER_MS = 300;
+const LOST_VERDICTS = 5;
 
 /**
  * @typedef {import("./payments.mjs").Payment} Payment
@@ -32,9 +33,10 @@ async function listen(server, payments, handle) {
  */
 export async function startIssuer(payments) {
   const [cert, key, ca] = ["issuer.crt", "issuer.key", "acquirer.crt"].map((name) => readFileSync(name));
+  let steadyCharges = 0;
   return "https://" + await listen(https.createServer({ cert, key, ca, requestCert: true }), payments, (payment, body, request, response) => {
     const isRepeat = payment.charges.push({ key: String(request.headers["idempotency-key"]), body }) > 1;
-    const isLost = !isRepeat && payment.stage === "steady" && payment.number % 20 === 13;
+    const isLost = !isRepeat && payment.stage === "steady" && ++steadyCharges <= LOST_VERDICTS;
     const status = isLost ? 500 : payment.outcome === "declined" ? 402 : 200;
     setTimeout(() => response.writeHead(status, isRepeat ? { "Idempotent-Replayed": "true" } : {}).end(), ISSUER_MS);
   });

@@ -130,7 +130,7 @@ async function offer() {
     // The next fault waits until the guest has got over this one.
     const first = payments.size;
     await sleep(1000 * seconds);
-    await waitUntil(async () => [...payments.values()][first]?.reply &&
+    await waitFor(`the stage "${stage}" to end`, async () => [...payments.values()][first]?.reply &&
       (await acquirer()).replicas.every((/** @type {any} */ { host, learner }) => !killed.includes(host) && !learner));
     if (!usage || stage === "steady") usage = await report("usage", "acquirer");
     if (process.exitCode) break;
@@ -139,10 +139,10 @@ async function offer() {
   return { ...usage, seconds: usage.seconds.slice(-Math.ceil(seconds)) };
 }
 
-/** @param {() => unknown} condition */
-async function waitUntil(condition) {
+/** @param {string} what @param {() => unknown} condition */
+async function waitFor(what, condition) {
   for (const end = performance.now() + 1000 * Number(options.patience); !await condition(); await sleep(200)) {
-    if (performance.now() > end) return fail(`Waited in vain for ${condition}`);
+    if (performance.now() > end) return fail(`Waited in vain for ${what}.`);
   }
 }
 
@@ -158,7 +158,8 @@ function summary(some) {
   const [p50, p99] = [0.5, 0.99].map((share) => Math.round(times[Math.floor(share * times.length)]));
   return {
     payments: some.length,
-    wrong: some.filter((payment) => flawOf(payment, webhookKeys)).length,
+    unfinished: some.filter((payment) => !hasEnded(payment)).length,
+    wrong: some.filter((payment) => hasEnded(payment) && flawOf(payment, webhookKeys)).length,
     refused: some.filter(({ refusals }) => refusals.length).length,
     deferred: some.filter(isDeferred).length,
     "p50 ms": p50,
@@ -172,9 +173,11 @@ async function measure() {
   const { gateway } = await acquirer();
   for (const { id, url } of cluster.gateways) gateways[id === gateway ? 0 : 1] = url;
   const usage = await offer(), all = [...payments.values()];
-  await waitUntil(() => all.every(hasEnded));
+  await waitFor("every reply and webhook", () => all.every(hasEnded));
 
   console.table(Object.fromEntries(Object.keys(STAGES).map((name) => [name, summary(all.filter(({ stage }) => stage === name))])));
+  const refusals = all.flatMap(({ stage, refusals }) => refusals.map(({ status, body }) => `${stage}: ${status} ${/"detail":"(.*?)"/.exec(body)?.[1] ?? body.trim()}`));
+  for (const refusal of new Set(refusals)) console.log(`Refused in ${refusal}`);
   const [instructions, answers] = ["instructions", "answers"].map((name) =>
     usage.seconds.reduce((/** @type {number} */ sum, /** @type {any} */ second) => sum + second[name], 0));
   console.log(`When steady: ${Math.round(instructions / answers)} instructions for each answer, at ${usage.present_mips} of ${usage.mips} mips.`);

@@ -17,10 +17,8 @@ import (
 	"tercet"
 )
 
-const retryAfter = 10 * time.Second
-
 var (
-	partners    = &http.Client{Timeout: 8 * time.Second}
+	partners    = &http.Client{Transport: tercet.Transport, Timeout: 8 * time.Second}
 	errRepeated = errors.New("the order has a payment already")
 )
 
@@ -93,7 +91,7 @@ func record(p payment, isTrusted bool) error {
 		tx.Put("payment/"+p.id(), must(json.Marshal(p)))
 		if isTrusted {
 			tx.Put("state/"+p.id(), []byte("charging"))
-			tx.SetTimer(p.id(), time.Now().Add(retryAfter), nil)
+			planRetry(tx, p.id(), 0)
 		} else {
 			book(tx, p, "blocked")
 		}
@@ -123,6 +121,11 @@ func settle(p payment, card string) string {
 	return state
 }
 
+// planRetry sets a payment's timer to 10 s, doubled so many times. Its payload is that digit.
+func planRetry(tx *tercet.Tx, id string, doublings byte) {
+	tx.SetTimer(id, time.Now().Add(10*time.Second<<doublings), []byte{'0' + doublings})
+}
+
 func retry(tx *tercet.Tx, timer tercet.Timer) error {
 	var p payment
 	stored, _ := tx.Get("payment/" + timer.Name)
@@ -133,7 +136,7 @@ func retry(tx *tercet.Tx, timer tercet.Timer) error {
 	if err != nil {
 		return err
 	}
-	tx.SetTimer(timer.Name, time.Now().Add(retryAfter), nil)
+	planRetry(tx, p.id(), min(timer.Payload[0]-'0'+1, 8))
 	go settle(p, string(card))
 	return nil
 }

@@ -4,7 +4,6 @@ import { transact, type Transaction } from "tercet";
 import { cardKey, derive, merchantOf, openCard, sealCard, webhookKey } from "./keys";
 
 const CALL_MS = 8_000;
-const RETRY_MS = 10_000;
 
 type State = "charging" | "approved" | "declined" | "blocked";
 /** The body of a merchant's request, and of a call to the fraud guest or the issuer. */
@@ -37,6 +36,11 @@ function book(tx: Transaction, payment: Payment, state: State, signingKey: strin
     { headers: { "Content-Type": "application/json" }, body: JSON.stringify(receipt(payment, state)), signingKey });
 }
 
+/** Sets a payment's timer to 10 s, doubled so many times. */
+function planRetry(tx: Transaction, id: string, doublings: number): void {
+  tx.setTimer(id, Date.now() + 10_000 * 2 ** doublings, String(doublings));
+}
+
 /** Stores a payment before the issuer hears of it, with a timer that will see it through. Says whether it is new. */
 async function record(payment: Payment, isTrusted: boolean): Promise<boolean> {
   const id = idOf(payment), signingKey = isTrusted ? "" : await derive(webhookKey(), payment.merchant);
@@ -45,7 +49,7 @@ async function record(payment: Payment, isTrusted: boolean): Promise<boolean> {
     tx.put(`payment/${id}`, JSON.stringify(payment));
     if (isTrusted) {
       tx.put(`state/${id}`, "charging");
-      tx.setTimer(id, Date.now() + RETRY_MS);
+      planRetry(tx, id, 0);
     } else {
       book(tx, payment, "blocked", signingKey);
     }
@@ -94,9 +98,9 @@ export default {
     return Response.json(receipt(payment, isTrusted ? await settle(payment, card) : "blocked"));
   },
 
-  timer(tx: Transaction, { name }: { name: string }): void {
+  timer(tx: Transaction, { name, payload }: { name: string; payload: string }): void {
     const payment: Payment = JSON.parse(tx.get(`payment/${name}`)!);
-    tx.setTimer(name, Date.now() + RETRY_MS);
+    planRetry(tx, name, Math.min(Number(payload) + 1, 8));
     void openCard(payment.sealedCard, name).then((card) => settle(payment, card));
   },
 };
