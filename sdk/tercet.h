@@ -98,6 +98,10 @@ TERCET_IMPORT(ask_to_save) void tercet_ask_to_save(void);
 // saved, it still gets the results of calls that had left. New calls are held.
 TERCET_IMPORT(ask_to_stop) void tercet_ask_to_stop(void);
 
+// As tercet_ask_to_stop(), for a program whose state is all in the store. The event is then left
+// out if the program is to finish its requests beside the new one, as one that never asks does.
+TERCET_IMPORT(nothing_to_save) void tercet_nothing_to_save(void);
+
 // Ends a save, and does not return. At any other time it does nothing. A program that uses neither
 // this nor tercet_ask_to_stop() has also saved when it next blocks in tercet_next().
 TERCET_IMPORT(saved) void tercet_saved(void);

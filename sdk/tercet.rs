@@ -116,6 +116,12 @@ pub fn ask_to_stop() {
     unsafe { host::ask_to_stop() }
 }
 
+/// Says that all of the program's state is in the store, and that it saves nothing in an upgrade. It
+/// may then finish its open requests beside the new program, so that none waits for a partner.
+pub fn nothing_to_save() {
+    unsafe { host::nothing_to_save() }
+}
+
 /// Ends a save, and does not return. At any other time it does nothing. A program that uses neither
 /// this nor [`ask_to_stop`] has also saved when it next blocks for an event.
 pub fn saved() {
@@ -261,6 +267,7 @@ mod host {
     extern "C" {
         pub fn ask_to_save();
         pub fn ask_to_stop();
+        pub fn nothing_to_save();
         pub fn saved();
         pub fn ready();
         pub fn secret(name: *const u8, name_size: usize, buffer: *mut u8, capacity: usize) -> i32;

@@ -1,6 +1,7 @@
 """What each SDK's timers, webhooks and secrets must do. guests/notifier.c lists the guest's routes."""
 
 import base64
+import concurrent.futures
 import hmac
 import http.server
 import re
@@ -87,3 +88,14 @@ class NotifierCases:
             self.assertEqual(self.ask("/get", name), "1")
         self.assertEqual(self.ask("/failed"), "")
         self.assert_each_has_one_key_and_is_signed("moved fired", "retried fired", "brief fired", "faulty fired")
+
+    def test_an_upgrade_serves_new_requests_while_the_old_program_awaits_its_partner(self):
+        self.start_notifier()
+        self.assertEqual(self.ask("/charge", self.merchant.origin + "/quick"), "1 1")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            slow = pool.submit(self.ask, "/charge", self.merchant.origin + "/held")
+            wait_until("the slow call has left", lambda: len(self.merchant.posts) == 2)
+            self.cluster.run("upgrade", "shop", "--env=VERSION=2")
+            self.assertEqual(self.ask("/charge", self.merchant.origin + "/quick"), "2 2")
+            self.merchant.answering.set()
+            self.assertEqual(slow.result(), "3 1")

@@ -88,6 +88,12 @@ NATIVE(exit_with) {
   _exit(status);
 }
 
+NATIVE(nothing_to_save) {
+  (void)js;
+  tercet_nothing_to_save();
+  return JS_UNDEFINED;
+}
+
 NATIVE(saved) {
   (void)js;
   tercet_saved();
@@ -95,14 +101,16 @@ NATIVE(saved) {
 }
 
 void define_host_functions(JSContext* js, JSValueConst native) {
-  static const JSCFunctionListEntry functions[] = {JS_CFUNC_DEF("reply", 4, reply),
-                                                   JS_CFUNC_DEF("call", 5, call),
-                                                   JS_CFUNC_DEF("now", 0, now),
-                                                   JS_CFUNC_DEF("log", 1, log_line),
-                                                   JS_CFUNC_DEF("fillRandomly", 1, fill_randomly),
-                                                   JS_CFUNC_DEF("environment", 0, environment),
-                                                   JS_CFUNC_DEF("secret", 2, secret),
-                                                   JS_CFUNC_DEF("exit", 1, exit_with),
-                                                   JS_CFUNC_DEF("saved", 0, saved)};
+  static const JSCFunctionListEntry functions[] = {
+      JS_CFUNC_DEF("reply", 4, reply),
+      JS_CFUNC_DEF("call", 5, call),
+      JS_CFUNC_DEF("now", 0, now),
+      JS_CFUNC_DEF("log", 1, log_line),
+      JS_CFUNC_DEF("fillRandomly", 1, fill_randomly),
+      JS_CFUNC_DEF("environment", 0, environment),
+      JS_CFUNC_DEF("secret", 2, secret),
+      JS_CFUNC_DEF("exit", 1, exit_with),
+      JS_CFUNC_DEF("nothingToSave", 0, nothing_to_save),
+      JS_CFUNC_DEF("saved", 0, saved)};
   DEFINE_NATIVES(js, native, functions);
 }

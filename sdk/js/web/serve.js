@@ -99,5 +99,6 @@ export function serve(program) {
   if (typeof program?.fetch !== "function") throw new TypeError("The default export has no fetch()");
   handler = program;
   if (program.timer) native.watchTimers();
+  if (!program.save) native.nothingToSave();
   started.resolve();
 }

@@ -26,7 +26,7 @@ use std::future::Future;
 use std::time::Duration;
 
 pub use message::{Error, Headers, Request, Response};
-pub use raw::secret;
+pub use raw::{nothing_to_save, secret};
 pub use store::{transact, StoreError, Transaction};
 pub use timers::{on_timer, FailedWebhook, Timer, Webhook};
 
@@ -37,7 +37,7 @@ pub use timers::{on_timer, FailedWebhook, Timer, Webhook};
 ///
 /// It returns when an upgrade begins, with no request open. The new program starts once `main` has
 /// returned. To refuse the upgrade, panic or exit with an error: this program then goes on as if
-/// `serve` had never returned.
+/// `serve` had never returned. If nothing follows it, call [`nothing_to_save`] first.
 ///
 /// If a handler panics before it first awaits a call or a sleep, its request is undone and gets 500.
 pub fn serve<Answer: Future<Output = Response>>(mut handler: impl FnMut(Request) -> Answer) {

@@ -129,6 +129,7 @@ class Replayer {
     const VirtualTime limit = horizon_ + 1h;
     for (std::vector<Output> ignored; !replica_->is_settled(); ignored.clear()) {
       if (horizon_ > limit) return fail("its upgrade does not end");
+      replica_->give_up_draining();  // No result will come for it.
       horizon_ += order_.spec.timing.tick;
       while (!replica_->run(horizon_, UINT64_MAX, ignored)) continue;
     }

@@ -128,13 +128,14 @@ struct UpgradeRequest {
   std::optional<bool> listen;
   bool force = false;
   bool discard_memory = false;
+  bool no_overlap = false;
   std::string done_at = "block";  // One of kDoneAt.
   std::optional<double> time_limit_s;
 
   TERCET_FIELDS(id, env, unset_env, mips, memory_mib, data_mib, rate_limit, bandwidth_mib,
                 key_limit, key_history, key_lifetime_s, allowed_calls, idempotent_origins, partners,
                 caller_token, no_caller_token, credential_headers, ignored_headers, key_scope,
-                restart_on_crash, listen, force, discard_memory, done_at, time_limit_s)
+                restart_on_crash, listen, force, discard_memory, no_overlap, done_at, time_limit_s)
 };
 
 // Beside the members of a DeployRequest or an UpgradeRequest, in the same object.

@@ -81,5 +81,7 @@ constexpr Rule keeps_modules_on_hosts{Format::kFourth};
 constexpr Rule manages_store_space{Format::kFourth};
 // A store has timers and an outbox. It goes by the settings too.
 constexpr Rule has_agenda{Format::kFourth};
+// An old program with such settings may finish its requests beside the new one.
+constexpr Rule drains_old_programs{Format::kFourth};
 
 }  // namespace tercet::format_rules

@@ -155,6 +155,7 @@ enum class OutputKind : uint8_t {
   kLog,      // `id` counts the guest's writes to stdout and stderr; `payload` is the text.
   kHalt,     // The guest trapped or exited. `id` is its revision; `payload` is the reason.
   kUpgrade,  // An upgrade has ended. `id` is its number; `payload` is an UpgradeOutcome.
+             // While an old program drains, the number of the upgrade that replaced it follows.
   // `id` counts these; `payload` is a uint8_t: the percentage of the room for idempotency keys that
   // is taken. From format 4 on, whenever that changes.
   kFill,

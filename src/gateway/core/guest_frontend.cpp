@@ -534,7 +534,8 @@ void GuestFrontend::reply(const Output& output, RealTime leave_at) {
 }
 
 void GuestFrontend::end_upgrade(const Output& output) {
-  upgrade_ = decode<UpgradeOutcome>(output.payload).value_or(upgrade_);
+  Decoder decoder(output.payload.view());
+  if (auto outcome = decoder.take<UpgradeOutcome>(); decoder.ok()) upgrade_ = std::move(outcome);
   upgraded_at_ = output.at;
   if (upgrade_.failure.empty() && spec_.upgrade && upgrade_.is_of(*spec_.upgrade)) {
     adopt(upgraded(spec_, spec_.upgrade->to, output.at));

@@ -17,8 +17,13 @@ constexpr PageId kFirstHistoryPage = 2 * kFirstKeyPage;
 constexpr PageId kFirstFilePage = 3 * kFirstKeyPage;
 constexpr PageId kFirstUndoPage = 8 * kFirstKeyPage;
 constexpr size_t kUndoSpan = 4 * kSpan;
+constexpr PageId kFirstDrainingPage = 12 * kFirstKeyPage;
 
+// The last part is of the draining memory. It counts only while that is in use, since format 3 has
+// none.
 Digest strong_digest(ByteView parts) {
+  static const Bytes of_empty_memory = memory::PageTree().root({});
+  if (parts.ends_with(of_empty_memory)) parts.remove_suffix(of_empty_memory.size());
   Digest digest;
   std::memcpy(static_cast<void*>(&digest), sha256(parts).data(), sizeof digest);
   return digest;
@@ -44,9 +49,15 @@ Result<Memories> Memories::reserve(const GuestSpec& spec) {
   auto undo =
       memory::PagedMemory::reserve(ReplicaMemory(spec).undo(), kFirstUndoPage, hasher, kUndoSpan);
   TERCET_TRY(undo);
-  return Memories{
-      hasher,          std::move(*guest), std::move(*keys), std::move(*history), std::move(*files),
-      std::move(*undo)};
+  auto draining = memory::PagedMemory::reserve(kPageSize, kFirstDrainingPage, hasher, kSpan);
+  TERCET_TRY(draining);
+  return Memories{hasher,
+                  std::move(*guest),
+                  std::move(*keys),
+                  std::move(*history),
+                  std::move(*files),
+                  std::move(*undo),
+                  std::move(*draining)};
 }
 
 Result<> Memories::prepare_process(const GuestSpec& spec) const {
@@ -107,8 +118,8 @@ Digest Memories::hash(ByteView core) const {
 }
 
 bool StateHasher::add(const Delta& piece) {
-  static constexpr std::array<PageId, 5> kFirstPages = {0, kFirstKeyPage, kFirstHistoryPage,
-                                                        kFirstFilePage, kFirstUndoPage};
+  static constexpr std::array<PageId, 6> kFirstPages = {
+      0, kFirstKeyPage, kFirstHistoryPage, kFirstFilePage, kFirstUndoPage, kFirstDrainingPage};
   if (!piece.core.empty()) core_ = piece.core;
   for (size_t at = 0; at < piece.pages.size(); ++at) {
     const auto first = std::ranges::upper_bound(kFirstPages, piece.pages[at]) - 1;

@@ -31,8 +31,8 @@ struct Memories {
 
   // Those that a process writes to.
   std::vector<memory::PagedMemory*> undoable() const { return {guest.get(), files.get()}; }
-  std::array<memory::PagedMemory*, 5> all() const {
-    return {guest.get(), keys.get(), key_history.get(), files.get(), undo.get()};
+  std::array<memory::PagedMemory*, 6> all() const {
+    return {guest.get(), keys.get(), key_history.get(), files.get(), undo.get(), draining.get()};
   }
 
   Result<> apply(const Delta& delta);
@@ -46,7 +46,8 @@ struct Memories {
   std::unique_ptr<memory::PagedMemory> keys;
   std::unique_ptr<memory::PagedMemory> key_history;
   std::unique_ptr<memory::PagedMemory> files;
-  std::unique_ptr<memory::PagedMemory> undo;  // See UndoLog.
+  std::unique_ptr<memory::PagedMemory> undo;      // See UndoLog.
+  std::unique_ptr<memory::PagedMemory> draining;  // The memory of an old program: see Draining.
 };
 
 // Memories::hash() for a state that is read piece by piece and not kept.
@@ -63,7 +64,7 @@ class StateHasher {
   };
 
   Bytes core_;
-  std::array<Memory, 5> memories_;  // As in Memories::all().
+  std::array<Memory, 6> memories_;  // As in Memories::all().
 };
 
 }  // namespace tercet::replica

@@ -26,6 +26,7 @@ bool has_finished(const Finishing& finishing) {
       !finishing.vetoed.empty()) {
     return true;
   }
+  if (finishing.drains) return finishing.supervisor.is_at_rest();
   return finishing.supervisor.is_at_rest() && !finishing.has_open_requests &&
          (!finishing.awaits_calls || finishing.supervisor.process().now() >= order.until);
 }

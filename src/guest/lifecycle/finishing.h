@@ -14,6 +14,7 @@ struct Finishing {
   bool has_open_requests;
   bool awaits_calls;          // Some are open that were made before the order.
   const std::string& vetoed;  // Why the upgrade cannot be tried at all, if so.
+  bool drains;  // It waits for a partner, and may go on doing so beside the new program.
 
   // When the old program has had all its time.
   VirtualTime end() const;

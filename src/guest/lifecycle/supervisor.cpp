@@ -25,14 +25,18 @@ GuestSpec Supervisor::spec_in(const Plain& plain, const GuestSpec& spec) {
 std::optional<std::string> Supervisor::missing_module(const Plain& plain, const GuestSpec& spec,
                                                       const Executables& executables) {
   if (!executables.contains(spec.module)) return spec.module;
+  if (const auto& old = plain.draining.value; old && !executables.contains(old->revision.module))
+    return old->revision.module;
   if (!plain.order || executables.contains(plain.order->upgrade.to.module)) return std::nullopt;
   return plain.order->upgrade.to.module;
 }
 
 Result<> Supervisor::open(State state) {
   plain_ = std::move(state.plain);
-  const bool is_upgrading = plain_.stage >= Stage::kSaving || plain_.runs_successor;
-  if (plain_.stage > Stage::kUndoing || (is_upgrading && !plain_.is_trial) ||
+  const bool is_upgrading =
+      (plain_.stage >= Stage::kSaving && !is_old_programs_turn()) || plain_.runs_successor;
+  if (plain_.stage > (draining() ? Stage::kDraining : Stage::kUndoing) ||
+      (is_upgrading && !plain_.is_trial) ||
       (plain_.is_trial && (!plain_.order || plain_.stage < Stage::kClearing))) {
     return fail("the guest's saved state is malformed");
   }
@@ -42,14 +46,27 @@ Result<> Supervisor::open(State state) {
   auto process = open_process(spec_of_process(), effects_, state.process);
   TERCET_TRY(process);
   process_ = std::move(*process);
+  if (draining()) TERCET_TRY(open_draining(state.draining_process.value));
+  if (is_old_programs_turn()) {
+    std::swap(process_, other_process_);
+    process_->take_files_from(*other_process_);
+  }
   // The state may be from after the revision whose module the host began with.
   drop_unused_executables();
   return {};
 }
 
+Supervisor::State Supervisor::state() const {
+  State state{plain_, process_->save(), savepoint_.state()};
+  if (draining()) state.draining_process = {other_process_->save()};
+  if (is_old_programs_turn()) std::swap(state.process, state.draining_process.value);
+  return state;
+}
+
 void Supervisor::drop_unused_executables() {
   std::erase_if(executables_, [&](const auto& item) {
     const std::string& module = item.first;
+    if (draining() && module == draining()->revision.module) return false;
     return module != spec_.module && !(plain_.order && module == plain_.order->upgrade.to.module);
   });
 }
@@ -166,6 +183,11 @@ void Supervisor::skip_to(VirtualTime time) {
   if (time <= process_->now()) return;
   if (plain_.order)
     plain_.order->until += std::max(0ns, time - std::max(process_->now(), plain_.order->from));
+  if (draining()) {
+    const Duration skipped = time - process_->now();
+    draining()->ends_at += skipped.count();
+    draining()->turn_changed_at += skipped;
+  }
   process_->jump_to(time);
   note_interruption();
 }
@@ -200,11 +222,13 @@ void Supervisor::on_halt() {
     return restart();
   }
   if (has_crashed) report_halt("It is held as it is.");
+  if (draining()) end_draining();
   effects_.on_halted(process_->halt_reason(), process_->stopped_at());
 }
 
 void Supervisor::restart() {
   TERCET_PROBE("replica: restarted a guest on its files");
+  if (draining()) end_draining();
   effects_.on_memory_lost();
   plain_.results = {};
   plain_.is_unused = {format_rules::upgrades_by_stated_steps(effects_.format())};
@@ -223,6 +247,7 @@ void Supervisor::halt(ByteView reason, VirtualTime at) {
   plain_.stage = Stage::kServing;
   plain_.results = {};
   process_->halt(fmt::format("could not go on: {}", reason));
+  if (draining()) end_draining();
   effects_.on_halted(process_->halt_reason(), at);
 }
 
@@ -238,6 +263,7 @@ void Supervisor::go_back(VirtualTime at) {
   set_speed();
   if (stage == Stage::kUndoing) {
     TERCET_PROBE("replica: undid an upgrade");
+    discard_draining_memory();
     process_->charge(cost::kKeptPage * plain_.pages_charged);
     end_upgrade(at);
   } else {
@@ -300,7 +326,7 @@ bool Supervisor::is_at_rest() const {
 
 bool Supervisor::takes_result_in_save() const {
   return plain_.stage == Stage::kSaving && !plain_.order->is_of_format3() &&
-         process_->save_wish() == guest::SaveWish::kEvenAtAPoll &&
+         process_->save_wish() >= guest::SaveWish::kEvenAtAPoll &&
          process_->phase() == Phase::kWaiting && plain_.results.value.has_room();
 }
 
@@ -309,7 +335,8 @@ bool Supervisor::takes_result_in_save() const {
 bool Supervisor::would_lose_memory() const {
   const Order& order = *plain_.order;
   return !order.is_of_format3() && !order.upgrade.force && !order.terms().discards_memory &&
-         !plain_.is_unused.value && !process_->has_data();
+         !plain_.is_unused.value && !process_->has_data() &&
+         !has_yet_to_use_its_store(*process_, spec_);
 }
 
 // The process may be in the midst of anything. It is opened again, as from a snapshot.
@@ -339,11 +366,20 @@ void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
   end_upgrade(at);
 }
 
-void Supervisor::begin_upgrade(VirtualTime at) {
+bool Supervisor::may_overlap() const {
+  const UpgradeTerms& terms = plain_.order->terms();
+  return format_rules::drains_old_programs(spec_.format) && !plain_.order->is_of_format3() &&
+         !plain_.order->upgrade.force && !terms.forbids_overlap &&
+         terms.done_at == DoneAt::kBlock && may_drain(*process_, spec_);
+}
+
+void Supervisor::begin_upgrade(VirtualTime at, bool drains) {
   TERCET_CHECK(is_finishing());
   if (plain_.order->terms().keeps_running) return change_settings(at);
   const bool force = plain_.order->upgrade.force;
-  const bool saves = process_->save_wish() != guest::SaveWish::kNever && !force;
+  if (draining()) end_draining();
+  plain_.order->drains = {drains};
+  const bool saves = process_->save_wish() != guest::SaveWish::kNever && !force && !drains;
   if (!saves && would_lose_memory()) return refuse_upgrade(kMemoryWouldGo, at);
   if (!force && !plain_.order->is_of_format3()) clear_suspect();
   plain_.was_ready = was_ready();
@@ -374,6 +410,10 @@ Phase Supervisor::phase_in_trial() const {
 }
 
 VirtualTime Supervisor::next_step() const {
+  if (is_old_programs_turn() && process_->phase() == Phase::kSleeping) {
+    return std::max(process_->now(), std::min(process_->deadline(), draining()->turn_changed_at +
+                                                                        Draining::kLongestTurn));
+  }
   const bool runs = plain_.stage == Stage::kSaving || plain_.stage == Stage::kStarting;
   if (!runs || phase_in_trial() != Phase::kSleeping) return process_->now();
   return std::max(process_->now(), std::min(process_->deadline(), plain_.order->until));
@@ -383,6 +423,10 @@ bool Supervisor::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   if (plain_.stage == Stage::kReplaying || plain_.stage == Stage::kUndoing) {
     if (savepoint_.undo_some()) go_back(time);
     return false;
+  }
+  if (is_old_programs_turn()) {
+    step_draining(time, horizon, limit);
+    return true;
   }
   plain_.stage == Stage::kClearing ? clear_some(time) : step_trial(time, horizon, limit);
   return true;
@@ -446,12 +490,21 @@ void Supervisor::clear_some(VirtualTime at) {
   memory::PagedMemory& memory = *memories_.guest;
   if (plain_.cleared >= memory.size()) return start_afresh(at);
   const size_t end = std::min(plain_.cleared + kBytesClearedAtOnce, memory.size());
+  const bool keeps_copy = plain_.is_trial && plain_.order->drains.value;
+  if (keeps_copy) {
+    const Result<> fits = memories_.draining->set_capacity(memory.capacity());
+    if (!fits) return abort(fits.error().message);
+    memories_.draining->grow_to(end);
+  }
   for (size_t& offset = plain_.cleared; offset < end; offset += kPageSize) {
     process_->charge(cost::kClearedPage);
     // Every page counts as kept. If one of zeros did not, any two replicas with a flipped bit each
     // would be late by the same page, and could outvote the third.
     char* page = memory.write(offset, kPageSize);
-    if (!is_zero_page(page)) std::fill_n(page, kPageSize, 0);
+    if (keeps_copy) process_->charge(cost::kKeptPage);
+    if (is_zero_page(page)) continue;
+    if (keeps_copy) memories_.draining->write(offset, ByteView(page, kPageSize));
+    std::fill_n(page, kPageSize, 0);
   }
   if (plain_.is_trial) charge_for_kept_pages();
 }
@@ -473,6 +526,10 @@ void Supervisor::start_afresh(VirtualTime at) {
 }
 
 void Supervisor::commit(VirtualTime at) {
+  if (plain_.order->drains.value) {
+    begin_draining();
+    if (!draining()) return;
+  }
   TERCET_PROBE("replica: upgraded a guest");
   savepoint_.drop();
   memories_.discard_beyond_guest();
@@ -499,6 +556,100 @@ void Supervisor::end_upgrade(VirtualTime at) {
   plain_.is_trial = false;
   drop_unused_executables();
   effects_.on_upgrade_ended(plain_.outcome, at);
+}
+
+// Draining.
+
+Result<> Supervisor::open_draining(ByteView saved) {
+  const GuestSpec spec = revised(spec_, draining()->revision);
+  memories_.draining->forget_size();
+  TERCET_TRY(memories_.draining->set_capacity(size_t{spec.memory_mib} << 20));
+  return guest::Process::open(*executables_.at(spec.module), spec, *memories_.draining,
+                              *memories_.files, effects_, saved, /*is_brief=*/true)
+      .map([&](auto opened) { other_process_ = std::move(opened); });
+}
+
+void Supervisor::begin_draining() {
+  TERCET_PROBE("replica: an old program drained beside the new one");
+  draining() = {.revision = revision_of(spec_),
+                .upgrade = plain_.order->upgrade.to.number,
+                .ends_at = process_->uptime() + Draining::kLimit.count()};
+  // These change outside the log, so replicas may differ in them.
+  Revision& revision = draining()->revision;
+  revision.caller_token_hash.clear();
+  revision.encrypted_env = revision.encrypted_secrets = {};
+  if (const Result<> opened = open_draining(savepoint_.state().process); !opened) {
+    draining().reset();
+    return abort("the old program cannot go on: " + opened.error().message);
+  }
+  draining()->wakes_at = other_process_->deadline_as_uptime();
+}
+
+// A request that has stopped only to poll may yet crash, and the old program's turn would make that
+// final.
+bool Supervisor::can_give_turn() const {
+  return is_between_transactions(*process_) && !owes_results() &&
+         (plain_.suspect == 0 || process_->deadline() > process_->now());
+}
+
+void Supervisor::give_turn(VirtualTime at) {
+  TERCET_CHECK(is_serving() && can_give_turn());
+  clear_suspect();
+  savepoint_.drop();
+  process_->jump_to(at);
+  change_turn(Stage::kDraining);
+  if (draining()->results.empty()) process_->time_out();
+}
+
+void Supervisor::change_turn(Stage stage) {
+  std::swap(process_, other_process_);
+  process_->take_turn_from(*other_process_);
+  draining()->turn_changed_at = process_->now();
+  plain_.stage = stage;
+}
+
+void Supervisor::step_draining(VirtualTime time, VirtualTime horizon, uint64_t limit) {
+  Draining& old = *draining();
+  const VirtualTime end = old.turn_changed_at + Draining::kLongestTurn;
+  process_->jump_to(time);
+  if (time >= end) process_->halt("kept the new program waiting");
+  if (process_->phase() == Phase::kRunning) {
+    // A replica that is restored mounts the files with only the new program's descriptors.
+    if (process_->run(std::min(horizon, end), limit) && process_->has_open_files())
+      process_->halt("opened a file beside the new program");
+  } else if (!old.results.empty() && is_between_transactions(*process_)) {
+    process_->wake(std::move(old.results.front()));
+    old.results.pop_front();
+  } else if (is_between_transactions(*process_)) {
+    old.wakes_at = process_->deadline_as_uptime();
+    return change_turn(Stage::kServing);
+  } else if (process_->phase() != Phase::kHalted) {
+    process_->time_out();
+  }
+  if (process_->phase() != Phase::kHalted) return;
+  report_halt("That was the old program, whose open requests get 502. The new one goes on.");
+  process_->release_open_files();
+  change_turn(Stage::kServing);
+  end_draining();
+}
+
+void Supervisor::end_draining() {
+  TERCET_CHECK(!is_old_programs_turn());
+  effects_.on_drained(draining()->last_request);
+  for (const guest::GuestEvent& result : draining()->results) process_->forget_call(result);
+  draining().reset();
+  other_process_.reset();
+  discard_draining_memory();
+  drop_unused_executables();
+  note_interruption();
+  if (!plain_.order) return;
+  plain_.order->from = std::max(plain_.order->from, process_->now());
+  plain_.order->until = plain_.order->from + plain_.order->limit_or(kFinishLimit);
+}
+
+void Supervisor::discard_draining_memory() {
+  memories_.draining->discard(0);
+  memories_.draining->forget_size();
 }
 
 }  // namespace tercet::replica

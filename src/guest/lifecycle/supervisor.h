@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "common/model/clock_setting.h"
+#include "guest/lifecycle/draining.h"
 #include "guest/lifecycle/format3_rehearsal.h"
 #include "guest/lifecycle/format3_upgrade.h"
 #include "guest/lifecycle/savepoint.h"
@@ -37,6 +38,8 @@ class Supervisor {
     virtual void on_contained(uint64_t request) = 0;
     // The program has gone, and with it whoever knew of its requests and calls.
     virtual void on_memory_lost() = 0;
+    // The old program, which took the requests up to this one, has stopped draining.
+    virtual void on_drained(uint64_t last_request) = 0;
     virtual void on_halted(ByteView reason, VirtualTime at) = 0;
     virtual void on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) = 0;
   };
@@ -47,7 +50,8 @@ class Supervisor {
     kClearing,   // The memory, for a new program or a restart.
     kSaving,
     kStarting,
-    kUndoing,  // An upgrade has failed.
+    kUndoing,   // An upgrade has failed.
+    kDraining,  // The old program has its turn.
   };
   struct Order {
     Upgrade upgrade;
@@ -57,6 +61,7 @@ class Supervisor {
     Format3Pace pace;
     // The save, and then the start. Empty if the order came before format 4.
     Since<Format::kFourth, std::optional<UpgradeStep>> step;
+    Since<Format::kFourth, bool> drains;  // The old program, if the new one starts.
 
     const UpgradeTerms& terms() const { return upgrade.terms.value; }
     bool is_of_format3() const { return !step.value; }
@@ -66,7 +71,7 @@ class Supervisor {
                  : usual;
     }
 
-    TERCET_FIELDS(upgrade, from, until, failure, pace, step)
+    TERCET_FIELDS(upgrade, from, until, failure, pace, step, drains)
   };
   // The settings that can change under a running process, and that a replay must find as they were.
   struct ReplaySettings {
@@ -96,16 +101,19 @@ class Supervisor {
     Since<Format::kFourth, bool> is_unused;
     // Of the savepoint, if they have been changed since.
     Since<Format::kFourth, std::optional<ReplaySettings>> replay_settings;
+    Since<Format::kFourth, std::optional<Draining>> draining;
 
     TERCET_FIELDS(stage, suspect, order, is_trial, runs_successor, was_ready, slowdown, cleared,
-                  pages_charged, revision, outcome, looks, results, is_unused, replay_settings)
+                  pages_charged, revision, outcome, looks, results, is_unused, replay_settings,
+                  draining)
   };
   struct State {
     Plain plain;    // First, so that it can be read alone.
     Bytes process;  // Empty for a new guest.
     Savepoint::State savepoint;
+    Since<Format::kFourth, Bytes> draining_process;
 
-    TERCET_FIELDS(plain, process, savepoint)
+    TERCET_FIELDS(plain, process, savepoint, draining_process)
   };
 
   // The settings that are in force in that state.
@@ -123,8 +131,9 @@ class Supervisor {
         effects_(effects),
         spec_(std::move(spec)) {}
   Result<> open(State state);
-  State state() const { return {plain_, process_->save(), savepoint_.state()}; }
+  State state() const;
 
+  // The one whose turn it is.
   guest::Process& process() const { return *process_; }
   const GuestSpec& spec() const { return spec_; }
   const Plain& plain() const { return plain_; }
@@ -133,9 +142,18 @@ class Supervisor {
   // Only while it serves is the process the engine's to wake and run.
   bool is_serving() const { return plain_.stage == Stage::kServing; }
   // Whether a crash or an upgrade has yet to be dealt with.
-  bool is_busy() const { return !is_serving() || plain_.order || owes_results(); }
+  bool is_busy() const { return !is_serving() || plain_.order || owes_results() || draining(); }
+  // Whether all that keeps it busy is an old program that waits for its turn.
+  bool only_drains() const {
+    return draining() && is_serving() && !has_due_order() && !owes_results();
+  }
+  // Only one old program drains at a time. A later order waits for that, and keeps no request out.
+  bool has_due_order() const {
+    return plain_.order &&
+           (!draining() || plain_.order->upgrade.force || plain_.order->terms().keeps_running);
+  }
   // Whether an upgrade waits for the old program to finish.
-  bool is_finishing() const { return plain_.order && is_serving(); }
+  bool is_finishing() const { return has_due_order() && is_serving(); }
   // Whether undoing has made the process forget results, which it is to be given again.
   bool owes_results() const { return plain_.results.value.has_due(); }
   // Whether a program that is ending its jobs, in its save, waits and may be given a result.
@@ -169,9 +187,19 @@ class Supervisor {
   bool order(Upgrade upgrade, VirtualTime at);
   // While it is finishing: whether the old program has no work of its own in hand.
   bool is_at_rest() const;
+  // Whether it may finish beside the new program instead.
+  bool may_overlap() const;
   // One of these ends the finishing.
-  void begin_upgrade(VirtualTime at);
+  void begin_upgrade(VirtualTime at, bool drains);
   void refuse_upgrade(std::string why, VirtualTime at);
+
+  const std::optional<Draining>& draining() const { return plain_.draining.value; }
+  std::optional<Draining>& draining() { return plain_.draining.value; }
+  bool is_old_programs_turn() const { return plain_.stage == Stage::kDraining; }
+  // These three require that it serves, and that an old program drains.
+  bool can_give_turn() const;
+  void give_turn(VirtualTime at);
+  void end_draining();
 
   // While it does not serve. Undoing takes no virtual time, so that no snapshot can hold half of
   // it. A step of that returns false, to let others have the thread.
@@ -196,6 +224,12 @@ class Supervisor {
   void go_back(VirtualTime at);
   void give_up_going_back(ByteView reason, VirtualTime at);
 
+  Result<> open_draining(ByteView saved);
+  void begin_draining();
+  void change_turn(Stage stage);
+  void step_draining(VirtualTime time, VirtualTime horizon, uint64_t limit);
+  void discard_draining_memory();
+
   Format3Upgrade as_format3() const;
   bool would_lose_memory() const;
   void change_settings(VirtualTime at);
@@ -211,6 +245,7 @@ class Supervisor {
   void end_upgrade(VirtualTime at);
 
   std::unique_ptr<guest::Process> process_;
+  std::unique_ptr<guest::Process> other_process_;  // While one drains: whose turn it is not.
   Savepoint savepoint_;
   Plain plain_;
   Executables& executables_;

@@ -8,7 +8,7 @@ using guest::SaveWish;
 using guest::Signal;
 
 bool ends_its_own_save(const guest::Process& process) {
-  return process.executable().imports_saved || process.save_wish() == SaveWish::kEvenAtAPoll;
+  return process.executable().imports_saved || process.save_wish() >= SaveWish::kEvenAtAPoll;
 }
 
 double limit_in_seconds(Duration limit) { return to_milliseconds(limit) / 1000; }
@@ -18,7 +18,7 @@ double limit_in_seconds(Duration limit) { return to_milliseconds(limit) / 1000; 
 bool is_ready_for_upgrade(const guest::Process& process, DoneAt done_at) {
   return process.phase() == Phase::kWaiting &&
          (process.deadline() > process.now() || done_at == DoneAt::kLook ||
-          process.save_wish() == SaveWish::kEvenAtAPoll);
+          process.save_wish() >= SaveWish::kEvenAtAPoll);
 }
 
 // One that has saved and polled may be back at its usual work, which the new program will do again.

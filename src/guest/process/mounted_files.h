@@ -29,6 +29,7 @@ class MountedFiles {
     return *files_;
   }
   files::FileSystem* operator->() const { return &**this; }
+  void take_from(MountedFiles& other) { files_ = std::move(other.files_); }
   uint64_t take_cost() const { return is_mounted() ? files_->take_cost() : 0; }
 
  private:

@@ -232,6 +232,50 @@ void Process::carry_on_from(const Process& last) {
   context_.state.log_limiter = state.log_limiter;
 }
 
+uint64_t Process::deadline_as_uptime() const {
+  if (context_.state.deadline == kNever) return UINT64_MAX;
+  const Duration left = context_.state.deadline - context_.uptime_stopped_at.value_or(now());
+  return uptime() + std::max(0ns, left).count();
+}
+
+VirtualTime Process::time_of_uptime(uint64_t wanted, VirtualTime resumes_at) const {
+  if (wanted <= uptime()) return now();
+  const VirtualTime from =
+      is_uptime_stopped() ? std::max(resumes_at, *context_.uptime_stopped_at) : now();
+  return std::max(now(), deadline_after(from, wanted - uptime()));
+}
+
+void Process::take_files_from(Process& other) {
+  TERCET_CHECK(other.has_mounted_files() && !has_mounted_files());
+  context_.files.take_from(other.context_.files);
+  first_due_ = {};
+  context_.files->nodes().keep_free(0);
+  context_.apply_reserve();
+}
+
+void Process::take_turn_from(Process& other) {
+  carry_on_from(other);
+  context_.reserve = std::exchange(other.context_.reserve, {});
+  take_files_from(other);
+}
+
+bool Process::has_only_a_store() const {
+  return file_count() == 1 && !has_open_files() &&
+         files::inspect_store(*context_.files, &files::StorePages::exists);
+}
+
+bool Process::has_open_files() const {
+  return std::ranges::any_of(context_.state.descriptors.nodes(),
+                             [](files::NodeId node) { return node != files::kRoot; });
+}
+
+void Process::release_open_files() {
+  for (const files::NodeId node : context_.state.descriptors.nodes()) {
+    if (node != files::kRoot) context_.files->release(node);
+  }
+  charge(context_.files->take_cost());
+}
+
 void Process::inherit_reserve(files::StoreReserve reserve) {
   if (context_.keeps_reserve()) context_.reserve = std::move(reserve);
   context_.apply_reserve();
@@ -288,7 +332,7 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
   ProcessState& state = past->state;
   if (state.phase > Phase::kHalted || past->uptime_stopped_at || state.deadline < VirtualTime{} ||
       (state.phase == Phase::kHalted && state.deadline != kNever) ||
-      state.halt_reason.size() > kMaxReasonSize || state.saves > SaveWish::kEvenAtAPoll ||
+      state.halt_reason.size() > kMaxReasonSize || state.saves > SaveWish::kNothingToSave ||
       state.descriptors.size() > files::DescriptorTable::kMaxOpen ||
       (state.unread && state.unread->input.size() > kMaxEventSize) ||
       (past->server && !past->server->sockets.is_within_limits())) {

@@ -108,6 +108,11 @@ class Process {
   bool is_uptime_stopped() const { return context_.uptime_stopped_at.has_value(); }
   // While it stands: what deadline() would be after resume_uptime(at).
   VirtualTime deadline_if_resumed(VirtualTime at) const;
+  uint64_t uptime() const { return context_.uptime(); }
+  // UINT64_MAX if it has none.
+  uint64_t deadline_as_uptime() const;
+  // If the uptime stands, it is taken to resume at `resumes_at`.
+  VirtualTime time_of_uptime(uint64_t wanted, VirtualTime resumes_at) const;
   // All that jumps and charges change.
   struct Moment {
     uint64_t instructions;
@@ -122,9 +127,21 @@ class Process {
   // Takes over what must not go back when a program is replaced or rolled back: the clocks, and
   // the allowance for its log.
   void carry_on_from(const Process& last);
+  // For two that share their files, of which this one was opened as brief. Nothing may ask `other`
+  // about the files until it has taken them back.
+  void take_files_from(Process& other);
+  // The same, with the clocks and the store's reserve.
+  void take_turn_from(Process& other);
+  // Whether it has a store, and no other file, named or open.
+  bool has_only_a_store() const;
+  bool has_open_files() const;
+  // Before one that shares its files is destroyed.
+  void release_open_files();
   // A new program books the results of the calls that the last one has left open.
   const files::StoreReserve& reserve() const { return context_.reserve; }
   void inherit_reserve(files::StoreReserve reserve);
+  // No program will be given this result, so no room need be kept for its booking.
+  void forget_call(const GuestEvent& result) { tell_reserve_of(result); }
 
   // When the first timer that it watches for is due, and the first webhook. Or kNever.
   VirtualTime next_timer() const {

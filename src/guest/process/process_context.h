@@ -33,7 +33,12 @@ enum class Phase : uint8_t {
 };
 
 // When a program has asked to be given the word to save, in an upgrade.
-enum class SaveWish : uint8_t { kNever, kWhenItBlocks, kEvenAtAPoll };
+enum class SaveWish : uint8_t {
+  kNever,
+  kWhenItBlocks,
+  kEvenAtAPoll,
+  kNothingToSave,  // As the last, but the word may be left out.
+};
 
 // What a call to the host says of the program's progress.
 enum class Signal : uint8_t {

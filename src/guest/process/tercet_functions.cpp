@@ -158,7 +158,12 @@ Value ask_to_save(ProcessContext& context, Arguments) {
 }
 
 Value ask_to_stop(ProcessContext& context, Arguments) {
-  context.state.saves = SaveWish::kEvenAtAPoll;
+  context.state.saves = std::max(context.state.saves, SaveWish::kEvenAtAPoll);
+  return 0;
+}
+
+Value nothing_to_save(ProcessContext& context, Arguments) {
+  context.state.saves = SaveWish::kNothingToSave;
   return 0;
 }
 
@@ -201,6 +206,7 @@ constexpr HostFunction kTercetFunctions[] = {
     {"now", "", "I", now},
     {"ask_to_save", "", "", ask_to_save},
     {"ask_to_stop", "", "", ask_to_stop, Format::kFourth},
+    {"nothing_to_save", "", "", nothing_to_save, Format::kFourth},
     {"saved", "", "", saved, Format::kFourth},
     {"ready", "", "", ready, Format::kFourth},
     {"check_input", "", "i", check_input, Format::kFourth},

@@ -242,7 +242,8 @@ VirtualTime Engine::next_step_of_serving() const {
 
 bool Engine::has_answers_due() const {
   return !plain_.owed.repeats.empty() || requests_.size() > limits().requests ||
-         plain_.crashed != 0 || plain_.has_orphans || has_withheld_due();
+         plain_.crashed != 0 || plain_.has_orphans || has_withheld_due() ||
+         plain_.last_left_request.value != 0;
 }
 
 // A forced upgrade may take the program away, and its replies must be out by then.
@@ -278,8 +279,8 @@ VirtualTime Engine::braked_until() const {
 
 // See guest/files/store_reserve.h.
 bool Engine::keeps_reserve_for_open_calls() const {
-  return !plain_.calls.outputs().empty() && !supervisor_.is_busy() && !is_halted() &&
-         process().holds_requests_for_bookings();
+  return !plain_.calls.outputs().empty() && (!supervisor_.is_busy() || supervisor_.only_drains()) &&
+         !is_halted() && process().holds_requests_for_bookings();
 }
 
 bool Engine::takes_requests() const {
@@ -518,7 +519,9 @@ VirtualTime Engine::next_step_while_busy() const {
   if (has_input_for_save()) return std::clamp(inbox_.next_time(), now, supervisor_.next_step());
   if (!supervisor_.is_serving()) return supervisor_.next_step();
   const bool gives_result = supervisor_.owes_results() && process().phase() == Phase::kWaiting;
-  const VirtualTime next = gives_result ? now : next_step_of_serving();
+  VirtualTime next = gives_result ? now : next_step_of_serving();
+  if (supervisor_.draining())
+    next = std::min({next, end_of_draining(), next_turn_of_old_program()});
   return is_closed() ? finishing().next_step(next) : next;
 }
 
@@ -536,12 +539,48 @@ bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t lim
       return true;
     }
   }
+  if (auto& old = supervisor_.draining()) {
+    const bool is_over = end_of_draining() <= time;
+    const bool has_turn = next_turn_of_old_program() <= time &&
+                          (next_step_of_serving() > time ||
+                           time >= old->turn_changed_at + Draining::kLongestWaitForTurn);
+    if (is_over) {
+      process().jump_to(time);
+      supervisor_.end_draining();
+      return true;
+    }
+    if (has_turn) {
+      old->had_requests = has_requests_through(old->last_request);
+      supervisor_.give_turn(time);
+      return true;
+    }
+  }
   if (supervisor_.owes_results() && process().phase() == Phase::kWaiting) {
     supervisor_.give_owed_result();
   } else if (next_step_of_serving() <= time) {
     serve(time, is_closed() ? std::min(horizon, finishing().end()) : horizon, limit);
   }
   return true;
+}
+
+VirtualTime Engine::end_of_draining() const {
+  const Draining& old = *supervisor_.draining();
+  const bool can_wake = !old.calls.empty() || old.wakes_at != UINT64_MAX;
+  if (!old.awaits_results() && !(can_wake && has_requests_through(old.last_request)))
+    return process().now();
+  return process().time_of_uptime(old.ends_at, plain_.held_clock.value.held_until());
+}
+
+VirtualTime Engine::next_turn_of_old_program() const {
+  const Draining& old = *supervisor_.draining();
+  if (!supervisor_.can_give_turn()) return kNever;
+  return process().time_of_uptime(old.results.empty() ? old.wakes_at : 0,
+                                  plain_.held_clock.value.held_until());
+}
+
+void Engine::on_drained(uint64_t last_request) {
+  plain_.last_left_request = {has_requests_through(last_request) ? last_request : 0};
+  plain_.calls_before_upgrade = plain_.calls.last_number();
 }
 
 // A job that is told to stop may have a call open, and must book its result first.
@@ -556,7 +595,7 @@ void Engine::conclude_finishing(VirtualTime time) {
   plain_.refusal.clear();
   plain_.calls_before_upgrade = plain_.calls.last_number();
   if (!refusal.empty()) return supervisor_.refuse_upgrade(std::move(refusal), time);
-  supervisor_.begin_upgrade(time);
+  supervisor_.begin_upgrade(time, finishing().drains);
 }
 
 void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
@@ -566,13 +605,25 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
       stands ? fmt::format("[tercet: upgrade {} has taken over.]\n", outcome.number)
              : fmt::format("[tercet: upgrade {} is undone: {}]\n", outcome.number, outcome.failure),
       at);
+  Bytes payload = encode(outcome);
+  std::optional<Draining>& old = supervisor_.draining();
+  if (old) encode_to(payload, old->upgrade);
   emit(plain_.upgrade_ended.emplace(
-      Output{OutputKind::kUpgrade, outcome.number, at, SharedBytes(encode(outcome))}));
+      Output{OutputKind::kUpgrade, outcome.number, at, SharedBytes(std::move(payload))}));
   if (!stands) {
     if (format3_) format3_->drop_calls(plain_.calls_before_upgrade + 1, plain_.calls.last_number());
     return plain_.calls.close_after(plain_.calls_before_upgrade);
   }
 
+  if (old && old->upgrade == outcome.number) {
+    old->last_request = requests_.last_number();
+    old->had_requests = true;
+    for (const Output& call : plain_.calls.outputs()) {
+      if (call.id > plain_.orphaned_calls && call.id <= plain_.calls_before_upgrade &&
+          !plain_.agenda.value.outbox.has_call(call.id))
+        old->on_call(call.id);
+    }
+  }
   const GuestSpec& spec = supervisor_.spec();
   TERCET_CHECK(memories_.make_room_for_keys(spec).has_value());
   keys_.table().set_limits(spec, at);
@@ -617,6 +668,12 @@ void Engine::give_due_answer(VirtualTime now) {
   if (owed.repeats.empty() && has_withheld_due()) return release_withheld(now);
   if (owed.repeats.empty() && plain_.crashed != 0) {
     answer(std::exchange(plain_.crashed, 0), problem::kCrashed, now);
+    plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
+    return;
+  }
+  if (uint64_t& last = plain_.last_left_request.value; owed.repeats.empty() && last != 0) {
+    if (has_requests_through(last)) answer(requests_.oldest(), problem::kOrphaned, now);
+    if (!has_requests_through(last)) last = 0;
     plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
     return;
   }
@@ -706,7 +763,9 @@ void Engine::take_result(const CallResult& result, InputId id, SharedBytes encod
     format3_->on_result(result, is_of_restore, now);
   }
   plain_.brake.value.on_result();
-  supervisor_.give_result({call, std::move(encoded)});
+  guest::GuestEvent event{call, std::move(encoded)};
+  if (supervisor_.draining() && supervisor_.draining()->claim(event)) return;
+  supervisor_.give_result(std::move(event));
 }
 
 void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
@@ -839,7 +898,8 @@ std::optional<uint64_t> Engine::call(const Call& call) {
     return std::nullopt;
   }
   const uint64_t number = open_call(call, process().stopped_at());
-  plain_.brake.value.on_call(number);
+  supervisor_.is_old_programs_turn() ? supervisor_.draining()->on_call(number)
+                                     : plain_.brake.value.on_call(number);
   supervisor_.note_result(number);
   return number;
 }
@@ -866,6 +926,7 @@ void Engine::log(ByteView text) {
 // could not be undone. So that request has the server to itself for a while.
 bool Engine::is_input_due() {
   constexpr Duration kPatienceWithASuspect = 2s;
+  if (supervisor_.is_old_programs_turn()) return false;
   std::optional<VirtualTime> oldest;
   if (!is_closed()) {
     oldest = oldest_waiting();

@@ -71,6 +71,9 @@ class Engine final : private Supervisor::Effects {
                            std::optional<TimerWork::Forecast> forecast);
   // As Replica's.
   bool is_about_to_crash();
+  void give_up_draining() {
+    if (supervisor_.draining()) supervisor_.draining()->ends_at = 0;
+  }
   // Once it has been opened from import_core(). It refuses what only an engine can judge.
   Result<> finish_import();
 
@@ -88,6 +91,7 @@ class Engine final : private Supervisor::Effects {
   void tell_tenant(ByteView text, VirtualTime at) override;
   void on_contained(uint64_t request) override;
   void on_memory_lost() override;
+  void on_drained(uint64_t last_request) override;
   void on_halted(ByteView reason, VirtualTime at) override;
   void on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) override;
 
@@ -128,7 +132,7 @@ class Engine final : private Supervisor::Effects {
   // While the supervisor is busy.
   [[gnu::cold]] VirtualTime next_step_while_busy() const;
   [[gnu::cold]] bool step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t limit);
-  bool is_closed() const { return supervisor_.plain().order.has_value(); }
+  bool is_closed() const { return supervisor_.has_due_order(); }
   // The loop did less for such an order, and its log must replay as it ran.
   bool finishes_as_format3() const {
     return is_closed() && supervisor_.plain().order->is_of_format3();
@@ -148,8 +152,15 @@ class Engine final : private Supervisor::Effects {
   uint64_t open_call(const Call& call, VirtualTime now);
   bool has_input_for_save() const;
   Finishing finishing() const {
-    return {supervisor_, requests_.size() > 0, awaits_calls(), plain_.refusal};
+    return {supervisor_, requests_.size() > 0, awaits_calls(), plain_.refusal,
+            program_calls_through(UINT64_MAX) > 0 && supervisor_.may_overlap()};
   }
+  bool has_requests_through(uint64_t last) const {
+    return requests_.size() > 0 && requests_.oldest() <= last;
+  }
+  // While an old program drains, and it is the new one's turn.
+  VirtualTime end_of_draining() const;
+  VirtualTime next_turn_of_old_program() const;
   void conclude_finishing(VirtualTime time);
   void wake(VirtualTime time);
   void run_guest(VirtualTime horizon, uint64_t limit);

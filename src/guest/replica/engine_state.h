@@ -61,10 +61,12 @@ struct EngineState {
     Since<Format::kFourth, HeldClock> held_clock;
     Since<Format::kFourth, RequestBrake> brake;
     Since<Format::kFourth, AgendaWork> agenda;
+    // If not zero, the open requests up to this one were left by an old program that drained.
+    Since<Format::kFourth, uint64_t> last_left_request;
 
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
                   resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes,
-                  held_clock, brake, agenda)
+                  held_clock, brake, agenda, last_left_request)
   };
 
   Format format = kOldestFormat;

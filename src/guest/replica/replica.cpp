@@ -347,6 +347,8 @@ std::optional<Bytes> Replica::export_state(bool consuming, VirtualTime keeps_cal
       parts_->engine->export_core(keeps_calls_from, decode<TimerWork::Forecast>(format3_forecast)));
 }
 
+void Replica::give_up_draining() { parts_->engine->give_up_draining(); }
+
 bool Replica::is_about_to_crash() {
   parts_->idle_core.reset();
   return parts_->engine->is_about_to_crash();

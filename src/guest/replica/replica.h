@@ -125,6 +125,8 @@ class Replica {
 
   // False while it lacks a module, or is in the middle of an upgrade or of recovering from a crash.
   bool is_settled() const;
+  // Only on a copy. The open requests of an old program that drains get 502 when it next runs.
+  void give_up_draining();
   // For a backup, of a replica that is settled. Empty if that takes more than kMaxExportedState.
   // `consuming` frees the replica's memory as the export grows, and leaves it of no further use.
   // An open call that was made before `keeps_calls_from` ends as unknown after any restore.

@@ -40,6 +40,7 @@ class OpenRequests {
   State state() const;
 
   size_t size() const { return older_.size() + (newest_ ? 1 : 0); }
+  uint64_t last_number() const { return last_number_; }
   uint64_t oldest() const { return older_.empty() ? newest_->number : older_.begin()->first; }
 
   // Returns the request's number.

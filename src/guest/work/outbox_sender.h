@@ -35,6 +35,9 @@ class OutboxSender {
   explicit OutboxSender(std::vector<InFlight> restored);
 
   const std::vector<InFlight>& in_flight() const { return in_flight_; }
+  bool has_call(uint64_t call) const {
+    return std::ranges::binary_search(in_flight_, call, {}, &InFlight::call);
+  }
   size_t count_through(uint64_t call) const;
   // Webhooks alone never make requests wait, nor take the last of the room for calls.
   bool has_room(const OpenCalls& calls, const OpenCalls::Limits& limits) const {

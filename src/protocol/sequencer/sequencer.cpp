@@ -520,7 +520,7 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
   if (is_anchored() && clock_.virtual_time(now) >= release_->late_from(copy))
     ++counters_.missed_ticks;
   if (copy.kind == OutputKind::kUpgrade) {
-    upgrades_.on_ended(copy.id, log_.last());
+    upgrades_.on_ended(copy.id, log_.last(), copy.payload.view());
     checkpointer_.on_upgrade_ended();
   }
   effects_.on_voted(std::move(copy));

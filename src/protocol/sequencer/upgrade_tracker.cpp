@@ -28,9 +28,13 @@ void UpgradeTracker::note(const Entry& entry) {
   if (const auto upgrade = decode<Upgrade>(entry.upgrade)) forget_through(upgrade->to.number);
 }
 
-void UpgradeTracker::on_ended(uint64_t upgrade, Index last) {
+void UpgradeTracker::on_ended(uint64_t upgrade, Index last, ByteView payload) {
   forget_through(upgrade);
-  newest_ = {upgrade, last};
+  Decoder decoder(payload);
+  decoder.take<UpgradeOutcome>();
+  // Later snapshots may hold a program that drains, so its module stays until the next upgrade.
+  const auto draining = decoder.take<uint64_t>();
+  newest_ = {decoder.ok() ? draining - 1 : upgrade, last};
   if (!oldest_unsettled_) oldest_unsettled_ = newest_;
 }
 

@@ -21,8 +21,9 @@ class UpgradeTracker {
   void order(const std::optional<Upgrade>& upgrade);
   // Each entry of the log in order.
   void note(const Entry& entry);
-  // Two replicas have said how it ended, and the log then went as far as `last`.
-  void on_ended(uint64_t upgrade, Index last);
+  // Two replicas have said how it ended, and the log then went as far as `last`. `payload` is their
+  // output's.
+  void on_ended(uint64_t upgrade, Index last, ByteView payload = {});
   void poll(RealTime now);
 
   // From when on an entry is to carry the order.

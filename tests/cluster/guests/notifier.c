@@ -95,6 +95,7 @@ static void serve(const tercet_event* request) {
 }
 
 int main(void) {
+  if (!getenv("VERSION")) return 1;
   tercet_watch_timers();
   for (tercet_event event; tercet_next(&event, TERCET_FOREVER);) {
     if (event.kind == TERCET_TIMER) run_timer();

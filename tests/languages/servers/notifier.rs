@@ -64,5 +64,6 @@ async fn serve(request: Request) -> Response {
 
 fn main() {
     tercet::on_timer(run_timer);
+    tercet::nothing_to_save();
     tercet::serve(serve);
 }

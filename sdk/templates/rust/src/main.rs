@@ -24,5 +24,6 @@ async fn handle(_request: Request) -> Response {
 }
 
 fn main() {
+    tercet::nothing_to_save();
     tercet::serve(handle);
 }

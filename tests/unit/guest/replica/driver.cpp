@@ -78,7 +78,9 @@ void Driver::order_upgrade(const GuestSpec& next, VirtualTime at, bool force) {
 std::string Driver::upgrade(const GuestSpec& next, bool force) {
   order_upgrade(next, now_, force);
   for (Duration span = 1ms; replica_->is_upgrading(); span *= 2) run_for(span);
-  return decode<UpgradeOutcome>(outputs_of(OutputKind::kUpgrade).back().payload).value().failure;
+  return Decoder(outputs_of(OutputKind::kUpgrade).back().payload.view())
+      .take<UpgradeOutcome>()
+      .failure;
 }
 
 void Driver::run_for(Duration span) {

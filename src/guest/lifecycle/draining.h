@@ -1,0 +1,82 @@
+// The old program of an upgrade, while it finishes its requests beside the new one.
+//
+// The problem: at 1,000 payments a second, with an issuer that takes 300 ms, the old program is
+// never without open requests. Keeping new ones out until it has finished makes them all wait for
+// its slowest call. So its memory is copied aside, the new program takes over at once, and the old
+// one is given only its own calls' results and its timeouts, until it has answered.
+//
+// Invariants:
+// - The two share one clock and one set of files, and only one of them runs at a time.
+// - They change turns only where no transaction can be open, so transactions stay serial.
+// - Only a program whose whole state is in the store drains: see may_drain().
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "guest/process/process.h"
+
+namespace tercet::replica {
+
+// Go's runtime polls in the midst of a transaction, but no transaction blocks.
+inline bool is_between_transactions(const guest::Process& process) {
+  return process.phase() == guest::Phase::kWaiting &&
+         (!process.is_server() || process.deadline() > process.now());
+}
+
+// A program that is built for the store may have had nothing to commit yet. The import alone proves
+// nothing, since JavaScript's runtime always has it, but that also always asks to stop.
+inline bool has_yet_to_use_its_store(const guest::Process& process, const GuestSpec& spec) {
+  return format_rules::drains_old_programs(spec.format) && spec.restart_on_crash &&
+         process.executable().imports_store_commit &&
+         process.save_wish() == guest::SaveWish::kNever && process.file_count() == 0 &&
+         !process.has_open_files();
+}
+
+inline bool may_drain(const guest::Process& process, const GuestSpec& spec) {
+  if (has_yet_to_use_its_store(process, spec)) return true;
+  const guest::SaveWish wish = process.save_wish();
+  return (wish == guest::SaveWish::kNever || wish == guest::SaveWish::kNothingToSave) &&
+         process.has_only_a_store();
+}
+
+struct Draining {
+  // No client waits longer for its reply.
+  static constexpr Duration kLimit = CallSettings::kLongestReplyTimeout;
+  static constexpr Duration kLongestTurn = 5s;
+  static constexpr Duration kLongestWaitForTurn = 1ms;
+
+  // True if the call is the old program's, which will be given `result` in its next turn.
+  bool claim(const guest::GuestEvent& result) {
+    const auto found = std::ranges::lower_bound(calls, result.id);
+    if (found == calls.end() || *found != result.id) return false;
+    calls.erase(found);
+    results.push_back(result);
+    return true;
+  }
+  void on_call(uint64_t number) {
+    calls.push_back(number);
+    if (had_requests) last_awaited_call = number;
+  }
+  bool awaits_results() const {
+    return !results.empty() || (!calls.empty() && calls.front() <= last_awaited_call);
+  }
+
+  Revision revision;     // Under which it runs on.
+  uint64_t upgrade = 0;  // That replaced it.
+  uint64_t last_request = 0;
+  std::deque<uint64_t> calls;  // Those of its own that are open, in ascending order.
+  // A job that calls for ever must not keep it alive, so later calls are left to the new program.
+  uint64_t last_awaited_call = 0;
+  bool had_requests = false;  // As its last turn began.
+  std::deque<guest::GuestEvent> results;
+  // By the guest's monotonic clock, so that no pause of the cluster uses them up.
+  uint64_t wakes_at = 0;
+  uint64_t ends_at = 0;
+  VirtualTime turn_changed_at;
+
+  TERCET_FIELDS(revision, upgrade, last_request, calls, last_awaited_call, had_requests, results,
+                wakes_at, ends_at, turn_changed_at)
+};
+
+}  // namespace tercet::replica

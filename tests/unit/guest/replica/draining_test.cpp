@@ -1,0 +1,118 @@
+// An old program that finishes its requests beside the new one.
+#include "unit/guest/replica/notifier.h"
+
+namespace tercet::replica {
+namespace {
+
+// Version 1 has a store, and a charge open.
+class Overlap : public ::testing::Test {
+ protected:
+  Overlap() {
+    shop.ask({"/set", "far 99999999"});
+    first = begin_charge();
+  }
+
+  struct Charge {
+    InputId request;
+    Output call;
+  };
+  Charge begin_charge() {
+    const InputId request = shop.send({"/charge", "http://bank/"});
+    shop.run_for(1ms);
+    return {request, shop.new_calls().at(0)};
+  }
+  std::string end_charge(const Charge& charge) {
+    shop.answer(charge.call, 200);
+    return shop.reply_to(charge.request).value().body;
+  }
+
+  Notifier shop;
+  Charge first;
+};
+
+TEST_F(Overlap, NoRequestWaitsForTheOldProgramsPartner) {
+  shop.order_upgrade(Notifier::spec("2"), shop.now());
+  shop.run_for(50ms);
+  EXPECT_EQ(end_charge(begin_charge()), "1 2");
+  shop.run_for(50s);
+  EXPECT_FALSE(shop.replica().is_settled());
+  EXPECT_EQ(end_charge(first), "2 1");
+  EXPECT_TRUE(shop.replica().is_settled());
+  EXPECT_EQ(end_charge(begin_charge()), "3 2");
+}
+
+TEST_F(Overlap, TheTenantMayForbidIt) {
+  shop.set_terms({.forbids_overlap = true});
+  shop.order_upgrade(Notifier::spec("2"), shop.now());
+  const InputId later = shop.send({"/get", "charges"});
+  shop.run_for(1s);
+  EXPECT_EQ(end_charge(first), "1 1");
+  shop.run_for(1s);
+  EXPECT_EQ(shop.reply_to(later).value().body, "1");
+}
+
+TEST_F(Overlap, ANewProgramThatCannotStartLeavesTheOldOneItsRequests) {
+  GuestSpec broken = Notifier::spec();
+  broken.env.clear();
+  EXPECT_NE(shop.upgrade(broken), "");
+  shop.restore();
+  EXPECT_EQ(end_charge(begin_charge()), "1 1");
+  EXPECT_EQ(end_charge(first), "2 1");
+}
+
+TEST_F(Overlap, ASecondUpgradeWaitsForItAndKeepsNoRequestOut) {
+  EXPECT_EQ(shop.upgrade(Notifier::spec("2")), "");
+  shop.order_upgrade(Notifier::spec("3"), shop.now());
+  shop.run_for(30s);
+  const Charge second = begin_charge();
+  EXPECT_EQ(end_charge(first), "1 1");
+  shop.run_for(50ms);
+  EXPECT_EQ(end_charge(begin_charge()), "2 3");
+  EXPECT_EQ(end_charge(second), "3 2");
+}
+
+TEST_F(Overlap, UndoingTheNewProgramsCrashKeepsTheOldOnesCommits) {
+  const Charge second = begin_charge();
+  EXPECT_EQ(shop.upgrade(Notifier::spec("2")), "");
+  shop.ask({"/get", "charges"});
+  EXPECT_EQ(end_charge(first), "1 1");
+  EXPECT_EQ(shop.ask({"/doomed", "http://merchant/"}).status, 500);
+  EXPECT_EQ(end_charge(second), "2 1");
+}
+
+TEST_F(Overlap, AnOutageDoesNotUseUpItsLimit) {
+  EXPECT_EQ(shop.upgrade(Notifier::spec("2")), "");
+  shop.replica().skip_to(shop.now() + 1h);
+  shop.run_for(1h + 100s);
+  EXPECT_FALSE(shop.reply_to(first.request));
+  const Charge second = begin_charge();
+  shop.run_for(30s);
+  EXPECT_EQ(shop.reply_to(first.request).value().status, 502);
+  EXPECT_EQ(end_charge(second), "1 2");
+}
+
+TEST(OverlapInPieces, EndsInTheSameStateFromASnapshotOfAnyMoment) {
+  const auto play = [](bool restores) {
+    Notifier shop;
+    const auto run = [&](int steps, Duration each) {
+      for (; steps > 0; --steps) {
+        shop.run_for(each);
+        if (restores) shop.restore();
+      }
+    };
+    shop.ask({"/set", "soon 12"});
+    shop.send({"/charge", "http://bank/"});
+    shop.run_for(1ms);
+    const Output call = shop.new_calls().at(0);
+    shop.order_upgrade(Notifier::spec("2"), shop.now());
+    run(30, 1ms);
+    shop.deliver(CallResult{call.id, {200, "", ""}});
+    run(50, 1us);
+    EXPECT_EQ(shop.ask({"/get", "charges"}).body, "1");
+    return shop.snapshot();
+  };
+  EXPECT_EQ(play(true), play(false));
+}
+
+}  // namespace
+}  // namespace tercet::replica
