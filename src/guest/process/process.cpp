@@ -239,7 +239,9 @@ uint64_t Process::deadline_as_uptime() const {
 }
 
 VirtualTime Process::time_of_uptime(uint64_t wanted, VirtualTime resumes_at) const {
-  if (wanted <= uptime()) return now();
+  if (wanted == UINT64_MAX) return kNever;
+  // Between resume_uptime() and the next jump, the uptime may be below zero.
+  if (static_cast<int64_t>(wanted - uptime()) <= 0) return now();
   const VirtualTime from =
       is_uptime_stopped() ? std::max(resumes_at, *context_.uptime_stopped_at) : now();
   return std::max(now(), deadline_after(from, wanted - uptime()));

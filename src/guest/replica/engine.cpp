@@ -574,7 +574,8 @@ VirtualTime Engine::end_of_draining() const {
 VirtualTime Engine::next_turn_of_old_program() const {
   const Draining& old = *supervisor_.draining();
   if (!supervisor_.can_give_turn()) return kNever;
-  return process().time_of_uptime(old.results.empty() ? old.wakes_at : 0,
+  if (!old.results.empty()) return process().now();
+  return process().time_of_uptime(old.wakes_at,
                                   plain_.held_clock.value.held_until());
 }
 
