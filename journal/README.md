@@ -504,6 +504,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [The older unit tests never met format 4](old-tests-in-the-newest-format.md): they now run in it too, which showed that a rehearsal mounted the files.
 - [A last sweep of the simulator](a-last-sweep.md): one seed in 100,000 fails, for a drain that it never undid.
 - [Two long checks on an idle machine](two-long-checks-on-an-idle-machine.md): no wrong answer, and four bounds on time broken.
+- [Two programs in an upgrade](two-programs-in-an-upgrade.md): the old one drains beside the new, so no request waits for a partner.
 - [Timers, webhooks and secrets](timers-webhooks-and-secrets.md): the engine owns the outbox, and the store alone says what is to be sent.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
 - [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.
