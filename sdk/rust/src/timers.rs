@@ -122,7 +122,8 @@ impl Transaction {
     }
 
     fn take_timer(&mut self) -> Option<Timer> {
-        let taken = read_from_host(|buffer, capacity| unsafe { host::take_timer(buffer, capacity) })?;
+        let taken =
+            read_from_host(|buffer, capacity| unsafe { host::take_timer(buffer, capacity) })?;
         let (size, rest) = taken.split_at(4);
         let (name, payload) = rest.split_at(u32::from_le_bytes(size.try_into().ok()?) as usize);
         self.write(host::TIMER, name, &[], DELETION);
@@ -139,6 +140,11 @@ mod host {
     extern "C" {
         pub fn watch_timers();
         pub fn take_timer(buffer: *mut u8, capacity: usize) -> i32;
-        pub fn failed_webhook(after: *const u8, after_size: usize, buffer: *mut u8, capacity: usize) -> i32;
+        pub fn failed_webhook(
+            after: *const u8,
+            after_size: usize,
+            buffer: *mut u8,
+            capacity: usize,
+        ) -> i32;
     }
 }

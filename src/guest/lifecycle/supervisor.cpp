@@ -571,13 +571,18 @@ Result<> Supervisor::open_draining(ByteView saved) {
 
 void Supervisor::begin_draining() {
   TERCET_PROBE("replica: an old program drained beside the new one");
-  draining() = {.revision = revision_of(spec_),
+  // Only what a process reads. Other settings change outside the log, so replicas may differ in
+  // them.
+  draining() = {.revision = {.format = spec_.format,
+                             .module = spec_.module,
+                             .env = spec_.env,
+                             .mips = spec_.mips,
+                             .memory_mib = spec_.memory_mib,
+                             .data_mib = spec_.data_mib,
+                             .listen = spec_.listen,
+                             .secrets = spec_.secrets},
                 .upgrade = plain_.order->upgrade.to.number,
                 .ends_at = process_->uptime() + Draining::kLimit.count()};
-  // These change outside the log, so replicas may differ in them.
-  Revision& revision = draining()->revision;
-  revision.caller_token_hash.clear();
-  revision.encrypted_env = revision.encrypted_secrets = {};
   if (const Result<> opened = open_draining(savepoint_.state().process); !opened) {
     draining().reset();
     return abort("the old program cannot go on: " + opened.error().message);

@@ -575,8 +575,7 @@ VirtualTime Engine::next_turn_of_old_program() const {
   const Draining& old = *supervisor_.draining();
   if (!supervisor_.can_give_turn()) return kNever;
   if (!old.results.empty()) return process().now();
-  return process().time_of_uptime(old.wakes_at,
-                                  plain_.held_clock.value.held_until());
+  return process().time_of_uptime(old.wakes_at, plain_.held_clock.value.held_until());
 }
 
 void Engine::on_drained(uint64_t last_request) {

@@ -36,12 +36,15 @@ async fn serve(request: Request) -> Response {
         }
     }
     if request.path() == "/secret" {
-        return tercet::secret(&body).map_or(Response::new(404, ""), |value| Response::new(200, value));
+        return tercet::secret(&body)
+            .map_or(Response::new(404, ""), |value| Response::new(200, value));
     }
     let mut reply = String::new();
     let outcome = tercet::transact(|tx| {
         match request.path() {
-            "/charge" => reply = format!("{} {}", add_one(tx, "charges"), std::env::var("VERSION").unwrap()),
+            "/charge" => {
+                reply = format!("{} {}", add_one(tx, "charges"), std::env::var("VERSION").unwrap())
+            }
             "/set" => {
                 let (name, delay) = body.split_once(' ').unwrap();
                 let at = SystemTime::now() + Duration::from_millis(delay.parse().unwrap_or(0));
@@ -54,7 +57,10 @@ async fn serve(request: Request) -> Response {
             "/get" => reply = count_of(tx, &body).to_string(),
             _ => reply.extend(tx.failed_webhooks("").map(|failed| {
                 let body = String::from_utf8_lossy(&failed.body);
-                format!("{} {} {} {} {body}\n", failed.id, failed.attempts, failed.last_status, failed.url)
+                format!(
+                    "{} {} {} {} {body}\n",
+                    failed.id, failed.attempts, failed.last_status, failed.url
+                )
             })),
         }
         Ok::<_, StoreError>(())
