@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "common/base/codec.h"
+#include "common/exchange/large_body.h"
 #include "platform/loop/poller.h"
 #include "platform/partners/public_address.h"
 #include "platform/partners/tls_bundle.h"
@@ -91,7 +92,7 @@ class HttpTransport final : public CallTransport {
     return {.tls = tls.value_or(options_.tls),
             .connections = kMostConnections,
             .handshakes = kMostHandshakes,
-            .body = kMaxBody,
+            .body = kMaxLargeBody,
             .idle = kIdle,
             .is_lenient = true,
             .clock = &clock(),

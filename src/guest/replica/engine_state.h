@@ -12,6 +12,7 @@
 #include "guest/work/held_clock.h"
 #include "guest/work/inbox.h"
 #include "guest/work/kept_requests.h"
+#include "guest/work/large_body_notices.h"
 #include "guest/work/open_calls.h"
 #include "guest/work/open_requests.h"
 #include "guest/work/outbox_sender.h"
@@ -60,13 +61,14 @@ struct EngineState {
     uint64_t crashes = 0;
     Since<Format::kFourth, HeldClock> held_clock;
     Since<Format::kFourth, RequestBrake> brake;
+    Since<Format::kFourth, LargeBodyNotices> notices;
     Since<Format::kFourth, AgendaWork> agenda;
     // If not zero, the open requests up to this one were left by an old program that drained.
     Since<Format::kFourth, uint64_t> last_left_request;
 
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
                   resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes,
-                  held_clock, brake, agenda, last_left_request)
+                  held_clock, brake, notices, agenda, last_left_request)
   };
 
   Format format = kOldestFormat;
@@ -82,9 +84,10 @@ struct EngineState {
   WithheldReplies withheld;
   KeptRequests::State kept;
   std::vector<Inbox::Batch> parked;
+  Since<Format::kFourth, InputJoiner> joiner;
 
   TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, draws, plain, fill,
-                checked_tokens, withheld, kept, parked)
+                checked_tokens, withheld, kept, parked, joiner)
 };
 
 }  // namespace tercet::replica
