@@ -1062,7 +1062,6 @@ components:
         listen: {type: [boolean, "null"]}
         force: {type: boolean, default: false, description: The old program is given no time to finish or to save.}
         discard_memory: {type: boolean, default: false, description: "Restart it though it has served, and has neither saved nor stored anything."}
-        no_overlap: {type: boolean, description: The old program must finish before the new one starts.}
         done_at: {type: string, enum: [block, look, exit], default: block, description: What ends a step for a program that does not say.}
         time_limit_s: {type: [number, "null"], minimum: 1, maximum: 120, description: "To finish, and again to save and start. Otherwise 5 and 10."}
 
@@ -1292,6 +1291,7 @@ components:
         unset_client_certs: {type: array, items: {type: string}, description: Origins.}
         unset_call_authorities: {type: array, items: {type: string}, description: Origins.}
         secrets: {type: array, items: {$ref: "#/components/schemas/NamedSecret"}, description: For the program to read.}
+        overlap: {type: [boolean, "null"], description: "In an upgrade, the old program may await its partners beside the new one."}
         unset_secrets: {type: array, items: {type: string}, description: Names.}
 
     NamedSecret:

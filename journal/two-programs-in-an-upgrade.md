@@ -11,8 +11,8 @@
 
 The engine still has one current process. The supervisor swaps the two, and hands over the clock, the mounted files and the store's reserve. So replies, calls and charges need no second path, and a guest that is not draining pays nothing.
 
-**Who may drain.** Two programs on one SQLite file or one appended log would damage it, so only a program with no file but the store does. A lock or a counter that such a program keeps in memory cannot be seen, which is why `--no-overlap` exists.
-The script's guest is built for the store, but has committed nothing, and so was refused as one whose memory would be lost. A module that imports `store_commit`, never asks to save and has `--restart-on-crash` is now taken to keep its state there.
+**Who may drain.** Two programs on one SQLite file or one appended log would damage it, so only a program with no file but the store does. A lock or a counter that such a program keeps in memory cannot be seen, so the tenant must ask, with `--overlap`. It was first on by default, which would have silently broken a mutex that is held across a call.
+The script's guest is built for the store, but has committed nothing, and so was refused as one whose memory would be lost. A module that imports `store_commit`, never asks to save and has `--overlap` is now taken to keep its state there.
 
 **What went wrong.** The limit on draining is on the guest's monotonic clock, so that no pause uses it up. Seed 134 of the story `notifier` ended a drain at once: just after a held span, and before the next jump, a young guest's uptime is below zero, and an unsigned comparison took that for the far future.
 

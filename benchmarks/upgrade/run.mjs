@@ -71,7 +71,7 @@ try {
     `--env=HOOKS=${origin}/hook`, ...options.listen ? ["--listen"] : []));
   const [payments] = await Promise.all([
     offer(new URL(`${url}/charge`), 6 * rate, () => `${origin}/charge`),
-    sleep(3000).then(() => tercet("upgrade", "shop", "--env=VERSION=2", ...options["no-overlap"] ? ["--no-overlap"] : [])),
+    sleep(3000).then(() => tercet("upgrade", "shop", "--env=VERSION=2", options["no-overlap"] ? "--no-overlap" : "--overlap")),
   ]);
   const right = new Set(payments.flatMap(({ body }) => /^\d+(?= [12]$)/.exec(body) ?? [])).size;
   const timers = await offer(new URL(`${url}/set`), 2 * rate, (index) => `${index} 0`);

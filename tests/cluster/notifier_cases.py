@@ -47,7 +47,7 @@ class NotifierCases:
         self.merchant = self.enterContext(Merchant())
         key = self.cluster.folder / "signing.txt"
         key.write_bytes(b"whsec_" + base64.b64encode(SIGNING_KEY) + b"\r\n")
-        self.cluster.run("deploy", "shop", self.MODULE, *self.FLAGS, "--restart-on-crash", f"--secret=signing={key}",
+        self.cluster.run("deploy", "shop", self.MODULE, *self.FLAGS, "--restart-on-crash", "--overlap", f"--secret=signing={key}",
                          f"--env=HOOKS={self.merchant.origin}/hook", "--env=VERSION=1", "--allow-call", self.merchant.origin)
 
     def ask(self, path, body="", status=200):

@@ -45,6 +45,7 @@ void upgrade_notifier(Simulation& run, GuestId guest) {
   const GuestSpec spec = run.spec_with_env(guest);
   if (cluster::is_env_encrypted(spec)) return;
   controller::UpgradeOrder order{to_hex(run.random.bytes(4)), spec, {revision_of(spec)}};
+  order.upgrade.to.calls.value.overlap = true;
   if (run.random.percent(30)) {
     order.upgrade.terms.value.keeps_running = true;
     order.upgrade.to.secrets.value = {{GuestSecret::Kind::kForProgram, "signing", order.id}};

@@ -74,6 +74,7 @@ BackupFile BackupFile::of(const GuestSpec& spec, Bytes wasm, Bytes state) {
   const CallSettings& calls = spec.calls.value;
   if (calls.open_calls != CallSettings::kUsualOpenCalls)
     settings.partners.open_calls = calls.open_calls;
+  if (spec.calls.value.overlap) settings.partners.overlap = true;
   if (calls.reply_timeout) settings.partners.reply_timeout_s = to_seconds(*calls.reply_timeout);
   Provenance provenance{spec.tenant, spec.caller_token_hash, calls.public_only};
   for (const GuestSecret& secret : spec.secrets.value) provenance.secrets.push_back(secret.label());

@@ -56,10 +56,11 @@ struct PartnerChanges {
   std::vector<std::string> unset_call_authorities;
   std::vector<NamedSecret> secrets;
   std::vector<std::string> unset_secrets;
+  std::optional<bool> overlap;
 
   bool operator==(const PartnerChanges&) const = default;
   TERCET_FIELDS(open_calls, reply_timeout_s, client_certs, call_authorities, unset_client_certs,
-                unset_call_authorities, secrets, unset_secrets)
+                unset_call_authorities, secrets, unset_secrets, overlap)
 };
 
 // A GuestSpec as its tenant writes it.
@@ -128,14 +129,13 @@ struct UpgradeRequest {
   std::optional<bool> listen;
   bool force = false;
   bool discard_memory = false;
-  bool no_overlap = false;
   std::string done_at = "block";  // One of kDoneAt.
   std::optional<double> time_limit_s;
 
   TERCET_FIELDS(id, env, unset_env, mips, memory_mib, data_mib, rate_limit, bandwidth_mib,
                 key_limit, key_history, key_lifetime_s, allowed_calls, idempotent_origins, partners,
                 caller_token, no_caller_token, credential_headers, ignored_headers, key_scope,
-                restart_on_crash, listen, force, discard_memory, no_overlap, done_at, time_limit_s)
+                restart_on_crash, listen, force, discard_memory, done_at, time_limit_s)
 };
 
 // Beside the members of a DeployRequest or an UpgradeRequest, in the same object.

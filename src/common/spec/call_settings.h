@@ -27,6 +27,10 @@ struct CallSettings {
   // Those of `allowed_calls` that only a class of the operator's covers, such as "https://*". The
   // tenant may control their names, so they lead only to public addresses, as the class does.
   std::vector<std::string> public_only;
+  // In an upgrade, the old program may await its partners beside the new one, so that no request
+  // waits. It is off because the two share no lock or cache in memory. Turn it on for a program
+  // whose state is all in the store. See journal/two-programs-in-an-upgrade.md.
+  bool overlap = false;
 
   Result<> check() const {
     if (open_calls >= kFewestOpenCalls && open_calls <= kMostOpenCalls) return {};
@@ -34,7 +38,7 @@ struct CallSettings {
   }
 
   bool operator==(const CallSettings&) const = default;
-  TERCET_FIELDS(open_calls, reply_timeout, public_only)
+  TERCET_FIELDS(open_calls, reply_timeout, public_only, overlap)
 };
 
 }  // namespace tercet

@@ -76,10 +76,9 @@ struct UpgradeTerms {
   bool discards_memory = false;  // The tenant lets the memory go though nothing is in the files.
   DoneAt done_at = DoneAt::kBlock;
   Duration time_limit{};  // To finish, and again to save and start. Zero for the usual limits.
-  bool forbids_overlap = false;  // The old program must finish before the new one starts.
 
   bool operator==(const UpgradeTerms&) const = default;
-  TERCET_FIELDS(keeps_running, discards_memory, done_at, time_limit, forbids_overlap)
+  TERCET_FIELDS(keeps_running, discards_memory, done_at, time_limit)
 };
 
 // A replica obeys each number once, so a new gateway may log the same order again.

@@ -207,7 +207,6 @@ bool names_a_setting(const api::UpgradeRequest& asked) {
   const api::UpgradeRequest bare{.id = asked.id,
                                  .force = asked.force,
                                  .discard_memory = asked.discard_memory,
-                                 .no_overlap = asked.no_overlap,
                                  .done_at = asked.done_at,
                                  .time_limit_s = asked.time_limit_s};
   return asked.fields() != bare.fields();
@@ -215,8 +214,7 @@ bool names_a_setting(const api::UpgradeRequest& asked) {
 
 Result<UpgradeTerms> make_terms(const api::UpgradeRequest& asked, bool has_new_module) {
   UpgradeTerms terms{.keeps_running = !has_new_module && names_a_setting(asked),
-                     .discards_memory = asked.discard_memory,
-                     .forbids_overlap = asked.no_overlap};
+                     .discards_memory = asked.discard_memory};
   TERCET_TRY(choose(terms.done_at, asked.done_at, api::kDoneAt));
   if (!asked.time_limit_s) return terms;
   constexpr int kMostSeconds = UpgradeTerms::kLongestTimeLimit / 1s;

@@ -126,6 +126,7 @@ Result<> change_program_secrets(const api::PartnerChanges& asked,
 Result<> change_partners(const api::PartnerChanges& asked, Revision& next) {
   for (const std::string& origin : next.allowed_calls) TERCET_TRY(check_allowed_call(origin));
   CallSettings& calls = next.calls.value;
+  calls.overlap = asked.overlap.value_or(calls.overlap);
   std::erase_if(calls.public_only, [&](const std::string& origin) {
     return std::ranges::count(next.allowed_calls, origin) == 0;
   });

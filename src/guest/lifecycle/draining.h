@@ -27,8 +27,7 @@ inline bool is_between_transactions(const guest::Process& process) {
 // A program that is built for the store may have had nothing to commit yet. The import alone proves
 // nothing, since JavaScript's runtime always has it, but that also always asks to stop.
 inline bool has_yet_to_use_its_store(const guest::Process& process, const GuestSpec& spec) {
-  return format_rules::drains_old_programs(spec.format) && spec.restart_on_crash &&
-         process.executable().imports_store_commit &&
+  return spec.calls.value.overlap && process.executable().imports_store_commit &&
          process.save_wish() == guest::SaveWish::kNever && process.file_count() == 0 &&
          !process.has_open_files();
 }

@@ -369,7 +369,7 @@ void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
 bool Supervisor::may_overlap() const {
   const UpgradeTerms& terms = plain_.order->terms();
   return format_rules::drains_old_programs(spec_.format) && !plain_.order->is_of_format3() &&
-         !plain_.order->upgrade.force && !terms.forbids_overlap &&
+         !plain_.order->upgrade.force && plain_.order->upgrade.to.calls.value.overlap &&
          terms.done_at == DoneAt::kBlock && may_drain(*process_, spec_);
 }
 

@@ -205,6 +205,13 @@ std::optional<VirtualTime> Engine::oldest_waiting() const {
   return oldest ? std::max(*oldest, plain_.resumed_at) : oldest;
 }
 
+std::optional<VirtualTime> Engine::oldest_neglected() const {
+  const std::optional<VirtualTime> oldest = oldest_waiting();
+  if (!oldest || !format_rules::upgrades_by_stated_steps(format_)) return oldest;
+  if (is_closed()) return std::nullopt;
+  return plain_.upgrade_ended ? std::max(*oldest, plain_.upgrade_ended->at) : oldest;
+}
+
 void Engine::set_clocks(const ClockSetting& clocks, VirtualTime at) {
   if (format_rules::has_agenda(format_) && clocks.calendar_origin != process().calendar_origin())
     plain_.agenda.value.calendar_set_at = at;

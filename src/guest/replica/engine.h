@@ -40,6 +40,8 @@ class Engine final : private Supervisor::Effects {
   void skip_to(VirtualTime time);
   void hold(const HeldSpan& span);
   std::optional<VirtualTime> oldest_waiting() const;
+  // The same, but the wait for an upgrade, which has its own limits, does not count.
+  std::optional<VirtualTime> oldest_neglected() const;
   void set_clocks(const ClockSetting& clocks, VirtualTime at);
   void raise_format(Format format);
   std::vector<Output> open_outputs() const;

@@ -298,7 +298,7 @@ size_t Replica::bytes_set_aside() const {
 }
 
 std::optional<VirtualTime> Replica::oldest_waiting() const {
-  return parts_->engine->oldest_waiting();
+  return parts_->engine->oldest_neglected();
 }
 
 std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_outputs(); }

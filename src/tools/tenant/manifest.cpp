@@ -24,6 +24,7 @@ const std::map<std::string, std::string> kOppositeFlags = {
     {"--caller-token-file", "--no-caller-token"},
     {"--idempotent-origin", "--no-idempotent-origins"},
     {"--listen", "--no-listen"},
+    {"--overlap", "--no-overlap"},
     {"--restart-on-crash", "--hold-on-crash"}};
 
 const std::set<std::string> kNoSettings = {"--cluster", "--help", "--json", "--manifest"};

@@ -47,6 +47,9 @@ void PartnerOptions::add_to(Command command) {
       .value_name("FILE");
   group.option("--call-authority", &authorities_, "Trust only these certificates for that origin")
       .value_name("[ORIGIN=]FILE");
+  group.flag("--overlap", overlap_,
+             "In an upgrade, the old program awaits its partners beside the new one. They share "
+             "only the store");
   group.option("--open-calls", &changes_.open_calls,
                "The most calls that may be open, usually 50000. Requests wait at a quarter of it");
   group.option("--reply-timeout", Command::Milliseconds{&reply_timeout_ms_},
@@ -56,6 +59,7 @@ void PartnerOptions::add_to(Command command) {
 void PartnerOptions::add_unset_options_to(Command command) {
   command.option("--unset-secret", &changes_.unset_secrets, "Removes one").value_name("NAME");
   Command group = command.group(kPartnersTitle);
+  group.flag("--no-overlap", no_overlap_, "The old program finishes first, which is the default");
   group
       .option("--unset-client-cert", &changes_.unset_client_certs,
               "Show that origin no certificate")
@@ -68,6 +72,8 @@ void PartnerOptions::add_unset_options_to(Command command) {
 
 Result<> PartnerOptions::read(api::PartnerChanges& into) const {
   into = changes_;
+  if (overlap_ && no_overlap_) return fail("give only one of --overlap and --no-overlap");
+  if (overlap_ || no_overlap_) into.overlap = overlap_;
   if (reply_timeout_ms_) into.reply_timeout_s = *reply_timeout_ms_ / 1000;
   for (const std::string& argument : secrets_) {
     const size_t equals = argument.find('=');

@@ -23,6 +23,8 @@ class PartnerOptions {
   std::vector<std::string> keys_;
   std::vector<std::string> authorities_;
   std::string password_file_;
+  bool overlap_ = false;
+  bool no_overlap_ = false;
   std::vector<std::string> secrets_;  // Each is "NAME=FILE".
 };
 

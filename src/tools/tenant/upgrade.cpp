@@ -98,8 +98,6 @@ void add_upgrade(Command root) {
                "Do not let the old program finish or save. What is only in its memory is lost");
   command.flag("--discard-memory", request.discard_memory,
                "Restart it though it has served, and has neither saved nor stored anything");
-  command.flag("--no-overlap", request.no_overlap,
-               "Have the old program finish before the new one starts, while requests wait");
   command
       .option("--done-at", &request.done_at,
               "What ends a step for a program that does not say: a wait that blocks, even a look "

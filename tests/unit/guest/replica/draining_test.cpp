@@ -41,11 +41,13 @@ TEST_F(Overlap, NoRequestWaitsForTheOldProgramsPartner) {
   EXPECT_EQ(end_charge(begin_charge()), "3 2");
 }
 
-TEST_F(Overlap, TheTenantMayForbidIt) {
-  shop.set_terms({.forbids_overlap = true});
-  shop.order_upgrade(Notifier::spec("2"), shop.now());
+TEST_F(Overlap, UnlessTheTenantAsksRequestsWaitAndAreNoBacklog) {
+  GuestSpec alone = Notifier::spec("2");
+  alone.calls = {};
+  shop.order_upgrade(alone, shop.now());
   const InputId later = shop.send({"/get", "charges"});
-  shop.run_for(1s);
+  shop.run_for(4s);
+  EXPECT_FALSE(shop.replica().oldest_waiting());
   EXPECT_EQ(end_charge(first), "1 1");
   shop.run_for(1s);
   EXPECT_EQ(shop.reply_to(later).value().body, "1");

@@ -12,6 +12,7 @@ class Notifier : public Driver {
     GuestSpec spec = usual_spec({"HOOKS=http://merchant/hook", "VERSION=" + version});
     spec.format = Format::kFourth;
     spec.restart_on_crash = true;
+    spec.calls.value.overlap = true;
     return spec;
   }
 
