@@ -1,6 +1,7 @@
 """What each SDK's timers, webhooks and secrets must do. guests/notifier.c lists the guest's routes."""
 
 import base64
+import concurrent.futures
 import hmac
 import http.server
 import re
@@ -46,7 +47,7 @@ class NotifierCases:
         self.merchant = self.enterContext(Merchant())
         key = self.cluster.folder / "signing.txt"
         key.write_bytes(b"whsec_" + base64.b64encode(SIGNING_KEY) + b"\r\n")
-        self.cluster.run("deploy", "shop", self.MODULE, *self.FLAGS, "--restart-on-crash", f"--secret=signing={key}",
+        self.cluster.run("deploy", "shop", self.MODULE, *self.FLAGS, "--restart-on-crash", "--overlap", f"--secret=signing={key}",
                          f"--env=HOOKS={self.merchant.origin}/hook", "--env=VERSION=1", "--allow-call", self.merchant.origin)
 
     def ask(self, path, body="", status=200):
@@ -87,3 +88,14 @@ class NotifierCases:
             self.assertEqual(self.ask("/get", name), "1")
         self.assertEqual(self.ask("/failed"), "")
         self.assert_each_has_one_key_and_is_signed("moved fired", "retried fired", "brief fired", "faulty fired")
+
+    def test_an_upgrade_serves_new_requests_while_the_old_program_awaits_its_partner(self):
+        self.start_notifier()
+        self.assertEqual(self.ask("/charge", self.merchant.origin + "/quick"), "1 1")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            slow = pool.submit(self.ask, "/charge", self.merchant.origin + "/held")
+            wait_until("the slow call has left", lambda: len(self.merchant.posts) == 2)
+            self.cluster.run("upgrade", "shop", "--env=VERSION=2")
+            self.assertEqual(self.ask("/charge", self.merchant.origin + "/quick"), "2 2")
+            self.merchant.answering.set()
+            self.assertEqual(slow.result(), "3 1")

@@ -56,10 +56,11 @@ struct PartnerChanges {
   std::vector<std::string> unset_call_authorities;
   std::vector<NamedSecret> secrets;
   std::vector<std::string> unset_secrets;
+  std::optional<bool> overlap;
 
   bool operator==(const PartnerChanges&) const = default;
   TERCET_FIELDS(open_calls, reply_timeout_s, client_certs, call_authorities, unset_client_certs,
-                unset_call_authorities, secrets, unset_secrets)
+                unset_call_authorities, secrets, unset_secrets, overlap)
 };
 
 // A GuestSpec as its tenant writes it.

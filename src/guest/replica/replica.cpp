@@ -298,7 +298,7 @@ size_t Replica::bytes_set_aside() const {
 }
 
 std::optional<VirtualTime> Replica::oldest_waiting() const {
-  return parts_->engine->oldest_waiting();
+  return parts_->engine->oldest_neglected();
 }
 
 std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_outputs(); }
@@ -358,6 +358,8 @@ std::optional<Bytes> Replica::export_state(bool consuming, VirtualTime keeps_cal
       *parts_->engine, parts_->memories, consuming,
       parts_->engine->export_core(keeps_calls_from, decode<TimerWork::Forecast>(format3_forecast)));
 }
+
+void Replica::give_up_draining() { parts_->engine->give_up_draining(); }
 
 bool Replica::is_about_to_crash() {
   parts_->idle_core.reset();
