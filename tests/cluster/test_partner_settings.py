@@ -9,6 +9,7 @@ import textwrap
 import time
 
 from harness import ClusterTest, Outside, request, tercet, wasm
+from inventories import Fleet
 from partner_servers import MutualBank, Proxy, certify, openssl
 
 
@@ -63,6 +64,20 @@ class Settings(WithABank):
         self.assertEqual(self.cluster.insist("shop", "POST", "/books").body, b"1 0")
         days = {each["kind"]: round((each["expires"] - time.time()) / 86400) for each in view["secrets"]}
         self.assertEqual(days, {"client-cert": 90, "call-authority": 30})
+
+    def test_a_manifest_names_certificates_by_origin_from_its_own_folder(self):
+        manifest = self.files / "project/tercet.toml"
+        manifest.parent.mkdir()
+        manifest.write_text(f"""
+            allow-call = "{self.bank.origin}"
+            client-cert = ["../shop.crt", "../middle-ca.crt"]
+            client-key = "../shop.key"
+            call-authority."{self.bank.origin}" = "../ca.crt"
+            """)
+        self.serve("shop", "--manifest", manifest)
+        self.assertEqual(self.call(), "200 shop")
+        self.ann("upgrade", "shop", "--manifest", manifest, "--unset-client-cert", self.bank.origin)
+        self.assertRegex(self.call(), "^599")
 
     def test_files_are_taken_as_people_have_them(self):
         for line in ("pkcs12 -export -in shop.crt -inkey shop.key -certfile middle-ca.crt -out new.p12 -passout pass:word",
@@ -158,3 +173,22 @@ class OwnCluster(WithABank):
         self.assertEqual((self.call(), self.call(plain.origin)), ("200 shop", "200 "))
         self.assertRegex(self.call(plain.origin.replace("127.0.0.1", "localhost")), "^599 found no public address")
         self.assertEqual(proxy.asked, [(re.sub(".*/", "", origin), None) for origin in (self.bank.origin, plain.origin)] * 2)
+
+    def test_the_proxy_gets_its_password_and_only_its_own_origins(self):
+        proxy, plain = self.enterContext(Proxy()), self.enterContext(Outside(lambda *_: False))
+        proxy.ports = {self.bank.server_address[1], plain.server_port}
+        (self.files / "auth").write_text("ann:open: sesame\r\n", encoding="utf-8-sig")
+        self.cluster = fleet = Fleet(3)
+        self.addCleanup(self.close, fleet)
+        fleet.write(f"""
+            options.gateway.call-proxy = "{proxy.url}"
+            options.gateway.call-proxy-auth = "{self.files / 'auth'}"
+            options.gateway.call-proxy-for = ["https://127.0.0.1:*", "http://127.0.0.1:1"]
+            """)
+        fleet.start("m1", "m2", "m3")
+        fleet.await_nodes()
+        tercet("deploy", "shop", wasm("trader"), *self.trusting, *self.certified, "--allow-call", plain.origin,
+               "--cluster", fleet.file, cwd=self.files)
+        self.assertEqual((self.call(), self.call(plain.origin)), ("200 shop", "200 "))
+        password = "Basic " + base64.b64encode(b"ann:open: sesame").decode()
+        self.assertEqual(proxy.asked, [(self.bank.origin.removeprefix("https://"), password)])

@@ -177,7 +177,8 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   }
   if (hold() != Hold::kNone)
     return refuse(Verdict::kUnavailable, "the guest awaits its tenant's review");
-  if (archive_.blocks_replies(now)) return refuse(Verdict::kUnavailable, kNotNow);
+  if (archive_.blocks_replies(now, arrival.token == kSiblingToken))
+    return refuse(Verdict::kUnavailable, kNotNow);
   if (pending_.full() || (is_large(size) && !pending_.has_room_for_large(size)))
     return refuse(Verdict::kUnavailable, "too many inputs are waiting");
   if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
@@ -487,7 +488,7 @@ void GuestFrontend::on_voted(Output output) {
     case OutputKind::kPiece:
       return;
   }
-  archive_.on_voted(output);
+  archive_.on_voted(output, pending_);
   egress_->take(std::move(output));
 }
 
@@ -591,7 +592,8 @@ void GuestFrontend::reply(const Output& output, RealTime leave_at) {
 }
 
 void GuestFrontend::end_upgrade(const Output& output) {
-  upgrade_ = decode<UpgradeOutcome>(output.payload).value_or(upgrade_);
+  Decoder decoder(output.payload.view());
+  if (auto outcome = decoder.take<UpgradeOutcome>(); decoder.ok()) upgrade_ = std::move(outcome);
   upgraded_at_ = output.at;
   if (upgrade_.failure.empty() && spec_.upgrade && upgrade_.is_of(*spec_.upgrade)) {
     adopt(upgraded(spec_, spec_.upgrade->to, output.at));

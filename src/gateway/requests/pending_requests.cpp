@@ -4,6 +4,7 @@
 #include <span>
 
 #include "common/base/codec.h"
+#include "common/model/token_mark.h"
 
 namespace tercet::gateway {
 namespace {
@@ -67,6 +68,7 @@ PendingRequests::Batch PendingRequests::Batch::split_off(RealTime tick) {
 }
 
 void PendingRequests::add(const ClientInput& input, Await await, Respond respond, Arrival arrival) {
+  has_had_siblings_ |= arrival.token == kSiblingToken;
   Client client{std::move(respond), acknowledging_ ? await : Await::kReply,
                 arrival.time,       arrival.connection,
                 arrival.token,      arrival.request};
@@ -274,6 +276,11 @@ bool PendingRequests::awaits_reply(InputId input) const {
   if (!batch || place_of(input) >= batch->clients.size()) return false;
   const Client& client = batch->clients[place_of(input)];
   return client.respond && !client.has_reply;
+}
+
+bool PendingRequests::is_from_sibling(InputId input) const {
+  const Batch* batch = has_had_siblings_ ? find(batch_of(input)) : nullptr;
+  return batch && batch->clients[place_of(input)].token == kSiblingToken;
 }
 
 InputId PendingRequests::first_awaited() const {
