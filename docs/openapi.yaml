@@ -1291,6 +1291,7 @@ components:
         unset_client_certs: {type: array, items: {type: string}, description: Origins.}
         unset_call_authorities: {type: array, items: {type: string}, description: Origins.}
         secrets: {type: array, items: {$ref: "#/components/schemas/NamedSecret"}, description: For the program to read.}
+        overlap: {type: [boolean, "null"], description: "In an upgrade, the old program may await its partners beside the new one."}
         unset_secrets: {type: array, items: {type: string}, description: Names.}
 
     NamedSecret:

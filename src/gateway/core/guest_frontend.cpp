@@ -322,6 +322,7 @@ void GuestFrontend::close(ByteView reason) {
 // The tick.
 
 void GuestFrontend::acknowledge_before(VirtualTime anchor, RealTime leave_at) {
+  if (archive_.is_fenced()) return;
   notice_halt();
   const auto trace = [&](const trace::Acknowledged& event) { sequencer_.tracer().trace(event); };
   while (pending_.first_to_acknowledge_after(0).value_or(anchor) < anchor &&
@@ -591,7 +592,8 @@ void GuestFrontend::reply(const Output& output, RealTime leave_at) {
 }
 
 void GuestFrontend::end_upgrade(const Output& output) {
-  upgrade_ = decode<UpgradeOutcome>(output.payload).value_or(upgrade_);
+  Decoder decoder(output.payload.view());
+  if (auto outcome = decoder.take<UpgradeOutcome>(); decoder.ok()) upgrade_ = std::move(outcome);
   upgraded_at_ = output.at;
   if (upgrade_.failure.empty() && spec_.upgrade && upgrade_.is_of(*spec_.upgrade)) {
     adopt(upgraded(spec_, spec_.upgrade->to, output.at));
