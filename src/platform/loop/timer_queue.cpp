@@ -53,8 +53,10 @@ void TimerQueue::fire_due(RealTime now) {
     if (next->first.second >= first_new) {
       ++next;
     } else {
+      // All that lies before it has been set meanwhile, and may be tens of thousands.
+      const Queue::key_type fired = next->first;
       next->second->fire();
-      next = queue_.begin();
+      next = queue_.upper_bound(fired);
     }
   }
 }
