@@ -28,6 +28,8 @@ struct CallHandler {
   // gateway that is cut off takes seconds to notice, and must not repeat a call all that while.
   std::function<bool()> is_confirmed;
   std::shared_ptr<CallRecord> record;  // Of its epoch. Optional, unless it is inherited.
+  // Of its timeout. The call itself stays as the guest made it: gateways know it by its checksum.
+  Duration time_used{};
 };
 
 struct GatewayOptions {

@@ -78,14 +78,15 @@ void OutboundCalls::place_backlog(RealTime now) {
   for (size_t left = kMaxResultsPerBatch; left > 0 && !backlog_.empty();
        --left, backlog_.pop_front()) {
     const Unplaced& next = backlog_.front();
-    Call call = decode<Call>(next.encoded_call).value();
+    const Call call = decode<Call>(next.encoded_call).value();
     if (call.timeout <= backlog_clock_ - next.since) {
       answer(next.number, {.body = "the gateway had no room for the call in time"});
       continue;
     }
     if (must_wait()) return;
-    call.timeout -= backlog_clock_ - next.since;
-    options_.place_call(spec_, next.number, call, handler_for(next.number, std::nullopt));
+    CallHandler handler = handler_for(next.number, std::nullopt);
+    handler.time_used = backlog_clock_ - next.since;
+    options_.place_call(spec_, next.number, call, std::move(handler));
   }
 }
 

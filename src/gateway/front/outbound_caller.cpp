@@ -47,7 +47,7 @@ class OutboundCaller::PlacedCall {
         clock_(caller.transport_->clock()),
         id_{spec.id, number, checksum(encode(call))},
         handler_(std::move(handler)),
-        timeout_(std::clamp<Duration>(call.timeout, 0ns, kLongestTimeout)),
+        timeout_(std::clamp<Duration>(call.timeout - handler_.time_used, 0ns, kLongestTimeout)),
         has_own_key_(has_own_key(call.request)),
         may_repeat_(may_send_again(spec, call.request, handler_.inherited.value_or(kNever))) {}
 

@@ -50,7 +50,8 @@ class SiblingCalls::SiblingCall {
       return after(0ns, [this] { end({.body = "the call's URL and headers are too long"}); });
     encoded_ = encode(Request{request.method, target, headers, request.body});
 
-    timeout_ = std::clamp<Duration>(call.timeout, 0ns, OutboundCaller::kLongestTimeout);
+    timeout_ = std::clamp<Duration>(call.timeout - handler_.time_used, 0ns,
+                                    OutboundCaller::kLongestTimeout);
     deadline_.set(owner_.loop_.now() + timeout_);
     // The gateway is in the middle of releasing an output.
     after(0ns, [this] { send_in_turn(); });

@@ -13,7 +13,10 @@ TEST(CallBacklog, IsPlacedInOrderOnceThereIsRoomAndItsTimeoutsRunButForFaults) {
   GatewayOptions options;
   options.has_many_calls_waiting = [&](GuestId) { return is_crowded; };
   options.place_call = [&](const GuestSpec&, uint64_t number, const Call& call,
-                           const CallHandler&) { placed.emplace_back(number, call.timeout); };
+                           const CallHandler& handler) {
+    EXPECT_EQ(call.timeout, 900ms) << "the next gateway would not know it by its checksum";
+    placed.emplace_back(number, call.timeout - handler.time_used);
+  };
   OutboundCalls calls(
       spec, options, [] { return RealTime(); }, [&] { return is_current; });
   calls.place(1, encode(Call{200ms}));
