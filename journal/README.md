@@ -513,3 +513,4 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [Formats 1 and 2 stop running, but stay readable](formats-1-and-2-stop-running.md): format 3 itself writes the one, and leaves the other on disks.
 - [Bodies of 16 MiB](large-bodies.md): pieces, and a notice that moves the deadline before the work.
 - [Copying files into and out of a guest](copying-files.md): requests that the replica answers, by a ticket.
+- [An acquirer as a tenant writes it](an-acquirer-as-a-tenant-writes-it.md): what a whole payment counts, and why both rates were missed.

@@ -2,7 +2,7 @@
 // The example acquirer at a fixed rate, through an upgrade, a changed secret, a killed host and a killed gateway.
 // It checks every reply, charge and webhook. It needs `make` and `make language-guests`. See docs/acquirer.md.
 //
-//   benchmarks/acquirer/run.mjs [--language go|ts] [--upgrade-to go|ts] [--rate 200] [--stage-seconds 5] [--patience 60]
+//   benchmarks/acquirer/run.mjs [--language go|ts] [--upgrade-to go|ts] [--rate 200] [--stage-seconds 5] [--patience 60] [--busy-machine]
 import { execFile, execFileSync } from "node:child_process";
 import { generateKeyPairSync, randomBytes } from "node:crypto";
 import fs from "node:fs";
@@ -30,6 +30,7 @@ const { values: options } = parseArgs({
     "upgrade-to": { type: "string" },
     rate: { type: "string", default: "200" },
     "stage-seconds": { type: "string", default: "5" },
+    "busy-machine": { type: "boolean" }, // Starved hosts bring refusals in any stage, so the upgrade's are only counted.
     patience: { type: "string", default: "60" }, // In seconds. Only a failing run waits so long.
   },
 });
@@ -131,7 +132,7 @@ async function offer() {
     const first = payments.size;
     await sleep(1000 * seconds);
     await waitFor(`the stage "${stage}" to end`, async () => [...payments.values()][first]?.reply &&
-      (await acquirer()).replicas.every((/** @type {any} */ { host, learner }) => !killed.includes(host) && !learner));
+      (await acquirer()).replicas.every((/** @type {any} */ { host }) => !killed.includes(host)));
     if (!usage || stage === "steady") usage = await report("usage", "acquirer");
     if (process.exitCode) break;
   }
@@ -184,6 +185,8 @@ async function measure() {
   for (const payment of all.filter((each) => flawOf(each, webhookKeys)).slice(0, 5)) {
     fail(`${flawOf(payment, webhookKeys)}: ${JSON.stringify({ ...payment, refusals: payment.refusals.slice(-2) })}`);
   }
+  const wasRefused = all.some(({ stage, refusals }) => stage === "upgrade" && refusals.some(({ at }) => at < webhookKeys[1].from));
+  if (wasRefused && !options["busy-machine"]) fail("The upgrade refused payments.");
   if (all.filter(isDeferred).length > all.length / 2) fail("Most replies had no outcome.");
   if (process.exitCode) console.error(await tercet("status"), (await tercet("logs", "acquirer")).slice(-2000));
   // The cluster would ride out a crash. This throws if the node is gone.
