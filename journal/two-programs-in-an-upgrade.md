@@ -19,3 +19,15 @@ The script's guest is built for the store, but has committed nothing, and so was
 **Modules.** A snapshot after the upgrade may still need the old module. A timer in the sequencer would be a guess, so the outcome says that a program drains, and its module stays until the next upgrade.
 
 `tests/unit/guest/replica/draining_test.cpp` and `tests/cluster/notifier_cases.py` test it, and `benchmarks/upgrade/run.mjs` times it.
+
+**As measured**, once each, with the whole cluster on four shared cores of a machine with a load of 30 to 45. The script's 2,400 payments all got 200: the slowest in 99 ms with `--overlap`, and in 3,975 ms without. With an issuer that takes 300 ms:
+
+| guest | payments a second | right | p99 before the upgrade, and from it on |
+| --- | --- | --- | --- |
+| C | 1,000 | 6,000 of 6,000 | 361 and 368 ms |
+| Go | 200 | 1,200 of 1,200 | 421 and 567 ms |
+| Go | 500 | 2,544 of 3,000 | 2.9 and 10 s |
+| Go | 1,000 | 1,663 of 6,000 | refused before the upgrade too |
+| JavaScript | 1,000 | 2,962 and 2,907 of 6,000 | refused before the upgrade too |
+
+So 1,000 a second is not shown in Go or JavaScript. In the runs whose status was read, the meter had slowed the guest, to 29% (JavaScript) and 7% (Go at 500). Whether that is the machine, or Go polling hundreds of open connections, was not traced.
