@@ -5,6 +5,9 @@ import ctypes.util
 
 PAGE = 4096
 SODIUM = ctypes.CDLL(ctypes.util.find_library("sodium"))
+OPENSSL = ctypes.CDLL("libcrypto.so.3")
+OPENSSL.EVP_CIPHER_CTX_new.restype = OPENSSL.EVP_aes_128_gcm.restype = ctypes.c_void_p
+SET_TAG = 0x11
 CRYPTO = ctypes.CDLL(ctypes.util.find_library("crypto"))
 CRYPTO.EVP_CIPHER_CTX_new.restype = CRYPTO.EVP_aes_256_xts.restype = ctypes.c_void_p
 ENCRYPTED, ERASURE = 5, 2
@@ -63,17 +66,26 @@ def encrypted_records(segment):
                 break
 
 
+def decrypt(record, key):
+    """By AES-128-GCM. A record ends with its tag and its nonce. Empty if the key does not open it."""
+    text, tag, nonce = record[:-28], record[-28:-12], record[-12:]
+    plain, size = ctypes.create_string_buffer(len(text)), ctypes.byref(ctypes.c_int())
+    cipher = ctypes.c_void_p(OPENSSL.EVP_CIPHER_CTX_new())
+    OPENSSL.EVP_DecryptInit(cipher, ctypes.c_void_p(OPENSSL.EVP_aes_128_gcm()), key, nonce)
+    OPENSSL.EVP_DecryptUpdate(cipher, plain, size, text, len(text))
+    OPENSSL.EVP_CIPHER_CTX_ctrl(cipher, SET_TAG, len(tag), tag)
+    is_genuine = OPENSSL.EVP_DecryptFinal(cipher, plain, size) > 0
+    OPENSSL.EVP_CIPHER_CTX_free(cipher)
+    return plain.raw if is_genuine else b""
+
+
 def plain_log(folder):
     """Those of the log's records that the keys open, one after another."""
     keys, records = secrets(folder), []
     for path in sorted(folder.glob("log-*")):
         for guest, record in encrypted_records(path.read_bytes()):
-            if guest not in keys or record[-28:-12] != subkey(keys[guest], 3, 16).raw:
-                continue
-            plain = ctypes.create_string_buffer(len(record) - 28)
-            SODIUM.crypto_stream_chacha20_ietf_xor(plain, record, ctypes.c_uint64(len(plain)), record[-12:],
-                                                   subkey(keys[guest], 1, 32))
-            records.append(plain.raw)
+            if guest in keys:
+                records.append(decrypt(record, subkey(keys[guest], 1, 16)))
     return b"".join(records)
 
 
