@@ -14,6 +14,8 @@ constexpr VirtualTime kNothing = VirtualTime::min();
 // 16 late steps.
 constexpr Duration kHoldPerSlipOwed = 250ms;
 constexpr Duration kLongestHold = 8s;
+constexpr Duration kBriefestHold = 64ms;
+constexpr Duration kMostAheadOfWholeHolds = 2s;
 // For the new seat to run what has gathered in the pause.
 constexpr Duration kHoldAfterAPause = 64ms;
 
@@ -41,7 +43,7 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
   if (!slip_ && (watermarks.settled < due || had_latecomer)) {
     TERCET_PROBE("gate: slipped");
     budget_.charge(kind_, now);
-    slip_ = {.kind = kind_, .rung = rung(now)};
+    begin_slip({.kind = kind_, .rung = rung(now)}, now);
     climb(now);
     return kNothing;
   }
@@ -51,6 +53,12 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
   }
   if (slip_) end_slip(now);
   return budget_.is_suspended(now) ? kNothing : due;
+}
+
+void ReleaseGate::begin_slip(const Slip& slip, VirtualTime now) {
+  slip_ = slip;
+  const bool is_still_late = now < hold_.until + kBriefestHold;
+  brief_hold_ = std::clamp(is_still_late ? 4 * brief_hold_ : 0ns, kBriefestHold, kLongestHold);
 }
 
 // The next try is when the same step is due on the next rung.
@@ -69,14 +77,20 @@ void ReleaseGate::end_slip(VirtualTime now) {
   const Slip slip = std::exchange(slip_, std::nullopt).value();
   budget_.note_size(slip.kind, now, slip.rung + slip.outlasted_top_rung);
   if (slip.outlasted_top_rung) budget_.charge_long_end(slip.kind, now, now);
-  // A hold is there to space slips out, so the time that this one took counts towards it.
-  VirtualTime until = now - wait_on(timing_, slip.rung) +
-                      std::min(budget_.owed(now) * kHoldPerSlipOwed, kLongestHold);
   // A new gateway's first step was on time, so it is no reason to keep an old rung for longer.
-  if (!slip.has_climbed) until = hold_.until;
+  VirtualTime until =
+      slip.has_climbed ? book_hold(now - wait_on(timing_, slip.rung), now) : hold_.until;
   if (now < let_go_by_) until = std::min(until, let_go_by_);
   hold_ = {slip.rung, round_up(std::max({now, until, budget_.within_burst_at()}), timing_.tick)};
   if (slip.is_cause_gone) cut_hold_short(now);
+}
+
+// A hold is there to space slips out, so it counts `from` the deadline that was missed.
+VirtualTime ReleaseGate::book_hold(VirtualTime from, VirtualTime now) {
+  const Duration whole = std::min(budget_.owed(now) * kHoldPerSlipOwed, kLongestHold);
+  const bool may_be_brief = whole_holds_until_ <= from + kMostAheadOfWholeHolds;
+  whole_holds_until_ = std::max(whole_holds_until_, from) + whole;
+  return std::min(from + whole, may_be_brief ? now + brief_hold_ : kNever);
 }
 
 // It is worth a slip only if the rung is high, and the guest has slips to spare. A seat that comes
@@ -105,7 +119,8 @@ void ReleaseGate::let_go_by(VirtualTime time) {
 void ReleaseGate::resume_at(VirtualTime step) {
   slip_.reset();
   const Rung held = rung(step);
-  slip_ = {.kind = SlipKind::kResumption, .next_try = step + wait_on(timing_, held), .rung = held};
+  const VirtualTime next_try = step + wait_on(timing_, held);
+  begin_slip({.kind = SlipKind::kResumption, .next_try = next_try, .rung = held}, step);
 }
 
 std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
