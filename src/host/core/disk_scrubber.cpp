@@ -4,8 +4,12 @@
 
 namespace tercet::host {
 
-DiskScrubber::DiskScrubber(Loop& loop, std::function<std::vector<Step>()> list_files)
-    : loop_(loop), list_files_(std::move(list_files)), timer_(loop.make_timer([this] { step(); })) {
+DiskScrubber::DiskScrubber(Loop& loop, std::function<std::vector<Step>()> list_files,
+                           std::function<uint64_t()> count_log_syncs)
+    : loop_(loop),
+      list_files_(std::move(list_files)),
+      count_log_syncs_(std::move(count_log_syncs)),
+      timer_(loop.make_timer([this] { step(); })) {
   timer_->set(loop.now() + kPeriod);
 }
 
@@ -14,10 +18,19 @@ void DiskScrubber::stop() {
   lifetime_.renew();
 }
 
+uint64_t DiskScrubber::bytes_per_second() const {
+  constexpr Duration kSteadySyncPeriod = 20ms;
+  const auto syncs = static_cast<int64_t>(count_log_syncs_() - syncs_before_round_);
+  const bool is_log_busy = syncs > (loop_.now() - round_began_) / kSteadySyncPeriod;
+  return is_log_busy && read_in_round_ > kShortRound ? kBytesPerSecondBesideALog : kBytesPerSecond;
+}
+
 void DiskScrubber::step() {
   const RealTime began = loop_.now();
   if (files_.empty()) {
     round_began_ = began;
+    syncs_before_round_ = count_log_syncs_();
+    read_in_round_ = 0;
     std::ranges::move(list_files_(), std::back_inserter(files_));
     if (files_.empty()) return timer_->set(began + kPeriod);
   }
@@ -25,8 +38,9 @@ void DiskScrubber::step() {
   const Step next = files_.front();
   next(lifetime_.guard([this, began](uint64_t bytes_read, bool is_finished) {
     if (is_finished) files_.pop_front();
+    read_in_round_ += bytes_read;
     const Duration reading(
-        static_cast<int64_t>(Duration(1s).count() * bytes_read / kBytesPerSecond));
+        static_cast<int64_t>(Duration(1s).count() * bytes_read / bytes_per_second()));
     timer_->set(std::max(began + reading, files_.empty() ? round_began_ + kPeriod : began));
   }));
 }

@@ -25,23 +25,31 @@ class DiskScrubber {
   static constexpr Duration kPeriod = 15s;
   // The log shares the disk, and its syncs must not wait.
   static constexpr uint64_t kBytesPerSecond = 8 << 20;
+  // Large files would keep that up for ever. So a long round yields to a log that is in steady use.
+  static constexpr uint64_t kShortRound = 16 << 20;
+  static constexpr uint64_t kBytesPerSecondBesideALog = 2 << 20;
 
   using Done = std::function<void(uint64_t bytes_read, bool is_finished)>;
   // Checks the next part of one file. It is called until it has finished.
   using Step = std::function<void(const Done&)>;
 
-  DiskScrubber(Loop& loop, std::function<std::vector<Step>()> list_files);
+  DiskScrubber(Loop& loop, std::function<std::vector<Step>()> list_files,
+               std::function<uint64_t()> count_log_syncs);
 
   void stop();
 
  private:
   void step();
+  uint64_t bytes_per_second() const;
 
   Loop& loop_;
   const std::function<std::vector<Step>()> list_files_;
+  const std::function<uint64_t()> count_log_syncs_;
   const std::unique_ptr<Timer> timer_;
   std::deque<Step> files_;  // What is left of this round.
   RealTime round_began_;
+  uint64_t syncs_before_round_ = 0;
+  uint64_t read_in_round_ = 0;
   Lifetime lifetime_;
 };
 

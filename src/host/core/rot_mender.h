@@ -52,7 +52,8 @@ class RotMender {
 
   const Parts parts_;
   const Handler handler_;
-  DiskScrubber scrubber_{parts_.loop, [this] { return scrubs(); }};
+  DiskScrubber scrubber_{parts_.loop, [this] { return scrubs(); },
+                         [this] { return parts_.log.syncs(); }};
   std::set<GuestId> suspects_;  // Whose snapshots are being scrubbed at full speed.
   std::map<std::pair<GuestId, HostId>, PageAsker> askers_;
   RealTime warned_of_damage_at_ = RealTime::min();

@@ -127,7 +127,7 @@ class ReleaseGate {
   std::optional<Try> last_try_;
   std::optional<Slip> slip_;
   Hold hold_;
-  Duration brief_hold_{};         // For the slip that is under way.
+  Duration brief_hold_{};          // For the slip that is under way.
   VirtualTime whole_holds_until_;  // Had they come one after another.
   Hold floor_;
   VirtualTime let_go_by_;
