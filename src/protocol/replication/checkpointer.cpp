@@ -45,7 +45,7 @@ void Checkpointer::note(const Entry& entry) {
   if (entry.is_batch()) note_run();
   is_upgrading_ = is_upgrading_ || !entry.upgrade.empty();
   log_weight_ += entry.weight();
-  if (log_weight_ >= most_log()) snapshot_at_once();
+  if (log_weight_ >= most_log() && entry.anchor >= disks_free_at()) snapshot_at_once();
 }
 
 void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
