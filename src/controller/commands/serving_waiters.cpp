@@ -35,6 +35,13 @@ std::optional<Outcome<GuestStatus>> ServingWaiters::outcome_for(Waiter& waiter) 
     const bool settled =
         guest->is(GuestState::kHalted) || guest->report->lifecycle == Lifecycle::kReady;
     if (!settled && now - *waiter.serving_since < waiter.start_up_patience) return std::nullopt;
+    // A heavy start is a late step, and the first requests would wait out its rung.
+    constexpr Duration kWaitForRungZero = 400ms;
+    waiter.settled_since = waiter.settled_since.value_or(now);
+    if (waiter.start_up_patience > 0ns && guest->report->rung > 0 &&
+        now - *waiter.settled_since < kWaitForRungZero) {
+      return std::nullopt;
+    }
     return reporter_.describe(*guest);
   }
   const Duration limit = guest->needs_origin() ? timings::kRestoreLimit : timings::kServeLimit;

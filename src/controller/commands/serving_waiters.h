@@ -28,6 +28,7 @@ class ServingWaiters {
     Done<GuestStatus> done;
     Duration start_up_patience;
     std::optional<RealTime> serving_since;
+    std::optional<RealTime> settled_since;
   };
 
   std::optional<Outcome<GuestStatus>> outcome_for(Waiter& waiter) const;

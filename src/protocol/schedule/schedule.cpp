@@ -262,7 +262,8 @@ void Schedule::on_tick(const Hosts& hosts, VirtualTime now) {
 std::optional<VirtualTime> Schedule::next_tick(const Hosts& hosts, VirtualTime now) const {
   if (stopped_until_) return stopped_until_;
   if (budget_.is_suspended(now)) return budget_.unsuspended_at();
-  VirtualTime next = kNever;
+  // So that the end of a hold is reported, even of an idle guest.
+  VirtualTime next = outputs_.hold().rung_at(now) > 0 ? outputs_.hold().until : kNever;
   for (const Notice& notice : kNotices) next = std::min(next, notice.due(*this, hosts, now));
   return next == kNever ? std::nullopt : std::optional(next);
 }
