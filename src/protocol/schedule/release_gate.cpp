@@ -88,7 +88,8 @@ void ReleaseGate::end_slip(VirtualTime now) {
 // A hold is there to space slips out, so it counts `from` the deadline that was missed.
 VirtualTime ReleaseGate::book_hold(VirtualTime from, VirtualTime now) {
   const Duration whole = std::min(budget_.owed(now) * kHoldPerSlipOwed, kLongestHold);
-  const bool may_be_brief = whole_holds_until_ <= from + kMostAheadOfWholeHolds;
+  const bool may_be_brief =
+      now - from <= stride(timing_) && whole_holds_until_ <= from + kMostAheadOfWholeHolds;
   whole_holds_until_ = std::max(whole_holds_until_, from) + whole;
   return std::min(from + whole, may_be_brief ? now + brief_hold_ : kNever);
 }

@@ -23,9 +23,9 @@
 // than its burst. Then the guest goes straight back to rung 0.
 //
 // Most stalls come alone, and a whole hold would delay twenty times as many replies as the stall
-// did. So a hold is brief at first: 64 ms, and four times that for each slip that follows at once.
-// But a guest gets no more than 2 s ahead of the whole holds that it would have had, so nobody can
-// make slips at a higher rate than those allow.
+// did. So after a slip of up to a stride the hold is brief: 64 ms, and four times that for each
+// slip that follows at once. But a guest that is 2 s ahead of the whole holds that it would have
+// had gets a whole one, so nobody can make slips at a higher rate than those allow.
 //
 // A seat that is down for 800 ms leaves the guest on a rung of 768 ms or more, and a request that
 // makes two calls would then wait that out three times more. Nothing is late once the seat is
