@@ -1542,6 +1542,7 @@ components:
         role: {enum: [controller, gateway, host, archiver]}
         node: {type: string}
         machine: {type: string}
+        zone: {type: string}
 
     Counters:
       type: object
