@@ -9,6 +9,11 @@ namespace {
 // the agreement on a mere hash this much late, to go with a batch.
 constexpr int kLeewaysPerAge = 16;
 constexpr VirtualTime kAtOnce{};
+// A busy disk takes longer over a snapshot, and is then given fewer.
+constexpr int kDiskRestPerWork = 3;
+// Unless the log grows by this much.
+constexpr size_t kMostLogInARest = 3 * kCheckpointBytes;
+static_assert(2 * kMostLogInARest < kMaxTailBytes);
 
 Duration share_of(Duration whole, double share) {
   return std::chrono::duration_cast<Duration>(share * whole);
@@ -64,21 +69,27 @@ void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
 
 // The guest may run for as long as the last checkpoint has held it up.
 void Checkpointer::on_quorum_progress(Index executed, Index stored, VirtualTime now) {
-  if (awaits_execution() && executed >= marked_) {
+  // An epoch's first word says nothing of how long the last gateway's checkpoint took.
+  if (executed_ > 0 && awaits_execution() && executed >= marked_) {
     rests_until_ = now + std::min(now - marked_anchor_, ages_.checkpoint);
   }
   executed_ = std::max(executed_, executed);
-  stored_ = stored;
+  if (stored_ > 0 && stored_ < snapshot_ && stored >= snapshot_) {
+    disks_rest_until_ =
+        now + std::min(kDiskRestPerWork * (now - snapshot_anchor_), ages_.snapshot / 2);
+  }
+  stored_ = std::max(stored_.value_or(0), stored);
 }
 
 // The last snapshot may never be stored, as when its replicas were rebuilt meanwhile.
 VirtualTime Checkpointer::disks_free_at() const {
-  return stored_.value_or(snapshot_) < snapshot_ ? snapshot_anchor_ + kMaxGap : VirtualTime{};
+  if (stored_.value_or(snapshot_) < snapshot_) return snapshot_anchor_ + kMaxGap;
+  return log_weight_ < kMostLogInARest ? disks_rest_until_ : kAtOnce;
 }
 
 VirtualTime Checkpointer::soonest_snapshot() const {
   const Duration writing = share_of(1s, 1.0 * (snapshot_size_ + parked_) / kSnapshotBytesPerSecond);
-  return snapshot_anchor_ + std::max(kLeastSnapshotGap, writing);
+  return std::max(snapshot_anchor_ + std::max(kLeastSnapshotGap, writing), disks_free_at());
 }
 
 void Checkpointer::on_upgrade_ended() {

@@ -70,6 +70,22 @@ TEST_F(CheckpointerTest, LetsTheGuestRunForAsLongAsACheckpointHeldItUp) {
   EXPECT_EQ(checkpointer.due(), at(20s));
 }
 
+TEST_F(CheckpointerTest, LetsDisksRestThatTookLongOverASnapshot) {
+  take_first_snapshot();
+  checkpointer.on_quorum_progress(3, 1, at(14s));
+  checkpointer.on_quorum_progress(3, 2, at(16s));
+  EXPECT_FALSE(has_snapshot_after(2 * kCheckpointBytes, {.replay_is_long = true}));
+  checkpointer.hear_demand(5, {.replay_is_long = true});
+  EXPECT_EQ(checkpointer.due(), at(22s));
+}
+
+TEST_F(CheckpointerTest, EndsThatRestBeforeTheLogCouldFill) {
+  take_first_snapshot();
+  checkpointer.on_quorum_progress(3, 1, at(14s));
+  checkpointer.on_quorum_progress(3, 2, at(16s));
+  EXPECT_TRUE(has_snapshot_after(3 * kCheckpointBytes));
+}
+
 TEST_F(CheckpointerTest, AnIdleGuestNeedsNoCheckpoint) {
   checkpointer.note({.index = 1, .anchor = at(1h)});
   EXPECT_EQ(checkpointer.due(), std::nullopt);
