@@ -66,7 +66,10 @@ class SimulatedRig final : public key::Rig {
     spec.key_limit = 1000;
     if (sends) spec.timing.release = ReleaseRule::kAtOnce;
     if (asked.role == key::SpyRole::kGauge) spec.timing.rule = TimingRule::kNone;
-    TERCET_TRY(order([&](auto& leader, auto done) { leader.deploy(deployment, done); }));
+    // An attacker that rides on a start calls its guest as soon as that is ready, confirmed or not.
+    const auto is_in_a_hurry = [&] { return starts_late && is_ready(spec.name); };
+    TERCET_TRY(
+        order([&](auto& leader, auto done) { leader.deploy(deployment, done); }, is_in_a_hurry));
     for (const auto& [guest, record] : run_.census.guests()) {
       if (record.spec.name == spec.name) guest_in(asked.role) = guest;
     }
@@ -127,20 +130,30 @@ class SimulatedRig final : public key::Rig {
  private:
   std::optional<GuestId>& guest_in(key::SpyRole role) { return guests_[static_cast<size_t>(role)]; }
 
-  // Gives the leader an order, and waits for its answer.
+  bool is_ready(const std::string& name) {
+    return std::ranges::any_of(run_.census.guests(), [&](const auto& guest) {
+      const auto report =
+          guest.second.spec.name == name ? run_.report_of(guest.first) : std::nullopt;
+      return report && report->state == GuestState::kServing &&
+             report->lifecycle == Lifecycle::kReady;
+    });
+  }
+
+  // Gives the leader an order, and waits for its answer, or until `is_enough`.
   template <class Give>
-  Result<> order(Give give) {
+  Result<> order(Give give, const std::function<bool()>& is_enough = nullptr) {
     Machine& leader = *run_.fleet.leader();
-    std::optional<Result<>> answer;
+    const auto answer = std::make_shared<std::optional<Result<>>>();
     leader.node->process.loop.defer([&] {
-      give(leader.controller()->controller(), [&](const auto& outcome) {
-        answer = outcome ? Result<>() : Result<>(fail("{}", outcome.error().message));
+      give(leader.controller()->controller(), [answer](const auto& outcome) {
+        *answer = outcome ? Result<>() : Result<>(fail("{}", outcome.error().message));
       });
     });
-    if (!run_.world.scheduler.run_until([&] { return answer.has_value(); }, 10min)) {
+    const auto is_over = [&] { return answer->has_value() || (is_enough && is_enough()); };
+    if (!run_.world.scheduler.run_until(is_over, 10min)) {
       run_.narration.violation("the leader does not answer");
     }
-    return *answer;
+    return answer->value_or(Result<>());
   }
 
   Simulation& run_;
