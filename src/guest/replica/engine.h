@@ -96,6 +96,7 @@ class Engine final : private Supervisor::Effects {
   bool is_trial() const { return supervisor_.plain().is_trial; }
   // The inbox, and behind it what is parked.
   Inbox::State untaken() const;
+  OpenCalls::Limits limits() const { return OpenCalls::limits_of(supervisor_.spec()); }
   void begin_request(const Format3Streams::Stream& stream, VirtualTime now);
   bool has_answers_due() const;
   bool withholds_replies() const;

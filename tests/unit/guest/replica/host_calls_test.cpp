@@ -1,6 +1,6 @@
 #include "common/base/codec.h"
 #include "guest/process/message_rules.h"
-#include "guest/work/open_requests.h"
+#include "guest/work/open_calls.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {
@@ -62,11 +62,12 @@ TEST(Requests, AreNumberedWithoutRegardToTheLog) {
 
 TEST(Requests, LeftUnansweredInTooGreatANumberAreGivenUpOldestFirst) {
   Driver driver("puppet");
+  const size_t most = OpenCalls::limits_of(usual_spec()).requests;
   const InputId oldest = driver.send({"/hold"});
-  for (size_t i = 1; i < OpenRequests::kMaxRequests; ++i) driver.send({"/hold"});
+  for (size_t i = 1; i < most; ++i) driver.send({"/hold"});
   driver.run_for(1s);
   EXPECT_FALSE(driver.reply_to(oldest));
-  EXPECT_EQ(driver.ask({"/release"}).number(), OpenRequests::kMaxRequests - 1);
+  EXPECT_EQ(driver.ask({"/release"}).number(), most - 1);
   EXPECT_EQ(driver.reply_to(oldest).value().status, 502);
 }
 
@@ -95,7 +96,9 @@ TEST(Calls, StandUntilTheirFirstResultWhichAloneIsDelivered) {
 }
 
 TEST(Calls, AreCheckedAndLimited) {
-  Driver driver("puppet");
+  GuestSpec spec = usual_spec();
+  spec.calls.value.open_calls = 1024;
+  Driver driver("puppet", spec);
   for (const char* url : {"", "file:///etc/passwd", "http://a/ HTTP/1.1\r\nX: y"}) {
     EXPECT_EQ(verdict_of(driver, {"/call", url}), MessageVerdict::kBadCall) << url;
   }
@@ -104,6 +107,18 @@ TEST(Calls, AreCheckedAndLimited) {
   EXPECT_EQ(verdict_of(driver, {"/call/1100", "http://a/"}), MessageVerdict::kTooManyCalls);
   EXPECT_THAT(driver.outputs_of(OutputKind::kCall),
               SizeIs(test::tested_format() == Format::kThird ? 256 : 1024));
+}
+
+TEST(Calls, ByDefaultReachFiftyThousandOrWhatTheGuestsMemoryAllows) {
+  for (const auto& [memory_mib, most] : {std::pair(128, 50'000), {4, 2048}}) {
+    GuestSpec spec = usual_spec();
+    spec.format = Format::kFourth;
+    spec.memory_mib = memory_mib;
+    Driver driver("puppet", spec);
+    driver.send({"/call/60000", "http://a/"});
+    driver.run_for(10s);
+    EXPECT_EQ(driver.outputs_of(OutputKind::kCall).size(), most);
+  }
 }
 
 TEST(Calls, MayHaveOneKeyOfTheGuestsChoosing) {
