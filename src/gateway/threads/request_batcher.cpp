@@ -15,7 +15,7 @@ constexpr Duration kIdleAfter = 250ms;
 // first is the width of the draw. The second is how long a pass may read: sockets are read in fair
 // shares, so what is left by then belongs to whoever asks for more than a share.
 constexpr int kDrawPart = 16;
-constexpr int kPassPart = 5;
+constexpr int kPassPart = 8;
 // A thread that expects a long pass begins to read before the tick.
 constexpr Duration kCostOfReading = 6us;
 constexpr Duration kLongPass = 200us;
