@@ -13,7 +13,6 @@ constexpr VirtualTime kNothing = VirtualTime::min();
 // So n slips in a row take n * n / 8 seconds, and hosts that are late for half a minute cost about
 // 16 late steps.
 constexpr Duration kHoldPerSlipOwed = 250ms;
-constexpr Duration kLongestHold = 8s;
 constexpr Duration kBriefestHold = 64ms;
 constexpr Duration kMostAheadOfWholeHolds = 2s;
 // For the new seat to run what has gathered in the pause.
@@ -55,10 +54,14 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
   return budget_.is_suspended(now) ? kNothing : due;
 }
 
+// A slip within a hold is the same stall, grown worse. Its hold takes the place of the last.
 void ReleaseGate::begin_slip(const Slip& slip, VirtualTime now) {
   slip_ = slip;
-  const bool is_still_late = now < hold_.until + kBriefestHold;
-  brief_hold_ = std::clamp(is_still_late ? 4 * brief_hold_ : 0ns, kBriefestHold, kLongestHold);
+  if (now < hold_.until) return;
+  const bool is_still_late = hold_.rung > 0 && now < hold_.until + kBriefestHold;
+  longest_hold_ = is_still_late ? std::min(4 * longest_hold_, kLongestHold) : kBriefestHold;
+  if (whole_holds_until_ > now + kMostAheadOfWholeHolds) longest_hold_ = kLongestHold;
+  earlier_holds_until_ = whole_holds_until_;
 }
 
 // The next try is when the same step is due on the next rung.
@@ -88,10 +91,9 @@ void ReleaseGate::end_slip(VirtualTime now) {
 // A hold is there to space slips out, so it counts `from` the deadline that was missed.
 VirtualTime ReleaseGate::book_hold(VirtualTime from, VirtualTime now) {
   const Duration whole = std::min(budget_.owed(now) * kHoldPerSlipOwed, kLongestHold);
-  const bool may_be_brief =
-      now - from <= stride(timing_) && whole_holds_until_ <= from + kMostAheadOfWholeHolds;
-  whole_holds_until_ = std::max(whole_holds_until_, from) + whole;
-  return std::min(from + whole, may_be_brief ? now + brief_hold_ : kNever);
+  whole_holds_until_ = std::max(earlier_holds_until_, from) + whole;
+  const bool was_an_outage = now - from > stride(timing_);
+  return std::min(from + whole, was_an_outage ? kNever : now + longest_hold_);
 }
 
 // It is worth a slip only if the rung is high, and the guest has slips to spare. A seat that comes

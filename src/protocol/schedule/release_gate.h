@@ -24,7 +24,7 @@
 //
 // Most stalls come alone, and a whole hold would delay twenty times as many replies as the stall
 // did. So after a slip of up to a stride the hold is brief: 64 ms, and four times that for each
-// slip that follows at once. But a guest that is 2 s ahead of the whole holds that it would have
+// slip just after a hold. But a guest that is 2 s ahead of the whole holds that it would have
 // had gets a whole one, so nobody can make slips at a higher rate than those allow.
 //
 // A seat that is down for 800 ms leaves the guest on a rung of 768 ms or more, and a request that
@@ -104,6 +104,8 @@ class ReleaseGate {
   void inherit(const Hold& hold) { hold_ = hold; }
 
  private:
+  static constexpr Duration kLongestHold = 8s;
+
   struct Slip {
     SlipKind kind;
     VirtualTime next_try;
@@ -127,8 +129,9 @@ class ReleaseGate {
   std::optional<Try> last_try_;
   std::optional<Slip> slip_;
   Hold hold_;
-  Duration brief_hold_{};          // For the slip that is under way.
-  VirtualTime whole_holds_until_;  // Had they come one after another.
+  Duration longest_hold_ = kLongestHold;  // After the latest slip.
+  VirtualTime whole_holds_until_;         // Had they come one after another.
+  VirtualTime earlier_holds_until_;       // The same, without the latest.
   Hold floor_;
   VirtualTime let_go_by_;
   VirtualTime may_cut_short_at_ = VirtualTime::min();

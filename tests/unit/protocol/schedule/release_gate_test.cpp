@@ -96,6 +96,16 @@ TEST(ReleaseGate, HoldsOnlyBrieflyAfterALoneStallWhateverTheGuestOwes) {
   EXPECT_EQ(std::ranges::count_if(guest.waits, is_delayed), 6 * (8ms + 64ms) / 8ms);
 }
 
+TEST(ReleaseGate, HoldsOnlyBrieflyAfterAStallThatGrewWorseInSeveralSlips) {
+  BusyGuest guest({});
+  for (int slip = 0; slip < 10; ++slip) guest.budget.charge(SlipKind::kUpgrade, guest.now);
+  for (const Duration stall : {8ms, 32ms, 64ms})
+    guest.run_for(stall + 16ms, stalling(guest.now, stall));
+  EXPECT_EQ(guest.budget.slips_of(SlipKind::kLateStep), 3u);
+  guest.run_for(64ms, late_by(0ms));
+  EXPECT_EQ(guest.last_wait(), 0ns);
+}
+
 TEST(ReleaseGate, BriefHoldsLetNobodySlipMuchSoonerThanWholeOnesWould) {
   for (const Duration period : {16ms, 80ms, 144ms, 400ms, 1000ms}) {
     BusyGuest guest({});
