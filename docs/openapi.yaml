@@ -35,7 +35,7 @@ paths:
       operationId: callGuest
       tags: [client]
       security: [{}, caller: []]
-      requestBody: {content: {"*/*": {}}, description: At most 1 MiB.}
+      requestBody: {content: {"*/*": {}}, description: At most 16 MiB.}
       responses:
         "202": {description: "Saved on two hosts, with `Preference-Applied: respond-async`."}
         "400": {$ref: "#/components/responses/Problem", description: The request or its key is malformed.}
@@ -174,7 +174,7 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/uploads/{piece}:
-    parameters: [{name: piece, in: path, required: true, description: "ID.OFFSET", schema: {type: string}}]
+    parameters: [{name: piece, in: path, required: true, description: "ID.OFFSET, or ID.OFFSET.SIZE for over 700 MiB", schema: {type: string}}]
     put:
       summary: The next 2 MiB or less of a backup's state, under an id of the caller's choice.
       operationId: upload
@@ -366,6 +366,31 @@ paths:
         "200":
           description: The continuation.
           content: {application/json: {schema: {$ref: "#/components/schemas/Guest"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/guests/{guest}/file-ticket:
+    parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: A ticket for the guest's files, with which `tercet cp` calls a gateway. It lasts a minute.
+      operationId: getFileTicket
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "200":
+          description: The ticket, and where to use it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FileTicket"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/hosted/{id}/file-ticket:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: A ticket for the guest's files, with which `tercet cp` calls a gateway. It lasts a minute.
+      operationId: getHostedFileTicket
+      tags: [gateway]
+      responses:
+        "200":
+          description: The ticket, and where to use it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FileTicket"}}}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/guests/{guest}/calls:
@@ -1265,6 +1290,14 @@ components:
         call_authorities: {type: array, items: {$ref: "#/components/schemas/OriginPem"}}
         unset_client_certs: {type: array, items: {type: string}, description: Origins.}
         unset_call_authorities: {type: array, items: {type: string}, description: Origins.}
+        secrets: {type: array, items: {$ref: "#/components/schemas/NamedSecret"}, description: For the program to read.}
+        unset_secrets: {type: array, items: {type: string}, description: Names.}
+
+    NamedSecret:
+      type: object
+      properties:
+        name: {type: string}
+        base64: {type: string, description: Its value.}
 
     OriginPem:
       type: object
@@ -1275,8 +1308,8 @@ components:
     Secret:
       type: object
       properties:
-        kind: {enum: [client-cert, call-authority]}
-        name: {type: string, description: The origin.}
+        kind: {enum: [client-cert, call-authority, secret]}
+        name: {type: string, description: "The origin, or the name by which the program reads it."}
         expires: {type: [number, "null"], description: In Unix time.}
 
     QuotaLine:
@@ -1378,6 +1411,13 @@ components:
         replace: {type: boolean, default: false, description: "Even if this cluster lists the guest."}
         force: {type: boolean, default: false, description: "For the operator: one archiver will do."}
         until: {type: number, description: "Go back to this Unix time, as a fork."}
+
+    FileTicket:
+      type: object
+      required: [url, ticket]
+      properties:
+        url: {type: string}
+        ticket: {type: string}
 
     HeldCalls:
       type: object

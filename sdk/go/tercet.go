@@ -33,7 +33,7 @@ func Listen() (net.Listener, error) { return listen() }
 // http.DefaultTransport hands every request to it.
 //
 // Other requests are served while one waits for its response. A request has 30 seconds unless its
-// context has a deadline, and a minute at most. Bodies are limited to 1 MiB.
+// context has a deadline, and a minute at most. Bodies are limited to 16 MiB.
 //
 // The time that is left until a deadline counts from when the request really leaves. So a response
 // can come past the deadline, and is returned all the same. To cancel ends the wait at once. A
@@ -43,6 +43,10 @@ func Listen() (net.Listener, error) { return listen() }
 // --idempotent-origin. After an error the server may or may not have acted. If it honours keys,
 // retry with the same random key of your own on every attempt.
 var Transport http.RoundTripper = newTransport()
+
+// Secret returns the secret as it is now, and whether there is one. Call it at each use, since
+// `tercet secret set` changes it with no restart. Outside Tercet it reads the variable of that name.
+func Secret(name string) ([]byte, bool) { return secret(name) }
 
 // OnUpgrade is for state that is not in the store, and that a crash may lose.
 //

@@ -66,6 +66,10 @@ constexpr Rule identifies_callers{Format::kFourth};
 constexpr Rule keeps_keys_for_their_lifetime{Format::kFourth};
 // A reply that says "nothing was done" is not recorded under its key.
 constexpr Rule frees_keys{Format::kFourth};
+// A body may pass 1 MiB: see large_body.h. It goes by the format of the guest's settings.
+constexpr Rule allows_large_bodies{Format::kFourth};
+// Likewise, an input may be a FileOrder.
+constexpr Rule takes_file_orders{Format::kFourth};
 
 // Hosts encrypt a replica's log and snapshots, and etcd has a new guest's environment encrypted.
 constexpr Rule encrypts_at_rest{Format::kFourth};
@@ -79,5 +83,7 @@ constexpr Rule keeps_modules_on_hosts{Format::kFourth};
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
 // commits cost, so it goes by the format of the guest's settings.
 constexpr Rule manages_store_space{Format::kFourth};
+// A store has timers and an outbox. It goes by the settings too.
+constexpr Rule has_agenda{Format::kFourth};
 
 }  // namespace tercet::format_rules

@@ -29,11 +29,14 @@ void OutboundCalls::note_logged(ByteView inputs) {
 // A result that comes after the epoch's end goes into its record alone.
 CallHandler OutboundCalls::handler_for(uint64_t number, std::optional<VirtualTime> inherited) {
   const auto alive = lifetime_.observe();
-  const auto on_end = [this, alive, record = record_, number](const Response& response) {
+  const auto on_end = [this, alive, record = record_, number,
+                       limit = max_body(spec_.format)](const Response& whole) {
+    const Response response =
+        whole.body.size() <= limit ? whole : Response{.body = "bad response: The body is too long"};
     const SharedBytes input(encode(Input(CallResult{number, response})));
     record->on_result(number, input);
     if (!alive.expired())
-      add_result({number, input}, response.status == 0 && record->room().is_being_read(number));
+      add_result({number, input}, response.status == 0 ? record->room().room_of(number) : 0);
     record->room().occupy(number, input.size());
   };
   return {on_end,
@@ -53,6 +56,8 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call,
   const auto call = decode<Call>(encoded_call);
   if (!call) return handler.on_end({.body = "the call is malformed"});
   if (!options_.place_call) return handler.on_end({.body = "this gateway makes no outbound calls"});
+  if (!inherited && (!backlog_.empty() || must_wait()))
+    return backlog_.push_back({number, Bytes(encoded_call), backlog_clock_});
   if (!inherited || spec_.former_calls.value.empty())
     return options_.place_call(spec_, number, *call, std::move(handler));
   GuestSpec as_it_was = spec_;
@@ -64,16 +69,41 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call,
   options_.place_call(as_it_was, number, *call, std::move(handler));
 }
 
+void OutboundCalls::place_backlog(RealTime now) {
+  // A freeze of this gateway, or a recovery, uses up no call's timeout.
+  const Duration step =
+      std::min<Duration>(now - std::exchange(last_tick_, now), 100ms + spec_.timing.tick);
+  if (backlog_.empty() || !is_current_()) return;
+  backlog_clock_ += step;
+  for (size_t left = kMaxResultsPerBatch; left > 0 && !backlog_.empty();
+       --left, backlog_.pop_front()) {
+    const Unplaced& next = backlog_.front();
+    Call call = decode<Call>(next.encoded_call).value();
+    if (call.timeout <= backlog_clock_ - next.since) {
+      answer(next.number, {.body = "the gateway had no room for the call in time"});
+      continue;
+    }
+    if (must_wait()) return;
+    call.timeout -= backlog_clock_ - next.since;
+    options_.place_call(spec_, next.number, call, handler_for(next.number, std::nullopt));
+  }
+}
+
 void OutboundCalls::answer(uint64_t number, const Response& response) {
   handler_for(number, std::nullopt).on_end(response);
 }
 
-void OutboundCalls::add_result(Waiting result, bool has_wasted_reading) {
+void OutboundCalls::add_result(Waiting result, size_t wasted_reading) {
   const RealTime arrived = on_result_();
+  if (is_large(result.input.size())) {
+    const RealTime turn =
+        large_allowance_.take_on_credit(result.input.size(), spec_.bandwidth_mib, arrived);
+    return large_.push_back({turn, InputCutter(result.call, std::move(result.input))});
+  }
   results_.emplace(arrived, std::move(result));
   // Otherwise a guest could have the gateway read without limit, from a server whose responses are
   // all too long or too late.
-  if (has_wasted_reading) allowance_.take(kMaxBody, spec_.bandwidth_mib, arrived);
+  if (wasted_reading > 0) allowance_.take(wasted_reading, spec_.bandwidth_mib, arrived);
 }
 
 bool OutboundCalls::has_results_for(RealTime tick) const {
@@ -97,6 +127,25 @@ OutboundCalls::Results OutboundCalls::take_results(RealTime tick) {
   sealed_ += taken.count;
   record_->room().release(taken.inputs.size());
   return taken;
+}
+
+bool OutboundCalls::has_large_for(RealTime tick) const {
+  return !large_.empty() && large_.front().turn < tick;
+}
+
+Bytes OutboundCalls::cut_large(size_t most, RealTime tick,
+                               const std::function<void(ByteView)>& on_whole) {
+  TERCET_CHECK(has_large_for(tick));
+  InputCutter& cutter = large_.front().cutter;
+  Bytes piece = cutter.cut(most);
+  if (!cutter.has_ended()) return piece;
+  on_whole(cutter.encoded_result().view());
+  unsaved_.push_back({cutter.call()});
+  ++sealed_;
+  const size_t size = cutter.size();
+  large_.erase(large_.begin());
+  record_->room().release(size);
+  return piece;
 }
 
 void OutboundCalls::on_sealed(Index entry) {

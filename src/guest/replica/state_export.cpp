@@ -6,6 +6,7 @@
 #include "common/base/codec.h"
 #include "common/base/compression.h"
 #include "common/base/format_rules.h"
+#include "common/exchange/large_body.h"
 #include "common/model/format3_checked_key.h"
 #include "common/spec/replica_memory.h"
 #include "guest/process/message_rules.h"
@@ -15,9 +16,7 @@ namespace tercet::replica {
 namespace {
 
 constexpr size_t kPartSize = 1 << 20;
-// The core is the one large part, for it holds the inputs that wait. A long pause leaves over
-// 96 MiB of them, each with a seed that may be larger than itself.
-constexpr size_t kMaxPartSize = 512 << 20;
+constexpr size_t kMaxPartSize = ReplicaMemory::kLargestExportedCore;
 // A list ends with the item that takes it past kPartSize. Decoded, it may take ten times its bytes.
 constexpr size_t kMaxListSize = 3 * kPartSize;
 // A host holds four copies of the core while it starts a replica, and up to seven while it supplies
@@ -67,21 +66,21 @@ struct ExportedUuids {
 using ExportedPart =
     std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
                  std::vector<Format3Streams::Interrupted>, std::vector<Bytes>, TimerWork, Format,
-                 std::vector<ExportedCall>, ExportedUuids>;
+                 std::vector<ExportedCall>, ExportedUuids, std::vector<OutboxSender::InFlight>>;
 
 class ExportWriter {
  public:
-  explicit ExportWriter(bool consuming) : consuming_(consuming) {}
+  ExportWriter(bool consuming, size_t limit) : consuming_(consuming), limit_(limit) {}
 
   void add(const ExportedPart& part) {
     if (!fits_) return;
     // Only address space. A buffer that grew by doubling would be there twice for a while.
-    if (state_.size() > 4 * kPartSize) state_.reserve(kMaxExportedState + kMaxListSize);
+    if (state_.size() > 4 * kPartSize) state_.reserve(limit_ + kMaxListSize);
     const Bytes encoded = encode(part);
     const Bytes frame = compress(encoded);
-    fits_ = encoded.size() <= kMaxPartSize && state_.size() + frame.size() <= kMaxExportedState;
+    fits_ = encoded.size() <= kMaxPartSize && state_.size() + frame.size() <= limit_;
     if (fits_) encode_to(state_, frame);
-    fits_ = fits_ && state_.size() <= kMaxExportedState;
+    fits_ = fits_ && state_.size() <= limit_;
   }
 
   void add_pages(memory::PagedMemory& memory, bool of_files,
@@ -130,6 +129,7 @@ class ExportWriter {
 
  private:
   const bool consuming_;
+  const size_t limit_;
   Bytes state_;
   bool fits_ = true;
 };
@@ -141,9 +141,9 @@ bool is_valid(const ExportedKey& key) {
   if (!is_valid(key.key) || key.age < 0ns || key.age > kMaxAge) return false;
   if (KeyTable::is_token(key.key, key.response)) return true;
   const auto response = decode<Response>(key.response);
-  return response &&
-         guest::check_reply(response->status, response->headers, response->body,
-                            /*may_be_replayed=*/true) == guest::MessageVerdict::kAccepted;
+  return response && guest::check_reply(response->status, response->headers, response->body,
+                                        /*may_be_replayed=*/true,
+                                        kMaxLargeBody) == guest::MessageVerdict::kAccepted;
 }
 
 bool is_valid(const ExportedRun& part) {
@@ -165,13 +165,12 @@ bool is_valid(const OpenRequests::State& state) {
 
 // A longer one would have the ids of the first batch of the log.
 bool is_valid_batch(const SharedBytes& batch) {
-  constexpr size_t kMaxInputSize = 2 * kMaxBody;
   Decoder decoder(batch.view());
   for (size_t count = 0; !decoder.at_end(); ++count) {
     const size_t before = decoder.rest().size();
     const auto input = decoder.take<Input>();
     if (!is_for_the_guest(input) && !std::holds_alternative<CheckedToken>(input)) return false;
-    if (count == kMaxBatchInputs || before - decoder.rest().size() > kMaxInputSize) return false;
+    if (count == kMaxBatchInputs || before - decoder.rest().size() > kMaxLargeMessage) return false;
   }
   return decoder.ok() && !batch.empty();
 }
@@ -304,7 +303,7 @@ class ExportReader {
     OpenCalls made;
     for (const ExportedCall& each : calls) {
       const auto call = decode<Call>(each.encoded.view());
-      if (!call || guest::check_call(*call) != guest::MessageVerdict::kAccepted)
+      if (!call || guest::check_call(*call, kMaxLargeBody) != guest::MessageVerdict::kAccepted)
         return fail("its open calls are malformed");
       if (made.reaches(OpenCalls::limits_of(spec_).most))
         return fail(
@@ -318,6 +317,15 @@ class ExportReader {
     return {};
   }
 
+  Result<> add(std::vector<OutboxSender::InFlight> attempts) {
+    if (attempts.size() > OutboxSender::kMostInFlight ||
+        std::ranges::adjacent_find(attempts, std::greater_equal(), &OutboxSender::InFlight::call) !=
+            attempts.end())
+      return fail("its open webhooks are malformed");
+    webhooks_ = std::move(attempts);
+    return {};
+  }
+
   // `size` is that of its part.
   Result<Bytes> finish(ExportedCore core, size_t size, Format written_in) {
     TERCET_TRY(check(core, !format_rules::restores_without_seeds(written_in)));
@@ -327,6 +335,7 @@ class ExportReader {
     core.checked_tokens = std::move(checked_tokens_);
     core.timers = std::move(timers_);
     core.whole_calls = std::move(whole_calls_);
+    core.webhooks = std::move(webhooks_);
     auto process = guest::Process::import_state(core.process, spec_);
     TERCET_TRY(process);
     core.process = std::move(*process);
@@ -368,6 +377,7 @@ class ExportReader {
   std::vector<Bytes> checked_tokens_;
   std::optional<TimerWork> timers_;
   std::vector<ExportedCall> whole_calls_;
+  std::vector<OutboxSender::InFlight> webhooks_;
   size_t file_pages_ = 0;
   size_t runs_ = 0;
   bool has_keys_ = false;
@@ -377,7 +387,10 @@ class ExportReader {
 
 std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
                                   ExportedCore core) {
-  ExportWriter writer(consuming);
+  // In format 3 a restore takes the state through etcd.
+  ExportWriter writer(consuming, format_rules::keeps_modules_on_hosts(engine.format())
+                                     ? ReplicaMemory(engine.supervisor().spec()).largest_export()
+                                     : kUsualExportedState);
   writer.add(engine.format());
   writer.add_pages(*memories.guest, false, [](size_t) { return true; });
   const files::Volume volume(*memories.files);
@@ -387,6 +400,7 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool
   if (!core.checked_tokens.empty()) writer.add(core.checked_tokens);
   if (core.timers) writer.add(*core.timers);
   if (!core.whole_calls.empty()) writer.add(core.whole_calls);
+  if (!core.webhooks.empty()) writer.add(core.webhooks);
   writer.add(std::move(core));
   return std::move(writer).finish();
 }
@@ -426,14 +440,22 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
     if (!part) return fail("a part is malformed");
     const bool is_list = !std::holds_alternative<ExportedCore>(*part) &&
                          !std::holds_alternative<ExportedRun>(*part) &&
+                         !std::holds_alternative<ExportedUuids>(*part) &&
                          !std::holds_alternative<std::vector<ExportedCall>>(*part);
-    if (is_list && size > kMaxListSize) return fail("a part is too large");
+    const auto* keys = std::get_if<std::vector<ExportedKey>>(&*part);
+    // The last key of a list may have a large reply.
+    const size_t last_reply = keys && !keys->empty() ? keys->back().response.size() : 0;
+    if (last_reply > max_body(spec.format) + kMaxBesideBody / 2 ||
+        (is_list && size - last_reply > kMaxListSize))
+      return fail("a part is too large");
     if (const auto* pages = std::get_if<ExportedPages>(&*part)) {
       TERCET_TRY(reader.add(*pages));
-    } else if (const auto* keys = std::get_if<std::vector<ExportedKey>>(&*part)) {
+    } else if (keys) {
       TERCET_TRY(reader.add(*keys));
     } else if (const auto* run = std::get_if<ExportedRun>(&*part)) {
       TERCET_TRY(reader.add(*run));
+    } else if (const auto* uuids = std::get_if<ExportedUuids>(&*part)) {
+      TERCET_TRY(reader.add(*uuids));
     } else if (auto* calls = std::get_if<std::vector<Format3Streams::Interrupted>>(&*part)) {
       TERCET_TRY(reader.add(std::move(*calls)));
     } else if (auto* tokens = std::get_if<std::vector<Bytes>>(&*part)) {
@@ -442,6 +464,8 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(std::move(*timers)));
     } else if (auto* whole = std::get_if<std::vector<ExportedCall>>(&*part)) {
       TERCET_TRY(reader.add(std::move(*whole)));
+    } else if (auto* webhooks = std::get_if<std::vector<OutboxSender::InFlight>>(&*part)) {
+      TERCET_TRY(reader.add(std::move(*webhooks)));
     } else if (const auto* format = std::get_if<Format>(&*part)) {
       if (*format > spec.format) return fail("it needs format {}", number_of(*format));
     } else if (frames.at_end()) {

@@ -78,13 +78,15 @@ bool Executor::is_starting_or_upgrading() const {
 
 // A snapshot is the host's work, and a slower guest would not make it cheaper. Nor is an upgrade,
 // or a start, which touches all its memory for the first time, a sign of how the guest usually
-// runs.
+// runs. Nor is a large body, for which the schedule makes time.
 void Executor::meter(Slice& slice) {
+  is_excused_ = is_excused_ || replica_->handles_large_body(std::min(metered_to_, running_to_));
   slice.took = is_excused_ ? 0ns : stopwatch_->elapsed();
   const Duration computed = is_excused_ ? 0ns : std::min(slice.took, stopwatch_->computed());
   is_excused_ = is_starting_or_upgrading();
   protocol::Follower::Outcome& outcome = slice.outcome;
   outcome.reached = std::min(running_to_, replica_->next_activity().value_or(running_to_));
+  metered_to_ = outcome.reached;
   outcome.demand.backlog = backlog_;
   if (overrun_.note(slice.took, computed, outcome.reached)) outcome.overran = outcome.reached;
   // See Progress::overran.
@@ -106,7 +108,7 @@ bool Executor::take(const protocol::HoldOutputs& hold, Slice& slice) {
 
 bool Executor::take(const protocol::SetClocks& order, Slice& slice) {
   if (!run_to(order.time, slice)) return false;
-  replica_->set_clocks(order.setting);
+  replica_->set_clocks(order.setting, order.time);
   return true;
 }
 

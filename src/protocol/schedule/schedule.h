@@ -135,6 +135,8 @@ class Schedule {
   // What leaves.
 
   void on_voted(VirtualTime made, VirtualTime now) { outputs_.note_arrival(made, now); }
+  // Two replicas have given notice of one.
+  void on_large_body(VirtualTime at, bool is_long) { outputs_.note_large_body(at, is_long); }
   // The replies and log lines from this step on are not kept, for one stride.
   void on_overflow(VirtualTime step);
   // Judges the step `now`, during the tick whose anchor is `anchor`. Outputs that were made before
@@ -148,7 +150,7 @@ class Schedule {
   VirtualTime release_acknowledgements(VirtualTime now, VirtualTime anchor,
                                        const ReleaseGate::Watermarks& watermarks);
   const ReleaseGate& acknowledgements() const { return acknowledgements_; }
-  // What has passed those gates and waits for the archive is judged once more, a tick later.
+  // What has passed those gates and waits for the archive is judged once more, later.
   VirtualTime release_archived(VirtualTime now, VirtualTime anchor,
                                const ReleaseGate::Watermarks& watermarks);
   const ReleaseGate& archive_gate() const { return archive_gate_; }
