@@ -55,7 +55,6 @@ Executor::Slice Executor::run(Order order) {
     return (scrub(slice) && hashed) || runs || slice.memory_corrupt;
   });
   slice.checkpointing = checkpoint_.has_value();
-  slice.snapshot_size = snapshot_size_;
   return slice;
 }
 

@@ -38,7 +38,6 @@ class Executor {
     Duration took{};  // Running the guest, if that says anything of how it usually runs.
     bool unfinished = false;
     bool checkpointing = false;  // It needs more slices for that, with a plan or without.
-    size_t snapshot_size = 0;    // Of the last checkpoint that was begun.
     double unscrubbed = 0;       // What is left of the order's fraction.
     bool memory_corrupt = false;
     std::optional<std::string> missing_module;  // The next order must bring it.

@@ -18,10 +18,6 @@ constexpr double kMaxScrubFraction = 0.25;
 constexpr size_t kCopiedAhead = 1 << 20;
 // unless it has taken this long: its hash comes at the end, and may show a divergence.
 constexpr Duration kPacedFor = 1s;
-// Nor is it copied faster than this, or than it takes to finish in most of that time. All of a
-// guest's replicas write it at the same moment, and a log's sync must flush whatever they have.
-constexpr int64_t kCopiedBytesPerSecond = 48 << 20;
-constexpr Duration kLongestSpread = kPacedFor * 4 / 5;
 
 // A running guest has a new snapshot sooner than this. One that is paused, or has no gateway, has
 // none for as long as that lasts, and its replica cannot give back the pages that it has changed.
@@ -124,9 +120,6 @@ std::optional<RealTime> HostedReplica::poll(RealTime now) {
   start_slice(now);
   std::optional<RealTime> due = follower_.next_report();
   for (; due && *due <= now; due = follower_.next_report()) follower_.report(now);
-  if (checkpointing_since_ && now < next_copy_at()) {
-    due = std::min(due.value_or(RealTime::max()), next_copy_at());
-  }
   const std::optional<RealTime> work_due = work_reporter_.poll(follower_, now);
   return due && work_due ? std::min(due, work_due) : due ? due : work_due;
 }
@@ -148,14 +141,8 @@ bool HostedReplica::outruns_its_disk() const {
 }
 
 bool HostedReplica::may_continue_checkpoint(RealTime now) const {
-  return checkpointing_since_ && now >= next_copy_at() &&
+  return checkpointing_since_ &&
          (feed_.unwritten() < kCopiedAhead || now - *checkpointing_since_ >= kPacedFor);
-}
-
-RealTime HostedReplica::next_copy_at() const {
-  const auto paced = static_cast<int64_t>(copied_ - std::min(copied_, kCopiedAhead));
-  const int64_t rate = std::max<int64_t>(kCopiedBytesPerSecond, to_copy_ * 1s / kLongestSpread);
-  return checkpointing_since_.value() + std::min(kPacedFor, paced * Duration(1s) / rate);
 }
 
 void HostedReplica::start_slice(RealTime now) {
@@ -205,16 +192,11 @@ void HostedReplica::on_slice(Executor::Slice slice) {
     });
   }
   if (!slice.checkpointing || !slice.outcome.hashes.empty()) checkpointing_since_.reset();
-  if (slice.checkpointing && !checkpointing_since_) {
-    checkpointing_since_ = context_.loop.now();
-    copied_ = 0;
-    to_copy_ = slice.snapshot_size;
-  }
+  if (slice.checkpointing && !checkpointing_since_) checkpointing_since_ = context_.loop.now();
   if (slice.outcome.executed && !has_changed_since_) has_changed_since_ = context_.loop.now();
   if (!slice.present.pages.empty()) put_back(std::move(slice.present));
   for (SnapshotPieces& pieces : slice.pieces) {
     if (snapshot_flip_) flip_a_bit(pieces.deltas, *std::exchange(snapshot_flip_, std::nullopt));
-    copied_ += size_of(pieces.deltas);
     feed_.add(std::move(pieces));
   }
   follower_.on_outcome(std::move(slice.outcome));

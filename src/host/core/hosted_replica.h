@@ -101,7 +101,6 @@ class HostedReplica final : private protocol::Follower::Effects {
   void complete(const std::string& module, std::unique_ptr<replica::Replica> replica);
   bool outruns_its_disk() const;
   bool may_continue_checkpoint(RealTime now) const;
-  RealTime next_copy_at() const;
   void start_slice(RealTime now);
   void on_slice(Executor::Slice slice);
   void schedule_scrub(RealTime now, Duration at_least_every);
@@ -140,8 +139,6 @@ class HostedReplica final : private protocol::Follower::Effects {
   bool awaits_module_ = false;
   RealTime scrubbed_at_;
   std::optional<RealTime> checkpointing_since_;
-  size_t copied_ = 0;   // The bytes of its snapshot so far,
-  size_t to_copy_ = 0;  // and in all.
   SnapshotFeed feed_;
   std::optional<uint64_t> snapshot_flip_;  // An injected fault.
   std::set<PageId> damaged_pages_;         // Yet to be asked of the replica.

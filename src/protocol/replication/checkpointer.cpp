@@ -9,11 +9,6 @@ namespace {
 // the agreement on a mere hash this much late, to go with a batch.
 constexpr int kLeewaysPerAge = 16;
 constexpr VirtualTime kAtOnce{};
-// A busy disk takes longer over a snapshot, and is then given fewer.
-constexpr int kDiskRestPerWork = 3;
-// Unless the log grows by this much.
-constexpr size_t kMostLogInARest = 3 * kCheckpointBytes;
-static_assert(2 * kMostLogInARest < kMaxTailBytes);
 
 Duration share_of(Duration whole, double share) {
   return std::chrono::duration_cast<Duration>(share * whole);
@@ -50,7 +45,7 @@ void Checkpointer::note(const Entry& entry) {
   if (entry.is_batch()) note_run();
   is_upgrading_ = is_upgrading_ || !entry.upgrade.empty();
   log_weight_ += entry.weight();
-  if (log_weight_ >= most_log() && entry.anchor >= disks_free_at()) snapshot_at_once();
+  if (log_weight_ >= most_log()) snapshot_at_once();
 }
 
 void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
@@ -69,22 +64,16 @@ void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
 
 // The guest may run for as long as the last checkpoint has held it up.
 void Checkpointer::on_quorum_progress(Index executed, Index stored, VirtualTime now) {
-  // An epoch's first word says nothing of how long the last gateway's checkpoint took.
-  if (executed_ > 0 && awaits_execution() && executed >= marked_) {
+  if (awaits_execution() && executed >= marked_) {
     rests_until_ = now + std::min(now - marked_anchor_, ages_.checkpoint);
   }
   executed_ = std::max(executed_, executed);
-  if (stored_ > 0 && stored_ < snapshot_ && stored >= snapshot_) {
-    disks_rest_until_ =
-        now + std::min(kDiskRestPerWork * (now - snapshot_anchor_), ages_.snapshot / 2);
-  }
-  stored_ = std::max(stored_.value_or(0), stored);
+  stored_ = stored;
 }
 
 // The last snapshot may never be stored, as when its replicas were rebuilt meanwhile.
 VirtualTime Checkpointer::disks_free_at() const {
-  if (stored_.value_or(snapshot_) < snapshot_) return snapshot_anchor_ + kMaxGap;
-  return log_weight_ < kMostLogInARest ? disks_rest_until_ : kAtOnce;
+  return stored_.value_or(snapshot_) < snapshot_ ? snapshot_anchor_ + kMaxGap : VirtualTime{};
 }
 
 VirtualTime Checkpointer::soonest_snapshot() const {

@@ -90,7 +90,6 @@ class Checkpointer {
   Index executed_ = 0;
   std::optional<Index> stored_;
   VirtualTime rests_until_;
-  VirtualTime disks_rest_until_;
   std::optional<VirtualTime> checkpoint_due_;
 
   Index snapshot_ = 0;  // The last checkpoint that has one.

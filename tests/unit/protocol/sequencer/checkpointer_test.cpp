@@ -70,20 +70,11 @@ TEST_F(CheckpointerTest, LetsTheGuestRunForAsLongAsACheckpointHeldItUp) {
   EXPECT_EQ(checkpointer.due(), at(20s));
 }
 
-TEST_F(CheckpointerTest, LetsDisksRestThatTookLongOverASnapshot) {
+TEST_F(CheckpointerTest, BringsNoCheckpointForwardForASnapshotThatMustWaitForTheLast) {
   take_first_snapshot();
   checkpointer.on_quorum_progress(3, 1, at(14s));
-  checkpointer.on_quorum_progress(3, 2, at(16s));
-  EXPECT_FALSE(has_snapshot_after(2 * kCheckpointBytes, {.replay_is_long = true}));
-  checkpointer.hear_demand(5, {.replay_is_long = true});
-  EXPECT_EQ(checkpointer.due(), at(22s));
-}
-
-TEST_F(CheckpointerTest, EndsThatRestBeforeTheLogCouldFill) {
-  take_first_snapshot();
-  checkpointer.on_quorum_progress(3, 1, at(14s));
-  checkpointer.on_quorum_progress(3, 2, at(16s));
-  EXPECT_TRUE(has_snapshot_after(3 * kCheckpointBytes));
+  checkpointer.hear_demand(3, {.replay_is_long = true});
+  EXPECT_EQ(checkpointer.due(), at(14s + kMaxGap));
 }
 
 TEST_F(CheckpointerTest, AnIdleGuestNeedsNoCheckpoint) {
