@@ -38,6 +38,7 @@ before any code.
 - [One stall, one slip](one-stall-one-slip.md): what a stall cost beyond the model, and what large requests cost.
 - [A deadline that the cluster measures](a-deadline-that-the-cluster-measures.md): a cliff and a slope, and why a change of deadline is a slip.
 - [A deadline that wandered](a-deadline-that-wandered.md): it now grows only while budgets are being spent.
+- [Following the tail](following-the-tail.md): the second copy's 4.4 ms, one disk's stalls, and what did not help.
 - [A meter that only counts](a-meter-that-only-counts.md): what one host can have told a guest.
 - [Work that outran its hosts](work-that-outran-its-hosts.md): a napping guest, snapshots that queued, and a 504 that showed a reset.
 - [A replacement could be seen](a-replacement-could-be-seen.md): no median moved, and the guest read 85% of the bits.

@@ -20,7 +20,7 @@ constexpr Duration kWhileTooSlow = 10s;
 constexpr size_t kProbesInASlot = 16;
 constexpr size_t kSlotsBetweenLooks = 256;
 // Where a slip keeps its rung, it does so for longer than this. The network's noise is shorter.
-constexpr Duration kShortestHold = 64ms;
+constexpr Duration kShortestHold = 200ms;
 
 Duration offset_of(const TimedReply& reply) {
   return reply.received.time_since_epoch() - reply.taken;

@@ -14,8 +14,7 @@ constexpr VirtualTime kNothing = VirtualTime::min();
 // So n slips in a row take n * n / 8 seconds, and hosts that are late for half a minute cost about
 // 16 late steps.
 constexpr Duration kHoldPerSlipOwed = 250ms;
-constexpr Duration kBriefestHold = 64ms;
-constexpr Duration kMostAheadOfWholeHolds = 2s;
+constexpr Duration kLongestHold = 8s;
 // For the new seat to run what has gathered in the pause.
 constexpr Duration kHoldAfterAPause = 64ms;
 
@@ -44,7 +43,7 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
   if (!slip_ && (watermarks.settled < due || had_latecomer)) {
     TERCET_PROBE("gate: slipped");
     budget_.charge(kind_, now);
-    begin_slip({.kind = kind_, .rung = rung(now)}, now);
+    slip_ = {.kind = kind_, .rung = rung(now)};
     climb(now);
     return kNothing;
   }
@@ -54,16 +53,6 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
   }
   if (slip_) end_slip(now);
   return budget_.is_suspended(now) ? kNothing : due;
-}
-
-// A slip within a hold is the same stall, grown worse. Its hold takes the place of the last.
-void ReleaseGate::begin_slip(const Slip& slip, VirtualTime now) {
-  slip_ = slip;
-  if (now < hold_.until) return;
-  const bool is_still_late = hold_.rung > 0 && now < hold_.until + kBriefestHold;
-  longest_hold_ = is_still_late ? std::min(4 * longest_hold_, kLongestHold) : kBriefestHold;
-  if (whole_holds_until_ > now + kMostAheadOfWholeHolds) longest_hold_ = kLongestHold;
-  earlier_holds_until_ = whole_holds_until_;
 }
 
 // A notice that is due and has not come makes its step late. So without a slip, all have come.
@@ -94,20 +83,14 @@ void ReleaseGate::end_slip(VirtualTime now) {
   const Slip slip = std::exchange(slip_, std::nullopt).value();
   budget_.note_size(slip.kind, now, slip.rung + slip.outlasted_top_rung);
   if (slip.outlasted_top_rung) budget_.charge_long_end(slip.kind, now, now);
+  // A hold is there to space slips out, so the time that this one took counts towards it.
+  VirtualTime until = now - wait_on(timing_, slip.rung) +
+                      std::min(budget_.owed(now) * kHoldPerSlipOwed, kLongestHold);
   // A new gateway's first step was on time, so it is no reason to keep an old rung for longer.
-  VirtualTime until =
-      slip.has_climbed ? book_hold(now - wait_on(timing_, slip.rung), now) : hold_.until;
+  if (!slip.has_climbed) until = hold_.until;
   if (now < let_go_by_) until = std::min(until, let_go_by_);
   hold_ = {slip.rung, round_up(std::max({now, until, budget_.within_burst_at()}), timing_.tick)};
   if (slip.is_cause_gone) cut_hold_short(now);
-}
-
-// A hold is there to space slips out, so it counts `from` the deadline that was missed.
-VirtualTime ReleaseGate::book_hold(VirtualTime from, VirtualTime now) {
-  const Duration whole = std::min(budget_.owed(now) * kHoldPerSlipOwed, kLongestHold);
-  whole_holds_until_ = std::max(earlier_holds_until_, from) + whole;
-  const bool was_an_outage = now - from > stride(timing_);
-  return std::min(from + whole, was_an_outage ? kNever : now + longest_hold_);
 }
 
 // It is worth a slip only if the rung is high, and the guest has slips to spare. A seat that comes
@@ -136,8 +119,7 @@ void ReleaseGate::let_go_by(VirtualTime time) {
 void ReleaseGate::resume_at(VirtualTime step) {
   slip_.reset();
   const Rung held = rung(step);
-  const VirtualTime next_try = step + wait_on(timing_, held);
-  begin_slip({.kind = SlipKind::kResumption, .next_try = next_try, .rung = held}, step);
+  slip_ = {.kind = SlipKind::kResumption, .next_try = step + wait_on(timing_, held), .rung = held};
 }
 
 std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,

@@ -18,14 +18,9 @@
 // For example, with a tick of 8 ms, the copies of step 80 come 20 ms after its deadline. The gate
 // finds them missing at 80, at 88 on rung 1, and at 96 on rung 2. At 112, on rung 3, they are
 // there, and leave. Every later step now waits 32 ms too, so hosts that stay late make no more
-// slips. A whole hold lasts a quarter of a second for each slip that the guest owes, and 8 s
+// slips. The hold lasts a quarter of a second for each slip that the guest owes, and 8 s
 // at most, counted from the deadline of step 80. It also lasts for as long as the guest owes more
 // than its burst. Then the guest goes straight back to rung 0.
-//
-// Most stalls come alone, and a whole hold would delay twenty times as many replies as the stall
-// did. So after a slip of up to a stride the hold is brief: 64 ms, and four times that for each
-// slip just after a hold. But a guest that is 2 s ahead of the whole holds that it would have
-// had gets a whole one, so nobody can make slips at a higher rate than those allow.
 //
 // A seat that is down for 800 ms leaves the guest on a rung of 768 ms or more, and a request that
 // makes two calls would then wait that out three times more. Nothing is late once the seat is
@@ -109,8 +104,6 @@ class ReleaseGate {
   void inherit(const Hold& hold) { hold_ = hold; }
 
  private:
-  static constexpr Duration kLongestHold = 8s;
-
   struct Slip {
     SlipKind kind;
     VirtualTime next_try;
@@ -121,11 +114,9 @@ class ReleaseGate {
   };
 
   VirtualTime due_before(VirtualTime now, Rung rung) const;
-  void begin_slip(const Slip& slip, VirtualTime now);
   void make_time_for_large_bodies(VirtualTime now);
   void climb(VirtualTime now);
   void end_slip(VirtualTime now);
-  VirtualTime book_hold(VirtualTime from, VirtualTime now);
   void cut_hold_short(VirtualTime now);
 
   const Timing timing_;
@@ -135,9 +126,6 @@ class ReleaseGate {
   std::optional<Try> last_try_;
   std::optional<Slip> slip_;
   Hold hold_;
-  Duration longest_hold_ = kLongestHold;  // After the latest slip.
-  VirtualTime whole_holds_until_;         // Had they come one after another.
-  VirtualTime earlier_holds_until_;       // The same, without the latest.
   Hold floor_;
   Hold for_large_body_;
   Hold for_long_output_;

@@ -88,36 +88,9 @@ TEST(ReleaseGate, StaysOnTheRungThatSlowHostsCanMeetAndThenSlipsOnlyByTheTimetab
   EXPECT_LE(guest.budget.owed(guest.now), timing.slip_burst + 1);
 }
 
-TEST(ReleaseGate, HoldsOnlyBrieflyAfterALoneStallWhateverTheGuestOwes) {
-  BusyGuest guest({});
-  for (int slip = 0; slip < 30; ++slip) guest.budget.charge(SlipKind::kUpgrade, guest.now);
-  for (int stall = 0; stall < 6; ++stall) guest.run_for(10s, stalling(guest.now + 1s, 8ms));
-  const auto is_delayed = [](const auto& step) { return step.second > 0ns; };
-  EXPECT_EQ(std::ranges::count_if(guest.waits, is_delayed), 6 * (8ms + 64ms) / 8ms);
-}
-
-TEST(ReleaseGate, HoldsOnlyBrieflyAfterAStallThatGrewWorseInSeveralSlips) {
-  BusyGuest guest({});
-  for (int slip = 0; slip < 10; ++slip) guest.budget.charge(SlipKind::kUpgrade, guest.now);
-  for (const Duration stall : {8ms, 32ms, 64ms})
-    guest.run_for(stall + 16ms, stalling(guest.now, stall));
-  EXPECT_EQ(guest.budget.slips_of(SlipKind::kLateStep), 3u);
-  guest.run_for(64ms, late_by(0ms));
-  EXPECT_EQ(guest.last_wait(), 0ns);
-}
-
-TEST(ReleaseGate, BriefHoldsLetNobodySlipMuchSoonerThanWholeOnesWould) {
-  for (const Duration period : {16ms, 80ms, 144ms, 400ms, 1000ms}) {
-    BusyGuest guest({});
-    while (guest.budget.slips() < 20) guest.run_for(period, stalling(guest.now, 8ms));
-    EXPECT_GT(guest.now, at(40s)) << "nineteen whole holds take 45 s";
-  }
-}
-
 TEST(ReleaseGate, LetsGoWithinEightSecondsWhileTheBudgetLasts) {
   BusyGuest guest({});
   for (int slip = 0; slip < 62; ++slip) guest.budget.charge(SlipKind::kUpgrade, guest.now);
-  guest.run_for(1s, stalling(guest.now, 100ms));  // Its hold is brief.
   guest.run_for(8s, stalling(guest.now, 100ms));
   EXPECT_EQ(guest.last_wait(), 128ms);
   guest.run_for(200ms, late_by(0ms));
