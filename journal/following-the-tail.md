@@ -30,6 +30,7 @@ A stall of 20 ms was then followed by a hold of 500, which is itself a minute's 
 | --- | --- | --- |
 | [A deadline that grows only on evidence](a-deadline-that-wandered.md) | `churn` 27.9, 25.8 | Kept. |
 | A hold of 64 ms after a lone stall, at any debt, up to 2 s ahead of the whole holds | `sales` 24.4, 22.6; `churn` 28.0, 22.6; `lost-hosts` 41.6, 31.0 | Not kept. It broke the promise that a guest in debt lets go no sooner, and the key attack through two hosts took 182 s and not 285. |
+| The same, only while a guest owes under eight slips, and not lengthened by a slip within a hold | Not timed. | Not kept. It still narrows that promise, and `Promises.TwoHostsBehindASlowNetworkMoveTheMedianOfASteadyGuest` failed with it, which was not traced. |
 | A long scrub slows beside a busy log | Not timed alone. `churn` read 110 MB/s and not 225, and its syncs' p99 was 4.2 ms and not 4.9, on another machine. | Kept. |
 | `deploy` waits for the rung of a heavy start | Not timed alone. The worst guest of `churn` was nearly always a new large one, at 61 to 149 ms. | Kept. |
 | A snapshot's writes spread over 0.8 s, and a rest of three times its length | `lost-hosts` wrote as much as before, and its syncs' p99 was 5.6 ms against 5.4. | Undone. |
