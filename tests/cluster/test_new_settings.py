@@ -33,8 +33,10 @@ class Memory(ClusterTest):
         self.serve("puppet")
         self.upgrade("--env=SERVED=no")
         self.assertEqual(self.count(), 1)
-        for restart in ((), ("--env=A=1",), ("--memory-mib=64",), (GUESTS / "puppet.wasm", "--rate-limit=5000")):
+        for restart in ((), ("--env=A=1",), ("--memory-mib=64",), (GUESTS / "puppet.wasm",),
+                        (GUESTS / "server.wasm", "--rate-limit=5000")):
             self.assertRefused(self.upgrade(*restart, check=False), "is as it was", "--discard-memory")
+        self.upgrade(GUESTS / "puppet.wasm", "--env=SERVED=no", "--rate-limit=5000")
         self.assertEqual(self.count(), 2)
         self.upgrade("--discard-memory")
         self.assertEqual(self.count(), 1)
