@@ -29,6 +29,8 @@ Single runs of `busy --scale 0.5`, of 9 s, on a quiet machine.
 | hosts pinned whatever they wait, small pages, Reno | 16,059 | 26.9 |
 | **hosts and gateways pinned**, small pages | 15,364 | **22.9** |
 
+The last row was luck: [repeated runs](pinning-loops.md#kept) did not bear it out, and gateways are not pinned.
+
 We had expected the longest spells without a sleep to hold page faults. Most held none. They were a client thread's, which writes replies for half of every tick, and most had several preemptions, up to 33.
 That machine never gives memory back to its hypervisor, so it understates the fresh pages.
 

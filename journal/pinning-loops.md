@@ -30,7 +30,17 @@ The load generator's cost drifts with it, so the last column is the nodes' CPU o
 
 **Pinning** takes 10 to 14% off a quiet host. A fixed table of cores would do harm wherever two clusters share a machine, so a loop is pinned where the kernel put it, and lets go if it then waits longer for a core.
 Two quiet hosts on one core wait about 3% of the time, so our first limit of 3% kept moving them. With 30%, busy hosts stayed two to a core. We chose 5%.
-Pinning hosts alone made `busy`'s p99 worse, probably because a gateway that strays onto a host's core is preempted by the very host that it wakes. So gateways are pinned too, and thereby find cores of their own.
+Pinning hosts alone made `busy`'s p99 worse, probably because a gateway that strays onto a host's core is preempted by the very host that it wakes. One good run then led us to pin gateways too, which was wrong.
+Three alternate runs of `busy --scale 0.5`, of 6 s, with and without all pins and the growing heap:
+
+| | replies per CPU-second | p99, ms |
+| --- | --- | --- |
+| neither, no archive | 14,834; 14,368; 15,021 | 24.8; 25.1; 25.3 |
+| both, no archive | 14,111; 14,521; 14,947 | 28.8; 25.3; 27.4 |
+| neither, one archiver | 13,591; 13,723; 13,959 | 32.8; 34.8; 33.1 |
+| both, one archiver | 13,973; 13,779; 14,682 | 35.5; 35.9; 35.2 |
+
+So now only a host is pinned, and only while its loop uses under a tenth of a core. **That last rule has not been timed.** The archive adds 8 ms to this p99, which we have not traced.
 
 A pinned thread cannot tell which cores its process may use, so one thread is never pinned and only sleeps. Its first version called `pause`, which a host's seccomp filter fails at once: every host spun.
 
@@ -39,6 +49,20 @@ Slices end by themselves, so the standby thread now waits 4 ms for guests too. R
 
 **The links' AES-GCM for the log**, in place of [ChaCha20](a-stop-destroys-the-keys.md), and **SHA-256 without OpenSSL's lookup** each removed under 3%, and each replaced a second way of doing one thing.
 With the cheaper turn they won back what the features cost: side by side with 377a8be6, with logs in memory, 1.04, 1.02 and 0.97 on quiet guests, and 1.02, 1.04 and 1.05 on a busy one.
+
+## Against 377a8be6
+
+Three alternate runs of 5 to 9 s on the quiet machine. Ours had the archive on, and every loop pinned.
+
+| | replies per CPU-second | at 377a8be6 | ratio | of the roofline | p99, ms | at 377a8be6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `everyday` | 3,458; 3,606; 3,616 | 3,031; 3,360; 3,345 | 1.08 | 53% of 6,800 | 22.0; 22.0; 22.7 | 21.8; 21.8; 21.8 |
+| `uneven --scale 0.5` | 8,081; 8,205; 7,785 | 8,040; 8,118; 8,211 | 1.00 | 48% of 17,000 | 29.1; 28.0; 107 | 22.5; 22.2; 22.2 |
+| `busy --scale 0.5` | 14,238; 14,512; 13,312 | 14,935; 15,172; 14,897 | 0.95 | 47% of 30,000 | 36.2; 30.9; 44.2 | 25.6; 25.3; 26.3 |
+| that, with bare bodies and pipelining | 26,498; 27,310; 24,592 | 26,419; 26,902; 27,304 | 0.98 | | 21.8; 21.8; 22.0 | 21.6; 21.6; 21.6 |
+| `everyday --gateways 1` | 4,555; 4,572; 4,471 | 4,334; 4,256; 4,085 | 1.07 | | 33.5; 26.3; 27.1 | 23.4; 22.9; 22.9 |
+
+Private memory, without the archiver's, was 3 to 6% higher.
 
 ## Not kept
 

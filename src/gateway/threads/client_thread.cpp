@@ -55,7 +55,7 @@ void ClientThread::start() {
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "clients");
     setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kNiceness);
-    loop_.run(net::EventLoop::Pinning::kWhileHarmless);
+    loop_.run();
     loop_.abandon_work();
   });
 }

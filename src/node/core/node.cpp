@@ -64,7 +64,7 @@ std::string reachable_name(const std::string& host) {
 Node::Node(NodeOptions options, const Settings& settings)
     : options_(std::move(options)),
       role_name_(name_of(settings.role)),
-      ticks_(settings.role == Role::kHost || settings.role == Role::kGateway),
+      pins_(settings.role == Role::kHost),
       log_(role_name_, options_.id),
       loop_({.guest_threads = settings.guest_threads, .bulk_threads = settings.bulk_threads}),
       incarnation_(cluster::draw_incarnation(loop_)) {}
@@ -250,7 +250,7 @@ Result<> Node::serve(NodeRole& role) {
     role.leave([this] { loop_.stop(); });
   });
   log_.info(fmt::format("started, with its admin port at {}", admin_url_));
-  loop_.run(ticks_ ? net::EventLoop::Pinning::kWhileHarmless : net::EventLoop::Pinning::kNever);
+  loop_.run(pins_ ? net::EventLoop::Pinning::kWhileHarmless : net::EventLoop::Pinning::kNever);
   if (outcome_) log_.info("stopped");
   return outcome_;
 }

@@ -113,7 +113,7 @@ class Node {
 
   const NodeOptions options_;
   const std::string role_name_;
-  const bool ticks_;  // It wakes on every tick, and so gains by staying on one core.
+  const bool pins_;  // Two seats hide a third's wait for its core. Nothing hides a gateway's.
   const Logger log_;
   net::EventLoop loop_;
   const uint64_t incarnation_;

@@ -8,8 +8,10 @@
 namespace tercet::net {
 namespace {
 
-// These two are shares of the time. A thread that runs less has nothing to gain.
+// These three are shares of the time. A thread that runs less has nothing to gain.
 constexpr double kLeastUse = 0.01;
+// One that runs more keeps its caches warm by itself, and a pin only lengthens its rare waits.
+constexpr double kMostUse = 0.1;
 // 0.4 ms in each default tick. Two quiet hosts on one core wait less than that.
 constexpr double kHarmlessWait = 0.05;
 // On a crowded machine a thread waits wherever it is, and by amounts that vary.
@@ -28,7 +30,8 @@ bool PinPolicy::review(const Usage& usage) {
   TERCET_CHECK(usage.at > before.at);
   const double period = to_seconds(usage.at - before.at);
   const double wait = to_seconds(usage.waited - before.waited) / period;
-  if (to_seconds(usage.ran - before.ran) / period < kLeastUse) {
+  const double use = to_seconds(usage.ran - before.ran) / period;
+  if (use < kLeastUse || use > kMostUse) {
     is_pinned_ = false;
   } else if (!is_pinned_) {
     wait_when_free_ = wait;

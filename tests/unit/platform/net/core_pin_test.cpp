@@ -13,7 +13,7 @@ namespace {
 class PinPolicyTest : public testing::Test {
  protected:
   // Both are shares of the time.
-  bool review(double waited, double ran = 0.1) {
+  bool review(double waited, double ran = 0.05) {
     constexpr Duration kPeriod = 200ms;
     usage.at += kPeriod;
     usage.ran += std::chrono::duration_cast<Duration>(kPeriod * ran);
@@ -25,7 +25,8 @@ class PinPolicyTest : public testing::Test {
   PinPolicy policy{usage};
 };
 
-TEST_F(PinPolicyTest, AnIdleThreadIsNotPinned) {
+TEST_F(PinPolicyTest, AnIdleOrBusyThreadIsNotPinned) {
+  EXPECT_FALSE(review(0, 0.25));
   EXPECT_FALSE(review(0, 0.001));
   EXPECT_TRUE(review(0));
   EXPECT_FALSE(review(0, 0.001));
@@ -76,7 +77,12 @@ class CorePinTest : public testing::Test {
 
   void SetUp() override {
     const RealTime limit = real_now() + 60s;
-    while (count_own_cores() > 1 && real_now() < limit) pin->on_turn(real_now());
+    while (count_own_cores() > 1 && real_now() < limit) {
+      for (const Duration until = thread_cpu_time() + 300us; thread_cpu_time() < until;) {
+      }
+      std::this_thread::sleep_for(4ms);
+      pin->on_turn(real_now());
+    }
     ASSERT_EQ(count_own_cores(), 1);
   }
   void TearDown() override { confine_all_threads(all_cores); }
