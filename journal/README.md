@@ -171,6 +171,7 @@ before any code.
 - [Denying the CPU](denying-the-cpu.md): slowing one host of many, and no other.
 - [What the lints and sanitizers found](lints-and-sanitizers.md): very little, and five planted bugs that the tests alone let pass.
 - [A quicker build and CI](a-quicker-build-and-ci.md): batches of sources, small tests, and three pools that all builds share.
+- [The moves](the-moves.md): libraries cut along their includes, and the lab as a second program.
 - [Regrouping and splitting](regrouping-and-splitting.md): ten folders and real classes, held to the simulator's fingerprint.
 - [Following one request](following-one-request.md): where a new reader stumbled, and words that meant two things.
 - [Tests that rewrite themselves](tests-that-rewrite-themselves.md): transcripts and golden files, and how a rewrite is kept from approving a bug.
