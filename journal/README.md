@@ -38,6 +38,7 @@ before any code.
 - [One stall, one slip](one-stall-one-slip.md): what a stall cost beyond the model, and what large requests cost.
 - [A deadline that the cluster measures](a-deadline-that-the-cluster-measures.md): a cliff and a slope, and why a change of deadline is a slip.
 - [A deadline that wandered](a-deadline-that-wandered.md): it now grows only while budgets are being spent.
+- [Following the tail](following-the-tail.md): the second copy's 4.4 ms, one disk's stalls, and what did not help.
 - [A meter that only counts](a-meter-that-only-counts.md): what one host can have told a guest.
 - [Work that outran its hosts](work-that-outran-its-hosts.md): a napping guest, snapshots that queued, and a 504 that showed a reset.
 - [A replacement could be seen](a-replacement-could-be-seen.md): no median moved, and the guest read 85% of the bits.
@@ -170,6 +171,7 @@ before any code.
 - [Denying the CPU](denying-the-cpu.md): slowing one host of many, and no other.
 - [What the lints and sanitizers found](lints-and-sanitizers.md): very little, and five planted bugs that the tests alone let pass.
 - [A quicker build and CI](a-quicker-build-and-ci.md): batches of sources, small tests, and three pools that all builds share.
+- [The moves](the-moves.md): libraries cut along their includes, and the lab as a second program.
 - [Regrouping and splitting](regrouping-and-splitting.md): ten folders and real classes, held to the simulator's fingerprint.
 - [Following one request](following-one-request.md): where a new reader stumbled, and words that meant two things.
 - [Tests that rewrite themselves](tests-that-rewrite-themselves.md): transcripts and golden files, and how a rewrite is kept from approving a bug.
@@ -513,3 +515,4 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [Formats 1 and 2 stop running, but stay readable](formats-1-and-2-stop-running.md): format 3 itself writes the one, and leaves the other on disks.
 - [Bodies of 16 MiB](large-bodies.md): pieces, and a notice that moves the deadline before the work.
 - [Copying files into and out of a guest](copying-files.md): requests that the replica answers, by a ticket.
+- [An acquirer as a tenant writes it](an-acquirer-as-a-tenant-writes-it.md): what a whole payment counts, and why both rates were missed.

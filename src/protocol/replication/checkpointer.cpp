@@ -78,7 +78,7 @@ VirtualTime Checkpointer::disks_free_at() const {
 
 VirtualTime Checkpointer::soonest_snapshot() const {
   const Duration writing = share_of(1s, 1.0 * (snapshot_size_ + parked_) / kSnapshotBytesPerSecond);
-  return snapshot_anchor_ + std::max(kLeastSnapshotGap, writing);
+  return std::max(snapshot_anchor_ + std::max(kLeastSnapshotGap, writing), disks_free_at());
 }
 
 void Checkpointer::on_upgrade_ended() {

@@ -70,6 +70,13 @@ TEST_F(CheckpointerTest, LetsTheGuestRunForAsLongAsACheckpointHeldItUp) {
   EXPECT_EQ(checkpointer.due(), at(20s));
 }
 
+TEST_F(CheckpointerTest, BringsNoCheckpointForwardForASnapshotThatMustWaitForTheLast) {
+  take_first_snapshot();
+  checkpointer.on_quorum_progress(3, 1, at(14s));
+  checkpointer.hear_demand(3, {.replay_is_long = true});
+  EXPECT_EQ(checkpointer.due(), at(14s + kMaxGap));
+}
+
 TEST_F(CheckpointerTest, AnIdleGuestNeedsNoCheckpoint) {
   checkpointer.note({.index = 1, .anchor = at(1h)});
   EXPECT_EQ(checkpointer.due(), std::nullopt);
