@@ -59,6 +59,7 @@ before any code.
 - [A replica's steps](replica-steps.md): why no horizon, budget or restore leaves a trace.
 - [The key table](key-table.md): 300,000 idempotency keys inside the replicated state.
 - [Five million keys in ten bytes each](key-history.md): refusing a repeat whose reply is gone, and what that costs.
+- [Where calls meet restores](calls-meet-restores.md): lost calls between guests, and what 50,000 open calls broke.
 - [Partners](partners.md): where a client key lives, classes of origins, 10,000 open calls, and calls between guests.
 - [No key is forgotten early](no-key-is-forgotten-early.md): a full guest refuses ordinary keys, and stops its 202s first.
 - [Who is the caller?](who-is-the-caller.md): all headers but those that retries change, scopes, freeing a key, and empty tokens.
