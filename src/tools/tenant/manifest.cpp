@@ -1,6 +1,7 @@
 #include "tools/tenant/manifest.h"
 
 #include <absl/strings/str_replace.h>
+#include <fmt/format.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
