@@ -26,6 +26,12 @@ bool lacks_room(FileSystem& files, size_t blocks) {
   return free && unused + *free < blocks;
 }
 
+// The first booking may be what makes the store.
+bool lacks_room_for_bookings(FileSystem& files, size_t blocks, uint64_t results) {
+  if (files.nodes().unused_blocks() >= blocks) return false;
+  return lacks_room(files, blocks) || (results == 0 && !inspect_store(files, &StorePages::exists));
+}
+
 }  // namespace
 
 bool is_store_full(FileSystem& files) { return lacks_room(files, margin_of(files.nodes())); }
@@ -45,8 +51,8 @@ size_t StoreReserve::blocks_for(size_t bookings) const {
 
 bool StoreReserve::allows_call(FileSystem& files) const {
   if (is_store_full(files)) return false;
-  return open_calls_.empty() ||
-         !lacks_room(files, blocks_for(open_calls_.size() + 1) + margin_of(files.nodes()) / 2);
+  const size_t wanted = blocks_for(open_calls_.size() + 1) + margin_of(files.nodes()) / 2;
+  return open_calls_.empty() || !lacks_room_for_bookings(files, wanted, results_);
 }
 
 bool StoreReserve::holds_requests(FileSystem& files) const {
@@ -55,9 +61,7 @@ bool StoreReserve::holds_requests(FileSystem& files) const {
   const size_t unknown = results_ == 0 ? std::min(calls, kMostUnknownBookings) : 0;
   const size_t wanted =
       std::max(blocks_for(calls), unknown * kBlocksOfUnknownBooking) + margin_of(files.nodes());
-  if (files.nodes().unused_blocks() >= wanted) return false;
-  // The first booking may be what makes the store.
-  return lacks_room(files, wanted) || (results_ == 0 && !inspect_store(files, &StorePages::exists));
+  return lacks_room_for_bookings(files, wanted, results_);
 }
 
 size_t StoreReserve::blocks_to_keep_free(const NodeTable& nodes) const {

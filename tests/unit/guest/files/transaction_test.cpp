@@ -148,6 +148,16 @@ TEST_F(KeyValues, ThatArePurgedOrShortenedMakeRoomForOthersElsewhere) {
   }
 }
 
+TEST_F(KeyValues, HaveRoomForEveryCallThatLeftBeforeTheFirstCommit) {
+  mount(8);
+  StoreReserve reserve;
+  uint64_t calls = 0;
+  while (calls < 12'000 && reserve.allows_call(*files_)) reserve.on_call(*files_, ++calls);
+  EXPECT_GT(calls, 1000);
+  for (uint64_t call = 1; call <= calls; ++call)
+    ASSERT_TRUE(commit(put(std::to_string(call), Bytes(1000, 'v'))));
+}
+
 TEST_F(KeyValues, OfTheThirdFormatAreKeptAndTheirFreePagesAreCountedOverSomeCommits) {
   format_ = Format::kThird;
   Model model;
