@@ -38,6 +38,7 @@ before any code.
 - [One stall, one slip](one-stall-one-slip.md): what a stall cost beyond the model, and what large requests cost.
 - [A deadline that the cluster measures](a-deadline-that-the-cluster-measures.md): a cliff and a slope, and why a change of deadline is a slip.
 - [A deadline that wandered](a-deadline-that-wandered.md): it now grows only while budgets are being spent.
+- [Following the tail](following-the-tail.md): the second copy's 4.4 ms, one disk's stalls, and what did not help.
 - [A meter that only counts](a-meter-that-only-counts.md): what one host can have told a guest.
 - [Work that outran its hosts](work-that-outran-its-hosts.md): a napping guest, snapshots that queued, and a 504 that showed a reset.
 - [A replacement could be seen](a-replacement-could-be-seen.md): no median moved, and the guest read 85% of the bits.
@@ -89,6 +90,7 @@ before any code.
 ## Cost and scale
 
 - [A tenth of the fleet, with the defaults](a-tenth-of-the-fleet-with-the-defaults.md)
+- [Earlier runs of the fleet](earlier-fleet-runs.md): 600 hosts before scheduled release, and 60 with the second schedule.
 - [Where the CPU goes](where-the-cpu-goes.md): v0.1.0's figures; wake-ups and our own checkpoints, not the interpreter.
 - [Earlier speeds](earlier-speeds.md): the figures of older versions, on two kinds of machine, and a profile from before the schedule.
 - [A cadence for each guest](a-cadence-for-each-guest.md): a third more replies for the CPU, at 7 ms for quiet guests.
@@ -204,6 +206,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
 - [An archive](an-archive.md): recording the log, so that a restore need not guess.
 - [A restore guesses nothing](a-restore-guesses-nothing.md): what replaced the seeds of unfinished work, and the facts that a review and a rebuild now record.
+- [A cheaper archive, on by default](a-cheaper-archive.md): what its CPU went on, its allowance between real machines, and backups of any size.
 - [The archive in S3](the-archive-in-s3.md): a copy that no call waits for, and that therefore restores forks.
 - [A job that polls or sleeps between two calls loses its keys in a restore](a-job-that-pauses-loses-its-keys.md): three mends were tried, and each broke other keys.
 - [A timer's later call holds the time, and is charged twice](a-later-call-held-the-time.md): previews with false clocks mended that, and were undone.
@@ -504,6 +507,11 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [The older unit tests never met format 4](old-tests-in-the-newest-format.md): they now run in it too, which showed that a rehearsal mounted the files.
 - [A last sweep of the simulator](a-last-sweep.md): one seed in 100,000 fails, for a drain that it never undid.
 - [Two long checks on an idle machine](two-long-checks-on-an-idle-machine.md): no wrong answer, and four bounds on time broken.
+- [Two programs in an upgrade](two-programs-in-an-upgrade.md): the old one drains beside the new, so no request waits for a partner.
+- [Timers, webhooks and secrets](timers-webhooks-and-secrets.md): the engine owns the outbox, and the store alone says what is to be sent.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
 - [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.
 - [Formats 1 and 2 stop running, but stay readable](formats-1-and-2-stop-running.md): format 3 itself writes the one, and leaves the other on disks.
+- [Bodies of 16 MiB](large-bodies.md): pieces, and a notice that moves the deadline before the work.
+- [Copying files into and out of a guest](copying-files.md): requests that the replica answers, by a ticket.
+- [An acquirer as a tenant writes it](an-acquirer-as-a-tenant-writes-it.md): what a whole payment counts, and why both rates were missed.

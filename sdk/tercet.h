@@ -34,6 +34,7 @@ typedef enum {
   TERCET_REQUEST = 1,      // From a client. Answer it with tercet_reply(), now or later.
   TERCET_CALL_RESULT = 2,  // The end of a tercet_call().
   TERCET_SAVE = 3,         // An upgrade is under way: see tercet_ask_to_save().
+  TERCET_TIMER = 4,        // Only for a program that asks: see tercet_timers.h.
 } tercet_event_kind;
 
 // Each text is followed by a zero byte, and the body by eight, so it can be scanned by words.
@@ -52,7 +53,7 @@ typedef enum {
   TERCET_UNKNOWN_REQUEST = -1,  // Never taken, or already answered.
   TERCET_BAD_STATUS = -2,       // Not 200 to 599, or 204 or 304 with a body.
   TERCET_BAD_HEADERS = -3,      // Malformed, reserved, or an empty or second key.
-  TERCET_TOO_LARGE = -4,        // Over 1 MiB of body or 16 KiB of headers, or a buffer too small.
+  TERCET_TOO_LARGE = -4,        // Over 16 MiB of body or 16 KiB of headers, or a buffer too small.
   TERCET_BAD_CALL = -5,         // The method, URL or timeout.
   TERCET_TOO_MANY_CALLS = -6,   // Too many calls, or bytes of them, are still unanswered.
   TERCET_NO_EVENT = -7,         // The last wait timed out, or its event was already read.
@@ -79,6 +80,9 @@ int64_t tercet_host_call(const char* method, size_t method_size, const char* url
                          const char* headers, size_t headers_size, const char* body,
                          size_t body_size, int64_t timeout_ns);
 
+TERCET_IMPORT(secret)
+int tercet_host_secret(const char* name, size_t name_size, char* buffer, size_t capacity);
+
 // The time since the guest was deployed. The same clock as CLOCK_MONOTONIC.
 TERCET_IMPORT(now) int64_t tercet_now(void);
 
@@ -93,6 +97,10 @@ TERCET_IMPORT(ask_to_save) void tercet_ask_to_save(void);
 // The same, for a program that ends its own jobs: the event also comes at a poll. Until it has
 // saved, it still gets the results of calls that had left. New calls are held.
 TERCET_IMPORT(ask_to_stop) void tercet_ask_to_stop(void);
+
+// As tercet_ask_to_stop(), for a program whose state is all in the store. The event is then left
+// out if the program is to finish its requests beside the new one, as one that never asks does.
+TERCET_IMPORT(nothing_to_save) void tercet_nothing_to_save(void);
 
 // Ends a save, and does not return. At any other time it does nothing. A program that uses neither
 // this nor tercet_ask_to_stop() has also saved when it next blocks in tercet_next().
@@ -157,6 +165,12 @@ static inline tercet_text tercet_header(const tercet_event* event, const char* n
     return tercet_text_of(value, (size_t)(end - value));
   }
   return tercet_text_of(NULL, 0);
+}
+
+// Returns the size of the secret as it is now, and copies it if it fits. Or -1 if there is none of
+// that name. See docs/secrets.md.
+static inline int tercet_secret(const char* name, char* buffer, size_t capacity) {
+  return tercet_host_secret(name, strlen(name), buffer, capacity);
 }
 
 // Answers a request. Returns 0 or a tercet_error. Tercet adds Content-Length.

@@ -41,7 +41,7 @@ pub enum Error {
     BadStatus,
     /// Malformed, or a header that only Tercet may set.
     BadHeaders,
-    /// Over 1 MiB of body or 16 KiB of headers.
+    /// Over 16 MiB of body or 16 KiB of headers.
     TooLarge,
     /// The method, URL or timeout.
     BadCall,
@@ -116,6 +116,12 @@ pub fn ask_to_stop() {
     unsafe { host::ask_to_stop() }
 }
 
+/// Says that all of the program's state is in the store, and that it saves nothing in an upgrade. It
+/// may then finish its open requests beside the new program, so that none waits for a partner.
+pub fn nothing_to_save() {
+    unsafe { host::nothing_to_save() }
+}
+
 /// Ends a save, and does not return. At any other time it does nothing. A program that uses neither
 /// this nor [`ask_to_stop`] has also saved when it next blocks for an event.
 pub fn saved() {
@@ -158,6 +164,19 @@ pub fn call(
     check(code).map(CallId)
 }
 
+/// The secret as it is now. Call it at each use, since `tercet secret set` changes it with no restart.
+pub fn secret(name: &str) -> Option<Vec<u8>> {
+    let mut value = vec![0; 128];
+    loop {
+        let capacity = value.len();
+        let size = unsafe { host::secret(name.as_ptr(), name.len(), value.as_mut_ptr(), capacity) };
+        value.resize(size.try_into().ok()?, 0);
+        if value.len() <= capacity {
+            return Some(value);
+        }
+    }
+}
+
 fn wait(timeout_ns: i64) -> Option<Event> {
     match wake(timeout_ns) {
         Waking::Event(event) => Some(event),
@@ -176,6 +195,9 @@ fn wake(timeout_ns: i64) -> Waking {
     assert_eq!(unsafe { host::read(&mut event, buffer.as_mut_ptr(), size) }, 0);
     if event.kind == host::SAVE {
         return Waking::Save;
+    }
+    if event.kind == host::TIMER {
+        return Waking::Timeout;
     }
 
     let [method, target, headers, body] =
@@ -198,7 +220,7 @@ fn wake(timeout_ns: i64) -> Waking {
     })
 }
 
-fn header_lines(headers: &[(&str, &str)]) -> Result<String, Error> {
+pub(crate) fn header_lines(headers: &[(&str, &str)]) -> Result<String, Error> {
     let mut lines = String::new();
     for &(name, value) in headers {
         // The host would take a line break inside a value for the start of another header.
@@ -230,6 +252,7 @@ fn check(code: i64) -> Result<u64, Error> {
 mod host {
     pub const REQUEST: u32 = 1;
     pub const SAVE: u32 = 3;
+    pub const TIMER: u32 = 4;
 
     #[derive(Default)]
     #[repr(C)]
@@ -244,8 +267,10 @@ mod host {
     extern "C" {
         pub fn ask_to_save();
         pub fn ask_to_stop();
+        pub fn nothing_to_save();
         pub fn saved();
         pub fn ready();
+        pub fn secret(name: *const u8, name_size: usize, buffer: *mut u8, capacity: usize) -> i32;
         pub fn wait(timeout_ns: i64) -> usize;
         pub fn read(event: *mut Event, buffer: *mut u8, capacity: usize) -> i32;
         pub fn reply(

@@ -37,6 +37,8 @@ class Manifest(ClusterTest):
         self.assertIn("line 3: protect stays", self.command("upgrade").stderr)
         self.assertEqual(self.ask("/env/MODE").body, b"live")
         self.assertEqual(self.cluster.report("usage", "shop")["mips"], 300)
+        self.command("upgrade", "--unset-env=MODE")
+        self.assertEqual(self.ask("/env/MODE").status, 404)
 
     def test_paths_are_relative_to_a_manifest_that_windows_saved(self):
         (self.project / "token").write_text("a-long-enough-token-of-callers")
@@ -61,6 +63,14 @@ class Manifest(ClusterTest):
         self.write('env.MODE = "live"')
         self.command("deploy", "shop", "shop.wasm")
         self.assertEqual(self.ask("/env/MODE").status, 404)
+
+    def test_a_server_is_not_upgraded_to_a_module_that_cannot_listen(self):
+        self.command("deploy", "shop", wasm("till"), "--listen")
+        self.write()
+        self.assertRefused(self.command("upgrade", "--force", check=False), "--no-listen")
+        self.write("listen = false")
+        self.command("upgrade", "--force")
+        self.assertEqual(self.ask("/a").status, 200)
 
     def test_a_mistake_is_refused_with_its_line(self):
         self.assertRefused(self.command("deploy", check=False), "NAME is required", "tercet.toml")

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "common/base/format_rules.h"
 #include "common/spec/spec.h"
 
 namespace tercet {
@@ -25,9 +26,14 @@ struct ReplicaMemory {
   // The core holds the inputs that wait, and a long pause leaves over 96 MiB of them.
   static constexpr size_t kLargestExportedCore = 512 << 20;
 
+  // The largest reply must fit.
+  static constexpr size_t least_key_records(Format format) {
+    return (16 << 20) + (format_rules::allows_large_bodies(format) ? 64 << 10 : 0);
+  }
+
   explicit ReplicaMemory(const GuestSpec& spec)
       : guest(size_t{spec.memory_mib} << 20),
-        key_records(std::max(size_t{spec.key_limit} << 10, size_t{16} << 20)),
+        key_records(std::max(size_t{spec.key_limit} << 10, least_key_records(spec.format))),
         key_history(spec.key_history * kHistoryBytesPerKey),
         key_index(spec.key_limit * kIndexBytesPerKey + spec.key_history * kHistoryIndexBytesPerKey),
         files(spec.data_mib * kFilePagesPerMib),

@@ -10,9 +10,11 @@ struct SavedProcess {
   ByteView machine;
   ProcessState state;
   std::optional<ServerState> server;  // The settings say whether it is there, so no flag does.
-  // These two come last, and only if either is set.
+  // These come last, and only if any is set.
   std::optional<VirtualTime> uptime_stopped_at;
   files::StoreReserve reserve;
+  FileCopier copier;
+  bool watches_timers = false;
 
   static std::optional<SavedProcess> parse(ByteView bytes, const GuestSpec& spec) {
     Decoder decoder(bytes);
@@ -22,17 +24,22 @@ struct SavedProcess {
     if (!decoder.at_end()) {
       decoder.get(saved.uptime_stopped_at);
       decoder.get(saved.reserve);
+      decoder.get(saved.watches_timers);
     }
+    if (!decoder.at_end()) decoder.get(saved.copier);
     return decoder.ok() && decoder.at_end() ? std::optional(std::move(saved)) : std::nullopt;
   }
   static Bytes print(ByteView machine, const ProcessState& state,
                      const std::optional<ServerState>& server, const files::StoreReserve& reserve,
-                     std::optional<VirtualTime> uptime_stopped_at = {}) {
+                     bool watches_timers, std::optional<VirtualTime> uptime_stopped_at = {},
+                     const FileCopier& copier = {}) {
     Bytes bytes = encode(machine, state);
     if (server) encode_to(bytes, *server);
-    const bool has_tail = uptime_stopped_at || reserve != files::StoreReserve{};
+    const bool has_tail =
+        uptime_stopped_at || reserve != files::StoreReserve{} || watches_timers || !copier.empty();
     if (server && (server->can_wait || has_tail)) encode_to(bytes, server->can_wait);
-    if (has_tail) encode_to(bytes, uptime_stopped_at, reserve);
+    if (has_tail) encode_to(bytes, uptime_stopped_at, reserve, watches_timers);
+    if (!copier.empty()) encode_to(bytes, copier);
     return bytes;
   }
 };
@@ -76,7 +83,8 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                         : wasm::Instance::restore(executable.module, memory, past->machine);
   TERCET_TRY(instance);
   if (format_rules::charges_for_moves(spec.format)) instance->charge_for_moves();
-  MountedFiles mounted([&files, quota = spec.data_mib, held = past->state.descriptors.nodes()] {
+  MountedFiles mounted([&files, quota = spec.data_mib,
+                        held = past->copier.with_nodes(past->state.descriptors.nodes())] {
     return files::FileSystem::mount(files, quota, held);
   });
   if (!is_brief) TERCET_TRY(mounted.mount());
@@ -94,8 +102,11 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                  .server = std::move(past->server),
                                  .uptime_stopped_at = past->uptime_stopped_at,
                                  .reserve = std::move(past->reserve),
+                                 .copier = std::move(past->copier),
                                  .can_commit = executable.imports_store_commit &&
-                                               format_rules::manages_store_space(spec.format)}));
+                                               format_rules::manages_store_space(spec.format),
+                                 .watches_timers = past->watches_timers,
+                                 .secrets = spec.secrets.value}));
   process->context_.apply_reserve();
   process->context_.checks_input = executable.imports_check_input;
   if (!fresh) return process;
@@ -130,6 +141,7 @@ bool Process::run(VirtualTime horizon, uint64_t limit) {
 void Process::wake(GuestEvent event) {
   TERCET_CHECK(phase() == Phase::kWaiting);
   context_.state.phase = Phase::kRunning;
+  if (event.is_timer()) context_.watches_timers = false;
   if (context_.keeps_reserve()) tell_reserve_of(event);
   if (context_.server) return give_to_sockets(std::move(event));
   context_.instance.finish_host_call(buffer_size_for(event));
@@ -156,9 +168,10 @@ void Process::give_to_sockets(GuestEvent event) {
   }
   if (!client) {
     const bool has_reserve = format_rules::holds_requests_near_limits(context_.format);
-    return server.sockets.give_event(std::move(event), has_reserve
-                                                           ? SocketTable::kMaxEventsWithReserve
-                                                           : SocketTable::kMaxEvents);
+    return server.sockets.give_event(
+        std::move(event),
+        has_reserve ? SocketTable::kMaxEventsWithReserve : SocketTable::kMaxEvents,
+        max_body(context_.format));
   }
   server.sockets.give_request(*blocked()->taker, event.id, client->request,
                               context_.arguments.front());
@@ -182,7 +195,8 @@ void Process::time_out() {
 
 Result<> Process::recover_sockets_from(const Process& crashed, uint64_t culprit) {
   if (!context_.server) return {};
-  if (!context_.server->sockets.recover_from(crashed.context_.server->sockets, culprit)) {
+  if (!context_.server->sockets.recover_from(crashed.context_.server->sockets, culprit,
+                                             max_body(context_.format))) {
     return fail("it had left too many requests unread when it crashed");
   }
   if (overtaken_request()) context_.block(phase(), now());
@@ -227,9 +241,66 @@ void Process::carry_on_from(const Process& last) {
   context_.state.log_limiter = state.log_limiter;
 }
 
+uint64_t Process::deadline_as_uptime() const {
+  if (context_.state.deadline == kNever) return UINT64_MAX;
+  const Duration left = context_.state.deadline - context_.uptime_stopped_at.value_or(now());
+  return uptime() + std::max(0ns, left).count();
+}
+
+VirtualTime Process::time_of_uptime(uint64_t wanted, VirtualTime resumes_at) const {
+  if (wanted == UINT64_MAX) return kNever;
+  // Between resume_uptime() and the next jump, the uptime may be below zero.
+  if (static_cast<int64_t>(wanted - uptime()) <= 0) return now();
+  const VirtualTime from =
+      is_uptime_stopped() ? std::max(resumes_at, *context_.uptime_stopped_at) : now();
+  return std::max(now(), deadline_after(from, wanted - uptime()));
+}
+
+void Process::take_files_from(Process& other) {
+  TERCET_CHECK(other.has_mounted_files() && !has_mounted_files());
+  context_.files.take_from(other.context_.files);
+  first_due_ = {};
+  context_.files->nodes().keep_free(0);
+  context_.apply_reserve();
+}
+
+void Process::take_turn_from(Process& other) {
+  carry_on_from(other);
+  context_.reserve = std::exchange(other.context_.reserve, {});
+  take_files_from(other);
+}
+
+bool Process::has_only_a_store() const {
+  return file_count() == 1 && !has_open_files() &&
+         files::inspect_store(*context_.files, &files::StorePages::exists);
+}
+
+bool Process::has_open_files() const {
+  return std::ranges::any_of(context_.state.descriptors.nodes(),
+                             [](files::NodeId node) { return node != files::kRoot; });
+}
+
+void Process::release_open_files() {
+  for (const files::NodeId node : context_.state.descriptors.nodes()) {
+    if (node != files::kRoot) context_.files->release(node);
+  }
+  charge(context_.files->take_cost());
+}
+
 void Process::inherit_reserve(files::StoreReserve reserve) {
   if (context_.keeps_reserve()) context_.reserve = std::move(reserve);
   context_.apply_reserve();
+}
+
+void Process::read_first_due() const {
+  first_due_ = {file_writes()};
+  if (!format_rules::has_agenda(context_.format)) return;
+  first_due_ = files::inspect_store(*context_.files, [&](files::StorePages& pages) {
+    if (pages.agenda_root() == 0) return first_due_;
+    files::Agenda agenda(pages);
+    return FirstDue{file_writes(), agenda.first_due_time(files::AgendaQueue::kTimers),
+                    agenda.first_due_time(files::AgendaQueue::kOutbox)};
+  });
 }
 
 void Process::add_to(memory::GuestLines& lines) {
@@ -243,7 +314,22 @@ void Process::add_to(memory::GuestLines& lines) {
 Bytes Process::save() const {
   const Bytes machine = context_.instance.save();
   return SavedProcess::print(machine, context_.state, context_.server, context_.reserve,
-                             context_.uptime_stopped_at);
+                             context_.watches_timers, context_.uptime_stopped_at, context_.copier);
+}
+
+files::Outcome<FileAnswer> Process::carry_out(const FileOrder& order) {
+  // A copy must not take the room that was freed for a result's booking.
+  if (context_.keeps_reserve()) context_.reserve.on_other_work();
+  context_.apply_reserve();
+  auto answer = context_.copier.carry_out(order, *context_.files, now(), context_.calendar_time());
+  charge(context_.files.take_cost());
+  return answer;
+}
+
+bool Process::drop_stale_upload() {
+  if (!context_.copier.drop_stale_upload(*context_.files, now())) return false;
+  charge(context_.files.take_cost());
+  return true;
 }
 
 Bytes Process::export_state() {
@@ -260,21 +346,22 @@ Bytes Process::export_state() {
   charge(-count);
   const Bytes machine = context_.instance.save();
   charge(count);
-  return SavedProcess::print(machine, state, context_.server, context_.reserve);
+  return SavedProcess::print(machine, state, context_.server, context_.reserve,
+                             context_.watches_timers);
 }
 
 Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
-  constexpr size_t kMaxEventSize = 2 * kMaxBody;
+  constexpr size_t kMaxEventSize = kMaxLargeMessage;
   constexpr size_t kMaxReasonSize = 1000;
   auto past = SavedProcess::parse(exported, spec);
   if (!past) return fail("its process is malformed");
   ProcessState& state = past->state;
   if (state.phase > Phase::kHalted || past->uptime_stopped_at || state.deadline < VirtualTime{} ||
       (state.phase == Phase::kHalted && state.deadline != kNever) ||
-      state.halt_reason.size() > kMaxReasonSize || state.saves > SaveWish::kEvenAtAPoll ||
+      state.halt_reason.size() > kMaxReasonSize || state.saves > SaveWish::kNothingToSave ||
       state.descriptors.size() > files::DescriptorTable::kMaxOpen ||
       (state.unread && state.unread->input.size() > kMaxEventSize) ||
-      (past->server && !past->server->sockets.is_within_limits())) {
+      (past->server && !past->server->sockets.is_within_limits(kMaxLargeBody))) {
     return fail("its process is in no possible state");
   }
   const Duration passed =
@@ -284,7 +371,8 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
   state.earlier_uptime += passed.count();
   if (state.deadline != kNever) state.deadline = std::max(VirtualTime{}, state.deadline - passed);
   state.log_limiter = {};
-  return SavedProcess::print(past->machine, state, past->server, past->reserve);
+  return SavedProcess::print(past->machine, state, past->server, past->reserve,
+                             past->watches_timers);
 }
 
 Result<> Process::check_import() const {

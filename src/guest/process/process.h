@@ -42,6 +42,9 @@ class Process {
   bool holds_requests_for_bookings() const {
     return context_.keeps_reserve() && context_.reserve.holds_requests(*context_.files);
   }
+  // These two are the FileCopier's, and move the clock.
+  files::Outcome<FileAnswer> carry_out(const FileOrder& order);
+  bool drop_stale_upload();
   DataFill data_fill() const { return files::measure_fill(*context_.files); }
   bool has_mounted_files() const { return context_.files.is_mounted(); }
   bool is_server() const { return context_.server.has_value(); }
@@ -108,6 +111,11 @@ class Process {
   bool is_uptime_stopped() const { return context_.uptime_stopped_at.has_value(); }
   // While it stands: what deadline() would be after resume_uptime(at).
   VirtualTime deadline_if_resumed(VirtualTime at) const;
+  uint64_t uptime() const { return context_.uptime(); }
+  // UINT64_MAX if it has none.
+  uint64_t deadline_as_uptime() const;
+  // If the uptime stands, it is taken to resume at `resumes_at`.
+  VirtualTime time_of_uptime(uint64_t wanted, VirtualTime resumes_at) const;
   // All that jumps and charges change.
   struct Moment {
     uint64_t instructions;
@@ -122,9 +130,32 @@ class Process {
   // Takes over what must not go back when a program is replaced or rolled back: the clocks, and
   // the allowance for its log.
   void carry_on_from(const Process& last);
+  // For two that share their files, of which this one was opened as brief. Nothing may ask `other`
+  // about the files until it has taken them back.
+  void take_files_from(Process& other);
+  // The same, with the clocks and the store's reserve.
+  void take_turn_from(Process& other);
+  // Whether it has a store, and no other file, named or open.
+  bool has_only_a_store() const;
+  bool has_open_files() const;
+  // Before one that shares its files is destroyed.
+  void release_open_files();
   // A new program books the results of the calls that the last one has left open.
   const files::StoreReserve& reserve() const { return context_.reserve; }
   void inherit_reserve(files::StoreReserve reserve);
+  // No program will be given this result, so no room need be kept for its booking.
+  void forget_call(const GuestEvent& result) { tell_reserve_of(result); }
+
+  // When the first timer that it watches for is due, and the first webhook. Or kNever.
+  VirtualTime next_timer() const {
+    return context_.watches_timers ? when_calendar_shows(first_due().timer) : kNever;
+  }
+  VirtualTime next_webhook() const { return when_calendar_shows(first_due().webhook); }
+  uint64_t calendar_time() const { return context_.calendar_time(); }
+  template <class Change>
+  files::Outcome<> change_agenda(const Change& change) {
+    return context_.change_agenda(change);
+  }
 
   // For work that is done on the guest's behalf.
   void charge(uint64_t instructions) { context_.instance.charge(instructions); }
@@ -146,11 +177,27 @@ class Process {
   Result<> check_import() const;
 
  private:
+  // What the store said when the files had had so many writes.
+  struct FirstDue {
+    std::optional<uint64_t> file_writes;
+    uint64_t timer = files::Agenda::kNothingDue;
+    uint64_t webhook = files::Agenda::kNothingDue;
+  };
+
   Process(const Executable& executable, ProcessContext context)
       : executable_(executable), context_(std::move(context)) {}
 
   const ServerState::Blocked* blocked() const {
     return context_.server && context_.server->blocked ? &*context_.server->blocked : nullptr;
+  }
+  const FirstDue& first_due() const {
+    if (first_due_.file_writes != file_writes()) read_first_due();
+    return first_due_;
+  }
+  void read_first_due() const;
+  VirtualTime when_calendar_shows(uint64_t time) const {
+    if (time == files::Agenda::kNothingDue) return kNever;
+    return deadline_after(now(), time - std::min(time, calendar_time()));
   }
   void listen();
   void tell_reserve_of(const GuestEvent& event);
@@ -163,6 +210,7 @@ class Process {
   const Executable& executable_;
   ProcessContext context_;
   VirtualTime stopped_at_;
+  mutable FirstDue first_due_;
 };
 
 }  // namespace tercet::guest

@@ -6,6 +6,7 @@
 #include "common/base/format_rules.h"
 #include "common/exchange/problems.h"
 #include "common/exchange/siblings.h"
+#include "guest/process/webhook.h"
 #include "guest/replica/core_export.h"
 
 namespace tercet::replica {
@@ -61,6 +62,7 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       supervisor_(spec, executables, memories, *this),
       inbox_(core.inbox),
       parked_(std::move(core.parked)),
+      joiner_(std::move(core.joiner.value)),
       kept_(core.kept),
       requests_(core.requests),
       keys_(supervisor_.spec(), format_, memories, std::move(core.keys),
@@ -80,8 +82,9 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
 
 Bytes Engine::save_waiting_inputs() const {
   const Inbox::State inbox = inbox_.state();
-  const bool is_empty = inbox.batches.empty() && inbox.aside.empty() && !has_parked();
-  return is_empty ? Bytes() : encode(inbox, parked_);
+  const bool is_empty =
+      inbox.batches.empty() && inbox.aside.empty() && !has_parked() && joiner_.empty();
+  return is_empty ? Bytes() : encode(inbox, parked_, joiner_);
 }
 
 Bytes Engine::save(bool with_inputs) const {
@@ -97,7 +100,8 @@ Bytes Engine::save(bool with_inputs) const {
                             keys_.format3().tokens(),
                             withheld_,
                             with_inputs ? kept_.state() : kept_.state_without_requests(),
-                            with_inputs ? parked_ : decltype(parked_){}});
+                            with_inputs ? parked_ : decltype(parked_){},
+                            {with_inputs ? joiner_ : InputJoiner{}}});
 }
 
 void Engine::raise_format(Format format) {
@@ -113,18 +117,39 @@ void Engine::raise_format(Format format) {
   look_ahead();
 }
 
-void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
+void Engine::join_pieces(Index batch, VirtualTime time, SharedBytes inputs, auto keep) {
   if (inputs.empty()) return;
-  fold(hasher_, plain_.deliveries, inputs.view(), batch, nanoseconds_of(time));
+  InputId next = input_id(batch, 0);
+  if (has_piece(inputs.view()) || !joiner_.empty()) [[unlikely]] {
+    handles_large_body_until_ = std::max(handles_large_body_until_, time + kLargeBodyNoticeSpan);
+    if (std::optional<SharedBytes> whole = joiner_.take(inputs)) {
+      if (!whole->empty()) keep(Inbox::Batch{next, time, std::move(*whole)});
+      ++next;
+    }
+    if (inputs.empty()) return;
+  }
+  keep(Inbox::Batch{next, time, std::move(inputs)});
+}
+
+void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
+  join_pieces(batch, time, std::move(inputs),
+              [this](Inbox::Batch whole) { add_to_inbox(std::move(whole)); });
+}
+
+void Engine::add_to_inbox(Inbox::Batch batch) {
+  fold(hasher_, plain_.deliveries, batch.rest.view(), batch_of(batch.next),
+       nanoseconds_of(batch.time));
   const bool comes_next = inbox_.empty();
-  inbox_.add({input_id(batch, 0), time, std::move(inputs)});
+  inbox_.add(std::move(batch));
   if (comes_next) look_ahead();
 }
 
 // A restored guest's unfinished work may be waiting for a result that is parked.
 void Engine::park(Index batch, VirtualTime now, SharedBytes inputs) {
-  if (inputs.empty()) return;
-  parked_.push_back({input_id(batch, 0), now, std::move(inputs)});
+  const size_t before = parked_.size();
+  join_pieces(batch, now, std::move(inputs),
+              [this](Inbox::Batch whole) { parked_.push_back(std::move(whole)); });
+  if (parked_.size() == before) return;
   if (format3_) format3_->put_off_expiry(true);
   keys_.table().note_parked(batch, now);
 }
@@ -136,7 +161,7 @@ size_t Engine::recall(VirtualTime time) {
   size_t bytes = 0;
   for (Inbox::Batch& batch : std::exchange(parked_, {})) {
     bytes += batch.rest.size();
-    deliver(batch_of(batch.next), time, std::move(batch.rest));
+    add_to_inbox({batch.next, time, std::move(batch.rest)});
   }
   return bytes;
 }
@@ -156,6 +181,8 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
        next = next_step()) {
     goes_on = step(next, horizon, limit);
   }
+  if (is_large(payload_.size())) [[unlikely]]
+    Bytes().swap(payload_);
   outputs_ = nullptr;
   return next >= horizon;
 }
@@ -178,7 +205,16 @@ std::optional<VirtualTime> Engine::oldest_waiting() const {
   return oldest ? std::max(*oldest, plain_.resumed_at) : oldest;
 }
 
-void Engine::set_clocks(const ClockSetting& clocks) {
+std::optional<VirtualTime> Engine::oldest_neglected() const {
+  const std::optional<VirtualTime> oldest = oldest_waiting();
+  if (!oldest || !format_rules::upgrades_by_stated_steps(format_)) return oldest;
+  if (is_closed()) return std::nullopt;
+  return plain_.upgrade_ended ? std::max(*oldest, plain_.upgrade_ended->at) : oldest;
+}
+
+void Engine::set_clocks(const ClockSetting& clocks, VirtualTime at) {
+  if (format_rules::has_agenda(format_) && clocks.calendar_origin != process().calendar_origin())
+    plain_.agenda.value.calendar_set_at = at;
   supervisor_.set_clocks(clocks);
   keys_.table().set_clocks(clocks);
 }
@@ -202,6 +238,7 @@ std::vector<Output> Engine::open_outputs() const {
   // It says which calls are allowed.
   if (plain_.upgrade_ended) outputs.insert(outputs.begin(), *plain_.upgrade_ended);
   outputs.insert(outputs.end(), plain_.log.lines().begin(), plain_.log.lines().end());
+  if (const auto& notice = plain_.notices.value.last()) outputs.push_back(*notice);
   if (fill_) outputs.push_back(*fill_);
   if (plain_.halt) outputs.push_back(*plain_.halt);
   return outputs;
@@ -233,12 +270,14 @@ VirtualTime Engine::next_step_of_serving() const {
     return now;
   VirtualTime event = takes_input_next() ? inbox_.next_time() : process().deadline();
   if (const VirtualTime until = braked_until(); until > now) event = std::min(event, until);
+  event = std::min(event, next_agenda_step());
   return std::max(now, format3_ ? std::min(event, format3_->inherits_until()) : event);
 }
 
 bool Engine::has_answers_due() const {
   return !plain_.owed.repeats.empty() || requests_.size() > limits().requests ||
-         plain_.crashed != 0 || plain_.has_orphans || has_withheld_due();
+         plain_.crashed != 0 || plain_.has_orphans || has_withheld_due() ||
+         plain_.last_left_request.value != 0;
 }
 
 // A forced upgrade may take the program away, and its replies must be out by then.
@@ -274,8 +313,8 @@ VirtualTime Engine::braked_until() const {
 
 // See guest/files/store_reserve.h.
 bool Engine::keeps_reserve_for_open_calls() const {
-  return !plain_.calls.outputs().empty() && !supervisor_.is_busy() && !is_halted() &&
-         process().holds_requests_for_bookings();
+  return !plain_.calls.outputs().empty() && (!supervisor_.is_busy() || supervisor_.only_drains()) &&
+         !is_halted() && process().holds_requests_for_bookings();
 }
 
 bool Engine::takes_requests() const {
@@ -332,11 +371,13 @@ void Engine::serve(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   if (process().phase() == Phase::kRunning) {
     run_guest(horizon, limit);
   } else if (takes_up_kept()) [[unlikely]] {
-    take_kept(time);
+    if (!is_large(kept_.first().encoded.size()) || !gives_notice(time)) take_kept(time);
   } else if (resumes_deferred_request()) [[unlikely]] {
     inbox_.put_back_first();
     look_ahead();
-    take_input(time);
+    if (!gives_notice_of_next_input(time)) return take_input(time);
+    inbox_.set_aside_first();
+    look_ahead();
   } else {
     wake(time);
   }
@@ -346,10 +387,16 @@ void Engine::wake(VirtualTime time) {
   const bool has_waited = time > process().now();
   process().jump_to(time);
   if (format3_ && time >= format3_->inherits_until()) return format3_->expire(time);
-  if (takes_input_next())
+  if (is_agendas_turn(time)) [[unlikely]]
+    return serve_agenda(time);
+  if (takes_input_next()) {
+    if (gives_notice_of_next_input(time)) [[unlikely]]
+      return;
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
+  }
   if (time < process().deadline()) return;  // The brake has let go.
   if (finishes_as_format3()) return supervisor_.time_out();
+  drop_stale_upload();
   report_fill(time);  // For a guest that works only on timers.
   if (format3_) format3_->on_timeout(time, has_waited, requests_.size() > 0);
   if (process().request_about_to_be_read()) withheld_.begin_turn();
@@ -359,6 +406,12 @@ void Engine::wake(VirtualTime time) {
 void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
   supervisor_.run(withheld_.empty() ? horizon : std::min(horizon, withheld_.until()), limit);
   if (process().phase() == Phase::kRunning || finishes_as_format3()) return;
+  // However long a timer's handler takes, inputs have their turn after it.
+  if (auto& agenda = plain_.agenda.value; agenda.is_in_timer) [[unlikely]] {
+    agenda.last_step = process().now();
+    agenda.is_in_timer =
+        !process().context().watches_timers && process().deadline() <= process().now();
+  }
   const VirtualTime deadline = process().deadline();
   if (deadline > process().now() || supervisor_.plain().suspect == 0) withheld_.end_turn();
   if (format3_) format3_->on_waiting();
@@ -370,6 +423,66 @@ void Engine::take_result_or_set_aside(VirtualTime now) {
   process().charge(cost::kInput);
   inbox_.set_aside();
   look_ahead();
+}
+
+// Timers and webhooks.
+
+VirtualTime Engine::next_timer() const {
+  return process().phase() == Phase::kWaiting && !is_closed() ? process().next_timer() : kNever;
+}
+
+VirtualTime Engine::next_webhook() const {
+  const VirtualTime due = process().next_webhook();
+  const OutboxSender& outbox = plain_.agenda.value.outbox;
+  if (due == kNever || !outbox.has_room(plain_.calls, limits())) return kNever;
+  return std::max(due, outbox.paused_until());
+}
+
+// A request that has stopped only to poll may yet crash, and no webhook may leave for what is
+// undone.
+VirtualTime Engine::next_agenda_step() const {
+  const VirtualTime due = std::min(next_timer(), next_webhook());
+  if (due == kNever || is_halted()) [[likely]]
+    return kNever;
+  if (supervisor_.plain().suspect != 0 && process().deadline() <= process().now()) return kNever;
+  return std::max(due, plain_.agenda.value.calendar_set_at);
+}
+
+// Inputs go first, but a guest that always has one waiting still gets 1,000 steps a second.
+bool Engine::is_agendas_turn(VirtualTime time) const {
+  constexpr Duration kLongestWaitBehindInputs = 1ms;
+  if (next_agenda_step() > time) return false;
+  const bool has_other_work =
+      takes_input_next() ? inbox_.next_time() <= time : process().deadline() <= time;
+  return !has_other_work || time >= plain_.agenda.value.last_step + kLongestWaitBehindInputs;
+}
+
+void Engine::serve_agenda(VirtualTime time) {
+  EngineState::AgendaWork& agenda = plain_.agenda.value;
+  agenda.last_step = time;
+  if (next_webhook() > time) {
+    agenda.is_in_timer = true;
+    report_fill(time);
+    return supervisor_.give_timer_event();
+  }
+  supervisor_.note_interruption();
+  const auto attempt =
+      agenda.outbox.begin_attempt(process(), plain_.calls.last_number() + 1, limits());
+  if (!attempt) return;
+  supervisor_.clear_suspect();
+  open_call(
+      {guest::Webhook::kAttemptTimeout, {"POST", attempt->url, attempt->headers, attempt->body}},
+      time);
+  agenda.last_step = process().now();
+}
+
+// A held guest's files stay as they were at its crash. It sends the webhook again once revived.
+void Engine::record_webhook_result(ByteView id, const Response& response, VirtualTime now) {
+  if (is_halted()) return;
+  supervisor_.note_interruption();
+  const std::string complaint = plain_.agenda.value.outbox.record_result(process(), id, response);
+  if (!complaint.empty()) tell_tenant(complaint, now);
+  report_fill(now);
 }
 
 // Backups.
@@ -446,7 +559,9 @@ VirtualTime Engine::next_step_while_busy() const {
   if (has_input_for_save()) return std::clamp(inbox_.next_time(), now, supervisor_.next_step());
   if (!supervisor_.is_serving()) return supervisor_.next_step();
   const bool gives_result = supervisor_.owes_results() && process().phase() == Phase::kWaiting;
-  const VirtualTime next = gives_result ? now : next_step_of_serving();
+  VirtualTime next = gives_result ? now : next_step_of_serving();
+  if (supervisor_.draining())
+    next = std::min({next, end_of_draining(), next_turn_of_old_program()});
   return is_closed() ? finishing().next_step(next) : next;
 }
 
@@ -464,12 +579,48 @@ bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t lim
       return true;
     }
   }
+  if (auto& old = supervisor_.draining()) {
+    const bool is_over = end_of_draining() <= time;
+    const bool has_turn = next_turn_of_old_program() <= time &&
+                          (next_step_of_serving() > time ||
+                           time >= old->turn_changed_at + Draining::kLongestWaitForTurn);
+    if (is_over) {
+      process().jump_to(time);
+      supervisor_.end_draining();
+      return true;
+    }
+    if (has_turn) {
+      old->had_requests = has_requests_through(old->last_request);
+      supervisor_.give_turn(time);
+      return true;
+    }
+  }
   if (supervisor_.owes_results() && process().phase() == Phase::kWaiting) {
     supervisor_.give_owed_result();
   } else if (next_step_of_serving() <= time) {
     serve(time, is_closed() ? std::min(horizon, finishing().end()) : horizon, limit);
   }
   return true;
+}
+
+VirtualTime Engine::end_of_draining() const {
+  const Draining& old = *supervisor_.draining();
+  const bool can_wake = !old.calls.empty() || old.wakes_at != UINT64_MAX;
+  if (!old.awaits_results() && !(can_wake && has_requests_through(old.last_request)))
+    return process().now();
+  return process().time_of_uptime(old.ends_at, plain_.held_clock.value.held_until());
+}
+
+VirtualTime Engine::next_turn_of_old_program() const {
+  const Draining& old = *supervisor_.draining();
+  if (!supervisor_.can_give_turn()) return kNever;
+  if (!old.results.empty()) return process().now();
+  return process().time_of_uptime(old.wakes_at, plain_.held_clock.value.held_until());
+}
+
+void Engine::on_drained(uint64_t last_request) {
+  plain_.last_left_request = {has_requests_through(last_request) ? last_request : 0};
+  plain_.calls_before_upgrade = plain_.calls.last_number();
 }
 
 // A job that is told to stop may have a call open, and must book its result first.
@@ -484,7 +635,7 @@ void Engine::conclude_finishing(VirtualTime time) {
   plain_.refusal.clear();
   plain_.calls_before_upgrade = plain_.calls.last_number();
   if (!refusal.empty()) return supervisor_.refuse_upgrade(std::move(refusal), time);
-  supervisor_.begin_upgrade(time);
+  supervisor_.begin_upgrade(time, finishing().drains);
 }
 
 void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
@@ -494,13 +645,25 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
       stands ? fmt::format("[tercet: upgrade {} has taken over.]\n", outcome.number)
              : fmt::format("[tercet: upgrade {} is undone: {}]\n", outcome.number, outcome.failure),
       at);
+  Bytes payload = encode(outcome);
+  std::optional<Draining>& old = supervisor_.draining();
+  if (old) encode_to(payload, old->upgrade);
   emit(plain_.upgrade_ended.emplace(
-      Output{OutputKind::kUpgrade, outcome.number, at, SharedBytes(encode(outcome))}));
+      Output{OutputKind::kUpgrade, outcome.number, at, SharedBytes(std::move(payload))}));
   if (!stands) {
     if (format3_) format3_->drop_calls(plain_.calls_before_upgrade + 1, plain_.calls.last_number());
     return plain_.calls.close_after(plain_.calls_before_upgrade);
   }
 
+  if (old && old->upgrade == outcome.number) {
+    old->last_request = requests_.last_number();
+    old->had_requests = true;
+    for (const Output& call : plain_.calls.outputs()) {
+      if (call.id > plain_.orphaned_calls && call.id <= plain_.calls_before_upgrade &&
+          !plain_.agenda.value.outbox.has_call(call.id))
+        old->on_call(call.id);
+    }
+  }
   const GuestSpec& spec = supervisor_.spec();
   TERCET_CHECK(memories_.make_room_for_keys(spec).has_value());
   keys_.table().set_limits(spec, at);
@@ -548,12 +711,19 @@ void Engine::give_due_answer(VirtualTime now) {
     plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
     return;
   }
+  if (uint64_t& last = plain_.last_left_request.value; owed.repeats.empty() && last != 0) {
+    if (has_requests_through(last)) answer(requests_.oldest(), problem::kOrphaned, now);
+    if (!has_requests_through(last)) last = 0;
+    plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
+    return;
+  }
   if (owed.repeats.empty()) {
     const Response& lost = is_halted() ? problem::kHaltedOnIt : problem::kOrphaned;
     answer(requests_.oldest(), plain_.has_orphans ? lost : problem::kAbandoned, now);
     plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
     return;
   }
+  if (is_large(owed.response.size()) && gives_notice(now, owed.response.size())) return;
   const Response response = decode<Response>(owed.response).value();
   keys_.is_freed_by(response) ? send(owed.repeats.back(), response, now)
                               : replay(owed.repeats.back(), owed.response, now);
@@ -590,6 +760,7 @@ void Engine::look_ahead() {
 }
 
 void Engine::take_input(VirtualTime now) {
+  drop_stale_upload();
   std::optional<Key> key = next_key_;
   auto taken = inbox_.take();
   look_ahead();
@@ -603,6 +774,8 @@ void Engine::take_input(VirtualTime now) {
   if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
     if (const uint64_t spent = keys_.on_request(*request, now)) process().charge(spent);
     if (key) key = keys_.as_first_used(*key, *request, requests_, kept_, now);
+    if (request->is_file_order) [[unlikely]]
+      return take_file_order(key, *taken, now);
     return take_request(taken->id, key, std::move(taken->encoded), now);
   }
   if (token) return process().charge(keys_.on_logged_token(*token, now));
@@ -619,6 +792,10 @@ void Engine::take_result(const CallResult& result, InputId id, SharedBytes encod
   if (result.response.status != 0)
     plain_.brake.value.on_answer(plain_.calls, limits().many, call, now);
   if (!plain_.calls.close(call)) return;
+  if (const auto webhook = plain_.agenda.value.outbox.end_attempt(call)) {
+    if (format3_) format3_->drop_calls(call, call);
+    return record_webhook_result(*webhook, result.response, now);
+  }
   if (is_halted() || call <= plain_.orphaned_calls) {
     if (format3_) format3_->drop_calls(call, call);
     return;
@@ -630,7 +807,9 @@ void Engine::take_result(const CallResult& result, InputId id, SharedBytes encod
     format3_->on_result(result, is_of_restore, now);
   }
   plain_.brake.value.on_result();
-  supervisor_.give_result({call, std::move(encoded)});
+  guest::GuestEvent event{call, std::move(encoded)};
+  if (supervisor_.draining() && supervisor_.draining()->claim(event)) return;
+  supervisor_.give_result(std::move(event));
 }
 
 void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
@@ -645,6 +824,31 @@ void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes
   if (is_halted()) return kept_.add({id, key, stream, std::move(encoded)});
   begin_request(stream, now);
   supervisor_.give_request({requests_.open(id, key), std::move(encoded)});
+}
+
+// A halted guest's files can be copied too.
+void Engine::take_file_order(const std::optional<Key>& key, const Inbox::Taken& taken,
+                             VirtualTime now) {
+  if (key && settle_by_key(taken.id, *key, taken.encoded.view(), /*is_judged=*/true, now)) return;
+  keep_files_as_they_are();
+  const auto order = decode<FileOrder>(std::get<ClientInput>(taken.input).request.body);
+  const auto outcome = order && format_rules::takes_file_orders(supervisor_.spec().format)
+                           ? process().carry_out(*order)
+                           : files::refuse(files::kInvalid);
+  const Bytes body = outcome ? encode(*outcome) : Bytes();
+  answer(requests_.open(taken.id, key),
+         outcome ? Response{200, "", body} : guest::refusal_of_file_order(outcome.error()), now);
+}
+
+void Engine::drop_stale_upload() {
+  if (!process().context().copier.empty() && process().drop_stale_upload()) [[unlikely]]
+    keep_files_as_they_are();
+}
+
+// No replay could repeat what a FileOrder did. So, as after a reply, no crash may undo it.
+void Engine::keep_files_as_they_are() {
+  supervisor_.clear_suspect();
+  supervisor_.note_interruption();
 }
 
 void Engine::begin_request(const Format3Streams::Stream& stream, VirtualTime now) {
@@ -762,18 +966,23 @@ std::optional<uint64_t> Engine::call(const Call& call) {
     supervisor_.note_result(0);
     return std::nullopt;
   }
-  const VirtualTime now = process().stopped_at();
+  const uint64_t number = open_call(call, process().stopped_at());
+  supervisor_.is_old_programs_turn() ? supervisor_.draining()->on_call(number)
+                                     : plain_.brake.value.on_call(number);
+  supervisor_.note_result(number);
+  return number;
+}
+
+uint64_t Engine::open_call(const Call& call, VirtualTime now) {
   const Request& request = call.request;
   const uint64_t number = plain_.calls.last_number() + 1;
   Digest key = format3_ ? format3_->key_of_call(number, request, now) : random_.key_of_call(number);
   if (format_rules::has_partner_settings(supervisor_.spec().format) && sibling_in(request.target))
     key = stamped(key, keys_.table().stamp_at(now));
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
-  plain_.brake.value.on_call(output.id);
   if (!is_trial()) emit(output);
   if (format3_) format3_->timers().note_output();
   process().charge(cost::kCall);
-  supervisor_.note_result(output.id);
   return output.id;
 }
 
@@ -786,6 +995,7 @@ void Engine::log(ByteView text) {
 // could not be undone. So that request has the server to itself for a while.
 bool Engine::is_input_due() {
   constexpr Duration kPatienceWithASuspect = 2s;
+  if (supervisor_.is_old_programs_turn()) return false;
   std::optional<VirtualTime> oldest;
   if (!is_closed()) {
     oldest = oldest_waiting();
@@ -802,6 +1012,33 @@ bool Engine::is_input_due() {
 
 bool Engine::is_ready_to_draw(size_t bytes) {
   return !format3_ || format3_->is_ready_to_draw(bytes);
+}
+
+bool Engine::is_ready_for_large_body(size_t bytes) {
+  const bool is_ready = !gives_notice(process().stopped_at(), bytes);
+  supervisor_.note_answer(is_ready ? 1 : 0);
+  return is_ready;
+}
+
+bool Engine::gives_notice(VirtualTime at, size_t output_size) {
+  LargeBodyNotices& notices = plain_.notices.value;
+  const VirtualTime now = process().now();
+  if (notices.covers(now, is_long_output(output_size))) return false;
+  const VirtualTime begins = now + LargeBodyNotices::kTicksAhead * supervisor_.spec().timing.tick;
+  emit(notices.give(at, begins, is_long_output(output_size)));
+  process().jump_to(begins);
+  return true;
+}
+
+// A repeat of a few bytes may be owed a reply of 16 MiB.
+bool Engine::gives_notice_of_next_input(VirtualTime at) {
+  if (const auto* request = std::get_if<ClientInput>(inbox_.peek());
+      request && request->is_file_order) [[unlikely]] {
+    const auto order = decode<FileOrder>(request->request.body);
+    return order && order->is_large_work() && gives_notice(at, kMaxLargeBody);
+  }
+  const size_t reply = next_key_ ? keys().size_of_large_reply(*next_key_) : 0;
+  return (reply > 0 || is_large(inbox_.next_size())) && gives_notice(at, reply);
 }
 
 guest::Draw Engine::draw() {
@@ -845,6 +1082,8 @@ void Engine::emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload
        process().instructions());
   outputs_->push_back({kind, id, at, arena_.copy(payload),
                        kind == OutputKind::kReply ? process().instructions() : 0});
+  if (is_large(payload.size())) [[unlikely]]
+    handles_large_body_until_ = std::max(handles_large_body_until_, at + kLargeBodyNoticeSpan);
   process().charge(cost::of_output(payload.size()));
   // Beyond its allowance a guest waits, as on a full pipe. That is done here, on its own clock, so
   // that a flood is never even sent to the gateway.

@@ -40,13 +40,17 @@ class Engine final : private Supervisor::Effects {
   void skip_to(VirtualTime time);
   void hold(const HeldSpan& span);
   std::optional<VirtualTime> oldest_waiting() const;
-  void set_clocks(const ClockSetting& clocks);
+  // The same, but the wait for an upgrade, which has its own limits, does not count.
+  std::optional<VirtualTime> oldest_neglected() const;
+  void set_clocks(const ClockSetting& clocks, VirtualTime at);
   void raise_format(Format format);
   std::vector<Output> open_outputs() const;
   // `fits` says whether its limits are allowed.
   void upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits);
   Lifecycle lifecycle() const;
   Format format() const override { return format_; }
+  // Whether the host has lately had to copy a large body. It is not replicated.
+  bool handles_large_body(VirtualTime now) const { return now < handles_large_body_until_; }
   uint64_t crashes() const { return plain_.crashes; }
   const Supervisor& supervisor() const { return supervisor_; }
 
@@ -71,6 +75,9 @@ class Engine final : private Supervisor::Effects {
                            std::optional<TimerWork::Forecast> forecast);
   // As Replica's.
   bool is_about_to_crash();
+  void give_up_draining() {
+    if (supervisor_.draining()) supervisor_.draining()->ends_at = 0;
+  }
   // Once it has been opened from import_core(). It refuses what only an engine can judge.
   Result<> finish_import();
 
@@ -84,10 +91,12 @@ class Engine final : private Supervisor::Effects {
   void log(ByteView text) override;
   bool is_input_due() override;
   bool is_ready_to_draw(size_t bytes) override;
+  bool is_ready_for_large_body(size_t bytes) override;
   guest::Draw draw() override;
   void tell_tenant(ByteView text, VirtualTime at) override;
   void on_contained(uint64_t request) override;
   void on_memory_lost() override;
+  void on_drained(uint64_t last_request) override;
   void on_halted(ByteView reason, VirtualTime at) override;
   void on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) override;
 
@@ -128,24 +137,53 @@ class Engine final : private Supervisor::Effects {
   // While the supervisor is busy.
   [[gnu::cold]] VirtualTime next_step_while_busy() const;
   [[gnu::cold]] bool step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t limit);
-  bool is_closed() const { return supervisor_.plain().order.has_value(); }
+  bool is_closed() const { return supervisor_.has_due_order(); }
   // The loop did less for such an order, and its log must replay as it ran.
   bool finishes_as_format3() const {
     return is_closed() && supervisor_.plain().order->is_of_format3();
   }
-  bool awaits_calls() const { return plain_.calls.has_any_through(plain_.calls_before_upgrade); }
+  bool awaits_calls() const { return program_calls_through(plain_.calls_before_upgrade) > 0; }
+  // How many of the open calls up to that one are not webhooks.
+  size_t program_calls_through(uint64_t call) const {
+    return plain_.calls.count_through(call) - plain_.agenda.value.outbox.count_through(call);
+  }
+  // Timers and webhooks. Requires: the process is not running.
+  VirtualTime next_timer() const;
+  VirtualTime next_webhook() const;
+  VirtualTime next_agenda_step() const;
+  bool is_agendas_turn(VirtualTime time) const;
+  void serve_agenda(VirtualTime time);
+  void record_webhook_result(ByteView id, const Response& response, VirtualTime now);
+  uint64_t open_call(const Call& call, VirtualTime now);
   bool has_input_for_save() const;
   Finishing finishing() const {
-    return {supervisor_, requests_.size() > 0, awaits_calls(), plain_.refusal};
+    return {supervisor_, requests_.size() > 0, awaits_calls(), plain_.refusal,
+            program_calls_through(UINT64_MAX) > 0 && supervisor_.may_overlap()};
   }
+  bool has_requests_through(uint64_t last) const {
+    return requests_.size() > 0 && requests_.oldest() <= last;
+  }
+  // While an old program drains, and it is the new one's turn.
+  VirtualTime end_of_draining() const;
+  VirtualTime next_turn_of_old_program() const;
   void conclude_finishing(VirtualTime time);
   void wake(VirtualTime time);
   void run_guest(VirtualTime horizon, uint64_t limit);
+  // Calls `keep` with each Inbox::Batch that this batch has, once its piece is joined.
+  void join_pieces(Index batch, VirtualTime time, SharedBytes inputs, auto keep);
+  void add_to_inbox(Inbox::Batch batch);
+  // True if a notice had to be given first. The guest then waits, and the work is to be tried
+  // again.
+  bool gives_notice(VirtualTime at, size_t output_size = 0);
+  bool gives_notice_of_next_input(VirtualTime at);
   void look_ahead();
   void take_input(VirtualTime now);
   void take_result_or_set_aside(VirtualTime now);
   void take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
                     VirtualTime now);
+  void take_file_order(const std::optional<Key>& key, const Inbox::Taken& taken, VirtualTime now);
+  void drop_stale_upload();
+  void keep_files_as_they_are();
   void take_kept(VirtualTime now);
   void settle_tried(InputId id, const Key& key, ByteView encoded, VirtualTime now);
   std::optional<Key> kept_as(Key key, ByteView encoded) const;
@@ -170,6 +208,7 @@ class Engine final : private Supervisor::Effects {
   Supervisor supervisor_;
   Inbox inbox_;
   std::vector<Inbox::Batch> parked_;  // Each has the time at which it was parked.
+  InputJoiner joiner_;
   KeptRequests kept_;
   OpenRequests requests_;
   KeyJudge keys_;
@@ -181,6 +220,7 @@ class Engine final : private Supervisor::Effects {
   WithheldReplies withheld_;
 
   std::optional<Key> next_key_;  // Of the input that is next in the inbox, if it has one.
+  VirtualTime handles_large_body_until_;
   OutputArena arena_;
   std::vector<Output>* outputs_ = nullptr;  // During run().
   Bytes payload_;                           // Scratch space: the last Reply that was sent.

@@ -100,6 +100,11 @@ Result<std::shared_ptr<const Program>> load_program(ByteView wasm) {
 
 size_t size_in_memory(const Program& program) { return program.executable.module.size_in_memory(); }
 
+bool accepts_connections(const Program& program) {
+  return std::ranges::count(program.executable.module.imports(), "sock_accept",
+                            &wasm::Import::name) > 0;
+}
+
 Format least_format_for(const Program& program) { return program.executable.least_format; }
 
 Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView origin) {
@@ -275,8 +280,8 @@ void Replica::raise_format(Format format) {
   change_idly([&] { parts_->engine->raise_format(format); });
 }
 
-void Replica::set_clocks(const ClockSetting& clocks) {
-  change_idly([&] { parts_->engine->set_clocks(clocks); });
+void Replica::set_clocks(const ClockSetting& clocks, VirtualTime at) {
+  change_idly([&] { parts_->engine->set_clocks(clocks, at); });
 }
 
 std::optional<VirtualTime> Replica::next_activity() const {
@@ -293,7 +298,7 @@ size_t Replica::bytes_set_aside() const {
 }
 
 std::optional<VirtualTime> Replica::oldest_waiting() const {
-  return parts_->engine->oldest_waiting();
+  return parts_->engine->oldest_neglected();
 }
 
 std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_outputs(); }
@@ -354,6 +359,8 @@ std::optional<Bytes> Replica::export_state(bool consuming, VirtualTime keeps_cal
       parts_->engine->export_core(keeps_calls_from, decode<TimerWork::Forecast>(format3_forecast)));
 }
 
+void Replica::give_up_draining() { parts_->engine->give_up_draining(); }
+
 bool Replica::is_about_to_crash() {
   parts_->idle_core.reset();
   return parts_->engine->is_about_to_crash();
@@ -403,6 +410,10 @@ bool Replica::scrub(double fraction) {
     return memory->scrub(memory == memories.key_history.get() ? fraction * kPaceOfHistory
                                                               : fraction);
   });
+}
+
+bool Replica::handles_large_body(VirtualTime now) const {
+  return parts_->engine->handles_large_body(now);
 }
 
 void Replica::corrupt(uint64_t entropy) { parts_->memories.guest->corrupt(entropy); }

@@ -30,6 +30,8 @@ Result<std::shared_ptr<const Program>> load_program(ByteView wasm);
 size_t size_in_memory(const Program& program);
 // That a cluster must have, for all of its hosts to know the program's imports.
 Format least_format_for(const Program& program);
+// Without this, a program could take no request under --listen.
+bool accepts_connections(const Program& program);
 // Whether a guest of this spec could start. It does once whatever a host does: it starts a replica,
 // runs its first instructions, takes a snapshot and restores that. The guest itself may halt.
 Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView origin = {});
@@ -68,7 +70,7 @@ class Replica {
   // about to skip there.
   void hold(const HeldSpan& span);
   // Corrects its calendar and the age of its keys. Only at a reached horizon.
-  void set_clocks(const ClockSetting& clocks);
+  void set_clocks(const ClockSetting& clocks, VirtualTime at = {});
   // For its state, from now on. An earlier one than it has changes nothing.
   void raise_format(Format format);
 
@@ -86,6 +88,8 @@ class Replica {
   const GuestSpec& spec() const;
   // Whether an upgrade has been ordered, and has not ended.
   bool is_upgrading() const;
+  // Whether the host has had to copy a large body shortly before that time. It is not replicated.
+  bool handles_large_body(VirtualTime now) const;
   Lifecycle lifecycle() const;
   // Those that cost only their request.
   uint64_t crashes() const;
@@ -127,6 +131,8 @@ class Replica {
 
   // False while it lacks a module, or is in the middle of an upgrade or of recovering from a crash.
   bool is_settled() const;
+  // Only on a copy. The open requests of an old program that drains get 502 when it next runs.
+  void give_up_draining();
   // For a backup, of a replica that is settled. Empty if that would be too large.
   // `consuming` frees the replica's memory as the export grows, and leaves it of no further use.
   // An open call that was made before `keeps_calls_from` ends as unknown after any restore.

@@ -5,6 +5,7 @@
 
 #include "common/base/check.h"
 #include "common/base/probe.h"
+#include "common/exchange/large_body.h"
 #include "protocol/core/limits.h"
 
 namespace tercet::protocol {
@@ -135,6 +136,7 @@ void Schedule::begin_parking(const Entry& entry) {
 // A frozen guest takes no samples of its backlog, so refusals for that end where its clock jumps.
 void Schedule::note(const Entry& entry) {
   logged_ = entry.ladder;
+  if (has_piece(entry.inputs.view())) outputs_.note_large_body(entry.anchor);
   if (const auto jump = frontier_.note(entry)) samples_[*jump] = std::nullopt;
 }
 
@@ -262,7 +264,8 @@ void Schedule::on_tick(const Hosts& hosts, VirtualTime now) {
 std::optional<VirtualTime> Schedule::next_tick(const Hosts& hosts, VirtualTime now) const {
   if (stopped_until_) return stopped_until_;
   if (budget_.is_suspended(now)) return budget_.unsuspended_at();
-  VirtualTime next = kNever;
+  // So that the end of a hold is reported, even of an idle guest.
+  VirtualTime next = outputs_.hold().rung_at(now) > 0 ? outputs_.hold().until : kNever;
   for (const Notice& notice : kNotices) next = std::min(next, notice.due(*this, hosts, now));
   return next == kNever ? std::nullopt : std::optional(next);
 }

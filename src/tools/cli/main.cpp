@@ -34,9 +34,11 @@ void add_commands(Command root) {
   // Using one.
   add_deploy(root);
   add_upgrade(root);
+  add_secret(root);
   add_backup(root);
   add_restore(root);
   add_calls(root);
+  add_file_commands(root);
   add_stop(root);
   add_status(root);
   add_page(root);

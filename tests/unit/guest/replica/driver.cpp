@@ -25,7 +25,8 @@ std::shared_ptr<const Program> program_named(const std::string& name) {
   if (!programs.contains(name)) {
     const char* folder = name == "cashier" || name == "planner" || name == "puppet" ||
                                  name == "server" || name == "signaller" || name == "storekeeper" ||
-                                 name == "bookkeeper"
+                                 name == "bookkeeper" || name == "unit_mirror" ||
+                                 name == "driven_notifier"
                              ? "tests/unit/guest/replica"
                              : "guests";
     const Bytes binary = or_throw(read_file(fmt::format(BUILD_FOLDER "/{}/{}.wasm", folder, name)));
@@ -78,7 +79,9 @@ void Driver::order_upgrade(const GuestSpec& next, VirtualTime at, bool force) {
 std::string Driver::upgrade(const GuestSpec& next, bool force) {
   order_upgrade(next, now_, force);
   for (Duration span = 1ms; replica_->is_upgrading(); span *= 2) run_for(span);
-  return decode<UpgradeOutcome>(outputs_of(OutputKind::kUpgrade).back().payload).value().failure;
+  return Decoder(outputs_of(OutputKind::kUpgrade).back().payload.view())
+      .take<UpgradeOutcome>()
+      .failure;
 }
 
 void Driver::run_for(Duration span) {
