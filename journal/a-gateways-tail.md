@@ -35,3 +35,18 @@ We had expected the longest spells without a sleep to hold page faults. Most hel
 That machine never gives memory back to its hypervisor, so it understates the fresh pages.
 
 A pass of a fifth of a tick, in place of an eighth, showed no clear gain, and would let a flood delay its neighbours' seals for longer.
+
+## Packing for the archive
+
+With the archive on by default, `busy`'s p99 went from 25 ms to 33. We first suspected our pins, and then the archiver's writes to the hosts' disk.
+It was the core thread. Four times a second it compressed the logs of 16 guests at once, however large: about 4 MB for five busy guests. A guest's saved entries now leave as soon as they reach a certain weight.
+
+The p99 in ms, in runs of 8 or 9 s. The last two rows ran alternately, on another machine than the first, and with [fewer pins](pinning-loops.md#kept).
+
+| | `uneven --scale 0.5` | `busy --scale 0.5` | `everyday --gateways 1` |
+| --- | --- | --- | --- |
+| only by the period | 29.1; 28.0; 107 | 36.2; 30.9; 44.2 | 33.5; 26.3; 27.1 |
+| at 128 KiB | 24.3; 23.9; 22.7 | 28.8; 26.6; 26.6 | 32.2; 29.7; 25.3 |
+| **at 32 KiB** | 22.9; 22.7; 22.9 | 28.0; 25.8; 28.8 | 26.6; 93.2; 26.6 |
+
+The archiver now syncs more often, which adds about a fifth to the machine's flushes. The core thread still does the compressing, sometimes just before it seals. That belongs on another thread.

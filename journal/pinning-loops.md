@@ -40,7 +40,7 @@ Three alternate runs of `busy --scale 0.5`, of 6 s, with and without all pins an
 | neither, one archiver | 13,591; 13,723; 13,959 | 32.8; 34.8; 33.1 |
 | both, one archiver | 13,973; 13,779; 14,682 | 35.5; 35.9; 35.2 |
 
-So now only a host is pinned, and only while its loop uses under a tenth of a core. **That last rule has not been timed.** The archive adds 8 ms to this p99, which we have not traced.
+So now only a host is pinned, and only while its loop uses under a tenth of a core. That rule has not been timed by itself. The archive's 8 ms had [another cause](a-gateways-tail.md#packing-for-the-archive).
 
 A pinned thread cannot tell which cores its process may use, so one thread is never pinned and only sleeps. Its first version called `pause`, which a host's seccomp filter fails at once: every host spun.
 

@@ -10,6 +10,9 @@ namespace tercet::gateway {
 namespace {
 
 constexpr size_t kEntriesPerMessageBytes = 1 << 20;
+// Saved entries of this weight do not wait for the batch. A whole period of a few busy guests takes
+// longer than a tick to compress. See journal/a-gateways-tail.md.
+constexpr size_t kWorthPackingEarly = 32 << 10;
 constexpr size_t kUnconfirmedBytes = 16 << 20;
 // How much log is kept for an archiver that follows, and for one that is out of reach.
 constexpr size_t kKeptForArchiver = 48 << 20;
@@ -140,7 +143,11 @@ void ArchiveFeed::poll() {
   if (spec_.archive.value.holds_replies) hurry(log_.last());
   for (Follower& follower : followers_) {
     if (follower.state == Follower::State::kClosed) open(follower);
-    if (follower.sent < urgent_through_) send_entries(follower);
+    const Index saved = sequencer_.commit_index();
+    const bool has_much =
+        follower.state == Follower::State::kFollowing && follower.sent < saved &&
+        log_.weight_after(follower.sent) - log_.weight_after(saved) >= kWorthPackingEarly;
+    if (has_much || follower.sent < urgent_through_) send_entries(follower);
   }
 }
 
