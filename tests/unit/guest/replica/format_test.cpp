@@ -333,7 +333,7 @@ TEST(Format, FromTheThirdOnABranchPaysForTheValuesThatItMoves) {
     return driver.outputs_of(OutputKind::kUpgrade).at(0).at;
   };
   const Duration longer = exits_at(Format::kThird) - exits_at(Format::kSecond);
-  EXPECT_NEAR(longer.count(), 1000.0 * (1000 * 256 / 4) / usual_spec().mips, 1);
+  EXPECT_NEAR(longer.count(), 1000.0 * (1000 * 256 / 4.0) / usual_spec().mips, 1);
 }
 
 }  // namespace
