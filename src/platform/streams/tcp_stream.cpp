@@ -12,6 +12,7 @@
 #include <cstring>
 #include <optional>
 
+#include "common/runtime/lifetime.h"
 #include "platform/loop/poller.h"
 #include "platform/loop/resolver.h"
 #include "platform/streams/address_race.h"
