@@ -56,7 +56,7 @@ class Rust(ClusterTest):
     def test_the_old_program_goes_on_when_the_new_one_cannot_start(self):
         self.charge(1, 40)
         failed = self.cluster.run("upgrade", "shop", BUILD / "guests/payments.wasm",
-                                  "--env=ACCOUNTS=none", check=False)
+                                  "--env=ACCOUNTS=none", "--no-listen", check=False)
         self.assertRefused(failed, "the new program exited with status 1")
         self.charge(1, 2)
         self.assertEqual(self.approved(), 42)

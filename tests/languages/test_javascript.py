@@ -275,7 +275,8 @@ class JavaScript(ClusterTest):
         self.assertEqual(self.get("/stage").json, "production")
 
     def test_a_handler_that_fails_costs_its_request_and_says_why(self):
-        for path, said in (("/throw", "SyntaxError"), ("/reject", "rejected later"), ("/huge", "over 1 MiB"),
+        self.cluster.run("upgrade", "app", "--memory-mib=128")  # Room for a reply that is too long.
+        for path, said in (("/throw", "SyntaxError"), ("/reject", "rejected later"), ("/huge", "over 16 MiB"),
                            ("/nothing", "must return a Response"), ("/recurse", "Maximum call stack")):
             self.assertEqual(self.get(path).body, b"Internal Server Error\n")
             self.await_log(said)
