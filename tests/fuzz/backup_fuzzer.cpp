@@ -67,6 +67,7 @@ std::vector<Bytes> parts_after(ByteView last_target) {
 
 // What matters is mostly near a part's ends, or at the start of a page.
 void edit(Bytes& part, FuzzedDataProvider& input) {
+  if (part.empty()) return;  // An earlier edit can remove all of a short part.
   const size_t distance = input.ConsumeIntegral<uint16_t>() >> input.ConsumeIntegralInRange(0, 9);
   const size_t at =
       (input.ConsumeBool() ? distance : part.size() - 1 - distance % part.size()) % part.size();
