@@ -6,26 +6,14 @@
 #include "common/base/format_rules.h"
 #include "common/exchange/problems.h"
 #include "common/exchange/siblings.h"
-#include "guest/process/webhook.h"
 #include "guest/replica/core_export.h"
+#include "guest/replica/running_digest.h"
 
 namespace tercet::replica {
 namespace {
 
 using guest::Phase;
 namespace cost = guest::cost;
-
-// An encoded Reply is this many bytes of `replayed`, and then its Response.
-constexpr size_t kFlagSize = 1;
-
-uint64_t nanoseconds_of(VirtualTime time) { return time.time_since_epoch().count(); }
-
-template <class... Numbers>
-void fold(const memory::PageHasher& hasher, Digest& digest, ByteView bytes, Numbers... numbers) {
-  const Digest content = hasher.bytes(bytes);
-  const uint64_t words[] = {digest.low, digest.high, content.low, content.high, numbers...};
-  digest = hasher.bytes({reinterpret_cast<const char*>(words), sizeof words});
-}
 
 }  // namespace
 
@@ -58,22 +46,21 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
                EngineState& core)
     : format_(core.format),
       hasher_(memories.hasher),
-      bandwidth_mib_(spec.bandwidth_mib),
       supervisor_(spec, executables, memories, *this),
       inbox_(core.inbox),
       parked_(std::move(core.parked)),
       joiner_(std::move(core.joiner.value)),
-      kept_(core.kept),
-      requests_(core.requests),
       keys_(supervisor_.spec(), format_, memories, std::move(core.keys),
             std::move(core.checked_tokens)),
-      fill_(std::move(core.fill.value)),
       random_(spec.seed, core.draws.value.value_or(0)),
       plain_(std::move(core.plain)),
-      withheld_(std::move(core.withheld)),
+      emitter_(supervisor_, hasher_, plain_),
+      fill_({format_, supervisor_, keys_.table(), memories, emitter_}, std::move(core.fill.value)),
+      replier_(core, plain_, supervisor_, keys_, emitter_, fill_),
+      agenda_(plain_.agenda.value, plain_.calls, supervisor_, emitter_, fill_),
       memories_(memories) {
   if (!core.draws.value) {
-    format3_ = std::make_unique<Format3Draws>(std::move(core.streams), requests_, supervisor_,
+    format3_ = std::make_unique<Format3Draws>(std::move(core.streams), requests(), supervisor_,
                                               keys_.hasher());
     format3_->put_off_expiry(has_parked());
   }
@@ -91,15 +78,15 @@ Bytes Engine::save(bool with_inputs) const {
   return encode(EngineState{format_,
                             supervisor_.state(),
                             with_inputs ? inbox_.state() : Inbox::State{},
-                            requests_.state(),
+                            requests().state(),
                             keys_.table().state(),
                             format3_ ? format3_->state() : Format3Streams::State{},
                             {format3_ ? std::nullopt : std::optional(random_.draws())},
                             plain_,
-                            {fill_},
+                            {fill_.last()},
                             keys_.format3().tokens(),
-                            withheld_,
-                            with_inputs ? kept_.state() : kept_.state_without_requests(),
+                            withheld(),
+                            with_inputs ? kept().state() : kept().state_without_requests(),
                             with_inputs ? parked_ : decltype(parked_){},
                             {with_inputs ? joiner_ : InputJoiner{}}});
 }
@@ -109,7 +96,7 @@ void Engine::raise_format(Format format) {
   if (!format_rules::holds_requests_near_limits(format_)) plain_.brake = {};
   if (!format_rules::restores_without_seeds(format_) &&
       format_rules::restores_without_seeds(format) && !format3_->has_inherited_work() &&
-      (kept_.empty() || !kept_.first().stream.seed)) {
+      (kept().empty() || !kept().first().stream.seed)) {
     format3_.reset();
   }
   format_ = std::max(format_, format);
@@ -121,7 +108,7 @@ void Engine::join_pieces(Index batch, VirtualTime time, SharedBytes inputs, auto
   if (inputs.empty()) return;
   InputId next = input_id(batch, 0);
   if (has_piece(inputs.view()) || !joiner_.empty()) [[unlikely]] {
-    handles_large_body_until_ = std::max(handles_large_body_until_, time + kLargeBodyNoticeSpan);
+    emitter_.on_large_body(time);
     if (std::optional<SharedBytes> whole = joiner_.take(inputs)) {
       if (!whole->empty()) keep(Inbox::Batch{next, time, std::move(*whole)});
       ++next;
@@ -175,15 +162,14 @@ Inbox::State Engine::untaken() const {
 bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs) {
   const uint64_t start = process().instructions();
   const uint64_t limit = start + std::min(budget, UINT64_MAX - start);
-  outputs_ = &outputs;
+  emitter_.collect_in(&outputs);
   VirtualTime next = next_step();
   for (bool goes_on = true; goes_on && next < horizon && process().instructions() < limit;
        next = next_step()) {
     goes_on = step(next, horizon, limit);
   }
-  if (is_large(payload_.size())) [[unlikely]]
-    Bytes().swap(payload_);
-  outputs_ = nullptr;
+  emitter_.free_large_buffer();
+  emitter_.collect_in(nullptr);
   return next >= horizon;
 }
 
@@ -239,7 +225,7 @@ std::vector<Output> Engine::open_outputs() const {
   if (plain_.upgrade_ended) outputs.insert(outputs.begin(), *plain_.upgrade_ended);
   outputs.insert(outputs.end(), plain_.log.lines().begin(), plain_.log.lines().end());
   if (const auto& notice = plain_.notices.value.last()) outputs.push_back(*notice);
-  if (fill_) outputs.push_back(*fill_);
+  if (fill_.last()) outputs.push_back(*fill_.last());
   if (plain_.halt) outputs.push_back(*plain_.halt);
   return outputs;
 }
@@ -247,7 +233,7 @@ std::vector<Output> Engine::open_outputs() const {
 void Engine::add_to(memory::GuestLines& lines) {
   lines.intake.add_object(*this);
   lines.intake.add_object(hasher_);
-  lines.data.add(payload_.data(), 2 * memory::WorkingSet::kLineSize);
+  emitter_.add_to(lines);
   keys_.table().add_to(lines.intake);
   process().add_to(lines);
 }
@@ -260,7 +246,7 @@ VirtualTime Engine::next_step() const {
 }
 
 VirtualTime Engine::next_plain_step() const {
-  if (has_answers_due()) return process().now();
+  if (replier_.has_answers_due()) return process().now();
   return supervisor_.is_busy() ? next_step_while_busy() : next_step_of_serving();
 }
 
@@ -274,39 +260,20 @@ VirtualTime Engine::next_step_of_serving() const {
   return std::max(now, format3_ ? std::min(event, format3_->inherits_until()) : event);
 }
 
-bool Engine::has_answers_due() const {
-  return !plain_.owed.repeats.empty() || requests_.size() > limits().requests ||
-         plain_.crashed != 0 || plain_.has_orphans || has_withheld_due() ||
-         plain_.last_left_request.value != 0;
-}
-
-// A forced upgrade may take the program away, and its replies must be out by then.
-bool Engine::withholds_replies() const {
-  return withheld_.is_in_turn() && supervisor_.plain().suspect != 0 && supervisor_.is_serving() &&
-         !finishes_as_format3() && !(is_closed() && supervisor_.plain().order->upgrade.force) &&
-         !process().request_about_to_be_read();
-}
-
-// After a crash they wait to see whether it is undone.
-bool Engine::has_withheld_due() const {
-  return !withheld_.empty() && supervisor_.plain().stage != Supervisor::Stage::kReplaying &&
-         (!withholds_replies() || process().now() >= withheld_.until());
-}
-
 bool Engine::has_input_in_time() const {
   return process().phase() != Phase::kSleeping && !inbox_.empty() &&
          inbox_.next_time() <= std::max(process().deadline(), plain_.resumed_at);
 }
 
 VirtualTime Engine::braked_until() const {
-  if (!RequestBrake::is_near_a_limit(plain_.calls, limits(), requests_.size())) [[likely]]
+  if (!RequestBrake::is_near_a_limit(plain_.calls, limits(), requests().size())) [[likely]]
     return RequestBrake::kNoWait;
   if (!format_rules::holds_requests_near_limits(format_) || is_halted())
     return RequestBrake::kNoWait;
   // What a held guest has kept is a backlog too.
   const VirtualTime oldest =
-      kept_.empty() ? inbox_.oldest_time().value_or(VirtualTime{}) : VirtualTime{};
-  return plain_.brake.value.until({plain_.calls, limits(), requests_.size(),
+      kept().empty() ? inbox_.oldest_time().value_or(VirtualTime{}) : VirtualTime{};
+  return plain_.brake.value.until({plain_.calls, limits(), requests().size(),
                                    process().deadline() != kNever, oldest,
                                    plain_.held_clock.value.held_until()});
 }
@@ -334,8 +301,8 @@ bool Engine::resumes_deferred_request() const {
 
 // One that came with a backup is inherited work itself, and need not wait for the rest of that.
 bool Engine::takes_up_kept() const {
-  return !kept_.empty() && !is_closed() && process().phase() == Phase::kWaiting &&
-         (kept_.first().stream.seed ? process().takes_requests() : takes_requests());
+  return !kept().empty() && !is_closed() && process().phase() == Phase::kWaiting &&
+         (kept().first().stream.seed ? process().takes_requests() : takes_requests());
 }
 
 // A replay must see one state of the clock from its savepoint on, so each change ends the journal.
@@ -357,8 +324,8 @@ bool Engine::plain_step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
     format3_->rehearse(limit - instructions());
     return !format3_->is_rehearsing();
   }
-  if (has_answers_due()) {
-    give_due_answer(time);
+  if (replier_.has_answers_due()) {
+    replier_.give_due_answer(time);
   } else if (supervisor_.is_busy()) [[unlikely]] {
     return step_while_busy(time, horizon, limit);
   } else {
@@ -371,7 +338,7 @@ void Engine::serve(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   if (process().phase() == Phase::kRunning) {
     run_guest(horizon, limit);
   } else if (takes_up_kept()) [[unlikely]] {
-    if (!is_large(kept_.first().encoded.size()) || !gives_notice(time)) take_kept(time);
+    if (!is_large(kept().first().encoded.size()) || !emitter_.gives_notice(time)) take_kept(time);
   } else if (resumes_deferred_request()) [[unlikely]] {
     inbox_.put_back_first();
     look_ahead();
@@ -388,7 +355,7 @@ void Engine::wake(VirtualTime time) {
   process().jump_to(time);
   if (format3_ && time >= format3_->inherits_until()) return format3_->expire(time);
   if (is_agendas_turn(time)) [[unlikely]]
-    return serve_agenda(time);
+    return agenda_.step(time, [&](const Call& webhook) { open_call(webhook, time); });
   if (takes_input_next()) {
     if (gives_notice_of_next_input(time)) [[unlikely]]
       return;
@@ -397,23 +364,19 @@ void Engine::wake(VirtualTime time) {
   if (time < process().deadline()) return;  // The brake has let go.
   if (finishes_as_format3()) return supervisor_.time_out();
   drop_stale_upload();
-  report_fill(time);  // For a guest that works only on timers.
-  if (format3_) format3_->on_timeout(time, has_waited, requests_.size() > 0);
-  if (process().request_about_to_be_read()) withheld_.begin_turn();
+  fill_.report(time);  // For a guest that works only on timers.
+  if (format3_) format3_->on_timeout(time, has_waited, requests().size() > 0);
+  if (process().request_about_to_be_read()) replier_.withheld().begin_turn();
   supervisor_.time_out();
 }
 
 void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
-  supervisor_.run(withheld_.empty() ? horizon : std::min(horizon, withheld_.until()), limit);
+  supervisor_.run(withheld().empty() ? horizon : std::min(horizon, withheld().until()), limit);
   if (process().phase() == Phase::kRunning || finishes_as_format3()) return;
-  // However long a timer's handler takes, inputs have their turn after it.
-  if (auto& agenda = plain_.agenda.value; agenda.is_in_timer) [[unlikely]] {
-    agenda.last_step = process().now();
-    agenda.is_in_timer =
-        !process().context().watches_timers && process().deadline() <= process().now();
-  }
+  agenda_.on_guest_stopped();
   const VirtualTime deadline = process().deadline();
-  if (deadline > process().now() || supervisor_.plain().suspect == 0) withheld_.end_turn();
+  if (deadline > process().now() || supervisor_.plain().suspect == 0)
+    replier_.withheld().end_turn();
   if (format3_) format3_->on_waiting();
 }
 
@@ -425,64 +388,11 @@ void Engine::take_result_or_set_aside(VirtualTime now) {
   look_ahead();
 }
 
-// Timers and webhooks.
-
-VirtualTime Engine::next_timer() const {
-  return process().phase() == Phase::kWaiting && !is_closed() ? process().next_timer() : kNever;
-}
-
-VirtualTime Engine::next_webhook() const {
-  const VirtualTime due = process().next_webhook();
-  const OutboxSender& outbox = plain_.agenda.value.outbox;
-  if (due == kNever || !outbox.has_room(plain_.calls, limits())) return kNever;
-  return std::max(due, outbox.paused_until());
-}
-
-// A request that has stopped only to poll may yet crash, and no webhook may leave for what is
-// undone.
-VirtualTime Engine::next_agenda_step() const {
-  const VirtualTime due = std::min(next_timer(), next_webhook());
-  if (due == kNever || is_halted()) [[likely]]
-    return kNever;
-  if (supervisor_.plain().suspect != 0 && process().deadline() <= process().now()) return kNever;
-  return std::max(due, plain_.agenda.value.calendar_set_at);
-}
-
-// Inputs go first, but a guest that always has one waiting still gets 1,000 steps a second.
 bool Engine::is_agendas_turn(VirtualTime time) const {
-  constexpr Duration kLongestWaitBehindInputs = 1ms;
   if (next_agenda_step() > time) return false;
   const bool has_other_work =
       takes_input_next() ? inbox_.next_time() <= time : process().deadline() <= time;
-  return !has_other_work || time >= plain_.agenda.value.last_step + kLongestWaitBehindInputs;
-}
-
-void Engine::serve_agenda(VirtualTime time) {
-  EngineState::AgendaWork& agenda = plain_.agenda.value;
-  agenda.last_step = time;
-  if (next_webhook() > time) {
-    agenda.is_in_timer = true;
-    report_fill(time);
-    return supervisor_.give_timer_event();
-  }
-  supervisor_.note_interruption();
-  const auto attempt =
-      agenda.outbox.begin_attempt(process(), plain_.calls.last_number() + 1, limits());
-  if (!attempt) return;
-  supervisor_.clear_suspect();
-  open_call(
-      {guest::Webhook::kAttemptTimeout, {"POST", attempt->url, attempt->headers, attempt->body}},
-      time);
-  agenda.last_step = process().now();
-}
-
-// A held guest's files stay as they were at its crash. It sends the webhook again once revived.
-void Engine::record_webhook_result(ByteView id, const Response& response, VirtualTime now) {
-  if (is_halted()) return;
-  supervisor_.note_interruption();
-  const std::string complaint = plain_.agenda.value.outbox.record_result(process(), id, response);
-  if (!complaint.empty()) tell_tenant(complaint, now);
-  report_fill(now);
+  return !has_other_work || agenda_.overtakes_inputs(time);
 }
 
 // Backups.
@@ -490,12 +400,12 @@ void Engine::record_webhook_result(ByteView id, const Response& response, Virtua
 ExportedCore Engine::export_core(VirtualTime keeps_calls_from,
                                  std::optional<TimerWork::Forecast> forecast) {
   std::vector<Output> ignored;
-  outputs_ = &ignored;
-  while (!withheld_.empty()) release_withheld(process().now());
-  outputs_ = nullptr;
+  emitter_.collect_in(&ignored);
+  while (!withheld().empty()) replier_.release_withheld(process().now());
+  emitter_.collect_in(nullptr);
   const bool has_seeds = !format_rules::restores_without_seeds(format_);
   ExportedCore core =
-      core_for_backup({format_, supervisor_, untaken(), parked_.size(), kept_, requests_, keys_,
+      core_for_backup({format_, supervisor_, untaken(), parked_.size(), kept(), requests(), keys_,
                        has_seeds ? format3_.get() : nullptr, plain_},
                       std::move(forecast));
   if (has_seeds) return core;
@@ -512,18 +422,18 @@ bool Engine::is_about_to_crash() {
   const uint64_t suspect = supervisor_.plain().suspect;
   // A backup has the replies that are withheld, so the original must not take them back.
   const uint64_t withholding =
-      withheld_.empty() ? 0
-                        : guest::Clock(supervisor_.spec().mips).worth(WithheldReplies::kLongest);
+      withheld().empty() ? 0
+                         : guest::Clock(supervisor_.spec().mips).worth(WithheldReplies::kLongest);
   const uint64_t limit = instructions() + kInstructionsTried + withholding;
   const VirtualTime horizon = process().now() + 10s;
   std::vector<Output> ignored;
-  outputs_ = &ignored;
+  emitter_.collect_in(&ignored);
   if (format3_) format3_->begin_forecast();
   while (suspect != 0 && supervisor_.plain().suspect == suspect && supervisor_.is_serving() &&
          instructions() < limit && next_step() < horizon) {
     step(next_step(), horizon, limit);
   }
-  outputs_ = nullptr;
+  emitter_.collect_in(nullptr);
   return supervisor_.plain().stage == Supervisor::Stage::kReplaying;
 }
 
@@ -590,7 +500,7 @@ bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t lim
       return true;
     }
     if (has_turn) {
-      old->had_requests = has_requests_through(old->last_request);
+      old->had_requests = requests().has_any_through(old->last_request);
       supervisor_.give_turn(time);
       return true;
     }
@@ -606,7 +516,7 @@ bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t lim
 VirtualTime Engine::end_of_draining() const {
   const Draining& old = *supervisor_.draining();
   const bool can_wake = !old.calls.empty() || old.wakes_at != UINT64_MAX;
-  if (!old.awaits_results() && !(can_wake && has_requests_through(old.last_request)))
+  if (!old.awaits_results() && !(can_wake && requests().has_any_through(old.last_request)))
     return process().now();
   return process().time_of_uptime(old.ends_at, plain_.held_clock.value.held_until());
 }
@@ -619,7 +529,7 @@ VirtualTime Engine::next_turn_of_old_program() const {
 }
 
 void Engine::on_drained(uint64_t last_request) {
-  plain_.last_left_request = {has_requests_through(last_request) ? last_request : 0};
+  plain_.last_left_request = {requests().has_any_through(last_request) ? last_request : 0};
   plain_.calls_before_upgrade = plain_.calls.last_number();
 }
 
@@ -648,7 +558,7 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
   Bytes payload = encode(outcome);
   std::optional<Draining>& old = supervisor_.draining();
   if (old) encode_to(payload, old->upgrade);
-  emit(plain_.upgrade_ended.emplace(
+  emitter_.emit(plain_.upgrade_ended.emplace(
       Output{OutputKind::kUpgrade, outcome.number, at, SharedBytes(std::move(payload))}));
   if (!stands) {
     if (format3_) format3_->drop_calls(plain_.calls_before_upgrade + 1, plain_.calls.last_number());
@@ -656,7 +566,7 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
   }
 
   if (old && old->upgrade == outcome.number) {
-    old->last_request = requests_.last_number();
+    old->last_request = requests().last_number();
     old->had_requests = true;
     for (const Output& call : plain_.calls.outputs()) {
       if (call.id > plain_.orphaned_calls && call.id <= plain_.calls_before_upgrade &&
@@ -667,13 +577,13 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
   const GuestSpec& spec = supervisor_.spec();
   TERCET_CHECK(memories_.make_room_for_keys(spec).has_value());
   keys_.table().set_limits(spec, at);
-  report_fill(at);
+  fill_.report(at);
 
-  bandwidth_mib_ = spec.bandwidth_mib;
+  emitter_.set_bandwidth(spec.bandwidth_mib);
   plain_.halt.reset();
   plain_.calls.redate_after(plain_.calls_before_upgrade, at);
   for (const Output& call : plain_.calls.outputs()) {
-    if (call.id > plain_.calls_before_upgrade) emit(call);
+    if (call.id > plain_.calls_before_upgrade) emitter_.emit(call);
   }
 }
 
@@ -681,73 +591,26 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
 
 void Engine::on_contained(uint64_t request) {
   plain_.crashed = request;
-  withheld_ = {};
+  replier_.withheld() = {};
   // What a snapshot would leave out must not be in the state, or a restored replica would differ.
   ++plain_.crashes;
 }
 
 void Engine::on_memory_lost() {
-  plain_.has_orphans = requests_.size() > 0;
+  plain_.has_orphans = requests().size() > 0;
   if (format3_) format3_->on_new_program();
   plain_.orphaned_calls = is_trial() ? plain_.calls_before_upgrade : plain_.calls.last_number();
 }
 
 void Engine::on_halted(ByteView reason, VirtualTime at) {
-  plain_.has_orphans = requests_.size() > 0;
-  emit(plain_.halt.emplace(
+  plain_.has_orphans = requests().size() > 0;
+  emitter_.emit(plain_.halt.emplace(
       Output{OutputKind::kHalt, supervisor_.spec().revision, at, SharedBytes(Bytes(reason))}));
 }
 
-void Engine::tell_tenant(ByteView text, VirtualTime at) { emit(plain_.log.add(text, at)); }
+void Engine::tell_tenant(ByteView text, VirtualTime at) { emitter_.emit(plain_.log.add(text, at)); }
 
 // Requests.
-
-void Engine::give_due_answer(VirtualTime now) {
-  supervisor_.note_interruption();
-  EngineState::Owed& owed = plain_.owed;
-  if (owed.repeats.empty() && has_withheld_due()) return release_withheld(now);
-  if (owed.repeats.empty() && plain_.crashed != 0) {
-    answer(std::exchange(plain_.crashed, 0), problem::kCrashed, now);
-    plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
-    return;
-  }
-  if (uint64_t& last = plain_.last_left_request.value; owed.repeats.empty() && last != 0) {
-    if (has_requests_through(last)) answer(requests_.oldest(), problem::kOrphaned, now);
-    if (!has_requests_through(last)) last = 0;
-    plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
-    return;
-  }
-  if (owed.repeats.empty()) {
-    const Response& lost = is_halted() ? problem::kHaltedOnIt : problem::kOrphaned;
-    answer(requests_.oldest(), plain_.has_orphans ? lost : problem::kAbandoned, now);
-    plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
-    return;
-  }
-  if (is_large(owed.response.size()) && gives_notice(now, owed.response.size())) return;
-  const Response response = decode<Response>(owed.response).value();
-  keys_.is_freed_by(response) ? send(owed.repeats.back(), response, now)
-                              : replay(owed.repeats.back(), owed.response, now);
-  owed.repeats.pop_back();
-  if (owed.repeats.empty()) owed = {};
-}
-
-// A request that came after the suspect may be unknown to a server that has been taken back.
-bool Engine::withhold(uint64_t request, const Response& response) {
-  if (!withholds_replies() || request >= supervisor_.plain().suspect) return false;
-  Bytes encoded = encode(response);
-  if (!withheld_.has_room_for(encoded.size())) return false;
-  withheld_.add(request, std::move(encoded), process().stopped_at());
-  if (format3_) format3_->timers().note_output();
-  supervisor_.note_interruption();
-  return true;
-}
-
-void Engine::release_withheld(VirtualTime now) {
-  const WithheldReplies::Withheld reply = withheld_.take_first();
-  supervisor_.clear_suspect();
-  answer(reply.request, decode<Response>(reply.response).value(), now);
-  plain_.has_orphans = plain_.has_orphans && requests_.size() > 0;
-}
 
 // The lines that a key needs are far apart, so they are asked for while the guest is still busy
 // with the input before it.
@@ -756,7 +619,7 @@ void Engine::look_ahead() {
   const auto* request = std::get_if<ClientInput>(inbox_.peek());
   if (request == nullptr) return;
   if (!request->key.empty()) keys_.table().prefetch(next_key_.emplace(keys_.key_of(*request)));
-  arena_.prefetch();
+  emitter_.prefetch();
 }
 
 void Engine::take_input(VirtualTime now) {
@@ -773,7 +636,7 @@ void Engine::take_input(VirtualTime now) {
   process().charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
   if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
     if (const uint64_t spent = keys_.on_request(*request, now)) process().charge(spent);
-    if (key) key = keys_.as_first_used(*key, *request, requests_, kept_, now);
+    if (key) key = keys_.as_first_used(*key, *request, requests(), kept(), now);
     if (request->is_file_order) [[unlikely]]
       return take_file_order(key, *taken, now);
     return take_request(taken->id, key, std::move(taken->encoded), now);
@@ -781,7 +644,7 @@ void Engine::take_input(VirtualTime now) {
   if (token) return process().charge(keys_.on_logged_token(*token, now));
   if (const auto* dismissal = std::get_if<Dismissal>(&taken->input)) {
     const auto [first, last] = span_of(*dismissal, taken->id);
-    return dismiss(first, last, now);
+    return replier_.dismiss(first, last, now);
   }
   take_result(std::get<CallResult>(taken->input), taken->id, std::move(taken->encoded), now);
 }
@@ -794,7 +657,9 @@ void Engine::take_result(const CallResult& result, InputId id, SharedBytes encod
   if (!plain_.calls.close(call)) return;
   if (const auto webhook = plain_.agenda.value.outbox.end_attempt(call)) {
     if (format3_) format3_->drop_calls(call, call);
-    return record_webhook_result(*webhook, result.response, now);
+    // A held guest's files stay as they were at its crash. It sends the webhook again once revived.
+    if (!is_halted()) agenda_.record_webhook_result(*webhook, result.response, now);
+    return;
   }
   if (is_halted() || call <= plain_.orphaned_calls) {
     if (format3_) format3_->drop_calls(call, call);
@@ -818,26 +683,28 @@ void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes
       format3_ ? format3_->next_request() : Format3Streams::Stream{};
   // A request that came with a backup was saved in time, however long the backup has lain.
   const bool is_judged = batch_of(id) == kImportedBatch;
-  if (key && !(is_halted() && repeats_an_untried(*key, encoded.view())) &&
-      settle_by_key(id, *key, encoded.view(), is_judged, now))
+  if (key && !(is_halted() && replier_.repeats_an_untried(*key, encoded.view())) &&
+      replier_.settle_by_key(id, *key, encoded.view(), is_judged, now))
     return;
-  if (is_halted()) return kept_.add({id, key, stream, std::move(encoded)});
+  if (is_halted()) return replier_.kept().add({id, key, stream, std::move(encoded)});
   begin_request(stream, now);
-  supervisor_.give_request({requests_.open(id, key), std::move(encoded)});
+  supervisor_.give_request({replier_.requests().open(id, key), std::move(encoded)});
 }
 
 // A halted guest's files can be copied too.
 void Engine::take_file_order(const std::optional<Key>& key, const Inbox::Taken& taken,
                              VirtualTime now) {
-  if (key && settle_by_key(taken.id, *key, taken.encoded.view(), /*is_judged=*/true, now)) return;
+  if (key && replier_.settle_by_key(taken.id, *key, taken.encoded.view(), /*is_judged=*/true, now))
+    return;
   keep_files_as_they_are();
   const auto order = decode<FileOrder>(std::get<ClientInput>(taken.input).request.body);
   const auto outcome = order && format_rules::takes_file_orders(supervisor_.spec().format)
                            ? process().carry_out(*order)
                            : files::refuse(files::kInvalid);
   const Bytes body = outcome ? encode(*outcome) : Bytes();
-  answer(requests_.open(taken.id, key),
-         outcome ? Response{200, "", body} : guest::refusal_of_file_order(outcome.error()), now);
+  replier_.answer(replier_.requests().open(taken.id, key),
+                  outcome ? Response{200, "", body} : guest::refusal_of_file_order(outcome.error()),
+                  now);
 }
 
 void Engine::drop_stale_upload() {
@@ -861,101 +728,24 @@ void Engine::begin_request(const Format3Streams::Stream& stream, VirtualTime now
 
 // Its key was young enough when it came, however long the guest has been held since.
 void Engine::take_kept(VirtualTime now) {
-  const bool was_tried = kept_.first().key && kept_.was_tried(*kept_.first().key);
-  KeptRequests::Kept request = kept_.take_first();
+  const bool was_tried = kept().first().key && kept().was_tried(*kept().first().key);
+  KeptRequests::Kept request = replier_.kept().take_first();
   if (request.is_answered) request.id = input_id(kImportedBatch, 0);  // Nobody awaits those.
   process().charge(cost::kInput + cost::of_bytes(request.encoded.size()));
-  if (was_tried) return settle_tried(request.id, *request.key, request.encoded.view(), now);
+  if (was_tried)
+    return replier_.settle_tried(request.id, *request.key, request.encoded.view(), now);
   begin_request(request.stream, now);
-  supervisor_.give_request({requests_.open(request.id, request.key), std::move(request.encoded)});
-}
-
-// The guest may have been held again after that try, until the key was forgotten.
-void Engine::settle_tried(InputId id, const Key& key, ByteView encoded, VirtualTime now) {
-  if (!settle_by_key(id, key, encoded, /*is_judged=*/true, now)) send(id, problem::kKeyTooOld, now);
-}
-
-// A client who collects the reply to a request that is kept must not hear that it was dropped.
-void Engine::dismiss(InputId first, InputId last, VirtualTime now) {
-  for (const auto& [id, key, stream, encoded, is_answered, sum] : kept_.remove(first, last)) {
-    if (key && kept_.was_tried(*key)) {
-      settle_tried(id, *key, encoded.view(), now);
-      continue;
-    }
-    // A revived program may have taken its first try since.
-    if (key && !kept_.is_promised(key) && !repeats_an_untried(*key, encoded.view()) &&
-        settle_by_key(id, *key, encoded.view(), /*is_judged=*/true, now))
-      continue;
-    const std::optional<Key> first_try = key ? kept_as(*key, encoded.view()) : std::nullopt;
-    if (first_try) kept_.promise(*first_try);
-    send(id, first_try ? problem::kKept : problem::kHalted, now);
-  }
-}
-
-// The key under which this request is kept. The caller's credentials may have had another form.
-std::optional<Key> Engine::kept_as(Key key, ByteView encoded) const {
-  if (kept_.has(key)) return key;
-  for (const Key& first : kept_.keys_named(key.name)) {
-    if (first.fingerprint == key.fingerprint && keys_.is_same_caller(first.credentials, encoded))
-      return first;
-  }
-  return std::nullopt;
-}
-
-// Then it is yet to be carried out, however old its key has grown, and though it predates a
-// restore.
-bool Engine::repeats_an_untried(const Key& key, ByteView encoded) const {
-  return !kept_.was_tried(key) && kept_as(key, encoded);
-}
-
-// False if the key is new, so that the request is the guest's to answer.
-bool Engine::settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged,
-                           VirtualTime now) {
-  const KeyJudge::Verdict verdict = keys_.judge({key, encoded, is_judged, now}, requests_);
-  switch (verdict.action) {
-    case KeyJudge::Action::kRun:
-      return false;
-    case KeyJudge::Action::kAwait:
-      if (!requests_.add_repeat(verdict.first_try, id)) send(id, problem::kTooManyRepeats, now);
-      break;
-    case KeyJudge::Action::kReplay:
-      replay(id, verdict.response, now);
-      break;
-    case KeyJudge::Action::kRefuse:
-      send(id, decode<Response>(verdict.response).value(), now);
-      report_fill(now);
-      break;
-  }
-  return true;
-}
-
-void Engine::report_fill(VirtualTime at) {
-  if (!format_rules::keeps_keys_for_their_lifetime(format_)) return;
-  const GuestFill last =
-      fill_ ? decode<GuestFill>(fill_->payload).value_or(GuestFill{}) : GuestFill{};
-  GuestFill fill = last;
-  fill.keys_percent = keys_.table().fill_percent();
-  if (!supervisor_.is_busy()) {  // Otherwise its memory and files may yet be taken back.
-    const uint64_t limit = uint64_t{supervisor_.spec().memory_mib} << 20;
-    fill.memory_percent = 100 * memories_.guest->size() / std::max<uint64_t>(limit, 1);
-    fill.data = process().data_fill();
-  }
-  if (fill == last) return;
-  fill_ = {OutputKind::kFill, fill_ ? fill_->id + 1 : 1, at, SharedBytes(encode(fill))};
-  emit(*fill_);
-  constexpr uint8_t kWorthAWarning = 80;
-  if (last.keys_percent >= kWorthAWarning || fill.keys_percent < kWorthAWarning) return;
-  tell_tenant(
-      fmt::format("[tercet: the room for idempotency keys is {}% full. At 100%, new keys get 503 "
-                  "unless they are UUIDv7s. Send those, or shorten --key-lifetime.]\n",
-                  fill.keys_percent),
-      at);
+  supervisor_.give_request(
+      {replier_.requests().open(request.id, request.key), std::move(request.encoded)});
 }
 
 bool Engine::reply(uint64_t request, const Response& response) {
-  if (withhold(request, response)) return true;
+  if (replier_.withhold(request, response)) {
+    if (format3_) format3_->timers().note_output();
+    return true;
+  }
   // What a forced upgrade leaves open is the old program's, should that go on.
-  const bool is_sent = !is_trial() && answer(request, response, process().stopped_at());
+  const bool is_sent = !is_trial() && replier_.answer(request, response, process().stopped_at());
   if (is_sent && format3_) format3_->timers().note_output();
   supervisor_.note_result(is_sent);
   return is_sent;
@@ -980,7 +770,7 @@ uint64_t Engine::open_call(const Call& call, VirtualTime now) {
   if (format_rules::has_partner_settings(supervisor_.spec().format) && sibling_in(request.target))
     key = stamped(key, keys_.table().stamp_at(now));
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
-  if (!is_trial()) emit(output);
+  if (!is_trial()) emitter_.emit(output);
   if (format3_) format3_->timers().note_output();
   process().charge(cost::kCall);
   return output.id;
@@ -1003,9 +793,9 @@ bool Engine::is_input_due() {
     oldest = std::max(inbox_.next_time(), plain_.resumed_at);
   }
   const Duration patience = supervisor_.plain().suspect != 0 ? kPatienceWithASuspect : 0s;
-  const bool may_finish = supervisor_.is_finishing() && requests_.size() == 0;
+  const bool may_finish = supervisor_.is_finishing() && requests().size() == 0;
   const bool is_due = (oldest && *oldest + patience <= process().stopped_at()) || may_finish ||
-                      supervisor_.owes_results() || (!is_closed() && !kept_.empty());
+                      supervisor_.owes_results() || (!is_closed() && !kept().empty());
   supervisor_.note_answer(is_due ? 1 : 0);
   return is_due;
 }
@@ -1015,19 +805,9 @@ bool Engine::is_ready_to_draw(size_t bytes) {
 }
 
 bool Engine::is_ready_for_large_body(size_t bytes) {
-  const bool is_ready = !gives_notice(process().stopped_at(), bytes);
+  const bool is_ready = !emitter_.gives_notice(process().stopped_at(), bytes);
   supervisor_.note_answer(is_ready ? 1 : 0);
   return is_ready;
-}
-
-bool Engine::gives_notice(VirtualTime at, size_t output_size) {
-  LargeBodyNotices& notices = plain_.notices.value;
-  const VirtualTime now = process().now();
-  if (notices.covers(now, is_long_output(output_size))) return false;
-  const VirtualTime begins = now + LargeBodyNotices::kTicksAhead * supervisor_.spec().timing.tick;
-  emit(notices.give(at, begins, is_long_output(output_size)));
-  process().jump_to(begins);
-  return true;
 }
 
 // A repeat of a few bytes may be owed a reply of 16 MiB.
@@ -1035,59 +815,16 @@ bool Engine::gives_notice_of_next_input(VirtualTime at) {
   if (const auto* request = std::get_if<ClientInput>(inbox_.peek());
       request && request->is_file_order) [[unlikely]] {
     const auto order = decode<FileOrder>(request->request.body);
-    return order && order->is_large_work() && gives_notice(at, kMaxLargeBody);
+    return order && order->is_large_work() && emitter_.gives_notice(at, kMaxLargeBody);
   }
   const size_t reply = next_key_ ? keys().size_of_large_reply(*next_key_) : 0;
-  return (reply > 0 || is_large(inbox_.next_size())) && gives_notice(at, reply);
+  return (reply > 0 || is_large(inbox_.next_size())) && emitter_.gives_notice(at, reply);
 }
 
 guest::Draw Engine::draw() {
   const guest::Draw draw = format3_ ? format3_->draw(process().stopped_at()) : random_.draw();
   supervisor_.note_draw(draw);
   return draw;
-}
-
-bool Engine::answer(uint64_t request, const Response& response, VirtualTime at) {
-  auto closed = requests_.close(request);
-  if (!closed) return false;
-  send(closed->input, response, at);
-  const ByteView encoded = ByteView(payload_).substr(kFlagSize);
-  if (closed->key) keys_.remember(*closed->key, response, encoded, at);
-  report_fill(at);
-  if (!closed->repeats.empty()) {
-    plain_.owed = {{closed->repeats.rbegin(), closed->repeats.rend()}, Bytes(encoded)};
-  }
-  return true;
-}
-
-void Engine::send(InputId id, const Response& response, VirtualTime at) {
-  payload_.clear();
-  encode_to(payload_, Reply{.replayed = false, .response = response});
-  emit_reply(id, at);
-}
-
-void Engine::replay(InputId id, ByteView response, VirtualTime at) {
-  payload_.clear();
-  encode_to(payload_, /*replayed=*/true);
-  payload_ += response;
-  emit_reply(id, at);
-}
-
-void Engine::emit_reply(InputId id, VirtualTime at) {
-  if (batch_of(id) != kImportedBatch) emit(OutputKind::kReply, id, at, payload_);
-}
-
-void Engine::emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload) {
-  fold(hasher_, plain_.outputs, payload, static_cast<uint64_t>(kind), id, nanoseconds_of(at),
-       process().instructions());
-  outputs_->push_back({kind, id, at, arena_.copy(payload),
-                       kind == OutputKind::kReply ? process().instructions() : 0});
-  if (is_large(payload.size())) [[unlikely]]
-    handles_large_body_until_ = std::max(handles_large_body_until_, at + kLargeBodyNoticeSpan);
-  process().charge(cost::of_output(payload.size()));
-  // Beyond its allowance a guest waits, as on a full pipe. That is done here, on its own clock, so
-  // that a flood is never even sent to the gateway.
-  process().jump_to(plain_.allowance.take(payload.size(), bandwidth_mib_, at));
 }
 
 }  // namespace tercet::replica

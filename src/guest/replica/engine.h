@@ -1,5 +1,5 @@
-// Stands between a guest and its inputs: decides what happens next and when, gives every request
-// exactly one reply, and keeps repeats from the guest.
+// Stands between a guest and its inputs: decides what happens next and when. Replies are the
+// Replier's job, timers and webhooks the AgendaRunner's, and all outputs leave by the Emitter.
 //
 // It moves in steps, each of which begins at next_step() and is carried out whole. A horizon or a
 // budget only decides whether the next step is taken yet, so neither leaves a trace in the state.
@@ -12,11 +12,12 @@
 #include "common/model/lifecycle.h"
 #include "guest/keys/memories.h"
 #include "guest/lifecycle/finishing.h"
+#include "guest/replica/agenda_runner.h"
 #include "guest/replica/engine_state.h"
 #include "guest/replica/exported_core.h"
 #include "guest/replica/format3_draws.h"
 #include "guest/replica/key_judge.h"
-#include "guest/replica/output_arena.h"
+#include "guest/replica/replier.h"
 #include "guest/work/random_stream.h"
 
 namespace tercet::replica {
@@ -50,13 +51,13 @@ class Engine final : private Supervisor::Effects {
   Lifecycle lifecycle() const;
   Format format() const override { return format_; }
   // Whether the host has lately had to copy a large body. It is not replicated.
-  bool handles_large_body(VirtualTime now) const { return now < handles_large_body_until_; }
+  bool handles_large_body(VirtualTime now) const { return emitter_.handles_large_body(now); }
   uint64_t crashes() const { return plain_.crashes; }
   const Supervisor& supervisor() const { return supervisor_; }
 
   uint64_t instructions() const { return process().instructions(); }
   const Inbox& inbox() const { return inbox_; }
-  const KeptRequests& kept() const { return kept_; }
+  const KeptRequests& kept() const { return replier_.kept(); }
   // kNever if there is none, given no more deliveries.
   VirtualTime next_step() const;
   // As the Process's.
@@ -66,7 +67,7 @@ class Engine final : private Supervisor::Effects {
   Bytes save(bool with_inputs = true) const;
   // The untaken and the parked. Empty if there are none.
   Bytes save_waiting_inputs() const;
-  bool scrub_kept_requests(double fraction) { return kept_.scrub(fraction); }
+  bool scrub_kept_requests(double fraction) { return replier_.kept().scrub(fraction); }
 
   // For backups: see state_export.h.
   const KeyTable& keys() const { return keys_.table(); }
@@ -101,15 +102,14 @@ class Engine final : private Supervisor::Effects {
   void on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) override;
 
   guest::Process& process() const { return supervisor_.process(); }
+  const OpenRequests& requests() const { return replier_.requests(); }
+  const WithheldReplies& withheld() const { return replier_.withheld(); }
   bool is_halted() const { return plain_.halt.has_value(); }
   bool is_trial() const { return supervisor_.plain().is_trial; }
   // The inbox, and behind it what is parked.
   Inbox::State untaken() const;
   OpenCalls::Limits limits() const { return OpenCalls::limits_of(supervisor_.spec()); }
   void begin_request(const Format3Streams::Stream& stream, VirtualTime now);
-  bool has_answers_due() const;
-  bool withholds_replies() const;
-  bool has_withheld_due() const;
   bool has_input_in_time() const;
   bool keeps_reserve_for_open_calls() const;
   VirtualTime braked_until() const;
@@ -128,9 +128,6 @@ class Engine final : private Supervisor::Effects {
   bool plain_step(VirtualTime time, VirtualTime horizon, uint64_t limit);
   VirtualTime next_plain_step() const;
   bool has_call_outside() const { return !plain_.calls.outputs().empty() && !is_trial(); }
-  void give_due_answer(VirtualTime now);
-  bool withhold(uint64_t request, const Response& response);
-  void release_withheld(VirtualTime now);
   // The serving loop. While an upgrade waits for the old program, it is closed to requests.
   VirtualTime next_step_of_serving() const;
   void serve(VirtualTime time, VirtualTime horizon, uint64_t limit);
@@ -148,20 +145,13 @@ class Engine final : private Supervisor::Effects {
     return plain_.calls.count_through(call) - plain_.agenda.value.outbox.count_through(call);
   }
   // Timers and webhooks. Requires: the process is not running.
-  VirtualTime next_timer() const;
-  VirtualTime next_webhook() const;
-  VirtualTime next_agenda_step() const;
+  VirtualTime next_agenda_step() const { return is_halted() ? kNever : agenda_.next_step(); }
   bool is_agendas_turn(VirtualTime time) const;
-  void serve_agenda(VirtualTime time);
-  void record_webhook_result(ByteView id, const Response& response, VirtualTime now);
   uint64_t open_call(const Call& call, VirtualTime now);
   bool has_input_for_save() const;
   Finishing finishing() const {
-    return {supervisor_, requests_.size() > 0, awaits_calls(), plain_.refusal,
+    return {supervisor_, requests().size() > 0, awaits_calls(), plain_.refusal,
             program_calls_through(UINT64_MAX) > 0 && supervisor_.may_overlap()};
-  }
-  bool has_requests_through(uint64_t last) const {
-    return requests_.size() > 0 && requests_.oldest() <= last;
   }
   // While an old program drains, and it is the new one's turn.
   VirtualTime end_of_draining() const;
@@ -172,9 +162,7 @@ class Engine final : private Supervisor::Effects {
   // Calls `keep` with each Inbox::Batch that this batch has, once its piece is joined.
   void join_pieces(Index batch, VirtualTime time, SharedBytes inputs, auto keep);
   void add_to_inbox(Inbox::Batch batch);
-  // True if a notice had to be given first. The guest then waits, and the work is to be tried
-  // again.
-  bool gives_notice(VirtualTime at, size_t output_size = 0);
+  // As Emitter::gives_notice().
   bool gives_notice_of_next_input(VirtualTime at);
   void look_ahead();
   void take_input(VirtualTime now);
@@ -185,45 +173,25 @@ class Engine final : private Supervisor::Effects {
   void drop_stale_upload();
   void keep_files_as_they_are();
   void take_kept(VirtualTime now);
-  void settle_tried(InputId id, const Key& key, ByteView encoded, VirtualTime now);
-  std::optional<Key> kept_as(Key key, ByteView encoded) const;
-  bool repeats_an_untried(const Key& key, ByteView encoded) const;
-  void dismiss(InputId first, InputId last, VirtualTime now);
   void take_result(const CallResult& result, InputId id, SharedBytes encoded, VirtualTime now);
-  void report_fill(VirtualTime at);
-  bool settle_by_key(InputId id, const Key& key, ByteView encoded, bool is_judged, VirtualTime now);
-
-  bool answer(uint64_t request, const Response& response, VirtualTime at);
-  void send(InputId id, const Response& response, VirtualTime at);
-  void replay(InputId id, ByteView response, VirtualTime at);
-  void emit_reply(InputId id, VirtualTime at);
-  void emit(OutputKind kind, uint64_t id, VirtualTime at, ByteView payload);
-  void emit(const Output& output) {
-    emit(output.kind, output.id, output.at, output.payload.view());
-  }
 
   Format format_;
   const memory::PageHasher& hasher_;
-  uint32_t bandwidth_mib_;
   Supervisor supervisor_;
   Inbox inbox_;
   std::vector<Inbox::Batch> parked_;  // Each has the time at which it was parked.
   InputJoiner joiner_;
-  KeptRequests kept_;
-  OpenRequests requests_;
   KeyJudge keys_;
-  std::optional<Output> fill_;
   RandomStream random_;
   // Null in format 4, once any work that was restored in format 3 has been done under its seeds.
   std::unique_ptr<Format3Draws> format3_;
   EngineState::Plain plain_;
-  WithheldReplies withheld_;
+  Emitter emitter_;
+  FillReporter fill_;
+  Replier replier_;
+  AgendaRunner agenda_;
 
   std::optional<Key> next_key_;  // Of the input that is next in the inbox, if it has one.
-  VirtualTime handles_large_body_until_;
-  OutputArena arena_;
-  std::vector<Output>* outputs_ = nullptr;  // During run().
-  Bytes payload_;                           // Scratch space: the last Reply that was sent.
   Memories& memories_;
 };
 

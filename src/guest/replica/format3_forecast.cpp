@@ -16,7 +16,7 @@ TimerWork::Forecast Format3Forecast::make(Engine& engine, Duration late_by) {
   if (late_by > 0ns) engine.skip_to(now() + late_by);
   const VirtualTime horizon = now() + 24h * 3650;
   std::vector<Output> outputs;
-  engine.outputs_ = &outputs;
+  engine.emitter_.collect_in(&outputs);
   draws.begin_forecast(/*is_late=*/late_by > 0ns);
   for (int waits = 0; draws.keys_timers() && engine.instructions() < limit &&
                       engine.next_step() < horizon && !draws.is_forecast_full();) {
@@ -28,7 +28,7 @@ TimerWork::Forecast Format3Forecast::make(Engine& engine, Duration late_by) {
                      SharedBytes(encode(Input(CallResult{output.id, {.status = 200}}))));
     }
   }
-  engine.outputs_ = nullptr;
+  engine.emitter_.collect_in(nullptr);
   return draws.forecast();
 }
 

@@ -42,6 +42,7 @@ class OpenRequests {
   size_t size() const { return older_.size() + (newest_ ? 1 : 0); }
   uint64_t last_number() const { return last_number_; }
   uint64_t oldest() const { return older_.empty() ? newest_->number : older_.begin()->first; }
+  bool has_any_through(uint64_t last) const { return size() > 0 && oldest() <= last; }
 
   // Returns the request's number.
   uint64_t open(InputId input, const std::optional<Key>& key);
