@@ -202,7 +202,11 @@ fn wake(timeout_ns: i64) -> Waking {
 
     let [method, target, headers, body] =
         event.texts.map(|[address, size]| &buffer[address - buffer.as_ptr() as usize..][..size]);
-    let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+    // The strict check reads a word at a time, and the lossy one a byte.
+    let text = |bytes| match std::str::from_utf8(bytes) {
+        Ok(valid) => valid.to_owned(),
+        Err(_) => String::from_utf8_lossy(bytes).into_owned(),
+    };
     let headers = Headers(text(headers));
     Waking::Event(match (event.kind, event.status as u16) {
         (host::REQUEST, _) => Event::Request(Request {

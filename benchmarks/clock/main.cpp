@@ -27,7 +27,7 @@ struct Round {
 };
 
 Round run_round(const std::shared_ptr<const replica::Program>& program) {
-  const auto replica = replica::Replica::start(program, {}).value();
+  const auto replica = replica::Replica::start(program, {.format = Format::kFourth}).value();
   VirtualTime now;
   const auto tick = [&] {
     std::vector<Output> ignored;

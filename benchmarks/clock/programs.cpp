@@ -82,8 +82,10 @@ void add_memory(Programs& all) {
   all.insert(
       all.end(),
       {program("chase 128 MiB", chase(21, 64)), program("chase 8 MiB", chase(17, 64)),
+       program("chase 4 MiB", chase(16, 64)), program("chase 1 MiB", chase(14, 64)),
        program("chase 256 KiB", chase(12, 64)), program("chase 16 KiB", chase(8, 64)),
        program("chase 512 pages", chase(9, 4096 + 64)),
+       program("chase 1024 pages", chase(10, 4096 + 64)),
        program("chase 4096 pages", chase(12, 4096 + 64)),
        program("chase runs of 2 lines", chase(19, 256, 2)),
        program("chase runs of 4 lines", chase(18, 512, 4)),

@@ -79,6 +79,7 @@ void Shop::run_batch() {
 }
 
 void Shop::check_batch(Usage& usage) {
+  std::erase_if(outputs_, [](const Output& output) { return output.kind == OutputKind::kFill; });
   TERCET_CHECK(outputs_.size() == expected_.size());
   for (size_t i = 0; i < outputs_.size(); ++i) {
     TERCET_CHECK(decode<Reply>(outputs_[i].payload).value().response.body == expected_[i]);

@@ -36,7 +36,7 @@ $(OUT)/hoarder-go.wasm $(OUT)/jobs-go.wasm $(OUT)/notifier-go.wasm: $(OUT)/%-go.
 	cd $(TESTS)/servers && $(GO_BUILD) -o $@ ./$*
 
 # Debian's compiler and Debian's crates, so nothing is fetched.
-CARGO := RUSTC=/usr/bin/rustc /usr/bin/cargo --offline \
+CARGO := RUSTFLAGS=-Ctarget-feature=+bulk-memory RUSTC=/usr/bin/rustc /usr/bin/cargo --offline \
   --config 'source.crates-io.replace-with="debian"' \
   --config 'source.debian.directory="/usr/share/cargo/registry"'
 $(OUT)/%-rust.wasm: always | $(OUT)
@@ -44,7 +44,7 @@ $(OUT)/%-rust.wasm: always | $(OUT)
 	cp $(OUT)/cargo/wasm32-wasi/release/$*-rust.wasm $@
 RUSTC := /usr/bin/rustc --edition=2021 --target=wasm32-wasi -O -Cstrip=debuginfo -Dwarnings
 $(OUT)/libtercet.rlib: $(wildcard $(ROOT)/sdk/rust/src/*) | $(OUT)
-	$(RUSTC) --crate-type=lib --crate-name=tercet $(ROOT)/sdk/rust/src/lib.rs -o $@
+	$(RUSTC) --crate-type=lib --crate-name=tercet --cfg 'feature="allocator"' $(ROOT)/sdk/rust/src/lib.rs -o $@
 $(OUT)/sdk-rust.wasm $(OUT)/stock-rust.wasm: $(OUT)/%-rust.wasm: $(TESTS)/servers/%.rs $(OUT)/libtercet.rlib
 	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
 $(OUT)/crypto-rust.wasm: $(TESTS)/crypto/signer.rs $(OUT)/libtercet.rlib

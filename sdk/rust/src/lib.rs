@@ -14,6 +14,8 @@
 //! There is one thread, so nothing needs to be `Send`, and a `RefCell` is enough for shared state.
 //! Clocks, files, randomness and logging come from `std`.
 
+#[cfg(all(feature = "allocator", target_arch = "wasm32"))]
+mod allocator;
 pub mod crypto;
 mod executor;
 mod message;

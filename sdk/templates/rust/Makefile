@@ -7,6 +7,7 @@ has = $(if $(wildcard $(shell $1 --print target-libdir --target $2 2>/dev/null)/
 FOUND := $(foreach rustc,rustc /usr/bin/rustc,$(foreach target,wasm32-wasip1 wasm32-wasi,$(call has,$(rustc),$(target))))
 RUSTC := $(or $(word 1,$(FOUND)),rustc)
 TARGET := $(or $(word 2,$(FOUND)),wasm32-wasip1)
+export RUSTFLAGS += -Ctarget-feature=+bulk-memory
 
 $(NAME).wasm: always
 	RUSTC=$(RUSTC) $(RUSTC:rustc=cargo) build --release --target $(TARGET) --target-dir target

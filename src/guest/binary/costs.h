@@ -20,11 +20,12 @@ constexpr uint32_t kMovedValuesPerInstruction = 4;  // That a branch or a return
 constexpr uint32_t kSubnormal = 48;
 
 // An access that misses the first level of the CacheModel, in instructions.
-constexpr uint32_t kSecondLevelHit = 4;
+constexpr uint32_t kSecondLevelHit = 8;
 constexpr uint32_t kMiss = 192;
 constexpr uint32_t kNeighbouringMiss = 48;  // Next to a recent miss,
 constexpr uint32_t kPrefetchedMiss = 8;     // and after this many such in a row.
 constexpr uint32_t kLinesToLearnAStream = 16;
+constexpr uint32_t kPageWalk = 24;      // More, if the model does not hold its page.
 constexpr uint32_t kFirstTouch = 2000;  // More, for the kernel's work on a page's first use.
 
 // So much of a module's translated code is taken to stay in the cache, and goes unchecked.

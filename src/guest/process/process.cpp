@@ -83,6 +83,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                         : wasm::Instance::restore(executable.module, memory, past->machine);
   TERCET_TRY(instance);
   if (format_rules::charges_for_moves(spec.format)) instance->charge_for_moves();
+  if (fresh && !format_rules::has_wide_cache(spec.format)) instance->use_format3_cache();
   MountedFiles mounted([&files, quota = spec.data_mib,
                         held = past->copier.with_nodes(past->state.descriptors.nodes())] {
     return files::FileSystem::mount(files, quota, held);

@@ -1,14 +1,18 @@
 #include "guest/wasm/cache_model.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/model/snapshot.h"
+#include "guest/binary/code.h"
+#include "guest/binary/limits.h"
 
 namespace tercet::wasm {
 namespace {
 
 // How far from a stream's last line a miss may be, and still continue it.
 constexpr uint32_t kLongestStride = 2;
+constexpr uint32_t kFirstPageOfCode = CacheModel::kCodeBase / kPageSize;
 
 template <class T, size_t kSize>
 std::vector<T> trimmed(const std::array<T, kSize>& entries) {
@@ -33,8 +37,63 @@ uint64_t CacheModel::access(uint64_t address, uint64_t size) {
   return cost + access(last);
 }
 
-uint32_t CacheModel::fetch(uint64_t address) {
-  return follow_stream(address / kLineSize) + (is_first_touch(address) ? costs::kFirstTouch : 0);
+uint32_t CacheModel::miss(uint32_t line) {
+  static_assert(kLinesPerPage * kLineSize == kPageSize);
+  uint32_t& entry = first_level_[index_of(line)];
+  if (entry == (line | kUnseen)) {
+    entry = line;
+    return 0;
+  }
+  if (format3_) return format3_miss(line);
+
+  if (const uint32_t evicted = entry & ~kUnseen; evicted != kNoLine)
+    pages_[place_of(evicted / kLinesPerPage) - 1].in_first_level &= ~bit_of(evicted);
+  replace(entry, line);
+
+  const uint16_t place = place_of(line / kLinesPerPage);
+  Page& page = pages_[(place != 0 ? place : add_page(line / kLinesPerPage)) - 1];
+  page.in_first_level |= bit_of(line);
+  if (page.in_second_level & bit_of(line)) return costs::kSecondLevelHit;
+  page.in_second_level |= bit_of(line);
+  return fetch(line) + (place != 0 ? 0 : costs::kPageWalk);
+}
+
+uint32_t CacheModel::format3_miss(uint32_t line) {
+  replace(first_level_[index_of(line)], line);
+  const uint32_t evicted = format3_->put_in_first_level(line);
+  if (evicted == line) return 0;
+  if (uint32_t& entry = first_level_[index_of(evicted)]; (entry & ~kUnseen) == evicted)
+    replace(entry, kNoLine);
+  return format3_->put_in_second_level(line) ? Format3Cache::kSecondLevelHit : fetch(line);
+}
+
+void CacheModel::replace(uint32_t& entry, uint32_t line) { entry = line; }
+
+uint16_t& CacheModel::place_of(uint32_t page) {
+  std::vector<uint16_t>& places = places_[page / kFirstPageOfCode];
+  const size_t index = page % kFirstPageOfCode;
+  if (index >= places.size()) [[unlikely]]
+    places.resize(index + 1);
+  return places[index];
+}
+
+uint16_t CacheModel::add_page(uint32_t page) {
+  if (pages_.size() < kMaxPages) {
+    pages_.push_back({page});
+    return place_of(page) = pages_.size();
+  }
+  const Page oldest = std::exchange(pages_[oldest_page_], {page});
+  for (uint64_t lines = oldest.in_first_level; lines != 0; lines &= lines - 1)
+    replace(first_level_[index_of(oldest.number * kLinesPerPage + std::countr_zero(lines))],
+            kNoLine);
+  place_of(oldest.number) = 0;
+  const uint16_t place = oldest_page_ + 1;
+  oldest_page_ = place % kMaxPages;
+  return place_of(page) = place;
+}
+
+uint32_t CacheModel::fetch(uint32_t line) {
+  return follow_stream(line) + (is_first_touch(line / kLinesPerPage) ? costs::kFirstTouch : 0);
 }
 
 uint32_t CacheModel::follow_stream(uint32_t line) {
@@ -50,9 +109,8 @@ uint32_t CacheModel::follow_stream(uint32_t line) {
   return length < costs::kLinesToLearnAStream ? costs::kNeighbouringMiss : costs::kPrefetchedMiss;
 }
 
-bool CacheModel::is_first_touch(uint64_t address) {
-  if (address >= kCodeBase) return false;
-  const size_t page = address / kPageSize;
+bool CacheModel::is_first_touch(uint32_t page) {
+  if (page >= kFirstPageOfCode) return false;
   if (page / 8 >= touched_pages_.size()) touched_pages_.resize(page / 8 + 1);
   const uint8_t bit = 1 << page % 8;
   const bool is_first = (touched_pages_[page / 8] & bit) == 0;
@@ -67,31 +125,61 @@ void CacheModel::begin_watch() {
 std::vector<uint32_t> CacheModel::end_watch() {
   std::vector<uint32_t> seen;
   for (uint32_t& entry : first_level_) {
-    if ((entry & kUnseen) == 0) seen.push_back(entry);
+    if (entry < kNoLine) seen.push_back(entry);
     entry &= ~kUnseen;
   }
   return seen;
 }
 
 void CacheModel::add_to(memory::WorkingSet::Builder& set) const {
-  set.add_object(first_level_);
-  set.add_object(streams_);
-  set.add_object(touched_pages_);
+  set.add(&streams_, sizeof *this - sizeof first_level_);
   set.add_items(touched_pages_);
 }
 
-CacheModel::Saved CacheModel::save() const {
-  auto first_level = first_level_;
-  for (uint32_t& entry : first_level) entry &= ~kUnseen;
-  return {trimmed(first_level), trimmed(second_level_), trimmed(streams_), touched_pages_};
+void CacheModel::save(Bytes& into) const {
+  static_assert(std::has_unique_object_representations_v<Page>);
+  if (format3_) {
+    encode_to(into, trimmed(format3_->first_level), trimmed(format3_->second_level));
+  } else {
+    const ByteView pages(reinterpret_cast<const char*>(pages_.data()),
+                         pages_.size() * sizeof(Page));
+    encode_to(into, pages, oldest_page_);
+  }
+  encode_to(into, trimmed(streams_), touched_pages_);
 }
 
-bool CacheModel::restore(const Saved& saved) {
-  if (saved.touched_pages.size() > kCodeBase / kPageSize / 8) return false;
-  touched_pages_ = saved.touched_pages;
-  return copy_if_it_fits(saved.first_level, first_level_) &&
-         copy_if_it_fits(saved.second_level, second_level_) &&
-         copy_if_it_fits(saved.streams, streams_);
+bool CacheModel::restore(Decoder& saved) {
+  if (format3_) {
+    if (!copy_if_it_fits(saved.take<std::vector<uint32_t>>(), format3_->first_level) ||
+        !copy_if_it_fits(saved.take<std::vector<uint16_t>>(), format3_->second_level)) {
+      return false;
+    }
+    for (uint32_t& entry : format3_->first_level) entry &= ~kUnseen;
+  } else if (!restore_pages(saved)) {
+    return false;
+  }
+  if (!copy_if_it_fits(saved.take<std::vector<Stream>>(), streams_)) return false;
+  saved.get(touched_pages_);
+  return touched_pages_.size() <= kFirstPageOfCode / 8;
+}
+
+bool CacheModel::restore_pages(Decoder& saved) {
+  const auto bytes = saved.take<ByteView>();
+  saved.get(oldest_page_);
+  if (bytes.size() % sizeof(Page) != 0 || bytes.size() > kMaxPages * sizeof(Page)) return false;
+  pages_.resize(bytes.size() / sizeof(Page));
+  std::ranges::copy(bytes, reinterpret_cast<char*>(pages_.data()));
+
+  const uint64_t last_page = of_code(limits::kCells * sizeof(Cell)) / kPageSize;
+  uint16_t place = 0;
+  for (const Page& page : pages_) {
+    if (page.number > last_page || std::exchange(place_of(page.number), ++place) != 0) return false;
+    for (uint64_t lines = page.in_first_level; lines != 0; lines &= lines - 1) {
+      const uint32_t line = page.number * kLinesPerPage + std::countr_zero(lines);
+      if (std::exchange(first_level_[index_of(line)], line) != kNoLine) return false;
+    }
+  }
+  return oldest_page_ < kMaxPages;
 }
 
 }  // namespace tercet::wasm

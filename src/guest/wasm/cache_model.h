@@ -1,18 +1,25 @@
 // A model of a processor's caches, by which a guest is charged for poor locality. It sees only the
 // addresses that the guest uses and is saved with the guest, so all replicas charge alike.
 //
-// There are two direct-mapped levels. The first is small, and is all that the common case looks
-// at. Both are indexed by hashes, or arrays that lie a power of two apart would evict each other.
+// It holds 1,024 pages, first in, first out, because lines that fit a cache are still slow to reach
+// if they lie on more pages than a processor can translate at once. The lines that have been used
+// on those pages are the second level. Up to 8,192 of them are also in the first level, which is
+// direct-mapped, and is all that the common case looks at.
+//
+// So a guest that reads a new line of a page that has left the model pays for the page and for the
+// line: 24 + 192 instructions. It pays nothing for that line again until another takes its place in
+// the first level, and then 8.
 #pragma once
 
 #include <array>
 #include <cstdint>
-#include <utility>
+#include <memory>
 #include <vector>
 
-#include "common/base/fields.h"
+#include "common/base/codec.h"
 #include "guest/binary/costs.h"
 #include "guest/memory/working_set.h"
+#include "guest/wasm/format3_cache.h"
 
 namespace tercet::wasm {
 
@@ -22,6 +29,48 @@ class CacheModel {
   // Translated code shares the caches. Its addresses lie above all of memory's.
   static constexpr uint64_t kCodeBase = uint64_t{1} << 32;
 
+  static uint64_t of_code(uint64_t offset) {
+    return kCodeBase + offset / costs::kCodeLineSize * kLineSize;
+  }
+
+  CacheModel() { first_level_.fill(kNoLine); }
+  // Requires: nothing has been accessed or restored yet.
+  void use_format3() { format3_ = std::make_unique<Format3Cache>(); }
+  bool is_of_format3() const { return format3_ != nullptr; }
+
+  // If so, access() would cost nothing and change nothing.
+  bool hits(uint64_t address) const {
+    const auto line = static_cast<uint32_t>(address / kLineSize);
+    return first_level_[index_of(line)] == line;
+  }
+  // Returns the cost in instructions. Afterwards the address hits.
+  uint32_t access(uint64_t address) { return hits(address) ? 0 : miss(address / kLineSize); }
+  // For a range that is paid for by its size as well: its ends, and a line of each page between.
+  uint64_t access(uint64_t address, uint64_t size);
+
+  // Finds out which lines are used from now on. Their first uses take the slow path, at no charge.
+  void begin_watch();
+  // Returns those of them that the first level still has.
+  std::vector<uint32_t> end_watch();
+  // Adds what any miss reads of the model itself, and what a hit on this line does.
+  void add_to(memory::WorkingSet::Builder& set) const;
+  void add_to(memory::WorkingSet::Builder& set, uint32_t line) const {
+    set.add_object(first_level_[index_of(line)]);
+  }
+
+  // Appends its state.
+  void save(Bytes& into) const;
+  // False if it is malformed. Any other state is harmless.
+  bool restore(Decoder& saved);
+
+ private:
+  static constexpr int kFirstLevelBits = 13;
+  static constexpr size_t kMaxPages = 1024;
+  static constexpr uint32_t kLinesPerPage = 64;
+  // Marks an entry of the first level that a watch has not seen used. No line has this bit.
+  static constexpr uint32_t kUnseen = 1U << 31;
+  static constexpr uint32_t kNoLine = kUnseen - 1;
+
   // A run of misses on neighbouring lines, which a processor learns to fetch ahead.
   struct Stream {
     uint32_t line = 0;
@@ -30,75 +79,42 @@ class CacheModel {
     bool operator==(const Stream&) const = default;
     TERCET_FIELDS(line, length)
   };
-
-  // Each list lacks the empty entries at its end.
-  struct Saved {
-    std::vector<uint32_t> first_level;
-    std::vector<uint16_t> second_level;
-    std::vector<Stream> streams;
-    std::vector<uint8_t> touched_pages;
-
-    TERCET_FIELDS(first_level, second_level, streams, touched_pages)
+  // These are saved as they lie in memory, since every savepoint saves them all.
+  struct Page {
+    uint64_t number = 0;
+    uint64_t in_second_level = 0;  // A bit for each line.
+    uint64_t in_first_level = 0;
   };
 
-  static uint64_t of_code(uint64_t offset) {
-    return kCodeBase + offset / costs::kCodeLineSize * kLineSize;
+  // Neighbouring lines have neighbouring entries, so that the table is itself kind to the real
+  // cache. One entry in 61 is skipped, or arrays a power of two apart would evict each other.
+  static uint32_t index_of(uint32_t line) {
+    constexpr uint32_t kOneEntry = 1 << (32 - kFirstLevelBits);
+    return line * (kOneEntry + kOneEntry / 61 + 1) / kOneEntry;
   }
+  static uint64_t bit_of(uint32_t line) { return uint64_t{1} << line % kLinesPerPage; }
 
-  // If so, access() would cost nothing and change nothing.
-  bool hits(uint64_t address) const {
-    const auto line = static_cast<uint32_t>(address / kLineSize);
-    return first_level_[scatter(line, kFirstLevelBits)] == line;
-  }
-  // Returns the cost in instructions. Afterwards the address hits.
-  uint32_t access(uint64_t address) {
-    const auto line = static_cast<uint32_t>(address / kLineSize);
-    uint32_t& entry = first_level_[scatter(line, kFirstLevelBits)];
-    if ((entry & ~kUnseen) == line) {
-      entry = line;
-      return 0;
-    }
-    return promote(address) ? costs::kSecondLevelHit : fetch(address);
-  }
-  // For a range that is paid for by its size as well: its ends, and a line of each page between.
-  uint64_t access(uint64_t address, uint64_t size);
-
-  // Finds out which lines are used from now on. Their first uses take the slow path, at no charge.
-  void begin_watch();
-  // Returns those of them that the first level still has.
-  std::vector<uint32_t> end_watch();
-  void add_to(memory::WorkingSet::Builder& set) const;
-
-  Saved save() const;
-  // False if it does not fit. Any that does is harmless.
-  bool restore(const Saved& saved);
-
- private:
-  static constexpr int kFirstLevelBits = 9;    // 32 KiB.
-  static constexpr int kSecondLevelBits = 13;  // 512 KiB.
-  // Marks an entry of the first level that a watch has not seen used. No line has this bit.
-  static constexpr uint32_t kUnseen = 1U << 31;
-
-  // Fibonacci hashing.
-  static uint32_t scatter(uint32_t number, int bits) { return number * 0x9e3779b1U >> (32 - bits); }
-
-  // Puts the line in both levels. True if the second had it already.
-  bool promote(uint64_t address) {
-    const auto line = static_cast<uint32_t>(address / kLineSize);
-    first_level_[scatter(line, kFirstLevelBits)] = line;
-    const uint32_t high = line >> kSecondLevelBits;
-    const uint32_t index = (line ^ scatter(high, kSecondLevelBits)) % second_level_.size();
-    return std::exchange(second_level_[index], high + 1) == high + 1;
-  }
-  uint32_t fetch(uint64_t address);
+  uint32_t miss(uint32_t line);
+  uint32_t format3_miss(uint32_t line);
+  uint32_t fetch(uint32_t line);
   uint32_t follow_stream(uint32_t line);
-  bool is_first_touch(uint64_t address);
+  bool is_first_touch(uint32_t page);
+  // One more than the page's index in `pages_`, or zero.
+  uint16_t& place_of(uint32_t page);
+  // Returns its place.
+  uint16_t add_page(uint32_t page);
+  // Every line leaves the first level by this.
+  void replace(uint32_t& entry, uint32_t line);
+  bool restore_pages(Decoder& saved);
 
-  std::array<uint32_t, 1 << kFirstLevelBits> first_level_{};
+  // With `format3_`, this only has some of that one's first level, and is not saved.
+  std::array<uint32_t, 1 << kFirstLevelBits> first_level_;
   std::array<Stream, 8> streams_{};  // The most recent comes first.
-  // Of each line, one more than the bits above its index. Zero is empty.
-  std::array<uint16_t, 1 << kSecondLevelBits> second_level_{};
-  std::vector<uint8_t> touched_pages_;  // A bit for each.
+  std::vector<Page> pages_;
+  uint32_t oldest_page_ = 0;                     // An index in `pages_`.
+  std::array<std::vector<uint16_t>, 2> places_;  // Of the pages of memory, and of code.
+  std::vector<uint8_t> touched_pages_;           // A bit for each.
+  std::unique_ptr<Format3Cache> format3_;
 };
 
 }  // namespace tercet::wasm

@@ -13,10 +13,13 @@ namespace tercet::wasm {
 namespace {
 
 // Raise it when the translation numbers safe points differently, or a cost changes.
-constexpr uint32_t kVersion = 3;
+constexpr uint32_t kVersion = 4;
+// A machine with a Format3Cache is still saved as this.
+constexpr uint32_t kFormat3Version = 3;
 // Backups are kept for years. This one numbers its safe points alike, and differs only in costs.
 constexpr uint32_t kOldestVersion = 2;
 
+// The CacheModel follows it.
 struct Core {
   uint32_t version = kVersion;
   uint64_t instructions = 0;
@@ -31,10 +34,9 @@ struct Core {
   std::vector<uint32_t> dropped_elements;
   std::vector<uint32_t> dropped_data;
   uint64_t surcharges = 0;
-  CacheModel::Saved cache;
 
   TERCET_FIELDS(version, instructions, status, detail, result_count, calls, stack, globals,
-                memory_size, modified_tables, dropped_elements, dropped_data, surcharges, cache)
+                memory_size, modified_tables, dropped_elements, dropped_data, surcharges)
 };
 
 bool has_frames(Stop status) { return status == Stop::kLimit || status == Stop::kHostCall; }
@@ -135,7 +137,8 @@ bool restore_execution(Machine& machine, const Core& core) {
 
 Bytes save_core(const Machine& machine) {
   TERCET_CHECK(machine.first_reference == Linkage::kAlone);
-  Core core{.instructions = machine.instructions,
+  Core core{.version = machine.cache.is_of_format3() ? kFormat3Version : kVersion,
+            .instructions = machine.instructions,
             .status = machine.status,
             .result_count = static_cast<uint32_t>(machine.result_count),
             .stack = {machine.stack.data(), machine.stack.data() + machine.live_slots()},
@@ -143,8 +146,7 @@ Bytes save_core(const Machine& machine) {
             .memory_size = machine.memory.size(),
             .dropped_elements = indices_of(machine.dropped_elements.flags),
             .dropped_data = indices_of(machine.dropped_data.flags),
-            .surcharges = machine.surcharges,
-            .cache = machine.cache.save()};
+            .surcharges = machine.surcharges};
   if (machine.status == Stop::kHostCall) core.detail = machine.host_function;
   if (machine.status == Stop::kTrapped) {
     core.detail = static_cast<uint32_t>(machine.trap);
@@ -159,7 +161,9 @@ Bytes save_core(const Machine& machine) {
   for (const auto& table : machine.tables) {
     core.modified_tables.push_back(table->modified ? std::optional(table->entries) : std::nullopt);
   }
-  return encode(core);
+  Bytes bytes = encode(core);
+  machine.cache.save(bytes);
+  return bytes;
 }
 
 Result<> restore_core(Machine& machine, ByteView bytes) {
@@ -167,15 +171,18 @@ Result<> restore_core(Machine& machine, ByteView bytes) {
       version < kOldestVersion || version > kVersion) {
     return fail("the saved machine is of version {}, and this program reads {}", version, kVersion);
   }
-  const std::optional<Core> core = decode<Core>(bytes);
-  if (!core) return fail("the saved machine is malformed");
-  const bool fits = restore_memory_size(machine, core->memory_size) &&
-                    restore_globals(machine, *core) && restore_tables(machine, *core) &&
-                    restore_dropped(machine.dropped_elements, core->dropped_elements,
+  Decoder decoder(bytes);
+  const auto core = decoder.take<Core>();
+  if (core.version <= kFormat3Version) machine.cache.use_format3();
+  if (!machine.cache.restore(decoder) || !decoder.ok() || !decoder.at_end())
+    return fail("the saved machine is malformed");
+  const bool fits = restore_memory_size(machine, core.memory_size) &&
+                    restore_globals(machine, core) && restore_tables(machine, core) &&
+                    restore_dropped(machine.dropped_elements, core.dropped_elements,
                                     machine.definition.element_segments.size()) &&
-                    restore_dropped(machine.dropped_data, core->dropped_data,
+                    restore_dropped(machine.dropped_data, core.dropped_data,
                                     machine.definition.data_segments.size()) &&
-                    machine.cache.restore(core->cache) && restore_execution(machine, *core);
+                    restore_execution(machine, core);
   if (!fits) return fail("the saved machine does not fit the module or its limits");
   return {};
 }

@@ -90,6 +90,8 @@ bool Instance::is_in_host_call() const { return machine_->status == Stop::kHostC
 
 void Instance::charge_for_moves() { machine_->charges_for_moves = true; }
 
+void Instance::use_format3_cache() { machine_->cache.use_format3(); }
+
 uint64_t Instance::surcharges() const { return machine_->surcharges; }
 
 void Instance::charge_for_access(uint64_t address, uint64_t size) {

@@ -65,6 +65,8 @@ class Instance {
   void charge_for_access(uint64_t address, uint64_t size);
   // From now on a branch also costs for the values that it moves. That is not saved.
   void charge_for_moves();
+  // Before it first runs: misses cost what they did in format 3. That is saved.
+  void use_format3_cache();
 
   bool is_in_host_call() const;
   // After kHostCall. `result` is ignored if the import has none.

@@ -68,7 +68,9 @@ void Survey::conclude(Machine& machine, memory::GuestLines& lines) {
   }
   for (const auto& [line, sightings] : sorted(sightings_)) {
     const uint64_t address = uint64_t{line} * CacheModel::kLineSize;
-    if (2 * static_cast<int>(sightings) < watches_ || address >= machine.memory.size()) continue;
+    if (2 * static_cast<int>(sightings) < watches_) continue;
+    machine.cache.add_to(lines.data, line);
+    if (address >= machine.memory.size()) continue;
     lines.data.add(machine.memory.unchecked_data() + address, 1);
     lines.data.add(machine.page_states + address / kPageSize, 1);
   }

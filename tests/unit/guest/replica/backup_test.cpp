@@ -468,7 +468,13 @@ TEST_F(SmallBackups, CannotForgeRepeatsOrTouchedPages) {
                 core.requests = {1, {{.number = 1, .repeats = std::vector<InputId>(1 << 20)}}};
               }),
               HasSubstr("open requests"));
-  EXPECT_FALSE(wasm::CacheModel().restore({.touched_pages = std::vector<uint8_t>(8 << 20)}));
+  const auto is_restored = [](size_t touched_bytes) {
+    const Bytes saved = encode(Bytes(), 0U, Bytes(), std::vector<uint8_t>(touched_bytes));
+    Decoder decoder(saved);
+    return wasm::CacheModel().restore(decoder) && decoder.ok();
+  };
+  EXPECT_TRUE(is_restored(8));
+  EXPECT_FALSE(is_restored(8 << 20));
 }
 
 TEST_F(Backups, CannotForgeALongListOfKeys) {

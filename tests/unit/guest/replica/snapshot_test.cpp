@@ -18,11 +18,11 @@ TEST(Snapshot, CostsWhatChangedAndNotWhatTheGuestHolds) {
     return driver.deltas().back().core.size();
   };
   // Both guests fill the cache model, which also has a bit for each page that was ever touched.
-  constexpr size_t kFullCacheModel = 10'000;
-  const size_t large = core_size_holding(8);
+  constexpr size_t kFullCacheModel = 24 << 10;
+  const size_t large = core_size_holding(10);
   // The core has the process as it is, and as it was at its savepoint.
   EXPECT_LT(large, 2 * (2000 + kFullCacheModel));
-  EXPECT_LT(large, core_size_holding(2) + 2 * 1000);
+  EXPECT_LT(large, core_size_holding(4) + 2 * 1000);
 }
 
 TEST(Snapshot, OfAnIdleGuestDoesNotChangeWithTime) {

@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kLine = CacheModel::kLineSize;
 constexpr uint64_t kMebibyte = 1 << 20;
 constexpr int kAccesses = 100'000;
+constexpr uint32_t kMissOnANewPage = costs::kMiss + costs::kPageWalk;
 
 // The mean cost of an access, once every page has been touched and the pattern has been seen.
 template <class Pattern>
@@ -30,14 +31,15 @@ double cost_of_random_accesses(uint64_t within) {
 }
 
 TEST(CacheModel, ChargesMoreTheWiderTheAccessesAreScattered) {
-  EXPECT_EQ(cost_of_random_accesses(8 << 10), 0);
-  EXPECT_LE(cost_of_random_accesses(256 << 10), costs::kSecondLevelHit);
+  EXPECT_EQ(cost_of_random_accesses(256 << 10), 0);
+  EXPECT_LE(cost_of_random_accesses(kMebibyte), costs::kSecondLevelHit);
   EXPECT_GT(cost_of_random_accesses(64 * kMebibyte), 0.95 * costs::kMiss);
 }
 
 TEST(CacheModel, ChargesLittleForLongScansInEitherDirection) {
-  EXPECT_LE(steady_cost([](int i) { return i * kLine; }), costs::kPrefetchedMiss);
-  EXPECT_LE(steady_cost([](int i) { return 32 * kMebibyte - i * kLine; }), costs::kPrefetchedMiss);
+  EXPECT_LE(steady_cost([](int i) { return i * kLine; }), costs::kPrefetchedMiss + 1);
+  EXPECT_LE(steady_cost([](int i) { return 32 * kMebibyte - i * kLine; }),
+            costs::kPrefetchedMiss + 1);
 }
 
 TEST(CacheModel, DoesNotTakeManyInterleavedScansForOne) {
@@ -51,8 +53,61 @@ TEST(CacheModel, DoesNotPunishArraysForLyingAPowerOfTwoApart) {
 
 TEST(CacheModel, ChargesForAPagesFirstTouchOnce) {
   CacheModel cache;
-  EXPECT_EQ(cache.access(kMebibyte), costs::kMiss + costs::kFirstTouch);
+  EXPECT_EQ(cache.access(kMebibyte), kMissOnANewPage + costs::kFirstTouch);
   EXPECT_EQ(cache.access(kMebibyte + 1024), costs::kMiss);
+}
+
+TEST(CacheModel, ChargesForFewLinesThatLieOnManyPages) {
+  EXPECT_LE(steady_cost([](int i) { return i % 1000 * (4096 + kLine); }), costs::kSecondLevelHit);
+  EXPECT_EQ(steady_cost([](int i) { return i % 2000 * (4096 + kLine); }), kMissOnANewPage);
+}
+
+// Of memory or code, within a range that is anything from one line to 16 MiB.
+uint64_t uneven_address(std::mt19937_64& random) {
+  const uint64_t range = kLine << random() % 19;
+  const uint64_t offset = random() % range;
+  return random() % 4 == 0 ? CacheModel::of_code(offset) : offset;
+}
+
+Bytes state_of(const CacheModel& cache) {
+  Bytes state;
+  cache.save(state);
+  return state;
+}
+
+TEST(CacheModel, ChargesTheSameHoweverItIsWatchedAndRestored) {
+  for (const bool is_of_format3 : {false, true}) {
+    const auto fresh = [&] {
+      auto cache = std::make_unique<CacheModel>();
+      if (is_of_format3) cache->use_format3();
+      return cache;
+    };
+    auto plain = fresh(), disturbed = fresh();
+    std::mt19937_64 random(is_of_format3 ? 3 : 4);
+    for (int i = 1; i <= 5 * kAccesses; ++i) {
+      const uint64_t address = uneven_address(random);
+      ASSERT_EQ(disturbed->access(address), plain->access(address)) << i;
+      ASSERT_TRUE(disturbed->hits(address));
+      if (i % 3001 == 0) disturbed->begin_watch();
+      if (i % 7001 == 0) disturbed->end_watch();
+      if (i % 50'000 != 0) continue;
+      const Bytes state = state_of(*std::exchange(disturbed, fresh()));
+      ASSERT_EQ(state, state_of(*plain));
+      Decoder decoder(state);
+      ASSERT_TRUE(disturbed->restore(decoder));
+    }
+  }
+}
+
+// Both figures are from the last release's model.
+TEST(CacheModel, OfFormat3ChargesAndSavesAsThatFormatDid) {
+  CacheModel cache;
+  cache.use_format3();
+  std::mt19937_64 random(kAccesses);
+  uint64_t cost = 0;
+  for (int i = 0; i < 10 * kAccesses; ++i) cost += cache.access(uneven_address(random));
+  EXPECT_EQ(cost, 71'637'408);
+  EXPECT_EQ(to_hex(sha256(state_of(cache))).substr(0, 16), "1c51dddd65160d92");
 }
 
 uint64_t misses_of(const std::string& text) {
@@ -69,7 +124,7 @@ TEST(Clock, ChargesEveryKindOfAccessForItsMisses) {
         "(memory.init 0 (i32.const 9000) (i32.const 0) (i32.const 1))"}) {
     EXPECT_EQ(
         misses_of(fmt::format(R"((memory 1) (data "x") (func (export "main") {0} {0}))", access)),
-        costs::kMiss + costs::kFirstTouch)
+        kMissOnANewPage + costs::kFirstTouch)
         << access;
   }
 }
@@ -80,7 +135,7 @@ TEST(Clock, ChargesForReachingColdCodeOnlyInALargeModule) {
            repeat("(drop (i32.clz (local.get 0)))", steps) + ")))";
   };
   EXPECT_EQ(misses_of(jump_over(1'000)), 0);
-  EXPECT_EQ(misses_of(jump_over(40'000)), costs::kMiss);
+  EXPECT_EQ(misses_of(jump_over(40'000)), kMissOnANewPage);
 }
 
 TEST(Clock, ChargesForEveryKindOfJumpToColdCode) {
@@ -91,13 +146,14 @@ TEST(Clock, ChargesForEveryKindOfJumpToColdCode) {
   };
   const std::string skips[] = {"(br_if 0 (local.get 0)) (br 1)", "(br_table 1 0 (local.get 0))"};
   for (const std::string& skip : skips) {
-    EXPECT_EQ(misses_of(main("(block (block " + skip + ")" + filler + ")")), costs::kMiss) << skip;
+    EXPECT_EQ(misses_of(main("(block (block " + skip + ")" + filler + ")")), kMissOnANewPage)
+        << skip;
   }
   // The table's own first turn, and then a goto that passes it by.
   EXPECT_EQ(misses_of(main("(loop (block (block (block (br_table 0 1 2 (local.get 0)))"
                            "(local.set 0 (i32.const 2)) (br 2))" +
                            filler + "))")),
-            2 * costs::kMiss);
+            2 * kMissOnANewPage);
 }
 
 }  // namespace

@@ -41,5 +41,22 @@ TEST(Survey, LeavesNoTraceEvenInAStateThatIsSavedMeanwhile) {
   }
 }
 
+TEST(Survey, AndAProfileChangeNoCountWhilePagesLeaveTheCache) {
+  const std::string text = R"((memory 128) (func (export "main") (local i32)
+      (loop (local.set 0 (i32.add (i32.mul (local.get 0) (i32.const 1664525)) (i32.const 1)))
+            (i32.store8 (i32.and (i32.shr_u (local.get 0) (i32.const 9)) (i32.const 0x7ff0c0))
+                        (i32.load (i32.const 64)))
+            (br 0))))";
+  Started plain(text, 8 << 20), watched(text, 8 << 20);
+  for (uint64_t limit = 997; limit < 20'000'000; limit += 997) {
+    watched.instance.run(limit);
+    watched.instance.take_sample(8);
+    if (limit % 200 != 0) continue;
+    watched.instance.watch();
+    plain.instance.run(limit);
+    ASSERT_EQ(watched.instance.save(), plain.instance.save()) << limit;
+  }
+}
+
 }  // namespace
 }  // namespace tercet::wasm
