@@ -1,7 +1,9 @@
 // Real time for each virtual second of the slowest guests, at the default speed. Above 1, a replica
 // falls behind its clock even with a core to itself. An argument picks the programs by name.
+// --machine-code compiles them.
 //
 //   ninja -C build clock_benchmark && build/benchmarks/clock/clock_benchmark [chase]
+//   [--machine-code]
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -11,6 +13,7 @@
 #include "common/base/clock.h"
 #include "guest/replica/replica.h"
 #include "programs.h"
+#include "wasm_kit/engines.h"
 #include "wasm_kit/text.h"
 
 namespace tercet::benchmark {
@@ -45,8 +48,9 @@ Round run_round(const std::shared_ptr<const replica::Program>& program) {
   return {to_seconds(end - start) / to_seconds(now - first), thread_cpu_time() - end};
 }
 
-void measure(const SlowProgram& slow) {
+void measure(const SlowProgram& slow, bool as_machine_code) {
   const auto program = replica::load_program(wasm::kit::assemble(slow.text())).value();
+  if (as_machine_code) wasm::kit::give_machine_code(replica::module_of(*program));
   std::vector<Round> rounds(kRounds);
   std::ranges::generate(rounds, [&] { return run_round(program); });
   const auto [best, worst] = std::ranges::minmax(rounds, {}, &Round::real_per_virtual);
@@ -59,10 +63,12 @@ void measure(const SlowProgram& slow) {
 }  // namespace tercet::benchmark
 
 int main(int argc, char** argv) {
+  const bool as_machine_code = std::string_view(argv[argc - 1]) == "--machine-code";
+  if (as_machine_code) --argc;
   fmt::print("{:<36} {:>7} {:>7} {:>12}\n", "CPU s per virtual s", "best", "worst", "snapshot, ms");
   for (const auto& program : tercet::benchmark::slow_programs()) {
     if (argc < 2 || program.name.find(argv[1]) != std::string::npos) {
-      tercet::benchmark::measure(program);
+      tercet::benchmark::measure(program, as_machine_code);
     }
   }
 }

@@ -7,5 +7,5 @@ add_executable(replica_benchmark EXCLUDE_FROM_ALL cold_host.cpp main.cpp)
 target_link_libraries(replica_benchmark PRIVATE shop tercet::host::storage tercet::platform::disk)
 
 add_executable(program_benchmark EXCLUDE_FROM_ALL program_main.cpp)
-target_link_libraries(program_benchmark PRIVATE shop)
+target_link_libraries(program_benchmark PRIVATE shop tercet::guest::compiler)
 add_dependencies(benchmarks replica_benchmark program_benchmark)

@@ -2,11 +2,14 @@
 //
 //   ninja -C build program_benchmark && build/benchmarks/replica/program_benchmark FILE [OPTION...]
 //
-// --listen is for a server, and --format3 gives it the costs of that format.
+// --listen is for a server, --format3 gives it the costs of that format, and --machine-code
+// compiles it.
 #include <algorithm>
 #include <set>
 
+#include "common/base/check.h"
 #include "common/base/files.h"
+#include "guest/compiler/compiler.h"
 #include "shop.h"
 
 namespace tercet::benchmark {
@@ -22,6 +25,13 @@ void measure(const std::string& path, const std::set<std::string_view>& options)
   const Bytes file = read_file(path).value();
   std::shared_ptr<const replica::Program> program;
   const Duration loading = cpu_time_of([&] { program = replica::load_program(file).value(); });
+  if (options.contains("--machine-code")) {
+    const wasm::Module& module = replica::module_of(*program);
+    Bytes image;
+    const Duration took = cpu_time_of([&] { image = wasm::compiler::compile(module).value(); });
+    TERCET_CHECK(wasm::compiler::install(module, image).has_value());
+    fmt::print("compiles in {} ms, to {} KiB\n", took / 1ms, image.size() >> 10);
+  }
 
   const bench::Bodies bodies(bench::BodyProfile::kFixed, 1);
   GuestSpec spec{.mips = kMips, .listen = options.contains("--listen")};
@@ -46,7 +56,8 @@ void measure(const std::string& path, const std::set<std::string_view>& options)
 
 int main(int argc, char** argv) {
   if (argc < 2) {
-    fmt::print(stderr, "usage: program_benchmark FILE.wasm [--listen] [--format3]\n");
+    fmt::print(stderr,
+               "usage: program_benchmark FILE.wasm [--listen] [--format3] [--machine-code]\n");
     return 2;
   }
   tercet::benchmark::measure(argv[1], {argv + 2, argv + argc});

@@ -1,5 +1,5 @@
-// Programs that binaryen makes from random bytes, run by our interpreter and by wabt's.
-// TERCET_PROGRAMS sets how many, and TERCET_FIRST_SEED where to begin.
+// Programs that binaryen makes from random bytes, run by both our engines and by wabt's
+// interpreter. TERCET_PROGRAMS sets how many, and TERCET_FIRST_SEED where to begin.
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -15,7 +15,7 @@
 #include "go_shapes.h"
 #include "guest/translator/decoder.h"
 #include "oracle.h"
-#include "wasm_kit/sandbox.h"
+#include "wasm_kit/engines.h"
 
 namespace tercet::wasm::differential {
 namespace {
@@ -88,6 +88,10 @@ kit::Sandbox check(const Program& program, uint64_t seed) {
   compare(program, plan, ours);
   const Result<> sliced = kit::check_slicing(*module, plan, ours.instructions(), seed);
   EXPECT_TRUE(sliced) << sliced.error().message;
+  if (kit::can_run_machine_code()) {
+    const Result<> agreed = kit::check_engines(program.binary, plan, ours.instructions(), seed);
+    EXPECT_TRUE(agreed) << agreed.error().message;
+  }
   return ours;
 }
 

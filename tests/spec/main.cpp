@@ -6,6 +6,7 @@
 
 #include "common/base/check.h"
 #include "script.h"
+#include "wasm_kit/engines.h"
 
 namespace {
 
@@ -26,8 +27,14 @@ fs::path convert(const fs::path& script, const fs::path& scratch) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc != 4) {
-    fmt::print(stderr, "usage: spec_test SUITE_FOLDER SPECTEST_WAST SCRATCH_FOLDER\n");
+  const bool as_machine_code = argc == 5 && std::string_view(argv[4]) == "--machine-code";
+  if (as_machine_code && !tercet::wasm::kit::can_run_machine_code()) {
+    fmt::print("Skipped: this processor cannot run machine code.\n");
+    return kSkipped;
+  }
+  if (argc != 4 && !as_machine_code) {
+    fmt::print(stderr,
+               "usage: spec_test SUITE_FOLDER SPECTEST_WAST SCRATCH_FOLDER [--machine-code]\n");
     return 2;
   }
   const char* chosen = std::getenv("TERCET_WASM_SPEC");
@@ -47,7 +54,7 @@ int main(int argc, char** argv) {
   for (const fs::path& script : fs::directory_iterator(suite)) {
     if (script.extension() != ".wast") continue;
     const fs::path scripts[] = {host, convert(script, scratch)};
-    run_scripts(scripts, tally);
+    run_scripts(scripts, as_machine_code, tally);
   }
   fs::remove_all(scratch);
 

@@ -7,6 +7,7 @@
 #include "common/base/files.h"
 #include "common/base/json.h"
 #include "guest/translator/decoder.h"
+#include "wasm_kit/engines.h"
 #include "world.h"
 
 namespace tercet::wasm::spec {
@@ -71,9 +72,13 @@ Result<> expect_error(const Result<T>& outcome, const std::string& text) {
 
 class Runner {
  public:
+  explicit Runner(bool as_machine_code) : as_machine_code_(as_machine_code) {}
+
   Result<> carry_out(const Command& command, const std::filesystem::path& folder) {
     if (!command.filename.empty()) {
-      return with_module(command, load_module(read_file(folder / command.filename).value()));
+      const Result<Module> module = load_module(read_file(folder / command.filename).value());
+      if (module && as_machine_code_) kit::give_machine_code(*module);
+      return with_module(command, module);
     }
     if (command.type == "register") {
       world_.publish(command.as, *named_.at(command.name));
@@ -118,14 +123,16 @@ class Runner {
     return world_.call(member.offer.functions[function], arguments);
   }
 
+  const bool as_machine_code_;
   World world_;
   std::map<std::string, Member*> named_;  // The empty name is the latest.
 };
 
 }  // namespace
 
-void run_scripts(std::span<const std::filesystem::path> converted, Tally& tally) {
-  Runner runner;
+void run_scripts(std::span<const std::filesystem::path> converted, bool as_machine_code,
+                 Tally& tally) {
+  Runner runner(as_machine_code);
   for (const std::filesystem::path& path : converted) {
     const Script script = json::parse<Script>(read_file(path).value()).value();
     for (const Command& command : script.commands) {

@@ -13,6 +13,7 @@ struct Tally {
 };
 
 // The scripts run one after another in one world. Failures are printed.
-void run_scripts(std::span<const std::filesystem::path> converted, Tally& tally);
+void run_scripts(std::span<const std::filesystem::path> converted, bool as_machine_code,
+                 Tally& tally);
 
 }  // namespace tercet::wasm::spec

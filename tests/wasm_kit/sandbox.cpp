@@ -48,10 +48,12 @@ std::unique_ptr<memory::PagedMemory> fresh_memory(size_t capacity) {
 Sandbox::Sandbox(const Module& module, std::vector<Invocation> plan)
     : module_(module), plan_(std::move(plan)), memory_(fresh_memory()) {}
 
-Result<Sandbox> Sandbox::start(const Module& module, std::vector<Invocation> plan) {
+Result<Sandbox> Sandbox::start(const Module& module, std::vector<Invocation> plan,
+                               bool has_format3_cache) {
   Sandbox sandbox(module, std::move(plan));
   Result<Instance> instance = Instance::create(module, *sandbox.memory_);
   TERCET_TRY(instance);
+  if (has_format3_cache) instance->use_format3_cache();
   sandbox.instance_ = std::move(*instance);
   sandbox.begin_next();
   return sandbox;
@@ -75,7 +77,8 @@ bool Sandbox::run_to(uint64_t limit) {
   return true;
 }
 
-void Sandbox::migrate() {
+void Sandbox::migrate(const Module& module) {
+  module_ = module;
   memory_->commit(history_);
   const Bytes core = instance_->save();
   instance_.reset();
@@ -128,7 +131,7 @@ Result<> check_slicing(const Module& module, const std::vector<Invocation>& plan
     for (bool done = false; !done && sliced.instructions() < limit;) {
       const uint64_t slice = 1 + random() % longest_slice;
       done = sliced.run_to(std::min(limit, sliced.instructions() + slice));
-      if (random() % stride < slice * kMigrations) sliced.migrate();
+      if (random() % stride < slice * kMigrations) sliced.migrate(module);
       if (random() % stride < slice * kMigrations) sliced.survey();
     }
     if (sliced.events() != straight.events()) return fail("the events differ by {}", limit);

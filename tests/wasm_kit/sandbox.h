@@ -31,16 +31,19 @@ class Sandbox {
  public:
   static constexpr size_t kMemoryLimit = 4 << 20;
 
-  static Result<Sandbox> start(const Module& module, std::vector<Invocation> plan);
+  static Result<Sandbox> start(const Module& module, std::vector<Invocation> plan,
+                               bool has_format3_cache = false);
 
   // As Instance::run(). Every import returns the number of events so far. True once the plan is
   // done.
   bool run_to(uint64_t limit);
 
   // Goes on in a new instance and memory, made only from the saved core and the deltas so far.
-  void migrate();
+  // `module` is of the same file.
+  void migrate(const Module& module);
   // Concludes any survey, and begins another.
   void survey();
+  Bytes core() const { return instance_->save(); }
   // The core and the memory's hash.
   Bytes fingerprint();
   // Whether a write has gone unmarked.

@@ -1,6 +1,7 @@
 // All that a Module holds. In every index space, imports come first.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -10,6 +11,8 @@
 #include "guest/binary/types.h"
 
 namespace tercet::wasm {
+
+class NativeCode;
 
 struct ConstantExpression {
   enum class Kind : uint8_t { kValue, kGlobal, kFunction };
@@ -49,6 +52,9 @@ struct Definition {
   std::optional<uint32_t> start_function;
   Code code;
   FunctionNames names;
+  // See Module::set_native_code(). Other threads read only the second, and atomically.
+  mutable std::shared_ptr<const NativeCode> owned_native_code;
+  mutable const NativeCode* native_code = nullptr;
 
   const Signature& signature_of(uint32_t function) const {
     return signatures[function_signatures.at(function)];

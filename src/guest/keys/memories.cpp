@@ -37,6 +37,7 @@ Result<Memories> Memories::reserve(const GuestSpec& spec) {
   const memory::PageHasher hasher(spec.seed);
   auto guest = memory::PagedMemory::reserve(ReplicaMemory(spec).guest, 0, hasher, kSpan);
   TERCET_TRY(guest);
+  TERCET_TRY((*guest)->reserve_for_masking());  // While it has no page to move.
   auto keys =
       memory::PagedMemory::reserve(KeyTable::memory_for(spec), kFirstKeyPage, hasher, kSpan);
   TERCET_TRY(keys);

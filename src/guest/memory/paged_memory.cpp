@@ -22,7 +22,7 @@ size_t whole_pages(size_t bytes) { return (bytes + kPageSize - 1) / kPageSize * 
 
 size_t mapping_size(size_t capacity) {
   constexpr size_t kPerPage = sizeof(Digest) + sizeof(PageSum) + sizeof(PageTree::Leaf) + 1;
-  return capacity + whole_pages(capacity / kPageSize * kPerPage + 1);
+  return capacity + kPageSize + whole_pages(capacity / kPageSize * kPerPage + 1);
 }
 
 Result<char*> map(size_t capacity) {
@@ -62,7 +62,7 @@ PagedMemory::~PagedMemory() {
 
 void PagedMemory::place_at(char* mapping, size_t reserved) {
   data_ = mapping;
-  digests_ = reinterpret_cast<Digest*>(mapping + reserved);
+  digests_ = reinterpret_cast<Digest*>(mapping + reserved + kPageSize);
   terms_ = reinterpret_cast<PageSum*>(digests_ + reserved / kPageSize);
   leaves_ = reinterpret_cast<PageTree::Leaf*>(terms_ + reserved / kPageSize);
   states_ = reinterpret_cast<uint8_t*>(leaves_ + reserved / kPageSize);
@@ -81,6 +81,11 @@ Result<> PagedMemory::set_capacity(size_t capacity) {
   if (capacity > reserved_) TERCET_TRY(enlarge(capacity));
   capacity_ = capacity;
   return {};
+}
+
+Result<> PagedMemory::reserve_for_masking() {
+  const size_t needed = std::bit_ceil(std::max<size_t>(capacity_, kPageSize));
+  return needed > reserved_ ? enlarge(needed) : Result<>();
 }
 
 Result<> PagedMemory::enlarge(size_t reserved) {
@@ -135,6 +140,7 @@ void PagedMemory::open_page(size_t page) {
 void PagedMemory::set_watcher(Watcher* watcher) {
   watcher_ = watcher;
   for (uint8_t& state : std::span(states_, page_count())) state &= ~(kWritten | kWatched);
+  ++closings_;
 }
 
 Result<> PagedMemory::note_watched(PageId id) {
@@ -155,6 +161,7 @@ void PagedMemory::discard(size_t offset, size_t end) {
   TERCET_CHECK(!watcher_ && offset % kPageSize == 0);
   end = std::min(end, whole_pages(extent_));
   if (offset >= end) return;
+  ++closings_;
   while (!aside_.empty()) thaw_what_was_set_aside();
   for (size_t page = offset / kPageSize; page < end / kPageSize; ++page) {
     if (states_[page] & kFrozen) thaw_page(page);
@@ -174,6 +181,7 @@ size_t PagedMemory::freeze(bool copying) {
     flip(*injected_bit_ ^ 1);
     injected_bit_.reset();
   }
+  ++closings_;
   copying_ = copying;
   thaw_cursor_ = 0;
   // A page is hashed again whenever it is copied, so that the hash vouches for the copy.

@@ -10,6 +10,7 @@
 // 2,000 such writes would cost one request 5 ms, and put its guest behind its clock.
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -58,6 +59,10 @@ class PagedMemory {
 
   // It may move the memory, so whoever has its addresses must not use them again.
   Result<> set_capacity(size_t capacity);
+  // Likewise. It reserves a power of two, so that an index can be masked in place of a comparison.
+  // One more page follows, which is always zeros.
+  Result<> reserve_for_masking();
+  size_t index_mask() const { return std::bit_floor(reserved_) - 1; }
   // Makes size() zero, and leaves the content as it is.
   void forget_size() { size_ = 0; }
   bool owns(PageId id) const { return id - first_page_ < span_ / kPageSize; }
@@ -73,6 +78,8 @@ class PagedMemory {
     return {data_ + offset, length};
   }
 
+  // It changes whenever pages may have lost kWritten.
+  uint64_t closings() const { return closings_; }
   // For the interpreter, which checks bounds itself. The states are one byte a page.
   char* unchecked_data() { return data_; }
   const uint8_t* page_states() const { return states_; }
@@ -154,6 +161,7 @@ class PagedMemory {
 
   size_t capacity_;
   size_t size_ = 0;
+  uint64_t closings_ = 0;
   size_t extent_ = 0;  // The largest size that it has had.
   size_t reserved_;    // The largest capacity.
   size_t span_;

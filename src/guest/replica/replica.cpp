@@ -98,6 +98,8 @@ Result<std::shared_ptr<const Program>> load_program(ByteView wasm) {
   return std::make_shared<const Program>(Program{std::move(*executable)});
 }
 
+const wasm::Module& module_of(const Program& program) { return program.executable.module; }
+
 size_t size_in_memory(const Program& program) { return program.executable.module.size_in_memory(); }
 
 bool accepts_connections(const Program& program) {
@@ -137,8 +139,8 @@ GuestSpec largest_spec() {
 }
 
 size_t address_space_for(const GuestSpec& spec) {
-  return (size_t{spec.memory_mib} << 20) + ReplicaMemory(spec).undo() + KeyTable::memory_for(spec) +
-         KeyHistory::memory_for(spec) + ReplicaMemory(spec).key_index +
+  return std::bit_ceil(size_t{spec.memory_mib} << 20) + ReplicaMemory(spec).undo() +
+         KeyTable::memory_for(spec) + KeyHistory::memory_for(spec) + ReplicaMemory(spec).key_index +
          files::Volume::memory_for(spec.data_mib);
 }
 

@@ -21,12 +21,14 @@
 #include "common/model/snapshot.h"
 #include "common/spec/spec.h"
 #include "guest/replica/prefetcher.h"
+#include "guest/wasm/module.h"
 
 namespace tercet::replica {
 
 // A module that is validated, translated and fit to be a guest. Immutable, so replicas share it.
 class Program;
 Result<std::shared_ptr<const Program>> load_program(ByteView wasm);
+const wasm::Module& module_of(const Program& program);
 size_t size_in_memory(const Program& program);
 // That a cluster must have, for all of its hosts to know the program's imports.
 Format least_format_for(const Program& program);

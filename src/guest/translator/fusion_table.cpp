@@ -21,6 +21,7 @@ void FusionTable::add(std::span<const Handler> handlers) {
     run = longer;
   }
   runs_[run].fused = handlers.front();
+  first_steps_.emplace_back(handlers[0], handlers[1]);
 }
 
 }  // namespace tercet::wasm

@@ -35,6 +35,9 @@ class FusionTable {
     return run.row != 0 || run.fused;
   }
 
+  // Each fused handler, with that of its first step.
+  const std::vector<std::pair<Handler, Handler>>& first_steps() const { return first_steps_; }
+
  private:
   static constexpr size_t kKinds = 128;
 
@@ -42,6 +45,7 @@ class FusionTable {
   // A row has the index of a run for each kind of step. The first of either stands for none.
   std::vector<std::array<uint16_t, kKinds>> rows_{2};
   std::vector<Run> runs_{{}, empty_run()};
+  std::vector<std::pair<Handler, Handler>> first_steps_;
 };
 
 // Each fills the table from the lists in the file of its name.

@@ -95,6 +95,11 @@ void finish_jumps(Code& code, std::span<const uint32_t> steps, uint32_t first_sa
   }
 }
 
+Handler guard_for(Handler branch) {
+  const auto* form = std::ranges::find(kGuards, branch, &GuardForm::branch);
+  return form == std::end(kGuards) ? nullptr : form->guard;
+}
+
 const Cell* likely_destination(const Cell* step) {
   if (step->step.handler == handler<EntryTable>) return destination(step, step[1].edge);
   const auto* form = std::ranges::find(kGuards, step->step.handler, &GuardForm::guard);

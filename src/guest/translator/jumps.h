@@ -17,6 +17,9 @@ bool can_be_far(Handler step);
 // For the last function of `code`, before it is fused. `steps` are the indices of its steps.
 void finish_jumps(Code& code, std::span<const uint32_t> steps, uint32_t first_safe_point);
 
+// The Guard that finish_jumps() may make of this Branch, or null.
+Handler guard_for(Handler branch);
+
 // Of a step that finish_jumps() expects to branch forward. Otherwise null.
 const Cell* likely_destination(const Cell* step);
 

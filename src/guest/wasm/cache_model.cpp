@@ -67,7 +67,10 @@ uint32_t CacheModel::format3_miss(uint32_t line) {
   return format3_->put_in_second_level(line) ? Format3Cache::kSecondLevelHit : fetch(line);
 }
 
-void CacheModel::replace(uint32_t& entry, uint32_t line) { entry = line; }
+void CacheModel::replace(uint32_t& entry, uint32_t line) {
+  const uint32_t evicted = std::exchange(entry, line) & ~kUnseen;
+  if (marks_ && evicted != kNoLine) marks_[mark_of(evicted)] = 0;
+}
 
 uint16_t& CacheModel::place_of(uint32_t page) {
   std::vector<uint16_t>& places = places_[page / kFirstPageOfCode];

@@ -58,6 +58,12 @@ class CacheModel {
     set.add_object(first_level_[index_of(line)]);
   }
 
+  // Machine code keeps a byte for each line, which is made zero when the line leaves the first
+  // level. An address and an offset can name 8 GiB, so those of code come after that.
+  static constexpr size_t kMarks = (2 * kCodeBase + kCodeBase / 16) / kLineSize;
+  static size_t mark_of(uint32_t line) { return line + (line & kCodeBase / kLineSize); }
+  void keep_marks_in(uint8_t* marks) { marks_ = marks; }
+
   // Appends its state.
   void save(Bytes& into) const;
   // False if it is malformed. Any other state is harmless.
@@ -115,6 +121,7 @@ class CacheModel {
   std::array<std::vector<uint16_t>, 2> places_;  // Of the pages of memory, and of code.
   std::vector<uint8_t> touched_pages_;           // A bit for each.
   std::unique_ptr<Format3Cache> format3_;
+  uint8_t* marks_ = nullptr;
 };
 
 }  // namespace tercet::wasm

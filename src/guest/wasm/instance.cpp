@@ -79,6 +79,10 @@ Stop Instance::run(uint64_t limit) {
     if (machine.status != Stop::kLimit) return machine.status;
     if (machine.survey && machine.survey->is_watching()) [[unlikely]] {
       machine.survey->step(machine);
+    } else if (machine.native) {
+      machine.native->resume(std::min<uint64_t>(limit - machine.instructions, INT32_MAX));
+    } else if (const NativeCode* code = machine.module.native_code()) [[unlikely]] {
+      machine.native = code->runner_for(machine);
     } else {
       machine.resume(std::min(limit - machine.instructions, kLongestBurst));
     }

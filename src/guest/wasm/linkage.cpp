@@ -11,6 +11,7 @@ Result<Instance> Linkage::instantiate(const Module& module, memory::PagedMemory&
     return fail("the module starts with {} KiB of memory, but its limit is {} KiB", initial >> 10,
                 memory.capacity() >> 10);
   }
+  TERCET_TRY(memory.reserve_for_masking());
   memory.grow_to(initial);
   return Instance(std::make_unique<Machine>(module, memory, *this));
 }

@@ -148,6 +148,8 @@ size_t Machine::live_slots() const {
 void Machine::add_to(memory::GuestLines& lines) const {
   lines.data.add(this, reinterpret_cast<const char*>(&cache) - reinterpret_cast<const char*>(this));
   cache.add_to(lines.data);
+  lines.data.add_object(native);
+  if (native) native->add_to(lines.data);
   lines.data.add_object(memory);
   lines.code.add_object(definition);
   lines.data.add_items(stack);

@@ -12,6 +12,7 @@
 #include "guest/wasm/cache_model.h"
 #include "guest/wasm/linkage.h"
 #include "guest/wasm/module.h"
+#include "guest/wasm/native_code.h"
 #include "guest/wasm/survey.h"
 
 namespace tercet::wasm {
@@ -114,6 +115,7 @@ struct Machine {
   bool charges_for_moves = false;
   uint64_t surcharges = 0;
   CacheModel cache;
+  std::unique_ptr<NativeRunner> native;  // Null while its module has no NativeCode.
 };
 
 }  // namespace tercet::wasm

@@ -1,5 +1,8 @@
 #include "guest/wasm/module.h"
 
+#include <atomic>
+
+#include "common/base/check.h"
 #include "guest/binary/definition.h"
 
 namespace tercet::wasm {
@@ -50,6 +53,16 @@ size_t Module::element_count() const {
 }
 
 std::string Module::name_of(uint32_t function) const { return definition_->names.of(function); }
+
+void Module::set_native_code(std::shared_ptr<const NativeCode> code) const {
+  TERCET_CHECK(!native_code());
+  definition_->owned_native_code = std::move(code);
+  std::atomic_ref(definition_->native_code).store(definition_->owned_native_code.get());
+}
+
+const NativeCode* Module::native_code() const {
+  return std::atomic_ref(definition_->native_code).load();
+}
 
 size_t Module::size_in_memory() const {
   const Definition& all = *definition_;

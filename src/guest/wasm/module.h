@@ -12,6 +12,7 @@
 namespace tercet::wasm {
 
 struct Definition;
+class NativeCode;
 
 // Immutable, cheap to copy, and safe to share between threads.
 class Module {
@@ -41,6 +42,11 @@ class Module {
 
   // What it holds on the heap, but for the allocator's own overhead.
   size_t size_in_memory() const;
+
+  // Once, and by any thread. It changes only how fast the instances run.
+  void set_native_code(std::shared_ptr<const NativeCode> code) const;
+  // Null until then.
+  const NativeCode* native_code() const;
 
   const Definition& definition() const { return *definition_; }
 

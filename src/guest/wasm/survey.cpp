@@ -42,12 +42,12 @@ void Survey::watch(Machine& machine) {
 }
 
 void Survey::step(Machine& machine) {
-  const uint32_t first = machine.place().cell;
+  const uint32_t point = machine.safe_point, first = machine.place().cell;
   machine.resume(1);
   const auto last = static_cast<uint32_t>(machine.last_step - machine.cells);
   const size_t limit =
       std::min<size_t>(first + kLongestStretch, machine.definition.code.cells.size() - 1);
-  stretches_.emplace(first, std::clamp<uint32_t>(last, first, limit));
+  stretches_.emplace(point, std::clamp<uint32_t>(last, first, limit));
   if (machine.status == Stop::kHostCall)
     host_calls_.emplace(machine.safe_point, machine.host_signature);
   if (--stretches_left_ == 0) end_watch(machine);
@@ -70,11 +70,16 @@ void Survey::conclude(Machine& machine, memory::GuestLines& lines) {
     const uint64_t address = uint64_t{line} * CacheModel::kLineSize;
     if (2 * static_cast<int>(sightings) < watches_) continue;
     machine.cache.add_to(lines.data, line);
+    if (machine.native) machine.native->add_line(line, lines.data);
     if (address >= machine.memory.size()) continue;
     lines.data.add(machine.memory.unchecked_data() + address, 1);
     lines.data.add(machine.page_states + address / kPageSize, 1);
   }
-  for (const auto& [first, last] : sorted(stretches_)) add_stretch(code, first, last, lines.code);
+  for (const auto& [point, last] : sorted(stretches_)) {
+    const uint32_t first = code.safe_points[point].cell;
+    machine.native ? machine.native->add_code(point, last - first, lines.code)
+                   : add_stretch(code, first, last, lines.code);
+  }
 }
 
 }  // namespace tercet::wasm

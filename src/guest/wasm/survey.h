@@ -36,8 +36,9 @@ class Survey {
 
   int stretches_left_ = 0;
   int watches_ = 0;
-  absl::flat_hash_set<std::pair<uint32_t, uint32_t>> stretches_;   // The first cell and the last.
-  absl::flat_hash_map<uint32_t, int> sightings_;                   // Of each line of memory.
+  absl::flat_hash_set<std::pair<uint32_t, uint32_t>>
+      stretches_;                                 // A safe point, and the last cell.
+  absl::flat_hash_map<uint32_t, int> sightings_;  // Of each line of memory.
   absl::flat_hash_set<std::pair<uint32_t, uint32_t>> host_calls_;  // Safe point and signature.
 };
 

@@ -70,7 +70,7 @@ TEST(Saving, WorksAtEverySafePoint) {
     const uint64_t next = moving.instructions() + 1;
     staying.run_to(next);
     moving.run_to(next);
-    if (next < 5'000) moving.migrate();
+    if (next < 5'000) moving.migrate(module);
     ASSERT_EQ(moving.fingerprint(), staying.fingerprint()) << next;
   }
 }

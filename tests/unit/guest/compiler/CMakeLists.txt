@@ -1,0 +1,1 @@
+tercet_unit_test(compiler wasm_kit)
