@@ -277,6 +277,7 @@ std::vector<SlowProgram> slow_programs() {
   add_large_code(all);
   add_host_calls(all);
   for (SlowProgram& each : crypto_programs()) all.push_back(std::move(each));
+  for (SlowProgram& each : json_programs()) all.push_back(std::move(each));
   return all;
 }
 

@@ -16,5 +16,7 @@ struct SlowProgram {
 std::vector<SlowProgram> slow_programs();
 // Those of them that call the host for cryptography.
 std::vector<SlowProgram> crypto_programs();
+// And those that have it scan JSON.
+std::vector<SlowProgram> json_programs();
 
 }  // namespace tercet::benchmark

@@ -43,6 +43,7 @@ target_compile_definitions(backup_fuzzer PRIVATE
 add_dependencies(backup_fuzzer puppet_wasm)
 tercet_fuzzer(files files_kit)
 tercet_fuzzer(crypto tercet::guest::replica wasm_kit)
+tercet_fuzzer(json_scan tercet::guest::json nlohmann_json::nlohmann_json)
 tercet_fuzzer(store tercet::guest::files)
 tercet_fuzzer(sockets tercet::guest::process)
 tercet_fuzzer(http tercet::gateway::front)

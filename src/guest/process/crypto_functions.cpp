@@ -3,7 +3,6 @@
 // overlap an argument.
 #include <algorithm>
 
-#include "common/spec/spec.h"
 #include "guest/crypto/aes_gcm.h"
 #include "guest/crypto/costs.h"
 #include "guest/crypto/hash.h"
@@ -80,11 +79,7 @@ class CryptoCall {
   // No key, nonce, salt or signature is longer.
   static constexpr size_t kSmallInput = 4096;
 
-  // The host works no faster for a guest with a faster clock, so that one pays the same time.
-  void charge(uint64_t instructions) {
-    const Duration time = Clock(kMipsPerCore).at(instructions).time_since_epoch();
-    context_.instance.charge(std::max(instructions, context_.state.clock.worth(time)));
-  }
+  void charge(uint64_t instructions) { context_.charge_at_default_speed(instructions); }
 
   // The bytes whose address and size begin at argument `first`. No more than `most` will be read.
   // This changes the model of the cache, so the order of two calls must not be left to the

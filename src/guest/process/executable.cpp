@@ -20,6 +20,7 @@ const HostFunction* find_host_function(const wasm::Import& import) {
   const std::pair<std::string_view, std::span<const HostFunction>> tables[] = {
       {"tercet", tercet_functions()},
       {"tercet", crypto_functions()},
+      {"tercet", json_functions()},
       {"tercet", store_functions()},
       {"wasi_snapshot_preview1", wasi_functions()},
   };

@@ -35,6 +35,9 @@ std::span<const HostFunction> store_functions();
 // Of the same module: see sdk/tercet_crypto.h.
 std::span<const HostFunction> crypto_functions();
 
+// Of the same module: see sdk/tercet_json.h.
+std::span<const HostFunction> json_functions();
+
 // Of the module "wasi_snapshot_preview1": all of it.
 std::span<const HostFunction> wasi_functions();
 

@@ -11,6 +11,7 @@
 #include "common/exchange/large_body.h"
 #include "common/model/secret.h"
 #include "common/spec/guest_secret.h"
+#include "common/spec/spec.h"
 #include "guest/files/agenda.h"
 #include "guest/files/descriptor_table.h"
 #include "guest/files/store_reserve.h"
@@ -142,6 +143,12 @@ struct ProcessContext {
   void halt(std::string reason) {
     block(Phase::kHalted, kNever);
     state.halt_reason = std::move(reason);
+  }
+
+  // The host works no faster for a guest with a faster clock, so that one pays the same time.
+  void charge_at_default_speed(uint64_t instructions) {
+    const Duration time = Clock(kMipsPerCore).at(instructions).time_since_epoch();
+    instance.charge(std::max(instructions, state.clock.worth(time)));
   }
 
   // Charges for the first byte alone: the caller has yet to decide how much of it to look at.

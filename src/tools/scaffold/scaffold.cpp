@@ -20,9 +20,10 @@ constexpr std::pair<std::string_view, const char*> kFiles[] = {
 
 // How the paths of each language's SDK begin.
 const std::map<std::string, std::vector<std::string_view>> kSdks = {
-    {"c", {"tercet.h", "tercet_crypto.h", "tercet_store.h", "tercet_timers.h"}},
+    {"c", {"tercet.h", "tercet_crypto.h", "tercet_json.h", "tercet_store.h", "tercet_timers.h"}},
     {"go", {"go/"}},
-    {"js", {"js/", "tercet.h", "tercet_crypto.h", "tercet_store.h", "tercet_timers.h"}},
+    {"js",
+     {"js/", "tercet.h", "tercet_crypto.h", "tercet_json.h", "tercet_store.h", "tercet_timers.h"}},
     {"rust", {"rust/"}}};
 
 std::map<fs::path, std::string> files_of(const std::string& name, const std::string& language) {

@@ -1,0 +1,1 @@
+tercet_library(simdjson::simdjson tercet::common::base)
