@@ -48,6 +48,13 @@ TERCET_IMPORT(store_seek)
 int tercet_host_store_seek(const char* writes, size_t writes_size, const char* from,
                            size_t from_size, char* buffer, size_t capacity);
 
+// The same for that key and some that follow it, with their values, in the form of `writes`. Here a
+// value of size UINT32_MAX was left out: ask store_get. With room for 520 bytes the list always
+// fits.
+TERCET_IMPORT(store_scan)
+int tercet_host_store_scan(const char* writes, size_t writes_size, const char* from,
+                           size_t from_size, char* buffer, size_t capacity);
+
 // Carries out all of the writes and returns 0, or none and returns a tercet_store_error.
 TERCET_IMPORT(store_commit) int tercet_host_store_commit(const char* writes, size_t writes_size);
 

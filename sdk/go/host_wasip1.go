@@ -43,9 +43,9 @@ func hostCheckInput() uint32
 func hostStoreGet(writes unsafe.Pointer, writesSize uint32, key unsafe.Pointer, keySize uint32,
 	buffer unsafe.Pointer, capacity uint32) int32
 
-//go:wasmimport tercet store_seek
+//go:wasmimport tercet store_scan
 //go:noescape
-func hostStoreSeek(writes unsafe.Pointer, writesSize uint32, from unsafe.Pointer, fromSize uint32,
+func hostStoreScan(writes unsafe.Pointer, writesSize uint32, from unsafe.Pointer, fromSize uint32,
 	buffer unsafe.Pointer, capacity uint32) int32
 
 //go:wasmimport tercet store_commit
@@ -129,8 +129,8 @@ func storeGet(writes []byte, key string, buffer []byte) int32 {
 		unsafe.Pointer(unsafe.SliceData(buffer)), uint32(len(buffer)))
 }
 
-func storeSeek(writes []byte, from string, buffer []byte) int32 {
-	return hostStoreSeek(unsafe.Pointer(unsafe.SliceData(writes)), uint32(len(writes)),
+func storeScan(writes []byte, from string, buffer []byte) int32 {
+	return hostStoreScan(unsafe.Pointer(unsafe.SliceData(writes)), uint32(len(writes)),
 		unsafe.Pointer(unsafe.StringData(from)), uint32(len(from)),
 		unsafe.Pointer(unsafe.SliceData(buffer)), uint32(len(buffer)))
 }

@@ -24,8 +24,11 @@ var (
 // The host's results and the form of a write, which sdk/tercet_store.h describes.
 const (
 	noKey    = -1
-	deletion = math.MaxUint32
+	deletion = math.MaxUint32 // In a scan, it marks a value that was left out.
 )
+
+// How many bytes of keys and values Keys reads ahead.
+const scanRoom = 1024
 
 var storeErrors = map[int32]error{-2: ErrTooLarge, -3: ErrFull, -4: ErrDamaged, -5: ErrBadWebhook}
 
@@ -34,6 +37,11 @@ var store struct {
 	isOpen atomic.Bool
 	writes []byte // Both are kept from one transaction to the next, to spare the garbage collector.
 	found  []byte
+	// What Keys is visiting, for a Get of that key. Any write ends this.
+	visited struct {
+		key, value string
+		isKnown    bool
+	}
 }
 
 // A Tx reads and writes the store, until the function that it was given to returns. Its reads see
@@ -56,7 +64,7 @@ func Transact(body func(*Tx) error) error {
 	store.writes = store.writes[:0]
 	tx := &Tx{}
 	defer func() {
-		tx.hasEnded = true
+		tx.hasEnded, store.visited.isKnown = true, false
 		store.isOpen.Store(false)
 		store.Unlock()
 	}()
@@ -109,8 +117,20 @@ func isInTransaction() bool {
 
 // Get returns a copy of the key's value, and whether there is one.
 func (tx *Tx) Get(key string) ([]byte, bool) {
+	if visited := &store.visited; visited.isKnown && visited.key == key && !tx.hasEnded {
+		return copyOf(visited.value), true
+	}
 	value, isFound := tx.read(storeGet, key)
-	return append([]byte(nil), value...), isFound
+	return copyOf(value), isFound
+}
+
+func copyOf[Text string | []byte](text Text) []byte {
+	if len(text) == 0 {
+		return nil
+	}
+	bytes := make([]byte, len(text))
+	copy(bytes, text)
+	return bytes
 }
 
 // Put gives the key a copy of value.
@@ -122,14 +142,33 @@ func (tx *Tx) Delete(key string) { tx.write(0, key, nil, deletion) }
 // Keys gives visit the keys that begin with prefix and are not before from, in the order of their
 // bytes, for as long as it returns true. It may read and write meanwhile.
 func (tx *Tx) Keys(prefix, from string, visit func(key string) bool) {
-	for from = max(prefix, from); ; {
-		found, isFound := tx.read(storeSeek, from)
-		key := string(found)
-		if !isFound || !strings.HasPrefix(key, prefix) || !visit(key) {
+	for from = max(prefix, from); ; from += "\x00" {
+		found, isFound := tx.read(scanAhead, from)
+		if !isFound {
 			return
 		}
-		from = key + "\x00"
+		list, written := string(found), len(store.writes)
+		for list != "" && len(store.writes) == written && !tx.hasEnded {
+			// No size has more than 16 bits, except that of a value that was left out.
+			keyEnd, valueSize := 8+(int(list[0])|int(list[1])<<8), int(list[4])|int(list[5])<<8
+			visited := &store.visited
+			if visited.isKnown = list[7] == 0; !visited.isKnown {
+				valueSize = 0
+			}
+			from = list[8:keyEnd]
+			visited.key, visited.value, list = from, list[keyEnd:][:valueSize], list[keyEnd+valueSize:]
+			if !strings.HasPrefix(from, prefix) || !visit(from) {
+				return
+			}
+		}
 	}
+}
+
+func scanAhead(writes []byte, from string, buffer []byte) int32 {
+	if len(buffer) < scanRoom {
+		return scanRoom
+	}
+	return storeScan(writes, from, buffer[:scanRoom])
 }
 
 func (tx *Tx) checkOpen() {
@@ -157,6 +196,7 @@ func (tx *Tx) read(find func(writes []byte, key string, buffer []byte) int32, ke
 // A key that is too long must not spill into the kind, which is in the top byte of its size.
 func (tx *Tx) write(kind uint64, key string, value []byte, markedSize uint32) {
 	tx.checkOpen()
+	store.visited.isKnown = false
 	store.writes = binary.LittleEndian.AppendUint64(store.writes, uint64(markedSize)<<32|kind|uint64(min(len(key), 1<<24-1)))
 	store.writes = append(append(store.writes, key...), value...)
 }

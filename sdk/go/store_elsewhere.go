@@ -56,14 +56,15 @@ func storeGet(writes []byte, key string, buffer []byte) int32 {
 	return give(value, isFound, buffer)
 }
 
-func storeSeek(writes []byte, from string, buffer []byte) int32 {
+func storeScan(writes []byte, from string, buffer []byte) int32 {
 	first, isFound := "", false
 	for key := range apply(writes, 0, maps.Clone(stored)) {
 		if key >= from && (!isFound || key < first) {
 			first, isFound = key, true
 		}
 	}
-	return give(first, isFound, buffer)
+	sizes := binary.LittleEndian.AppendUint64(nil, deletion<<32|uint64(len(first)))
+	return give(string(sizes)+first, isFound, buffer)
 }
 
 func storeCommit(writes []byte) int32 {

@@ -133,6 +133,18 @@ std::optional<ByteView> StoreTree::seek(ByteView from) {
   return pages_.check() ? std::optional(key) : std::nullopt;
 }
 
+void StoreTree::visit_leaf(ByteView from, const Visit& visit) {
+  const Descent descent = descend(from);
+  if (descent.empty()) return;
+  const Step& leaf = descent.back();
+  for (size_t at = leaf.at; at < leaf.header.count; ++at) {
+    const auto [key, stored] = cell_of(leaf, at);
+    if (key < std::exchange(from, key)) pages_.set_error(kDamaged);
+    const auto value = stored.starts_with(kInline) ? std::optional(stored.substr(1)) : std::nullopt;
+    if (!pages_.check() || !visit(key, value)) return;
+  }
+}
+
 void StoreTree::set(ByteView key, std::optional<ByteView> value) {
   TERCET_CHECK(key.size() <= kMaxKey && value.value_or("").size() <= kMaxValue);
   if (root_ == 0 && value) write_node(root_ = pages_.allocate(), 0, {});

@@ -29,6 +29,10 @@ class StoreTree {
   std::optional<Bytes> get(ByteView key);
   // The first key that is not before `from`. The view is good until the next change.
   std::optional<ByteView> seek(ByteView from);
+  // Gives `visit` the keys from `from` to the end of its leaf, for as long as it returns true. A
+  // value that has pages of its own is left out.
+  using Visit = std::function<bool(ByteView key, std::optional<ByteView> value)>;
+  void visit_leaf(ByteView from, const Visit& visit);
   // With no value, it deletes the key. Both must be within the limits.
   void set(ByteView key, std::optional<ByteView> value);
 

@@ -56,6 +56,29 @@ Outcome<Bytes> Transaction::seek(ByteView from) {
   return outcome_of(stored);
 }
 
+Outcome<Bytes> Transaction::scan(ByteView from, size_t room) {
+  const Outcome<Bytes> first = seek(from);
+  TERCET_TRY(first);
+  Bytes list;
+  const auto add = [&](ByteView key, std::optional<ByteView> value) {
+    const WriteHeader header{static_cast<uint32_t>(key.size()),
+                             value ? static_cast<uint32_t>(value->size()) : kDeletion};
+    list.append(bytes_of(header)).append(key).append(value.value_or(""));
+  };
+  // It ends before the next key that the transaction has written.
+  const auto written = writes_.lower_bound(*first);
+  tree_.visit_leaf(*first, [&](ByteView key, std::optional<ByteView> value) {
+    const size_t size = sizeof(WriteHeader) + key.size() + value.value_or("").size();
+    if ((written != writes_.end() && key >= written->first) || list.size() + size > room) {
+      return false;
+    }
+    add(key, value);
+    return true;
+  });
+  if (list.empty()) add(*first, std::nullopt);
+  return outcome_of(list);
+}
+
 Outcome<> Transaction::commit(Timestamp now) {
   // Deletions go first, so that the rest can have the pages that they free.
   for (const bool deletes : {true, false}) {

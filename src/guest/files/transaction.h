@@ -35,6 +35,9 @@ class Transaction {
   Outcome<Bytes> get(ByteView key);
   // The first key that is not before `from`.
   Outcome<Bytes> seek(ByteView from);
+  // That key and some that follow it, with their values, in the form of writes. A value that is
+  // left out looks like a deletion. Only the first key can take it past `room` bytes.
+  Outcome<Bytes> scan(ByteView from, size_t room);
   // The caller names each new webhook.
   std::vector<AgendaWrite>& agenda_writes() { return agenda_writes_; }
   // It may also fail with kNoSpace. After any failure, the store is as it was.

@@ -43,7 +43,7 @@ Value store_result(ProcessContext& context, files::Outcome<size_t> outcome) {
 }
 
 // The arguments are the transaction's writes, a key and a buffer, each with its size.
-template <files::Outcome<Bytes> (files::Transaction::*find)(ByteView)>
+template <auto find>
 Value store_read(ProcessContext& context, Arguments arguments) {
   const ByteView writes = context.view(arguments[0], arguments[1]);
   // No key is longer, so the rest makes no difference to which is found.
@@ -51,7 +51,13 @@ Value store_read(ProcessContext& context, Arguments arguments) {
       context.view(arguments[2], arguments[3]).substr(0, files::StoreTree::kMaxKey + 1);
   context.view(arguments[4], arguments[5]);
   files::Transaction transaction(*context.files, writes, context.format);
-  return store_result(context, (transaction.*find)(key).map([&](const Bytes& found) {
+  files::Outcome<Bytes> outcome;
+  if constexpr (std::is_invocable_v<decltype(find), files::Transaction, ByteView>) {
+    outcome = (transaction.*find)(key);
+  } else {
+    outcome = (transaction.*find)(key, arguments[5]);
+  }
+  return store_result(context, outcome.map([&](const Bytes& found) {
     return context.copy_if_fits(found, arguments[4], arguments[5]);
   }));
 }
@@ -135,6 +141,7 @@ Value failed_webhook(ProcessContext& context, Arguments arguments) {
 constexpr HostFunction kStoreFunctions[] = {
     {"store_get", "iiiiii", "i", store_read<&files::Transaction::get>},
     {"store_seek", "iiiiii", "i", store_read<&files::Transaction::seek>},
+    {"store_scan", "iiiiii", "i", store_read<&files::Transaction::scan>, Format::kFourth},
     {"store_commit", "ii", "i", store_commit},
     {"watch_timers", "", "", watch_timers, Format::kFourth},
     {"take_timer", "ii", "i", take_timer, Format::kFourth},

@@ -111,6 +111,31 @@ TEST_F(KeyValues, TakeNoMemoryUntilThereAreSome) {
   EXPECT_EQ(memory_->size(), 0);
 }
 
+TEST_F(KeyValues, AreScannedInOrderWithTheTransactionsOwnWrites) {
+  Model model;
+  size_t scans = 0, values = 0;
+  for (int round = 0; round < 60; ++round) {
+    const Bytes writes = random_writes(model, 3);
+    const size_t room = 520 + below(4000);
+    Bytes from;
+    for (auto wanted = model.begin(); wanted != model.end(); ++scans) {
+      const Bytes list = Transaction(*files_, writes, format_).scan(from, room).value();
+      ASSERT_TRUE(!list.empty() && list.size() <= room);
+      for (ByteView rest = list; !rest.empty(); from = wanted++->first + '\0') {
+        ASSERT_NE(wanted, model.end());
+        const bool has_value = !rest.starts_with(erase(wanted->first));
+        const Bytes entry = has_value ? put(wanted->first, wanted->second) : erase(wanted->first);
+        ASSERT_TRUE(rest.starts_with(entry));
+        rest.remove_prefix(entry.size());
+        values += has_value ? 1 : 0;
+      }
+    }
+    ASSERT_EQ(Transaction(*files_, writes, format_).scan(from, room), refuse(kNoEntry));
+    ASSERT_TRUE(commit(writes));
+  }
+  EXPECT_GT(values, scans);
+}
+
 TEST_F(KeyValues, AreThoseOfAMapAsItGrowsAndShrinksToNothing) {
   Model model;
   for (const size_t deletions_in_ten : {1, 5, 10, 2, 9}) {
