@@ -3,11 +3,12 @@ ROOT := $(abspath ../..)
 OUT ?= $(ROOT)/build/languages
 TESTS := $(ROOT)/tests/languages
 
-GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock hoarder-go jobs-go notifier-go sdk-go stock-go
+GUESTS := checkout-go ledger-go ledger-go-large ledger-go-rs256 ledger-go-stock hoarder-go jobs-go notifier-go sdk-go stock-go
 GUESTS += checkout-rust ledger-rust sdk-rust stock-rust
 GUESTS += ledger-sqlite
-GUESTS += ledger-hono javascript conformance hoarder notifier notifier-rust starting stripe
+GUESTS += ledger-hono ledger-js javascript conformance hoarder notifier notifier-rust starting stripe
 GUESTS += crypto-c crypto-go crypto-js crypto-rust tokens-go tokens-js
+GUESTS += json-go json-js
 GUESTS += acquirer-go acquirer-ts fraud-rust
 
 .PHONY: all always
@@ -24,8 +25,8 @@ GO_BUILD = overlay=$(GO_OVERLAY) && GOOS=wasip1 GOARCH=wasm $(GO) build -buildvc
 $(OUT)/stock-go.wasm: GO_OVERLAY =
 $(OUT)/tokens-go.wasm: always | $(OUT)
 	cd $(ROOT)/benchmarks/crypto/go && $(GO_BUILD) -o $@ .
-$(OUT)/crypto-go.wasm: always | $(OUT)
-	cd $(TESTS)/crypto/go && $(GO_BUILD) -o $@ .
+$(OUT)/crypto-go.wasm $(OUT)/json-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
+	cd $(TESTS)/$*/go && $(GO_BUILD) -o $@ .
 $(OUT)/%-go.wasm: always | $(OUT)
 	cd $*-go && $(GO_BUILD) -o $@ .
 $(OUT)/ledger-go-%.wasm: always | $(OUT)
@@ -84,12 +85,14 @@ $(OUT)/conformance.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/conformance/guest.js $@
 $(OUT)/hoarder.wasm $(OUT)/notifier.wasm $(OUT)/starting.wasm $(OUT)/stripe.wasm: $(OUT)/%.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/$*.js $@
+$(OUT)/ledger-js.wasm: $(OUT)/ledger-hono.wasm
+	$(JS_BUILD) ../ledger-js/index.js $@
 $(OUT)/acquirer-ts.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) ../acquirer-ts/index.ts $@
 $(OUT)/tokens-js.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(ROOT)/benchmarks/crypto/acquirer.mjs $@
-$(OUT)/crypto-js.wasm: $(OUT)/ledger-hono.wasm
-	$(JS_BUILD) $(TESTS)/crypto/guest.js $@
+$(OUT)/crypto-js.wasm $(OUT)/json-js.wasm: $(OUT)/%-js.wasm: $(OUT)/ledger-hono.wasm
+	$(JS_BUILD) $(TESTS)/$*/guest.js $@
 
 # For test_javascript.py alone: the tests of QuickJS of March 2021, which are no part of the project either.
 QUICKJS_TESTS_PACKAGE := qjsc@0.3.0

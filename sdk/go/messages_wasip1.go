@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 )
 
 var errBadTarget = errors.New("tercet: a request's target is malformed")
@@ -19,50 +18,15 @@ var errCutShort = errors.New("tercet: a reply's body does not have its Content-L
 // its upstream's body breaks off, and the part that it has would pass for a whole reply.
 var inServer = context.WithValue(context.Background(), http.ServerContextKey, &http.Server{})
 
+var blankRequest = (&http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody}).WithContext(inServer)
+
 type body struct{ bytes.Reader }
 
 func (*body) Close() error { return nil }
 
-// cutLine takes the first line off text.
-func cutLine(text string) (line, rest string) {
-	end := strings.IndexByte(text, '\r')
-	if end < 0 {
-		return text, ""
-	}
-	return text[:end], text[end+2:]
-}
-
-// The lines come from the host, so they are well formed.
-func parseHeader(lines string) http.Header {
-	header := http.Header{}
-	values := make([]string, 0, 8) // One allocation serves the first few.
-	for lines != "" {
-		var line string
-		line, lines = cutLine(lines)
-		colon := strings.IndexByte(line, ':')
-		name := canonical(line[:colon])
-		values = append(values, strings.TrimPrefix(line[colon+1:], " "))
-		if earlier := header[name]; earlier != nil {
-			header[name] = append(earlier, values[len(values)-1])
-		} else {
-			header[name] = values[len(values)-1 : len(values) : len(values)]
-		}
-	}
-	return header
-}
-
-// Most requests have these, and a comparison costs less than a look at each letter.
-func canonical(name string) string {
-	switch name {
-	case "Host", "Content-Type", "Content-Length", "Idempotency-Key", "Authorization", "User-Agent":
-		return name
-	}
-	return http.CanonicalHeaderKey(name)
-}
-
 // readRequest completes the request that begins with first, whose bytes it does not keep.
-func readRequest(first []byte, rest io.Reader) (*http.Request, error) {
-	end := bytes.Index(first, []byte("\r\n\r\n"))
+func readRequest(first []byte, rest socket) (*http.Request, error) {
+	end := endOfHead(first)
 	for end < 0 {
 		more := make([]byte, 16<<10)
 		size, err := rest.Read(more)
@@ -70,30 +34,62 @@ func readRequest(first []byte, rest io.Reader) (*http.Request, error) {
 			return nil, err
 		}
 		first = append(first[:len(first):len(first)], more[:size]...)
-		end = bytes.Index(first, []byte("\r\n\r\n"))
+		end = endOfHead(first)
 	}
+	// Each allocation costs a guest as much as several hundred bytes of one.
+	all := &struct {
+		request http.Request
+		url     url.URL
+		body    body
+		values  [8]string
+	}{request: *blankRequest}
+	request := &all.request
 	line, lines := cutLine(string(first[:end]))
-	method, target, _ := strings.Cut(strings.TrimSuffix(line, " HTTP/1.1"), " ")
-	header := parseHeader(lines)
-	request := (&http.Request{
-		Method: method, RequestURI: target, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
-		Header: header, Host: header["Host"][0], Body: http.NoBody,
-	}).WithContext(inServer)
-	delete(header, "Host")
-
-	if length := header["Content-Length"]; length != nil && length[0] != "0" {
-		size, _ := strconv.Atoi(length[0])
-		content := make([]byte, size)
-		if _, err := io.ReadFull(rest, content[copy(content, first[end+4:]):]); err != nil {
-			return nil, err
+	space := indexByte(line, ' ')
+	request.Method, request.RequestURI = line[:space], line[space+1:len(line)-len(" HTTP/1.1")]
+	request.Header = http.Header{}
+	size, hasHost := 0, false
+	for spare := all.values[:]; lines != ""; {
+		var name, value string
+		if name, value, lines = cutHeader(lines); name != "Host" {
+			spare = addHeader(request.Header, name, value, spare)
+		} else if !hasHost {
+			request.Host, hasHost = value, true
 		}
-		request.ContentLength, request.Body = int64(size), &body{*bytes.NewReader(content)}
+		if name == "Content-Length" {
+			size, _ = strconv.Atoi(value)
+		}
+	}
+
+	if size > 0 {
+		content := make([]byte, size)
+		if had := copy(content, first[end+4:]); had < size {
+			if _, err := io.ReadFull(rest, content[had:]); err != nil {
+				return nil, err
+			}
+		}
+		all.body.Reset(content)
+		request.ContentLength, request.Body = int64(size), &all.body
+	}
+	if isPlainPath(request.RequestURI) {
+		all.url.Path, request.URL = request.RequestURI, &all.url
+		return request, nil
 	}
 	var err error
-	if request.URL, err = url.ParseRequestURI(target); err != nil {
+	if request.URL, err = url.ParseRequestURI(request.RequestURI); err != nil {
 		return request, errBadTarget
 	}
 	return request, nil
+}
+
+// Such a target has nothing to split or to unescape.
+func isPlainPath(target string) bool {
+	for _, letter := range []byte(target) {
+		if (letter|0x20)-'a' >= 26 && letter-'-' > '9'-'-' && letter != '_' {
+			return false
+		}
+	}
+	return target != "" && target[0] == '/'
 }
 
 // A responseWriter gathers a whole reply, since only a whole one can be voted on.
@@ -107,6 +103,15 @@ type responseWriter struct {
 	// After a write beyond that length no other counts, or the body would have a gap.
 	isTooLong bool
 }
+
+// The writer borrows buffer until release.
+func newResponseWriter(buffer []byte) *responseWriter {
+	half := cap(buffer) / 2
+	return &responseWriter{head: buffer[:0:half], body: buffer[half:half]}
+}
+
+// A goroutine that outlives its handler must not write into the next request or its reply.
+func (writer *responseWriter) release() { writer.head, writer.body = nil, nil }
 
 func (writer *responseWriter) Header() http.Header {
 	if writer.header == nil {
@@ -126,31 +131,23 @@ func (writer *responseWriter) WriteHeader(status int) {
 	if status < 200 {
 		return
 	}
-	writer.status = status
-	writer.length = declaredLength(writer.header)
-	head := strconv.AppendInt(append(make([]byte, 0, 256), "HTTP/1.1 "...), int64(status), 10)
-	head = append(head, " \r\n"...)
+	writer.status, writer.length = status, -1
+	head := append(writer.head, 'H', 'T', 'T', 'P', '/', '1', '.', '1', ' ',
+		byte('0'+status/100), byte('0'+status/10%10), byte('0'+status%10), ' ', '\r', '\n')
 	for name, values := range writer.header {
-		writer.hasType = writer.hasType || name == "Content-Type"
-		if name == "Content-Length" || name == "Transfer-Encoding" || !isToken(name) {
-			continue
-		}
-		for _, value := range values {
-			head = append(appendOnOneLine(append(append(head, name...), ": "...), value), "\r\n"...)
+		switch name {
+		case "Content-Type":
+			writer.hasType, head = true, appendHeader(head, name, values)
+		case "Content-Length":
+			writer.length = declaredLength(writer.header)
+		case "Transfer-Encoding":
+		default:
+			if isToken(name) {
+				head = appendHeader(head, name, values)
+			}
 		}
 	}
 	writer.head = head
-}
-
-// net/http drops a header whose name is none, too.
-func isToken(name string) bool {
-	for _, letter := range []byte(name) {
-		isPlain := letter == '-' || (letter|0x20)-'a' < 26 || letter-'0' < 10
-		if !isPlain && strings.IndexByte("!#$%&'*+.^_`|~", letter) < 0 {
-			return false
-		}
-	}
-	return name != ""
 }
 
 // As in net/http, a Transfer-Encoding comes first.
@@ -174,14 +171,6 @@ func (writer *responseWriter) hasBody() bool {
 func (writer *responseWriter) isCutShort(method string) bool {
 	writer.WriteHeader(http.StatusOK)
 	return len(writer.body) < writer.length && writer.hasBody() && method != http.MethodHead
-}
-
-// A line break would let a client's text add headers of its own.
-func appendOnOneLine(head []byte, text string) []byte {
-	if strings.IndexByte(text, '\n') >= 0 || strings.IndexByte(text, '\r') >= 0 {
-		text = strings.NewReplacer("\r", " ", "\n", " ").Replace(text)
-	}
-	return append(head, text...)
 }
 
 func (writer *responseWriter) Write(part []byte) (int, error) {

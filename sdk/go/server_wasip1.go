@@ -61,19 +61,23 @@ func serveConnection(accepted *net.TCPConn, handler http.Handler) {
 func exchange(peer socket, first []byte, handler http.Handler) error {
 	noteInput()
 	request, err := readRequest(first, peer)
-	var response responseWriter
+	// The request's bytes have been copied, so their buffer can take the reply.
+	response := newResponseWriter(first)
 	if err == errBadTarget {
 		response.WriteHeader(http.StatusBadRequest)
 	} else if err != nil {
 		return err
 	} else {
-		handler.ServeHTTP(&response, request)
+		handler.ServeHTTP(response, request)
 	}
 	if response.isCutShort(request.Method) {
 		log.Print(errCutShort)
 		return errCutShort
 	}
-	return peer.writeAll(response.print(request.Method))
+	// After any other way out of here the connection ends, and its buffer is not used again.
+	reply := response.print(request.Method)
+	response.release()
+	return peer.writeAll(reply)
 }
 
 // The host has a whole request ready at once, and never makes a write wait.

@@ -7,7 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
+	"slices"
+	"strconv"
 	"time"
 )
 
@@ -17,9 +18,29 @@ const (
 )
 
 // These are about a connection, and the connection is the gateway's.
-var gatewaysHeaders = map[string]bool{
-	"Connection": true, "Content-Length": true, "Expect": true, "Host": true, "Keep-Alive": true,
-	"Proxy-Connection": true, "Te": true, "Trailer": true, "Transfer-Encoding": true, "Upgrade": true,
+func isGatewaysHeader(name string) bool {
+	switch name {
+	case "Connection", "Content-Length", "Expect", "Host", "Keep-Alive", "Proxy-Connection", "Te", "Trailer",
+		"Transfer-Encoding", "Upgrade":
+		return true
+	}
+	return false
+}
+
+// In the order of their names, as net/http sends them.
+func linesOfCall(header http.Header) string {
+	names := make([]string, 0, 16)
+	for name := range header {
+		if isToken(name) && !isGatewaysHeader(name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	lines := make([]byte, 0, 256)
+	for _, name := range names {
+		lines = appendHeader(lines, name, header[name])
+	}
+	return string(lines)
 }
 
 type transport struct{}
@@ -44,10 +65,7 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		method = http.MethodGet
 	}
 	url := request.URL.Scheme + "://" + request.URL.Host + request.URL.RequestURI()
-	var headers strings.Builder
-	request.Header.WriteSubset(&headers, gatewaysHeaders)
-
-	result, err := call(method, url, headers.String(), body, int64(timeout))
+	result, err := call(method, url, linesOfCall(request.Header), body, int64(timeout))
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +101,18 @@ func readBody(request *http.Request) ([]byte, error) {
 		return nil, nil
 	}
 	defer request.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(request.Body, maxBody+1))
+	// The spare byte lets the read that finds the end do so with no larger buffer.
+	body := make([]byte, 0, min(max(request.ContentLength, 0), maxBody)+1)
+	var err error
+	for size := 0; err == nil && len(body) <= maxBody; body = body[:len(body)+size] {
+		if len(body) == cap(body) {
+			body = slices.Grow(body, 512)
+		}
+		size, err = request.Body.Read(body[len(body):min(cap(body), maxBody+1)])
+	}
+	if err == io.EOF {
+		err = nil
+	}
 	// What is left of a body must not pass for all of it.
 	if size := len(body); err == nil && size <= maxBody && request.ContentLength > 0 && request.ContentLength != int64(size) {
 		err = fmt.Errorf("tercet: a call has ContentLength %d, and a body of %d bytes", request.ContentLength, size)
@@ -110,15 +139,26 @@ func responseOf(result event, request *http.Request) (*http.Response, error) {
 	if request.Method == http.MethodHead {
 		length = -1 // Unknown, since the gateway does not pass a Content-Length on.
 	}
-	return &http.Response{
-		Status:        fmt.Sprintf("%d %s", status, http.StatusText(status)),
+	all := &struct {
+		response http.Response
+		body     body
+		values   [4]string
+	}{response: http.Response{
+		Status:        strconv.Itoa(status) + " " + http.StatusText(status),
 		StatusCode:    status,
 		Proto:         "HTTP/1.1",
 		ProtoMajor:    1,
 		ProtoMinor:    1,
-		Header:        parseHeader(string(result.headers)),
-		Body:          io.NopCloser(bytes.NewReader(result.body)),
+		Header:        http.Header{},
 		ContentLength: length,
 		Request:       request,
-	}, nil
+	}}
+	all.body.Reset(result.body)
+	all.response.Body = &all.body
+	for lines, spare := string(result.headers), all.values[:]; lines != ""; {
+		var name, value string
+		name, value, lines = cutHeader(lines)
+		spare = addHeader(all.response.Header, name, value, spare)
+	}
+	return &all.response, nil
 }

@@ -62,7 +62,7 @@ class Ledgers(ClusterTest):
         cluster = self.start(hosts=5, gateways=1)
         cluster.deploy("model")
         cluster.run("deploy", "ledger", BUILD / "languages/ledger-rust.wasm")
-        for guest, flag in (("go", "--listen"), ("hono", "--no-listen"), ("rust", "--no-listen")):
+        for guest, flag in (("go", "--listen"), ("hono", "--no-listen"), ("js", "--no-listen"), ("rust", "--no-listen")):
             self.assertEqual(self.answers("ledger"), self.answers("model"))
             cluster.run("upgrade", "ledger", BUILD / f"languages/ledger-{guest}.wasm", flag, "--force")
         self.assertEqual(self.answers("ledger"), self.answers("model"))

@@ -1,5 +1,5 @@
-// Overlay makes Go's standard packages hand their cryptography to the host, with no change to a
-// program's source. It prints the path of a file for the compiler's -overlay flag:
+// Overlay makes Go's standard packages hand their cryptography and their JSON to the host, with no
+// change to a program's source. It prints the path of a file for the compiler's -overlay flag:
 //
 //	overlay=$(go run tercet/overlay) && GOOS=wasip1 GOARCH=wasm go build -overlay "$overlay"
 //
@@ -14,18 +14,20 @@ import (
 	"encoding/json"
 	"fmt"
 	"go/build"
+	"io/fs"
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
 //go:embed _std/*.go
 var additions embed.FS
 
-// A patch adds one file of _std to a standard package.
+// A patch adds the files of _std that match a pattern to a standard package.
 type patch struct {
-	folder, addition string
+	folder, additions string
 	// Each is a function's declaration from after "func" up to its parameters.
 	renamed []string
 }
@@ -54,6 +56,19 @@ var since124 = []patch{
 	{fips140 + "/aes/gcm", "fips140_gcm.go", []string{"seal", "open"}},
 }
 
+// These rely on how a package works inside, which a release can change with no error from the
+// compiler. So they are only for the releases that they were tested with.
+const oldestTested, newestTested = 22, 26
+
+var testedReleases = []patch{
+	{"encoding/json", "json_*.go", []string{"Unmarshal", "(dec *Decoder) Decode", "(e *encodeState) reflectValue"}},
+	{"runtime", "runtime.go", []string{"bgsweep", "mallocgc"}},
+}
+
+func isAtLeast(release int) bool {
+	return slices.Contains(build.Default.ReleaseTags, fmt.Sprint("go1.", release))
+}
+
 func check(err error) {
 	if err != nil {
 		log.Fatal(err)
@@ -70,8 +85,10 @@ func inLibrary(folder string) string { return filepath.Join(build.Default.GOROOT
 // apply gives the new text of each file that changes, by its path.
 func (one patch) apply() map[string]string {
 	folder := inLibrary(one.folder)
-	texts := map[string]string{
-		filepath.Join(folder, "tercet_wasip1.go"): string(must(additions.ReadFile("_std/" + one.addition))),
+	texts := map[string]string{}
+	for _, file := range must(fs.Glob(additions, "_std/"+one.additions)) {
+		name := "tercet_" + strings.TrimSuffix(filepath.Base(file), ".go") + "_wasip1.go"
+		texts[filepath.Join(folder, name)] = string(must(additions.ReadFile(file)))
 	}
 	for _, declaration := range one.renamed {
 		if !rename(folder, declaration, texts) {
@@ -118,6 +135,11 @@ func main() {
 	patches := before124
 	if _, err := os.Stat(inLibrary(fips140)); err == nil {
 		patches = since124
+	}
+	if isAtLeast(oldestTested) && !isAtLeast(newestTested+1) {
+		patches = append(patches, testedReleases...)
+	} else {
+		log.Printf("encoding/json and the runtime stay slow, since this is not Go 1.%d to 1.%d", oldestTested, newestTested)
 	}
 	copies := map[string]string{}
 	for _, one := range append(patches, everyRelease...) {
