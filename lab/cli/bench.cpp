@@ -176,6 +176,7 @@ void add_load_options(Command command, BenchArguments& arguments) {
       .between(0, 1);
   command.flag("--overload", caller.accept_refusal, "Count a 429 or 503, and do not try again");
   command.option("--try-timeout", &caller.try_timeout, "Send a request again after this long");
+  command.option("--bearer", &caller.bearer, "Send this token with every request to a guest");
   command.option("--patience", &caller.patience, "Count a request as lost after this long");
   command.option("--most-unanswered", &plan.most_unanswered,
                  "By one guest; a request beyond that counts as refused");

@@ -79,13 +79,14 @@ void GuestClient::try_once(std::shared_ptr<Errand> errand) {
   auto done = [this, errand = std::move(errand)](const Result<Response>& response) {
     on_response(errand, response);
   };
-  if (random_.chance(options_.new_connections)) {
-    const Bytes headers = message.headers + "Connection: close\r\n";
-    return one_shot_client_.send({message.method, url_, headers, message.body},
-                                 options_.try_timeout, std::move(done));
-  }
-  client_.send({message.method, url_, message.headers, message.body}, options_.try_timeout,
-               std::move(done));
+  const bool is_one_shot = random_.chance(options_.new_connections);
+  Bytes headers = is_one_shot ? "Connection: close\r\n" : "";
+  if (!options_.bearer.empty()) headers += "Authorization: Bearer " + options_.bearer + "\r\n";
+  const Request request{message.method, url_,
+                        headers.empty() ? message.headers : headers.insert(0, message.headers),
+                        message.body};
+  if (is_one_shot) return one_shot_client_.send(request, options_.try_timeout, std::move(done));
+  client_.send(request, options_.try_timeout, std::move(done));
 }
 
 void GuestClient::on_response(std::shared_ptr<Errand> errand, const Result<Response>& response) {

@@ -54,6 +54,7 @@ class GuestClient {
     double new_connections = 0;  // The share of tries that have a connection to themselves.
     // After a reply that was passed on, it calls the guest's own gateway instead.
     bool goes_direct = true;
+    std::string bearer;  // A token for every request, unless it is empty.
   };
   // The response is empty unless the request was answered. This must not destroy the caller.
   using Done = std::function<void(Ending, const Response&)>;
