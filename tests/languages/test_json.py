@@ -42,7 +42,7 @@ def mutated_texts(count, seed):
 
 
 class JsonComparison(ClusterTest):
-    def deploy(self, language):
+    def serve(self, language):
         flags = ["--listen"] if language == "go" else []
         return self.start(hosts=3).report("deploy", "app", BUILD / f"languages/json-{language}.wasm", *flags)["url"]
 
@@ -56,7 +56,7 @@ class JsonComparison(ClusterTest):
         return wait_until("the texts are described", once).body
 
     def compare(self, language, texts):
-        url = self.deploy(language)
+        url = self.serve(language)
         for first in range(0, len(texts), 70):
             some = texts[first:first + 70]
             body = "\n".join(text.hex() for text in some).encode()
@@ -80,7 +80,7 @@ class Json(JsonComparison):
 
     def check_costs(self, language):
         """The times are the guest's own, and virtual. Its own parser would take over 3 ms."""
-        costs = self.ask(self.deploy(language) + "/costs", '{"note":"' + "x" * 50_000 + '"}').split()
+        costs = self.ask(self.serve(language) + "/costs", '{"note":"' + "x" * 50_000 + '"}').split()
         self.assertEqual([int(cost) < 1500 for cost in costs], [True, True], costs)
 
     def test_go_leaves_the_parsing_to_the_host(self):
