@@ -114,6 +114,7 @@ paths:
     delete:
       summary: Stop a guest, and delete all that it saved.
       operationId: stopGuest
+      parameters: [{name: force, in: query, schema: {type: boolean}, description: Even if its archivers lack some of what it confirmed.}]
       tags: [controller]
       security: [operator: [], tenant: []]
       responses:
@@ -142,6 +143,7 @@ paths:
     delete:
       summary: Stop a guest even if it is protected.
       operationId: stopProtectedGuest
+      parameters: [{name: force, in: query, schema: {type: boolean}, description: Even if its archivers lack some of what it confirmed.}]
       tags: [controller]
       security: [operator: [], tenant: []]
       responses:

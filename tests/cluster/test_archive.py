@@ -1,6 +1,7 @@
 """Archivers, continuations, and a site that is destroyed under load."""
 
 import concurrent.futures
+import itertools
 import shutil
 
 from harness import fresh_key, request, wait_until
@@ -160,6 +161,37 @@ class Archive(ShopTest):
         content[100] ^= 1
         module.write_bytes(content)
         self.assertRefused(cluster.run("restore", "shop", "--from-archive", check=False), module.name, "damaged")
+
+
+class Stops(ShopTest):
+    def pay(self):
+        """Returns how many payments the ledger has taken."""
+        return self.cluster.insist("ledger", "POST", "/transfer", {"from": 0, "to": 1, "amount": 1}).json["seq"]
+
+    def test_a_guest_that_is_stopped_just_after_its_start_or_restore_loses_no_reply(self):
+        cluster = self.start(hosts=3, archivers=1)
+        cluster.deploy("ledger")
+        backup, paid = cluster.folder / "backup", itertools.count(1)
+        for source in ("--from-archive", "--from-archive", backup, "--from-archive", "--from-archive"):
+            self.assertEqual(self.pay(), next(paid))
+            cluster.run("stop", "ledger", "--yes", *(["--backup", backup] if source == backup else []))
+            cluster.run("restore", "ledger", source)
+        self.assertEqual(self.pay(), next(paid))
+
+    def test_a_stop_waits_for_what_was_confirmed_while_the_archiver_was_down(self):
+        cluster = self.start(hosts=6, archivers=1)
+        cluster.deploy("ledger")
+        cluster.kill("a1")
+        self.assertEqual(self.pay(), 1)
+        self.assertRefused(cluster.run("stop", "ledger", "--yes", check=False), "archivers lack", "--force")
+        self.assertEqual(self.pay(), 2)
+        cluster.deploy("other", "ledger")
+        cluster.run("stop", "other", "--yes", "--force")
+
+        cluster.up()
+        cluster.run("stop", "ledger", "--yes")
+        cluster.run("restore", "ledger", "--from-archive")
+        self.assertEqual(self.pay(), 3)
 
 
 class Rebuilds(ShopTest):

@@ -63,6 +63,7 @@ class ArchiveStory {
   void lose_site(const std::vector<Machine*>& survivors = {}) {
     run.narration.say("FAULT: the site is lost");
     lost_at_ = run.world.scheduler.now();
+    is_restored_ = false;
     for (Machine& machine : run.fleet.machines()) {
       if (std::ranges::count(survivors, &machine) > 0) continue;
       const bool is_archiver = machine.role == Role::kArchiver;
@@ -101,6 +102,29 @@ class ArchiveStory {
         restore(machine->controller()->controller(),
                 {.name = "tally1", .replace = true, .until = until});
       });
+    }
+  }
+
+  // With no fault under way but one of archivers or of the gateway, so nothing may be lost.
+  void stop_and_continue() {
+    const GuestId original = guest();
+    const bool replaces = run.random.percent(30);
+    is_restored_ = false;
+    for (int tries = 0; tries < 400 && !is_restored_; ++tries) {
+      with_leader([=, this](controller::Controller& leader) {
+        if (!run.census.guests().empty() && guest() != original) return;
+        if (!replaces && run.census.find(original)) leader.stop("tally1", {}, [](const auto&) {});
+        restore(leader, {.name = "tally1", .replace = replaces});
+      });
+      run.pass(200ms);
+    }
+  }
+
+  // Snapshots and modules cannot be fetched meanwhile, but the log flows.
+  void part_archivers_from_sources(Duration lasts) {
+    for (const Machine* archiver : archivers) {
+      for (const Machine* host : run.fleet.with_role(Role::kHost))
+        later.cut(archiver->name, host->name, lasts);
     }
   }
 
@@ -264,6 +288,43 @@ uint64_t restores_race(uint64_t seed, bool tracing) {
     story.replace();
     run.pass(4s);
   }
+  return story.finish();
+}
+
+uint64_t stops_lose_nothing(uint64_t seed, bool tracing) {
+  ArchiveStory story(seed, tracing, draw_archived_setup(seed));
+  Simulation& run = story.run;
+  run.fleet.stop_recording();
+  for (uint64_t rounds = run.random.between(2, 5); rounds > 0; --rounds) {
+    story.shoppers.order(30, 1s);
+    if (run.random.percent(40)) {
+      for (Machine* archiver : std::span(story.archivers).first(run.random.between(1, 3)))
+        story.later.cut_power(*archiver, run.random.spread(100ms, 15s));
+    }
+    run.pass(run.random.spread(10ms, 2s));
+    if (run.random.percent(30)) {
+      const std::string gateway = run.census.find(story.guest())->assignment.gateway.value;
+      story.later.kill(run.fleet.named(gateway), 1s);
+    }
+    story.stop_and_continue();
+  }
+
+  const GuestId original = story.guest();
+  if (run.random.percent(50)) {
+    story.part_archivers_from_sources(4s);
+    run.upgrade(original, run.random);
+  } else {
+    story.replace();
+    run.await("the continuation's replicas", 30s, [&] {
+      return !run.census.guests().empty() && story.guest() != original &&
+             !run.census.find(story.guest())->assignment.fresh;
+    });
+    story.part_archivers_from_sources(4s);
+  }
+  story.shoppers.order(40, 4s);
+  run.pass(run.random.between(2s, 6s));
+  story.lose_site();
+  story.restore_site();
   return story.finish();
 }
 

@@ -17,6 +17,9 @@ uint64_t site_is_lost(uint64_t seed, bool tracing);
 uint64_t original_is_cut_off(uint64_t seed, bool tracing);
 // Restores of one guest follow and overlap each other, among changes of leader.
 uint64_t restores_race(uint64_t seed, bool tracing);
+// A guest is stopped or replaced, and continued, again and again, among faults and with a slow way
+// to its archivers. No order is lost. Then the site is lost just after a restore or an upgrade.
+uint64_t stops_lose_nothing(uint64_t seed, bool tracing);
 // A busy guest goes back to an earlier moment, and every client repeats its order.
 uint64_t fork_is_reviewed(uint64_t seed, bool tracing);
 // One archiver of three is lost. No call waits longer for that, and nothing slips.

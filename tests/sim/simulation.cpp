@@ -238,7 +238,8 @@ std::optional<GuestReport> Simulation::report_of(GuestId guest) {
 
 bool Simulation::healthy(GuestId guest) {
   const std::optional<GuestReport> report = report_of(guest);
-  return report && report->state == GuestState::kServing && report->replicas.size() == 3 &&
+  return report && report->state == GuestState::kServing && !report->is_restoring &&
+         report->replicas.size() == 3 &&
          std::ranges::count(report->replicas, ReplicaState::kVoting, &ReplicaReport::state) == 3;
 }
 

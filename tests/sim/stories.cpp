@@ -652,6 +652,7 @@ constexpr std::array kStories = {
     Story{"fork-reviewed", 0, fork_is_reviewed},
     Story{"original-cut-off", 0, original_is_cut_off},
     Story{"restores-race", 0, restores_race},
+    Story{"stop-and-restore", 0, stops_lose_nothing},
     Story{"one-archiver-lost", 0, one_archiver_is_lost},
     Story{"archive-rots", 0, archive_rots},
     Story{"many-tenants", 0, many_tenants},

@@ -87,6 +87,7 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
                    answer(*connection, encode(find_successions(asked)));
                  },
                  [&](const AskSeal& asked) { seal_when_fed(*connection, asked); },
+                 [&](const AskCaughtUp& asked) { answer_when_caught_up(*connection, asked); },
                  [&](const AskFormerSites&) { answer(*connection, encode(site_->former_sites())); },
                  [&](const AskReplay& asked) {
                    keep_alive(*connection);
@@ -173,12 +174,33 @@ void Archiver::seal_when_fed(Connection& connection, const AskSeal& asked) {
   if (!may_grant(asked) || !feeds_.follows(asked.succession))
     return answer(connection, encode(seal(asked)));
   feeds_.tell_of_seal(asked.succession);
+  answer_when(
+      connection, [this, asked] { return !feeds_.follows(asked.succession); },
+      [this, asked] { return encode(seal(asked)); });
+}
+
+bool Archiver::has_caught_up(const AskCaughtUp& asked) const {
+  const Succession* succession = store_->catalog().find(asked.succession);
+  if (!succession || succession->runs.empty()) return false;
+  const LogRun& run = succession->runs.back();
+  const std::optional<ReplayRange> range = store_->catalog().best_range(run);
+  return run.spec.id == asked.guest && run.last_epoch >= asked.epoch && range &&
+         range->end.index == run.last &&
+         (asked.to_its_end ? run.has_ended : feeds_.is_up_to_date(asked.succession));
+}
+
+void Archiver::answer_when_caught_up(Connection& connection, const AskCaughtUp& asked) {
+  const auto is_so = [this, asked] { return has_caught_up(asked); };
+  answer_when(connection, is_so, [is_so] { return encode(is_so()); });
+}
+
+void Archiver::answer_when(Connection& connection, const std::function<bool()>& is_time,
+                           const std::function<Bytes()>& make_answer) {
   const RealTime until = context_.loop.now() + kLastEntriesPatience;
-  connection.heartbeat = context_.loop.make_timer([this, &connection, asked, until] {
+  connection.heartbeat = context_.loop.make_timer([this, &connection, is_time, make_answer, until] {
     const RealTime now = context_.loop.now();
-    if (feeds_.follows(asked.succession) && now < until)
-      return connection.heartbeat->set(now + 5ms);
-    answer(connection, encode(seal(asked)));
+    if (!is_time() && now < until) return connection.heartbeat->set(now + 5ms);
+    answer(connection, make_answer());
   });
   connection.heartbeat->set(context_.loop.now());
 }

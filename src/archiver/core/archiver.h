@@ -64,6 +64,11 @@ class Archiver {
   SuccessionSummary summarize(const Succession& succession) const;
   AskSuccessions::Answer find_successions(const AskSuccessions& asked) const;
   bool may_grant(const AskSeal& asked) const;
+  bool has_caught_up(const AskCaughtUp& asked) const;
+  void answer_when_caught_up(Connection& connection, const AskCaughtUp& asked);
+  // Or after a second or two.
+  void answer_when(Connection& connection, const std::function<bool()>& is_time,
+                   const std::function<Bytes()>& make_answer);
   void seal_when_fed(Connection& connection, const AskSeal& asked);
   AskSeal::Answer seal(const AskSeal& asked);
 

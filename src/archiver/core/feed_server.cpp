@@ -61,7 +61,10 @@ bool FeedServer::on_message(GatewayFeeds& gateway, ForGuest<FromGateway> address
     if (!follower.append(std::move(*saved))) return false;
   } else if (auto* revised = std::get_if<ReviseSpec>(&addressed.message)) {
     follower.revise(std::move(revised->spec));
-  } else if (std::holds_alternative<CloseFeed>(addressed.message)) {
+  } else if (const auto* closed = std::get_if<CloseFeed>(&addressed.message)) {
+    const LogRun* run = follower.run();
+    if (run && run->last_epoch == addressed.epoch && run->last == closed->saved)
+      parts_.store.record(EndRun{addressed.succession});
     sessions_.erase(found);
     return true;
   }
@@ -89,6 +92,14 @@ void FeedServer::open(GatewayFeeds& gateway, Epoch epoch, OpenFeed opened) {
   if (epoch < latest)
     return gateway.link->send(encode(ForGuest<ToGateway>{id, guest, epoch, LaterEpoch{latest}}));
 
+  // One epoch has one gateway, which has given up one of these two links. That may be this one,
+  // read late. The gateway would then never learn that the other has lost its session.
+  if (const auto rival = sessions_.find(id); rival != sessions_.end() &&
+                                             rival->second.gateway != &gateway &&
+                                             rival->second.follower->epoch() == epoch) {
+    TERCET_PROBE("archiver: had two links from one gateway");
+    close(*rival->second.gateway);
+  }
   sessions_[id] = {&gateway,
                    std::make_unique<LogFollower>(parts_, epoch, std::move(opened),
                                                  [this, id] { report_soon(id); }),

@@ -22,6 +22,9 @@ class FeedServer {
   // Ahead of a seal. The gateway then sends the rest of its log, and closes the feed.
   void tell_of_seal(GuestId succession);
   bool follows(GuestId succession) const { return sessions_.contains(succession); }
+  bool is_up_to_date(GuestId succession) const {
+    return follows(succession) && sessions_.at(succession).follower->is_up_to_date();
+  }
 
   size_t count_followed() const { return sessions_.size(); }
 

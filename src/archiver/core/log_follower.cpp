@@ -56,7 +56,10 @@ StoredLog LogFollower::status() const {
   const LogRun* own = run();
   if (!own) return {};
   const std::optional<ReplayRange> range = parts_.store.catalog().best_range(*own);
-  return {own->last, own->last_mac, range ? range->end.index : 0, wanted_snapshot(*own, range)};
+  const bool is_prepared =
+      spec_.upgrade && parts_.store.catalog().find_blob(spec_.upgrade->to.module);
+  return {own->last, own->last_mac, range ? range->end.index : 0, wanted_snapshot(*own, range),
+          is_prepared ? spec_.upgrade->to.number : 0};
 }
 
 Index LogFollower::wanted_snapshot(const LogRun& run,

@@ -39,6 +39,8 @@ class LogFollower {
   StoredLog status() const;
   // The one that this guest's entries go to. Null if there is none yet.
   const LogRun* run() const;
+  // It has what was saved while it did not follow.
+  bool is_up_to_date() const { return run() && run()->last >= saved_at_open_; }
 
  private:
   void want_modules();

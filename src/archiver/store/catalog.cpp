@@ -36,6 +36,7 @@ void append_entries(LogRun& run, SavedEntries saved) {
   run.last = run.open.last = saved.last;
   run.last_epoch = saved.last_epoch;
   run.last_mac = saved.last_mac;
+  run.has_ended = false;
   run.last_anchor = saved.last_anchor;
   run.calendar_origin = saved.calendar_origin;
   run.open.size += saved.packed.bytes.size();
@@ -95,6 +96,9 @@ void Catalog::apply(CatalogChange change) {
                  },
                  [&](const StoredBlob& blob) { blobs_[blob.hash] = blob; },
                  [&](SiteRecords& site) { put_site(std::move(site)); },
+                 [&](const EndRun& ended) {
+                   successions_.at(ended.succession).runs.back().has_ended = true;
+                 },
              },
              change);
 }

@@ -42,7 +42,8 @@ struct LogRun {
   Digest last_mac;
   VirtualTime last_anchor;
   WallTime calendar_origin;
-  bool is_copy = false;  // It came from S3, and so may lack entries that were confirmed.
+  bool is_copy = false;    // It came from S3, and so may lack entries that were confirmed.
+  bool has_ended = false;  // The gateway of `last_epoch` let the guest go, and had saved no more.
 
   std::vector<ReplayBase> bases;  // Oldest first, as are the next three.
   std::vector<ClosedLog> logs;
@@ -56,7 +57,7 @@ struct LogRun {
   uint64_t log_size_from(Index index) const;
 
   TERCET_FIELDS(number, spec, first, whole_at, last, last_epoch, last_mac, last_anchor,
-                calendar_origin, is_copy, bases, logs, upgrades, agreed)
+                calendar_origin, is_copy, has_ended, bases, logs, upgrades, agreed)
 };
 
 struct Succession {
@@ -97,8 +98,14 @@ struct AddBase {
   TERCET_FIELDS(run, base)
 };
 
-using CatalogChange =
-    std::variant<BeginRun, AppendEntries, ReviseSpec, AddBase, AskSeal, StoredBlob, SiteRecords>;
+// Of the last run.
+struct EndRun {
+  GuestId succession;
+  TERCET_FIELDS(succession)
+};
+
+using CatalogChange = std::variant<BeginRun, AppendEntries, ReviseSpec, AddBase, AskSeal,
+                                   StoredBlob, SiteRecords, EndRun>;
 
 // From a base, as far as the log and the modules go. Valid until the catalog changes.
 struct ReplayRange {

@@ -74,11 +74,7 @@ void ArchiveRestorer::choose_succession(
   }
 
   std::vector<ArchiverAddress> answered;
-  size_t witnesses = 0, with_listed = 0;
-  const Guest* listed = state_.find(order.name);
-  const bool is_serving =
-      listed && listed->is(GuestState::kServing) && !listed->report->is_restoring;
-  const uint64_t listed_generation = is_serving ? listed->record.spec.archive.value.generation : 0;
+  size_t witnesses = 0;
   job.replay.succession = newest->succession;
   job.replay.until = order.until;
   bool has_the_time = !order.until;
@@ -94,24 +90,26 @@ void ArchiveRestorer::choose_succession(
       if (own == summaries.end()) continue;
       job.generation = std::max(job.generation, own->generation + 1);
       witnesses += own->replayable && (!own->is_copy || order.force);
-      with_listed += own->replayable && own->replayable->generation >= listed_generation;
       has_the_time |= own->has_the_time;
     }
   }
   // Before any seal, so that a restore that cannot succeed stops no original.
   if (const Outcome<> enough = check_witnesses(job, witnesses); !enough)
     return finish(job, tl::unexpected(enough.error()));
-  if (with_listed < archive_quorum(job.set_size) && !order.force && !order.until) {
-    return finish(job,
-                  refuse(Refusal::Kind::kNotYet,
-                         "the archive has yet to fetch the state of {}: try again", order.name));
-  }
   if (!has_the_time) {
     return finish(job, refuse(Refusal::Kind::kInvalid,
                               "the archive does not have {} as of that time: see --retention-hours",
                               order.name));
   }
-  seal(job, answered);
+  const Guest* listed = state_.find(order.name);
+  if (!listed || order.force || order.until) return seal(job, answered);
+  job.catching_up = std::make_unique<ArchiveWait>(
+      context_, state_, listed->id(), std::nullopt, [this, &job, answered](ArchiveWait::End end) {
+        if (end != ArchiveWait::End::kBehind) return seal(job, answered);
+        finish(job,
+               refuse(Refusal::Kind::kNotYet,
+                      "the archive has yet to fetch the state of {}: try again", job.order.name));
+      });
 }
 
 Outcome<> ArchiveRestorer::check_witnesses(const Job& job, size_t count) const {
@@ -201,7 +199,7 @@ void ArchiveRestorer::deploy(Job& job, const ArchiverAddress& source, const Gues
                    stopped ? commands_.deploy(deployment, done)
                            : finish(job, tl::unexpected(stopped.error()));
                  }),
-                 job.order.by);
+                 job.order.by, /*is_forced=*/true);
 }
 
 void ArchiveRestorer::finish(Job& job, Outcome<GuestStatus> outcome) {

@@ -1,6 +1,6 @@
 // `tercet restore --from-archive`. A continuation is chosen as a new gateway chooses a log:
 //
-//   1. Ask every archiver what it has under the name.
+//   1. Ask every archiver what it has under the name. If that guest runs, let them catch up.
 //   2. Have a quorum of that set seal the succession with a higher generation. Each call that left
 //      was confirmed by a quorum, so one of these has it, and no further call can leave.
 //   3. Have one with the longest log replay it, and keep the state for the hosts.
@@ -11,6 +11,7 @@
 
 #pragma once
 
+#include "controller/commands/archive_wait.h"
 #include "controller/commands/command_handler.h"
 #include "controller/state/archiver_sets.h"
 
@@ -38,6 +39,7 @@ class ArchiveRestorer {
     std::vector<ArchiverAddress> replayers;  // Yet to be tried, the best last.
     std::string failures;
     std::unique_ptr<archive::ArchiverPoll> poll;
+    std::unique_ptr<ArchiveWait> catching_up;
     Lifetime lifetime;
   };
   using Witnesses = std::vector<std::pair<ArchiverAddress, archive::ReplayPoint>>;

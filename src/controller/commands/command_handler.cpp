@@ -33,7 +33,7 @@ void CommandHandler::deploy(Deployment deployment, Done<GuestStatus> done) {
 }
 
 void CommandHandler::stop(const std::string& name, const std::optional<std::string>& tenant,
-                          Done<> done, const Actor& by) {
+                          Done<> done, const Actor& by, bool is_forced) {
   const Guest* guest = parts_.state.find(name);
   if (parts_.deployer.cancel(name, tenant) && !guest) return done({});
   if (const auto found = parts_.state.quarantined().find(name);
@@ -46,7 +46,7 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
   if (!guest || (tenant && *tenant != guest->tenant())) {
     return done(no_such_guest(name));
   }
-  parts_.stopper.start(*guest, std::move(done), by);
+  parts_.stopper.start(*guest, std::move(done), by, is_forced);
 }
 
 void CommandHandler::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,

@@ -6,15 +6,52 @@
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
+namespace {
 
-void Stopper::start(const Guest& guest, Done<> done, const Actor& by) {
-  if (guest.is_being_stopped) return done(is_being_stopped(guest.name()));
+constexpr unsigned kMostFences = 3;
+
+tl::unexpected<Refusal> archive_is_behind(const std::string& name) {
+  return refuse(Refusal::Kind::kConflict,
+                "{} was not stopped, since its archivers lack some of what it has confirmed: see "
+                "`tercet status`, and try again. With --force it is stopped all the same, and a "
+                "restore from the archive will lack that",
+                name);
+}
+
+}  // namespace
+
+void Stopper::start(const Guest& guest, Done<> done, const Actor& by, bool is_forced) {
+  if (guest.is_being_stopped || catching_up_.contains(guest.id()))
+    return done(is_being_stopped(guest.name()));
   // No gateway takes an input before etcd says that the guest has started.
   if (guest.assignment().fresh) return finish(guest, std::move(done), by);
+  Order order{std::move(done), by, !is_forced && ArchiveWait::is_needed(guest)};
+  if (order.awaits_archive && ArchiveWait::seems_behind(guest))
+    return let_archive_catch_up(guest.id(), std::move(order));
+  fence(guest, std::move(order));
+}
+
+void Stopper::let_archive_catch_up(GuestId id, Order order) {
+  const std::string name = parts_.state.find(id)->name();
+  order.archive = std::make_unique<ArchiveWait>(
+      context_, parts_.state, id, std::nullopt, [this, id, name](ArchiveWait::End end) {
+        Order waited = std::move(catching_up_.extract(id).mapped());
+        waited.archive.reset();
+        const Guest* guest = parts_.state.find(id);
+        if (!guest) return waited.done(no_such_guest(name));
+        if (end == ArchiveWait::End::kBehind) return waited.done(archive_is_behind(name));
+        waited.awaits_archive = end == ArchiveWait::End::kCaughtUp;
+        fence(*guest, std::move(waited));
+      });
+  catching_up_[id] = std::move(order);
+}
+
+void Stopper::fence(const Guest& guest, Order order) {
+  ++order.fences;
   const GuestId id = guest.id();
   const bool has_log =
       guest.report && !guest.is(GuestState::kRecovering) && !guest.is(GuestState::kDeposed);
-  stops_[id] = {std::move(done), by, has_log && !guest.assignment().forced};
+  stops_[id] = {std::move(order), guest.assignment().epoch, has_log && !guest.assignment().forced};
   const auto note = [&](Role role, const std::string& node) {
     stops_[id].followed_before[{role, node}] = parts_.detector.status_of(role, node).followed;
   };
@@ -39,17 +76,32 @@ void Stopper::tick() {
   for (auto next = stops_.begin(); next != stops_.end();) {
     const auto at = next++;
     const Guest& guest = *parts_.state.find(at->first);
-    if (!at->second.fence) continue;
+    if (!at->second.fence || at->second.order.archive) continue;
     note_seats(guest, at->second);
     if (is_fenced(guest, at->second)) {
-      Stop stop = std::move(stops_.extract(at).mapped());
-      finish(guest, std::move(stop.done), stop.by);
+      on_fenced(guest, at->second);
     } else if (!at->second.seats_refuse_at &&
                context_.loop.now() - at->second.fenced_at > timings::kFenceLimit) {
       TERCET_PROBE("controller: refused a stop that too few had heard of");
       withdraw(guest.id(), explain(guest, at->second));
     }
   }
+}
+
+void Stopper::on_fenced(const Guest& guest, Stop& stop) {
+  const auto conclude = [this, id = guest.id()](ArchiveWait::End end) {
+    if (end != ArchiveWait::End::kBehind) {
+      Order order = std::move(stops_.extract(id).mapped().order);
+      return finish(*parts_.state.find(id), std::move(order.done), order.by);
+    }
+    TERCET_PROBE("controller: put off a stop for the archive");
+    Order order = lift_fence(id);
+    if (order.fences < kMostFences) return let_archive_catch_up(id, std::move(order));
+    order.done(archive_is_behind(parts_.state.find(id)->name()));
+  };
+  if (!stop.order.awaits_archive) return conclude(ArchiveWait::End::kNoLog);
+  stop.order.archive =
+      std::make_unique<ArchiveWait>(context_, parts_.state, guest.id(), stop.epoch, conclude);
 }
 
 // A link that has closed proves nothing: either end closes one that has long been silent.
@@ -123,19 +175,23 @@ void Stopper::finish(const Guest& guest, Done<> done, const Actor& by) {
   });
 }
 
-void Stopper::withdraw(GuestId id, const Refusal& why) {
-  const Done<> done = std::move(stops_.extract(id).mapped().done);
+Stopper::Order Stopper::lift_fence(GuestId id) {
+  Order order = std::move(stops_.extract(id).mapped().order);
   parts_.state.lift_fence(id);
   parts_.gateways.hand_back(*parts_.state.find(id));
-  done(tl::unexpected(why));
+  return order;
 }
+
+void Stopper::withdraw(GuestId id, const Refusal& why) { lift_fence(id).done(tl::unexpected(why)); }
 
 void Stopper::withdraw_all(const Refusal& why) {
   while (!stops_.empty()) withdraw(stops_.begin()->first, why);
+  fail_all(why);
 }
 
 void Stopper::fail_all(const Refusal& why) {
-  for (const auto& [id, stop] : std::exchange(stops_, {})) stop.done(tl::unexpected(why));
+  for (const auto& [id, stop] : std::exchange(stops_, {})) stop.order.done(tl::unexpected(why));
+  for (const auto& [id, order] : std::exchange(catching_up_, {})) order.done(tl::unexpected(why));
 }
 
 }  // namespace tercet::controller

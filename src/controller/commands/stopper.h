@@ -9,12 +9,17 @@
 // anything more. If they do not show that in time, the guest gets its gateway back, and the stop is
 // refused. Only this leader knows of a stop that is under way. To the next, the guest has merely
 // lost its gateway.
+//
+// A stopped guest can be restored from the archive. So it is not deleted until that has the fenced
+// epoch to its end. If not, the guest gets its gateway back while the archivers catch up, and is
+// then fenced again.
 #pragma once
 
 #include <map>
 #include <optional>
 
 #include "common/runtime/lifetime.h"
+#include "controller/commands/archive_wait.h"
 #include "controller/reconcile/gateway_reconciler.h"
 #include "controller/state/action_log.h"
 #include "controller/state/held_names.h"
@@ -36,8 +41,8 @@ class Stopper {
 
   Stopper(const cluster::Context& context, const Parts& parts) : context_(context), parts_(parts) {}
 
-  // Done once etcd no longer lists the guest.
-  void start(const Guest& guest, Done<> done, const Actor& by);
+  // Done once etcd no longer lists the guest. If it `is_forced`, it does not wait for the archive.
+  void start(const Guest& guest, Done<> done, const Actor& by, bool is_forced);
   // With no fence, so only for a guest that can confirm nothing.
   void remove(const Guest& guest);
   void tick();
@@ -47,9 +52,17 @@ class Stopper {
   void fail_all(const Refusal& why);
 
  private:
-  struct Stop {
+  struct Order {
     Done<> done;
     Actor by;
+    bool awaits_archive = false;
+    unsigned fences = 0;
+    std::unique_ptr<ArchiveWait> archive;
+  };
+
+  struct Stop {
+    Order order;
+    Epoch epoch;  // The last before the fence.
     // Its gateway had recovered it, and so had shut every earlier one out.
     bool had_one_gateway = false;
     std::optional<Store::Revision> fence;     // Once that is committed,
@@ -59,6 +72,10 @@ class Stopper {
     std::map<std::pair<Role, std::string>, Store::Revision> followed_before;
   };
 
+  void fence(const Guest& guest, Order order);
+  void on_fenced(const Guest& guest, Stop& stop);
+  void let_archive_catch_up(GuestId id, Order order);
+  Order lift_fence(GuestId id);
   // Those of `ids` that are registered, and have not followed etcd past the fence.
   std::vector<std::string> unheard(Role role, std::vector<std::string> ids, const Stop& stop) const;
   std::vector<std::string> unheard_gateways(const Guest& guest, const Stop& stop) const;
@@ -72,6 +89,7 @@ class Stopper {
   const cluster::Context& context_;
   const Parts parts_;
   std::map<GuestId, Stop> stops_;
+  std::map<GuestId, Order> catching_up_;  // These are not fenced.
   Lifetime lifetime_;
 };
 

@@ -261,8 +261,8 @@ void Controller::upgrade(UpgradeOrder order, Done<GuestStatus> done) {
 }
 
 void Controller::stop(const std::string& name, const std::optional<std::string>& tenant,
-                      Done<> done, const Actor& by) {
-  if (takes_command(done)) leader_->commands().stop(name, tenant, std::move(done), by);
+                      Done<> done, const Actor& by, bool is_forced) {
+  if (takes_command(done)) leader_->commands().stop(name, tenant, std::move(done), by, is_forced);
 }
 
 void Controller::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,

@@ -72,7 +72,7 @@ class Controller {
   // Done once the guest can confirm nothing more, and is deleted. It is refused if the guest may
   // serve on, cut off. With a `tenant`, another's guest is not found.
   void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done,
-            const Actor& by = {});
+            const Actor& by = {}, bool is_forced = false);
   // Done once it serves there.
   void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
             const Actor& by = {});

@@ -34,7 +34,8 @@ void GuestVerbs::stop(const node::Exchange& exchange, bool even_if_protected) {
                          "all its state, use `tercet stop {0} --unprotect`",
                          exchange.name));
   }
-  controller_.stop(exchange.name, exchange.tenant, api_.answer(exchange), exchange.by);
+  controller_.stop(exchange.name, exchange.tenant, api_.answer(exchange), exchange.by,
+                   /*is_forced=*/exchange.query == "?force=true");
 }
 
 // The state of the largest guest that the caller may deploy.

@@ -19,6 +19,8 @@ constexpr size_t kKeptForArchiver = 48 << 20;
 constexpr size_t kKeptForAbsentArchiver = 4 << 20;
 constexpr Duration kSupplyPeriod = 250ms;
 constexpr Duration kLongArchiveLag = 2s;
+// An archiver whose disk hangs keeps its link.
+constexpr Duration kLongestWaitForModule = 20s;
 
 }  // namespace
 
@@ -43,8 +45,8 @@ void ArchiveFeed::close_feeds() {
   for (Follower& follower : followers_) {
     if (follower.state == Follower::State::kClosed) continue;
     copy_new_entries();
-    send_entries(follower);
-    links_.send(follower.archiver, spec_, epoch_, archive::CloseFeed{});
+    send_entries(follower, /*is_last_chance=*/true);
+    links_.send(follower.archiver, spec_, epoch_, archive::CloseFeed{sequencer_.commit_index()});
     follower.state = Follower::State::kClosed;
   }
 }
@@ -67,6 +69,7 @@ void ArchiveFeed::reassign(const Assignment& assignment) {
 
   const uint64_t revised = checksum(encode(spec_));
   if (std::exchange(spec_checksum_, revised) == revised) return;
+  revised_at_ = loop_.now();
   for (const Follower& follower : followers_) {
     if (follower.state != Follower::State::kClosed)
       links_.send(follower.archiver, spec_, epoch_, archive::ReviseSpec{spec_});
@@ -138,6 +141,7 @@ void ArchiveFeed::trim() {
 // Sending.
 
 void ArchiveFeed::poll() {
+  hold_back_guest();
   if (followers_.empty() || is_fenced_) return;
   copy_new_entries();
   if (spec_.archive.value.holds_replies) hurry(log_.last());
@@ -155,6 +159,7 @@ void ArchiveFeed::on_batch_due() {
   last_packed_ = {};
   trim();
   if (is_fenced_) return;
+  if (is_holding_back_) handler_.request_poll();
   copy_new_entries();
   for (Follower& follower : followers_) {
     if (follower.state == Follower::State::kClosed) open(follower);
@@ -171,8 +176,7 @@ void ArchiveFeed::open(Follower& follower) {
       loop_.now() < follower.reopen_at || follower.archiver.address.empty()) {
     return;
   }
-  if (!log_.contains(sequencer_.commit_index()) ||
-      !log_[sequencer_.commit_index()].is_archived.value) {
+  if (!log_.contains(sequencer_.commit_index()) || !log_[sequencer_.commit_index()].is_archived()) {
     if (!sequencer_.is_archived()) sequencer_.want_entry();
     return;
   }
@@ -181,13 +185,16 @@ void ArchiveFeed::open(Follower& follower) {
               archive::OpenFeed{spec_, sequencer_.commit_index()});
 }
 
-void ArchiveFeed::send_entries(Follower& follower) {
+void ArchiveFeed::send_entries(Follower& follower, bool is_last_chance) {
   if (follower.state != Follower::State::kFollowing) return;
   const Index saved = sequencer_.commit_index();
   TERCET_CHECK(saved <= log_.last());
-  while (follower.sent < saved && !links_.is_congested(follower.archiver) &&
-         log_.weight_after(follower.stored) - log_.weight_after(follower.sent) <
-             kUnconfirmedBytes) {
+  const auto has_room = [&] {
+    return !links_.is_congested(follower.archiver) &&
+           log_.weight_after(follower.stored) - log_.weight_after(follower.sent) <
+               kUnconfirmedBytes;
+  };
+  while (follower.sent < saved && (is_last_chance || has_room())) {
     // What it has not confirmed has been dropped here, so its disk hangs. Send it no more.
     if (follower.stored < follower.sent && follower.stored + 1 < log_.first()) return;
     if (follower.sent + 1 < log_.first()) follower.stored = follower.sent = log_.first() - 1;
@@ -256,6 +263,8 @@ void ArchiveFeed::on_stored(Follower& follower, const archive::StoredLog& stored
   if (is_prefix || stored.last < log_.first())
     follower.stored = std::clamp(stored.last, follower.stored, follower.sent);
   follower.wants_snapshot = is_prefix ? stored.wants_snapshot : 0;
+  follower.prepared = stored.prepared;
+  if (is_holding_back_) handler_.request_poll();
   if (is_prefix) follower.replayable = std::min(stored.replayable, stored.last);
   if (log_.contains(follower.replayable))
     follower.caught_up_at = std::max(follower.caught_up_at, log_.note(follower.replayable).seen);
@@ -276,6 +285,33 @@ void ArchiveFeed::count_quorum() {
     if (replayable_ >= log_.last()) lagging_since_.reset();
     if (log_.contains(replayable_ + 1)) lagging_since_ = log_.note(replayable_ + 1).seen;
   }
+}
+
+bool ArchiveFeed::has_quorum(const std::function<bool(const Follower&)>& counts) const {
+  const size_t count = std::ranges::count_if(followers_, counts);
+  return count >= archive_quorum(followers_.size());
+}
+
+// While most archivers are out of reach a guest serves unarchived, and so may start or upgrade. A
+// continuation may not start: the archive would take its predecessor for the last of the
+// succession.
+void ArchiveFeed::hold_back_guest() {
+  if (!is_holding_back_ && !spec_.upgrade && !sequencer_.awaits_archive()) [[likely]]
+    return;
+  const RealTime now = loop_.now();
+  const bool is_followed =
+      has_quorum([](const Follower& each) { return each.state == Follower::State::kFollowing; });
+  if (is_followed || !sequencer_.can_seal()) followed_at_ = now;
+  const bool goes_without = followers_.empty() || (now - followed_at_ > kLongArchiveLag &&
+                                                   !spec_.archive.value.is_continuation());
+  if (replayable_ > 0 || goes_without) sequencer_.stop_awaiting_archive();
+
+  const bool holds_upgrade =
+      spec_.upgrade && is_followed && now - revised_at_ < kLongestWaitForModule &&
+      !has_quorum([&](const Follower& each) { return each.prepared == spec_.upgrade->to.number; });
+  sequencer_.hold_upgrade(holds_upgrade);
+  const bool holds_back = holds_upgrade || sequencer_.awaits_archive();
+  if (std::exchange(is_holding_back_, holds_back) != holds_back) handler_.request_poll();
 }
 
 void ArchiveFeed::on_link_lost(const ArchiverAddress& archiver) {

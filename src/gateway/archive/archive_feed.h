@@ -6,6 +6,10 @@
 // The feed keeps its own list of the entries that an archiver still lacks, since the sequencer cuts
 // its log at each snapshot. That list is bounded. An archiver that falls off its end starts again
 // from a new snapshot, and counts for nothing until it has that.
+//
+// Replies do not wait for the archive, so they must not get ahead of it by more than a batch. A
+// replay needs a snapshot and modules besides the log, and fetching those can take seconds. So a
+// new guest takes no input, and an upgrade does not begin, until a quorum of archivers has them.
 
 #pragma once
 
@@ -72,6 +76,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
     Index stored = 0;
     Index replayable = 0;
     Index wants_snapshot = 0;
+    uint64_t prepared = 0;
     RealTime next_supply;
     RealTime caught_up_at;
   };
@@ -87,10 +92,12 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   void close_feeds();
   bool is_prefix_of_log(const archive::StoredLog& stored) const;
   void on_stored(Follower& follower, const archive::StoredLog& stored);
-  void send_entries(Follower& follower);
+  void send_entries(Follower& follower, bool is_last_chance = false);
   const archive::SavedEntries& pack_from(Index first);
   void supply_snapshot(Follower& follower);
   void count_quorum();
+  bool has_quorum(const std::function<bool(const Follower&)>& counts) const;
+  void hold_back_guest();
   void trim();
   Duration lag(RealTime now) const;
 
@@ -111,6 +118,9 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   archive::SavedEntries last_packed_;
   Index replayable_ = 0;
   std::optional<RealTime> lagging_since_;  // When the entry after `replayable_` was seen.
+  RealTime followed_at_ = loop_.now();     // By a quorum. Kept up only while the guest awaits that.
+  RealTime revised_at_;
+  bool is_holding_back_ = false;  // The guest's first input, or its upgrade.
   bool is_fenced_ = false;
   Epoch later_epoch_;
 };

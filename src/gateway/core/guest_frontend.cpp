@@ -622,6 +622,8 @@ GuestReport GuestFrontend::report(RealTime now) const {
     report.reason = *halt_reason_;
   }
   report.archive = {archive_.report(now)};
+  if (report.reason.empty() && sequencer_.awaits_archive())
+    report.reason = "it takes no request until its archivers have its state";
   if (archive_.is_fenced() && report.state == GuestState::kServing) {
     report.state = GuestState::kHalted;
     report.reason = kContinuedElsewhere;

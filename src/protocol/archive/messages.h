@@ -52,7 +52,8 @@ struct SnapshotSuppliers {
 
 // The guest has stopped, or has left this gateway.
 struct CloseFeed {
-  TERCET_FIELDS()
+  Index saved = 0;  // Nothing later was confirmed to a client.
+  TERCET_FIELDS(saved)
 };
 
 using FromGateway = std::variant<OpenFeed, ReviseSpec, SavedEntries, SnapshotSuppliers, CloseFeed>;
@@ -63,9 +64,10 @@ struct StoredLog {
   Digest last_mac;
   Index replayable = 0;      // It has a snapshot, the modules and the log to replay up to here.
   Index wants_snapshot = 0;  // Unless zero, it asks for one with at least this index.
+  uint64_t prepared = 0;     // The number of the ordered upgrade, once it has that module.
 
   bool operator==(const StoredLog&) const = default;
-  TERCET_FIELDS(last, last_mac, replayable, wants_snapshot)
+  TERCET_FIELDS(last, last_mac, replayable, wants_snapshot, prepared)
 };
 
 struct Fenced {
@@ -132,6 +134,18 @@ struct AskSeal {
   TERCET_FIELDS(succession, generation)
 };
 
+// Whether the archiver can replay the log of this epoch or a later one: all that it has been sent
+// or, with `to_its_end`, all that the gateway had saved when it let the guest go. It answers as
+// soon as that is so, and says no after a while.
+struct AskCaughtUp {
+  using Answer = bool;
+  GuestId succession;
+  GuestId guest;
+  Epoch epoch;
+  bool to_its_end = false;
+  TERCET_FIELDS(succession, guest, epoch, to_its_end)
+};
+
 // Replay the succession, and keep the exported state as a blob.
 struct AskReplay {
   struct Answer {
@@ -183,7 +197,8 @@ struct ReadBlob {
 
 struct ArchiverHello {
   std::string to;  // Addresses are reused, and one disk must never be counted as two.
-  std::variant<FeedLink, AskHealth, AskSuccessions, AskSeal, AskReplay, AskFormerSites, ReadBlob>
+  std::variant<FeedLink, AskHealth, AskSuccessions, AskSeal, AskReplay, AskFormerSites, ReadBlob,
+               AskCaughtUp>
       purpose;
   TERCET_FIELDS(to, purpose)
 };

@@ -107,7 +107,7 @@ bool is_damaged(const Entry& entry) {
   if (!format_rules::parks_batches(entry.format) && (entry.parked.value > 0 || entry.recalls.value))
     return true;
   if (!format_rules::marks_held_spans(entry.format) &&
-      (!entry.held.value.empty() || entry.is_archived.value))
+      (!entry.held.value.empty() || entry.is_archived()))
     return true;
   return entry.checksum != checksum_of(entry);
 }

@@ -32,6 +32,14 @@ struct Decision {
   TERCET_FIELDS(batch, time)
 };
 
+// It only goes down this list. Unless it is kNone, archivers may have the log, so calls wait for
+// them, even if an old or rebuilt etcd names none.
+enum class ArchiveStage : uint8_t {
+  kNone = 0,
+  kAwaited = 2,  // The guest is new, and takes no input until its archivers can replay it.
+  kFed = 1,
+};
+
 // Two logs that hold an entry of the same index and epoch are the same up to it.
 struct Entry {
   // It never falls. Replicas take it for their state at a checkpoint.
@@ -55,9 +63,7 @@ struct Entry {
   Since<Format::kThird, bool> recalls;
   // In order, and within the time that this entry adds to the horizon. Usually empty.
   Since<Format::kFourth, std::vector<HeldSpan>> held;
-  // Archivers may have this log, so calls wait for them, even if an old or rebuilt etcd names none.
-  // Every later entry has it too.
-  Since<Format::kFourth, bool> is_archived;
+  Since<Format::kFourth, ArchiveStage> archive;
   std::optional<Checkpoint> agreed;    // Two replicas gave an earlier checkpoint this hash.
   std::optional<ClockSetting> clocks;  // It holds from the anchor on.
   LadderState ladder;
@@ -68,6 +74,7 @@ struct Entry {
   uint64_t checksum = 0;
 
   bool is_batch() const { return !inputs.empty() || recalls.value; }
+  bool is_archived() const { return archive.value != ArchiveStage::kNone; }
   bool parks() const { return parked.value > 0 && !recalls.value; }
   bool decides_itself() const { return !decisions.empty() && decisions.back().batch == index; }
   trace::EntryId id() const { return {index, epoch}; }
@@ -75,7 +82,7 @@ struct Entry {
   size_t weight() const { return sizeof(Entry) + inputs.size() + upgrade.size(); }
 
   TERCET_FIELDS(format, index, epoch, anchor, inputs, decisions, skips, withholds, checkpoint,
-                compares_only, agreed, clocks, ladder, upgrade, parked, recalls, held, is_archived,
+                compares_only, agreed, clocks, ladder, upgrade, parked, recalls, held, archive,
                 previous, mac, checksum)
 };
 

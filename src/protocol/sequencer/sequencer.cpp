@@ -345,8 +345,8 @@ void Sequencer::seal_if_needed(RealTime now) {
 }
 
 bool Sequencer::takes_batch(RealTime now) const {
-  return can_seal() && !is_restoring_ && tick_is_free(now) && !is_handing_over_ &&
-         congestion(now) != Congestion::kSuspended;
+  return can_seal() && !is_restoring_ && !awaits_archive() && tick_is_free(now) &&
+         !is_handing_over_ && congestion(now) != Congestion::kSuspended;
 }
 
 const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
@@ -399,13 +399,20 @@ Format Sequencer::format() const {
   return std::max({kOldestFormat, assignment_.format, log_.format()});
 }
 
+ArchiveStage Sequencer::next_archive_stage() const {
+  const bool has_archivers = !log_.empty() && (!assignment_.archivers.empty() || is_archived());
+  if (!has_archivers || !format_rules::has_archive(format())) return ArchiveStage::kNone;
+  const bool is_new = log_.last() == Checkpoint{}.index ||
+                      log_[log_.last()].archive.value == ArchiveStage::kAwaited;
+  return is_new && may_await_archive_ ? ArchiveStage::kAwaited : ArchiveStage::kFed;
+}
+
 Entry Sequencer::next_entry(VirtualTime anchor) const {
-  const bool has_archivers = !log_.empty() && !assignment_.archivers.empty();
   return {.format = format(),
           .index = log_.last() + 1,
           .epoch = assignment_.epoch,
           .anchor = anchor,
-          .is_archived = {format_rules::has_archive(format()) && (has_archivers || is_archived())}};
+          .archive = {next_archive_stage()}};
 }
 
 const Entry& Sequencer::append(Entry entry, Sealing sealing) {
@@ -627,7 +634,7 @@ std::optional<Index> Sequencer::order_snapshot(Index at_least) {
 }
 
 GuestReporter::Standing Sequencer::standing(RealTime now) const {
-  return {state(), is_restoring_, is_stranded(now), is_handed_over()};
+  return {state(), is_restoring_ || awaits_archive(), is_stranded(now), is_handed_over()};
 }
 
 uint64_t Sequencer::report_signature(RealTime now) const {

@@ -112,8 +112,11 @@ class Sequencer {
   VirtualTime inherited_until() const { return recovery_ ? kNever : inherited_until_; }
   // Every output that was made before this has had its vote.
   VirtualTime time_reached() const { return tracker_.time_reached(); }
-  // See Entry::is_archived.
-  bool is_archived() const { return !log_.empty() && log_[log_.last()].is_archived.value; }
+  // See ArchiveStage.
+  bool is_archived() const { return !log_.empty() && log_[log_.last()].is_archived(); }
+  bool awaits_archive() const { return next_archive_stage() == ArchiveStage::kAwaited; }
+  void stop_awaiting_archive() { may_await_archive_ = false; }
+  void hold_upgrade(bool holds) { upgrades_.hold(holds); }
   bool has_parked() const { return parked() > 0; }
   bool deposed() const { return supervisor_.is_deposed(); }
   const EpochClock& clock() const { return clock_; }
@@ -166,6 +169,7 @@ class Sequencer {
   std::optional<RealTime> next_entry_due(RealTime now) const;
   bool takes_checkpoints() const;
   std::optional<RealTime> upgrade_due(RealTime now) const;
+  ArchiveStage next_archive_stage() const;
   uint32_t parked() const {
     return log_.empty() || !log_[log_.last()].parks() ? 0 : log_[log_.last()].parked.value;
   }
@@ -213,6 +217,7 @@ class Sequencer {
   const std::unique_ptr<ReleasePolicy> release_;
   // A guest that is restored takes no input until its state is on two disks, as any input would be.
   bool is_restoring_;
+  bool may_await_archive_ = true;
 
   Decider decider_;
   ParkingWatch parking_;

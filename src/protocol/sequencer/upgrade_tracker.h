@@ -19,6 +19,8 @@ class UpgradeTracker {
   explicit UpgradeTracker(const ProgressTracker& followers) : followers_(followers) {}
 
   void order(const std::optional<Upgrade>& upgrade);
+  // While the archivers fetch its module.
+  void hold(bool holds) { is_held_ = holds; }
   // Each entry of the log in order.
   void note(const Entry& entry);
   // Two replicas have said how it ended, and the log then went as far as `last`. `payload` is their
@@ -45,6 +47,7 @@ class UpgradeTracker {
   std::optional<Upgrade> unlogged_;
   std::optional<RealTime> ordered_at_;
   std::optional<RealTime> due_;
+  bool is_held_ = false;
   uint64_t logged_ = 0;
   // Only two are kept, however many upgrades there are between two snapshots.
   std::optional<Ending> oldest_unsettled_;

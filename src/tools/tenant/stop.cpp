@@ -14,6 +14,7 @@ struct StopArguments {
   std::string name;
   bool yes = false;
   bool unprotect = false;
+  bool force = false;
   std::string backup;
 };
 
@@ -44,12 +45,16 @@ void add_stop(Command root) {
       .option("--backup", &options.backup, "First hold it, and write a backup that lacks nothing")
       .value_name("FILE");
   command.flag("--unprotect", options.unprotect, "Even if it was deployed with --protect");
+  command.flag("--force", options.force, "Even if its archivers lack some of what it confirmed");
 
   cluster_order(command, [&](const client::Cluster& cluster) -> Result<std::string> {
     TERCET_TRY(confirm(options));
     const auto stop = [&] {
-      return options.unprotect ? cluster.call(api::verbs::kStopProtected, options.name)
-                               : cluster.stop(options.name);
+      auto verb = options.unprotect ? api::verbs::kStopProtected : api::verbs::kStop;
+      const std::string pattern =
+          fmt::format("{}{}", verb.pattern, options.force ? "?force=true" : "");
+      verb.pattern = pattern.c_str();
+      return cluster.call(verb, options.name);
     };
     TERCET_TRY(options.backup.empty()
                    ? stop()

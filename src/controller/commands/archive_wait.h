@@ -1,0 +1,49 @@
+// Waits until a quorum of a guest's archivers can replay all that it has confirmed. A stop or a
+// replacement deletes the hosts' copies, so it must not go ahead of that.
+
+#pragma once
+
+#include "cluster/archive/archiver_poll.h"
+#include "controller/state/cluster_state.h"
+
+namespace tercet::controller {
+
+// Destroying it ends the wait, also from inside the callback.
+class ArchiveWait {
+ public:
+  enum class End {
+    kCaughtUp,
+    kBehind,
+    kNoLog,  // No gateway can recover the guest, so the archivers will get no more.
+  };
+  using OnEnd = std::function<void(End)>;
+
+  // False if the guest can have confirmed nothing that its archivers could yet be given.
+  static bool is_needed(const Guest& guest);
+  // By its gateway's last report, which may be old.
+  static bool seems_behind(const Guest& guest);
+
+  // With `ended`, it asks once whether they have that epoch to its end. Otherwise it gives them
+  // some seconds to catch up with a guest that runs.
+  ArchiveWait(const cluster::Context& context, const ClusterState& state, GuestId guest,
+              std::optional<Epoch> ended, OnEnd on_end);
+
+ private:
+  void ask();
+  void on_answer(bool has_caught_up);
+  void finish(End end);
+
+  const cluster::Context& context_;
+  const ClusterState& state_;
+  const GuestId guest_;
+  const std::optional<Epoch> ended_;
+  OnEnd on_end_;
+  const RealTime began_ = context_.loop.now();
+  const std::unique_ptr<Timer> next_round_ = context_.loop.make_timer([this] { ask(); });
+  // One for each archiver, so that a silent one holds nothing up.
+  std::vector<std::unique_ptr<archive::ArchiverPoll>> polls_;
+  size_t caught_up_ = 0;
+  size_t behind_ = 0;
+};
+
+}  // namespace tercet::controller
