@@ -185,7 +185,7 @@ class Stops(ShopTest):
         self.assertEqual(self.pay(), 1)
         self.assertRefused(cluster.run("stop", "ledger", "--yes", check=False), "archivers lack", "--force")
         self.assertEqual(self.pay(), 2)
-        cluster.deploy("other", "ledger")
+        cluster.deploy("other")
         cluster.run("stop", "other", "--yes", "--force")
 
         cluster.up()
