@@ -57,19 +57,21 @@ function isSigned({ merchant, due, reply, webhooks }, { headers, body }, { text,
   return due <= until && from <= bookedBy && headers["webhook-signature"] === `v1,${signature.digest("base64")}`;
 }
 
-/** @param {Payment} payment @param {WebhookKey[]} keys @returns {string | undefined} */
+/**
+ * What is wrong with a payment so far. It need not have ended, so a run that stalls still has a verdict on its answers.
+ * @param {Payment} payment @param {WebhookKey[]} keys @returns {string | undefined}
+ */
 export function flawOf(payment, keys) {
   const { outcome, merchant, reply, charges, webhooks } = payment;
   const isBooked = statusFor(payment) === 200, isCharged = isBooked && outcome !== "blocked";
-  if (!reply) return "no reply";
-  if (reply.status !== statusFor(payment)) return "a wrong status";
-  if (isBooked && reply.body !== receipt(payment, outcome) && !(isCharged && isDeferred(payment))) return "a wrong receipt";
+  if (reply && reply.status !== statusFor(payment)) return `the status ${reply.status}`;
+  const isConfirmed = reply?.body === receipt(payment, outcome);
+  if (reply && isBooked && !isConfirmed && !(isCharged && isDeferred(payment))) return "a wrong receipt";
   const charged = new Set(charges.map(({ key }) => key)).size;
-  if (charged !== Number(isCharged)) return `charged ${charged} times`;
+  if (charged > Number(isCharged) || (isCharged && !charged && (isConfirmed || webhooks.length))) return `charged ${charged} times`;
   if (charges.some(({ body }) => body !== chargeOf(payment))) return "a wrong charge";
   const told = new Set(webhooks.map(({ headers }) => headers["webhook-id"])).size;
-  if (told !== Number(isBooked)) return `${told} webhooks`;
-  if (!hasEnded(payment)) return "a webhook that failed was not sent again";
+  if (told > Number(isBooked)) return `${told} webhooks`;
   if (webhooks.some(({ path, body }) => path !== `/webhooks/${merchant}` || body !== receipt(payment, outcome))) return "a wrong webhook";
   if (!webhooks.every((webhook) => keys.some((key) => isSigned(payment, webhook, key)))) return "a wrong signature";
 }

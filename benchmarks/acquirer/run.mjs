@@ -44,6 +44,8 @@ const agent = new http.Agent({ keepAlive: true, maxSockets: 2000, maxFreeSockets
 const gateways = [];
 /** @type {string[]} */
 const killed = [];
+/** @type {string[]} */
+const failures = [];
 
 const tercet = async (/** @type {string[]} */ ...words) => (await promisify(execFile)(`${build}/tercet`, words, { maxBuffer: Infinity })).stdout;
 const report = async (/** @type {string[]} */ ...words) => JSON.parse(await tercet(...words, "--json"));
@@ -101,14 +103,14 @@ const post = (gateway, payment) => new Promise((resolve) => {
   }).on("error", (error) => end(0, error)).end(chargeOf(payment));
 });
 
-/** As a good client would, it repeats the request under one key until that is answered. @param {Payment} payment */
+/** As a good client would, it backs off, and repeats the request under one key until that is answered. @param {Payment} payment */
 async function pay(payment) {
   while (!payment.reply) {
     const [gateway] = gateways, reply = await post(gateway, payment);
     if ([0, 421, 429, 503, 504].includes(reply.status)) {
       payment.refusals.push(reply);
       if (reply.status === 0 && gateway === gateways[0]) gateways.reverse();
-      await sleep(250);
+      await sleep(Math.min(250 * 2 ** (payment.refusals.length - 1), 4000) * (0.5 + Math.random()));
     } else {
       payment.reply = reply;
     }
@@ -127,7 +129,7 @@ async function offer() {
     }
   }, 1);
   for (stage of Object.keys(STAGES)) {
-    await STAGES[stage]();
+    await Promise.resolve().then(STAGES[stage]).catch((error) => fail(`The stage "${stage}" failed: ${error.message.trim()}`));
     // The next fault waits until the guest has got over this one.
     const first = payments.size;
     await sleep(1000 * seconds);
@@ -149,7 +151,7 @@ async function waitFor(what, condition) {
 
 /** @param {string} reason */
 function fail(reason) {
-  console.error(reason);
+  failures.push(reason);
   process.exitCode = 1;
 }
 
@@ -160,7 +162,7 @@ function summary(some) {
   return {
     payments: some.length,
     unfinished: some.filter((payment) => !hasEnded(payment)).length,
-    wrong: some.filter((payment) => hasEnded(payment) && flawOf(payment, webhookKeys)).length,
+    wrong: some.filter((payment) => flawOf(payment, webhookKeys)).length,
     refused: some.filter(({ refusals }) => refusals.length).length,
     deferred: some.filter(isDeferred).length,
     "p50 ms": p50,
@@ -176,15 +178,9 @@ async function measure() {
   const usage = await offer(), all = [...payments.values()];
   await waitFor("every reply and webhook", () => all.every(hasEnded));
 
-  console.table(Object.fromEntries(Object.keys(STAGES).map((name) => [name, summary(all.filter(({ stage }) => stage === name))])));
-  const refusals = all.flatMap(({ stage, refusals }) => refusals.map(({ status, body }) => `${stage}: ${status} ${/"detail":"(.*?)"/.exec(body)?.[1] ?? body.trim()}`));
-  for (const refusal of new Set(refusals)) console.log(`Refused in ${refusal}`);
   const [instructions, answers] = ["instructions", "answers"].map((name) =>
     usage.seconds.reduce((/** @type {number} */ sum, /** @type {any} */ second) => sum + second[name], 0));
   console.log(`When steady: ${Math.round(instructions / answers)} instructions for each answer, at ${usage.present_mips} of ${usage.mips} mips.`);
-  for (const payment of all.filter((each) => flawOf(each, webhookKeys)).slice(0, 5)) {
-    fail(`${flawOf(payment, webhookKeys)}: ${JSON.stringify({ ...payment, refusals: payment.refusals.slice(-2) })}`);
-  }
   const wasRefused = all.some(({ stage, refusals }) => stage === "upgrade" && refusals.some(({ at }) => at < webhookKeys[1].from));
   if (wasRefused && !options["busy-machine"]) fail("The upgrade refused payments.");
   if (all.filter(isDeferred).length > all.length / 2) fail("Most replies had no outcome.");
@@ -193,13 +189,30 @@ async function measure() {
   for (const { id } of [...cluster.hosts, ...cluster.gateways, ...cluster.controllers]) if (!killed.includes(id)) process.kill(pidOf(id), 0);
 }
 
+/** However the run has ended, its last lines say why it failed, and whether any answer was wrong. */
+function giveVerdict() {
+  const all = [...payments.values()], wrong = all.filter((payment) => flawOf(payment, webhookKeys));
+  for (const payment of wrong.slice(0, 5)) console.error(JSON.stringify({ ...payment, refusals: payment.refusals.slice(-4) }));
+  const refusals = all.flatMap(({ stage, refusals }) => refusals.map(({ status, body }) => `${stage}: ${status} ${/"detail":"(.*?)"/.exec(body)?.[1] ?? body.trim()}`));
+  for (const refusal of new Set(refusals)) console.log(`Refused in ${refusal}`);
+  console.table(Object.fromEntries(Object.keys(STAGES).map((name) => [name, summary(all.filter(({ stage }) => stage === name))])));
+  for (const flaw of new Set(wrong.map((payment) => flawOf(payment, webhookKeys)))) fail(`A payment had ${flaw}.`);
+  for (const failure of failures) console.log(failure);
+  console.log(`Of ${all.length} payments, ${wrong.length} were wrong and ${all.filter((payment) => !hasEnded(payment)).length} unfinished.`);
+}
+
 const folder = fs.mkdtempSync(`${os.tmpdir()}/tercet-acquirer-`);
 process.chdir(folder);
 process.env.TERCET_CLUSTER = `${folder}/cluster/cluster.json`;
 for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
+process.on("uncaughtException", (error) => {
+  fail(String(error.stack));
+  process.exit();
+});
 process.on("exit", (code) => {
+  giveVerdict();
   execFileSync(`${build}/tercet`, ["down", "--dir=cluster"]);
-  if (code) console.error(`The cluster's logs are in ${folder}/cluster/logs`);
+  if (code || failures.length) console.error(`The cluster's logs are in ${folder}/cluster/logs`);
   else fs.rmSync(folder, { recursive: true });
 });
 await measure();
