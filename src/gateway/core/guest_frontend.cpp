@@ -588,7 +588,16 @@ void GuestFrontend::reply(const Output& output, RealTime leave_at) {
                       .owner = &output.payload};
   usage_.count(answer, asker->clients);
   usage_.note_clock(output.instructions, leave_at);
+  sequencer_.on_reply(take_work_of(output, asker->arrived));
   asker->respond(answer);
+}
+
+// The instructions since the last reply include any work in the background, and the time since the
+// request came includes any wait. The lesser is the nearer.
+Duration GuestFrontend::take_work_of(const Output& reply, RealTime arrived) {
+  const uint64_t since = reply.instructions - std::exchange(instructions_, reply.instructions);
+  const Duration computed(std::min<uint64_t>(since, UINT32_MAX) * 1000 / std::max(1u, spec_.mips));
+  return std::min(computed, reply.at - sequencer_.clock().anchor(arrived) - spec_.timing.tick);
 }
 
 void GuestFrontend::end_upgrade(const Output& output) {

@@ -118,6 +118,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool is_current() const;
   bool confirm();
   void reply(const Output& output, RealTime leave_at);
+  Duration take_work_of(const Output& reply, RealTime arrived);
   void acknowledge_before(VirtualTime anchor, RealTime leave_at);
   void end_upgrade(const Output& output);
   void adopt(const GuestSpec& spec);
@@ -165,6 +166,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   uint64_t requests_ = 0;
   uint64_t replies_ = 0;
   uint64_t refused_ = 0;
+  uint64_t instructions_ = 0;  // As of the last reply.
   Latencies latencies_;
   const RealTime opened_ = loop_.now();
 };

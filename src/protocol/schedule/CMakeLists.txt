@@ -1,1 +1,1 @@
-tercet_library(tercet::protocol::core)
+tercet_library(tercet::protocol::admission)

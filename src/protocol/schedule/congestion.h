@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "protocol/core/messages.h"
+#include "protocol/admission/admission.h"
 
 namespace tercet::protocol {
 
@@ -22,35 +22,22 @@ enum class Congestion : uint8_t {
   kSuspended,  // It owes too many slips. It is frozen.
 };
 
-// What the guest's own backlog amounts to, sample by sample.
-//
-// One slow request, an upgrade or a failover leaves a queue too, but that one first grows while
-// nothing is taken, and then shrinks. So a guest is refused for a queue of over 100 ms only once
-// one has stood while it worked. From then on it is refused for any such queue, until it has had
-// none for a while.
-class BacklogJudge {
- public:
-  // Each sample that is newer than the last, in order.
-  void note(const BacklogSample& sample) {
-    const bool has_stood = (sample.standing & kSamplesToStand) == kSamplesToStand;
-    const bool is_overloaded = sample.was_queued() && (has_stood || sample.at < strict_until_);
-    if (is_overloaded) strict_until_ = sample.at + kMemory;
-    sampled_at_ = sample.at;
-    verdict_.reset();
-    if (sample.was_full() || is_overloaded) verdict_ = Congestion::kBacklog;
-    if (sample.was_unread()) verdict_ = Congestion::kUnread;
+constexpr std::optional<Congestion> congestion_of(OwnBacklog backlog) {
+  if (backlog == OwnBacklog::kNone) return std::nullopt;
+  return backlog == OwnBacklog::kUnread ? Congestion::kUnread : Congestion::kBacklog;
+}
+
+// Why the request that has just come is refused: for a `congestion`, or else by the budget.
+inline std::optional<Congestion> refusal_of(std::optional<Congestion> congestion,
+                                            AdmissionBudget& budget, VirtualTime now) {
+  if (congestion) {
+    budget.count_refusal(now);
+    return congestion;
   }
-
-  VirtualTime sampled_at() const { return sampled_at_; }
-  std::optional<Congestion> verdict() const { return verdict_; }
-
- private:
-  static constexpr uint64_t kSamplesToStand = 0b1111;  // The last four.
-  static constexpr Duration kMemory = 2s;
-
-  VirtualTime sampled_at_;
-  VirtualTime strict_until_;
-  std::optional<Congestion> verdict_;
-};
+  const auto reason = budget.refusal(now);
+  if (!reason) return std::nullopt;
+  return reason == AdmissionBudget::Reason::kHosts ? Congestion::kHostsBehind
+                                                   : Congestion::kBacklog;
+}
 
 }  // namespace tercet::protocol

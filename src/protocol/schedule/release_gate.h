@@ -80,7 +80,7 @@ class ReleaseGate {
   // charged that as a resumption.
   void resume_at(VirtualTime step);
 
-  // The guest is on no lower rung than this, whatever its slips. See Throttle.
+  // The guest is on no lower rung than this, whatever its slips. See Admission.
   void set_floor(const Hold& floor) { floor_ = floor; }
   // The guest handles a large body from this time on, so its outputs wait longer for a while. That
   // begins only when this time is due: how much sooner a notice had come must not show.

@@ -130,14 +130,14 @@ void Schedule::suspect_large_entries(VirtualTime late_step, VirtualTime now) {
 void Schedule::begin_parking(const Entry& entry) {
   const VirtualTime from = frontier_.first_undecided().value_or(entry.anchor);
   pending_.emplace(from, PendingSlip{SlipKind::kLateMedian, kNever});
-  capacity_.on_stall(entry.anchor - from, entry.anchor);
+  admission_.on_stall(entry.anchor - from, entry.anchor);
 }
 
 // A frozen guest takes no samples of its backlog, so refusals for that end where its clock jumps.
 void Schedule::note(const Entry& entry) {
   logged_ = entry.ladder;
   if (has_piece(entry.inputs.view())) outputs_.note_large_body(entry.anchor);
-  if (const auto jump = frontier_.note(entry)) samples_[*jump] = std::nullopt;
+  if (const auto jump = frontier_.note(entry)) samples_[*jump] = OwnBacklog::kNone;
 }
 
 std::optional<VirtualTime> Schedule::needs_entry_for(VirtualTime now) const {
@@ -149,7 +149,7 @@ std::optional<VirtualTime> Schedule::needs_entry_for(VirtualTime now) const {
   if (freezes_guest(now) != frontier_.is_frozen()) return VirtualTime{};
   // Only a later sample ends the refusals. The replicas ask for that too, unless they have been
   // restored from a snapshot since, which holds no samples.
-  if (!judge_.verdict() || freezes_guest(now)) return std::nullopt;
+  if (!judge_.refuses() || freezes_guest(now)) return std::nullopt;
   return judge_.sampled_at() + kBacklogSamplePeriod - 1ns;
 }
 
@@ -171,14 +171,14 @@ void Schedule::on_backlog(const BacklogSample& latest) {
   const int64_t unheard = (latest.at - judge_.sampled_at()) / kBacklogSamplePeriod;
   for (int64_t age = std::min(unheard, BacklogSample::kKept) - 1; age >= 0; --age) {
     const BacklogSample sample = latest.as_of(latest.at - age * kBacklogSamplePeriod);
-    const bool was_refusing = judge_.verdict().has_value();
-    judge_.note(sample);
-    if (!was_refusing && !judge_.verdict()) continue;
+    const bool was_refusing = judge_.refuses();
+    judge_.on_sample(sample);
+    if (!was_refusing && !judge_.refuses()) continue;
     const VirtualTime resumes = frontier_.next_run_from(sample.at - 1ns);
     if (resumes < sample.at) {
       samples_[sample.at] = judge_.verdict();
     } else {
-      samples_[resumes] = std::nullopt;
+      samples_[resumes] = OwnBacklog::kNone;
     }
   }
 }
@@ -189,7 +189,7 @@ void Schedule::on_late_median(VirtualTime anchor, VirtualTime time) {
   TERCET_CHECK(time > anchor);
   if (last_late_median_ == time) return;
   last_late_median_ = time;
-  capacity_.on_stall(time - anchor, time);
+  admission_.on_stall(time - anchor, time);
   if (!frontier_.runs_between(anchor, time)) return;
   pending_.emplace(anchor, PendingSlip{SlipKind::kLateMedian, time});
   if (!size_of_late_median(timing_, anchor, time)) {
@@ -200,17 +200,8 @@ void Schedule::on_late_median(VirtualTime anchor, VirtualTime time) {
 // The anchor does not show, since the inputs from before and after it all come at `time`.
 void Schedule::on_recalled(VirtualTime anchor, VirtualTime time) {
   last_late_median_ = time;
-  capacity_.on_stall(time - anchor, time);
+  admission_.on_stall(time - anchor, time);
   pending_.emplace(time, PendingSlip{SlipKind::kLongEnd, time});
-}
-
-// A replica that is behind runs many entries at a time, so `unfinished` alone would overstate.
-void Schedule::on_run_queue(VirtualTime saved, Duration unfinished, VirtualTime now) {
-  // A batch may be sealed on the tick after its requests came.
-  capacity_.time_bursts(round_down(frontier_.settled(), timing_.tick) - timing_.tick,
-                        saved - timing_.tick, now);
-  const VirtualTime settled = std::min(frontier_.settled(), saved);
-  capacity_.on_progress(settled, std::min(unfinished, saved - settled), now);
 }
 
 void Schedule::on_cluster_deadline(Duration deadline) {
@@ -219,7 +210,7 @@ void Schedule::on_cluster_deadline(Duration deadline) {
 }
 
 // In the order in which a tick deals with them.
-const std::array<Schedule::Notice, 7> Schedule::kNotices = {{
+const std::array<Schedule::Notice, 6> Schedule::kNotices = {{
     {[](const Schedule& self, const Hosts& hosts, VirtualTime now) {
        return hosts.can_seal != self.can_seal_ ? now : kNever;
      },
@@ -230,14 +221,9 @@ const std::array<Schedule::Notice, 7> Schedule::kNotices = {{
      },
      &Schedule::notice_congestion},
     {[](const Schedule& self, const Hosts&, VirtualTime now) {
-       return self.capacity_.wants_cut() ? now : kNever;
+       return self.admission_.next_look(now);
      },
      &Schedule::notice_overload},
-    {[](const Schedule& self, const Hosts&, VirtualTime) {
-       const Throttle& throttle = self.throttle_;
-       return throttle.has_limit() ? throttle.lifts_at(self.capacity_.busy_at()) : kNever;
-     },
-     &Schedule::notice_relief},
     {[](const Schedule& self, const Hosts&, VirtualTime now) {
        return self.governor_.slowdown_due(now);
      },
@@ -317,20 +303,15 @@ void Schedule::end_congestion(VirtualTime now) {
 }
 
 void Schedule::notice_overload(const Hosts&, VirtualTime now) {
+  const auto change = admission_.look([&](size_t seats) { leak_meter_.on_try(seats, now); },
+                                      wait_on(timing_, rung(now)), now);
+  if (!change) return;
+  budget_.charge(SlipKind::kOverload, now);
+  budget_.note_size(SlipKind::kOverload, now, change->size);
+  outputs_.set_floor({rung_within(timing_, Admission::kAllowance), is_overloaded() ? kNever : now});
+  if (!is_overloaded()) return;
   TERCET_PROBE("schedule: cut the admitted rate");
-  const uint32_t size = capacity_.take_cut(now);
-  budget_.charge(SlipKind::kOverload, now);
-  budget_.note_size(SlipKind::kOverload, now, size);
-  outputs_.let_go_by(
-      throttle_.cut(kCutShares.at(size), rung(now), now < budget_.within_burst_at(), now));
-  outputs_.set_floor({throttle_.allowance(), kNever});
-}
-
-void Schedule::notice_relief(const Hosts&, VirtualTime now) {
-  budget_.charge(SlipKind::kOverload, now);
-  budget_.note_size(SlipKind::kOverload, now, kLifted);
-  throttle_.lift();
-  outputs_.set_floor({throttle_.allowance(), now});
+  outputs_.let_go_by(change->queue_gone_at);
 }
 
 void Schedule::notice_overrun(const Hosts&, VirtualTime now) {
@@ -431,7 +412,7 @@ VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held, Vi
     if (budget_.is_suspended(now)) due = step;
   }
   for (; !samples_.empty() && samples_.begin()->first < due; samples_.erase(samples_.begin())) {
-    backlog_ = samples_.begin()->second;
+    admission_.on_backlog(samples_.begin()->second, samples_.begin()->first, now);
   }
   return due;
 }
@@ -457,17 +438,13 @@ std::optional<VirtualTime> Schedule::next_release(VirtualTime now, VirtualTime o
 // What the guest is given.
 
 std::optional<Congestion> Schedule::refusal(VirtualTime now) {
-  if (const auto why = congestion(now)) {
-    throttle_.note_refusal(now);
-    return why;
-  }
-  return throttle_.admits(now) ? std::nullopt : std::optional(Congestion::kHostsBehind);
+  return refusal_of(congestion(now), admission_.budget(), now);
 }
 
 std::optional<Congestion> Schedule::congestion(VirtualTime now) const {
   if (budget_.is_suspended(now)) return Congestion::kSuspended;
   if (congested_ && congested_->cause != Congestion::kLongPause) return congested_->cause;
-  return backlog_;
+  return congestion_of(admission_.backlog());
 }
 
 bool Schedule::freezes_guest(VirtualTime now) const {

@@ -11,7 +11,7 @@
 //   send outputs        ->  Frontier -> ReleaseGate ->  when outputs leave
 //   sync entries        ->  ReleaseGate             ->  when 202s leave in a pause
 //   overrun, straggle   ->  SpeedGovernor           ->  the guest's speed
-//   let a queue stand   ->  CapacityMeter, Throttle ->  what share of requests is refused
+//   let a queue stand   ->  Admission               ->  what share of requests is refused
 //   propose late, fall  ->  Schedule itself         ->  delivery times, refusals,
 //   behind or go down           |                       and jumps of the clock
 //                               v
@@ -43,7 +43,6 @@
 #include "protocol/schedule/release_gate.h"
 #include "protocol/schedule/slow_logger.h"
 #include "protocol/schedule/speed_governor.h"
-#include "protocol/schedule/throttle.h"
 #include "protocol/schedule/timetable.h"
 
 namespace tercet::protocol {
@@ -102,9 +101,6 @@ class Schedule {
     frontier_.on_executed(executed, next_activity);
   }
   void on_reached(VirtualTime time) { frontier_.on_reached(time); }
-  // Two hosts have saved the entry with this anchor. The entries that they have yet to finish span
-  // `unfinished`. Call this after the last two.
-  void on_run_queue(VirtualTime saved, Duration unfinished, VirtualTime now);
   void on_overrun(const HostId& host, VirtualTime made) { governor_.on_overrun(host, made); }
   bool is_to_be_slowed() const { return governor_.wants_slowdown(); }
   // A step has slipped in which the guest's computation kept one seat late. See SpeedGovernor.
@@ -164,11 +160,8 @@ class Schedule {
   // Why every request is, if so.
   std::optional<Congestion> congestion(VirtualTime now) const;
   bool freezes_guest(VirtualTime now) const;
-  bool is_overloaded() const { return throttle_.has_limit(); }
-  // Whether work has lately been waiting for its hosts, even too little for a cut.
-  bool has_had_a_queue(VirtualTime now) const {
-    return is_overloaded() || now - capacity_.busy_at() < 1s;
-  }
+  bool is_overloaded() const { return admission_.is_cut(); }
+  Admission& admission() { return admission_; }
   Rung rung(VirtualTime now) const { return outputs_.rung(now); }
   unsigned slowdown(VirtualTime now) const { return governor_.slowdown(now); }
 
@@ -196,7 +189,7 @@ class Schedule {
     VirtualTime (*due)(const Schedule&, const Hosts&, VirtualTime now);
     void (Schedule::*take)(const Hosts&, VirtualTime now);
   };
-  static const std::array<Notice, 7> kNotices;
+  static const std::array<Notice, 6> kNotices;
 
   void note(const Entry& entry);
   void make_time_for_inputs(Entry& entry);
@@ -208,7 +201,6 @@ class Schedule {
   bool begins_congestion(std::optional<Congestion> cause) const;
   void end_congestion(VirtualTime now);
   void notice_overload(const Hosts& hosts, VirtualTime now);
-  void notice_relief(const Hosts& hosts, VirtualTime now);
   void notice_overrun(const Hosts& hosts, VirtualTime now);
   void notice_straggler(const Hosts& hosts, VirtualTime now);
   void notice_deadline(const Hosts& hosts, VirtualTime now);
@@ -229,16 +221,14 @@ class Schedule {
   Timetable timetable_{timing_};
   SlowLogger slow_logger_;
   SpeedGovernor governor_{timing_};
-  Throttle throttle_{timing_};
-  CapacityMeter capacity_{throttle_};
+  Admission admission_{timing_.tick};
   LadderState logged_;
   uint64_t slips_before_epoch_ = 0;
 
   // A guest's own backlog is no slip, since all replicas sample it at the same virtual times. But a
   // sample must take effect on the schedule, like an output.
-  std::map<VirtualTime, std::optional<Congestion>> samples_;
+  std::map<VirtualTime, OwnBacklog> samples_;
   BacklogJudge judge_;
-  std::optional<Congestion> backlog_;
 
   std::multimap<VirtualTime, PendingSlip> pending_;  // By step.
   std::optional<VirtualTime> last_late_median_;

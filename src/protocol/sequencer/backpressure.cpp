@@ -29,16 +29,23 @@ ByteView explain(Congestion congestion) {
 
 // The queue is what is saved but not yet run. A slow network or disk does not lengthen that, and
 // refusing inputs would not help those.
-void Backpressure::observe(Index commit_index, RealTime now) {
+void Backpressure::observe(Index commit_index) {
   const Index next = first_unfinished();
   const bool queued = next <= commit_index && log_.contains(next);
   run_queue_ = queued ? log_.note(commit_index).when - log_.note(next).when : 0ns;
-  overload_.observe(run_queue_, now);
 }
 
-void Backpressure::observe_backlog() {
-  const BacklogSample sample = tracker_.agreed_backlog();
-  if (sample.at > backlog_.sampled_at()) backlog_.note(sample);
+// An idle guest is sent no entries, so its replica may last have reached a time long ago.
+void Backpressure::pass_on(Slot slot, Admission& admission, VirtualTime now) const {
+  admission.set_voting_seats(tracker_.quorum().seats & tracker_.admitted());
+  const Replicator& seat = tracker_[slot];
+  if (!log_.contains(seat.synced())) return;
+  Admission::SeatProgress progress{log_[seat.synced()].anchor};
+  if (const Index next = seat.executed() + 1; next <= seat.synced()) {
+    progress.reached =
+        std::max(seat.reached(), log_.contains(next) ? log_[next].anchor : VirtualTime{});
+  }
+  admission.on_progress(slot, progress, now);
 }
 
 std::optional<Congestion> Backpressure::past_a_bound(RealTime now) const {
@@ -46,12 +53,6 @@ std::optional<Congestion> Backpressure::past_a_bound(RealTime now) const {
   if (!quorum_is_behind(now)) return std::nullopt;
   const bool overruns = run_queue_ > kMaxQuorumLag / 2 && is_computing();
   return overruns ? Congestion::kCannotRun : Congestion::kHostsBehind;
-}
-
-std::optional<Congestion> Backpressure::at_present(RealTime now) const {
-  if (const auto congestion = past_a_bound(now)) return congestion;
-  if (overload_.should_refuse(now)) return Congestion::kHostsBehind;
-  return backlog_.verdict();
 }
 
 // A slower clock takes work only from a guest that has work of its own. One that merely answers

@@ -1,11 +1,10 @@
-// Whether a guest is given more than it or its hosts can take. It goes by the second-fastest
+// Whether the log that waits for a guest's hosts has passed a bound. It goes by the second-fastest
 // replica, never by the slowest: a neighbour that could slow one host could otherwise signal
-// through the refusals.
+// through the refusals. Admission keeps an overload far from these bounds.
 #pragma once
 
 #include <optional>
 
-#include "protocol/meters/overload.h"
 #include "protocol/replication/progress_tracker.h"
 #include "protocol/schedule/congestion.h"
 
@@ -22,18 +21,13 @@ class Backpressure {
   // Earlier entries were adopted, so how long they have waited says nothing of the hosts.
   void begin_epoch(Index first_entry) { epoch_start_ = first_entry; }
   // Call it whenever a replica has reported.
-  void observe(Index commit_index, RealTime now);
-  // And this too, if at_present() is to be asked.
-  void observe_backlog();
+  void observe(Index commit_index);
+  // Tells `admission` how the seat that has just reported stands.
+  void pass_on(Slot slot, Admission& admission, VirtualTime now) const;
 
   // Whether a bound on what waits for the hosts has been passed.
   std::optional<Congestion> past_a_bound(RealTime now) const;
-  // Likewise, but also for a shorter queue that has stood for a while, and for the guest's own
-  // backlog. That follows every change at once, which a guest on a schedule must not see.
-  std::optional<Congestion> at_present(RealTime now) const;
   bool quorum_is_behind(RealTime now) const;
-  // The span of the entries that two hosts have saved, and have yet to finish running.
-  Duration run_queue() const { return run_queue_; }
 
  private:
   bool is_computing() const;
@@ -43,9 +37,7 @@ class Backpressure {
   const SequencerLog& log_;
   const ProgressTracker& tracker_;
   Index epoch_start_ = 0;
-  Duration run_queue_{};
-  Overload overload_;
-  BacklogJudge backlog_;
+  Duration run_queue_{};  // The span of the entries that two hosts have saved, and not yet run.
 };
 
 }  // namespace tercet::protocol

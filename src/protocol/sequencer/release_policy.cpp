@@ -5,13 +5,17 @@
 namespace tercet::protocol {
 namespace {
 
-// Refusals follow the hosts from moment to moment, and nothing is counted.
+// Nothing waits for a deadline, and nothing is counted.
 class AtOncePolicy final : public ReleasePolicy {
  public:
   AtOncePolicy(const Timing& timing, const Dependencies& parts)
-      : timing_(timing), clock_(parts.clock), backpressure_(parts.log, parts.tracker) {}
+      : timing_(timing),
+        tracker_(parts.tracker),
+        clock_(parts.clock),
+        backpressure_(parts.log, parts.tracker) {}
 
   HeldSpans& held_spans() override { return held_; }
+  AdmissionBudget& budget() override { return admission_.budget(); }
 
   void begin_epoch(Entry& first, const Takeover&) override {
     backpressure_.begin_epoch(first.index);
@@ -27,20 +31,30 @@ class AtOncePolicy final : public ReleasePolicy {
         ? held_.begin(HoldCause::kLateStep, now)
         : held_.end(HoldCause::kLateStep, now + timing_.tick);
     waits_ = position.waits_since != kNever || !position.can_seal;
+    if (admission_.next_look(now) <= now) admission_.look([](size_t) {}, 0ns, now);
   }
-  // A wait must be noticed when it has grown long, and when it is over.
   std::optional<RealTime> next_tick(const Position& position) const override {
-    if (!position.can_seal) return waits_ ? std::nullopt : std::optional(position.now);
-    if (position.waits_since == kNever) return waits_ ? std::optional(position.now) : std::nullopt;
-    const RealTime is_long = clock_.tick_for(position.waits_since + held_.least_delay());
-    return is_long > position.now ? std::optional(is_long) : std::nullopt;
+    const std::optional<RealTime> for_wait = next_tick_for_wait(position);
+    const VirtualTime look = admission_.next_look(clock_.anchor(position.now));
+    if (look == kNever) return for_wait;
+    return std::min(for_wait.value_or(RealTime::max()), clock_.tick_for(look));
   }
-  void on_progress(Slot, const Progress&, Index saved, RealTime now) override {
-    backpressure_.observe(saved, now);
-    backpressure_.observe_backlog();
+  void on_progress(Slot slot, const Progress&, Index saved, RealTime now) override {
+    backpressure_.observe(saved);
+    backpressure_.pass_on(slot, admission_, clock_.anchor(now));
+    const BacklogSample sample = tracker_.agreed_backlog();
+    if (sample.at <= judge_.sampled_at()) return;
+    judge_.on_sample(sample);
+    admission_.on_backlog(judge_.verdict(), sample.at, clock_.anchor(now));
   }
   std::optional<Congestion> congestion(const Position& position) const override {
-    return position.can_seal ? backpressure_.at_present(position.now) : std::nullopt;
+    if (!position.can_seal) return std::nullopt;
+    const auto bound = backpressure_.past_a_bound(position.now);
+    return bound ? bound : congestion_of(admission_.backlog());
+  }
+  std::optional<Congestion> refusal(const Position& position) override {
+    if (!has_begun_) return std::nullopt;
+    return refusal_of(congestion(position), budget(), clock_.anchor(position.now));
   }
   bool freezes_guest(const Position& position) const override {
     return position.has_long_been_paused || backpressure_.quorum_is_behind(position.now);
@@ -51,9 +65,20 @@ class AtOncePolicy final : public ReleasePolicy {
   }
 
  private:
+  // A wait must be noticed when it has grown long, and when it is over.
+  std::optional<RealTime> next_tick_for_wait(const Position& position) const {
+    if (!position.can_seal) return waits_ ? std::nullopt : std::optional(position.now);
+    if (position.waits_since == kNever) return waits_ ? std::optional(position.now) : std::nullopt;
+    const RealTime is_long = clock_.tick_for(position.waits_since + held_.least_delay());
+    return is_long > position.now ? std::optional(is_long) : std::nullopt;
+  }
+
   const Timing timing_;
+  const ProgressTracker& tracker_;
   const EpochClock& clock_;
   Backpressure backpressure_;
+  Admission admission_{timing_.tick};
+  BacklogJudge judge_;
   HeldSpans held_{timing_.tick};
   bool has_begun_ = false;  // Until then the guest's clock is not known.
   bool waits_ = true;       // On the last tick.
@@ -77,6 +102,7 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
 
   Schedule* schedule() override { return &schedule_; }
   HeldSpans& held_spans() override { return schedule_.held_spans(); }
+  AdmissionBudget& budget() override { return schedule_.admission().budget(); }
 
   void adopt(const Entry& entry) override { schedule_.adopt(entry); }
   void begin_epoch(Entry& first, const Takeover& takeover) override {
@@ -105,14 +131,14 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
         entry.ladder.deadline + wait_on(timing_, schedule_.state(entry.anchor).rung);
     meter_.count(tracker_.quorum().seats, allowed, clock_.virtual_time(now));
     // A queue is not the machines' pace, and the cluster's deadline should not follow it.
-    if (schedule_.has_had_a_queue(entry.anchor)) meter_.forget_second_copies();
+    if (schedule_.admission().has_had_a_queue(entry.anchor)) meter_.forget_second_copies();
   }
   std::optional<VirtualTime> needs_entry_for(RealTime now) const override {
     return schedule_.needs_entry_for(clock_.anchor(now));
   }
 
   void on_progress(Slot slot, const Progress& progress, Index saved, RealTime now) override {
-    backpressure_.observe(saved, now);
+    backpressure_.observe(saved);
     look_for_a_straggler(clock_.virtual_time(now));
     if (progress.strained) meter_.on_strain(slot, clock_.virtual_time(now));
     meter_.on_progress(slot, progress.executed, progress.reached, clock_.virtual_time(now));
@@ -122,8 +148,7 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
       if (schedule_.is_to_be_slowed()) meter_.forgive_overruns();
     }
     advance_frontier();
-    if (!log_.contains(saved)) return;
-    schedule_.on_run_queue(log_[saved].anchor, backpressure_.run_queue(), clock_.anchor(now));
+    backpressure_.pass_on(slot, schedule_.admission(), clock_.anchor(now));
   }
   void on_reassigned(Slots left) override {
     for (Slot slot = 0; slot < kSlots; ++slot) {

@@ -38,6 +38,7 @@ class ReleasePolicy {
   // Null if outputs leave at once.
   virtual Schedule* schedule() { return nullptr; }
   virtual HeldSpans& held_spans() = 0;
+  virtual AdmissionBudget& budget() = 0;
 
   // The entries of the adopted log, the epoch's first, and each later one just before it is sealed.
   // `next_activity` is when the guest is expected to need time.

@@ -85,6 +85,8 @@ class Sequencer {
   }
   // Why the request that has just come should not be, if it should not. Ask once for each.
   std::optional<Congestion> refusal(RealTime now) { return release_->refusal(position(now)); }
+  // A reply has left. See AdmissionBudget.
+  void on_reply(Duration work) { release_->budget().on_reply(work); }
   // Whether this tick has no entry yet.
   bool tick_is_free(RealTime now) const { return clock_.anchor(now) > log_[log_.last()].anchor; }
   // Whether waiting inputs may be sealed now. Otherwise they wait for a later tick.

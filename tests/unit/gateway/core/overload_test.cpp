@@ -92,8 +92,7 @@ TEST_F(OverloadedHosts, RefuseNothingOfBurstsThatTheyCanRunHoweverLongEachTakes)
   EXPECT_EQ(offer(kCapacity * 3 / 4, 10s, 1s).refused, 0u);
 }
 
-// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST_F(OverloadedHosts, OpenBugTakeLightBurstsWholeAgainThoughWhatIsRefusedIsRepeated) {
+TEST_F(OverloadedHosts, TakeLightBurstsWholeAgainThoughWhatIsRefusedIsRepeated) {
   constexpr size_t kBurst = kCapacity / 5;
   size_t refused = 0;
   // Each request that was refused comes again with the next burst, as its Retry-After says.
@@ -108,7 +107,40 @@ TEST_F(OverloadedHosts, OpenBugTakeLightBurstsWholeAgainThoughWhatIsRefusedIsRep
   refused = offer(3 * kCapacity, 2s, 10ms).refused;
   ASSERT_GT(refused, 0u);
   for (int second = 0; second < 30; ++second) burst(kBurst);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0u), "refused");
+  EXPECT_EQ(refused, 0u);
+}
+
+// The hosts are quick, and the guest's own clock allows about as much as they did above.
+class OverloadedGuest : public OverloadedHosts, public testing::WithParamInterface<ReleaseRule> {
+ protected:
+  OverloadedGuest() {
+    spec.mips = 20;
+    spec.timing.release = GetParam();
+  }
+  void SetUp() override { Stage::SetUp(); }  // NOLINT(bugprone-parent-virtual-call)
+};
+INSTANTIATE_TEST_SUITE_P(Released, OverloadedGuest,
+                         testing::Values(ReleaseRule::kScheduled, ReleaseRule::kAtOnce));
+
+TEST_P(OverloadedGuest, KeepsItsRateAndRefusesNothingJustAfterTheLoadFalls) {
+  for (const int times : {2, 10}) {
+    const Outcome before = offer(kCapacity / 2, 3s);
+    offer(times * kCapacity, 4s);
+    offer(times * kCapacity, 4s);
+    const Outcome during = offer(times * kCapacity, 10s);
+    EXPECT_GE(during.served, 0.9 * kCapacity);
+    EXPECT_LE(during.p99, kLongestP99);
+    const Outcome after = offer(kCapacity / 2, 1s);
+    EXPECT_EQ(after.refused, 0u);
+    EXPECT_LE(after.p50, before.p50 + 5ms);
+  }
+}
+
+TEST_P(OverloadedGuest, IsGivenUnderTwoSecondsOfWorkOfItsFirstBurst) {
+  offer(kCapacity / 2, 1s);
+  const Outcome first = offer(10 * kCapacity, 1s, 1s);
+  EXPECT_GE(first.served, kCapacity);
+  EXPECT_LE(first.p99, 2s);
 }
 
 using StarvedGateway = OverloadedHosts;

@@ -393,7 +393,10 @@ class ScheduleUnderLoad : public ScheduleTest {
       schedule.refusal(now);
       seal(now);
       schedule.on_reached(done_by(now));
-      schedule.on_run_queue(now, std::max(0ns, now - done_by(now)), now);
+      schedule.admission().set_voting_seats(0b111);
+      for (Slot slot = 0; slot < kSeats; ++slot) {
+        schedule.admission().on_progress(slot, {now, done_by(now)}, now);
+      }
       release(now);
     }
   }

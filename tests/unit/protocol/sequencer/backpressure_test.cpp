@@ -10,20 +10,26 @@ class BackpressureTest : public WithThreeSeats {
   BackpressureTest() { admit({"a", "b", "c"}); }
 
   ByteView refusal() const {
-    const auto congestion = backpressure.at_present(now);
+    const auto congestion = backpressure.past_a_bound(now);
     return congestion ? explain(*congestion) : "";
   }
 
-  // For a while, two replicas run each entry 200 ms after its sealing.
-  void run_late(Duration time, Index saved_ahead) {
-    for (const RealTime end = now + time; now < end; now += 10ms) {
-      seal(1);
-      const Index executed = std::max<Index>(log.last(), 20) - 20;
-      for (const char* host : {"a", "b"}) report(host, {.executed = executed});
-      backpressure.observe(std::min(log.last(), executed + saved_ahead), now);
+  // Each entry has a request. All replicas run them at half speed, and have saved so many more.
+  void run_slowly(Duration time, Index saved_ahead) {
+    for (const RealTime end = now + time; now < end; now += 8ms) {
+      const Index index = log.last() + 1;
+      const VirtualTime anchor(static_cast<int64_t>(index) * 8ms);
+      admission.budget().refusal(anchor - 8ms);
+      if (admission.next_look(anchor) <= anchor) admission.look([](size_t) {}, 0ns, anchor);
+      log.append({.index = index, .anchor = anchor}, {now});
+      for (const char* host : {"a", "b", "c"}) {
+        report(host, {.synced = std::min(index, index / 2 + saved_ahead), .executed = index / 2});
+        backpressure.pass_on(tracker.find({host}).value(), admission, anchor);
+      }
     }
   }
 
+  Admission admission{8ms};
   Backpressure backpressure{log, tracker};
 };
 
@@ -48,7 +54,7 @@ TEST_F(BackpressureTest, RefusesWhileTheSecondFastestIsFarBehind) {
 TEST_F(BackpressureTest, BlamesAGuestsComputingOnlyIfItWasNotWaiting) {
   for (int entry = 0; entry < 150; ++entry, now += 10ms) seal(1);
   for (const char* host : {"a", "b"}) report(host, {.executed = 1});
-  backpressure.observe(log.last(), now);
+  backpressure.observe(log.last());
   EXPECT_EQ(backpressure.past_a_bound(now), Congestion::kHostsBehind);
   for (const char* host : {"a", "b"}) {
     report(host, {.executed = 1, .demand = {.next_activity = log[2].anchor}});
@@ -68,11 +74,9 @@ TEST_F(BackpressureTest, DoesNotHoldAdoptedEntriesAgainstTheHosts) {
 TEST_F(BackpressureTest, RefusesOnlyWhenTwoReplicasSayThatTheGuestIsBacklogged) {
   const BacklogSample full{.at = VirtualTime(kBacklogSamplePeriod), .full = 1};
   report("a", {.demand = {.backlog = full}});
-  backpressure.observe_backlog();
-  EXPECT_EQ(refusal(), "");
+  EXPECT_FALSE(tracker.agreed_backlog().was_full());
   report("c", {.demand = {.backlog = full}});
-  backpressure.observe_backlog();
-  EXPECT_EQ(refusal(), "it is not taking its requests");
+  EXPECT_TRUE(tracker.agreed_backlog().was_full());
 }
 
 TEST_F(BackpressureTest, RefusesUntilACheckpointCutsALargeLog) {
@@ -98,15 +102,15 @@ TEST_F(BackpressureTest, DoesNotRefuseForLogThatIsKeptOnlyForALaggard) {
 }
 
 TEST_F(BackpressureTest, RefusesWhenAQueueOfSavedEntriesStands) {
-  run_late(300ms, 20);
-  EXPECT_EQ(refusal(), "");
-  run_late(1s, 20);
-  EXPECT_EQ(refusal(), "its hosts cannot keep up");
+  run_slowly(200ms, 1000);
+  EXPECT_FALSE(admission.is_cut());
+  run_slowly(300ms, 1000);
+  EXPECT_TRUE(admission.is_cut());
 }
 
 TEST_F(BackpressureTest, DoesNotTakeASlowNetworkOrDiskForAQueue) {
-  run_late(2s, 1);
-  EXPECT_EQ(refusal(), "");
+  run_slowly(2s, 1);
+  EXPECT_FALSE(admission.is_cut());
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace {
 // In requests a tick. The hosts' capacity is then 2,500 a second.
 constexpr double kCapacity = 20;
 
-class ThrottleTest : public testing::Test {
+class Overload : public testing::Test {
  protected:
   struct Outcome {
     int refused = 0;
@@ -20,10 +20,11 @@ class ThrottleTest : public testing::Test {
     Duration p99{};
   };
 
-  ThrottleTest() {
+  Overload() {
     Entry first{.index = 1};
     schedule.begin_epoch(first);
     schedule.on_tick(kHealthy, now);
+    schedule.admission().set_voting_seats(0b111);
   }
 
   // Both `load` and `speed` are shares of kCapacity. Hosts with no speed say nothing.
@@ -33,7 +34,7 @@ class ThrottleTest : public testing::Test {
     for (const VirtualTime end = now + span; now < end;) {
       int admitted = 0;
       for (int left = std::poisson_distribution(load * kCapacity)(random); left > 0; --left) {
-        ++(schedule.refusal(now) ? outcome.refused : admitted);
+        ++(schedule.refusal(now - timing.tick) ? outcome.refused : admitted);
       }
       unanswered.insert(unanswered.end(), admitted, now);
       queue.emplace_back(now, admitted);
@@ -60,7 +61,10 @@ class ThrottleTest : public testing::Test {
     }
     const VirtualTime reached = queue.empty() ? now + timing.tick : queue.front().first;
     schedule.on_reached(reached);
-    schedule.on_run_queue(saved, std::max(0ns, saved - reached), now);
+    const auto running = reached <= saved ? std::optional(reached) : std::nullopt;
+    for (Slot slot = 0; slot < kSeats; ++slot) {
+      schedule.admission().on_progress(slot, {saved, running}, now);
+    }
   }
 
   int64_t owed() const { return schedule.budget().owed(now); }
@@ -77,7 +81,7 @@ class ThrottleTest : public testing::Test {
   std::deque<VirtualTime> unanswered;
 };
 
-TEST_F(ThrottleTest, RefusesNothingForStallsOrRunsOfThem) {
+TEST_F(Overload, RefusesNothingForStallsOrRunsOfThem) {
   for (int noise = 0; noise < 24; ++noise) {
     ASSERT_EQ(run(1min, 0.5).refused, 0);
     for (int stalls = 1 + noise % 4; stalls > 0; --stalls) {
@@ -89,21 +93,21 @@ TEST_F(ThrottleTest, RefusesNothingForStallsOrRunsOfThem) {
   EXPECT_EQ(cuts_and_lifts(), 0u);
 }
 
-TEST_F(ThrottleTest, RefusesNothingForOutagesEveryThreeSeconds) {
+TEST_F(Overload, RefusesNothingForOutagesEveryThreeSeconds) {
   for (const Duration stall : {30ms, 60ms, 600ms, 1500ms, 100ms, 200ms}) {
     EXPECT_EQ(run(stall, 0.5, 0).refused, 0);
     EXPECT_EQ(run(3s - stall, 0.5).refused, 0);
   }
 }
 
-TEST_F(ThrottleTest, RefusesNothingForASlowNetworkOrDisk) {
+TEST_F(Overload, RefusesNothingForASlowNetworkOrDisk) {
   for (const Duration delay : {40ms, 96ms, 200ms, 800ms, 0ms}) {
     path = delay;
     EXPECT_EQ(run(1min, 0.7).refused, 0);
   }
 }
 
-TEST_F(ThrottleTest, ACutForHostsThatWereSlowOnlyBrieflyIsSoonOver) {
+TEST_F(Overload, ACutForHostsThatWereSlowOnlyBrieflyIsSoonOver) {
   run(5s, 0.5);
   run(600ms, 0.5, 0.25);
   ASSERT_EQ(cuts_and_lifts(), 1u);
@@ -113,7 +117,7 @@ TEST_F(ThrottleTest, ACutForHostsThatWereSlowOnlyBrieflyIsSoonOver) {
   EXPECT_EQ(run(1s, 0.3).p99, usual_p99);
 }
 
-TEST_F(ThrottleTest, FollowsACapacityThatFallsAndRises) {
+TEST_F(Overload, FollowsACapacityThatFallsAndRises) {
   run(30s, 2);
   run(2s, 2, 0.5);
   EXPECT_LT(run(30s, 2, 0.5).p99, 250ms);
@@ -121,10 +125,10 @@ TEST_F(ThrottleTest, FollowsACapacityThatFallsAndRises) {
   EXPECT_GT(run(30s, 2).served, 0.8);
 }
 
-class ThrottleAt : public ThrottleTest, public testing::WithParamInterface<double> {};
-INSTANTIATE_TEST_SUITE_P(TimesTheCapacity, ThrottleAt, testing::Values(1.05, 1.3, 3, 10));
+class OverloadAt : public Overload, public testing::WithParamInterface<double> {};
+INSTANTIATE_TEST_SUITE_P(TimesTheCapacity, OverloadAt, testing::Values(1.05, 1.3, 3, 10));
 
-TEST_P(ThrottleAt, ServesMostOfTheCapacityPromptlyForLongAndPaysOffItsSlips) {
+TEST_P(OverloadAt, ServesMostOfTheCapacityPromptlyForLongAndPaysOffItsSlips) {
   run(10s, GetParam());
   for (int minute = 0; minute < 20; ++minute) {
     const Outcome outcome = run(1min, GetParam());
@@ -134,7 +138,7 @@ TEST_P(ThrottleAt, ServesMostOfTheCapacityPromptlyForLongAndPaysOffItsSlips) {
   }
 }
 
-TEST_P(ThrottleAt, IsAsBeforeSoonAfterTheLoadFalls) {
+TEST_P(OverloadAt, IsAsBeforeSoonAfterTheLoadFalls) {
   for (const Duration flood : {10s, 120s}) {
     run(flood, GetParam());
     run(9s, 0.3);
@@ -142,38 +146,6 @@ TEST_P(ThrottleAt, IsAsBeforeSoonAfterTheLoadFalls) {
     EXPECT_EQ(after.refused, 0);
     EXPECT_EQ(after.p99, usual_p99);
   }
-}
-
-TEST(BacklogJudge, RefusesForAQueueOnlyOnceOneHasStoodAndThenAtOnceForAWhile) {
-  BacklogJudge judge;
-  BacklogSample sample;
-  const auto refuses = [&](bool is_queued, bool is_standing) {
-    sample.add(sample.at + 100ms, false, false, is_queued, is_standing);
-    judge.note(sample);
-    return judge.verdict().has_value();
-  };
-  EXPECT_FALSE(refuses(true, true)) << "a burst";
-  for (int count = 0; count < 15; ++count) EXPECT_FALSE(refuses(true, false)) << "which drains";
-  for (int count = 0; count < 3; ++count) EXPECT_FALSE(refuses(true, true));
-  EXPECT_TRUE(refuses(true, true));
-  EXPECT_FALSE(refuses(false, false));
-  EXPECT_TRUE(refuses(true, false));
-  for (int count = 0; count < 20; ++count) EXPECT_FALSE(refuses(false, false));
-  EXPECT_FALSE(refuses(true, true));
-}
-
-TEST(Throttle, TheDeepestCutOfAQuietGuestGrowsUntilNoLoadIsRefused) {
-  const Timing timing;
-  Throttle throttle(timing);
-  VirtualTime now{1min};
-  throttle.cut(kCutShares.front(), 0, false, now);
-  int refused = 0;
-  for (const VirtualTime end = now + 15s; now < end; now += timing.tick) {
-    refused = 0;
-    for (int request = 0; request < 80; ++request) refused += !throttle.admits(now);
-  }
-  EXPECT_EQ(refused, 0) << "of 10,000 a second";
-  EXPECT_LE(throttle.lifts_at({}), now);
 }
 
 }  // namespace

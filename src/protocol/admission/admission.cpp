@@ -1,0 +1,119 @@
+#include "protocol/admission/admission.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+
+namespace tercet::protocol {
+namespace {
+
+constexpr Duration kGrid = 64ms;
+constexpr Duration kLongestQueueAtCut = 512ms;
+constexpr Duration kCalmToLift = 3s;
+constexpr Duration kEaseToLift = 2s;
+
+}  // namespace
+
+Admission::Admission(Duration tick)
+    : tick_(tick), grid_(std::max<int64_t>(1, kGrid / tick) * tick) {}
+
+// The queue passed 100 ms somewhere between two samples.
+void Admission::on_backlog(OwnBacklog backlog, VirtualTime sampled_at, VirtualTime now) {
+  backlog_ = backlog;
+  if (backlog == OwnBacklog::kNone) budget_.on_queue_gone(sampled_at, now);
+  if (backlog != OwnBacklog::kStanding) return;
+  budget_.on_queue_stands(sampled_at - BacklogJudge::kSamplesToStand * kBacklogSamplePeriod,
+                          sampled_at);
+}
+
+void Admission::set_voting_seats(Slots seats) {
+  if (seats == voting_) return;
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    if (!seats[slot]) seats_[slot] = {};
+  }
+  voting_ = seats;
+}
+
+void Admission::on_progress(Slot slot, const SeatProgress& progress, VirtualTime now) {
+  if (!voting_[slot]) return;
+  const auto [saved, reached] = progress;
+  using enum SeatLoad::Limit;
+  const SeatLoad::Limit if_cut = budget_.is_strict(now) ? kCutAndStrict : kCut;
+  seats_[slot].on_report(
+      reached ? SeatLoad::Report{budget_.admitted_before_batch_at(*reached), *reached,
+                                 std::max(0ns, saved - *reached)}
+              : SeatLoad::Report{budget_.admitted_before(saved + tick_), saved + tick_},
+      is_cut() ? if_cut : kNone, now);
+}
+
+void Admission::on_stall(Duration length, VirtualTime end) {
+  for (SeatLoad& seat : seats_) seat.on_stall(length, end);
+}
+
+size_t Admission::count_able(double rate, VirtualTime now) const {
+  return (voting_ & slots_where([&](Slot slot) { return seats_[slot].can_run(rate, now); }))
+      .count();
+}
+
+size_t Admission::count_at_ease_since(VirtualTime time) const {
+  return (voting_ & slots_where([&](Slot slot) { return seats_[slot].busy_at() < time; })).count();
+}
+
+bool Admission::has_had_a_queue(VirtualTime now) const {
+  return is_cut() || (voting_.count() >= kSeats && count_at_ease_since(now - 1s) < kQuorum);
+}
+
+// While a seat is down nothing is delivered, so the others have nothing to fall behind with.
+bool Admission::is_any_seat_overloaded(VirtualTime now) const {
+  const auto is_measured = [&](const SeatLoad& seat) { return seat.is_measured(now); };
+  return std::ranges::any_of(seats_, is_measured) && voting_.count() >= kSeats &&
+         count_able(budget_.load(now), now) < voting_.count();
+}
+
+// Each question may be charged, so after a no the next waits half as long again.
+VirtualTime Admission::asks_to_lift_at() const {
+  if (!is_cut()) return kNever;
+  const VirtualTime calm_since = budget_.refused_at();
+  const VirtualTime again = calm_since + (lift_refused_at_ - calm_since) * 3 / 2;
+  return std::max(calm_since + kCalmToLift, std::min(again, budget_.outgrown_at() + kCalmToLift));
+}
+
+VirtualTime Admission::next_look(VirtualTime now) const {
+  const VirtualTime due = is_any_seat_overloaded(now) ? now : asks_to_lift_at();
+  return due == kNever ? kNever : round_up(std::max(due, now), grid_);
+}
+
+std::optional<Admission::Change> Admission::look(const Meter& meter, Duration late_by,
+                                                 VirtualTime now) {
+  TERCET_CHECK(now == round_down(now, grid_));
+  if (is_any_seat_overloaded(now)) {
+    const size_t able = count_able(budget_.load(now), now);
+    meter(able);
+    if (able < kQuorum) return cut(meter, late_by, now);
+  }
+  if (now < asks_to_lift_at()) return std::nullopt;
+  // Hosts that often have a short queue, and never a long one, must not keep the guest on its rung.
+  if (now < budget_.outgrown_at() + kCalmToLift) {
+    const size_t at_ease = count_at_ease_since(now - kEaseToLift);
+    meter(at_ease);
+    lift_refused_at_ = now;
+    if (at_ease < kQuorum) return std::nullopt;
+  }
+  budget_.lift();
+  return Change{};
+}
+
+Admission::Change Admission::cut(const Meter& meter, Duration late_by, VirtualTime now) {
+  const double load = budget_.load(now);
+  uint32_t size = kCutShares.size() - 1;
+  for (; size > 0; --size) {
+    const size_t able = count_able(kCutShares[size] * load, now);
+    meter(able);
+    if (able >= kQuorum) break;
+  }
+  for (SeatLoad& seat : seats_) seat.start_over(budget_.admitted());
+  const Duration queued_for = std::clamp(late_by, kAllowance, kLongestQueueAtCut);
+  return {size, budget_.cut(kCutShares[size] * load, queued_for, now)};
+}
+
+}  // namespace tercet::protocol

@@ -1,0 +1,176 @@
+#include "protocol/admission/budget.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "common/base/check.h"
+
+namespace tercet::protocol {
+namespace {
+
+constexpr Duration kUsualDepth = 900ms;
+constexpr Duration kStrictDepth = 96ms;
+// So strictness is over when those who were refused come back after their Retry-After of a second.
+constexpr Duration kMostOffered = 600ms;
+
+// The mean of any costs is at least three quarters of their lower quartile. So with this margin the
+// price refuses no steady load that the guest can run.
+constexpr double kMarginOnPrice = 1.5;
+constexpr double kPriceStep = 1.125;
+constexpr double kLowestPrice = 1e-6;
+// The price may be that of other requests than those now coming. So many show their own first.
+constexpr double kAlwaysTried = 128;
+
+constexpr Duration kPeriodOfGuest = 1s;
+constexpr Duration kGuestsLimitLasts = 2s;  // After the last refusal.
+// Each cut may cost the leak meter some bits, so cuts that confirm the last come ever more seldom.
+constexpr Duration kFirstPeriodOfHosts = 2s;
+constexpr Duration kLongestPeriodOfHosts = 256s;
+constexpr double kSameCapacityWithin = 4.0 / 3;
+constexpr int kPeriodsToOutgrow = 4;
+constexpr int kPeriodsToNoLimit = 6;
+
+constexpr Duration kShortestWindow = 256ms;
+constexpr Duration kHistory = 16 * kShortestWindow;
+constexpr double kLeastLoad = 16;
+
+}  // namespace
+
+double AdmissionBudget::Limit::rate_at(VirtualTime now) const {
+  const double periods =
+      std::clamp<double>(to_seconds(now - since) / to_seconds(period), 0, kPeriodsToNoLimit);
+  return first_rate * std::pow(0.9, -periods * periods * periods);
+}
+
+double AdmissionBudget::Total::rate_until(const Total& later) const {
+  return later.at > at ? (later.count - count) / to_seconds(later.at - at) : 0;
+}
+
+std::optional<AdmissionBudget::Reason> AdmissionBudget::refusal(VirtualTime now) {
+  if (now > drained_at_) drain(now);
+  ++offered_;
+  if (level_ + 1 > depth()) [[unlikely]] {
+    is_strict_ = true;
+    refused_at_ = now;
+    return reason_;
+  }
+  ++level_;
+  if (batches_.empty() || batches_.back().at <= now) {
+    batches_.push_back({now + tick_, admitted_});
+    while (now - batches_.front().at > kHistory) batches_.pop_front();
+  }
+  ++admitted_;
+  return std::nullopt;
+}
+
+void AdmissionBudget::count_refusal(VirtualTime now) {
+  if (now > drained_at_) drain(now);
+  if (is_strict_) ++offered_;
+  refused_at_ = now;
+}
+
+void AdmissionBudget::drain(VirtualTime now) {
+  choose_rate(now);
+  is_strict_ = is_strict(now);
+  const double drained = rate_ * to_seconds(std::max(0ns, now - drained_at_));
+  level_ = std::max(0.0, level_ - drained);
+  offered_ = std::max(0.0, std::min(offered_, rate_ * to_seconds(kMostOffered)) - drained);
+  drained_at_ = std::max(drained_at_, now);
+}
+
+void AdmissionBudget::choose_rate(VirtualTime now) {
+  if (!queue_ && now - refused_at_ >= kGuestsLimitLasts) by_guest_.reset();
+  rate_ = kMarginOnPrice / price_;
+  reason_ = Reason::kGuest;
+  if (by_guest_) rate_ = std::min(rate_, by_guest_->rate_at(now));
+  if (by_hosts_ && by_hosts_->rate_at(now) < rate_) {
+    rate_ = by_hosts_->rate_at(now);
+    reason_ = Reason::kHosts;
+  }
+}
+
+void AdmissionBudget::become_strict(VirtualTime now) {
+  refused_at_ = std::max(refused_at_, now);
+  drain(now);
+  is_strict_ = true;
+  offered_ = rate_ * to_seconds(kMostOffered);
+}
+
+bool AdmissionBudget::is_strict(VirtualTime now) const {
+  const Duration passed = now - drained_at_;
+  return is_strict_ && passed < kMostOffered && rate_ * to_seconds(passed) < offered_;
+}
+
+double AdmissionBudget::depth() const {
+  if (is_strict_) return 2 + rate_ * to_seconds(std::max(kStrictDepth, tick_));
+  const double usual = 2 + rate_ * to_seconds(kUsualDepth);
+  return by_guest_ || by_hosts_ ? usual : std::max(usual, kAlwaysTried);
+}
+
+// One step up for a dearer reply and three down for a cheaper one settle where a quarter are
+// cheaper.
+void AdmissionBudget::on_reply(Duration work) {
+  constexpr double kDown = 1 / (kPriceStep * kPriceStep * kPriceStep);
+  ++replies_;
+  price_ = std::max(kLowestPrice, price_ * (to_seconds(work) > price_ ? kPriceStep : kDown));
+}
+
+void AdmissionBudget::on_queue_stands(VirtualTime since, VirtualTime sampled_at) {
+  if (queue_) return;
+  const bool follows_another = by_guest_ && sampled_at - last_queue_gone_.at < kHistory;
+  queue_ = {.admitted = follows_another ? last_queue_gone_ : Total{since, admitted_before(since)},
+            .replies = {sampled_at, replies_}};
+}
+
+// Replies understate what a guest gets through if it waits for a slow partner. Admissions do if the
+// queue was long to begin with.
+void AdmissionBudget::on_queue_gone(VirtualTime sampled_at, VirtualTime now) {
+  if (!queue_) return;
+  last_queue_gone_ = {sampled_at, admitted_};
+  by_guest_ = {std::max({queue_->admitted.rate_until(last_queue_gone_),
+                         queue_->replies.rate_until({sampled_at, replies_}), kLeastLoad}),
+               now, kPeriodOfGuest};
+  queue_.reset();
+  become_strict(now);
+  level_ = depth() / 2;
+}
+
+VirtualTime AdmissionBudget::cut(double rate, Duration queued_for, VirtualTime now) {
+  TERCET_CHECK(rate > 0);
+  const bool confirms = by_hosts_ && rate < by_hosts_->first_rate * kSameCapacityWithin &&
+                        rate > by_hosts_->first_rate / kSameCapacityWithin;
+  by_hosts_ = {
+      rate, now,
+      confirms ? std::min(2 * by_hosts_->period, kLongestPeriodOfHosts) : kFirstPeriodOfHosts};
+  become_strict(now);
+  const double queued = admitted_ - admitted_before(now - queued_for);
+  level_ = depth() + queued;
+  return round_up(now + std::chrono::duration_cast<Duration>(queued / rate * 1s), tick_);
+}
+
+VirtualTime AdmissionBudget::outgrown_at() const {
+  return by_hosts_.value().since + kPeriodsToOutgrow * by_hosts_->period;
+}
+
+// A strict budget admits little of bursts on average, but each at its full rate.
+double AdmissionBudget::load(VirtualTime now) const {
+  if (is_strict(now) && reason_ == Reason::kHosts) return rate_;
+  double most = 0;
+  for (Duration window = kShortestWindow; window <= kHistory; window *= 2) {
+    most = std::max(most, (admitted_ - admitted_before(now - window)) / to_seconds(window));
+  }
+  return std::max(kLeastLoad, by_hosts_ ? std::min(most, by_hosts_->rate_at(now)) : most);
+}
+
+uint64_t AdmissionBudget::admitted_before(VirtualTime anchor) const {
+  if (batches_.empty() || batches_.back().at < anchor) return admitted_;
+  return std::ranges::lower_bound(batches_, anchor, {}, &Total::at)->count;
+}
+
+uint64_t AdmissionBudget::admitted_before_batch_at(VirtualTime time) const {
+  const auto next = std::ranges::upper_bound(batches_, time, {}, &Total::at);
+  return next == batches_.begin() ? admitted_before(time) : std::prev(next)->count;
+}
+
+}  // namespace tercet::protocol

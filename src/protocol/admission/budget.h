@@ -1,0 +1,110 @@
+// How many of a guest's requests are admitted: one leaky bucket, with one rate and its reason.
+//
+// Invariant: the budget is public. It sees only the guest's arrivals, what has been released on its
+// schedule, and the cuts that Admission has paid for. So its refusals tell nothing of any host.
+//
+// The rate is the least of three limits:
+//
+//   by price       Always there: 1.5 times what the guest's clock could run, if each request cost
+//                  what its recent ones did. It trims a flood before any queue can be seen.
+//   by the guest   Once its own queue has stood: what it got through meanwhile.
+//   by the hosts   Once two seats have fallen behind: a little less than they ran.
+//
+// Only a queue can show a capacity, so the last two grow: hardly at first, by a ninth after one
+// period, and to more than twice after two.
+//
+// The bucket usually holds 0.9 s of the rate, so a burst that can be run before its Retry-After is
+// taken whole. After a refusal the budget is *strict*, and the bucket holds 96 ms, so that what is
+// admitted is answered promptly. That lasts for as long as more is offered than the rate allows.
+// Say the rate is 200 a second. Of 300 requests every half second, 21 are admitted each time. Of 50
+// every half second, all are.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "common/base/time.h"
+
+namespace tercet::protocol {
+
+class AdmissionBudget {
+ public:
+  enum class Reason : uint8_t { kGuest, kHosts };
+
+  explicit AdmissionBudget(Duration tick) : tick_(tick) {}
+
+  // Why the request that came in this tick is refused, if it is. Ask once for each.
+  std::optional<Reason> refusal(VirtualTime now);
+  // In its place, for a request that is refused for another cause.
+  void count_refusal(VirtualTime now);
+
+  // A reply has left, which took the guest at most this much of its own clock.
+  void on_reply(Duration work);
+  // The guest's own queue has stood since then, and nothing is admitted until it has gone.
+  void on_queue_stands(VirtualTime since, VirtualTime sampled_at);
+  void on_queue_gone(VirtualTime sampled_at, VirtualTime now);
+
+  // The hosts can run only `rate`, and may still have what was admitted in the last `queued_for`.
+  // Returns when they should have run that. Nothing is admitted until then.
+  VirtualTime cut(double rate, Duration queued_for, VirtualTime now);
+  void lift() { by_hosts_.reset(); }
+  bool is_cut() const { return by_hosts_.has_value(); }
+  // When the hosts' limit will have grown to hundreds of times its first rate. Requires: is_cut().
+  VirtualTime outgrown_at() const;
+
+  // Requests a second: the most that the hosts are being given.
+  double load(VirtualTime now) const;
+  bool is_strict(VirtualTime now) const;
+  VirtualTime refused_at() const { return refused_at_; }
+  // Running totals, by the anchors of the requests' batches. They reach back for a few seconds.
+  uint64_t admitted() const { return admitted_; }
+  uint64_t admitted_before(VirtualTime anchor) const;
+  // Leaves out the last batch up to `time`, which a replica that is there may still be running.
+  uint64_t admitted_before_batch_at(VirtualTime time) const;
+
+ private:
+  struct Limit {
+    double first_rate = 0;
+    VirtualTime since;
+    Duration period;
+
+    double rate_at(VirtualTime now) const;
+  };
+  struct Total {
+    VirtualTime at;
+    uint64_t count = 0;
+
+    double rate_until(const Total& later) const;
+  };
+  struct StandingQueue {
+    Total admitted;
+    Total replies;
+  };
+
+  void drain(VirtualTime now);
+  void choose_rate(VirtualTime now);
+  void become_strict(VirtualTime now);
+  double depth() const;
+
+  const Duration tick_;
+  double price_ = 1e-6;  // In seconds: the lower quartile of recent replies' work.
+  std::optional<Limit> by_guest_;
+  std::optional<Limit> by_hosts_;
+  double rate_ = 1e6;
+  Reason reason_ = Reason::kGuest;
+
+  // In requests. Both drain at the rate.
+  double level_ = 0;
+  double offered_ = 0;  // What the level would be, had nothing been refused.
+  VirtualTime drained_at_;
+  bool is_strict_ = false;
+  VirtualTime refused_at_;
+
+  uint64_t admitted_ = 0;
+  uint64_t replies_ = 0;
+  std::deque<Total> batches_;  // Each recent anchor, and how many were admitted before it.
+  std::optional<StandingQueue> queue_;
+  Total last_queue_gone_;
+};
+
+}  // namespace tercet::protocol

@@ -1,0 +1,60 @@
+// How many requests a second one seat can run, if that is fewer than it is given.
+//
+// A seat's *queue* is the span of entries that it has saved and not yet run. While one stands the
+// seat is flat out, so what it gets done meanwhile is its capacity. A stall is no overload: nothing
+// gets done during it, and the queue that it leaves soon goes. Nor is a slow network or disk, which
+// makes no such queue.
+//
+// This follows one host's real pace, so only Admission may read it, through its metered questions.
+#pragma once
+
+#include <optional>
+
+#include "common/base/time.h"
+
+namespace tercet::protocol {
+
+class SeatLoad {
+ public:
+  struct Report {
+    uint64_t done = 0;              // Of all the requests admitted so far.
+    VirtualTime reached;            // How far it has run the guest.
+    std::optional<Duration> queue;  // Empty if it has nothing left to run.
+  };
+
+  // A guest that is cut is known to be near its hosts' capacity, so less evidence is enough.
+  enum class Limit : uint8_t { kNone, kCut, kCutAndStrict };
+
+  void on_report(const Report& report, Limit limit, VirtualTime now);
+  // The guest has been held up for so long, until `end`. The work that this leaves is no overload.
+  void on_stall(Duration length, VirtualTime end);
+  // What was admitted before a cut says nothing of whether that was enough.
+  void start_over(uint64_t admitted);
+
+  bool is_measured(VirtualTime now) const { return now < measured_until_; }
+  bool can_run(double rate, VirtualTime now) const;
+  // When a queue last stood, however short it was.
+  VirtualTime busy_at() const { return busy_at_; }
+
+ private:
+  // A time in which the seat has had a queue throughout, and has never stalled.
+  struct Spell {
+    VirtualTime since;
+    uint64_t done_then = 0;
+  };
+
+  void measure(Limit limit, VirtualTime now);
+  bool is_overload(Duration lasted, Limit limit, VirtualTime now) const;
+
+  Report last_;
+  VirtualTime progressed_at_;
+  Duration longest_queue_{};  // Since `last_.done` moved.
+  std::optional<Spell> spell_;
+  uint64_t counts_from_ = 0;
+  double capacity_ = 0;
+  VirtualTime measured_until_;
+  VirtualTime busy_at_ = VirtualTime(-1h);
+  VirtualTime excused_until_;
+};
+
+}  // namespace tercet::protocol

@@ -1,0 +1,1 @@
+tercet_unit_test(admission tercet::protocol::admission)
