@@ -1001,6 +1001,7 @@ components:
         caller_token: {type: string, minLength: 1, description: "Callers must then present it."}
         credential_headers: {type: array, items: {type: string}, description: "Headers that usually may change on a retry, but here must not."}
         key_scope: {type: array, items: {type: string}, description: "Headers each value of which has its own idempotency keys."}
+        machine_code: {type: boolean, default: false, description: "It is placed only on hosts that run machine code. Give it 1664 mips."}
         protect: {type: boolean, default: false, description: "Stopping it then gets 403."}
         archive: {enum: [calls, all], default: calls, description: "What waits for the archive."}
         retention_hours: {type: integer, default: 0, description: "How far back a restore from the archive can go."}

@@ -26,6 +26,7 @@ foreach(test
     gateway_faults.UnderLoad.test_a_gateway_that_reaches_its_hosts_but_does_not_know_it_is_deposed_is_fenced
     host_names.Certificates.test_they_are_chosen_by_name_and_renewed_while_the_gateway_runs
     http.Calling.test_garbage_on_any_port_disturbs_nobody
+    machine_code.Mixed.test_seats_of_both_engines_vote_together_and_take_each_others_snapshots
     operations.UnderLoad.test_a_rolling_restart_of_every_node_loses_no_request
     operations.UnderLoad.test_new_hosts_and_gateways_take_over_from_old_ones
     passing_on.UnderLoad.test_every_reply_by_http2_and_a_hop_is_right_while_gateways_fail)

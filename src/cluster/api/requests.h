@@ -90,15 +90,16 @@ struct DeployRequest : Pacing {
   std::vector<std::string> key_scope;
   bool restart_on_crash = false;
   bool listen = false;
+  bool machine_code = false;
   std::string host_name;
   bool protect = false;
   std::string archive = "calls";  // Or "all".
   uint32_t retention_hours = 0;
   bool continues = false;  // For a restore: the backup lacks no call, so none needs review.
 
-  TERCET_FIELDS(name, tenant, restart_on_crash, listen, env, on, gateway, timing, release, tick_ms,
-                delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib,
-                rate_limit, key_limit, key_history, key_lifetime_s, allowed_calls,
+  TERCET_FIELDS(name, tenant, restart_on_crash, listen, machine_code, env, on, gateway, timing,
+                release, tick_ms, delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms, mips,
+                memory_mib, rate_limit, key_limit, key_history, key_lifetime_s, allowed_calls,
                 idempotent_origins, partners, caller_token, credential_headers, ignored_headers,
                 key_scope, bandwidth_mib, data_mib, data_path, host_name, protect, archive,
                 retention_hours, continues)

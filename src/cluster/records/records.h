@@ -37,9 +37,10 @@ struct HostRecord : NodeRecord {
   uint32_t memory_mib = 0;
   uint32_t mips = 0;
   uint32_t cores = 0;  // On which it runs guests. Zero if unknown.
+  bool machine_code = false;
 
   TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, address, data_dir,
-                slots, memory_mib, mips, cores)
+                slots, memory_mib, mips, cores, machine_code)
 };
 
 struct GatewayRecord : NodeRecord {

@@ -19,6 +19,8 @@ namespace tercet {
 // The fastest clock that one core keeps up with, whatever the guest does, but for the exceptions in
 // docs/instruction-clock.md. Ordinary code counts up to 3% high, and so gets 800 million a second.
 constexpr uint32_t kMipsPerCore = 832;
+// Machine code keeps a clock that is this many times as fast.
+constexpr uint32_t kMachineCodeSpeedup = 2;
 
 constexpr size_t kMaxModuleSize = 64 << 20;
 
@@ -139,6 +141,10 @@ struct GuestSpec {
   // instructions with `net/http`'s server, and 442,000 with the SDK's. Turn it on for a server that
   // you cannot change. See journal/a-socket-with-no-connection.md.
   bool listen = false;
+  // It is placed only on hosts that run machine code, where twice the `mips` reserve one core. It
+  // is off because a cluster has no such hosts by default. Turn it on for a guest in Go or
+  // JavaScript that needs more than the interpreter gives. See journal/machine-code.md.
+  Since<Format::kFourth, bool> machine_code;
 
   // `tercet stop` refuses it, which guards its state against a slip of the hand. That was not
   // measured, and has no journal entry. It is off so that a trial guest goes with one command. Turn
@@ -178,9 +184,9 @@ struct GuestSpec {
                 straggler_debt, mips, memory_mib, rate_limit, key_limit, key_history, key_lifetime,
                 allowed_calls, caller_token_hash, credential_headers, ignored_headers, key_headers,
                 bandwidth_mib, data_mib, data_path, host_name, restart_on_crash, revision,
-                first_revision, upgrade, retired, protect, origin, listen, former_calls,
-                inherited_key_seed, idempotent_origins, idempotent_since, archive, encrypted_env,
-                env_key, env_key_hash, calls, secrets, encrypted_secrets)
+                first_revision, upgrade, retired, protect, origin, listen, machine_code,
+                former_calls, inherited_key_seed, idempotent_origins, idempotent_since, archive,
+                encrypted_env, env_key, env_key_hash, calls, secrets, encrypted_secrets)
 };
 
 // The number of the last upgrade that is over: it took over, was undone, or was given up.

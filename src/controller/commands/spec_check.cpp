@@ -40,6 +40,11 @@ Result<> check_fits_format(const GuestSpec& spec, Format format) {
         "cluster still uses {}: finish its upgrade first",
         number_of(format_rules::identifies_callers.first), number_of(format));
   }
+  if (spec.machine_code.value && !format_rules::places_by_engine(format)) {
+    return fail(
+        "--machine-code needs format {}, and this cluster still uses {}: finish its upgrade first",
+        number_of(format_rules::places_by_engine.first), number_of(format));
+  }
   const auto is_new_kind = [](ByteView origin) {
     return origin.find('*') != ByteView::npos || sibling_in(origin);
   };

@@ -256,6 +256,7 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                  .host_name = asked.host_name,
                  .restart_on_crash = asked.restart_on_crash,
                  .listen = asked.listen,
+                 .machine_code = {asked.machine_code},
                  .protect = asked.protect};
   TERCET_TRY(convert(spec.archive.value.retention, "the retention", asked.retention_hours * 3.6e6));
   TERCET_TRY(choose(spec.archive.value.holds_replies, asked.archive, api::kArchiveModes));

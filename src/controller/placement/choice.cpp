@@ -130,13 +130,14 @@ bool is_stranger(const Fleet& fleet, const Replacement& replacement, Place place
 // Empty if `wanted` hosts have room.
 std::optional<std::string> explain_budgets(const Fleet& fleet, const Demand& demand, size_t wanted,
                                            const Avoid& avoid) {
-  size_t open = 0, with_slot = 0, with_memory = 0, with_mips = 0;
+  size_t open = 0, with_slot = 0, with_memory = 0, with_mips = 0, with_engine = 0;
   for (Place place = 0; place < fleet.hosts().size(); ++place) {
     const Fleet::Host& host = fleet.host(place);
     if (!host.open || (avoid && avoid(place))) continue;
     ++open;
     with_slot += host.has_slot();
     with_memory += host.has_slot() && host.has_memory(demand);
+    with_engine += host.has_slot() && host.has_engine(demand);
     with_mips += host.fits(demand);
   }
   const auto shortage = [&](size_t have, const std::string& what, std::string_view help) {
@@ -146,6 +147,10 @@ std::optional<std::string> explain_budgets(const Fleet& fleet, const Demand& dem
   if (open < wanted) return shortage(open, "up and not draining", "start or undrain hosts");
   if (with_slot < wanted) {
     return shortage(with_slot, "with a free slot", "add hosts or slots, or stop a guest");
+  }
+  if (with_engine < wanted) {
+    return shortage(with_engine, "with --machine-code and a free slot",
+                    "start such hosts, or do without that option");
   }
   if (with_memory < wanted) {
     return shortage(

@@ -34,13 +34,13 @@ bool Fleet::Host::has_mips(const Demand& demand) const {
 }
 
 bool Fleet::Host::fits(const Demand& demand) const {
-  return has_slot() && has_memory(demand) && has_mips(demand);
+  return has_slot() && has_memory(demand) && has_mips(demand) && has_engine(demand);
 }
 
 bool Fleet::Host::fits_instead(const Demand& demand, const Demand& leaving) const {
   return open && capacity && guests.size() + reserved_slots <= capacity->slots &&
          within(memory_mib - leaving.memory_mib + demand.memory_mib, capacity->memory_mib) &&
-         within(mips - leaving.mips + demand.mips, capacity->mips);
+         within(mips - leaving.mips + demand.mips, capacity->mips) && has_engine(demand);
 }
 
 bool Fleet::Host::is_fully_reserved() const { return share(mips, capacity->reservable_mips) >= 1; }

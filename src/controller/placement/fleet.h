@@ -32,12 +32,14 @@ struct Capacity {
   // if unknown.
   uint32_t reservable_mips = 0;
   std::string zone;  // Empty if it has none. Such a host shares a zone with no other.
+  bool machine_code = false;
 };
 
 // What each of a guest's replicas takes, beside a slot.
 struct Demand {
   uint32_t memory_mib = 0;
   uint32_t mips = 0;
+  bool machine_code = false;  // Only a host that runs it keeps up with the guest.
 };
 
 struct Footprint {
@@ -89,6 +91,9 @@ class Fleet {
     }
     bool has_memory(const Demand& demand) const;
     bool has_mips(const Demand& demand) const;
+    bool has_engine(const Demand& demand) const {
+      return !demand.machine_code || capacity->machine_code;
+    }
     bool fits(const Demand& demand) const;
     // If a replica that takes `leaving` were gone.
     bool fits_instead(const Demand& demand, const Demand& leaving) const;

@@ -12,6 +12,9 @@ placement::Start start_of(const GuestSpec& spec) {
     demand = {std::max(demand.memory_mib, ReplicaMemory(next).total_mib()),
               std::max(demand.mips, next.mips)};
   }
+  demand.machine_code = spec.machine_code.value;
+  if (demand.machine_code)
+    demand.mips = (demand.mips + kMachineCodeSpeedup - 1) / kMachineCodeSpeedup;
   return {demand, spec.timing.seats(), spec.tenant};
 }
 

@@ -17,6 +17,7 @@ struct ImageHeader {
   // These two tell an image of another module.
   uint32_t cells;
   uint32_t safe_points;
+  uint32_t size;   // Its compiler may have been killed while it wrote.
   uint32_t enter;  // The offset of an Enter.
 };
 

@@ -35,6 +35,7 @@ class ImageWriter {
       write_function(function);
     write_rare_code();
     out_.finish();
+    out_.rewrite(offsetof(ImageHeader, size), out_.getSize(), sizeof(ImageHeader::size));
     return out_.getSize();
   }
 
@@ -79,6 +80,7 @@ class ImageWriter {
     const Target enter = out_.new_target();
     out_.dd(code_.cells.size());
     out_.dd(code_.safe_points.size());
+    out_.dd(0);
     out_.write_offset(enter);
     for (size_t point = 0; point < code_.safe_points.size(); ++point)
       out_.write_offset(target_of(point));

@@ -35,7 +35,7 @@ Result<> check_processor() {
   // Every processor with BMI1 also has SSE4.1, POPCNT and LZCNT.
   if (__builtin_cpu_supports("bmi")) return {};
 #endif
-  return fail("machine code needs an x86-64 processor with BMI1");
+  return fail("machine code needs an x86-64 processor with BMI1: leave out --machine-code");
 }
 
 Result<> install(const Module& module, ByteView image) {
@@ -44,8 +44,8 @@ Result<> install(const Module& module, ByteView image) {
   image.copy(reinterpret_cast<char*>(&header), sizeof header);
   const Code& code = module.definition().code;
   if (header.cells != code.cells.size() || header.safe_points != code.safe_points.size() ||
-      header.enter >= image.size()) {
-    return fail("the machine code is of another module");
+      header.size != image.size()) {
+    return fail("the machine code is incomplete, or of another module");
   }
 
   const int file = memfd_create("tercet-machine-code", MFD_CLOEXEC | MFD_ALLOW_SEALING);

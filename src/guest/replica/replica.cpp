@@ -383,6 +383,10 @@ std::optional<Bytes> Replica::make_format3_forecast(
 
 uint64_t Replica::instructions() const { return parts_->engine->instructions(); }
 
+bool Replica::runs_machine_code() const {
+  return parts_->engine->supervisor().process().executable().module.native_code() != nullptr;
+}
+
 std::vector<uint32_t> Replica::take_sample(size_t most_calls) {
   return parts_->engine->supervisor().process().take_sample(most_calls);
 }

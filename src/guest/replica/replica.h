@@ -151,6 +151,8 @@ class Replica {
 
   // All that its clock has counted.
   uint64_t instructions() const;
+  // It differs between replicas.
+  bool runs_machine_code() const;
   // For a profile, after each run(): the functions that were running at its end, innermost first.
   // Empty if the host was at work for the guest.
   std::vector<uint32_t> take_sample(size_t most_calls);

@@ -55,6 +55,8 @@ uint32_t CacheModel::miss(uint32_t line) {
   page.in_first_level |= bit_of(line);
   if (page.in_second_level & bit_of(line)) return costs::kSecondLevelHit;
   page.in_second_level |= bit_of(line);
+  if (++second_level_lines_ > kMaxSecondLevelLines) [[unlikely]]
+    empty_second_level();
   return fetch(line) + (place != 0 ? 0 : costs::kPageWalk);
 }
 
@@ -72,7 +74,7 @@ void CacheModel::replace(uint32_t& entry, uint32_t line) {
   if (marks_ && evicted != kNoLine) marks_[mark_of(evicted)] = 0;
 }
 
-uint16_t& CacheModel::place_of(uint32_t page) {
+[[gnu::always_inline]] inline uint16_t& CacheModel::place_of(uint32_t page) {
   std::vector<uint16_t>& places = places_[page / kFirstPageOfCode];
   const size_t index = page % kFirstPageOfCode;
   if (index >= places.size()) [[unlikely]]
@@ -90,9 +92,18 @@ uint16_t CacheModel::add_page(uint32_t page) {
     replace(first_level_[index_of(oldest.number * kLinesPerPage + std::countr_zero(lines))],
             kNoLine);
   place_of(oldest.number) = 0;
+  second_level_lines_ -= std::popcount(oldest.in_second_level);
   const uint16_t place = oldest_page_ + 1;
   oldest_page_ = place % kMaxPages;
   return place_of(page) = place;
+}
+
+void CacheModel::empty_second_level() {
+  second_level_lines_ = 0;
+  for (Page& page : pages_) {
+    page.in_second_level = page.in_first_level;
+    second_level_lines_ += std::popcount(page.in_second_level);
+  }
 }
 
 uint32_t CacheModel::fetch(uint32_t line) {
@@ -177,6 +188,7 @@ bool CacheModel::restore_pages(Decoder& saved) {
   uint16_t place = 0;
   for (const Page& page : pages_) {
     if (page.number > last_page || std::exchange(place_of(page.number), ++place) != 0) return false;
+    second_level_lines_ += std::popcount(page.in_second_level);
     for (uint64_t lines = page.in_first_level; lines != 0; lines &= lines - 1) {
       const uint32_t line = page.number * kLinesPerPage + std::countr_zero(lines);
       if (std::exchange(first_level_[index_of(line)], line) != kNoLine) return false;

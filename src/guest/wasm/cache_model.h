@@ -4,7 +4,8 @@
 // It holds 1,024 pages, first in, first out, because lines that fit a cache are still slow to reach
 // if they lie on more pages than a processor can translate at once. The lines that have been used
 // on those pages are the second level. Up to 8,192 of them are also in the first level, which is
-// direct-mapped, and is all that the common case looks at.
+// direct-mapped, and is all that the common case looks at. Once the second has 16,384 lines, it
+// forgets those that are not in the first.
 //
 // So a guest that reads a new line of a page that has left the model pays for the page and for the
 // line: 24 + 192 instructions. It pays nothing for that line again until another takes its place in
@@ -72,6 +73,7 @@ class CacheModel {
  private:
   static constexpr int kFirstLevelBits = 13;
   static constexpr size_t kMaxPages = 1024;
+  static constexpr uint32_t kMaxSecondLevelLines = 16'384;
   static constexpr uint32_t kLinesPerPage = 64;
   // Marks an entry of the first level that a watch has not seen used. No line has this bit.
   static constexpr uint32_t kUnseen = 1U << 31;
@@ -109,6 +111,7 @@ class CacheModel {
   uint16_t& place_of(uint32_t page);
   // Returns its place.
   uint16_t add_page(uint32_t page);
+  void empty_second_level();
   // Every line leaves the first level by this.
   void replace(uint32_t& entry, uint32_t line);
   bool restore_pages(Decoder& saved);
@@ -117,7 +120,8 @@ class CacheModel {
   std::array<uint32_t, 1 << kFirstLevelBits> first_level_;
   std::array<Stream, 8> streams_{};  // The most recent comes first.
   std::vector<Page> pages_;
-  uint32_t oldest_page_ = 0;                     // An index in `pages_`.
+  uint32_t oldest_page_ = 0;  // An index in `pages_`.
+  uint32_t second_level_lines_ = 0;
   std::array<std::vector<uint16_t>, 2> places_;  // Of the pages of memory, and of code.
   std::vector<uint8_t> touched_pages_;           // A bit for each.
   std::unique_ptr<Format3Cache> format3_;

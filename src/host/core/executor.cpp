@@ -11,6 +11,7 @@ namespace {
 
 // The work between two readings of the stopwatch. Each usually takes a small part of a slice.
 constexpr uint64_t kInstructionsAtOnce = 20'000;
+constexpr uint64_t kCompiledInstructionsAtOnce = 100'000;
 constexpr double kScrubbedBytesAtOnce = 256 << 10;
 
 }  // namespace
@@ -168,8 +169,10 @@ bool Executor::run_to(VirtualTime time, Slice& slice) {
 
 bool Executor::execute(VirtualTime time, Slice& slice) {
   running_to_ = time;
+  const uint64_t piece =
+      replica_->runs_machine_code() ? kCompiledInstructionsAtOnce : kInstructionsAtOnce;
   return repeat([&] {
-    const bool has_arrived = replica_->run(time, kInstructionsAtOnce, slice.outcome.outputs);
+    const bool has_arrived = replica_->run(time, piece, slice.outcome.outputs);
     if (!has_arrived) TERCET_PROBE("host: a guest ran a whole piece of instructions");
     return has_arrived;
   });

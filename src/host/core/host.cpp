@@ -78,6 +78,7 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                 .bytes_supplied = counters_.snapshot_bytes_supplied,
                 .replica_of = std::bind_front(&Host::replica_of, this),
                 .on_unreadable = std::bind_front(&RotMender::suspect, &rot_mender_)} {
+  programs_.set_observer(options_.on_module_loaded);
   loop.on_calendar_step(lifetime_.guard([this] { announce_calendar(); }));
 }
 

@@ -45,6 +45,7 @@ class Host {
     Programs::Fetch fetch;
     // How far either has come. Optional.
     Programs::BytesFetched bytes_fetched;
+    Programs::OnLoaded on_module_loaded;  // Optional.
     // Whether a module that no replica here needs may be deleted.
     std::function<bool(const std::string& hash)> may_drop_module = [](const std::string&) {
       return true;

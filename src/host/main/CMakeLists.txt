@@ -1,4 +1,5 @@
 tercet_library(
+  tercet::guest::compiler
   tercet::host::core
   tercet::node::core
   tercet::platform::disk

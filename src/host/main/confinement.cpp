@@ -29,8 +29,9 @@ Result<Confinement> confine(const HostProcessOptions& options) {
   const Result<bool> of_files = restrict_files(options);
   TERCET_TRY(of_files);
   // An injected fault takes the CPU away with a child process.
-  TERCET_TRY(sandbox::restrict_system_calls(
-      options.allow_inject ? sandbox::Needs::kServingWithChildren : sandbox::Needs::kServing));
+  using enum sandbox::Needs;
+  const sandbox::Needs needs = options.allow_inject ? kServingWithChildren : kServing;
+  TERCET_TRY(sandbox::restrict_system_calls(options.machine_code ? kServingWithCompiler : needs));
   return Confinement{.of_system_calls = true, .of_files = *of_files};
 }
 

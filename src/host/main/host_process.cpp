@@ -5,7 +5,9 @@
 
 #include "cluster/membership/host_agent.h"
 #include "cluster/records/host_rights.h"
+#include "guest/compiler/compiler.h"
 #include "host/core/host.h"
+#include "host/main/compile_queue.h"
 #include "host/main/confinement.h"
 #include "host/main/disk_identity.h"
 #include "host/main/effort_meter.h"
@@ -25,6 +27,7 @@ class HostRole final : public node::NodeRole {
 
   Result<> start() {
     TERCET_TRY(node_.check_link_exposure(options_.listen));
+    if (options_.machine_code) TERCET_TRY(wasm::compiler::check_processor());
     auto disk = net::open_disk(options_.data_dir, node_.faults());
     TERCET_TRY(disk);
     disk_ = std::move(*disk);
@@ -45,6 +48,8 @@ class HostRole final : public node::NodeRole {
       agent_->modules().server().serve(std::move(link));
     };
     options.on_warning = [this](const std::string& warning) { node_.log().warning(warning); };
+    if (options_.machine_code)
+      options.on_module_loaded = std::bind_front(&CompileQueue::add, &compiler_);
     options.on_inventory = [this](const InventoryReport& report) { agent_->publish(report); };
     options.transfer_bytes_per_second = uint64_t{options_.transfer_mib} << 20;
     options.on_disk_hangs = [this](bool hangs) { agent_->announce_hung_disk(hangs); };
@@ -108,6 +113,10 @@ class HostRole final : public node::NodeRole {
     metrics.gauge("tercet_host_kept_replicas", "Replicas on the disk that etcd does not let serve.",
                   counters.kept_replicas);
     metrics.gauge("tercet_host_modules", "Translated modules.", counters.modules);
+    metrics.counter("tercet_host_modules_compiled_total", "Modules that were given machine code.",
+                    compiler_.compiled());
+    metrics.counter("tercet_host_compiler_failures_total",
+                    "Modules that could not be, and stay interpreted.", compiler_.failed());
     metrics.gauge("tercet_host_cores", "Threads for guest code.", cores_);
     metrics.gauge("tercet_host_reserved_cores", "Cores that its replicas could keep busy.",
                   reserved_cores_);
@@ -153,6 +162,7 @@ class HostRole final : public node::NodeRole {
     record.memory_mib = options_.memory_mib;
     record.mips = options_.mips;
     record.cores = cores_;
+    record.machine_code = options_.machine_code;
     return record;
   }
 
@@ -220,6 +230,8 @@ class HostRole final : public node::NodeRole {
   const HostProcessOptions& options_;
   HeapTrimmer heap_{node_.loop()};
   node::Transfers transfers_{node_.loop()};
+  CompileQueue compiler_{node_.loop(),
+                         [this](const std::string& text) { node_.log().warning(text); }};
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<Host> host_;
   std::optional<node::Recording> recording_;

@@ -50,13 +50,15 @@ void Programs::start_translations() {
 void Programs::translate(const std::string& hash) {
   Module& module = modules_.at(hash);
   module.translation = loop_.make_cpu_meter();
+  const SharedBytes observed = on_loaded_ ? *module.wasm : SharedBytes();
   offload(
       *module.translation, Lane::kBulk,
       [wasm = *std::exchange(module.wasm, std::nullopt)]() mutable {
         TERCET_PROBE("host: loaded a module");
         return replica::load_program(std::exchange(wasm, {}).view());
       },
-      lifetime_.guard([this, hash](const Result<SharedProgram>& loaded) {
+      lifetime_.guard([this, hash, observed](const Result<SharedProgram>& loaded) {
+        if (loaded && on_loaded_) on_loaded_(hash, *loaded, observed);
         when_durable_(hash, lifetime_.guard([this, hash, loaded] { finish(hash, loaded); }));
       }));
 }

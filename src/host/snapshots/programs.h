@@ -27,6 +27,8 @@ class Programs {
                                    std::weak_ptr<char> asker)>;
   using BytesFetched = std::function<size_t(const std::string& hash)>;
   using WhenDurable = std::function<void(const std::string& hash, Task done)>;
+  using OnLoaded =
+      std::function<void(const std::string& hash, const SharedProgram&, SharedBytes wasm)>;
   using Ready = std::function<void(Result<SharedProgram>)>;
 
   // Modules of this size take turns, so that they leave threads for small ones and for snapshots.
@@ -40,6 +42,9 @@ class Programs {
         fetch_(std::move(fetch)),
         bytes_fetched_(std::move(bytes_fetched)),
         when_durable_(std::move(when_durable)) {}
+
+  // It is told of each translation. Empty for none.
+  void set_observer(OnLoaded on_loaded) { on_loaded_ = std::move(on_loaded); }
 
   // Calls `ready` later, if `asker` still lives.
   void get(const std::string& hash, const Lifetime& asker, Ready ready);
@@ -86,6 +91,7 @@ class Programs {
   const Fetch fetch_;
   const BytesFetched bytes_fetched_;
   const WhenDurable when_durable_;
+  OnLoaded on_loaded_;
   std::map<std::string, Module> modules_;
   uint64_t tickets_ = 0;
   Lifetime lifetime_;

@@ -121,6 +121,11 @@ Result<> restrict_system_calls(Needs needs) {
     filter.allow("clone", {argument(0, 0, kNewNamespaces)});
     filter.allow("wait4");
   }
+  if (needs >= Needs::kServingWithCompiler) {
+    filter.allow("memfd_create dup2 dup3 close_range alarm");
+    filter.allow("fcntl", {argument(1, F_ADD_SEALS)});
+    filter.allow("prctl", {argument(0, PR_SET_DUMPABLE), argument(1, 0)});
+  }
   return filter.load();
 }
 

@@ -14,6 +14,8 @@ enum class Needs {
   kServing,
   // Also child processes, which are bound by the same filter.
   kServingWithChildren,
+  // Also what run_child() needs, and sealed files in memory, from which it can map code.
+  kServingWithCompiler,
 };
 
 Result<> restrict_system_calls(Needs needs);

@@ -29,6 +29,8 @@ void add_host(Command root) {
                  "Cores for guest code, which placement reserves; 0 for all, up to 8");
   command.option("--transfer-mib", &options.transfer_mib,
                  "MiB a second for all snapshots to and from its whole machine; 0 for no limit");
+  command.flag("--machine-code", options.machine_code,
+               "Compile guests to x86-64, in place of interpreting them");
   command.flag("--unconfined", options.unconfined, "Do without seccomp and Landlock");
   add_record_option(command, options);
   command.action([&] { return host::run_host(options); });

@@ -8,6 +8,7 @@
 
 #include "archiver/main/replay_process.h"
 #include "controller/main/module_check.h"
+#include "host/main/compile_queue.h"
 #include "platform/os/child_process.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/memory_setup.h"
@@ -84,6 +85,7 @@ int main(int argc, char** argv) {
     tercet::controller::run_module_check();
   }
   if (argc == 2 && command == tercet::archive::kReplayCommand) tercet::archive::run_replay_child();
+  if (argc == 2 && command == tercet::host::kCompilerCommand) tercet::host::run_compiler();
   if (command == "gateway") tercet::cli::restart_with_mimalloc(argv);
   if (command == "gateway" || command == "host") tercet::cli::map_code_in_huge_pages();
   for (const auto& lab_command : tercet::cli::kLabCommands) {

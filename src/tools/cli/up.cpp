@@ -97,6 +97,8 @@ void add_up(Command root) {
       .option("--gateway-for", &options.size.dedicated_to,
               "Add a gateway that serves only this tenant")
       .value_name("TENANT");
+  command.flag("--machine-code", options.settings.machine_code,
+               "Hosts that start from now on compile their guests; =false ends that");
   command.flag("--detach", options.detach, "Return once all are ready, and leave them running");
   add_json_flag(command, options.json);
 

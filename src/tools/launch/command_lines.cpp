@@ -89,6 +89,7 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
     line.add("data-dir", (folder / "hosts" / place.id()).string());
     line.add("slots", settings.slots);
     line.add("transfer-mib", settings.transfer_mib);
+    line.add_if(settings.machine_code, "machine-code");
     const auto join = [&](uint16_t port) {
       line.add("join", net::HostPort{node::reachable_name(settings.bind), port}.address());
     };

@@ -30,6 +30,7 @@ Result<bool> ClusterSettings::amend(const ClusterSettings& asked, const WasGiven
   TERCET_TRY(keep("--insecure", &ClusterSettings::insecure));
   TERCET_TRY(keep("--s3-url", &ClusterSettings::s3_url));
   TERCET_TRY(keep("--call-proxy", &ClusterSettings::call_proxy));
+  if (was_given("--machine-code")) machine_code = asked.machine_code;
 
   // Each of the rest is empty unless it was given.
   bool changed = false;

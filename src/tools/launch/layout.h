@@ -39,6 +39,8 @@ struct ClusterSettings {
   bool insecure = false;
   std::string s3_url;      // As in ArchiverProcessOptions.
   std::string call_proxy;  // As in GatewayProcessOptions.
+  // As in HostProcessOptions. It may change, for the hosts that start later.
+  bool machine_code = false;
   // Only controllers read these, as they start.
   std::vector<std::string> tenant_calls;
   std::vector<std::string> tenant_domains;
@@ -49,7 +51,7 @@ struct ClusterSettings {
   Result<bool> amend(const ClusterSettings& asked, const WasGiven& was_given);
 
   TERCET_FIELDS(slots, port, etcd_members, machines, zones, transfer_mib, bind, no_tls, client_tls,
-                insecure, call_proxy, s3_url, tenant_calls, tenant_domains, pacing)
+                insecure, machine_code, call_proxy, s3_url, tenant_calls, tenant_domains, pacing)
 };
 
 // 0 for as many as there are, or in a new cluster the default.

@@ -67,6 +67,9 @@ void add_deploy(Command root) {
   command.flag(
       "--listen", guest.listen,
       "It is an ordinary server: give it its requests as HTTP/1.1, on the socket LISTEN_FD");
+  command.flag("--machine-code", guest.machine_code,
+               fmt::format("Use only hosts that compile it. --mips is then {} by default",
+                           kMachineCodeSpeedup * kMipsPerCore));
   add_limit_options(command, guest);
   command
       .option("--allow-call", &guest.allowed_calls,
@@ -93,8 +96,10 @@ void add_deploy(Command root) {
   add_json_flag(command, options.json);
   options.partners.add_to(command);
   add_operator_options(command, guest);
-  cluster_action(command, [&](const client::Cluster& cluster) {
-    return options.manifest.apply().and_then([&] { return deploy(cluster, options); });
+  cluster_action(command, [&, command](const client::Cluster& cluster) -> Result<> {
+    TERCET_TRY(options.manifest.apply());
+    if (guest.machine_code && !command.was_given("--mips")) guest.mips *= kMachineCodeSpeedup;
+    return deploy(cluster, options);
   });
 }
 

@@ -21,6 +21,7 @@ struct RestoreArguments {
   std::string file;
   SecretFiles secrets;
   PartnerOptions partners;
+  bool interpreted = false;
   bool from_archive = false;
   bool site = false;
   std::string until;
@@ -31,6 +32,8 @@ struct RestoreArguments {
 // The file has no say in where the guest runs, or in its timing.
 api::DeployRequest settings_for(const RestoreArguments& options, api::DeployRequest settings) {
   const api::DeployRequest& chosen = options.chosen;
+  if (options.interpreted && std::exchange(settings.machine_code, false))
+    settings.mips = std::max(1U, settings.mips / kMachineCodeSpeedup);
   settings.mips = options.mips.value_or(settings.mips);
   settings.memory_mib = options.memory_mib.value_or(settings.memory_mib);
   settings.data_mib = options.data_mib.value_or(settings.data_mib);
@@ -122,8 +125,8 @@ Result<> run_restore(const std::function<Result<client::Cluster>()>& open, const
 
   const api::DeployRequest unchanged{.name = options.chosen.name};
   if (json::print(options.chosen) != json::print(unchanged) || options.mips || options.memory_mib ||
-      options.data_mib || !options.archive.empty() || options.retention_hours ||
-      command.was_given("--caller-token-file")) {
+      options.data_mib || options.interpreted || !options.archive.empty() ||
+      options.retention_hours || command.was_given("--caller-token-file")) {
     return fail("a guest from the archive keeps its settings: change them with `tercet upgrade`");
   }
   if (options.site) return restore_site(open, options.archived.force, options.json);
@@ -148,6 +151,8 @@ void add_restore(Command root) {
   options.secrets.add_caller_token_options(
       command, guest.caller_token, "A bearer token for callers, in place of the one that it had");
   command.option("--mips", &options.mips, "Its speed, in place of the one that it had");
+  command.flag("--interpreted", options.interpreted,
+               "Drop its --machine-code, and half of its speed");
   command.option("--memory-mib", &options.memory_mib, "Likewise. What it has used must fit");
   command.option("--data-mib", &options.data_mib, "Likewise");
   command

@@ -257,10 +257,10 @@ TEST_F(MachineCode, IsNeverWritableAndGoesWithItsModule) {
   EXPECT_THAT(mappings_of_code(), testing::IsEmpty());
 }
 
-TEST_F(MachineCode, OfAnotherModuleIsRefused) {
+TEST_F(MachineCode, ThatIsCutShortOrOfAnotherModuleIsRefused) {
   const Bytes image = compiler::compile(compile("(func) (func)")).value();
   EXPECT_FALSE(compiler::install(compile("(func)"), image));
-  EXPECT_FALSE(compiler::install(compile("(func)"), ""));
+  EXPECT_FALSE(compiler::install(compile("(func) (func)"), image.substr(0, image.size() - 1)));
 }
 
 }  // namespace

@@ -17,3 +17,8 @@ tercet_guest(driven_notifier ../../../cluster/guests/notifier.c)
 add_dependencies(replica_test signaller_wasm driven_notifier_wasm)
 
 tercet_test_in_oldest_format(replica 4)
+
+tercet_shards(machine-code.replica replica_test 4 compute)
+get_directory_property(tests TESTS)
+list(FILTER tests INCLUDE REGEX ^machine-code)
+set_property(TEST ${tests} APPEND PROPERTY ENVIRONMENT TERCET_TEST_MACHINE_CODE=1)

@@ -31,6 +31,8 @@ std::shared_ptr<const Program> program_named(const std::string& name) {
                              : "guests";
     const Bytes binary = or_throw(read_file(fmt::format(BUILD_FOLDER "/{}/{}.wasm", folder, name)));
     programs[name] = or_throw(load_program(binary));
+    if (std::getenv("TERCET_TEST_MACHINE_CODE") && wasm::kit::can_run_machine_code())
+      wasm::kit::give_machine_code(module_of(*programs[name]));
   }
   return programs[name];
 }
