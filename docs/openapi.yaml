@@ -400,6 +400,7 @@ paths:
     get:
       summary: The calls that are held while the guest awaits review.
       operationId: getHeldCalls
+      parameters: [{name: after, in: query, schema: {type: integer}, description: List only calls with higher numbers.}]
       tags: [controller]
       security: [operator: [], tenant: []]
       responses:
@@ -408,11 +409,11 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/HeldCalls"}}}
         default: {$ref: "#/components/responses/Refusal"}
     post:
-      summary: Send one held call, or give the guest a response for it.
+      summary: Send held calls, or give the guest responses for them.
       operationId: decideCall
       tags: [controller]
       security: [operator: [], tenant: []]
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CallDecision"}}}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CallDecisions"}}}}
       responses:
         "200":
           description: Those that are still held.
@@ -431,10 +432,10 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/HeldCalls"}}}
         default: {$ref: "#/components/responses/Refusal"}
     post:
-      summary: Send one held call, or give the guest a response for it.
+      summary: Send held calls, or give the guest responses for them.
       operationId: decideHostedCall
       tags: [gateway]
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CallDecision"}}}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CallDecisions"}}}}
       responses:
         "200":
           description: Those that are still held.
@@ -1443,12 +1444,17 @@ components:
               body: {type: string, description: "Its first 2 KiB."}
               was_open: {type: boolean, description: "In the state that the guest was restored from."}
 
+    CallDecisions:
+      type: object
+      properties:
+        calls: {type: array, items: {$ref: "#/components/schemas/CallDecision"}, description: "Up to 1,000. All are carried out, or none."}
+        first_sendings: {type: array, items: {type: integer}, description: "The controller sets it, for the gateway."}
+
     CallDecision:
       type: object
       properties:
         number: {type: integer}
         status: {type: integer, description: "Leave it out to send the call. 0 says that its outcome is unknown."}
-        is_first_sending: {type: boolean, description: "The controller sets it, for the gateway."}
         body: {type: string}
 
     ArchivedGuest:

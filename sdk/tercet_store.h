@@ -202,9 +202,25 @@ static inline void tercet_require_no_writes(void) {
   tercet_store_require(tercet_writes.size == 0,
                        "commit or roll back before you reply, call or wait");
 }
-#define tercet_reply(...) (tercet_require_no_writes(), tercet_reply(__VA_ARGS__))
-#define tercet_call(...) (tercet_require_no_writes(), tercet_call(__VA_ARGS__))
-#define tercet_next(...) (tercet_require_no_writes(), tercet_next(__VA_ARGS__))
+
+// These are functions, so that an argument may itself commit.
+static inline int tercet_checked_reply(uint64_t request, int status, tercet_text headers,
+                                       tercet_text body) {
+  tercet_require_no_writes();
+  return tercet_reply(request, status, headers, body);
+}
+static inline int64_t tercet_checked_call(tercet_text method, tercet_text url, tercet_text headers,
+                                          tercet_text body, int64_t timeout_ns) {
+  tercet_require_no_writes();
+  return tercet_call(method, url, headers, body, timeout_ns);
+}
+static inline bool tercet_checked_next(tercet_event* event, int64_t timeout_ns) {
+  tercet_require_no_writes();
+  return tercet_next(event, timeout_ns);
+}
+#define tercet_reply(...) tercet_checked_reply(__VA_ARGS__)
+#define tercet_call(...) tercet_checked_call(__VA_ARGS__)
+#define tercet_next(...) tercet_checked_next(__VA_ARGS__)
 
 #ifdef __cplusplus
 }

@@ -5,7 +5,7 @@ import datetime
 import json
 import signal
 
-from harness import fresh_key, request, uuid7, wait_until, wasm
+from harness import fresh_key, request, tercet, uuid7, wait_until, wasm
 from shops import PLANNER, Shoppers, ShopTest
 
 
@@ -57,6 +57,50 @@ class Forks(ShopTest):
         cluster.run("calls", "shop", "--release")
         self.assertEqual([self.charge(card, key).status for card, key in keys.items()], [200, 200])
         self.assertEqual(self.bank.arrivals[2:], [1])
+
+    def test_hundreds_of_held_calls_are_decided_in_a_few_commands(self):
+        cluster = self.start(hosts=3, archivers=1, tenant_call=self.bank.origin)
+        url = cluster.deploy("shop", "biller", "--tenant=ann", f"--env=BANK={self.bank.origin}/", "--allow-call", self.bank.origin)
+        cluster.kill("a1")  # So that no call leaves.
+        self.assertEqual(request("POST", url + "/bill", "600").body, b"0 0 1")
+        backup, token, file = (cluster.folder / name for name in ("backup", "ann.json", "decisions"))
+        cluster.run("backup", "shop", backup)
+        cluster.run("stop", "shop", "--yes", "--force")
+        cluster.up()
+        cluster.run("restore", "shop", backup)
+        cluster.run("token", "ann", "--out", token)
+
+        def calls(*arguments, check=True):
+            return tercet("calls", "shop", *arguments, "--json", "--cluster", token, check=check)
+        wait_until("all are held", lambda: json.loads(calls().stdout)["held"] == 600)
+        number = {json.loads(call["body"])["card"]: call["number"] for call in json.loads(calls("--all").stdout)["calls"]}
+        for wrong, words in ((f"{number[1]},9999", "no call of that number"), ("9-5", "1,5-9"), (f"all,{number[7]}", "twice")):
+            self.assertRefused(calls("--send", wrong, check=False), words)
+        file.write_text("".join(json.dumps({"number": number[card]} | ({"status": 402, "body": f"no {card}"} if card > 5 else {})) + "\n"
+                                for card in range(400, 0, -1)), encoding="utf-8-sig", newline="\r\n")
+        calls("--decisions", file)
+        calls("--send", f"{number[401]},{number[402]}-{number[404]}")
+        calls("--answer=all", "--status=200")
+        calls("--release")
+        self.assertEqual(cluster.insist("shop", "POST", "/", None, uuid7()).body, b"205 395 2")
+        self.assertEqual(sorted(self.bank.arrivals), [1, 2, 3, 4, 5, 401, 402, 403, 404])
+
+    def test_a_backup_with_a_password_shows_nothing_and_needs_that_password(self):
+        cluster = self.start(hosts=3, archivers=0)
+        self.open_shop("shop", "--env=SECRET=sk-live-1234567")
+        first = self.charge(1, key := fresh_key())
+        backup, password, wrong = (cluster.folder / name for name in ("backup", "password", "wrong"))
+        password.write_text("open sesame\n")
+        wrong.write_text("open barley\n")
+        for command in (["backup", "shop"], ["stop", "shop", "--yes", "--backup"]):
+            cluster.run(*command, backup, "--password-file", password)
+            self.assertNotIn(b"sk-live", backup.read_bytes())
+        self.assertRefused(cluster.run("restore", "shop", backup, check=False), "--password-file")
+        self.assertRefused(tercet("run", backup, "--password-file", wrong, check=False), "password is wrong")
+
+        password.write_text("open sesame\r\n", encoding="utf-8-sig")
+        cluster.run("restore", "shop", backup, "--continue", "--password-file", password)
+        self.assertEqual((self.charge(1, key).body, self.bank.arrivals), (first.body, [1]))
 
     def test_a_guest_that_was_stopped_into_a_backup_continues_with_no_review(self):
         cluster = self.start(hosts=3, archivers=0)

@@ -109,3 +109,15 @@ class LargeBodiesAmongFaults(BodyTest):
         again = self.ask("/echo", *sent[0], name="copy")
         self.assertEchoed(again, sent[0][0])
         self.assertEqual(again.headers["Idempotent-Replayed"], "true")
+
+    def test_the_largest_requests_calls_and_results_are_replayed_from_the_archive(self):
+        partner = self.enterContext(Partner(None)).origin
+        self.start(hosts=3, archivers=1).deploy("mirror", "mirror", "--allow-call", partner)
+        for path, headers in (("/echo", fresh_key()), ("/forward", fresh_key() | {"X-To": partner})):
+            body = random.randbytes(MOST)
+            self.assertEchoed(self.ask(path, body, headers), body)
+            self.cluster.run("stop", "mirror", "--yes")
+            self.cluster.run("restore", "mirror", "--from-archive")
+            again = self.ask(path, body, headers)
+            self.assertEchoed(again, body)
+            self.assertEqual(again.headers["Idempotent-Replayed"], "true")

@@ -59,6 +59,16 @@ class Manifest(ClusterTest):
             self.command("upgrade", "--discard-memory")
             self.assertIn(self.ask("/").status, (500, 502))
 
+    def test_an_empty_list_removes_the_variables_and_is_refused_for_what_cannot_go(self):
+        self.write('key-scope = ["X-Merchant"]', 'env.MODE = "live"')
+        self.command("deploy")
+        for line, status in (("[env]", 200), ("env = []", 404)):
+            self.write(line)
+            self.command("upgrade", "--discard-memory", "--env=KEPT=1")
+            self.assertEqual((self.ask("/env/MODE").status, self.ask("/env/KEPT").status), (status, 200))
+        self.write("key-scope = []")
+        self.assertRefused(self.command("upgrade", check=False), "--key-scope cannot change")
+
     def test_a_command_that_names_its_guest_reads_no_manifest(self):
         self.write('env.MODE = "live"')
         self.command("deploy", "shop", "shop.wasm")

@@ -46,6 +46,15 @@ class WithABank(ClusterTest):
 class Settings(WithABank):
     SHARED = {"hosts": 7, "tenant_call": "https://127.0.0.1:*"}
 
+    def test_an_empty_list_in_a_manifest_removes_certificates(self):
+        self.serve("shop", *self.trusting, *self.certified)
+        for key in ("client-cert", "call-authority"):
+            self.assertRegex(self.call(), "^200")
+            (self.files / "tercet.toml").write_text(f'name = "shop"\n{key} = []')
+            self.ann("upgrade")
+            self.assertNotRegex(self.call(), "^200")
+            self.ann("upgrade", "shop", *self.trusting, *self.certified)
+
     def test_each_guest_shows_only_its_own_certificate_and_trusts_only_its_own_authority(self):
         self.serve("shop", *self.trusting, *self.certified)
         self.serve("other", *self.trusting)

@@ -126,7 +126,7 @@ class Description(ClusterTest):
         self.call("acceptKeys", 204, guest="shop")
         self.call("drainGuest", 204, guest="shop")
         self.call("beginReview", 204, guest="shop")
-        self.call("decideCall", 409, {"number": 1, "status": 200, "body": "", "is_first_sending": False}, guest="shop")
+        self.call("decideCall", 409, {"calls": [{"number": 1, "status": 200, "body": ""}], "first_sendings": []}, guest="shop")
         self.call("endReview", 204, guest="shop")
         for name in ("getLogs", "getDecisions", "getHostedLogs", "getHostedDecisions",
                      "getDeadlines", "getHostedDeadlines", "getEtcdCounters", "getTargets",
@@ -137,7 +137,7 @@ class Description(ClusterTest):
         self.assertTrue(self.call("getGuestTargets", 200, who="tenant").json)
         for name in ("getGuestMetrics", "getHostedMetrics"):
             self.call(name, 200, guest="shop", id=guest["id"])
-        self.call("decideHostedCall", 409, {"number": 1, "status": 200, "body": "", "is_first_sending": False}, id=guest["id"])
+        self.call("decideHostedCall", 409, {"calls": [{"number": 1, "status": 200, "body": ""}], "first_sendings": []}, id=guest["id"])
         self.call("getPage", 200, file="index.html")
         for node in NODES.values():
             for name in ("getHealth", "getMetrics", "getCounters", "getCredentials", "getRoutes"):

@@ -46,7 +46,7 @@ struct HeldCallsView {
   bool awaits_review = false;
   bool has_open_work = false;
   uint64_t held = 0;
-  std::vector<HeldCallView> calls;  // The oldest of those.
+  std::vector<HeldCallView> calls;  // The oldest of those, or of those after ?after=NUMBER.
   std::string hold = kHolds[0];
   bool doubts_keys = false;
   std::vector<uint64_t> unsent;  // The held calls that no earlier gateway can have sent.
@@ -57,8 +57,16 @@ struct CallDecision {
   uint64_t number = 0;
   std::optional<uint16_t> status;  // Empty to send the call.
   std::string body;
-  bool is_first_sending = false;  // The controller sets it, for the gateway.
-  TERCET_FIELDS(number, status, body, is_first_sending)
+  TERCET_FIELDS(number, status, body)
+};
+
+// All are carried out, or none.
+struct CallDecisions {
+  static constexpr size_t kMost = 1000;
+
+  std::vector<CallDecision> calls;
+  std::vector<uint64_t> first_sendings;  // The controller sets it, for the gateway.
+  TERCET_FIELDS(calls, first_sendings)
 };
 
 struct GuestArchiveView {

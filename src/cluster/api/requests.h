@@ -46,6 +46,9 @@ struct NamedSecret {
   TERCET_FIELDS(name, base64)
 };
 
+// In a list of what to unset: all that the same request does not set.
+constexpr char kUnsetAll[] = "*";
+
 // What is left out stays as it is, or has its default.
 struct PartnerChanges {
   std::optional<uint32_t> open_calls;

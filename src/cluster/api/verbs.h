@@ -69,7 +69,7 @@ constexpr ApiVerb<ArchiveRestoreRequest, GuestView> kRestoreFromArchive{
 constexpr ApiVerb<NoBody, List<ArchivedGuestView>> kRestoreSite{{"POST", "/v1/archive/site"}};
 constexpr ApiVerb<NoBody, FileTicket> kFileTicket{{"GET", "/v1/guests/*/file-ticket", kTenantsToo}};
 constexpr ApiVerb<NoBody, HeldCallsView> kHeldCalls{{"GET", "/v1/guests/*/calls", kTenantsToo}};
-constexpr ApiVerb<CallDecision, HeldCallsView> kDecideCall{
+constexpr ApiVerb<CallDecisions, HeldCallsView> kDecideCall{
     {"POST", "/v1/guests/*/calls", kTenantsToo}};
 constexpr ApiVerb<NoBody> kBeginReview{{"PUT", "/v1/guests/*/review", kTenantsToo}};
 constexpr ApiVerb<NoBody> kEndReview{{"DELETE", "/v1/guests/*/review", kTenantsToo}};

@@ -51,6 +51,8 @@ constexpr Rule has_idempotent_origins{Format::kFourth};
 // They have CallSettings and secrets, and can name classes of origins and the tenant's other
 // guests.
 constexpr Rule has_partner_settings{Format::kFourth};
+// Asked of the newest that a gateway knows. Otherwise it sends all open calls of a new guest again.
+constexpr Rule sends_calls_at_most_once{Format::kFourth};
 // A former gateway lists the epochs in which it did not send a call.
 constexpr Rule lists_unsent_epochs{Format::kFourth};
 // No poll ends a step of an upgrade, and an upgrade has UpgradeTerms.

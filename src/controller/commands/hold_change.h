@@ -2,9 +2,11 @@
 
 #pragma once
 
-#include <algorithm>
+#include <fmt/format.h>
+
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "common/spec/spec.h"
 
@@ -39,18 +41,25 @@ struct HoldChange {
             [](GuestSpec& spec) { spec.archive.value.doubts_keys_until = {}; }};
   }
 
-  // Sets `*is_first` if no gateway can have sent the call.
-  static HoldChange send(uint64_t call, const std::shared_ptr<bool>& is_first) {
-    return {"release", "call " + std::to_string(call), [call, is_first](GuestSpec& spec) {
+  // Adds to `*first` each call that no gateway can have sent. Requires: there are some.
+  static HoldChange send(const std::set<uint64_t>& calls,
+                         const std::shared_ptr<std::vector<uint64_t>>& first) {
+    const std::string detail =
+        calls.size() == 1
+            ? fmt::format("call {}", *calls.begin())
+            : fmt::format("{} calls from {} to {}", calls.size(), *calls.begin(), *calls.rbegin());
+    return {"release", detail, [calls, first](GuestSpec& spec) {
+              if (spec.archive.value.hold != Hold::kReview) return;
               // The lowest numbers make room, so any below a full list may have been sent.
               constexpr size_t kMostListed = 4096;
-              std::vector<uint64_t>& sent = spec.archive.value.sent_in_review;
-              const bool may_be_dropped =
-                  sent.size() == kMostListed && call < std::ranges::min(sent);
-              *is_first = spec.archive.value.hold == Hold::kReview && !may_be_dropped &&
-                          std::ranges::count(sent, call) == 0;
-              if (*is_first) sent.push_back(call);
-              if (sent.size() > kMostListed) sent.erase(std::ranges::min_element(sent));
+              std::vector<uint64_t>& listed = spec.archive.value.sent_in_review;
+              std::set<uint64_t> sent(listed.begin(), listed.end());
+              for (const uint64_t call : calls) {
+                const bool may_be_dropped = sent.size() == kMostListed && call < *sent.begin();
+                if (!may_be_dropped && sent.insert(call).second) first->push_back(call);
+                if (sent.size() > kMostListed) sent.erase(sent.begin());
+              }
+              listed.assign(sent.begin(), sent.end());
             }};
   }
 };

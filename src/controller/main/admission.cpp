@@ -157,6 +157,7 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
   const auto name_of = [](std::string_view variable) {
     return variable.substr(0, variable.find('='));
   };
+  if (std::ranges::count(asked.unset_env, api::kUnsetAll) > 0) next.env.clear();
   for (const auto* changed : {&asked.unset_env, &asked.env}) {
     for (const std::string& variable : *changed) {
       std::erase_if(next.env, [&](const auto& old) { return name_of(old) == name_of(variable); });

@@ -66,11 +66,16 @@ Result<net::TlsBundle> read_bundle(SecretKind kind, ByteView pem, const GuestSec
   return bundle.as_client_certificate();
 }
 
+bool unsets_all(const std::vector<std::string>& unset) {
+  return std::ranges::count(unset, api::kUnsetAll) > 0;
+}
+
 Result<> change_secrets(SecretKind kind, const std::vector<api::OriginPem>& given,
                         const std::vector<std::string>& unset, Revision& next) {
   std::vector<GuestSecret>& secrets = next.secrets.value;
   std::set<std::string> named;
   for (const std::string& text : unset) {
+    if (text == api::kUnsetAll) continue;
     const Result<std::string> origin = secure_origin(text, next.allowed_calls);
     TERCET_TRY(origin);
     erase_secret(secrets, kind, *origin);
@@ -94,7 +99,8 @@ Result<> change_secrets(SecretKind kind, const std::vector<api::OriginPem>& give
     secrets.push_back({kind, *origin, encode(*bundle), expires});
   }
   std::erase_if(secrets, [&](const GuestSecret& each) {
-    return each.kind == kind && !may_call(next.allowed_calls, each.name);
+    return each.kind == kind && (!may_call(next.allowed_calls, each.name) ||
+                                 (unsets_all(unset) && !named.contains(each.name)));
   });
   return {};
 }
@@ -108,6 +114,8 @@ Result<> change_program_secrets(const api::PartnerChanges& asked,
   };
   std::set<std::string> named(asked.unset_secrets.begin(), asked.unset_secrets.end());
   for (const std::string& name : named) erase_secret(secrets, SecretKind::kForProgram, name);
+  if (unsets_all(asked.unset_secrets))
+    std::erase_if(secrets, [](const auto& each) { return each.kind == SecretKind::kForProgram; });
   for (const auto& [name, base64] : asked.secrets) {
     if (name.empty() || name.size() > kLongestName || !std::ranges::all_of(name, is_of_name))
       return fail("a secret's name is 1 to {} letters, digits, _, - or .", kLongestName);
@@ -181,13 +189,22 @@ Result<> restore_partners(const api::Provenance& backup, const api::PartnerChang
   std::set<std::string> missing(backup.secrets.begin(), backup.secrets.end());
   for (const GuestSecret& secret : spec.secrets.value) missing.erase(secret.label());
   const auto excuse = [&](SecretKind kind, const std::vector<std::string>& unset) {
-    for (const std::string& origin : unset)
-      missing.erase(GuestSecret{kind, secure_origin(origin, spec.allowed_calls).value()}.label());
+    for (const std::string& name : unset) {
+      if (name == api::kUnsetAll) {
+        std::erase_if(missing, [&](const std::string& label) {
+          return label.starts_with(GuestSecret{kind}.label());
+        });
+      } else {
+        const bool is_origin = kind != SecretKind::kForProgram;
+        missing.erase(
+            GuestSecret{kind, is_origin ? secure_origin(name, spec.allowed_calls).value() : name}
+                .label());
+      }
+    }
   };
   excuse(SecretKind::kClientCertificate, asked.unset_client_certs);
   excuse(SecretKind::kCallAuthority, asked.unset_call_authorities);
-  for (const std::string& name : asked.unset_secrets)
-    missing.erase(GuestSecret{SecretKind::kForProgram, name}.label());
+  excuse(SecretKind::kForProgram, asked.unset_secrets);
   if (missing.empty()) return {};
   return fail(
       "only the cluster and the tenant that made a backup can read its secrets: give --{0}=FILE "

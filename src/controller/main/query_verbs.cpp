@@ -93,20 +93,25 @@ void QueryVerbs::print_status() {
 }
 
 // A sending is recorded before the gateway hears of it, and only if that gateway has just answered.
-void QueryVerbs::decide_call(const node::Exchange& exchange, const api::CallDecision& decision) {
-  const auto is_first = std::make_shared<bool>(false);
+void QueryVerbs::decide_call(const node::Exchange& exchange, const api::CallDecisions& decisions) {
+  if (decisions.calls.empty() || decisions.calls.size() > api::CallDecisions::kMost)
+    return exchange.refuse(400, fmt::format("give 1 to {} calls", api::CallDecisions::kMost));
+  std::set<uint64_t> to_send;
+  for (const api::CallDecision& call : decisions.calls) {
+    if (!call.status) to_send.insert(call.number);
+  }
+  const auto first = std::make_shared<std::vector<uint64_t>>();
   const auto tell_gateway = [=, this](const Outcome<>& recorded) {
-    api::CallDecision told = decision;
-    told.is_first_sending = *is_first;
+    const api::CallDecisions told{decisions.calls, *first};
     recorded ? relay(exchange, "calls", json::print(told))
              : api_.refuse(exchange, recorded.error());
   };
-  if (decision.status) return tell_gateway({});
+  if (to_send.empty()) return tell_gateway({});
   relay(exchange, "calls", {}, [=, this] {
     if (const auto guest = api_.find_sound_guest(exchange); !guest)
       return api_.refuse(exchange, guest.error());
-    controller_.change_hold(exchange.name, HoldChange::send(decision.number, is_first),
-                            tell_gateway, exchange.by);
+    controller_.change_hold(exchange.name, HoldChange::send(to_send, first), tell_gateway,
+                            exchange.by);
   });
 }
 

@@ -19,7 +19,7 @@ class QueryVerbs {
   void print_status();
   // If not, it has said so.
   bool may_read_history(const node::Exchange& exchange) const;
-  void decide_call(const node::Exchange& exchange, const api::CallDecision& decision);
+  void decide_call(const node::Exchange& exchange, const api::CallDecisions& decisions);
   // Passes on what the guest's gateway knows of it, or with `instead` only its refusal.
   void relay(const node::Exchange& exchange, const char* topic, ByteView posted = {},
              const Task& instead = nullptr);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "common/base/format_rules.h"
 #include "controller/policy/gateway_forecast.h"
 #include "controller/policy/timings.h"
 
@@ -48,7 +49,7 @@ bool can_take_more(const GatewayForecast& forecast, const std::vector<GatewayId>
 // weighs them, or the two would undo each other's work.
 std::optional<GatewayId> choose_among(const Observation& seen, const GatewayForecast& forecast,
                                       std::vector<GatewayId> candidates, const Tenant& tenant,
-                                      const std::vector<Member>& seats) {
+                                      const std::vector<Member>& seats, bool has_calls) {
   if (candidates.empty()) return std::nullopt;
   const auto was_cut_off = [&](const GatewayId& id) {
     return seen.health.cut_off_at(id).has_value();
@@ -59,6 +60,10 @@ std::optional<GatewayId> choose_among(const Observation& seen, const GatewayFore
         seats, [&](const Member& seat) { return seen.health.is_path_broken(id, seat.host); });
   };
   if (!std::ranges::all_of(candidates, misses_a_seat)) std::erase_if(candidates, misses_a_seat);
+  const auto repeats = [&](const GatewayId& id) {
+    return has_calls && repeats_open_calls(seen, id);
+  };
+  if (!std::ranges::all_of(candidates, repeats)) std::erase_if(candidates, repeats);
   const auto is_starved = [&](const GatewayId& id) { return seen.health.is_starved(id); };
   if (!std::ranges::all_of(candidates, is_starved)) std::erase_if(candidates, is_starved);
   const std::vector<GatewayId> gateways = keep_off_seats(seen, candidates, seats);
@@ -130,9 +135,18 @@ std::vector<GatewayId> keep_off_seats(const Observation& seen, std::vector<Gatew
   return gateways;
 }
 
+bool repeats_open_calls(const Observation& seen, const GatewayId& id) {
+  return !format_rules::sends_calls_at_most_once(Format{seen.gateways.at(id).formats.newest});
+}
+
+bool may_have_open_calls(const Guest& guest) {
+  const GuestSpec& spec = guest.record.spec;
+  return !spec.allowed_calls.empty() || !spec.former_calls.value.empty();
+}
+
 std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& tenant,
                                         const std::vector<Member>& seats,
-                                        const std::optional<GatewayId>& except) {
+                                        const std::optional<GatewayId>& except, bool has_calls) {
   std::vector<GatewayId> gateways = seen.gateways_of(tenant);
   std::erase(gateways, except);
   // Or a guest would be passed between two of its tenant's own that are both cut off.
@@ -144,7 +158,13 @@ std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& t
   }
   if (gateways.empty()) gateways = seen.shared_gateways();
   std::erase(gateways, except);
-  return choose_among(seen, GatewayForecast(seen), gateways, tenant, seats);
+  return choose_among(seen, GatewayForecast(seen), gateways, tenant, seats, has_calls);
+}
+
+std::optional<GatewayId> choose_next_gateway(const Observation& seen, const Guest& guest,
+                                             const std::optional<GatewayId>& except) {
+  return choose_gateway(seen, guest.tenant(), guest.assignment().seats, except,
+                        may_have_open_calls(guest));
 }
 
 // A broken host that has an input can deny it, so the seat that is slow to answer may hold the only
@@ -171,16 +191,15 @@ std::optional<Handover> review_gateway(const Observation& seen, const Guest& gue
   const Assignment& assignment = guest.assignment();
   // It may be that no gateway reaches those hosts, so each is tried only once.
   if (seen.health.is_kept_from_new_hosts(guest, seen.now) && !is_the_storms_doing(seen, guest)) {
-    const auto to = choose_gateway(seen, guest.tenant(), assignment.seats, assignment.gateway);
+    const auto to = choose_next_gateway(seen, guest, assignment.gateway);
     if (to && !seen.health.cut_off_at(*to)) return Handover{guest.id(), *to, Cause::kCutOff};
   }
   if (seen.now - guest.epoch_since < timings::kRecoveryGrace) return std::nullopt;
   const bool deposed = guest.is(GuestState::kDeposed);
   if (!deposed && (!seen.health.is_cut_off(guest) || is_the_storms_doing(seen, guest)))
     return std::nullopt;
-  const auto to = deposed
-                      ? choose_gateway(seen, guest.tenant(), assignment.seats)
-                      : choose_gateway(seen, guest.tenant(), assignment.seats, assignment.gateway);
+  const auto to = deposed ? choose_next_gateway(seen, guest)
+                          : choose_next_gateway(seen, guest, assignment.gateway);
   if (!to) return std::nullopt;
   return Handover{guest.id(), *to, deposed ? Cause::kDeposed : Cause::kCutOff};
 }
@@ -215,7 +234,7 @@ std::optional<Handover> review_paths(const Observation& seen, const Guest& guest
       return std::nullopt;
   }
   // It may be that no gateway reaches those hosts, so each is tried only once.
-  const auto to = choose_gateway(seen, guest.tenant(), assignment.seats, assignment.gateway);
+  const auto to = choose_next_gateway(seen, guest, assignment.gateway);
   if (!to || seen.health.cut_off_at(*to) || count_broken_from(*to) > 0) return std::nullopt;
   return Handover{guest.id(), *to, Cause::kCutOff};
 }
@@ -257,8 +276,9 @@ OrphanPlan place_orphans(const Observation& seen, size_t limit) {
     }
     const auto dedicated =
         guest->tenant().empty() ? std::vector<GatewayId>{} : seen.gateways_of(guest->tenant());
-    if (const auto to = choose_among(seen, forecast, dedicated.empty() ? open : dedicated,
-                                     guest->tenant(), guest->assignment().seats)) {
+    if (const auto to =
+            choose_among(seen, forecast, dedicated.empty() ? open : dedicated, guest->tenant(),
+                         guest->assignment().seats, may_have_open_calls(*guest))) {
       plan.handovers.push_back({guest->id(), *to, Cause::kGatewayGone});
       forecast.move(*guest, *to);
     }

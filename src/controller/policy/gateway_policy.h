@@ -51,11 +51,19 @@ bool is_beside_a_seat(const Observation& seen, const GatewayId& id,
 std::vector<GatewayId> keep_off_seats(const Observation& seen, std::vector<GatewayId> gateways,
                                       const std::vector<Member>& seats);
 
+// It is of the last release, and would send a guest's open calls again, whether or not that is
+// safe.
+bool repeats_open_calls(const Observation& seen, const GatewayId& id);
+bool may_have_open_calls(const Guest& guest);
+
 // One of the tenant's own, or else a shared one, and never another tenant's. Empty if there is
 // none.
 std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& tenant,
                                         const std::vector<Member>& seats,
-                                        const std::optional<GatewayId>& except = {});
+                                        const std::optional<GatewayId>& except = {},
+                                        bool has_calls = false);
+std::optional<GatewayId> choose_next_gateway(const Observation& seen, const Guest& guest,
+                                             const std::optional<GatewayId>& except = {});
 
 // By the guest's latest report.
 std::optional<Handover> review_gateway(const Observation& seen, const Guest& guest);

@@ -80,8 +80,7 @@ void GatewayReconciler::on_quiesced(const Guest& guest) {
   const Observation seen = state_.observe(health_);
   const auto move = moves_.extract(guest.id());
   const bool as_planned = move && seen.takes_guests_of(move.mapped().to, guest.tenant());
-  const auto to = as_planned ? move.mapped().to
-                             : choose_gateway(seen, guest.tenant(), guest.assignment().seats);
+  const auto to = as_planned ? move.mapped().to : choose_next_gateway(seen, guest);
   const bool is_ordered = (move && move.mapped().cause == Cause::kOrdered) ||
                           health_.is_leaving(guest.assignment().gateway);
   if (to) apply({guest.id(), *to, is_ordered ? Cause::kOrdered : Cause::kPlanned});

@@ -1,4 +1,5 @@
 tercet_library(
+  PkgConfig::sodium
   tercet::controller::main
   tercet::tools::command
   tercet::tools::scaffold

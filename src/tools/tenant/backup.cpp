@@ -8,6 +8,7 @@
 #include "common/base/clock.h"
 #include "common/base/files.h"
 #include "tools/command/common.h"
+#include "tools/tenant/backup_password.h"
 #include "tools/tenant/commands.h"
 
 namespace tercet::cli {
@@ -21,13 +22,17 @@ struct BackupArguments {
   std::string folder;
   Duration every{};
   uint32_t keep = 24;
+  BackupPassword password;
   bool json = false;
 };
 
-Result<> write_backup(const Bytes& file, const std::string& name, const fs::path& path, bool json) {
-  TERCET_TRY(write_private_file(path, file));
-  report_done(json, fmt::format("Backed up {} to {}: {} KiB.", name, path.string(),
-                                (file.size() + 1023) >> 10));
+Result<> write_backup(Bytes backup, const std::string& name, const fs::path& path,
+                      const BackupArguments& options) {
+  const Result<Bytes> file = options.password.encrypt(std::move(backup));
+  TERCET_TRY(file);
+  TERCET_TRY(write_private_file(path, *file));
+  report_done(options.json, fmt::format("Backed up {} to {}: {} KiB.", name, path.string(),
+                                        (file->size() + 1023) >> 10));
   std::fflush(stdout);
   return {};
 }
@@ -56,7 +61,7 @@ Result<> keep_only(uint32_t count, const fs::path& newest) {
 // one's backups out. A tenant is not told ids, and its guests go by their names alone.
 Result<> back_up_into_folder(const client::Cluster& cluster, const api::GuestView& guest,
                              const BackupArguments& options) {
-  const Result<Bytes> file = cluster.back_up(guest.name);
+  Result<Bytes> file = cluster.back_up(guest.name);
   TERCET_TRY(file);
   const Result<api::GuestView> now = cluster.guest(guest.name);
   TERCET_TRY(now);
@@ -66,7 +71,7 @@ Result<> back_up_into_folder(const client::Cluster& cluster, const api::GuestVie
                           (guest.id == 0 ? guest.name : fmt::format("{}-{}", guest.name, guest.id));
   TERCET_TRY(make_private_folder(folder));
   const fs::path path = folder / name_for_now();
-  TERCET_TRY(write_backup(*file, guest.name, path, options.json));
+  TERCET_TRY(write_backup(std::move(*file), guest.name, path, options));
   return keep_only(options.keep, path);
 }
 
@@ -93,9 +98,9 @@ Result<> run(const std::function<Result<client::Cluster>()>& open, const BackupA
     return fail("give either NAME and FILE, or --all FOLDER, which --every and --keep go with");
   }
   if (options.folder.empty()) {
-    const Result<Bytes> file = cluster->back_up(options.name);
+    Result<Bytes> file = cluster->back_up(options.name);
     TERCET_TRY(file);
-    return write_backup(*file, options.name, options.file, options.json);
+    return write_backup(std::move(*file), options.name, options.file, options);
   }
   if (options.every <= 0ns) return back_up_all(*cluster, options);
   while (true) {
@@ -117,6 +122,7 @@ void add_backup(Command root) {
   command.option("NAME", &options.name, "The guest");
   command.option("FILE", &options.file,
                  "It will hold the guest's secrets, so only you may read it");
+  options.password.add_option(command);
   add_json_flag(command, options.json);
   Command scheduled = command.group("Instead of NAME and FILE");
   scheduled.option("--all", &options.folder, "Back up every guest into this folder")
@@ -125,7 +131,9 @@ void add_backup(Command root) {
       .hide_default();
   scheduled.option("--keep", &options.keep, "How many backups of each guest are kept there")
       .between(1, 1'000'000);
-  command.action([&options, open = add_cluster_option(command)] { return run(open, options); });
+  command.action([&options, open = add_cluster_option(command)] {
+    return options.password.read().and_then([&] { return run(open, options); });
+  });
 }
 
 }  // namespace tercet::cli

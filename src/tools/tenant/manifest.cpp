@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/api/requests.h"
 #include "common/base/files.h"
 
 namespace tercet::cli {
@@ -23,7 +24,10 @@ const std::map<std::string, std::string> kOppositeFlags = {
     {"--allow-call", "--no-calls"},
     {"--caller-token", "--no-caller-token"},
     {"--caller-token-file", "--no-caller-token"},
+    {"--credential-header", "--no-credential-headers"},
     {"--idempotent-origin", "--no-idempotent-origins"},
+    {"--ignore-header", "--no-ignored-headers"},
+    {"--key-scope", "--no-key-scope"},
     {"--listen", "--no-listen"},
     {"--overlap", "--no-overlap"},
     {"--restart-on-crash", "--hold-on-crash"}};
@@ -83,7 +87,7 @@ void drop_what_is_unset(const Command& command, const std::string& name, Setting
     std::erase_if(values, [&](const std::string& each) {
       const bool is_for_only_origin =
           unset->value_name() == "ORIGIN" && each.find("://") == std::string::npos;
-      return each.starts_with(key + '=') || is_for_only_origin;
+      return each.starts_with(key + '=') || key == api::kUnsetAll || is_for_only_origin;
     });
   }
 }
@@ -98,6 +102,12 @@ Result<> apply_setting(const Command& command, const std::string& name, Option o
   if (!option.is_list() && !setting.is_value()) return fail("it takes one value");
   resolve_paths(name == "FILE" ? name : option.value_name(), folder, *values);
 
+  // A header such as [secret] with nothing under it is more likely a placeholder.
+  const bool is_emptied =
+      values->empty() && (setting.is_array() || setting.as_table()->is_inline());
+  if (std::optional<Option> unset = command.find_option("--unset-" + name.substr(2));
+      unset && is_emptied)
+    TERCET_TRY(unset->give({api::kUnsetAll}));
   drop_what_is_unset(command, name, *values);
 
   const SettingValues given = option.given();

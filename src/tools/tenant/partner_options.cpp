@@ -57,7 +57,8 @@ void PartnerOptions::add_to(Command command) {
 }
 
 void PartnerOptions::add_unset_options_to(Command command) {
-  command.option("--unset-secret", &changes_.unset_secrets, "Removes one").value_name("NAME");
+  command.option("--unset-secret", &changes_.unset_secrets, "Removes one, or with * all others")
+      .value_name("NAME");
   Command group = command.group(kPartnersTitle);
   group.flag("--no-overlap", no_overlap_, "The old program finishes first, which is the default");
   group

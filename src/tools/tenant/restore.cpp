@@ -2,6 +2,7 @@
 #include "common/base/files.h"
 #include "common/base/format_rules.h"
 #include "tools/command/common.h"
+#include "tools/tenant/backup_password.h"
 #include "tools/tenant/commands.h"
 #include "tools/tenant/partner_options.h"
 #include "tools/tenant/restore_archive.h"
@@ -19,6 +20,7 @@ struct RestoreArguments {
   std::string archive;
   std::optional<uint32_t> retention_hours;
   std::string file;
+  BackupPassword password;
   SecretFiles secrets;
   PartnerOptions partners;
   bool from_archive = false;
@@ -48,6 +50,7 @@ api::DeployRequest settings_for(const RestoreArguments& options, api::DeployRequ
   const api::PartnerChanges had = std::exchange(settings.partners, chosen.partners);
   if (!chosen.partners.open_calls) settings.partners.open_calls = had.open_calls;
   if (!chosen.partners.reply_timeout_s) settings.partners.reply_timeout_s = had.reply_timeout_s;
+  if (!chosen.partners.overlap) settings.partners.overlap = had.overlap;
   settings.continues = chosen.continues;
   static_cast<api::Pacing&>(settings) = chosen;
   settings.caller_token = chosen.caller_token;
@@ -75,7 +78,10 @@ Result<> announce_restored(const api::GuestView& guest, bool json) {
 
 Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
   TERCET_TRY(options.secrets.read_caller_token(options.chosen.caller_token));
-  const Result<Bytes> file = read_file(options.file);
+  TERCET_TRY(options.password.read());
+  const Result<Bytes> file =
+      read_file(options.file)
+          .and_then(std::bind_front(&BackupPassword::decrypt, &options.password));
   TERCET_TRY(file);
   Result<api::BackupFile> backup = api::BackupFile::parse(*file);
   if (!backup) return fail("cannot restore {}: {}", options.file, harmless(backup.error().message));
@@ -120,6 +126,7 @@ Result<> run_restore(const std::function<Result<client::Cluster>()>& open, const
         [&](const client::Cluster& cluster) { return restore(cluster, options); });
   }
 
+  if (options.password.was_given()) return fail("--password-file goes with FILE");
   const api::DeployRequest unchanged{.name = options.chosen.name};
   if (json::print(options.chosen) != json::print(unchanged) || options.mips || options.memory_mib ||
       options.data_mib || !options.archive.empty() || options.retention_hours ||
@@ -143,6 +150,7 @@ void add_restore(Command root) {
   api::DeployRequest& guest = options.chosen;
   command.option("NAME", &guest.name, "No guest may have it yet");
   command.option("FILE", &options.file, "From `tercet backup`, on any cluster");
+  options.password.add_option(command);
   command.option("--host-name", &guest.host_name, "A host name at which it has the whole path")
       .value_name("NAME");
   options.secrets.add_caller_token_options(

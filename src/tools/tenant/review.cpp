@@ -96,22 +96,28 @@ Result<> accept_keys(const client::Cluster& cluster, const std::string& name) {
 }
 
 Result<> back_up_and_stop(const client::Cluster& cluster, const std::string& name,
-                          const std::string& file, const std::function<Result<>()>& stop) {
+                          const std::string& file, const BackupPassword& password,
+                          const std::function<Result<>()>& stop) {
   const Result<api::GuestView> before = cluster.call(api::verbs::kGuest, name);
   TERCET_TRY(before);
+  const auto write = [&](Bytes backup) {
+    return password.encrypt(std::move(backup)).and_then([&](const Bytes& content) {
+      return write_private_file(file, content);
+    });
+  };
   Result<> done = [&]() -> Result<> {
     for (int tries = 0; tries < kBackupTries; ++tries) {
       auto backup = try_complete_backup(cluster, name);
       TERCET_TRY(backup);
       if (!*backup) continue;
       const Bytes complete = std::move(**backup).print();
-      TERCET_TRY(write_private_file(file, complete));
+      TERCET_TRY(write(complete));
       Result<> stopped = stop();
       if (stopped) return {};
       // The guest is to serve on, so the file must no longer say that it lacks nothing.
       api::BackupFile ordinary = api::BackupFile::parse(complete).value();
       ordinary.settings.continues = false;
-      TERCET_TRY(write_private_file(file, std::move(ordinary).print()));
+      TERCET_TRY(write(std::move(ordinary).print()));
       return stopped;
     }
     return fail("each backup of {} had a call under way: see `tercet status`, and try again", name);

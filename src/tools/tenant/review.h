@@ -3,6 +3,7 @@
 #pragma once
 
 #include "tools/client/cluster.h"
+#include "tools/tenant/backup_password.h"
 
 namespace tercet::cli {
 
@@ -15,6 +16,7 @@ Result<> accept_keys(const client::Cluster& cluster, const std::string& name);
 // For `tercet stop --backup`. The guest takes no request and makes no call from before the backup
 // until `stop`, so the file lacks nothing. If either fails, the guest serves on.
 Result<> back_up_and_stop(const client::Cluster& cluster, const std::string& name,
-                          const std::string& file, const std::function<Result<>()>& stop);
+                          const std::string& file, const BackupPassword& password,
+                          const std::function<Result<>()>& stop);
 
 }  // namespace tercet::cli

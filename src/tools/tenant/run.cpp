@@ -10,6 +10,7 @@
 #include "platform/http/idempotent_origin.h"
 #include "tools/command/common.h"
 #include "tools/solo/solo_guest.h"
+#include "tools/tenant/backup_password.h"
 #include "tools/tenant/commands.h"
 #include "tools/tenant/manifest.h"
 #include "tools/tenant/partner_options.h"
@@ -21,6 +22,7 @@ namespace {
 struct RunArguments {
   std::string file;
   GuestManifest manifest;
+  BackupPassword password;
   SecretFiles secrets;
   PartnerOptions partners;
   uint32_t port = 8080;
@@ -57,9 +59,12 @@ Result<std::unique_ptr<replica::Replica>> start_replica(ByteView wasm, const Gue
 }
 
 // A backup brings its own settings.
-Result<std::unique_ptr<replica::Replica>> start_replica(const std::string& path, GuestSpec& spec) {
+Result<std::unique_ptr<replica::Replica>> start_replica(const std::string& path,
+                                                        BackupPassword password, GuestSpec& spec) {
   TERCET_TRY(http::check_idempotent_origins(spec.idempotent_origins.value, spec.allowed_calls));
-  const Result<Bytes> file = read_file(path);
+  TERCET_TRY(password.read());
+  const Result<Bytes> file =
+      read_file(path).and_then(std::bind_front(&BackupPassword::decrypt, &password));
   TERCET_TRY(file);
   if (!api::BackupFile::is_one(*file)) return start_replica(*file, spec, {});
   const Result<api::BackupFile> backup = api::BackupFile::parse(*file);
@@ -107,7 +112,7 @@ Result<> run(RunArguments options) {
   spec.born = loop.wall_time();
   // Outbound calls' keys are made from this, and must not repeat those of an earlier run.
   spec.id = {static_cast<uint64_t>(spec.born.time_since_epoch().count())};
-  auto replica = start_replica(options.file, spec);
+  auto replica = start_replica(options.file, options.password, spec);
   TERCET_TRY(replica);
 
   std::unique_ptr<solo::SoloGuest> guest;
@@ -141,6 +146,7 @@ void add_run(Command root) {
   GuestSpec& spec = options.spec;
   command.option("FILE", &options.file,
                  "The guest's WebAssembly file, or a backup with its own settings");
+  options.password.add_option(command);
   command.option("--port", &options.port, "On loopback. 0 picks a free one").between(0, 65535);
   command.option("--name", &spec.name, "The name in its URL, if not the file's");
   options.manifest.add_option(command, {"FILE"});

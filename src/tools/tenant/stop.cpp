@@ -16,6 +16,7 @@ struct StopArguments {
   bool unprotect = false;
   bool force = false;
   std::string backup;
+  BackupPassword password;
 };
 
 Result<> confirm(const StopArguments& options) {
@@ -44,11 +45,15 @@ void add_stop(Command root) {
   command
       .option("--backup", &options.backup, "First hold it, and write a backup that lacks nothing")
       .value_name("FILE");
+  options.password.add_option(command);
   command.flag("--unprotect", options.unprotect, "Even if it was deployed with --protect");
   command.flag("--force", options.force, "Even if its archivers lack some of what it confirmed");
 
   cluster_order(command, [&](const client::Cluster& cluster) -> Result<std::string> {
+    if (options.password.was_given() && options.backup.empty())
+      return fail("--password-file goes with --backup");
     TERCET_TRY(confirm(options));
+    TERCET_TRY(options.password.read());
     const auto stop = [&] {
       auto verb = options.unprotect ? api::verbs::kStopProtected : api::verbs::kStop;
       const std::string pattern =
@@ -56,9 +61,9 @@ void add_stop(Command root) {
       verb.pattern = pattern.c_str();
       return cluster.call(verb, options.name);
     };
-    TERCET_TRY(options.backup.empty()
-                   ? stop()
-                   : back_up_and_stop(cluster, options.name, options.backup, stop));
+    TERCET_TRY(options.backup.empty() ? stop()
+                                      : back_up_and_stop(cluster, options.name, options.backup,
+                                                         options.password, stop));
     return fmt::format("Stopped {}.", options.name);
   });
 }

@@ -25,6 +25,9 @@ struct UpgradeArguments {
   std::string caller_token;
   bool no_caller_token = false;
   KeyHeaders headers;
+  bool no_credential_headers = false;
+  bool no_ignored_headers = false;
+  bool no_key_scope = false;
   bool restart_on_crash = false;
   bool hold_on_crash = false;
   bool listen = false;
@@ -35,27 +38,28 @@ struct UpgradeArguments {
 Result<api::UpgradeRequest> request_of(UpgradeArguments options) {
   TERCET_TRY(options.secrets.read_env(options.request.env));
   TERCET_TRY(options.secrets.read_caller_token(options.caller_token));
-  if ((options.no_calls && !options.allowed_calls.empty()) ||
-      (options.no_idempotent_origins && !options.idempotent_origins.empty()) ||
-      (options.no_caller_token && !options.caller_token.empty()) ||
+  api::UpgradeRequest request = options.request;
+  bool has_conflict = false;
+  const auto list = [&](const std::vector<std::string>& given, bool is_emptied) {
+    has_conflict |= is_emptied && !given.empty();
+    return is_emptied || !given.empty() ? std::optional(given) : std::nullopt;
+  };
+  request.allowed_calls = list(options.allowed_calls, options.no_calls);
+  request.idempotent_origins = list(options.idempotent_origins, options.no_idempotent_origins);
+  request.credential_headers = list(options.headers.compared, options.no_credential_headers);
+  request.ignored_headers = list(options.headers.ignored, options.no_ignored_headers);
+  request.key_scope = list(options.headers.scope, options.no_key_scope);
+  if (has_conflict || (options.no_caller_token && !options.caller_token.empty()) ||
       (options.restart_on_crash && options.hold_on_crash) ||
       (options.listen && options.no_listen)) {
     return fail("two of the options say the opposite of each other: see --help");
   }
-  api::UpgradeRequest request = options.request;
   TERCET_TRY(options.partners.read(request.partners));
   if (options.time_limit_ms) request.time_limit_s = *options.time_limit_ms / 1000;
   if (options.key_lifetime_ms) request.key_lifetime_s = *options.key_lifetime_ms / 1000;
-  if (options.no_calls || !options.allowed_calls.empty())
-    request.allowed_calls = options.allowed_calls;
-  if (options.no_idempotent_origins || !options.idempotent_origins.empty())
-    request.idempotent_origins = options.idempotent_origins;
   if (options.no_caller_token || !options.caller_token.empty())
     request.caller_token = options.caller_token;
   request.no_caller_token = options.no_caller_token;
-  if (!options.headers.compared.empty()) request.credential_headers = options.headers.compared;
-  if (!options.headers.ignored.empty()) request.ignored_headers = options.headers.ignored;
-  if (!options.headers.scope.empty()) request.key_scope = options.headers.scope;
   if (options.restart_on_crash || options.hold_on_crash)
     request.restart_on_crash = options.restart_on_crash;
   if (options.listen || options.no_listen) request.listen = options.listen;
@@ -93,7 +97,8 @@ void add_upgrade(Command root) {
   command.option("--env", &request.env, "Adds or changes an environment variable")
       .value_name("K=V");
   options.secrets.add_env_option(command);
-  command.option("--unset-env", &request.unset_env, "Removes one").value_name("K");
+  command.option("--unset-env", &request.unset_env, "Removes one, or with * all others")
+      .value_name("K");
   command.flag("--force", request.force,
                "Do not let the old program finish or save. What is only in its memory is lost");
   command.flag("--discard-memory", request.discard_memory,
@@ -130,6 +135,9 @@ void add_upgrade(Command root) {
   settings.flag("--no-idempotent-origins", options.no_idempotent_origins, "None does");
   add_credential_options(settings, options.headers.compared, options.headers.ignored,
                          options.headers.scope);
+  settings.flag("--no-credential-headers", options.no_credential_headers, "Empties that list");
+  settings.flag("--no-ignored-headers", options.no_ignored_headers, "Likewise");
+  settings.flag("--no-key-scope", options.no_key_scope, "Fails if it has one, which cannot change");
   options.secrets.add_caller_token_options(settings, options.caller_token,
                                            "A bearer token that callers must show");
   settings.flag("--no-caller-token", options.no_caller_token, "Anyone may call it");

@@ -1,0 +1,27 @@
+// --password-file: a backup that is encrypted whole. Encrypting only its settings would hide
+// nothing, since a program's memory holds its environment. No node learns the password.
+#pragma once
+
+#include "common/base/bytes.h"
+#include "tools/command/command.h"
+
+namespace tercet::cli {
+
+class BackupPassword {
+ public:
+  void add_option(Command command);
+  bool was_given() const { return !file_.empty(); }
+  // Call it once, before the next two.
+  Result<> read();
+
+  // With no password, the backup stays as it is.
+  Result<Bytes> encrypt(Bytes backup) const;
+  // A file that is not encrypted stays as it is, unless a password was given.
+  Result<Bytes> decrypt(Bytes file) const;
+
+ private:
+  std::string file_;
+  std::string password_;
+};
+
+}  // namespace tercet::cli
