@@ -29,7 +29,7 @@ struct CompiledFunction {
 // One byte for each line that an instruction can name. Only a line that is within the memory and
 // in the CacheModel's first level has a mark. So one comparison stands for the interpreter's three
 // checks: of the bounds, of the model, and that a page's first write has been announced.
-enum Mark : uint8_t {
+enum LineMark : uint8_t {
   kNoMark,
   kReadable,
   // The first line of a page. A store that ends in it may begin on a page that is not yet writable.

@@ -189,7 +189,7 @@ bool CompiledRunner::run_bulk(const Site& site, Stack stack) {
   return true;
 }
 
-Mark CompiledRunner::mark_for(uint64_t line) const {
+LineMark CompiledRunner::mark_for(uint64_t line) const {
   if (!is_writable(line / kLinesPerPage)) return kReadable;
   return line == 0 || is_writable((line - 1) / kLinesPerPage) ? kWritable : kWritableWithin;
 }

@@ -42,7 +42,7 @@ class CompiledRunner final : public NativeRunner {
 
   void charge_for(uint64_t address);
   bool is_writable(size_t page) const { return page < is_writable_.size() && is_writable_[page]; }
-  Mark mark_for(uint64_t line) const;
+  LineMark mark_for(uint64_t line) const;
   void make_writable(size_t page);
   void make_all_read_only();
 

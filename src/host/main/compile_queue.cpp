@@ -5,6 +5,7 @@
 
 #include <cstdio>
 
+#include "common/base/check.h"
 #include "common/base/sanitizer.h"
 #include "common/runtime/offload.h"
 #include "guest/compiler/compiler.h"

@@ -6,6 +6,7 @@
 #include "common/base/codec.h"
 #include "common/base/files.h"
 #include "guest/keys/memories.h"
+#include "wasm_kit/engines.h"
 
 namespace tercet::replica {
 namespace {

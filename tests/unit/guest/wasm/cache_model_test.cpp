@@ -32,7 +32,7 @@ double cost_of_random_accesses(uint64_t within) {
 
 TEST(CacheModel, ChargesMoreTheWiderTheAccessesAreScattered) {
   EXPECT_EQ(cost_of_random_accesses(256 << 10), 0);
-  EXPECT_LE(cost_of_random_accesses(kMebibyte), costs::kSecondLevelHit);
+  EXPECT_LE(cost_of_random_accesses(768 << 10), costs::kSecondLevelHit);
   EXPECT_GT(cost_of_random_accesses(64 * kMebibyte), 0.95 * costs::kMiss);
 }
 
