@@ -72,6 +72,11 @@ paths:
       operationId: getStatus
       tags: [controller]
       security: [operator: [], tenant: [], viewer: []]
+      parameters:
+        - name: only
+          in: query
+          description: Lists only the gateways and the controllers, which costs the leader little. The rest is empty or zero.
+          schema: {type: string, enum: [gateways]}
       responses:
         "200":
           description: A tenant gets the second form, with its own guests.

@@ -15,18 +15,25 @@ WARMUP_SECONDS = 5
 def add_phase_options(parser: argparse.ArgumentParser) -> None:
     """Those that are the same on every machine."""
     parser.add_argument("phase", help="its name, which begins its guests' names")
-    parser.add_argument("--start-at", type=float, required=True,
-                        help="Unix time, late enough for the guests to be deployed")
     parser.add_argument("--seconds", type=int, default=300,
                         help=f"to measure, after {WARMUP_SECONDS} of warming up")
     parser.add_argument("--out", type=pathlib.Path, required=True,
-                        help="for a folder of the phase's name")
+                        help="for a folder of the phase's name. Once each generator's has a file "
+                             "ready-SHARE, write a Unix time into `start` there, on every machine")
 
 
 def phase_folder(options: argparse.Namespace) -> pathlib.Path:
     folder = options.out / options.phase
     folder.mkdir(parents=True, exist_ok=True)
     return folder
+
+
+def await_start(options: argparse.Namespace) -> float:
+    """When the warm-up begins."""
+    file = phase_folder(options) / "start"
+    while not (file.exists() and file.read_text().endswith("\n")):
+        time.sleep(0.1)
+    return float(file.read_text())
 
 
 def ask(*words: object, check: bool = True) -> Any:

@@ -19,7 +19,7 @@ import urllib.parse
 import uuid
 from typing import Any
 
-from measuring import TERCET, WARMUP_SECONDS, ask, quantile, sleep_until
+from measuring import TERCET, WARMUP_SECONDS, ask, await_start, phase_folder, quantile, sleep_until
 
 TRY_TIMEOUT = 0.5
 PATIENCE = 120
@@ -133,18 +133,19 @@ def deploy_shop(name: str, options: argparse.Namespace) -> str:
 
 
 def charge_cards(names: list[str], rate: float, options: argparse.Namespace) -> dict[str, Any]:
-    """Deploys the guests, sends each `rate` charges a second for the phase, and stops them."""
-    measured_from = options.start_at + WARMUP_SECONDS
-    end = measured_from + options.seconds
-    gateways = [urllib.parse.urlsplit(node["url"]).netloc for node in ask("status")["gateways"]
+    """Deploys a share's last guests, sends each `rate` charges a second, and stops them."""
+    gateways = [urllib.parse.urlsplit(node["url"]).netloc for node in ask("status", "--gateways")
                 if node["state"] == "up"]
     issuer, shops = Issuer(options.partner), []
     threading.Thread(target=issuer.serve_forever, daemon=True).start()
     try:
         for name in names:
             shops.append(Shop(name, deploy_shop(name, options), gateways))
+        (phase_folder(options) / f"ready-{options.share}").touch()
+        start = await_start(options)
+        end = start + WARMUP_SECONDS + options.seconds
         with concurrent.futures.ThreadPoolExecutor(len(shops)) as pool:
-            list(pool.map(lambda shop: shop.run(rate, options.start_at, end), shops))
+            list(pool.map(lambda shop: shop.run(rate, start, end), shops))
         counts: collections.Counter[str] = collections.Counter()
         for shop in shops:
             counts += shop.check(issuer)
@@ -152,7 +153,7 @@ def charge_cards(names: list[str], rate: float, options: argparse.Namespace) -> 
         issuer.shutdown()
         for shop in shops:
             ask("stop", shop.name, "--yes")
-    guests = [shop.summary(rate, measured_from, end) for shop in shops]
+    guests = [shop.summary(rate, start + WARMUP_SECONDS, end) for shop in shops]
     counts["replies"] = sum(guest["replies"] for guest in guests)
     return {"correct": counts["verified"] > 0 == counts["wrong"] + counts["lost"] + counts["doubled"],
             "counts": counts, "guests": guests}

@@ -18,7 +18,7 @@ class RuleWatcher(threading.Thread):
     def __init__(self, machines: dict[str, str], ask: AskEtcd,
                  earlier: "RuleWatcher | None" = None) -> None:
         super().__init__(daemon=True)
-        self.ask = ask
+        self.ask, self.earlier = ask, earlier
         self.machines = machines  # By host.
         self.hosts_of: dict[str, list[str]] = earlier.hosts_of if earlier else {}
         self.replicas_begun: collections.Counter[str] = collections.Counter()
@@ -36,6 +36,10 @@ class RuleWatcher(threading.Thread):
         """One that goes on from where this was when etcd stopped."""
         self.join()
         return RuleWatcher(self.machines, self.ask, self)
+
+    def with_earlier(self) -> "list[RuleWatcher]":
+        """This one, and those that it goes on from."""
+        return [*(self.earlier.with_earlier() if self.earlier else []), self]
 
     def run(self) -> None:
         try:

@@ -15,8 +15,6 @@
 namespace tercet::bench {
 namespace {
 
-constexpr size_t kManagementThreads = 16;
-
 // The guests of a run. Each place has its share of the load, and one guest at a time.
 class GuestPool {
  public:
@@ -29,7 +27,7 @@ class GuestPool {
 
   ~GuestPool() {
     if (plan_.keep || !plan_.existing.empty()) return;
-    load::side_by_side(places_.size(), kManagementThreads, [this](size_t place) {
+    load::side_by_side(places_.size(), plan_.deployers, [this](size_t place) {
       if (places_[place].guest) cluster_.stop(places_[place].guest->name);
       return Result<>{};
     });
@@ -78,9 +76,9 @@ class GuestPool {
   }
 
   Result<> find_gateways() {
-    return cluster_.status().map([this](const api::ClusterView& status) {
+    return cluster_.gateways().map([this](const std::vector<api::GatewayView>& gateways) {
       std::vector<std::string> origins;
-      for (const api::GatewayView& gateway : status.gateways) {
+      for (const api::GatewayView& gateway : gateways) {
         if (gateway.state == "up") origins.push_back(gateway.url);
       }
       if (!origins.empty()) gateways_.set(std::move(origins));
@@ -101,14 +99,14 @@ class GuestPool {
   Result<> fill_places() {
     plan_.on_progress(fmt::format("Preparing {} guests.", places_.size()));
     if (!plan_.existing.empty()) {
-      return load::side_by_side(places_.size(), kManagementThreads,
+      return load::side_by_side(places_.size(), plan_.deployers,
                                 [this](size_t place) { return adopt(place); });
     }
     // Those with chosen hosts go first, while they are sure to fit.
     const size_t chosen = std::min(plan_.placements.size(), places_.size());
-    TERCET_TRY(load::side_by_side(chosen, kManagementThreads,
+    TERCET_TRY(load::side_by_side(chosen, plan_.deployers,
                                   [this](size_t place) { return deploy(place); }));
-    return load::side_by_side(places_.size() - chosen, kManagementThreads,
+    return load::side_by_side(places_.size() - chosen, plan_.deployers,
                               [&](size_t place) { return deploy(chosen + place); });
   }
 
@@ -174,7 +172,7 @@ class GuestPool {
   void churn(BenchSession& session) {
     const BenchRun& run = session.run();
     const auto turns = static_cast<size_t>(plan_.churn * to_seconds(plan_.duration) / 60);
-    load::side_by_side(turns, kManagementThreads, [&](size_t turn) -> Result<> {
+    load::side_by_side(turns, plan_.deployers, [&](size_t turn) -> Result<> {
       if (!session.wait_until(run.measured_from.load() + plan_.duration / turns * turn)) {
         return fail("the run is over");
       }

@@ -18,6 +18,7 @@ struct Plan {
   Bytes wasm;
   uint32_t padding_kib = 0;  // Added to `wasm`, so that no two guests have the same module.
   bool keep = false;         // Leave the guests running.
+  uint32_t deployers = 16;   // How many guests may be starting or stopping at once.
 
   double rate = 2000;  // Requests per second, of all guests together.
   double skew = 1;     // The exponent of the guests' Zipf shares.
@@ -36,6 +37,7 @@ struct Plan {
   uint64_t most_unanswered = kMostUnanswered;
 
   std::optional<WallTime> start_at;
+  std::string start_file;  // Or where that will appear, as a Unix time, once the guests are ready.
   Duration warmup = 2s;
   Duration duration = 10s;
   uint32_t threads = 0;  // 0 to suit the rate.

@@ -1,5 +1,6 @@
 #include "lab/bench/bench_session.h"
 
+#include <absl/strings/numbers.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include "lab/load/waiting.h"
 
 #include "common/base/clock.h"
+#include "common/base/files.h"
 
 namespace tercet::bench {
 namespace {
@@ -40,6 +42,19 @@ double connections_allowed() {
   return static_cast<double>(files.rlim_max) / 2;
 }
 
+// The file counts once it has a whole line.
+Result<WallTime> await_start_time(const std::string& file) {
+  Bytes text;
+  while (!(text = read_file(file).value_or("")).ends_with('\n'))
+    TERCET_TRY(load::wait_until(real_now() + 100ms));
+  double seconds = 0;
+  if (!absl::SimpleAtod(text, &seconds) || !(seconds > 0 && seconds < 9e9))
+    return fail("{} must hold a Unix time, in seconds", file);
+  const WallTime start(from_milliseconds(1000 * seconds));
+  if (start < wall_now()) return fail("the time in {} has passed: give a later one", file);
+  return start;
+}
+
 }  // namespace
 
 BenchSession::BenchSession(const Plan& plan, size_t places, double skew)
@@ -66,8 +81,14 @@ Result<> BenchSession::start() {
   while (!plan_.start_at && run_.ready < rates_.size() && real_now() < give_up) {
     TERCET_TRY(load::wait_until(real_now() + 10ms));
   }
+  Result<WallTime> wanted = plan_.start_at.value_or(wall_now());
+  if (!plan_.start_file.empty()) {
+    plan_.on_progress(fmt::format("Waiting for {}.", plan_.start_file));
+    wanted = await_start_time(plan_.start_file);
+  }
+  TERCET_TRY(wanted);
   const WallTime wall = wall_now();
-  const WallTime wall_start = std::max(wall + kTimeToSetUp, plan_.start_at.value_or(wall));
+  const WallTime wall_start = std::max(wall + kTimeToSetUp, *wanted);
   const RealTime start = real_now() + (wall_start - wall);
   run_.end = start + plan_.warmup + plan_.duration;
   run_.measured_from = start + plan_.warmup;
@@ -158,6 +179,7 @@ void BenchSession::add(GuestSummary guest, LoadStream::Outcome outcome,
   guest.p50_ms = to_milliseconds(figures.latency.quantile(0.5));
   guest.p99_ms = to_milliseconds(figures.latency.quantile(0.99));
   guest.longest_stall_ms = to_milliseconds(figures.longest_stall);
+  guest.longest_gap_ms = to_milliseconds(outcome.longest_gap);
 
   std::string lines;
   for (const auto& [due, took] : outcome.reply_times) {

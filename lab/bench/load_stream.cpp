@@ -32,7 +32,8 @@ void LoadStream::poll_for_start() {
     }
     return timer_->set(now + kPollPeriod);
   }
-  arrivals_.emplace(pace_, std::max(start, now), seed_);
+  gap_began_ = std::max(start, now);
+  arrivals_.emplace(pace_, gap_began_, seed_);
   // A guest that starts mid-run is asked at once, to see how soon it answers.
   next_ = now > start ? now : arrivals_->next();
   timer_->set(next_);
@@ -63,7 +64,13 @@ void LoadStream::answered() {
     figures_.longest_stall = std::max(figures_.longest_stall, now - owed_since_);
   }
   owed_since_ = now;
+  end_gap(now);
   strike_off();
+}
+
+void LoadStream::end_gap(RealTime now) {
+  const RealTime began = std::max(std::exchange(gap_began_, now), run_.measured_from.load());
+  longest_gap_ = std::max(longest_gap_, now - began);
 }
 
 void LoadStream::strike_off() {
@@ -104,11 +111,14 @@ void LoadStream::finish(std::function<void(Outcome)> done) {
 
 void LoadStream::poll_for_finish() {
   const auto settled = [this] { return unanswered_ == 0 && holds_.use_count() == 1; };
-  if (settled() && !std::exchange(wound_up_, true)) wind_up();
+  if (settled() && !std::exchange(wound_up_, true)) {
+    end_gap(std::min(loop_.now(), next_));  // In case its last requests were all refused.
+    wind_up();
+  }
   if (!settled()) return timer_->set(loop_.now() + kPollPeriod);
   conclude();
-  std::exchange(on_finished_,
-                nullptr)({std::move(figures_), first_reply_, std::move(reply_times_)});
+  std::exchange(on_finished_, nullptr)(
+      {std::move(figures_), first_reply_, std::move(reply_times_), longest_gap_});
 }
 
 }  // namespace tercet::bench

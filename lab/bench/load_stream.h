@@ -41,6 +41,7 @@ class LoadStream {
     Figures figures;
     std::optional<RealTime> first_reply;
     std::deque<ReplyTime> reply_times;  // See BenchRun::keeps_reply_times.
+    Duration longest_gap{};
   };
 
   LoadStream(Loop& loop, BenchRun& run, load::ArrivalRate pace, uint64_t seed);
@@ -75,6 +76,7 @@ class LoadStream {
   void poll_for_start();
   void send_due();
   void strike_off();
+  void end_gap(RealTime now);
   void poll_for_finish();
 
   const load::ArrivalRate pace_;
@@ -85,6 +87,8 @@ class LoadStream {
   std::unique_ptr<Timer> timer_;
   uint64_t unanswered_ = 0;
   RealTime owed_since_;
+  RealTime gap_began_ = RealTime::max();
+  Duration longest_gap_{};
   std::optional<RealTime> first_reply_;
   std::deque<ReplyTime> reply_times_;
   std::shared_ptr<void> holds_ = std::make_shared<char>();

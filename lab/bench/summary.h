@@ -18,8 +18,9 @@ struct GuestSummary {
   double p50_ms = 0;
   double p99_ms = 0;
   double longest_stall_ms = 0;
+  double longest_gap_ms = 0;  // With no reply. Unlike a stall, a refusal does not end it.
 
-  TERCET_FIELDS(name, hosts, rate, replies, p50_ms, p99_ms, longest_stall_ms)
+  TERCET_FIELDS(name, hosts, rate, replies, p50_ms, p99_ms, longest_stall_ms, longest_gap_ms)
 };
 
 // What was observed. It holds no averages, so that those of several machines add up.

@@ -146,6 +146,8 @@ void add_guest_options(Command command, BenchArguments& arguments) {
   command
       .option("--module-kib", &plan.padding_kib, "Make each guest's module its own, by this much")
       .between(0, 1 << 16);
+  command.option("--deployers", &plan.deployers, "How many to start or stop at once")
+      .between(1, 256);
   command.flag("--keep", plan.keep, "Leave the guests running");
 }
 
@@ -177,6 +179,8 @@ void add_load_options(Command command, BenchArguments& arguments) {
   command.flag("--overload", caller.accept_refusal, "Count a 429 or 503, and do not try again");
   command.option("--try-timeout", &caller.try_timeout, "Send a request again after this long");
   command.option("--patience", &caller.patience, "Count a request as lost after this long");
+  command.option("--longest-backoff", &caller.longest_backoff,
+                 "The wait between tries doubles from 10ms up to this, or to 2560ms");
   command.option("--most-unanswered", &plan.most_unanswered,
                  "By one guest; a request beyond that counts as refused");
   command.flag("--cold", plan.cold, "Open no connection before it is needed");
@@ -205,6 +209,8 @@ void add_bench(Command root) {
   add_load_options(command, arguments);
   command.flag("--audit", arguments.audit, "Record the run, which costs CPU, and audit it");
   command.option("--start-at", &arguments.start_at, "Start at this Unix time, with other machines");
+  command.option("--start-file", &plan.start_file,
+                 "Or deploy, and wait for a line with that time in this file");
   command.flag("--unmetered", arguments.unmetered, "Do not ask the nodes what they spent");
   command.option("--merge", &arguments.merge, "Only add up these --json reports").comma_separated();
   command.option("--etcd", &arguments.etcd, "Write the load to the etcd members at these URLs")

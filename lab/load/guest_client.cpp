@@ -11,7 +11,6 @@ namespace tercet::load {
 namespace {
 
 constexpr Duration kFirstBackoff = 10ms;
-constexpr Duration kLongestBackoff = 160ms;
 constexpr int kTriesBeforeDoubt = 4;
 constexpr size_t kHandshakesAtOnce = 4;  // To each gateway.
 
@@ -133,7 +132,7 @@ void GuestClient::try_again(std::shared_ptr<Errand> errand, bool at_once) {
   if (at_once) return try_once(std::move(errand));
   // Retry-After counts whole seconds, which would hide how soon a guest is back.
   const Duration backoff =
-      std::min(kFirstBackoff * (1 << std::min(errand->tries - 1, 8)), kLongestBackoff);
+      std::min(kFirstBackoff * (1 << std::min(errand->tries - 1, 8)), options_.longest_backoff);
   agenda_.after(backoff / 2 + random_.up_to(backoff), [this, errand] { try_once(errand); });
 }
 

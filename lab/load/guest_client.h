@@ -49,6 +49,7 @@ class GuestClient {
     http::Client::Options http = {.connections = 256, .pipeline = 32, .idle = 100s};
     Duration try_timeout = 2s;
     Duration patience = 30s;  // For all tries together.
+    Duration longest_backoff = 160ms;
     // Give up at a 429 or 503, unless an earlier try may have counted.
     bool accept_refusal = false;
     double new_connections = 0;  // The share of tries that have a connection to themselves.

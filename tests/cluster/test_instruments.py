@@ -32,6 +32,30 @@ class Instruments(ClusterTest):
         live = cluster.report("audit", "--save", cluster.folder / "saved")
         self.assertEqual(cluster.report("audit", *(cluster.folder / "saved").iterdir()), live)
 
+    def test_bench_waits_for_its_start_file_and_refuses_one_without_a_time(self):
+        file = self.cluster.folder / "start"
+        words = ("bench", *LIGHT, "--name=waits", "--guests=1", "--duration=1s", "--deployers=1",
+                 f"--start-file={file}")
+        with ThreadPoolExecutor() as pool:
+            bench = pool.submit(self.cluster.report, *words)
+            wait_until("its guest is called", lambda: any(
+                guest["name"] == "waits-1" and guest["replies"]
+                for guest in self.cluster.status()["guests"]))
+            start = time.time() + 4
+            file.write_text(f"{start}\n")
+        self.assertGreater(time.time(), start + 1)
+        self.assertGreater(bench.result()["observed"]["guests"][0]["longest_gap_ms"], 0)
+        file.write_text("soon\n")
+        self.assertRefused(self.cluster.run(*words, check=False), "must hold a Unix time")
+
+    def test_the_status_of_gateways_leaves_out_hosts_and_guests(self):
+        self.deploy("unlisted")
+        self.assertEqual([node["url"] for node in self.cluster.report("status", "--gateways")],
+                         [node["url"] for node in self.cluster.status()["gateways"]])
+        short = self.cluster.admin(self.cluster.leader(), "GET", "/v1/status?only=gateways").json()
+        self.assertEqual((short["hosts"], short["guests"]), ([], []))
+        self.assertProblem(self.cluster.admin(self.cluster.leader(), "GET", "/v1/status?x"), 400)
+
     def test_bench_fails_when_its_guest_takes_a_request_that_it_did_not_send(self):
         url = self.deploy("shared", "payments", "--env=ACCOUNTS=10")
         with ThreadPoolExecutor() as pool:

@@ -35,6 +35,7 @@ using List = std::vector<T>;
 // The cluster
 constexpr ApiVerb<NoBody> kLeader{{"GET", "/v1/leader", kTenantsAndViewersToo}};
 constexpr ApiVerb<NoBody, ClusterView> kStatus{{"GET", "/v1/status", kTenantsAndViewersToo}};
+constexpr std::string_view kOnlyGateways = "?only=gateways";  // A query of kStatus.
 constexpr ApiVerb<NoBody, List<ScrapeTarget>> kTargets{{"GET", "/v1/targets", kViewersToo}};
 constexpr ApiVerb<NoBody, Bytes> kPageFile{{"GET", "/page/*", kViewersToo}};
 constexpr ApiVerb<NoBody, List<BookView>> kHistoryBooks{{"GET", "/v1/history", kTenantsToo}};

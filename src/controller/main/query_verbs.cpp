@@ -58,6 +58,14 @@ void QueryVerbs::status(const node::Exchange& exchange) {
     if (!own) return api_.refuse(exchange, own.error());
     return exchange.reply(tenant_view(*own, *exchange.tenant, api_.pacer().unanswered()));
   }
+  if (exchange.query == verbs::kOnlyGateways) {
+    Outcome<Status> nodes = controller_.status_of_nodes();
+    if (!nodes) return api_.refuse(exchange, nodes.error());
+    nodes->hosts.clear();
+    nodes->archivers.clear();
+    return exchange.reply(view(*nodes, usual_));
+  }
+  if (!exchange.query.empty()) return exchange.refuse(400, "the only parameter is only=gateways");
   if (status_callers_.size() >= kMaxStatusCallers) {
     return exchange.refuse_for_now("too many ask at once");
   }

@@ -251,9 +251,16 @@ void add_status(Command root) {
   auto& json = command.keep<bool>();
   auto& only_summary = command.keep<bool>();
   command.flag("--summary", only_summary, "Only the first lines, without each node and guest");
+  auto& only_gateways = command.keep<bool>();
+  command.flag("--gateways", only_gateways, "Only the gateways, which costs the leader little");
   add_json_flag(command, json);
 
   cluster_action(command, [&](const client::Cluster& cluster) -> Result<> {
+    if (only_gateways) {
+      return cluster.gateways().map([&](const std::vector<api::GatewayView>& gateways) {
+        json ? print_json(gateways) : print_nodes({.gateways = gateways});
+      });
+    }
     const Result<api::ClusterView> status = cluster.status();
     TERCET_TRY(status);
     if (!json) {

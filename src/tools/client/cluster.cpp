@@ -153,6 +153,13 @@ Result<Bytes> Cluster::ask_leader(const api::AdminRoute& route, const std::strin
 
 Result<api::ClusterView> Cluster::status() const { return call(verbs::kStatus); }
 
+Result<std::vector<api::GatewayView>> Cluster::gateways() const {
+  const std::string pattern = fmt::format("{}{}", verbs::kStatus.pattern, verbs::kOnlyGateways);
+  return ask_leader({verbs::kStatus.method, pattern.c_str()}, {}, {}, {})
+      .and_then(json::parse<api::ClusterView>)
+      .map([](const api::ClusterView& nodes) { return nodes.gateways; });
+}
+
 Result<api::GuestView> Cluster::guest(const std::string& name) const {
   return call(verbs::kGuest, name);
 }

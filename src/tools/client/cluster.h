@@ -54,6 +54,8 @@ class Cluster {
 
   // A tenant is told only of its own guests, and only their TenantGuestStatus.
   Result<api::ClusterView> status() const;
+  // A hundredth of a large fleet's status, so that many clients may ask at once.
+  Result<std::vector<api::GatewayView>> gateways() const;
   Result<api::GuestView> guest(const std::string& name) const;
   // What follows that cursor. An empty one stands for the log's start.
   Result<std::vector<api::LogEntry>> log_after(const std::string& name,
