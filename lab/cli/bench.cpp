@@ -209,7 +209,7 @@ void add_bench(Command root) {
   add_load_options(command, arguments);
   command.flag("--audit", arguments.audit, "Record the run, which costs CPU, and audit it");
   command.option("--start-at", &arguments.start_at, "Start at this Unix time, with other machines");
-  command.option("--start-file", &plan.start_file,
+  command.option("--start-file", &arguments.plan.start_file,
                  "Or deploy, and wait for a line with that time in this file");
   command.flag("--unmetered", arguments.unmetered, "Do not ask the nodes what they spent");
   command.option("--merge", &arguments.merge, "Only add up these --json reports").comma_separated();

@@ -52,7 +52,7 @@ class Instruments(ClusterTest):
         self.deploy("unlisted")
         self.assertEqual([node["url"] for node in self.cluster.report("status", "--gateways")],
                          [node["url"] for node in self.cluster.status()["gateways"]])
-        short = self.cluster.admin(self.cluster.leader(), "GET", "/v1/status?only=gateways").json()
+        short = self.cluster.admin(self.cluster.leader(), "GET", "/v1/status?only=gateways").json
         self.assertEqual((short["hosts"], short["guests"]), ([], []))
         self.assertProblem(self.cluster.admin(self.cluster.leader(), "GET", "/v1/status?x"), 400)
 
