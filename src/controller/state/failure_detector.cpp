@@ -114,12 +114,20 @@ void FailureDetector::excuse_common_silence() {
 }
 
 // When many nodes are behind etcd together, it is etcd that is slow, or a member of it is lost. The
-// leader sends them their records meanwhile.
+// leader sends them their records meanwhile. Gateways are counted by themselves too: a lost member
+// stalls a third of them, which are few beside a large fleet's hosts.
 void FailureDetector::excuse_common_lag() {
-  const size_t stuck = std::ranges::count_if(members_, [](const auto& entry) {
-    return entry.second.liveness == Liveness::kUp && entry.second.stuck_for > timings::kRelistAfter;
-  });
-  if (are_many(stuck, members_.size())) many_were_stuck_at_ = ticked_at_;
+  size_t stuck = 0, gateways = 0, stuck_gateways = 0;
+  for (const auto& [name, member] : members_) {
+    const bool is_stuck =
+        member.liveness == Liveness::kUp && member.stuck_for > timings::kRelistAfter;
+    stuck += is_stuck;
+    if (name.first != Role::kGateway) continue;
+    ++gateways;
+    stuck_gateways += is_stuck;
+  }
+  if (are_many(stuck, members_.size()) || are_many(stuck_gateways, gateways))
+    many_were_stuck_at_ = ticked_at_;
 }
 
 void FailureDetector::count_a_loss(RealTime now) {

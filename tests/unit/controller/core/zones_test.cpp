@@ -52,6 +52,19 @@ class Zones : public Stage {
   }
 };
 
+TEST_F(Zones, GatewaysThatLoseTheirMemberOfEtcdTogetherKeepTheirGuests) {
+  start_cluster(90, 12, 1);
+  deploy_guests(24);
+  wait(1s);
+  for (const char* gateway : {"g1", "g4", "g7", "g10"}) cut_from_etcd(gateway);
+  kill(record("g0").assignment.seats.front().host.value);
+  wait(6s);
+  const Status after = leader().status().value();
+  for (const GuestStatus& guest : after.guests)
+    EXPECT_EQ(guest.assignment.epoch, Epoch{1}) << guest.spec.name;
+  EXPECT_TRUE(all_serve());
+}
+
 TEST_F(Zones, TwoSeatsShareAZoneOnlyWhileAnotherIsAway) {
   start_fleet(66, 12, 3, 6);
   deploy_guests(60);
