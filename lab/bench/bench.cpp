@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <bit>
+
 #include "lab/bench/bench_session.h"
 #include "lab/bench/etcd_stream.h"
 #include "lab/bench/padded_module.h"
@@ -91,9 +93,13 @@ class GuestPool {
     return gateways_.next_after(own).append(path);
   }
 
-  // If the controllers are away, the old list is the best there is.
+  // If the controllers are away, the old list is the best there is. In a long fault it asks ever
+  // less often, since hundreds of generators would take the leader's time from the repairs.
   void renew_gateways_if_wanted() {
-    if (gateways_.take_demand()) find_gateways();
+    constexpr unsigned kLongestGap = 16;
+    if (!gateways_.take_demand()) return void(demands_in_a_row_ = 0);
+    const unsigned demands = ++demands_in_a_row_;
+    if (std::has_single_bit(demands) || demands % kLongestGap == 0) find_gateways();
   }
 
   Result<> fill_places() {
@@ -205,6 +211,7 @@ class GuestPool {
   const PaymentsModel::Settings settings_;
   std::vector<Place> places_;
   load::Gateways gateways_;
+  std::atomic<unsigned> demands_in_a_row_ = 0;
   SlipTally slips_;
   std::atomic<uint64_t> deployed_ = 0;
   std::atomic<uint64_t> streams_ = 0;

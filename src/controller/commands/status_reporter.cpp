@@ -135,12 +135,17 @@ StatusSnapshot StatusReporter::snapshot(const ControllerRecord& self) const {
 }
 
 Status StatusReporter::status_of_nodes(const ControllerRecord& self) const {
-  Status status;
+  Status status = status_of_gateways(self);
   for (const auto& [id, record] : state_.hosts()) {
     const bool works = health_.is_up(id) && !health_.has_hung_disk(id);
     status.hosts.push_back({record, works, state_.is_draining(id),
                             static_cast<uint32_t>(state_.guests_on(id).size()), kept_.on(id)});
   }
+  return status;
+}
+
+Status StatusReporter::status_of_gateways(const ControllerRecord& self) const {
+  Status status;
   for (const auto& [id, record] : state_.gateways()) {
     const auto owned = static_cast<uint32_t>(state_.observe(health_).load_of(id).guests);
     status.gateways.push_back({record, is_up(Role::kGateway, id.value), owned});

@@ -33,6 +33,8 @@ class StatusReporter {
   StatusSnapshot snapshot(const cluster::ControllerRecord& self) const;
   // With the hosts, gateways and controllers, and nothing else.
   Status status_of_nodes(const cluster::ControllerRecord& self) const;
+  Status status_of_gateways(
+      const cluster::ControllerRecord& self) const;  // And of the controllers.
   // With that tenant's guests, and nothing else.
   Status status_of(const Tenant& tenant) const;
   Outcome<GuestStatus> guest_status(const std::string& name) const;

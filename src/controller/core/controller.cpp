@@ -209,6 +209,10 @@ Outcome<Status> Controller::status_of_nodes() const {
   });
 }
 
+Outcome<Status> Controller::status_of_gateways() const {
+  return check_leads().map([this] { return leader_->reporter().status_of_gateways(self_); });
+}
+
 Outcome<Status> Controller::status_of(const std::string& tenant) const {
   return check_leads().map([&] { return leader_->reporter().status_of(tenant); });
 }

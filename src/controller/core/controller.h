@@ -49,6 +49,7 @@ class Controller {
   Outcome<Status> status() const;
   // With no guests.
   Outcome<Status> status_of_nodes() const;
+  Outcome<Status> status_of_gateways() const;  // And of the controllers.
   // With that tenant's guests, and nothing else.
   Outcome<Status> status_of(const std::string& tenant) const;
   Outcome<GuestStatus> guest_status(const std::string& name) const;

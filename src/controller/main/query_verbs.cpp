@@ -59,10 +59,8 @@ void QueryVerbs::status(const node::Exchange& exchange) {
     return exchange.reply(tenant_view(*own, *exchange.tenant, api_.pacer().unanswered()));
   }
   if (exchange.query == verbs::kOnlyGateways) {
-    Outcome<Status> nodes = controller_.status_of_nodes();
+    const Outcome<Status> nodes = controller_.status_of_gateways();
     if (!nodes) return api_.refuse(exchange, nodes.error());
-    nodes->hosts.clear();
-    nodes->archivers.clear();
     return exchange.reply(view(*nodes, usual_));
   }
   if (!exchange.query.empty()) return exchange.refuse(400, "the only parameter is only=gateways");

@@ -179,8 +179,8 @@ void Fleet::set_reserved(const std::vector<Place>& places, const Demand& demand,
     change_host(place, [&](Host& host) {
       for (const Place other : places) {
         if (other == place) continue;
-        is_reserved ? host.partners.push_back(other)
-                    : void(host.partners.erase(std::ranges::find(host.partners, other)));
+        const auto in_order = std::ranges::lower_bound(host.partners, other);
+        is_reserved ? host.partners.insert(in_order, other) : host.partners.erase(in_order);
       }
       host.reserved_slots += change;
       host.memory_mib += change * demand.memory_mib;

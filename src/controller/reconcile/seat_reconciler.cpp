@@ -76,7 +76,8 @@ void SeatReconciler::review(const std::vector<GuestId>& guests) {
     reconcile(id);
   }
   preemption_.reset();
-  if (freed_room_) tick();
+  // After a lost zone there are thousands to go through, and a swap in nearly every report.
+  if (freed_room_ && !repairs_.is_congested()) tick();
 }
 
 void SeatReconciler::review_later(const std::vector<GuestId>& guests) {

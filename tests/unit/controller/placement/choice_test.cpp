@@ -222,5 +222,18 @@ TEST(Room, MovesAReplicaWhenTheLastFreeSlotsAreOnOneHost) {
   EXPECT_THAT(*choose_seats(fleet, {}), UnorderedElementsAre(roomy, moves[0].from, moves[1].from));
 }
 
+TEST(ReservedHosts, StayPartnersBesideThoseOfOtherGuests) {
+  Fleet fleet;
+  for (int number = 0; number < 5; ++number) {
+    const std::string id = std::to_string(number);
+    fleet.set_host(fleet.place_of({id}), Capacity{.machine = id, .slots = 4}, true);
+  }
+  fleet.put(GuestId{1}, {.seats = {2, 3, 4}});
+  fleet.set_reserved({0, 1, 2}, {}, true);
+  for (const Place other : {0, 1, 3, 4}) EXPECT_TRUE(fleet.are_partners(2, other)) << other;
+  fleet.set_reserved({0, 1, 2}, {}, false);
+  for (const Place other : {0, 1, 3, 4}) EXPECT_EQ(fleet.are_partners(2, other), other > 2);
+}
+
 }  // namespace
 }  // namespace tercet::placement
