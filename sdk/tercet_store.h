@@ -48,6 +48,13 @@ TERCET_IMPORT(store_seek)
 int tercet_host_store_seek(const char* writes, size_t writes_size, const char* from,
                            size_t from_size, char* buffer, size_t capacity);
 
+// The same for that key and some that follow it, with their values, in the form of `writes`. Here a
+// value of size UINT32_MAX was left out: ask store_get. With room for 520 bytes the list always
+// fits.
+TERCET_IMPORT(store_scan)
+int tercet_host_store_scan(const char* writes, size_t writes_size, const char* from,
+                           size_t from_size, char* buffer, size_t capacity);
+
 // Carries out all of the writes and returns 0, or none and returns a tercet_store_error.
 TERCET_IMPORT(store_commit) int tercet_host_store_commit(const char* writes, size_t writes_size);
 
@@ -202,9 +209,25 @@ static inline void tercet_require_no_writes(void) {
   tercet_store_require(tercet_writes.size == 0,
                        "commit or roll back before you reply, call or wait");
 }
-#define tercet_reply(...) (tercet_require_no_writes(), tercet_reply(__VA_ARGS__))
-#define tercet_call(...) (tercet_require_no_writes(), tercet_call(__VA_ARGS__))
-#define tercet_next(...) (tercet_require_no_writes(), tercet_next(__VA_ARGS__))
+
+// These are functions, so that an argument may itself commit.
+static inline int tercet_checked_reply(uint64_t request, int status, tercet_text headers,
+                                       tercet_text body) {
+  tercet_require_no_writes();
+  return tercet_reply(request, status, headers, body);
+}
+static inline int64_t tercet_checked_call(tercet_text method, tercet_text url, tercet_text headers,
+                                          tercet_text body, int64_t timeout_ns) {
+  tercet_require_no_writes();
+  return tercet_call(method, url, headers, body, timeout_ns);
+}
+static inline bool tercet_checked_next(tercet_event* event, int64_t timeout_ns) {
+  tercet_require_no_writes();
+  return tercet_next(event, timeout_ns);
+}
+#define tercet_reply(...) tercet_checked_reply(__VA_ARGS__)
+#define tercet_call(...) tercet_checked_call(__VA_ARGS__)
+#define tercet_next(...) tercet_checked_next(__VA_ARGS__)
 
 #ifdef __cplusplus
 }

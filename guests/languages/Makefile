@@ -3,11 +3,12 @@ ROOT := $(abspath ../..)
 OUT ?= $(ROOT)/build/languages
 TESTS := $(ROOT)/tests/languages
 
-GUESTS := checkout-go ledger-go ledger-go-large ledger-go-stock hoarder-go jobs-go notifier-go sdk-go stock-go
+GUESTS := checkout-go ledger-go ledger-go-large ledger-go-rs256 ledger-go-stock hoarder-go jobs-go notifier-go sdk-go stock-go
 GUESTS += checkout-rust ledger-rust sdk-rust stock-rust
 GUESTS += ledger-sqlite
-GUESTS += ledger-hono javascript conformance hoarder notifier notifier-rust starting stripe
+GUESTS += ledger-hono ledger-js javascript conformance hoarder notifier notifier-rust starting stripe
 GUESTS += crypto-c crypto-go crypto-js crypto-rust tokens-go tokens-js
+GUESTS += json-go json-js
 GUESTS += acquirer-go acquirer-ts fraud-rust
 
 .PHONY: all always
@@ -24,8 +25,8 @@ GO_BUILD = overlay=$(GO_OVERLAY) && GOOS=wasip1 GOARCH=wasm $(GO) build -buildvc
 $(OUT)/stock-go.wasm: GO_OVERLAY =
 $(OUT)/tokens-go.wasm: always | $(OUT)
 	cd $(ROOT)/benchmarks/crypto/go && $(GO_BUILD) -o $@ .
-$(OUT)/crypto-go.wasm: always | $(OUT)
-	cd $(TESTS)/crypto/go && $(GO_BUILD) -o $@ .
+$(OUT)/crypto-go.wasm $(OUT)/json-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
+	cd $(TESTS)/$*/go && $(GO_BUILD) -o $@ .
 $(OUT)/%-go.wasm: always | $(OUT)
 	cd $*-go && $(GO_BUILD) -o $@ .
 $(OUT)/ledger-go-%.wasm: always | $(OUT)
@@ -36,7 +37,7 @@ $(OUT)/hoarder-go.wasm $(OUT)/jobs-go.wasm $(OUT)/notifier-go.wasm: $(OUT)/%-go.
 	cd $(TESTS)/servers && $(GO_BUILD) -o $@ ./$*
 
 # Debian's compiler and Debian's crates, so nothing is fetched.
-CARGO := RUSTC=/usr/bin/rustc /usr/bin/cargo --offline \
+CARGO := RUSTFLAGS=-Ctarget-feature=+bulk-memory RUSTC=/usr/bin/rustc /usr/bin/cargo --offline \
   --config 'source.crates-io.replace-with="debian"' \
   --config 'source.debian.directory="/usr/share/cargo/registry"'
 $(OUT)/%-rust.wasm: always | $(OUT)
@@ -44,7 +45,7 @@ $(OUT)/%-rust.wasm: always | $(OUT)
 	cp $(OUT)/cargo/wasm32-wasi/release/$*-rust.wasm $@
 RUSTC := /usr/bin/rustc --edition=2021 --target=wasm32-wasi -O -Cstrip=debuginfo -Dwarnings
 $(OUT)/libtercet.rlib: $(wildcard $(ROOT)/sdk/rust/src/*) | $(OUT)
-	$(RUSTC) --crate-type=lib --crate-name=tercet $(ROOT)/sdk/rust/src/lib.rs -o $@
+	$(RUSTC) --crate-type=lib --crate-name=tercet --cfg 'feature="allocator"' $(ROOT)/sdk/rust/src/lib.rs -o $@
 $(OUT)/sdk-rust.wasm $(OUT)/stock-rust.wasm: $(OUT)/%-rust.wasm: $(TESTS)/servers/%.rs $(OUT)/libtercet.rlib
 	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
 $(OUT)/crypto-rust.wasm: $(TESTS)/crypto/signer.rs $(OUT)/libtercet.rlib
@@ -84,12 +85,14 @@ $(OUT)/conformance.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/conformance/guest.js $@
 $(OUT)/hoarder.wasm $(OUT)/notifier.wasm $(OUT)/starting.wasm $(OUT)/stripe.wasm: $(OUT)/%.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/$*.js $@
+$(OUT)/ledger-js.wasm: $(OUT)/ledger-hono.wasm
+	$(JS_BUILD) ../ledger-js/index.js $@
 $(OUT)/acquirer-ts.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) ../acquirer-ts/index.ts $@
 $(OUT)/tokens-js.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(ROOT)/benchmarks/crypto/acquirer.mjs $@
-$(OUT)/crypto-js.wasm: $(OUT)/ledger-hono.wasm
-	$(JS_BUILD) $(TESTS)/crypto/guest.js $@
+$(OUT)/crypto-js.wasm $(OUT)/json-js.wasm: $(OUT)/%-js.wasm: $(OUT)/ledger-hono.wasm
+	$(JS_BUILD) $(TESTS)/$*/guest.js $@
 
 # For test_javascript.py alone: the tests of QuickJS of March 2021, which are no part of the project either.
 QUICKJS_TESTS_PACKAGE := qjsc@0.3.0

@@ -51,6 +51,8 @@ constexpr Rule has_idempotent_origins{Format::kFourth};
 // They have CallSettings and secrets, and can name classes of origins and the tenant's other
 // guests.
 constexpr Rule has_partner_settings{Format::kFourth};
+// Asked of the newest that a gateway knows. Otherwise it sends all open calls of a new guest again.
+constexpr Rule sends_calls_at_most_once{Format::kFourth};
 // A former gateway lists the epochs in which it did not send a call.
 constexpr Rule lists_unsent_epochs{Format::kFourth};
 // No poll ends a step of an upgrade, and an upgrade has UpgradeTerms.
@@ -83,6 +85,8 @@ constexpr Rule keeps_modules_on_hosts{Format::kFourth};
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
 // commits cost, so it goes by the format of the guest's settings.
 constexpr Rule manages_store_space{Format::kFourth};
+// A program that starts under such settings has a CacheModel of 1,024 pages.
+constexpr Rule has_wide_cache{Format::kFourth};
 // A store has timers and an outbox. It goes by the settings too.
 constexpr Rule has_agenda{Format::kFourth};
 // An old program with such settings may finish its requests beside the new one.
