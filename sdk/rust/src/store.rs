@@ -32,7 +32,10 @@ pub fn transact<T, E: From<StoreError>>(
 }
 
 pub(crate) fn assert_no_transaction() {
-    assert!(!IS_OPEN.with(Cell::get), "a transaction must end before a call or another transaction");
+    assert!(
+        !IS_OPEN.with(Cell::get),
+        "a transaction must end before a call or another transaction"
+    );
 }
 
 /// Its reads see its own writes. A read panics with a [`StoreError`] if it cannot tell the answer.
@@ -42,7 +45,7 @@ pub struct Transaction {
 
 impl Transaction {
     pub fn get(&self, key: impl AsRef<[u8]>) -> Option<Vec<u8>> {
-        self.read(host::store_get, key.as_ref())
+        self.read(host::store_get, key.as_ref(), USUAL_CAPACITY)
     }
 
     pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
@@ -59,18 +62,52 @@ impl Transaction {
         prefix: impl AsRef<[u8]>,
         from: impl AsRef<[u8]>,
     ) -> impl Iterator<Item = Vec<u8>> + '_ {
-        let prefix = prefix.as_ref().to_vec();
-        let mut from = from.as_ref().max(&prefix).to_vec();
-        std::iter::from_fn(move || {
-            let key = self.read(host::store_seek, &from).filter(|key| key.starts_with(&prefix))?;
-            from = [&key[..], &[0]].concat();
-            Some(key)
+        self.scan(prefix.as_ref().to_vec(), from.as_ref()).map(|(key, _)| key)
+    }
+
+    /// The same keys with their values, for much less than a `get` of each.
+    pub fn entries(
+        &self,
+        prefix: impl AsRef<[u8]>,
+        from: impl AsRef<[u8]>,
+    ) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> + '_ {
+        self.scan(prefix.as_ref().to_vec(), from.as_ref()).map(|(key, value)| {
+            let value = value.or_else(|| self.get(&key)).expect("a listed key has a value");
+            (key, value)
         })
     }
 
-    fn read(&self, find: host::Find, key: &[u8]) -> Option<Vec<u8>> {
+    /// The host lists several keys at a time, and leaves out large values.
+    fn scan(
+        &self,
+        prefix: Vec<u8>,
+        from: &[u8],
+    ) -> impl Iterator<Item = (Vec<u8>, Option<Vec<u8>>)> + '_ {
+        let mut from = from.max(&prefix).to_vec();
+        let (mut listed, mut taken) = (Vec::new(), 0);
+        std::iter::from_fn(move || {
+            if taken == listed.len() {
+                (listed, taken) = (self.read(host::store_scan, &from, SCAN_CAPACITY)?, 0);
+            }
+            let mut take = |size: u32| {
+                taken += size as usize;
+                &listed[taken - size as usize..taken]
+            };
+            let mut take_size =
+                || u32::from_le_bytes(take(4).try_into().expect("it has four bytes"));
+            let (key_size, value_size) = (take_size(), take_size());
+            let key = take(key_size).to_vec();
+            let value = (value_size != LEFT_OUT).then(|| take(value_size).to_vec());
+            if taken == listed.len() {
+                from = [&key[..], &[0]].concat();
+            }
+            key.starts_with(&prefix).then_some((key, value))
+        })
+    }
+
+    fn read(&self, find: host::Find, key: &[u8], capacity: usize) -> Option<Vec<u8>> {
         let writes = &self.writes;
-        read_from_host(|buffer, capacity| unsafe {
+        read_from_host(capacity, |buffer, capacity| unsafe {
             find(writes.as_ptr(), writes.len(), key.as_ptr(), key.len(), buffer, capacity)
         })
     }
@@ -86,10 +123,16 @@ impl Transaction {
 }
 
 pub(crate) const DELETION: u32 = u32::MAX;
+const LEFT_OUT: u32 = u32::MAX;
+pub(crate) const USUAL_CAPACITY: usize = 512;
+const SCAN_CAPACITY: usize = 1024;
 
 /// `read` returns a size or an error, and has filled the buffer if that size fits.
-pub(crate) fn read_from_host(read: impl Fn(*mut u8, usize) -> i32) -> Option<Vec<u8>> {
-    let mut found = Vec::with_capacity(512);
+pub(crate) fn read_from_host(
+    capacity: usize,
+    read: impl Fn(*mut u8, usize) -> i32,
+) -> Option<Vec<u8>> {
+    let mut found = Vec::with_capacity(capacity);
     loop {
         match read(found.as_mut_ptr(), found.capacity()) {
             host::NO_KEY => return None,
@@ -155,7 +198,7 @@ mod host {
             buffer: *mut u8,
             capacity: usize,
         ) -> i32;
-        pub fn store_seek(
+        pub fn store_scan(
             writes: *const u8,
             writes_size: usize,
             from: *const u8,

@@ -96,7 +96,7 @@ impl Transaction {
     pub fn failed_webhooks(&self, after: &str) -> impl Iterator<Item = FailedWebhook> {
         let mut after = after.to_owned();
         std::iter::from_fn(move || {
-            let found = read_from_host(|buffer, capacity| unsafe {
+            let found = read_from_host(crate::store::USUAL_CAPACITY, |buffer, capacity| unsafe {
                 host::failed_webhook(after.as_ptr(), after.len(), buffer, capacity)
             })?;
             let mut parts = found.splitn(5, |&byte| byte == b'\n');
@@ -123,7 +123,7 @@ impl Transaction {
 
     fn take_timer(&mut self) -> Option<Timer> {
         let taken =
-            read_from_host(|buffer, capacity| unsafe { host::take_timer(buffer, capacity) })?;
+            read_from_host(crate::store::USUAL_CAPACITY, |buffer, capacity| unsafe { host::take_timer(buffer, capacity) })?;
         let (size, rest) = taken.split_at(4);
         let (name, payload) = rest.split_at(u32::from_le_bytes(size.try_into().ok()?) as usize);
         self.write(host::TIMER, name, &[], DELETION);

@@ -87,6 +87,8 @@ constexpr Rule keeps_modules_on_hosts{Format::kFourth};
 constexpr Rule manages_store_space{Format::kFourth};
 // A program that starts under such settings has a CacheModel of 1,024 pages.
 constexpr Rule has_wide_cache{Format::kFourth};
+// A savepoint serves for 4 ms of work, and not for one. It goes by the settings too.
+constexpr Rule has_long_savepoints{Format::kFourth};
 // A spec can ask for hosts that run machine code.
 constexpr Rule places_by_engine{Format::kFourth};
 // A store has timers and an outbox. It goes by the settings too.

@@ -43,7 +43,7 @@ enum class Helper : uint8_t {
   kRefuseCall,  // Likewise with the call that has just been made, for which the stack is too small.
   kLoad,        // Of `line`.
   kStore,       // Of `line`, from the address `index` + Site::detail on.
-  kFetchCode,   // Site::detail is the offset.
+  kFetchCode,   // Of `line`.
   kArrive,      // The same at the end of a far jump. Site::detail is the safe point.
   kInterpret,   // One step that neither jumps nor traps. Site::detail is its index in step_forms().
   kBulk,        // Likewise.

@@ -79,21 +79,25 @@ CodeWriter::Target CodeWriter::delegate_step(Target back, Helper helper) {
 
 void CodeWriter::always_delegate(Helper helper) {
   const Target back = new_target();
-  jump(delegate_step(back, helper));
+  delegate_step(back, helper);
+  write_stub(stubs_.back());
+  stubs_.pop_back();
   bind(back);
 }
 
-void CodeWriter::finish() {
-  for (const Stub& stub : stubs_) {
-    bind(stub.entry);
-    if (stub.constant_line) {
-      mov(edi, *stub.constant_line);
-      xor_(ecx, ecx);
-    }
-    call_target(trampoline(stub.helper));
-    if (stub.back) jump(*stub.back);
-    db(reinterpret_cast<const uint8_t*>(&stub.site), sizeof stub.site);
+void CodeWriter::write_stub(const Stub& stub) {
+  bind(stub.entry);
+  if (stub.constant_line) {
+    mov(edi, *stub.constant_line);
+    xor_(ecx, ecx);
   }
+  call_target(trampoline(stub.helper));
+  if (stub.back) jump(*stub.back);
+  db(reinterpret_cast<const uint8_t*>(&stub.site), sizeof stub.site);
+}
+
+void CodeWriter::finish() {
+  for (const Stub& stub : stubs_) write_stub(stub);
   const auto offset_of = [this](Target target) {
     TERCET_CHECK(is_bound(target));
     return offsets_[static_cast<size_t>(target)];

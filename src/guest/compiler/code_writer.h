@@ -104,6 +104,7 @@ class CodeWriter : public Xbyak::CodeGenerator {
     std::optional<uint32_t> constant_line;
   };
 
+  void write_stub(const Stub& stub);
   Reference reference_to(Target target) const { return {static_cast<uint32_t>(getSize()), target}; }
 
   std::vector<uint32_t> offsets_;  // Of each target. The header is at zero, so no target is.

@@ -64,7 +64,7 @@ void CompiledRunner::resume(int64_t fuel) {
     TERCET_CHECK(madvise(marks_, CacheModel::kMarks, MADV_DONTNEED) == 0);
   machine_.memory_size = memory.size();
   if (std::exchange(closings_, memory.closings()) != memory.closings()) make_all_read_only();
-  read_tables();
+  for (size_t table = 0; table < machine_.tables.size(); ++table) read_table(table);
 
   Value* top_frame = machine_.stack.data() + machine_.frame;
   const Slot height = machine_.place().height;
@@ -91,10 +91,9 @@ const uint32_t& CompiledRunner::offset_of(uint32_t safe_point) const {
   return reinterpret_cast<const uint32_t*>(context_.image + sizeof(ImageHeader))[safe_point];
 }
 
-void CompiledRunner::read_tables() {
-  for (size_t i = 0; i < machine_.tables.size(); ++i)
-    context_.tables.at(i) = {machine_.tables[i]->entries.data(),
-                             machine_.tables[i]->entries.size()};
+void CompiledRunner::read_table(size_t table) {
+  const std::vector<Reference>& entries = machine_.tables[table]->entries;
+  context_.tables.at(table) = {entries.data(), entries.size()};
 }
 
 // The first frame is Enter's own, and each frame begins with its cell.
@@ -129,14 +128,16 @@ bool CompiledRunner::refuse_call(Stack stack) {
   return false;
 }
 
-void CompiledRunner::charge_for(uint64_t address) {
-  context_.fuel -= static_cast<int64_t>(machine_.surcharge(machine_.cache.access(address)));
-  marks_[CacheModel::mark_of(address / kLine)] = mark_for(address / kLine);
+void CompiledRunner::charge_for_line() {
+  const uint64_t line = context_.line;
+  context_.fuel -= static_cast<int64_t>(machine_.surcharge(machine_.cache.access(line * kLine)));
+  marks_[CacheModel::mark_of(line)] = mark_for(line);
 }
 
 bool CompiledRunner::load(const Site& site, Stack stack) {
   if (context_.line * kLine >= machine_.memory_size) return hand_over(site, stack);
-  charge_for(context_.line * kLine);
+  memory::prefetch(context_.memory + context_.line * kLine);  // The model is likely to be right.
+  charge_for_line();
   return true;
 }
 
@@ -148,15 +149,15 @@ bool CompiledRunner::store(const Site& site, Stack stack) {
   return load(site, stack);
 }
 
-bool CompiledRunner::fetch_code(const Site& site, Stack) {
-  charge_for(CacheModel::of_code(site.detail));
+bool CompiledRunner::fetch_code(const Site&, Stack) {
+  charge_for_line();
   return true;
 }
 
 bool CompiledRunner::arrive(const Site& site, Stack stack) {
-  const SafePoint& point = machine_.definition.code.safe_points[site.detail];
-  charge_for(CacheModel::of_code(point.cell * sizeof(Cell)));
+  charge_for_line();
   if (context_.fuel > 0) return true;
+  const SafePoint& point = machine_.definition.code.safe_points[site.detail];
   take_calls(stack);
   machine_.last_step = machine_.cells + point.cell;
   machine_.stop_at(site.detail, frame(), context_.fuel + point.position);
@@ -185,7 +186,7 @@ bool CompiledRunner::run_bulk(const Site& site, Stack stack) {
   const bulk::Outcome outcome = operation(machine_, frame() + step.left, {step.right, step.target});
   context_.fuel -= outcome.cost;
   if (outcome.trapped || outcome.unfinished) return hand_over(site, stack);
-  if (operation == bulk::table_grow) read_tables();
+  if (operation == bulk::table_grow) read_table(step.target);
   return true;
 }
 

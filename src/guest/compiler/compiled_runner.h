@@ -25,7 +25,7 @@ class CompiledRunner final : public NativeRunner {
 
   const uint32_t& offset_of(uint32_t safe_point) const;
   Value* frame() const { return context_.frame - kFrameBias; }
-  void read_tables();
+  void read_table(size_t table);
   // Gives the machine the calls on the native stack, down to `end`.
   void take_calls(Stack end);
   // To the next safe point.
@@ -40,7 +40,7 @@ class CompiledRunner final : public NativeRunner {
   bool interpret(const Site& site, Stack stack);
   bool run_bulk(const Site& site, Stack stack);
 
-  void charge_for(uint64_t address);
+  void charge_for_line();
   bool is_writable(size_t page) const { return page < is_writable_.size() && is_writable_[page]; }
   LineMark mark_for(uint64_t line) const;
   void make_writable(size_t page);

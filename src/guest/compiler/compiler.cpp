@@ -167,7 +167,7 @@ class ImageWriter {
       case Kind::kLoad:         write_load(out_, least_memory_); break;
       case Kind::kSetGlobal:    return write_global();
       case Kind::kStore:        return write_store(out_, least_memory_);
-      case Kind::kFetchCode:    return write_fetch(step.right, Helper::kFetchCode, step.right);
+      case Kind::kFetchCode:    return write_fetch(step.right, Helper::kFetchCode);
       case Kind::kJump:         spend_fuel(); return follow(edge());
       case Kind::kGuard:
       case Kind::kBranch:       return branch_if(form.opcode, target_of(edge().safe_point));
@@ -213,11 +213,11 @@ class ImageWriter {
   // Afterwards the fuel register is right for the other end of any of this step's edges too.
   void spend_fuel() { out_.spend_fuel_to(edge().cost + edge().position); }
 
-  void write_fetch(uint32_t offset, Helper helper, uint32_t detail) {
+  void write_fetch(uint32_t offset, Helper helper, uint32_t detail = 0) {
     const Target back = out_.new_target();
-    const size_t mark = CacheModel::mark_of(CacheModel::of_code(offset) / CacheModel::kLineSize);
-    out_.cmp(byte[kMarks + mark], kNoMark);
-    out_.jump_if(&CodeWriter::je, out_.call_helper(helper, detail, back));
+    const uint32_t line = CacheModel::of_code(offset) / CacheModel::kLineSize;
+    out_.cmp(byte[kMarks + CacheModel::mark_of(line)], kNoMark);
+    out_.jump_if(&CodeWriter::je, out_.call_helper(helper, detail, back, line));
     out_.bind(back);
   }
 

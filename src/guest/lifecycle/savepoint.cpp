@@ -7,12 +7,11 @@ namespace {
 
 using guest::Phase;
 
-constexpr Duration kLongestReplay = 1ms;
 constexpr size_t kMaxJournalBytes = 64 << 10;
 constexpr size_t kPagesAtOnce = 128;
 
-uint64_t most_instructions(uint32_t mips) {
-  return guest::Clock(std::min(mips, kMipsPerCore)).worth(kLongestReplay);
+uint64_t most_instructions(uint32_t mips, Format format) {
+  return guest::Clock(std::min(mips, kMipsPerCore)).worth(guest::cost::longest_replay(format));
 }
 
 }  // namespace
@@ -132,11 +131,11 @@ void Savepoint::drop() {
   undo_.end();
 }
 
-void Savepoint::before_request(guest::Process& process, uint32_t mips) {
+void Savepoint::before_request(guest::Process& process, const GuestSpec& spec) {
   if (process.instructions() >= journal_.ends_at) [[unlikely]] {
     set(process);
     process.charge(guest::cost::of_savepoint(process_.size()));
-    journal_.ends_at = process.instructions() + most_instructions(mips);
+    journal_.ends_at = process.instructions() + most_instructions(spec.mips, spec.format);
   }
   journal_.replay_end = journal_.records.size();
 }
@@ -204,7 +203,8 @@ Result<Bytes> Savepoint::play(const Open& open, ByteView saved, ByteView records
   const auto process = open(player, saved);
   TERCET_TRY(process);
   const uint64_t start = (*process)->instructions() + guest::cost::of_savepoint(saved.size());
-  TERCET_TRY(player.play(**process, start + most_instructions(kMipsPerCore)));
+  TERCET_TRY(player.play(**process,
+                         start + most_instructions(kMipsPerCore, (*process)->context().format)));
   return (*process)->save();
 }
 

@@ -1,8 +1,8 @@
 // A state of the guest's process that it can be taken back to, and a journal of all that has
 // reached the process since, so that it can be run forward again.
 //
-// A savepoint for each request would copy pages for each request. So one serves for about a
-// millisecond of the guest's work, which is the most that a replay has to repeat.
+// A savepoint for each request would copy pages for each request. So one serves for a few
+// milliseconds of the guest's work, which is the most that a replay has to repeat.
 #pragma once
 
 #include <functional>
@@ -62,7 +62,7 @@ class Savepoint final : private memory::PagedMemory::Watcher {
   size_t pages_kept() const { return undo_.size(); }
 
   // The process is about to take a request. A replay will end just here.
-  void before_request(guest::Process& process, uint32_t mips);
+  void before_request(guest::Process& process, const GuestSpec& spec);
   // These follow the process until the next request. A null `event` is a timeout.
   void note_waking(const guest::Process& process, const guest::GuestEvent* event);
   void note_result(const guest::Process& process, uint64_t result);

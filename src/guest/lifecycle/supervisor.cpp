@@ -115,7 +115,7 @@ void Supervisor::set_speed() {
 
 // From now on a crash is blamed on that request, and takes the process back to where it is now.
 void Supervisor::make_suspect(uint64_t request) {
-  savepoint_.before_request(*process_, spec_.mips);
+  savepoint_.before_request(*process_, spec_);
   plain_.suspect = request;
   plain_.results.value.confirm();
   plain_.replay_settings.value.reset();
@@ -268,7 +268,7 @@ void Supervisor::go_back(VirtualTime at) {
     end_upgrade(at);
   } else {
     TERCET_PROBE("replica: contained a crash");
-    process_->charge(cost::of_replay(spec_.data_mib, process_->file_count()));
+    process_->charge(cost::of_replay(spec_.data_mib, process_->file_count(), spec_.format));
     process_->charge(cost::of_reopening(saved ? saved->size() : 0,
                                         executables_.at(spec_.module)->module.element_count()));
     effects_.on_contained(suspect);

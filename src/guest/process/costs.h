@@ -41,9 +41,13 @@ constexpr Duration kCall = 100us;
 constexpr Duration of_mounting(uint32_t data_mib, size_t files) {
   return 16us * data_mib + 1us * files;
 }
+// How much work a savepoint serves for, on the default clock.
+constexpr Duration longest_replay(Format format) {
+  return format_rules::has_long_savepoints(format) ? 4ms : 1ms;
+}
 // Of taking a guest back to before the request on which it crashed, whatever there is to replay.
-constexpr Duration of_replay(uint32_t data_mib, size_t files) {
-  return 3ms + of_mounting(data_mib, files);
+constexpr Duration of_replay(uint32_t data_mib, size_t files, Format format) {
+  return longest_replay(format) + 2ms + of_mounting(data_mib, files);
 }
 // Of a rehearsal, beside its instructions, its pages, and of_mounting() if it uses a file.
 constexpr Duration of_rehearsal(uint32_t memory_mib, uint32_t data_mib) {

@@ -111,12 +111,15 @@ uint32_t CacheModel::fetch(uint32_t line) {
 }
 
 uint32_t CacheModel::follow_stream(uint32_t line) {
-  const auto found = std::ranges::find_if(streams_, [&](const Stream& stream) {
-    return stream.length > 0 && line - stream.line + kLongestStride <= 2 * kLongestStride;
-  });
-  const uint32_t length = found == streams_.end() ? 0 : found->length;
-  const auto replaced = found == streams_.end() ? found - 1 : found;
-  std::move_backward(streams_.begin(), replaced, replaced + 1);
+  // Each moves back by one, up to the stream that this line continues. Otherwise the last goes.
+  uint32_t length = 0;
+  Stream moved;
+  for (Stream& stream : streams_) {
+    std::swap(stream, moved);
+    if (line - moved.line + kLongestStride > 2 * kLongestStride || moved.length == 0) continue;
+    length = moved.length;
+    break;
+  }
   streams_.front() = {line, std::min(length + 1, costs::kLinesToLearnAStream)};
 
   if (length == 0) return costs::kMiss;

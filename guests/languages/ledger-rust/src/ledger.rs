@@ -53,12 +53,16 @@ fn take(from: &mut u64, amount: u64) -> Result<u64, Refusal> {
     Ok(amount)
 }
 
+/// Every value is numbers with commas between.
+fn parse<const N: usize>(value: Vec<u8>) -> [u64; N] {
+    let text = String::from_utf8(value).expect("a value is text");
+    let mut words = text.split(',');
+    [(); N].map(|()| words.next().and_then(|word| word.parse().ok()).expect("a number"))
+}
+
 impl Ledger<'_> {
-    /// Every value is numbers with commas between.
     fn load<const N: usize>(&self, key: impl AsRef<[u8]>) -> Option<[u64; N]> {
-        let text = String::from_utf8(self.tx.get(key)?).expect("a value is text");
-        let mut words = text.split(',');
-        Some([(); N].map(|()| words.next().and_then(|word| word.parse().ok()).expect("a number")))
+        self.tx.get(key).map(parse)
     }
 
     fn save(&mut self, key: impl AsRef<[u8]>, numbers: &[u64]) {
@@ -97,7 +101,7 @@ impl Ledger<'_> {
     }
 
     pub fn total(&self) -> u64 {
-        let stored = self.tx.keys("account/", "").filter_map(|key| self.load(key));
+        let stored = self.tx.entries("account/", "").map(|(_, value)| parse(value));
         let (count, sum) =
             stored.fold((0, 0), |(count, sum), [balance, held]| (count + 1, sum + balance + held));
         sum + (self.settings.accounts - count) * self.settings.balance

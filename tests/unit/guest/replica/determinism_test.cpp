@@ -56,11 +56,11 @@ std::vector<Stretch> make_log(Random& random, const MakeInput& make_input) {
   return log;
 }
 
-// Follows a log. With `chaos`, it does so as a host at its most erratic would.
+// Follows a log. With `chaos`, it does so as a host at its most erratic would, on either engine.
 class Follower {
  public:
   Follower(const std::string& guest, const GuestSpec& spec, Random* chaos)
-      : driver_(guest, spec), chaos_(chaos) {}
+      : driver_(program_named(guest, chaos && (*chaos)() % 2 == 0), spec, {}), chaos_(chaos) {}
 
   // It is also restored just after some of `expected`, when the state is at its most delicate.
   History follow(const std::vector<Stretch>& log, std::span<const Output> expected = {}) {

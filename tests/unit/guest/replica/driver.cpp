@@ -21,8 +21,9 @@ T or_throw(Result<T> result) {
 
 }  // namespace
 
-std::shared_ptr<const Program> program_named(const std::string& name) {
-  static std::map<std::string, std::shared_ptr<const Program>> programs;
+std::shared_ptr<const Program> program_named(const std::string& name, bool as_machine_code) {
+  static std::map<std::string, std::shared_ptr<const Program>> interpreted, compiled;
+  auto& programs = as_machine_code ? compiled : interpreted;
   if (!programs.contains(name)) {
     const char* folder = name == "cashier" || name == "planner" || name == "puppet" ||
                                  name == "server" || name == "signaller" || name == "storekeeper" ||
@@ -32,7 +33,7 @@ std::shared_ptr<const Program> program_named(const std::string& name) {
                              : "guests";
     const Bytes binary = or_throw(read_file(fmt::format(BUILD_FOLDER "/{}/{}.wasm", folder, name)));
     programs[name] = or_throw(load_program(binary));
-    if (std::getenv("TERCET_TEST_MACHINE_CODE") && wasm::kit::can_run_machine_code())
+    if (as_machine_code && wasm::kit::can_run_machine_code())
       wasm::kit::give_machine_code(module_of(*programs[name]));
   }
   return programs[name];

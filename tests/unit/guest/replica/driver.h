@@ -13,7 +13,9 @@
 namespace tercet::replica {
 
 // One of guests/, or "cashier", "planner", "puppet", "server", "signaller" or "storekeeper".
-std::shared_ptr<const Program> program_named(const std::string& name);
+std::shared_ptr<const Program> program_named(
+    const std::string& name,
+    bool as_machine_code = std::getenv("TERCET_TEST_MACHINE_CODE") != nullptr);
 
 GuestSpec usual_spec(std::vector<std::string> env = {});
 
