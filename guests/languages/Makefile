@@ -4,7 +4,7 @@ OUT ?= $(ROOT)/build/languages
 TESTS := $(ROOT)/tests/languages
 
 GUESTS := checkout-go ledger-go ledger-go-large ledger-go-rs256 ledger-go-stock hoarder-go jobs-go notifier-go sdk-go stock-go
-GUESTS += checkout-rust ledger-rust sdk-rust stock-rust
+GUESTS += checker-rust checkout-rust ledger-rust sdk-rust stock-rust
 GUESTS += ledger-sqlite
 GUESTS += ledger-hono ledger-js javascript conformance hoarder notifier notifier-rust starting stripe
 GUESTS += crypto-c crypto-go crypto-js crypto-rust tokens-go tokens-js
@@ -46,7 +46,7 @@ $(OUT)/%-rust.wasm: always | $(OUT)
 RUSTC := /usr/bin/rustc --edition=2021 --target=wasm32-wasi -O -Cstrip=debuginfo -Dwarnings
 $(OUT)/libtercet.rlib: $(wildcard $(ROOT)/sdk/rust/src/*) | $(OUT)
 	$(RUSTC) --crate-type=lib --crate-name=tercet --cfg 'feature="allocator"' $(ROOT)/sdk/rust/src/lib.rs -o $@
-$(OUT)/sdk-rust.wasm $(OUT)/stock-rust.wasm: $(OUT)/%-rust.wasm: $(TESTS)/servers/%.rs $(OUT)/libtercet.rlib
+$(OUT)/checker-rust.wasm $(OUT)/sdk-rust.wasm $(OUT)/stock-rust.wasm: $(OUT)/%-rust.wasm: $(TESTS)/servers/%.rs $(OUT)/libtercet.rlib
 	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
 $(OUT)/crypto-rust.wasm: $(TESTS)/crypto/signer.rs $(OUT)/libtercet.rlib
 	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@

@@ -137,5 +137,29 @@ TEST(MutatedPrograms, AreAcceptedJustIfWabtAcceptsThem) {
   EXPECT_GT(std::min(accepted, refused), (accepted + refused) / 20);
 }
 
+// Binaryen's programs change no table and seldom trap.
+TEST(MutatedPrograms, RunAlikeOnBothEngines) {
+  if (!kit::can_run_machine_code()) GTEST_SKIP();
+  const uint64_t first = setting("TERCET_FIRST_SEED", 1);
+  uint64_t compared = 0;
+  for (uint64_t seed = first; seed < first + setting("TERCET_PROGRAMS", 200) / 4; ++seed) {
+    std::mt19937_64 random(seed);
+    Bytes parent;
+    for (int mutation = 0; mutation < 300; ++mutation) {
+      const Bytes mutant = fuzz::mutate_module(parent, random);
+      const Result<Module> module = load_module(mutant);
+      if (!module) continue;
+      parent = mutant;
+      const std::vector<kit::Invocation> plan = kit::invoke_all(*module, seed);
+      if (plan.empty() || !kit::Sandbox::start(*module, plan)) continue;
+      const Result<> agreed = kit::check_engines(mutant, plan, 20'000, random());
+      ASSERT_TRUE(agreed) << agreed.error().message << ": " << to_hex(mutant);
+      ++compared;
+    }
+  }
+  fmt::print("{} compared\n", compared);
+  EXPECT_GT(compared, 0);
+}
+
 }  // namespace
 }  // namespace tercet::wasm::differential

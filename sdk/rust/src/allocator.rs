@@ -31,13 +31,19 @@ static ALLOCATOR: Allocator =
 impl Allocator {
     fn list_for(&self, layout: Layout) -> Option<&Cell<FreeList>> {
         let lists: &Cell<[FreeList]> = &self.0;
-        lists.as_slice_of_cells().get((layout.size() - 1) / STEP).filter(|_| layout.align() <= ALIGNMENT)
+        lists
+            .as_slice_of_cells()
+            .get((layout.size() - 1) / STEP)
+            .filter(|_| layout.align() <= ALIGNMENT)
     }
 }
 
 /// What the system is asked for, so that a block fits any size of its class.
 unsafe fn rounded(size: usize, layout: Layout) -> Layout {
-    Layout::from_size_align_unchecked((size + STEP - 1) / STEP * STEP, layout.align().max(ALIGNMENT))
+    Layout::from_size_align_unchecked(
+        (size + STEP - 1) / STEP * STEP,
+        layout.align().max(ALIGNMENT),
+    )
 }
 
 unsafe impl GlobalAlloc for Allocator {

@@ -122,8 +122,9 @@ impl Transaction {
     }
 
     fn take_timer(&mut self) -> Option<Timer> {
-        let taken =
-            read_from_host(crate::store::USUAL_CAPACITY, |buffer, capacity| unsafe { host::take_timer(buffer, capacity) })?;
+        let taken = read_from_host(crate::store::USUAL_CAPACITY, |buffer, capacity| unsafe {
+            host::take_timer(buffer, capacity)
+        })?;
         let (size, rest) = taken.split_at(4);
         let (name, payload) = rest.split_at(u32::from_le_bytes(size.try_into().ok()?) as usize);
         self.write(host::TIMER, name, &[], DELETION);
