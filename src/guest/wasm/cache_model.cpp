@@ -55,6 +55,8 @@ uint32_t CacheModel::miss(uint32_t line) {
   page.in_first_level |= bit_of(line);
   if (page.in_second_level & bit_of(line)) return costs::kSecondLevelHit;
   page.in_second_level |= bit_of(line);
+  if (++second_level_lines_ > kMaxSecondLevelLines) [[unlikely]]
+    empty_second_level();
   return fetch(line) + (place != 0 ? 0 : costs::kPageWalk);
 }
 
@@ -67,9 +69,12 @@ uint32_t CacheModel::format3_miss(uint32_t line) {
   return format3_->put_in_second_level(line) ? Format3Cache::kSecondLevelHit : fetch(line);
 }
 
-void CacheModel::replace(uint32_t& entry, uint32_t line) { entry = line; }
+void CacheModel::replace(uint32_t& entry, uint32_t line) {
+  const uint32_t evicted = std::exchange(entry, line) & ~kUnseen;
+  if (marks_ && evicted != kNoLine) marks_[mark_of(evicted)] = 0;
+}
 
-uint16_t& CacheModel::place_of(uint32_t page) {
+[[gnu::always_inline]] inline uint16_t& CacheModel::place_of(uint32_t page) {
   std::vector<uint16_t>& places = places_[page / kFirstPageOfCode];
   const size_t index = page % kFirstPageOfCode;
   if (index >= places.size()) [[unlikely]]
@@ -87,9 +92,18 @@ uint16_t CacheModel::add_page(uint32_t page) {
     replace(first_level_[index_of(oldest.number * kLinesPerPage + std::countr_zero(lines))],
             kNoLine);
   place_of(oldest.number) = 0;
+  second_level_lines_ -= std::popcount(oldest.in_second_level);
   const uint16_t place = oldest_page_ + 1;
   oldest_page_ = place % kMaxPages;
   return place_of(page) = place;
+}
+
+void CacheModel::empty_second_level() {
+  second_level_lines_ = 0;
+  for (Page& page : pages_) {
+    page.in_second_level = page.in_first_level;
+    second_level_lines_ += std::popcount(page.in_second_level);
+  }
 }
 
 uint32_t CacheModel::fetch(uint32_t line) {
@@ -97,12 +111,15 @@ uint32_t CacheModel::fetch(uint32_t line) {
 }
 
 uint32_t CacheModel::follow_stream(uint32_t line) {
-  const auto found = std::ranges::find_if(streams_, [&](const Stream& stream) {
-    return stream.length > 0 && line - stream.line + kLongestStride <= 2 * kLongestStride;
-  });
-  const uint32_t length = found == streams_.end() ? 0 : found->length;
-  const auto replaced = found == streams_.end() ? found - 1 : found;
-  std::move_backward(streams_.begin(), replaced, replaced + 1);
+  // Each moves back by one, up to the stream that this line continues. Otherwise the last goes.
+  uint32_t length = 0;
+  Stream moved;
+  for (Stream& stream : streams_) {
+    std::swap(stream, moved);
+    if (line - moved.line + kLongestStride > 2 * kLongestStride || moved.length == 0) continue;
+    length = moved.length;
+    break;
+  }
   streams_.front() = {line, std::min(length + 1, costs::kLinesToLearnAStream)};
 
   if (length == 0) return costs::kMiss;
@@ -174,6 +191,7 @@ bool CacheModel::restore_pages(Decoder& saved) {
   uint16_t place = 0;
   for (const Page& page : pages_) {
     if (page.number > last_page || std::exchange(place_of(page.number), ++place) != 0) return false;
+    second_level_lines_ += std::popcount(page.in_second_level);
     for (uint64_t lines = page.in_first_level; lines != 0; lines &= lines - 1) {
       const uint32_t line = page.number * kLinesPerPage + std::countr_zero(lines);
       if (std::exchange(first_level_[index_of(line)], line) != kNoLine) return false;
