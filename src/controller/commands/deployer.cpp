@@ -256,10 +256,17 @@ Outcome<std::vector<placement::Place>> Deployer::find_seats(const Deployment& de
   if (deployment.on.empty()) {
     const Observation seen = state_.observe(health_);
     if (!start.tenant.empty()) start.lot = pending_.at(name).lot;
-    if (const auto drawn = find_first_seats(seen, deployment.spec.tenant, start)) {
-      const auto last = seats_to_go_back_to(seen, start, last_hosts, *drawn);
-      return last && !takes_spare_room(state_.fleet(), GuestId{}, {start.demand, *last}) ? *last
-                                                                                         : *drawn;
+    std::set<placement::Place> others;
+    for (const auto& [other, pending] : pending_) {
+      if (other != name) others.insert(pending.drawn.places.begin(), pending.drawn.places.end());
+    }
+    DrawnSeats& own = pending_.at(name).drawn;
+    if (const auto drawn = draw_seats(seen, deployment.spec.tenant, start, own, others)) {
+      own = *drawn;
+      const auto last = seats_to_go_back_to(seen, start, last_hosts, own.places);
+      return last && !takes_spare_room(state_.fleet(), GuestId{}, {start.demand, *last})
+                 ? *last
+                 : own.places;
     }
     return refuse(Kind::kNoRoom, "cannot place {}: {}", name, explain(fleet, start));
   }

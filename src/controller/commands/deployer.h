@@ -7,6 +7,7 @@
 #include <string>
 
 #include "common/runtime/lifetime.h"
+#include "controller/commands/drawn_seats.h"
 #include "controller/commands/format_raiser.h"
 #include "controller/commands/stopper.h"
 #include "controller/modules/module_store.h"
@@ -54,6 +55,7 @@ class Deployer {
     std::optional<RealTime> deadline;  // Set once the ModuleStore has the module.
     uint64_t lot = 0;  // Drawn once, so that it gets the seats to which its module was delivered.
     Bytes env_key;     // Likewise. It is delivered with the module.
+    DrawnSeats drawn;
     enum class Delivery { kDue, kUnderWay, kDone } delivery = Delivery::kDue;
     Lifetime lifetime;
   };

@@ -71,11 +71,12 @@ std::optional<Place> find_host(const Observation& seen, const Guest& guest,
 }
 
 std::optional<std::vector<Place>> find_first_seats(const Observation& seen, const Tenant& tenant,
-                                                   const placement::Start& start) {
+                                                   const placement::Start& start,
+                                                   const placement::Avoid& avoid) {
   for (const Suspicion most :
        {Suspicion::kNone, Suspicion::kPast, Suspicion::kPresent, Suspicion::kHungDisk}) {
     const auto seats = choose_seats(seen.fleet, start, [&](Place place) {
-      return seen.health.suspicion(place, tenant, seen.now) > most;
+      return (avoid && avoid(place)) || seen.health.suspicion(place, tenant, seen.now) > most;
     });
     if (seats) return seats;
   }

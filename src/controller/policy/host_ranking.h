@@ -21,6 +21,7 @@ std::optional<placement::Place> find_host(const Observation& seen, const Guest& 
 // For a new guest: the seats whose most suspect host is least so.
 std::optional<std::vector<placement::Place>> find_first_seats(const Observation& seen,
                                                               const Tenant& tenant,
-                                                              const placement::Start& start);
+                                                              const placement::Start& start,
+                                                              const placement::Avoid& avoid = {});
 
 }  // namespace tercet::controller

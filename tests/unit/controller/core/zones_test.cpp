@@ -65,6 +65,23 @@ TEST_F(Zones, GatewaysThatLoseTheirMemberOfEtcdTogetherKeepTheirGuests) {
   EXPECT_TRUE(all_serve());
 }
 
+TEST_F(Zones, DeploymentsThatComeTogetherSendEachModuleOnlyToItsSeats) {
+  start_fleet(90, 15, 3, 6);
+  wait(1s);
+  int deployed = 0;
+  for (int number = 0; number < 12; ++number) {
+    const std::string name = fmt::format("g{}", number);
+    leader().deploy({{.name = name}, "module of " + name},
+                    [&](const Outcome<GuestStatus>& guest) { deployed += guest.has_value(); });
+  }
+  ASSERT_TRUE(eventually([&] { return deployed == 12; }));
+  for (int number = 0; number < 12; ++number) {
+    const std::string name = fmt::format("g{}", number);
+    for (const auto& [id, host] : hosts)
+      EXPECT_EQ(host.modules.contains(record(name).spec.module), sits_on(name, id)) << id;
+  }
+}
+
 TEST_F(Zones, TwoSeatsShareAZoneOnlyWhileAnotherIsAway) {
   start_fleet(66, 12, 3, 6);
   deploy_guests(60);
