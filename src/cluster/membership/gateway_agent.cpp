@@ -39,7 +39,11 @@ GatewayAgent::GatewayAgent(Context context, GatewayRecord self, Handler handler)
       mirror_(context_, keys::kRoutes,
               [this](const std::vector<Store::Item>& changes) { follow(changes); }),
       uplink_(context_, Uplink::identify(context_, Role::kGateway, keys::kGateways, self), mirror_,
-              {.on_accept = [this] { report_all(); },
+              {.on_accept =
+                   [this] {
+                     report_filter_.forget();
+                     report_all();
+                   },
                .on_quiesce = [this](const Quiesce& order) { quiesce(order); },
                .on_let_go = [this](const LetGo& let_go) { hear(let_go); },
                .on_reach = [this](const PingHosts& question) { hear(question); },
@@ -56,6 +60,7 @@ GatewayAgent::GatewayAgent(Context context, GatewayRecord self, Handler handler)
 
 // A host's death changes many reports at once. In one message they make one transaction.
 void GatewayAgent::report(const GuestReport& report) {
+  report_filter_.forget(report.guest);
   unsent_.push_back(report);
   if (unsent_.size() > 1) return;
   context_.loop.defer(lifetime_.guard([this] { send(std::exchange(unsent_, {})); }));
@@ -85,7 +90,7 @@ void GatewayAgent::send_marks() {
 void GatewayAgent::report_all() {
   report_timer_->set(context_.loop.now() + kReportPeriod);
   unsent_ = {};
-  send(handler_.reports());
+  send(report_filter_.keep_news(handler_.reports()));
   for (const auto& [guest, owned] : owned_) {
     if (owned.phase == Phase::kDrained) uplink_.send(Quiesce{guest, owned.assignment.epoch});
   }

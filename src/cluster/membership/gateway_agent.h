@@ -17,6 +17,7 @@
 
 #include "cluster/membership/context.h"
 #include "cluster/membership/mirror.h"
+#include "cluster/membership/report_filter.h"
 #include "cluster/membership/uplink.h"
 #include "cluster/records/env_key_ring.h"
 #include "common/runtime/lifetime.h"
@@ -114,6 +115,7 @@ class GatewayAgent {
   std::map<GuestId, Owned> owned_;
   std::map<std::string, Postponed> postponed_;
   std::map<GuestId, Epoch> let_go_;  // It may come before its record.
+  ReportFilter report_filter_;
   std::vector<GuestReport> unsent_;
   EnvKeyRing env_keys_;
   Mirror mirror_;
