@@ -211,6 +211,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A cheaper archive, on by default](a-cheaper-archive.md): what its CPU went on, its allowance between real machines, and backups of any size.
 - [Nothing gets ahead of the archive](nothing-gets-ahead-of-the-archive.md): starts, upgrades and stops wait for what a replay needs.
 - [Cards charged twice in a roll](cards-charged-twice-in-a-roll.md): the last release does that whenever it takes a guest over.
+- [Loose ends of restores and calls](loose-ends-of-restores.md): crowds of open calls, early timers, encrypted backups, TLS resumption, and a default for slow calls in upgrades.
 - [The archive in S3](the-archive-in-s3.md): a copy that no call waits for, and that therefore restores forks.
 - [A job that polls or sleeps between two calls loses its keys in a restore](a-job-that-pauses-loses-its-keys.md): three mends were tried, and each broke other keys.
 - [A timer's later call holds the time, and is charged twice](a-later-call-held-the-time.md): previews with false clocks mended that, and were undone.

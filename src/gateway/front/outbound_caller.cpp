@@ -70,6 +70,10 @@ class OutboundCaller::PlacedCall {
     send_ = caller_.transport_->sender_for(target->path);
 
     if (has_epoch_ended()) return drop();
+    // In a continuation's first epoch, no gateway has heard of this guest.
+    if (handler_.inherited && spec.archive.value.is_continuation() &&
+        handler_.record->epoch() == Epoch{1})
+      return after(0ns, [this] { has_epoch_ended() ? drop() : go_on_without_news(); });
     if (handler_.inherited) return inquire();
     caller_.turns_.take(id_.guest) ? send() : send_in_turn();
   }
@@ -86,8 +90,9 @@ class OutboundCaller::PlacedCall {
   Duration elapsed() const { return clock_.now() - began_; }
   Duration time_left() const { return timeout_ - elapsed(); }
 
+  // No CallTimer: tens of thousands of those, each waiting for the loop to read, keep it from that.
   void after(Duration wait, Task task) {
-    timer_ = std::make_unique<http::CallTimer>(caller_.loop_, false, std::move(task), &clock_);
+    timer_ = caller_.loop_.make_timer(std::move(task));
     timer_->set(caller_.loop_.now() + wait);
   }
 
@@ -108,13 +113,16 @@ class OutboundCaller::PlacedCall {
         conclude_inquiry();
     };
     inquiry_->unanswered = caller_.inquire_ ? caller_.inquire_(id_, hear) : 0;
-    after(inquiry_->unanswered > 0 ? kInquiryPatience : 0ns, [this] { conclude_inquiry(); });
+    const Task conclude = [this] { conclude_inquiry(); };
+    if (inquiry_->unanswered == 0) return after(0ns, conclude);
+    inquiry_timer_ = std::make_unique<http::CallTimer>(caller_.loop_, false, conclude, &clock_);
+    inquiry_timer_->set(caller_.loop_.now() + kInquiryPatience);
   }
 
   void conclude_inquiry() {
     const std::shared_ptr<Inquiry> inquiry = std::move(inquiry_);
     const CallHistory& history = inquiry->history;
-    timer_.reset();
+    inquiry_timer_.reset();
     if (has_epoch_ended()) return drop();
     if (const std::optional<Response> result = history.result()) {
       TERCET_PROBE("calls: a former gateway handed a result over");
@@ -128,6 +136,10 @@ class OutboundCaller::PlacedCall {
       return after(std::clamp<Duration>(elapsed(), kFirstPause / 10, kFirstPause),
                    [this] { inquire(); });
     if (history.is_under_way()) return end({.body = "no response in time"});
+    go_on_without_news();
+  }
+
+  void go_on_without_news() {
     if (!may_repeat_) {
       TERCET_PROBE("calls: one was not sent again, and its outcome is unknown");
       return end({.body = "the outcome is unknown: a gateway that was lost may have sent the call, "
@@ -298,7 +310,8 @@ class OutboundCaller::PlacedCall {
   uint16_t refusal_ = 0;    // The status that the last repeat got.
   Duration pause_ = kFirstPause;
   std::shared_ptr<Inquiry> inquiry_;
-  std::unique_ptr<http::CallTimer> timer_;
+  std::unique_ptr<Timer> timer_;
+  std::unique_ptr<http::CallTimer> inquiry_timer_;
   Lifetime lifetime_;
 };
 

@@ -161,8 +161,9 @@ Bytes import_core(ExportedCore exported, KeyTable::State keys, Format format) {
   core.requests.forget_clients();
   // These come last, so a real result that was waiting is the one that counts.
   Bytes results;
+  std::ranges::sort(exported.whole_calls, {}, &ExportedCall::number);
   for (const uint64_t call : open_calls) {
-    if (std::ranges::count(exported.whole_calls, call, &ExportedCall::number) == 0)
+    if (!std::ranges::binary_search(exported.whole_calls, call, {}, &ExportedCall::number))
       encode_to(results, Input(CallResult{call, kUnknownAfterRestore}));
   }
   exported.batches.emplace_back(std::move(results));

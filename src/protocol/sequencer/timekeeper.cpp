@@ -8,8 +8,10 @@
 
 namespace tercet::protocol {
 
-VirtualTime Timekeeper::start(WallTime own_calendar) const {
-  return VirtualTime(std::clamp<Duration>(own_calendar - setting_.calendar_origin, 0ns, kMaxGap));
+VirtualTime Timekeeper::start(WallTime own_calendar) {
+  const Duration age = std::max<Duration>(own_calendar - setting_.calendar_origin, 0ns);
+  skipped_at_start_ = age - std::min(age, kMaxGap);
+  return VirtualTime(age - skipped_at_start_);
 }
 
 VirtualTime Timekeeper::resume(VirtualTime earliest, std::vector<VirtualTime> readings,
@@ -40,6 +42,9 @@ void Timekeeper::set_clocks(Entry& entry, const CalendarVote& vote, Duration clo
                             unsigned slowdown) {
   const ClockSetting before = setting_;
   setting_.slowdown = slowdown;
+  // The vote below would correct only more than this.
+  if (const Duration skipped = std::exchange(skipped_at_start_, {}); skipped <= kTolerance)
+    setting_.calendar_origin += skipped;
   if (const auto measured = std::exchange(measured_until_, std::nullopt)) {
     setting_.unmeasured += std::max(0ns, entry.anchor - *measured);
   }

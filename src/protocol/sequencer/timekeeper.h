@@ -26,7 +26,7 @@ class Timekeeper {
   void note(const Entry& entry) { setting_ = entry.clocks.value_or(setting_); }
 
   // Where a guest's clock begins, if it has no log yet. No seat has been heard by then.
-  VirtualTime start(WallTime own_calendar) const;
+  VirtualTime start(WallTime own_calendar);
 
   // Where the guest's clock resumes under a new gateway: at `earliest` or later. `readings` are
   // what the seats' monotonic clocks make of it at `now`. A seat that has restarted has none.
@@ -45,6 +45,8 @@ class Timekeeper {
 
  private:
   ClockSetting setting_;
+  // From start() until the next entry: what a slow start took beyond the time that the guest runs.
+  Duration skipped_at_start_{};
   // From resume() until the epoch's first entry: how far monotonic clocks vouch for virtual time.
   std::optional<VirtualTime> measured_until_;
 };

@@ -1,3 +1,4 @@
+#include "common/base/codec.h"
 #include "stage.h"
 
 namespace tercet::gateway {
@@ -31,6 +32,64 @@ TEST_F(ArchivedCalls, StillWaitUnderAnEtcdThatHasForgottenTheArchivers) {
   charge();
   EXPECT_EQ(calls_placed, 1);
   EXPECT_GT(report().archive.value.lag, 500ms);
+}
+
+// The test is the archiver, and only notes when entries come.
+class ArchiveBatches : public Stage {
+ protected:
+  ArchiveBatches() { assignment.format = Format::kFourth; }
+
+  void SetUp() override {
+    Stage::SetUp();
+    call();
+    change([](Assignment& next) { next.archivers = {{"a1", "a1:1"}}; });
+    world.scheduler.run_for(300ms);
+  }
+  void TearDown() override {
+    archiver_.loop.stop();
+    Stage::TearDown();
+  }
+
+  // It is sent just after a batch has gone.
+  Duration time_to_archive(size_t body_size) {
+    sim::Instant sent{};
+    for (const size_t size : {size_t{0}, body_size}) {
+      sent = world.scheduler.now();
+      inputs_came_ = false;
+      send("", Await::kReply, Bytes(size, 'x'));
+      EXPECT_TRUE(world.scheduler.run_until([&] { return inputs_came_; }, 1s));
+    }
+    return world.scheduler.now() - sent;
+  }
+
+ private:
+  void accept(std::unique_ptr<Link> link) {
+    link_ = std::move(link);
+    link_->start({std::bind_front(&ArchiveBatches::on_frame, this), [] {}});
+  }
+  void on_frame(const SharedBytes& frame) {
+    if (!std::exchange(has_hello_, true)) return;
+    for (Decoder decoder(frame); !decoder.at_end();) {
+      const auto [succession, guest, epoch, message] =
+          decoder.take<archive::ForGuest<archive::FromGateway>>();
+      if (std::holds_alternative<archive::OpenFeed>(message))
+        link_->send(encode(succession, guest, epoch, archive::ToGateway(archive::StoredLog{})));
+      if (const auto* saved = std::get_if<archive::SavedEntries>(&message))
+        inputs_came_ |= std::ranges::any_of(*saved->packed.unpack(), &protocol::Entry::is_batch);
+    }
+  }
+
+  sim::Process archiver_{world, "a1"};
+  std::unique_ptr<Listener> listener_ =
+      archiver_.network.listen("a1:1", std::bind_front(&ArchiveBatches::accept, this)).value();
+  std::unique_ptr<Link> link_;
+  bool has_hello_ = false;
+  bool inputs_came_ = false;
+};
+
+TEST_F(ArchiveBatches, WaitForTheirPeriodUnlessTheyHave32KiB) {
+  EXPECT_GT(time_to_archive(8 << 10), 200ms);
+  EXPECT_LT(time_to_archive(32 << 10), 50ms);
 }
 
 }  // namespace

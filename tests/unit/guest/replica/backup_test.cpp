@@ -168,6 +168,26 @@ TEST_F(Backups, KeepTheTimeThatIsLeftOfASleep) {
   EXPECT_NEAR(to_milliseconds(copy.replica().next_activity().value().time_since_epoch()), 300, 5);
 }
 
+TEST(BackupsOfUuids, KeepARunOfKeysThatHasNoOrdinaryOne) {
+  GuestSpec spec = usual_spec();
+  spec.format = Format::kFourth;
+  spec.key_limit = 16;
+  Driver original("puppet", spec);
+  const auto order = [](int number) {
+    return Sent{.target = "/count", .key = uuid_at({}, number)};
+  };
+  for (int number = 0; number < 200; ++number) original.ask(order(number));
+  const Bytes state = original.replica().export_state().value();
+  constexpr char kRunOfUuids = 9;
+  ASSERT_THAT(parts_of(state), testing::Contains(testing::StartsWith(std::string{kRunOfUuids})));
+
+  spec.seed = "another";
+  spec.born -= 1min;  // So that no key is refused merely for being older than the restore.
+  Driver copy("puppet", spec, state);
+  EXPECT_EQ(copy.ask(order(0)).status, 410);
+  EXPECT_TRUE(copy.ask(order(199)).replayed);
+}
+
 TEST_F(Backups, RefuseAnUnknownUuidFromBeforeTheRestore) {
   const Sent known{.target = "/count", .key = uuid_at({}, 1)};
   original_.ask(known);

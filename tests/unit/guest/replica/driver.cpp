@@ -62,8 +62,8 @@ void Driver::provide_modules(Replica& replica) const {
   }
 }
 
-InputId Driver::park(const Sent& request) {
-  replica_->raise_format(test::tested_format());
+InputId Driver::park(const Sent& request, Format format) {
+  replica_->raise_format(format);
   replica_->park(++last_batch_, now_, SharedBytes(encode(request.input())));
   return input_id(last_batch_, 0);
 }

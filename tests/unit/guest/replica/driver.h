@@ -57,7 +57,7 @@ class Driver {
   InputId deliver(const Input& input);
   InputId send(const Sent& request) { return deliver(request.input()); }
   // As while a seat is down. Replica::recall() delivers it.
-  InputId park(const Sent& request);
+  InputId park(const Sent& request, Format format = test::tested_format());
   // Without running. `next.module` is the name of a guest, or empty to keep it.
   void order_upgrade(const GuestSpec& next, VirtualTime at, bool force = false);
   // For later upgrades to a spec of format 4.

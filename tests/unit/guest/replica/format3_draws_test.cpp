@@ -23,7 +23,7 @@ class Format3Timers : public testing::TestWithParam<int> {
     GuestSpec spec = usual_spec(env_);
     if (GetParam() != 0) spec.env.push_back(fmt::format("KEYS={}", GetParam()));
     spec.seed = std::to_string(++lives_);
-    spec.born += lives_ * 1h;
+    spec.born = born_ + lives_ * 1h;
     spec.format = Format::kThird;
     spec.allowed_calls = {"http://issuer.test"};
     return {Driver("planner", spec, backup)};
@@ -43,7 +43,7 @@ class Format3Timers : public testing::TestWithParam<int> {
     const Call call = decode<Call>(output.payload).value();
     const ByteView step = call.request.target.substr(19), body = call.request.body;
     if (step == "slow") return;
-    life.driver.deliver(CallResult{output.id, {200, "", "done"}});
+    life.driver.deliver(CallResult{output.id, {200, "", said_}});
     if (step == "token") return;
     const Bytes keys[] = {encode(call.key), Bytes(call.request.headers),
                           Bytes(body.substr(body.find('#')))};
@@ -71,8 +71,26 @@ class Format3Timers : public testing::TestWithParam<int> {
     EXPECT_GT(copy.answered, 0);
   }
 
+  // The backup has the first call of J1 open, and the original never hears its result. It takes J2,
+  // whose second call is like that of J1, and charges that.
+  void restore_after_a_like_order(const std::string& first) {
+    Planner original = start();
+    original.plan(first);
+    original.driver.run_for(100ms);
+    original.answered = 1;
+    const Bytes backup = original.driver.back_up();
+    original.plan("500 J2");
+    run(original);
+    EXPECT_EQ(deeds_, (std::multiset<std::string>{"authorize J2", "capture J"}));
+    Planner copy = start(backup);
+    run(copy);
+    EXPECT_EQ(copy.answered, 2);
+  }
+
   std::vector<std::string> env_;
+  WallTime born_ = usual_spec().born;
   int lives_ = 0;
+  std::string said_ = "done";  // By the partner.
   std::map<Bytes, std::string> deeds_by_key_;
   std::multiset<std::string> deeds_;  // What the partner has carried out.
 };
@@ -89,6 +107,324 @@ TEST_P(Format3Timers, NeverGetTheKeyOfAnOrderThatTookTheirPlace) {
   original.plan("2000 A");
   restore_after(original, {{"/swap", "L"}});
   expect_charged("AL");
+}
+
+TEST_P(Format3Timers, NeverGetTheKeyOfAnotherOrderThatBeginsWithTheSameCall) {
+  env_ = {"TOKEN=1"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {{"/swap", "L"}});
+  expect_charged("AL");
+}
+
+TEST_P(Format3Timers, NeverGetTheKeyOfAnotherOrderThoughTheSameFirstCallHasAKey) {
+  for (const char* token : {"TOKEN=2", "TOKEN=3"}) {
+    env_ = {token};
+    deeds_.clear();
+    Planner original = start();
+    original.plan("2000 A");
+    restore_after(original, {{"/swap", "L"}});
+    expect_charged("AL");
+  }
+}
+
+TEST_P(Format3Timers, NeverGetTheKeyOfAnotherOrderThoughARunDrawsAllItsKeysFirst) {
+  env_ = {"AT_ONCE=1"};
+  Planner original = start();
+  for (int i = 0; i < 20; ++i) original.plan(fmt::format("2000 {}", i));
+  restore_after(original, {{"/swap", "L"}});
+  EXPECT_EQ(deeds_.count("authorize 0"), 1);
+  EXPECT_EQ(deeds_.count("authorize 19"), 1);
+  EXPECT_EQ(deeds_.count("authorize L"), 1);
+}
+
+TEST_P(Format3Timers, KeepAKeyThatIsDrawnAfterAFirstCall) {
+  env_ = {"TOKEN=3"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {{"/health"}});
+  expect_charged("A");
+}
+
+TEST_P(Format3Timers, KeepAKeyThatIsDrawnBeforeAFirstCallThoughTheSecondHoldsTheTime) {
+  if (GetParam() != 1) return;
+  env_ = {"TOKEN=1", "STAMP=1"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {});
+  expect_charged("A");
+}
+
+TEST_P(Format3Timers, KeepTheKeyOfALaterCallIfTheBackupHasTheFirstOpen) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1"};
+  Planner original = start();
+  original.plan("50 A");
+  original.driver.run_for(100ms);
+  restore_after(original, {});
+  expect_charged("A");
+}
+
+TEST_P(Format3Timers, KeepTheirKeysIfTheCopyTakesThemInAnotherOrderOrOneAtATime) {
+  for (const std::vector<std::string>& env : {std::vector<std::string>{}, {"SERIAL=1"}}) {
+    env_ = env;
+    deeds_.clear();
+    Planner original = start();
+    for (const char* order : {"3000 B", "2000 A", "4000 C"}) original.plan(order);
+    restore_after(original, {});
+    expect_charged("ABC");
+  }
+}
+
+TEST_P(Format3Timers, KeepTheirKeysIfTheCopyBeginsWithOneThatNoForecastReaches) {
+  Planner original = start();
+  original.plan("4000 Z");
+  for (int i = 0; i < 100; ++i) original.plan(fmt::format("{} {}", 2000 + 10 * i, i));
+  restore_after(original, {});
+  EXPECT_EQ(deeds_.size(), 2 * 101);
+}
+
+TEST_P(Format3Timers, KeepTheirKeysBehindATickThatDraws) {
+  env_ = {"TICK=100", "JITTER=1"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {});
+  expect_charged("A");
+}
+
+TEST_P(Format3Timers, KeepTheirKeysThoughATickHasUsedUpItsRehearsals) {
+  env_ = {"TICK=10", "JITTER=100000"};
+  Planner original = start();
+  for (const char* order : {"4000 A", "4100 B", "4200 C"}) original.plan(order);
+  restore_after(original, {});
+  expect_charged("ABC");
+}
+
+TEST_P(Format3Timers, KeepADrawnKeyForACallWithTheTimeThatIsManyTicksAway) {
+  if (GetParam() != 1) return;
+  env_ = {"TICK=10", "DATED=1"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {});
+  expect_charged("A");
+}
+
+TEST_P(Format3Timers, KeepTheirKeysThoughARequestIsParkedInTheBackup) {
+  Planner original = start();
+  original.plan("2000 A");
+  original.driver.park({"/health"}, Format::kThird);
+  restore_after(original, {});
+  expect_charged("A");
+}
+
+TEST_P(Format3Timers, ThatANewRequestPlansHaveNewKeysThoughTheirCallsAreAlike) {
+  Planner original = start();
+  original.plan("2000 A");
+  const Bytes backup = original.driver.back_up();
+  original.plan("2500 A");
+  run(original);
+
+  Planner copy = start(backup);
+  copy.driver.send({"/plan", "0 A"});
+  run(copy);
+  expect_charged("AAA");
+}
+
+TEST_P(Format3Timers, ThatAreNotYetDueAtTheRestoreHaveNewKeys) {
+  Planner original = start();
+  original.plan("3602000 A");
+  const Bytes backup = original.driver.back_up();
+  original.plan("500 A");
+  run(original);
+
+  Planner copy = start(backup);
+  run(copy);
+  expect_charged("AA");
+}
+
+// Only a call with a key in its header can be repeated, here and in the other tests with RETRY.
+TEST_P(Format3Timers, ThatAreNotYetDueHaveNewKeysThoughAJobRepeatsItsCallMeanwhile) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1"};
+  Planner original = start();
+  for (const char* order : {"3602000 A", "0 J"}) original.plan(order);
+  const Bytes backup = original.driver.back_up();
+  original.plan("500 A");
+  run(original);
+
+  Planner copy = start(backup);
+  copy.driver.run_for(3s);
+  run(copy);
+  expect_charged("AAJ");
+}
+
+TEST_P(Format3Timers, ThatFallDueWhileAJobComputesHaveNewKeys) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1", "TICK=10", "WORK=50"};
+  Planner original = start();
+  for (const char* order : {"3600130 A", "0 J"}) original.plan(order);
+  const Bytes backup = original.driver.back_up();
+  original.plan("500 A");
+  run(original);
+
+  Planner copy = start(backup);
+  run(copy);
+  EXPECT_EQ(deeds_.count("authorize A"), 2);
+}
+
+TEST_P(Format3Timers, KeepTheirKeysIfTheOriginalFindsThemDueInAJobsPoll) {
+  env_ = {"WORK=50"};
+  Planner original = start();
+  original.plan("130 A");
+  restore_after(original, {{"/plan", "0 J"}});
+  expect_charged("AJ");
+}
+
+TEST_P(Format3Timers, LeaveAJobItsKeysIfItGoesStraightOnFromARepeatedCall) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1", "TICK=10"};
+  Planner original = start();
+  original.plan("0 J");
+  restore_after(original, {});
+  expect_charged("J");
+}
+
+TEST_P(Format3Timers, ThatFallDueWhileAJobWaitsHaveNewKeys) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1", "PAUSE=50"};
+  Planner original = start();
+  for (const char* order : {"3600130 A", "0 J"}) original.plan(order);
+  const Bytes backup = original.driver.back_up();
+  run(original, 1s);
+  original.plan("500 A");
+  run(original);
+
+  Planner copy = start(backup);
+  run(copy);
+  EXPECT_EQ(deeds_.count("authorize A"), 2);
+  EXPECT_EQ(deeds_.count("capture A"), 2);
+  EXPECT_EQ(deeds_.count("authorize J"), 1);
+}
+
+TEST_P(Format3Timers, ThatSetThemselvesAgainHaveNewKeysFromTheSecondRoundOn) {
+  env_ = {"AGAIN=300"};
+  Planner original = start();
+  original.plan("2000 A");
+  const Bytes backup = original.driver.back_up();
+  run(original);
+  Planner copy = start(backup);
+  run(copy);
+  EXPECT_GT(copy.answered, 10);
+  EXPECT_EQ(deeds_.size(), original.answered + copy.answered - 2);
+}
+
+TEST_P(Format3Timers, KeepADrawnKeyAfterAnInputThoughALaterCallHoldsTheDay) {
+  if (GetParam() != 1) return;
+  env_ = {"DATED=4"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {{"/health"}});
+  expect_charged("A");
+}
+
+TEST_P(Format3Timers, NeverGetTheKeyOfAnEarlierPeriodsBill) {
+  if (GetParam() != 1) return;
+  env_ = {"PERIOD=3600"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {{"/health"}});
+  EXPECT_EQ(deeds_.size(), 3);
+}
+
+TEST_P(Format3Timers, NeverGetTheKeyOfAnEarlierPeriodsBillThoughTheOriginalTookNoInput) {
+  if (GetParam() != 1) return;
+  env_ = {"PERIOD=1"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {});
+  EXPECT_EQ(deeds_.size(), 3);
+}
+
+// The original bills the day just after midnight, and the copy an hour later.
+TEST_P(Format3Timers, KeepTheKeyOfABillThatFallsDueAsItsPeriodBegins) {
+  env_ = {"PERIOD=86400"};
+  born_ = std::chrono::ceil<std::chrono::days>(born_) - 1h - 2s;
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {});
+  EXPECT_EQ(deeds_.size(), 2);
+}
+
+TEST_P(Format3Timers, NeverGiveAJobThatWaitsTheKeyOfALikeOrder) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1", "BRIEF=1", "PAUSE=30"};
+  for (const char* first : {"0 J1", "50 J1"}) {
+    deeds_.clear();
+    restore_after_a_like_order(first);
+    EXPECT_EQ(deeds_.count("capture J"), 2);
+  }
+}
+
+TEST_P(Format3Timers, NeverGiveARequestsJobTheKeyOfALikeOrder) {
+  if (GetParam() != 1) return;
+  env_ = {"RETRY=1", "BRIEF=1"};
+  restore_after_a_like_order("0 J1");
+  EXPECT_EQ(deeds_.count("capture J"), 2);
+}
+
+TEST_P(Format3Timers, NeverGetTheKeyOfAnotherOrderThatAResultNames) {
+  if (GetParam() != 1) return;
+  env_ = {"TOKEN=1", "NAMED=1"};
+  Planner original = start();
+  original.plan("2000 A");
+  const Bytes backup = original.driver.back_up();
+  original.driver.send({"/health"});
+  said_ = "L";
+  run(original);
+  said_ = "A";
+  Planner copy = start(backup);
+  run(copy);
+  expect_charged("AL");
+}
+
+// The copy asks for B's token where the original asked for A's.
+TEST_P(Format3Timers, NeverGetTheKeyOfAnotherOrderThoughALaterCallHoldsTheTime) {
+  if (GetParam() != 1) return;
+  env_ = {"TOKEN=3", "DATED=1"};
+  Planner original = start();
+  for (const char* order : {"3000 B", "2000 A"}) original.plan(order);
+  restore_after(original, {});
+  EXPECT_EQ(deeds_.count("capture A"), 1);
+  EXPECT_EQ(deeds_.count("capture B"), 1);
+}
+
+TEST_P(Format3Timers, KeepADrawnKeyThoughTheirCallHoldsTheTime) {
+  if (GetParam() != 1) return;
+  env_ = {"DATED=1"};
+  Planner original = start();
+  original.plan("2000 A");
+  restore_after(original, {});
+  EXPECT_EQ(deeds_.count("authorize A"), 1);
+}
+
+TEST_P(Format3Timers, KeepTheirKeysIfTheCopyFindsThemDueWithoutWaiting) {
+  Planner original = start();
+  original.plan("2000 A");
+  original.driver.send({"/health"});
+  restore_after(original, {{"/health"}});
+  expect_charged("A");
+}
+
+TEST_P(Format3Timers, KeepTheirKeysThroughABackupOfTheCopy) {
+  Planner original = start();
+  original.plan("2000 A");
+  const Bytes backup = original.driver.back_up();
+  original.driver.send({"/health"});
+  run(original);
+  Planner copy = start(start(backup).driver.back_up());
+  run(copy);
+  EXPECT_EQ(copy.answered, 2);
+  expect_charged("A");
 }
 
 TEST_P(Format3Timers, LeaveNoTraceOfARehearsalNorSpoilTheWayBackFromACrash) {

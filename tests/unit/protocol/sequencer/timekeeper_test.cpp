@@ -22,6 +22,17 @@ TEST(Timekeeper, AgesKeysByWhatSeatsHaveMeasured) {
   EXPECT_EQ(measured_age({}), 10s);
 }
 
+// It would jump ahead at the next restore, and timers would then fire early.
+TEST(Timekeeper, LeavesNoCalendarBehindAfterASlowStart) {
+  const WallTime born(1000h);
+  for (const Duration took : {100ms, 2700ms, 9000ms}) {
+    Timekeeper timekeeper(born);
+    Entry entry{.anchor = timekeeper.start(born + took), .checkpoint = true};
+    timekeeper.set_clocks(entry, {.gateway = {"m1", born + took}}, entry.anchor.time_since_epoch());
+    EXPECT_EQ(entry.clocks.value().calendar(entry.anchor), born + took);
+  }
+}
+
 TEST(Timekeeper, LetsNoSingleSeatAgeTheKeysByADay) {
   EXPECT_EQ(measured_age({at(12s), at(25h)}), 12s);
   EXPECT_EQ(measured_age({at(25h)}), 10s);
