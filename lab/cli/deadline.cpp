@@ -41,7 +41,7 @@ void print_curve(const deadline::Curve& curve) {
       "{:.0f} an hour.\n",
       curve.guests, curve.seconds, 3600 / curve.seconds);
   fmt::print(
-      "* is over the budget of {:.0f} an hour: the guest would stay on a rung or be suspended, "
+      "* is over the budget of {:.0f} an hour: the guest would stay on a rung, "
       "and so be held to {:.2f} bit/s.\n",
       curve.budget_per_hour, curve.bound_bits_per_second);
   fmt::print("At their own deadlines this count gives them {}. They really had {}.\n",

@@ -61,7 +61,7 @@ void add(Curve& curve, const GuestSamples& guest) {
   const double budget = 3'600'000 / after.slip_refill_ms;
   if (curve.guests++ == 0 || budget < curve.budget_per_hour) {
     curve.budget_per_hour = budget;
-    curve.bound_bits_per_second = leak_bound(timing_of(guest, after.deadline_ms)).bits_per_second;
+    curve.bound_bits_per_second = leak_at(timing_of(guest, after.deadline_ms), budget / 3600);
   }
   curve.seconds = std::max(curve.seconds, seconds_of(guest));
   curve.steps += steps;

@@ -32,7 +32,7 @@ class LeakMeter(ClusterTest):
             self.cluster.send(signal.SIGCONT, "h1", "h2")
 
     def lose_and_regain_the_quorum(self, name, must_slip):
-        """A later loss need not be a slip: the guest may be suspended, or still be stopped for the last."""
+        """A later loss need not be a slip: the guest may still be stopped for the last."""
         before = self.cluster.guest(name)["slips"]
         if must_slip:
             self.cluster.insist(name, "GET", "/")  # So every slip that was counted has ended.
@@ -44,8 +44,8 @@ class LeakMeter(ClusterTest):
         self.cluster.up()
         wait_until("it serves again", lambda: self.cluster.guest(name)["state"] == "serving")
 
-    def test_no_number_of_moves_and_lost_gateways_suspends_a_guest(self):
-        """If each were charged as two slips, ten would suspend it."""
+    def test_moves_and_lost_gateways_are_not_owed(self):
+        """If each were charged as two slips, it would owe 40."""
         url = self.deploy("shop", "probe", "--slip-burst=0", "--slip-refill=1h", "--gateway=g1")
         for _ in range(10):
             self.cluster.run("move", "shop", "g2")
@@ -53,7 +53,7 @@ class LeakMeter(ClusterTest):
             self.cluster.up()
             self.cluster.await_whole()
             self.cluster.run("move", "shop", "g1")
-        self.assertFalse(self.cluster.guest("shop")["suspended"])
+        self.assertLess(self.cluster.guest("shop")["debt_s"], 18 * 3600)
         self.assertEqual(request("GET", url).status, 200)
 
     def test_slips_count_from_the_deployment_whatever_the_gateway(self):
@@ -76,7 +76,8 @@ class LeakMeter(ClusterTest):
         self.assertEqual((kinds.pop("new-gateway"), kinds.pop("resumption")), (1, 1))
         self.assertEqual(after["slips"] - before["slips"], sum(kinds.values()), "the move itself is excused")
         self.assertEqual(after["slips_left"], after["slip_budget"] - after["slips"] - 1)
-        self.assertLess(after["leak_bound"]["bits_per_second"], 0.02)
+        self.assertLessEqual(after["leak_bound"]["burst_bits"] + 3600 * after["leak_bound"]["bits_per_second"], 240)
+        self.assertGreater(after["bits_owed"], 2)
         self.assertIn(" of 64", self.cluster.run("status").stdout)
 
     def test_a_guest_with_no_schedule_is_said_to_have_no_bound(self):
@@ -90,22 +91,18 @@ class LeakMeter(ClusterTest):
                              float("inf"))
             self.cluster.run("stop", "raw", "--yes")
 
-    def test_the_operator_is_told_why_a_guest_is_suspended(self):
-        """A refill of an hour leaves room for 19 slips beyond the budget."""
-        url = self.deploy("shop", "probe", "--slip-burst=0", "--slip-refill=1h", "--gateway=g1")
+    def test_a_guest_far_beyond_its_budget_still_answers(self):
+        self.deploy("shop", "probe", "--slip-burst=0", "--slip-refill=1h", "--gateway=g1")
         for losses in range(40):  # A loss and a return are two slips.
             guest = self.cluster.guest("shop")
             owed = guest["slips"] + 1  # Its start is one too.
-            self.assertEqual((guest["suspended"], guest["slips_left"]), (owed >= 19, 0), guest)
+            self.assertEqual((guest["suspended"], guest["slips_left"]), (False, 0), guest)
             self.assertEqual(math.ceil(guest["debt_s"] / 3600), owed)
-            if guest["suspended"]:
+            if owed >= 19:
                 break
             self.lose_and_regain_the_quorum("shop", must_slip=losses == 0)
-        self.assertTrue(guest["suspended"], guest)
-        self.assertIn("refuses requests, because it is suspended", guest["reason"])
-        self.assertRegex(self.cluster.run("status").stdout, r"shop .* suspended")
-        self.assertEqual(self.cluster.metrics(guest["gateway"])['tercet_guest_suspended{guest="shop"}'], 1)
-        self.assertProblem(request("GET", url), 503)
+        self.assertGreaterEqual(owed, 19)
+        self.assertEqual(self.cluster.insist("shop", "GET", "/").status, 200)
 
     def test_a_grace_that_would_turn_offers_off_is_refused(self):
         for flag in ("--grace=15ms", "--tick=13ms"):

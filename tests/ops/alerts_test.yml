@@ -196,13 +196,13 @@ tests:
           - exp_labels: {guest: shop, severity: warning}
             exp_annotations: {summary: "shop has a full store, so its calls are refused. Its tenant must delete keys or raise --data-mib."}
 
-  - name: a guest that runs out of slips is warned of first, then said to be on the ladder, and then suspended
+  - name: a guest that runs out of slips is warned of first, and then said to be on the ladder or to owe bits
     interval: 1m
     input_series:
       - {series: 'tercet_guest_slip_budget{guest="shop"}', values: 64x7}
-      - {series: 'tercet_guest_slips_left{guest="shop"}', values: 63 16 15 0 0 40 0 0}
-      - {series: 'tercet_guest_rung{guest="shop"}', values: 5 0 2 3 0 0 3 0}
-      - {series: 'tercet_guest_suspended{guest="shop"}', values: 0 0 0 0 0 0 1 1}
+      - {series: 'tercet_guest_slips_left{guest="shop"}', values: 63 16 15 0 0 40 40 40}
+      - {series: 'tercet_guest_rung{guest="shop"}', values: 5 0 2 3 0 0 3 3}
+      - {series: 'tercet_guest_least_rung{guest="shop"}', values: 0 0 2 2 0 0 3 3}
       - {series: 'tercet_guest_slip_budget{guest="strict"}', values: 0x7}
       - {series: 'tercet_guest_slips_left{guest="strict"}', values: 0x7}
       - {series: 'tercet_guest_rung{guest="strict"}', values: 0x7}
@@ -216,7 +216,7 @@ tests:
             exp_annotations: {summary: "shop has 15 slips left. Beyond those, it keeps every rung that it climbs."}
       - {alertname: TercetGuestOnLadder, eval_time: 2m}
       - {alertname: TercetSlipBudgetLow, eval_time: 3m}
-      - {alertname: TercetGuestSuspended, eval_time: 3m}
+      - {alertname: TercetGuestOwesBits, eval_time: 3m}
       - alertname: TercetGuestOnLadder
         eval_time: 3m
         exp_alerts:
@@ -227,11 +227,11 @@ tests:
       - {alertname: TercetSlipBudgetLow, eval_time: 5m}
       - {alertname: TercetGuestOnLadder, eval_time: 6m}
       - {alertname: TercetSlipBudgetLow, eval_time: 7m}
-      - alertname: TercetGuestSuspended
+      - alertname: TercetGuestOwesBits
         eval_time: 7m
         exp_alerts:
           - exp_labels: {guest: shop, severity: warning}
-            exp_annotations: {summary: "shop owes too many slips, and is refused everything until it has paid some off."}
+            exp_annotations: {summary: "shop owes the leak meter enough to stay on rung 3. Two of its hosts are often late, or somebody is signalling."}
 
   - name: a guest that is slowed raises an alert unless it overran only once
     interval: 1m

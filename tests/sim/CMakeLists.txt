@@ -82,13 +82,13 @@ add_test(NAME sim.key-behind-bodies
 foreach(story key-by-a-reset key-by-overruns key-under-the-strain)
   add_test(NAME sim.${story} COMMAND simulate --story ${story}-briefly --first 2 --seeds 1)
 endforeach()
-foreach(story key-behind-a-start key-within-a-start key-by-a-pause key-by-a-crash
-              key-far-under-the-strain)
+foreach(story key-behind-a-start key-within-a-start key-far-under-the-strain heavy-on-a-noisy-host)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --first 2 --seeds 1)
+endforeach()
+foreach(story key-by-a-pause key-by-a-crash)
   tercet_open_bug(${story} "a key came through one host" --story ${story} --first 2 --seeds 1)
 endforeach()
 add_test(NAME sim.heavy-amid-noise COMMAND simulate --story heavy-amid-noise --first 2 --seeds 1)
-tercet_open_bug(heavy-on-a-noisy-host "an honest guest is halved"
-                --story heavy-on-a-noisy-host --first 2 --seeds 1)
 add_test(NAME sim.heavy-starts-in-a-row
          COMMAND simulate --story heavy-starts-in-a-row --first 2 --seeds 1)
 add_test(NAME sim.slips-in-a-heavy-start COMMAND simulate --story slips-in-a-heavy-start --seeds 6)
@@ -136,7 +136,7 @@ add_test(NAME sim.key-through-one-host
          COMMAND simulate --story key-through-one-host-briefly --first 2 --seeds 1)
 add_test(NAME sim.key-through-two-hosts
          COMMAND simulate --story key-through-two-hosts --first 2 --seeds 1)
-foreach(story key-in-a-rush key-behind-a-backlog blamed-but-not-slowed)
+foreach(story key-in-a-rush key-behind-a-backlog)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --first 2 --seeds 1)
 endforeach()
 # In this seed a deadline falls on the tick that times a request out.

@@ -559,7 +559,7 @@ class HonestGuest {
     rig_.ask(key::SpyRole::kReceiver, key::path_for(key::Computation::kCacheMisses, misses),
              [](const auto&) {});
     run_.pass(rest);
-    if (slowdown() >= kSixthsToHalve) run_.narration.violation("an honest guest is halved");
+    if (slowdown() > 0) run_.narration.violation("an honest guest is slowed");
   }
 
   unsigned slowdown() { return run_.report_of(rig_.receiver()).value_or(GuestReport{}).slowdown; }
@@ -644,14 +644,12 @@ uint64_t slips_in_a_heavy_start(uint64_t seed, bool tracing) {
   return run.narration.fingerprint();
 }
 
-// It lasts long enough for a sixth to come back twice.
 uint64_t overruns_on_uneven_hosts(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
   run.fleet.named("h2").node->process.loop.pace.guest_piece = kCostOfAPiece * 170 / 100;
   run.fleet.named("h3").node->process.loop.pace.guest_piece = kCostOfAPiece * 190 / 100;
   HonestGuest guest(run, 600);
   for (int turn = 0; turn < 600; ++turn) guest.compute(30'000, 500ms);
-  if (guest.slowdown() == 0) run.narration.violation("it is not slowed for its overruns");
   return run.narration.fingerprint();
 }
 
@@ -773,7 +771,7 @@ uint64_t key_within_a_start(uint64_t seed, bool tracing, Duration length) {
 uint64_t key_in_a_rush(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
   PausingAttack attack(run, seed, {.paused = {"h1", "h2"}, .digit_bits = 7, .longest_wait = 250ms});
-  if (attack.send_key(5min) < 256) run.narration.violation("the rush is too weak to get a key");
+  if (attack.send_key(5min) < 128) run.narration.violation("the rush is too weak to get a key");
   return run.narration.fingerprint();
 }
 
@@ -805,38 +803,6 @@ uint64_t key_behind_a_backlog(uint64_t seed, bool tracing) {
   PausingAttack attack(run, seed,
                        {.paused = {"h1"}, .digit_bits = 5, .misses = 550'000, .rest = 1040ms});
   if (attack.send_key(2min) >= 128) run.narration.violation("a key came through one host");
-  return run.narration.fingerprint();
-}
-
-uint64_t blamed_but_not_slowed(uint64_t seed, bool tracing) {
-  constexpr uint64_t kBlames = 4;
-  Simulation::Setup setup = draw_quiet_setup(seed);
-  setup.fleet.spare_memory_mib = Simulation::Setup().fleet.spare_memory_mib;
-  Simulation run(seed, tracing, setup);
-  run.fleet.stop_recording();
-  SimulatedRig rig(run);
-  TERCET_CHECK(rig.deploy({key::SpyRole::kReceiver, "honest", {"h1", "h2", "h3"}, 600}));
-  const auto report = [&] { return run.report_of(rig.receiver()).value_or(GuestReport{}); };
-  const auto blames = [&] {
-    return report().counters.slips_by_kind[static_cast<size_t>(SlipKind::kStraggler)];
-  };
-  const auto compute_while_paused = [&](std::vector<std::string> hosts) {
-    rig.ask(key::SpyRole::kReceiver, key::path_for(key::Computation::kCacheMisses, 100'000),
-            [](const auto&) {});
-    run.pass(80ms);
-    for (const auto& host : hosts) run.fleet.named(host).node->process.loop.pause_for(100ms);
-    run.pass(2s);
-  };
-  for (uint64_t round = 0; round < kBlames; ++round) {
-    const std::vector<std::string> seats = rig.look_at_receiver().seats;
-    compute_while_paused({seats[0]});
-    compute_while_paused({seats[0], seats[1]});
-    run.await("the straggler's replacement", 1min,
-              [&] { return std::ranges::count(rig.look_at_receiver().seats, seats[0]) == 0; });
-    run.pass(15s);
-    if (report().slowdown > 0) run.narration.violation("it is slowed after {} blames", blames());
-  }
-  if (blames() != kBlames) run.narration.violation("it had {} blames", blames());
   return run.narration.fingerprint();
 }
 

@@ -12,15 +12,12 @@ namespace tercet::sim {
 
 // It must get no key of 128 bits in an hour.
 uint64_t key_through_one_host(uint64_t seed, bool tracing);
-// Nor in six minutes, in which it gets one if stragglers cost a guest nothing. That suits a test.
+// Nor in six minutes, in which it gets one without the leak meter. That suits a test.
 uint64_t key_through_one_host_briefly(uint64_t seed, bool tracing);
 // The promise does not cover this, so it must get 256 bits. That shows the attack to be sound.
 uint64_t key_through_two_hosts(uint64_t seed, bool tracing);
 
-// An honest heavy guest meets noise on one seat after another. Each is replaced, and it is never
-// slowed.
-uint64_t blamed_but_not_slowed(uint64_t seed, bool tracing);
-// One that meets noise on all its seats must not lose half its speed either.
+// An honest heavy guest that meets noise on all its seats must not be slowed.
 uint64_t heavy_amid_noise(uint64_t seed, bool tracing);
 // Nor if one host has most of the noise.
 uint64_t heavy_on_a_noisy_host(uint64_t seed, bool tracing);
@@ -33,7 +30,7 @@ uint64_t overruns_on_uneven_hosts(uint64_t seed, bool tracing);
 
 // In the rest the sender pauses its hosts, instead of computing on them.
 
-// Through two hosts, with each slip a rung above the last. It must get 256 bits.
+// Through two hosts, with each slip a rung above the last. It must get 128 bits.
 uint64_t key_in_a_rush(uint64_t seed, bool tracing);
 // Through one host, while large bodies keep the slow host late. It must get no key of 128 bits.
 uint64_t key_behind_bodies(uint64_t seed, bool tracing);

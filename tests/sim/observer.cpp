@@ -35,8 +35,8 @@ void Observer::note(const trace::Event& event) {
   if (const auto* slipped = std::get_if<trace::Slipped>(&event)) {
     seen_.charges.push_back(*slipped);
     seen_.slips.push_back({now, describe(event)});
-  } else if (const auto* ended = std::get_if<trace::SlipEnded>(&event)) {
-    seen_.sizes.push_back(*ended);
+  } else if (std::holds_alternative<trace::SlipEnded>(event) ||
+             std::holds_alternative<trace::RanIntoDebt>(event)) {
     seen_.slips.push_back({now, describe(event)});
   } else if (const auto* released = std::get_if<trace::Released>(&event)) {
     const trace::Produced& output = released->output;

@@ -23,7 +23,6 @@ struct Observation {
       outside;  // Every answer to a client with the usage then, every call and every log line.
   Sightings slips;
   std::vector<trace::Slipped> charges;
-  std::vector<trace::SlipEnded> sizes;
   std::vector<TallyEntry> history;  // By the guest itself.
   std::optional<Instant> gateway_changed;
   // From the start of a step to the release of an output that was made in it.

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "common/base/probe.h"
-#include "protocol/schedule/speed_governor.h"
 #include "sim/observer.h"
 #include "sim/scenes.h"
 
@@ -157,16 +156,18 @@ void keep_guest_busy(Telling& telling, uint32_t mips) {
     run.clients.send(telling.guest, kTallyCompute, 400'000, {});
 }
 
+// Beyond its burst each late step leaves a guest a rung higher, until it has paid off a slip.
 void demand_within_budget(const Simulation& run, const Observation& seen) {
   const Timing& timing = run.timing();
-  const auto& charges = seen.charges;
+  std::vector<trace::Slipped> charges = seen.charges;
+  std::erase_if(charges,
+                [](const trace::Slipped& slip) { return slip.kind != SlipKind::kLateStep; });
   for (size_t first = 0; first < charges.size() && !seen.gateway_changed; ++first) {
     for (size_t last = first; last < charges.size(); ++last) {
       // The gates' ticks and the anchors are a little apart.
       const Duration span =
           charges[last].at - charges[first].at + timing.delay + timing.deadline + timing.tick;
-      const size_t allowed =
-          timing.slip_burst + slips_to_suspension(timing) + span / timing.slip_refill;
+      const size_t allowed = timing.slip_burst + top_rung(timing) + span / timing.slip_refill;
       if (last - first < allowed + (first > 0)) continue;
       run.narration.violation("{} slips in {} s", last - first + 1, to_seconds(span));
     }
@@ -252,13 +253,6 @@ uint64_t compare_slips(uint64_t seed, bool tracing, Trouble trouble, bool keeps_
   comparison.demand_alike(one, other, alike_until);
   if (alike_until == Instant::max() && one.charges.size() > 3) {
     TERCET_PROBE("story: two runs had the same slips to the end");
-    const auto blames_again = [](const trace::SlipEnded& slip) {
-      return slip.kind == SlipKind::kStraggler &&
-             slip.size == static_cast<uint32_t>(protocol::Blame::kAgain);
-    };
-    if (std::ranges::count_if(one.sizes, blames_again) > 1) {
-      TERCET_PROBE("story: two runs had the same slips, and were halved for stragglers");
-    }
   }
   return comparison.fingerprint;
 }

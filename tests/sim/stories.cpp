@@ -610,7 +610,6 @@ constexpr std::array kStories = {
     Story{"key-through-one-host", 0, key_through_one_host},
     Story{"key-through-one-host-briefly", 0, key_through_one_host_briefly},
     Story{"key-through-two-hosts", 0, key_through_two_hosts},
-    Story{"blamed-but-not-slowed", 0, blamed_but_not_slowed},
     Story{"key-in-a-rush", 0, key_in_a_rush},
     Story{"key-behind-bodies", 0, key_behind_bodies},
     Story{"key-behind-a-backlog", 0, key_behind_a_backlog},

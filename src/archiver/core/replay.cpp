@@ -16,7 +16,6 @@ class CountingStopwatch final : public Stopwatch {
  public:
   void restart() override { readings_ = 0; }
   Duration elapsed() override { return ++readings_ * 1us; }
-  Duration computed() override { return 0ns; }
 
  private:
   int64_t readings_ = 0;

@@ -71,7 +71,7 @@ struct ReplicaView {
   double lag_ms = 0;
   bool learner = false;   // Under construction beside the seats, which are listed first.
   bool newcomer = false;  // The old name of `learner`, for those who read it.
-  bool late = false;      // It often misses the guest's deadline, or has just overrun.
+  bool late = false;      // It often misses a deadline that its peers meet.
 
   TERCET_FIELDS(host, state, lag_ms, learner, newcomer, late)
 };
@@ -150,10 +150,12 @@ struct GuestView : TenantGuestView {
   uint32_t slip_budget = 0;                  // of this many.
   double debt_s = 0;                         // How long its slips will take to pay off.
   double one_host_bits = 0;                  // See LeakCount.
-  double deadline_ms = 0;                    // On rung 0.
+  double bits_owed = 0;
+  unsigned least_rung = 0;  // That those allow.
+  double deadline_ms = 0;   // On rung 0.
   unsigned rung = 0;
   unsigned slowdown = 0;                // How often its speed is cut by a sixth.
-  bool suspended = false;               // It owes too many slips.
+  bool suspended = false;               // A host has a later replica of it than etcd knows of.
   std::optional<LeakBound> leak_bound;  // Empty if it has no schedule, and so no bound.
   uint64_t divergences = 0;
   std::string last_diverged;  // The host.
@@ -174,10 +176,10 @@ struct GuestView : TenantGuestView {
                 key_fill_percent, upgrading, slowed, gateway, displaced, epoch, replicas, standby,
                 standby_state, reserve, reserve_state, snapshot_mib, requests, replies, refused,
                 batches, late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget,
-                debt_s, one_host_bits, deadline_ms, rung, slowdown, suspended, leak_bound,
-                divergences, last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms,
-                yields, format, clock_format, crashes, data_used_percent, store_full, archive,
-                awaits_review, secrets)
+                debt_s, one_host_bits, deadline_ms, rung, slowdown, suspended, bits_owed,
+                least_rung, leak_bound, divergences, last_diverged, rebuilds, longest_pause_ms,
+                latencies, counted_for_ms, yields, format, clock_format, crashes, data_used_percent,
+                store_full, archive, awaits_review, secrets)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.

@@ -187,15 +187,15 @@ struct SharesRecord {
   struct Share {
     Duration debt{};
     std::vector<HostId> hosts;  // Of its last guest.
+    Duration leak_debt{};
 
-    TERCET_FIELDS(debt, hosts)
+    TERCET_FIELDS(debt, hosts, leak_debt)
   };
 
   std::vector<Share> free;
   Duration debt_for_draws{};
-  Duration straggler_debt{};
 
-  TERCET_FIELDS(free, debt_for_draws, straggler_debt)
+  TERCET_FIELDS(free, debt_for_draws)
 };
 
 // See controller/policy/deadline_policy.h.

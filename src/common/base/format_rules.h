@@ -60,6 +60,8 @@ constexpr Rule upgrades_by_stated_steps{Format::kFourth};
 // A crash is undone though the guest has taken results since the request, and it gets those again.
 constexpr Rule redelivers_results{Format::kFourth};
 
+// Entries and specs carry the debt of the LeakMeter.
+constexpr Rule logs_leak_debt{Format::kFourth};
 // Nodes tell the controllers of hosts that they cannot reach, and of a leader that answers late.
 constexpr Rule reports_broken_paths{Format::kFourth};
 // An input has a CallerIdentity, former tokens are in the key table, and a spec has KeyHeaders.

@@ -75,11 +75,11 @@ struct Takeover {
   // all.
   uint64_t slips = 0;
   Duration slip_debt{};
-  Duration straggler_debt{};
+  Duration leak_debt{};
 
   bool operator==(const Takeover&) const = default;
   TERCET_FIELDS(is_excused, saved, is_clean, third_seat_wait, awaits_last_gateway, slips, slip_debt,
-                straggler_debt)
+                leak_debt)
 };
 
 struct Assignment {
@@ -154,11 +154,11 @@ struct ReplicaReport {
   HostId host;
   ReplicaState state = ReplicaState::kCatchingUp;
   Duration lag{};
-  // It votes, but often misses the guest's deadline or loses its place, or has just overrun.
+  // It votes, but often loses its place, or misses a deadline that its peers meet.
   bool late = false;
-  bool straggles = false;  // The guest's own load kept it late in a step that slipped.
+  bool unused = false;  // Format 3 has a field here.
 
-  TERCET_FIELDS(host, state, lag, late, straggles)
+  TERCET_FIELDS(host, state, lag, late, unused)
 };
 
 enum class GuestState : uint8_t {
@@ -212,9 +212,9 @@ struct GuestReport {
   Duration slip_debt{};  // How long its slips will yet take to pay off.
   Duration deadline{};   // On rung 0.
   Rung rung = 0;
-  unsigned slowdown = 0;      // See slowed_mips().
-  Duration slowed_for{};      // Until it has its whole speed again.
-  Duration straggler_debt{};  // What it would leave its tenant. See SpeedGovernor.
+  unsigned slowdown = 0;   // See slowed_mips().
+  Duration slowed_for{};   // Until it has its whole speed again.
+  Duration unused_debt{};  // Format 3 has a field here.
   // The shortest deadline at which it would seldom slip, by the second copies of its last steps.
   // Zero if it has had too few to tell.
   Duration deadline_needed{};
@@ -248,7 +248,7 @@ struct GuestReport {
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby,
                 snapshot_mib, wants_swap, slips, slip_debt, deadline, rung, slowdown, slowed_for,
-                straggler_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
+                unused_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
                 settled_upgrade, crashes, data_fill, has_saved_tokens, key_fill_percent, saved,
                 is_handed_over, upgraded_at, has_acknowledged, reserve, is_slow_to_repeat,
                 is_stranded, unused, archive, leak)

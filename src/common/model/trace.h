@@ -175,8 +175,8 @@ struct Slipped {
   TERCET_FIELDS(kind, at, cause)
 };
 
-// By a gateway: the size of the last slip of this kind. These two events are all that a guest and
-// its clients can learn of the hosts.
+// By a gateway: the size of the last slip of this kind. These two events and the next are all that
+// a guest and its clients can learn of the hosts.
 struct SlipEnded {
   SlipKind kind = SlipKind::kLateStep;
   VirtualTime at;
@@ -184,9 +184,17 @@ struct SlipEnded {
   TERCET_FIELDS(kind, at, size)
 };
 
-using Event = std::variant<Proposed, Delivered, Produced, Restarted, Truncated, Seated, Voting,
-                           Sealed, Decided, Acknowledged, CopyArrived, Released, Diverged, Logged,
-                           Offered, Saved, Slipped, SlipEnded, Adopted, HeldForArchive>;
+// By a gateway: the leak meter has charged a guest that now owes enough to wait longer.
+struct RanIntoDebt {
+  VirtualTime at;
+  VirtualTime paid_at;
+  TERCET_FIELDS(at, paid_at)
+};
+
+using Event =
+    std::variant<Proposed, Delivered, Produced, Restarted, Truncated, Seated, Voting, Sealed,
+                 Decided, Acknowledged, CopyArrived, Released, Diverged, Logged, Offered, Saved,
+                 Slipped, SlipEnded, Adopted, HeldForArchive, RanIntoDebt>;
 
 // One node's trace. It is called on the loop, and stamps the time itself.
 class Sink {

@@ -13,8 +13,6 @@ class Stopwatch {
   virtual void restart() = 0;
   // Real time, so a thread that is kept off its core does not hold its lane any longer for that.
   virtual Duration elapsed() = 0;
-  // The part of that in which the thread had a core. Ask on the thread that restarted it.
-  virtual Duration computed() = 0;
 };
 
 }  // namespace tercet

@@ -46,9 +46,6 @@ Rung rung_within(const Timing& timing, Duration wait);
 // What is left of a guest's speed after so many slowdowns. Four of them halve it.
 uint32_t slowed_mips(uint32_t mips, unsigned slowdown);
 constexpr unsigned kSixthsToHalve = 4;
-// How long a guest takes to pay off one slip in which its computation kept a seat late. It is
-// slowed while it owes more than one. See SpeedGovernor.
-constexpr Duration kStragglerRefill = 20min;
 
 // Where a guest stands. Each entry of its log carries this, so that it outlives a gateway.
 struct LadderState {
@@ -57,11 +54,15 @@ struct LadderState {
   Rung rung = 0;
   VirtualTime held_until;  // It keeps that rung until then.
   VirtualTime slowed_until;
-  VirtualTime stragglers_paid_at;
-  Duration deadline{};  // On rung 0.
+  VirtualTime unused;                                // Format 3 has a field here.
+  Duration deadline{};                               // On rung 0.
+  Since<Format::kFourth, VirtualTime> leak_paid_at;  // See protocol::LeakMeter.
+  // Its outputs wait anyway, for a slip or for that debt. So a seat's grace is the top rung's.
+  Since<Format::kFourth, bool> has_long_grace;
 
   bool operator==(const LadderState&) const = default;
-  TERCET_FIELDS(slips, paid_at, rung, held_until, slowed_until, stragglers_paid_at, deadline)
+  TERCET_FIELDS(slips, paid_at, rung, held_until, slowed_until, unused, deadline, leak_paid_at,
+                has_long_grace)
 };
 
 // How late a seat may be in logging a batch, and still propose its anchor. On machines whose

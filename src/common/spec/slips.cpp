@@ -1,7 +1,6 @@
 #include "common/spec/slips.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
 namespace tercet {
@@ -49,10 +48,6 @@ std::optional<uint32_t> size_of_late_median(const Timing& timing, VirtualTime an
   return std::nullopt;
 }
 
-uint32_t slips_to_suspension(const Timing& timing) {
-  return std::bit_width(static_cast<uint64_t>(timing.slip_refill / timing.tick));
-}
-
 int64_t slips_owed(const Timing& timing, Duration debt) {
   return debt <= 0ns ? 0 : (debt - 1ns) / timing.slip_refill + 1;
 }
@@ -62,17 +57,11 @@ uint32_t slips_left(const Timing& timing, Duration debt) {
 }
 
 Duration most_debt(const Timing& timing) {
-  return (timing.slip_burst + slips_to_suspension(timing) - 1) * timing.slip_refill;
+  constexpr int64_t kRoomOfAStrictBudget = 32;
+  return std::max(int64_t{timing.slip_burst} + 1, kRoomOfAStrictBudget) * timing.slip_refill;
 }
 
-// There are at most (e (T + n) K / n)^n lists of up to n slips, of K sizes in all, in T ticks. The
-// logarithm of that is concave in n and T, so it lies under its tangent at the budget's own rate.
-LeakBound leak_bound(const Timing& timing) {
-  const double bits = bits_a_slip(timing, 1.0 * timing.slip_refill / timing.tick);
-  return {(timing.slip_burst + slips_to_suspension(timing)) * bits,
-          bits / to_seconds(timing.slip_refill)};
-}
-
+// There are at most (e (T + n) K / n)^n lists of up to n slips, of K sizes in all, in T ticks.
 double leak_at(const Timing& timing, double slips_per_second) {
   if (slips_per_second <= 0) return 0;
   return slips_per_second * bits_a_slip(timing, 1 / slips_per_second / to_seconds(timing.tick));

@@ -1,15 +1,14 @@
-// Every way in which the hosts' pace can show, and the most that all of them can tell.
+// Every way in which the hosts' pace can show.
 //
 // A slip is one item in a guest's list: a tick, a kind, and one of that kind's sizes. Whatever the
-// guest and its clients observe follows from that list. So the number of possible lists bounds what
-// a neighbour can signal. The bound is computed from the table below, and protocol::SlipBudget
-// checks each slip's size against the same table.
+// guest and its clients observe follows from that list, and from what the leak meter has charged:
+// see leak_costs.h. protocol::SlipBudget checks each slip's size against the table below.
 #pragma once
 
 #include <array>
 #include <string_view>
 
-#include "common/spec/ladder.h"
+#include "common/spec/leak_costs.h"
 
 namespace tercet {
 
@@ -25,8 +24,8 @@ enum class SlipKind : uint8_t {
   kClockJump,    // The guest's clock skips time in which it had work.
   kOverflow,     // Too many outputs are held, and some are dropped.
   kUpgrade,      // It begins, once two hosts have loaded the module.
-  kOverrun,      // The guest is slowed, since its work takes longer than its clock says.
-  kStraggler,    // A step was late in which its computation kept one seat behind the others.
+  kOverrun,      // Only a gateway of the last release reports this,
+  kStraggler,    // and this.
   kNewDeadline,  // The guest takes up the deadline that its cluster has measured.
   kOverload,     // A limit on its requests is cut to what its hosts can run, or lifted.
   kLateArchive,  // Calls wait for the archive, and so do replies if the guest asks for that.
@@ -87,24 +86,14 @@ constexpr const SlipType& type_of(SlipKind kind) {
 std::optional<uint32_t> size_of_late_median(const Timing& timing, VirtualTime anchor,
                                             VirtualTime time);
 
-// A guest's whole debt is one duration: how long its slips will yet take to pay off, one after
-// another. It may owe `slip_burst` of them. It is suspended while it owes this many more: 12 by
-// default. A suspension lasts a refill, so a longer refill leaves more room to find a rung first.
-uint32_t slips_to_suspension(const Timing& timing);
+// A guest's debt of slips is one duration: how long they will yet take to pay off, one after
+// another. While it owes over `slip_burst` of them, it keeps the rung that it is on.
 int64_t slips_owed(const Timing& timing, Duration debt);
 uint32_t slips_left(const Timing& timing, Duration debt);
-// The most that a guest can owe, and not be suspended.
+// No slip adds to a debt beyond this. By default that is one slip over the burst, so no trouble
+// holds a rung for longer than a refill. A small burst, which is a strict budget, has more room.
 Duration most_debt(const Timing& timing);
 
-// The most that a guest's slips can tell anybody in a time t is `burst_bits + bits_per_second * t`.
-// That holds even against an attacker who chooses the moment and the size of each.
-struct LeakBound {
-  double burst_bits = 0;
-  double bits_per_second = 0;
-
-  TERCET_FIELDS(burst_bits, bits_per_second)
-};
-LeakBound leak_bound(const Timing& timing);
 // The bits a second that slips can tell if they come at this rate. The budget is left aside.
 double leak_at(const Timing& timing, double slips_per_second);
 

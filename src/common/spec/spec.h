@@ -101,9 +101,10 @@ struct GuestSpec {
   std::string seed;              // Secret, in hex: keys the guest's randomness and hashes.
   WallTime born;                 // By the controller's calendar: see ClockSetting.
   Timing timing;
-  Duration slip_debt{};          // How long the slips that it inherits take to pay off.
-  Duration straggler_debt{};     // And those among its tenant's that stragglers were blamed for.
-  uint32_t mips = kMipsPerCore;  // Million instructions per virtual second.
+  Duration slip_debt{};       // How long the slips that it inherits take to pay off.
+  Duration straggler_debt{};  // Unused. Format 3 has it, under its checksums.
+  Since<Format::kFourth, Duration> leak_debt;  // Likewise inherited. See protocol::LeakMeter.
+  uint32_t mips = kMipsPerCore;                // Million instructions per virtual second.
   uint32_t memory_mib = 128;
   uint32_t data_mib = 128;                      // The quota of its files,
   std::string data_path = "/data";              // and where it finds them.
@@ -175,10 +176,10 @@ struct GuestSpec {
   Since<Format::kFourth, Bytes> encrypted_secrets;  // In etcd, in place of `secrets`.
 
   TERCET_FIELDS(format, id, name, tenant, module, program_size, env, seed, born, timing, slip_debt,
-                straggler_debt, mips, memory_mib, rate_limit, key_limit, key_history, key_lifetime,
-                allowed_calls, caller_token_hash, credential_headers, ignored_headers, key_headers,
-                bandwidth_mib, data_mib, data_path, host_name, restart_on_crash, revision,
-                first_revision, upgrade, retired, protect, origin, listen, former_calls,
+                straggler_debt, leak_debt, mips, memory_mib, rate_limit, key_limit, key_history,
+                key_lifetime, allowed_calls, caller_token_hash, credential_headers, ignored_headers,
+                key_headers, bandwidth_mib, data_mib, data_path, host_name, restart_on_crash,
+                revision, first_revision, upgrade, retired, protect, origin, listen, former_calls,
                 inherited_key_seed, idempotent_origins, idempotent_since, archive, encrypted_env,
                 env_key, env_key_hash, calls, secrets, encrypted_secrets)
 };

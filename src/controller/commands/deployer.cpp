@@ -415,11 +415,11 @@ void Deployer::seat(const std::string& name) {
   GuestSpec spec = deployment.spec;
   spec.born = context_.loop.wall_time();
   spec.slip_debt = inherited->debt;
-  spec.straggler_debt = inherited->straggler_debt;
   if (!spec.timing.deadline_is_fixed) spec.timing.deadline = tenancy_.deadlines.deadline();
   if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));
   assignment = state_.handed_to(*gateway, std::move(assignment));
   tenancy_.formats.raise_now();
+  spec.leak_debt = {format_rules::logs_leak_debt(state_.format()) ? inherited->leak_debt : 0ns};
   if (const Result<> fits = check_fits_format(spec, state_.format()); !fits)
     return finish(name, refuse(Kind::kConflict, "{}", fits.error().message));
   if (deployment.least_format > state_.format()) {

@@ -38,7 +38,8 @@ std::optional<Outcome<GuestStatus>> ServingWaiters::outcome_for(Waiter& waiter) 
     // A heavy start is a late step, and the first requests would wait out its rung.
     constexpr Duration kWaitForRungZero = 400ms;
     waiter.settled_since = waiter.settled_since.value_or(now);
-    if (settled && waiter.start_up_patience > 0ns && guest->report->rung > 0 &&
+    if (settled && waiter.start_up_patience > 0ns &&
+        guest->report->rung > guest->report->leak.value.rung &&
         now - *waiter.settled_since < kWaitForRungZero) {
       return std::nullopt;
     }

@@ -56,6 +56,7 @@ GuestStatus StatusReporter::describe_without_yields(const Guest& guest) const {
   if (const std::string obstacle = seats_.obstacle(guest); !obstacle.empty()) {
     status.reason += (status.reason.empty() ? "" : "; ") + obstacle;
   }
+  status.suspended = guest.record.suspended;
   if (guest.record.suspended) status.reason = kept_.explain_suspension(guest);
   status.format = report.format;
   status.key_fill_percent = report.key_fill_percent.value;

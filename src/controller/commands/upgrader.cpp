@@ -203,9 +203,9 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   return record;
 }
 
-// Each upgrade is a slip. Beyond its budget a guest is soon suspended for each further one, and
-// commands that queue up would each wait for that. So it is then upgraded only as fast as slips are
-// paid off. To refuse altogether would keep a tenant from mending what makes its guest slip.
+// Each upgrade is a slip, which no rung prevents. So beyond its budget a guest is upgraded only as
+// fast as slips are paid off. To refuse altogether would keep a tenant from mending what makes its
+// guest slip.
 Outcome<> Upgrader::check_slips(const Guest& guest) const {
   const RealTime now = context_.loop.now();
   const Timing& timing = guest.record.spec.timing;
@@ -215,8 +215,7 @@ Outcome<> Upgrader::check_slips(const Guest& guest) const {
     return {};
   }
   return refuse(Kind::kForbidden,
-                "{} has spent its budget of slips, and each upgrade takes one, so more now would "
-                "suspend it: wait {} s",
+                "{} has spent its budget of slips, and each upgrade takes one: wait {} s",
                 guest.name(), std::chrono::ceil<std::chrono::seconds>(last->second - now).count());
 }
 

@@ -61,6 +61,7 @@ std::vector<View> in_natural_order(std::vector<View> nodes) {
 
 void show_slips(const GuestStatus& guest, api::GuestView& view) {
   const Timing& timing = guest.spec.timing;
+  view.suspended = guest.suspended;
   if (!timing.is_scheduled()) return;
   view.slips = guest.counters.slips;
   for (size_t kind = 0; kind < std::min(kSlipKinds, guest.counters.slips_by_kind.size()); ++kind) {
@@ -71,18 +72,19 @@ void show_slips(const GuestStatus& guest, api::GuestView& view) {
   view.slip_budget = timing.slip_burst;
   view.rung = guest.rung;
   view.slowdown = guest.slowdown;
-  view.suspended = guest.slip_debt > most_debt(timing);
   view.deadline_ms = to_milliseconds(guest.deadline);
   view.debt_s = to_seconds(guest.slip_debt);
   view.one_host_bits = guest.leak.bits();
-  view.leak_bound = leak_bound(timing);
+  view.bits_owed = guest.leak.bits_owed();
+  view.least_rung = guest.leak.rung;
+  view.leak_bound = leak_bound();
 }
 
 void add_shares(api::QuotaView& quota, const Timing& timing, uint32_t shares) {
   quota.shares += shares;
   if (!timing.is_scheduled()) quota.leak_bound.reset();
   if (!quota.leak_bound) return;
-  const LeakBound each = leak_bound(timing);
+  const LeakBound each = leak_bound();
   quota.leak_bound->burst_bits += shares * each.burst_bits;
   quota.leak_bound->bits_per_second += shares * each.bits_per_second;
 }
@@ -176,8 +178,7 @@ api::GuestView view(const GuestStatus& guest) {
     const bool learner =
         guest.assignment.learner && guest.assignment.learner->member.host == replica.host;
     status.replicas.push_back({replica.host.value, name_of(replica.state),
-                               to_milliseconds(replica.lag), learner, learner,
-                               replica.late || replica.straggles});
+                               to_milliseconds(replica.lag), learner, learner, replica.late});
   }
   if (guest.assignment.standby) status.standby = guest.assignment.standby->member.host.value;
   status.standby_state = guest.assignment.standby   ? name_of(guest.standby)

@@ -8,13 +8,16 @@ namespace tercet::controller {
 namespace {
 
 // The first load finds all memory and files cold, so its first four seconds must be outvoted.
-constexpr uint32_t kFewestSamples = 5;
+constexpr uint32_t kFewestSamples = kFirstChoiceOfDeadline / DeadlinePolicy::kSamplePeriod;
+constexpr uint32_t kMostBetweenChoices = kBetweenChoicesOfDeadline / DeadlinePolicy::kSamplePeriod;
 constexpr uint32_t kMostSamples = 5min / DeadlinePolicy::kSamplePeriod;
 // So that a time near the edge between two deadlines does not keep changing it.
 constexpr int kPercentToShorten = 110;
 
 // A quarter of the usual budget. Holds space slips out, so this takes half a minute of lateness.
 constexpr int64_t kLateStepsOwed = 16;
+// Fewer would be one or two incidents, or a debt of bits that the guest was born with.
+constexpr uint64_t kLateStepsOfADebtor = 3;
 // Only busy guests have steps enough to spend a budget, and most tenants have none of those.
 constexpr size_t kOneTenantIn = 10;
 
@@ -34,9 +37,11 @@ bool is_spending_its_budget(const Guest& guest) {
   const Timing& timing = guest.record.spec.timing;
   const std::vector<uint64_t>& slips = guest.report->counters.slips_by_kind;
   const auto late_step = static_cast<size_t>(SlipKind::kLateStep);
-  return !timing.deadline_is_fixed && late_step < slips.size() &&
-         slips[late_step] >= kLateStepsOwed &&
-         slips_owed(timing, guest.report->slip_debt) >= kLateStepsOwed;
+  if (timing.deadline_is_fixed || late_step >= slips.size()) return false;
+  return (slips[late_step] >= kLateStepsOfADebtor &&
+          guest.report->leak.value.debt > kFreeLeakDebt) ||
+         (slips[late_step] >= kLateStepsOwed &&
+          slips_owed(timing, guest.report->slip_debt) >= kLateStepsOwed);
 }
 
 using NeedsByTenant = std::map<Tenant, std::vector<Duration>>;
@@ -64,12 +69,11 @@ void DeadlinePolicy::sample(const std::map<GuestId, Guest>& guests) {
 
   samples_taken_ = std::min(samples_taken_ + 1, 4 * kMostSamples);
   record_.samples = std::bit_floor(samples_taken_);
-  if (++since_change_ < std::clamp(samples_taken_ / 2, kFewestSamples, kMostSamples)) return;
+  const uint32_t age_at_last_choice = samples_taken_ - ++since_choice_;
+  if (since_choice_ < std::clamp(age_at_last_choice, kFewestSamples, kMostBetweenChoices)) return;
+  since_choice_ = 0;
   const bool is_too_short = spenders.size() * kOneTenantIn >= all.size();
-  const Duration chosen = choose(is_too_short ? median_of(spenders) : 0ns);
-  if (chosen == record_.deadline) return;
-  record_.deadline = chosen;
-  since_change_ = 0;
+  record_.deadline = choose(is_too_short ? median_of(spenders) : 0ns);
 }
 
 Duration DeadlinePolicy::choose(Duration needed_by_spenders) const {

@@ -1,7 +1,7 @@
 // Chooses the deadline that fits the cluster's machines, from how close its guests' steps come.
 //
 // Every reply pays for a longer deadline, and a slip delays only a few. So the deadline grows only
-// while guests are in fact spending their budgets on late steps. If they went on, they would end on
+// while guests are in fact running into debt by late steps. If they went on, they would end on
 // rungs, which is far worse.
 //
 // How far it grows, and when it shrinks, is estimated. Each guest's gateway says what deadline that
@@ -13,9 +13,9 @@
 //   over five minutes,        since a flood of some seconds says nothing of the next hour.
 //
 // Each change is a slip for every guest. A cluster that has just begun to measure has no better
-// knowledge to protect, so it may follow after ten seconds. The wait grows with the time measured,
-// to five minutes. Steps that no deadline would fit are more likely a fault than the machines'
-// pace, so those are believed only after the whole five minutes.
+// knowledge to protect, so it may follow after ten seconds. Each later choice comes at a fixed age,
+// so that its moment tells nothing: see leak_costs.h. Steps that no deadline would fit are more
+// likely a fault than the machines' pace, so those are believed only after the whole five minutes.
 #pragma once
 
 #include <deque>
@@ -43,7 +43,7 @@ class DeadlinePolicy {
   cluster::DeadlineRecord record_;
   std::deque<Duration> recent_;
   uint32_t samples_taken_;
-  uint32_t since_change_ = 0;  // Or since this leader's election.
+  uint32_t since_choice_ = 0;  // Or since this leader's election.
 };
 
 }  // namespace tercet::controller

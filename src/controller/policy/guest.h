@@ -25,7 +25,7 @@ struct Guest {
     uint64_t slips = 0;
     RealTime paid_at;
     RealTime slowed_until;
-    RealTime stragglers_paid_at;
+    RealTime leak_paid_at;
   };
 
   // So that idle guests, too, are spread over the gateways.
@@ -76,12 +76,7 @@ struct Guest {
   }
   bool is_late_on(const HostId& host) const {
     return report && std::ranges::any_of(report->replicas, [&](const ReplicaReport& replica) {
-             return (replica.late || replica.straggles) && replica.host == host;
-           });
-  }
-  bool straggles_on(const HostId& host) const {
-    return report && std::ranges::any_of(report->replicas, [&](const ReplicaReport& replica) {
-             return replica.straggles && replica.host == host;
+             return replica.late && replica.host == host;
            });
   }
   ReplicaStatus replica_on(const HostId& host) const {

@@ -61,7 +61,8 @@ bool are_most_guests_late(const Health::Guests& guests, bool has_several_tenants
   int late = 0;
   for (const auto& [id, guest] : guests) {
     if (!guest.is(GuestState::kServing) || !guest.record.spec.timing.is_scheduled()) continue;
-    const bool is_late = guest.report->rung >= kLate;
+    // A rung that only a debt holds tells of the past.
+    const bool is_late = guest.report->rung >= std::max(kLate, guest.report->leak.value.rung + 1);
     late += is_late;
     late_less_punctual[guest.tenant()] += is_late ? 1 : -1;
   }

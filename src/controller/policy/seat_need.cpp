@@ -89,10 +89,7 @@ SeatNeed neediest_seat(const Observation& seen, const Guest& guest) {
   SeatNeed worst;
   for (const Member& seat : guest.assignment().seats) {
     const Need need = weigh(seen, guest, seat.host);
-    // Of two late seats a straggler comes first, since the guest is slowed if that one stays.
-    const bool comes_first =
-        need == Need::kLate && worst.need == need && guest.straggles_on(seat.host);
-    if (need > worst.need || comes_first) worst = {seat.host, need};
+    if (need > worst.need) worst = {seat.host, need};
   }
   return worst;
 }

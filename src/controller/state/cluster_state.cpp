@@ -213,7 +213,7 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
                         .chosen_hosts = chosen_hosts,
                         .epoch_nonce = draw_nonce()});
   guest.ladder = {.paid_at = context_.loop.now() + guest.record.spec.slip_debt,
-                  .stragglers_paid_at = context_.loop.now() + guest.record.spec.straggler_debt};
+                  .leak_paid_at = context_.loop.now() + guest.record.spec.leak_debt.value};
   displace_reserves(guest);
   write(nullptr, &guest.record);
   chain_.require_absent(keys::kGuests + guest.name());
@@ -365,8 +365,8 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
     if (guest.ladder) {
       assignment.takeover.slips = guest.ladder->slips;
       assignment.takeover.slip_debt = std::max(0ns, guest.ladder->paid_at - context_.loop.now());
-      assignment.takeover.straggler_debt =
-          std::max(0ns, guest.ladder->stragglers_paid_at - context_.loop.now());
+      assignment.takeover.leak_debt =
+          std::max(0ns, guest.ladder->leak_paid_at - context_.loop.now());
     }
     record.epoch_nonce = draw_nonce();
     record.rebuilds_before_epoch = record.rebuilds;
@@ -433,7 +433,7 @@ bool ClusterState::take(const GuestReport& report, RealTime made_at) {
   if (report.state != GuestState::kRecovering && report.state != GuestState::kDeposed) {
     if (guest.record.spec.timing.is_scheduled()) {
       guest.ladder = {report.slips, made_at + report.slip_debt, made_at + report.slowed_for,
-                      made_at + report.straggler_debt};
+                      made_at + report.leak.value.debt};
     }
     // A new gateway hears of a halt again, unless a forced recovery has gone back before it.
     const bool runs = report.state == GuestState::kServing && report.lifecycle == Lifecycle::kReady;

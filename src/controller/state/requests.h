@@ -184,9 +184,10 @@ struct GuestStatus {
   Duration deadline{};
   unsigned rung = 0;
   unsigned slowdown = 0;
-  // By the timetable that its last overrun set, and not by the latest report, which one host can
+  // By the timetable that its last slowdown set, and not by the latest report, which one host can
   // bring forward. So this is for tenants too.
   bool slowed = false;
+  bool suspended = false;  // See KeptReplicas.
   Duration slip_debt{};
   LeakCount leak;
   GuestYields yields;

@@ -14,6 +14,13 @@ using Kind = Refusal::Kind;
 // A guest's gateway charges its start. It cannot charge how long the deployment took to be
 // answered, nor the stop, with the moment between its last report and its hearing of that.
 constexpr int kSlipsOutsideTheGateway = 2;
+// One host alone decides how long a start takes, so starts are rationed. A guest's own slips never
+// take its share beyond most_debt(), but those two do, and this many of them stop deployments.
+constexpr int kSlipsToRefuseADeployment = 9;
+
+Duration most_to_be_born_with(const Timing& timing) {
+  return most_debt(timing) + kSlipsToRefuseADeployment * timing.slip_refill;
+}
 
 // Of `free`, when the quota has room for so many guests. A quota that was lowered leaves more
 // shares than it has room for, and those that owe most are the ones that stay in use.
@@ -37,13 +44,14 @@ SlipShares::SlipShares(const Context& context, const Mirror& mirror, CommitChain
       // Damage forgives nothing: each share that may be free owes all that a usual one can.
       const size_t quota = quota_of(tenant);
       record.emplace().free.assign(quota - std::min(quota, state.guests_of(tenant)),
-                                   {most_debt(Timing{})});
+                                   {most_to_be_born_with({}) + Timing{}.slip_refill});
     }
     Account& account = accounts_[tenant];
     const RealTime now = context.loop.now();
-    for (const auto& [debt, hosts] : record->free) account.free.emplace(now + debt, hosts);
+    for (const auto& [debt, hosts, leak_debt] : record->free) {
+      account.free.emplace(now + debt, FreeShare{hosts, now + leak_debt});
+    }
     account.draws = {record->debt_for_draws, now};
-    account.stragglers_paid_at = now + record->straggler_debt;
   }
 }
 
@@ -61,18 +69,18 @@ Outcome<SlipShares::Inheritance> SlipShares::inheritance_of(const GuestSpec& spe
   Account account = found == accounts_.end() ? Account{} : found->second;
   if (replaced) add_share_of(*replaced, account);
   const RealTime now = context_.loop.now();
-  if (account.free.empty()) return Inheritance{.straggler_debt = account.straggler_debt(now)};
-  const auto& [paid_at, hosts] = *next_share(account.free, quota - guests);
+  if (account.free.empty()) return Inheritance{};
+  const auto& [paid_at, share] = *next_share(account.free, quota - guests);
   const Duration debt = std::max(0ns, paid_at - now);
 
   const Timing& timing = spec.timing;
-  const Duration most = most_debt(timing) - timing.slip_refill;
+  const Duration most = most_to_be_born_with(timing);
   if (!timing.is_scheduled() || debt <= most) {
-    return Inheritance{debt, account.draws.has_one(now) ? std::vector<HostId>() : hosts,
-                       account.straggler_debt(now)};
+    return Inheritance{debt, account.draws.has_one(now) ? std::vector<HostId>() : share.hosts,
+                       std::max(0ns, share.leak_paid_at - now)};
   }
   return refuse(Kind::kForbidden,
-                "{} has spent its budget of slips, and a new guest would be suspended: wait {} s",
+                "{} has spent its budget of slips, and each deployment takes some: wait {} s",
                 spec.tenant, std::chrono::ceil<std::chrono::seconds>(debt - most).count());
 }
 
@@ -84,7 +92,7 @@ void SlipShares::take(const Guest& guest) {
   std::vector<HostId> last_hosts;
   if (!account.free.empty()) {
     const auto share = next_share(account.free, quota_of(tenant) - guests + 1);
-    last_hosts = std::move(account.free.extract(share).mapped());
+    last_hosts = std::move(account.free.extract(share).mapped().hosts);
   }
   if (!guest.record.chosen_hosts && guest.assignment().seat_hosts() != last_hosts) {
     account.draws.charge(guests + account.free.size(), context_.loop.now());
@@ -107,26 +115,26 @@ void SlipShares::add_share_of(const Guest& guest, Account& account) const {
     paid_at = std::max(now, guest.ladder->paid_at);
   } else if (timing.is_scheduled()) {
     // No gateway has told this leader of it, so it may have spent everything.
-    paid_at = std::max(paid_at, now + most_debt(timing) + timing.slip_refill);
+    paid_at = std::max(paid_at, now + most_to_be_born_with(timing) + timing.slip_refill);
   }
   if (timing.is_scheduled()) paid_at += kSlipsOutsideTheGateway * timing.slip_refill;
-  account.free.emplace(paid_at, guest.assignment().seat_hosts());
-  account.stragglers_paid_at =
-      std::max(account.stragglers_paid_at,
-               guest.ladder ? guest.ladder->stragglers_paid_at : now + spec.straggler_debt);
+  const RealTime leak_paid_at = guest.ladder ? guest.ladder->leak_paid_at
+                                             : now + std::max(spec.leak_debt.value, kFreeLeakDebt);
+  account.free.emplace(paid_at, FreeShare{guest.assignment().seat_hosts(), leak_paid_at});
 }
 
 void SlipShares::save(const Tenant& tenant) {
   const RealTime now = context_.loop.now();
   const Account& account = accounts_.at(tenant);
-  SharesRecord record{.debt_for_draws = account.draws.debt(now),
-                      .straggler_debt = account.straggler_debt(now)};
-  for (const auto& [paid_at, hosts] : account.free) {
-    record.free.push_back({std::max(0ns, paid_at - now), hosts});
+  SharesRecord record{.debt_for_draws = account.draws.debt(now)};
+  bool owes = record.debt_for_draws > 0ns;
+  for (const auto& [paid_at, share] : account.free) {
+    record.free.push_back(
+        {std::max(0ns, paid_at - now), share.hosts, std::max(0ns, share.leak_paid_at - now)});
+    owes = owes || std::max(paid_at, share.leak_paid_at) > now;
   }
   Store::Write write{keys::kShares + tenant};
-  if (record.debt_for_draws > 0ns || record.straggler_debt > 0ns ||
-      (!record.free.empty() && record.free.front().debt > 0ns)) {
+  if (owes) {
     write.value = print_record(record);
   } else {
     accounts_.erase(tenant);

@@ -8,9 +8,7 @@
 // Each deployment is also a draw of hosts. A tenant that has had its ration of those may still
 // deploy, but the new guest goes to the hosts of its share's last guest.
 //
-// The debt for stragglers (see SpeedGovernor) is the whole tenant's: each new guest is born with
-// the largest that a stopped one has left. Otherwise a tenant could bring each of its shares in
-// turn to the same lucky hosts.
+// The debt of the LeakMeter stays with the share in the same way.
 //
 // Debts are paid off by this leader's monotonic clock. etcd holds durations and no dates, so a new
 // leader goes on from the last record, and time with no leader pays nothing. Free shares are
@@ -30,14 +28,14 @@ class SlipShares {
   struct Inheritance {
     Duration debt{};
     std::vector<HostId> hosts;  // To go back to. Empty if the guest may have a draw.
-    Duration straggler_debt{};
+    Duration leak_debt{};
   };
 
   SlipShares(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain,
              const ClusterState& state, const Quotas& quotas);
 
   // What a new guest would get from the free share that owes least. Refuses if the quota is used
-  // up, or if the guest would start suspended. `replaced` is a guest of the same tenant that is
+  // up, or if deployments have spent the share. `replaced` is a guest of the same tenant that is
   // to be given back first.
   Outcome<Inheritance> inheritance_of(const GuestSpec& spec, const Guest* replaced) const;
   // Call take() after the guest has been added, and give_back() before it is removed. Then if etcd
@@ -49,15 +47,13 @@ class SlipShares {
   std::vector<QuotaStatus> status() const;
 
  private:
+  struct FreeShare {
+    std::vector<HostId> hosts;  // Of its last guest.
+    RealTime leak_paid_at;
+  };
   struct Account {
-    // The free shares, by when they will be paid off, each with the hosts of its last guest.
-    std::multimap<RealTime, std::vector<HostId>, std::greater<>> free;
+    std::multimap<RealTime, FreeShare, std::greater<>> free;  // By when their slips are paid off.
     DrawRation draws;
-    RealTime stragglers_paid_at = RealTime::min();
-
-    Duration straggler_debt(RealTime now) const {
-      return stragglers_paid_at <= now ? 0ns : stragglers_paid_at - now;
-    }
   };
 
   uint32_t quota_of(const Tenant& tenant) const;

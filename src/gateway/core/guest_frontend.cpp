@@ -43,7 +43,7 @@ constexpr ByteView kContinuedElsewhere = "it has been restored from the archive,
 
 ByteView tell_client(protocol::Congestion why) {
   using enum protocol::Congestion;
-  return why == kBacklog || why == kUnread || why == kSuspended ? explain(why) : kNotNow;
+  return why == kBacklog || why == kUnread ? explain(why) : kNotNow;
 }
 
 // A key that does not name its checked token would be recorded as open to any caller. It comes from
@@ -342,12 +342,18 @@ void GuestFrontend::watch_for_pauses(std::optional<RealTime> due, RealTime now) 
   }
 }
 
+// The leak meter may add 2 s to every reply, which must not turn them all into 504s.
+Duration GuestFrontend::reply_timeout(RealTime now) const {
+  return spec_.calls.value.reply_timeout.value_or(options_.reply_timeout) +
+         sequencer_.wait_for_leak_debt(now);
+}
+
 void GuestFrontend::time_out_requests(RealTime now) {
   const RealTime tick = round_down(now, spec_.timing.tick);
   pending_.refuse_unsealed(tick - kUnsealedPatience,
                            move_.has_begun() ? "the guest is moving" : kNotNow);
   // By whole ticks, since a batch is sealed late in one that was held.
-  pending_.abandon_sealed(round_up(tick - reply_timeout(), spec_.timing.tick),
+  pending_.abandon_sealed(round_up(tick - reply_timeout(now), spec_.timing.tick),
                           "the guest has not answered in time");
 }
 
@@ -421,7 +427,7 @@ std::optional<RealTime> GuestFrontend::next_tick(std::optional<RealTime> for_egr
   if (for_egress) by(*for_egress);
   if (const auto deadline = move_.deadline()) by(*deadline);
   if (const auto sealed = pending_.oldest_sealed()) {
-    by(round_down(*sealed, spec_.timing.tick) + reply_timeout());
+    by(round_down(*sealed, spec_.timing.tick) + reply_timeout(now));
   }
   if (next == RealTime::max()) return std::nullopt;
   return round_up(std::max(next, now + 1ns), spec_.timing.tick);

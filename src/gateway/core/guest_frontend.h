@@ -110,9 +110,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   Hold hold() const { return spec_.archive.value.hold; }
   bool holds_calls() const { return spec_.archive.value.holds_calls(); }
   bool doubts_keys() const;
-  Duration reply_timeout() const {
-    return spec_.calls.value.reply_timeout.value_or(options_.reply_timeout);
-  }
+  Duration reply_timeout(RealTime now) const;
   void place_call(const Output& call);
   // These two are CallHandler's is_current and is_confirmed.
   bool is_current() const;

@@ -86,9 +86,9 @@ void measure_leak(node::Metrics& metrics, const GuestSpec& spec, const GuestRepo
   };
   const Timing& timing = spec.timing;
   constexpr double kNone = std::numeric_limits<double>::infinity();
-  const LeakBound bound = timing.is_scheduled() ? leak_bound(timing) : LeakBound{kNone, kNone};
-  gauge("leak_bound_burst", "The bits that its slips can tell at once.", bound.burst_bits);
-  gauge("leak_bound_rate", "The bits a second that they can tell beside.", bound.bits_per_second);
+  const LeakBound bound = timing.is_scheduled() ? leak_bound() : LeakBound{kNone, kNone};
+  gauge("leak_bound_burst", "The bits that one host can tell it at once.", bound.burst_bits);
+  gauge("leak_bound_rate", "The bits a second that it can tell beside.", bound.bits_per_second);
   if (!timing.is_scheduled() || report.state == GuestState::kRecovering) return;
 
   gauge("slip_budget", "The slips that it may owe.", timing.slip_burst);
@@ -98,12 +98,11 @@ void measure_leak(node::Metrics& metrics, const GuestSpec& spec, const GuestRepo
   gauge("deadline_needed_seconds", "The deadline that its last steps call for.",
         to_seconds(report.deadline_needed));
   gauge("slowdown", "How often its speed is cut by a sixth.", report.slowdown);
-  gauge("suspended", "1 if it owes so many slips that it is given nothing.",
-        report.slip_debt > most_debt(timing));
   const LeakCount& leak = report.leak.value;
   metrics.counter("tercet_guest_one_host_leak_total", "The bits that one host can have told it.",
                   leak.bits(), {{"guest", spec.name}});
-  gauge("one_host_debt", "The bits that it would owe, paying off 120 an hour.", leak.bits_owed());
+  gauge("one_host_debt", "The bits that it has yet to pay off.", leak.bits_owed());
+  gauge("least_rung", "The lowest rung that those allow.", leak.rung);
   const auto count_tries = [&](const char* copies, uint64_t tries) {
     metrics.counter("tercet_guest_close_tries_total", "Tries of a step that found under 3 copies.",
                     tries, {{"guest", spec.name}, {"copies", copies}});

@@ -81,16 +81,11 @@ bool Executor::is_starting_or_upgrading() const {
 void Executor::meter(Slice& slice) {
   is_excused_ = is_excused_ || replica_->handles_large_body(std::min(metered_to_, running_to_));
   slice.took = is_excused_ ? 0ns : stopwatch_->elapsed();
-  const Duration computed = is_excused_ ? 0ns : std::min(slice.took, stopwatch_->computed());
   is_excused_ = is_starting_or_upgrading();
   protocol::Follower::Outcome& outcome = slice.outcome;
   outcome.reached = std::min(running_to_, replica_->next_activity().value_or(running_to_));
   metered_to_ = outcome.reached;
   outcome.demand.backlog = backlog_;
-  if (overrun_.note(slice.took, computed, outcome.reached)) outcome.overran = outcome.reached;
-  // See Progress::overran.
-  if (!outcome.overran && overrun_.is_kept_behind()) outcome.overran = VirtualTime{};
-  outcome.strained = overrun_.is_strained();
 }
 
 bool Executor::take(const protocol::Skip& skip, Slice& slice) {

@@ -9,7 +9,6 @@
 
 #include "common/runtime/stopwatch.h"
 #include "guest/replica/replica.h"
-#include "host/core/overrun_meter.h"
 #include "host/snapshots/programs.h"
 #include "host/snapshots/snapshot_feed.h"
 #include "protocol/follower/follower.h"
@@ -92,8 +91,8 @@ class Executor {
   size_t delivered_bytes_ = replica_->backlog();
   size_t taken_at_sample_ = 0;
   size_t queue_to_stand_ = 0;  // At the next sample, give or take a little.
-  OverrunMeter overrun_{kSlice};
-  // From the meter, for this slice. It is set at the end of the last, while the replica is cached.
+  // From `Slice::took`, for this slice. It is set at the end of the last, while the replica is
+  // cached.
   bool is_excused_ = is_starting_or_upgrading();
   size_t last_outputs_ = 0;                   // How many the last slice made.
   std::optional<protocol::Mark> checkpoint_;  // Begun, and not yet hashed.

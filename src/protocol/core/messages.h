@@ -225,16 +225,13 @@ struct Progress {
   std::optional<VirtualTime> offer;
   std::vector<Output> outputs;
   std::vector<Checkpoint> hashes;
-  bool owes_outputs = false;  // Some that it has made are yet to be sent.
-  // Where the guest's own work has put the replica behind the guest's clock, if it has since the
-  // last report. Zero if that was only for want of a core, which has the seat replaced, but says
-  // nothing against the guest.
-  std::optional<VirtualTime> overran;
-  bool strained = false;  // It would have overrun on a much slower host, since the last report.
+  bool owes_outputs = false;               // Some that it has made are yet to be sent.
+  std::optional<VirtualTime> unused_time;  // Format 3 has two fields here.
+  bool unused_flag = false;
   uint64_t prepared = 0;  // The last upgrade whose module its host has loaded.
 
   TERCET_FIELDS(format, synced, executed, stored, stored_mib, reached, demand, proposals, offer,
-                outputs, hashes, owes_outputs, overran, strained, prepared)
+                outputs, hashes, owes_outputs, unused_time, unused_flag, prepared)
 };
 
 // What a host has done towards a replica since that was last admitted. See CatchUpMonitor.

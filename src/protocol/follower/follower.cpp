@@ -230,8 +230,6 @@ void Follower::report(RealTime now) {
     progress.hashes = verifier_.take_unsent();
   }
   progress.owes_outputs = !admitted() || outbox_.next_due();
-  progress.overran = std::exchange(overran_, std::nullopt);
-  progress.strained = std::exchange(strained_, false);
   progress.prepared = prepared_;
   // A snapshot follows any activity, within kSnapshotAge.
   progress.demand.has_run |= is_snapshot_damaged_;
@@ -306,8 +304,6 @@ void Follower::accept(Outcome outcome) {
     outbox_.add(std::move(output));
   }
   outbox_.trim(admitted());
-  if (outcome.overran && admitted()) overran_ = std::max(overran_, outcome.overran);
-  if (outcome.strained && admitted()) strained_ = true;
   if (outcome.reached > reached_) {
     // What is due at one deadline is complete, though the guest computes on.
     if (timing_.is_scheduled() && admitted() &&

@@ -54,11 +54,9 @@ class Follower {
     std::vector<Output> outputs;
     std::vector<Checkpoint> hashes;
     std::optional<Index> executed;  // Set once it has reached the plan's horizon.
-    // These four are as in Progress.
+    // These two are as in Progress.
     GuestDemand demand;
     VirtualTime reached;
-    std::optional<VirtualTime> overran;
-    bool strained = false;
   };
 
   // `found` and `stored` are what the disk holds, which may be old. `promised` is from etcd.
@@ -177,8 +175,6 @@ class Follower {
   Index executed_ = 0;
   GuestDemand demand_;
   VirtualTime reached_;
-  std::optional<VirtualTime> overran_;
-  bool strained_ = false;
   uint64_t prepared_ = 0;
   uint16_t stored_mib_ = 0;
   size_t wrong_results_ = 0;

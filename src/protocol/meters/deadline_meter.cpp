@@ -32,16 +32,16 @@ constexpr Duration kMinute = 1min;
 constexpr uint32_t kLateOneStepIn = 10;
 // One stall would be a tenth of a very quiet guest's steps.
 constexpr uint32_t kFewestLateSteps = 20;
-constexpr Duration kOverrunCountsFor = 10s;
-// Five times what 5,000 requests a second of 500 bytes put into a step.
-constexpr size_t kLargeEntry = 128 << 10;
+constexpr uint32_t kTimesAsOftenAsAPeer = 3;
+// No two hosts are quite alike. A seat whose peers took over four fifths as long has only been on
+// the wrong side of a deadline that they barely met.
+constexpr int kAlikeWithinOnePartIn = 5;
 
 }  // namespace
 
 void DeadlineMeter::add_step(Index entry, VirtualTime began, size_t input_bytes) {
   inputs_in_by_ = std::max(inputs_in_by_, began + time_for_inputs(input_bytes));
-  open_.push_back({entry, began, inputs_in_by_ - began,
-                   input_bytes >= kLargeEntry ? Load::kLargeEntry : Load::kLight});
+  open_.push_back({entry, began, inputs_in_by_ - began});
 }
 
 void DeadlineMeter::on_progress(Slot slot, Index executed, VirtualTime reached, VirtualTime now) {
@@ -51,32 +51,9 @@ void DeadlineMeter::on_progress(Slot slot, Index executed, VirtualTime reached, 
   const auto beyond = std::ranges::partition_point(open_, is_complete);
   for (auto step = std::reverse_iterator(beyond); step != open_.rend(); ++step) {
     if (step->completed[slot]) return;
-    // The quickest seat's word counts, since no stall or neighbour has held that one up. A slower
-    // seat may still be at the work of the step before.
-    const std::optional<VirtualTime>& strained_at = seats_[slot].strained_at;
-    if (step->completed.none() && strained_at && *strained_at >= step->began - timing_.tick) {
-      step->load = Load::kComputation;
-    }
     step->completed[slot] = true;
     step->took[slot] = step->age_at(now);
   }
-}
-
-std::optional<DeadlineMeter::Straggle> DeadlineMeter::on_late_step(Slots seats, VirtualTime now) {
-  const auto late = std::ranges::find_if(
-      open_, [&](const Step& step) { return (step.completed & seats).count() < 2; });
-  if (late == open_.end()) return std::nullopt;
-  // A seat that has yet to complete an earlier step is late for that one's load.
-  Load load = late->load;
-  for (auto step = open_.begin(); step != late; ++step) {
-    if ((step->completed & seats) != seats) load = std::max(load, step->load);
-  }
-  if (load == Load::kLight) return std::nullopt;
-  for (Slot slot = 0; slot < kSlots; ++slot) {
-    if (!seats[slot] || !late->completed[slot]) continue;
-    if (const auto blame = stragglers_.on_loaded_slip(slot, now)) return Straggle{load, *blame};
-  }
-  return std::nullopt;
 }
 
 void DeadlineMeter::count(Slots seats, Duration deadline, VirtualTime now) {
@@ -88,44 +65,41 @@ void DeadlineMeter::count(Slots seats, Duration deadline, VirtualTime now) {
 }
 
 void DeadlineMeter::count(const Step& step, Slots seats, Duration deadline, VirtualTime now) {
-  static_assert(kSeats == 3);
-  if (seats.count() != kSeats) return;
-  std::array<std::pair<Duration, Slot>, kSeats> arrivals;
-  for (Slot slot = 0, found = 0; slot < kSlots; ++slot) {
-    if (!seats[slot]) continue;
-    arrivals[found++] = {step.completed[slot] ? step.took[slot] : step.age_at(now), slot};
+  if (seats.count() < kSeats) return;
+  PerSlot<Duration> took;
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    took[slot] = step.completed[slot] ? step.took[slot] : step.age_at(now);
+    if (!seats[slot]) took[slot] = Duration::max();
   }
-  std::ranges::sort(arrivals);
-  const auto& [first, second, third] = arrivals;
+  PerSlot<Duration> in_order = took;
+  std::ranges::sort(in_order);
+  const Duration second = in_order[1];
+  const Duration third = in_order[2];
   ++steps_;
-  as_it_was_.add(step.began, second.first);
-  seats_[first.second].without.add(step.began, third.first);
-  seats_[second.second].without.add(step.began, third.first);
-  seats_[third.second].without.add(step.began, second.first);
+  as_it_was_.add(step.began, second);
 
-  if (step.postponed == 0ns) recent_.push_back({now, second.first});
+  if (step.postponed == 0ns) recent_.push_back({now, second});
   if (recent_.size() > kStepsKept) recent_.pop_front();
   if (now - minute_began_ >= kMinute) end_minute(now);
   ++steps_in_minute_;
-  // If two are late, it is more likely the guest, the gateway or the deadline than their hosts.
-  if (third.first > deadline && second.first <= deadline) ++seats_[third.second].late_steps;
-  // A seat that works off a stall trails in step after step, each time by less. That is one race
-  // lost and not many, or whichever seat had last stalled would nearly always trail.
-  Slots racing = seats & step.completed;
-  for (const auto& [took, slot] : arrivals) {
-    Seat& seat = seats_[slot];
-    const bool was_busy = std::exchange(seat.busy_until, step.began + took) > step.began;
-    const Duration before = std::exchange(seat.last_took, took);
-    if (was_busy && took < before) racing.reset(slot);
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    if (!seats[slot]) continue;
+    seats_[slot].without.add(step.began, took[slot] <= second ? third : second);
+    // If the step is late, it is more likely the guest, the gateway or the deadline than a host.
+    const bool trails = took[slot] - second > took[slot] / kAlikeWithinOnePartIn;
+    if (took[slot] > deadline && second <= deadline && trails) ++seats_[slot].late_steps;
   }
-  if (step.load != Load::kLight) stragglers_.on_loaded_step(racing, step.took, deadline);
 }
 
 void DeadlineMeter::end_minute(VirtualTime now) {
   const uint32_t steps = std::exchange(steps_in_minute_, 0);
+  PerSlot<uint32_t> late_steps;
+  std::ranges::transform(seats_, late_steps.begin(), &Seat::late_steps);
+  std::ranges::sort(late_steps, std::greater());
+  const uint32_t fewest = std::max(kFewestLateSteps, kTimesAsOftenAsAPeer * late_steps[1]);
   for (Seat& seat : seats_) {
     const uint32_t late = std::exchange(seat.late_steps, 0);
-    seat.was_late = late >= kFewestLateSteps && late * kLateOneStepIn > steps;
+    seat.was_late = late >= fewest && late * kLateOneStepIn > steps;
   }
   minute_began_ = now;
 }
@@ -145,9 +119,7 @@ Duration DeadlineMeter::deadline_needed(VirtualTime now) const {
 }
 
 bool DeadlineMeter::is_late(Slot slot, VirtualTime now) const {
-  const Seat& seat = seats_[slot];
-  return (seat.was_late && now - minute_began_ < 2 * kMinute) ||
-         (seat.overran_at && now - *seat.overran_at < kOverrunCountsFor);
+  return seats_[slot].was_late && now - minute_began_ < 2 * kMinute;
 }
 
 // One stall is one slip, as it is at a ReleaseGate: the steps that began during it are part of it.

@@ -16,10 +16,9 @@ enum class Congestion : uint8_t {
   kHostsBehind,  // They are behind for any other reason. It is frozen.
   kLongPause,    // Delivery has long been paused. It is frozen, but its inputs are still saved.
 
-  // These follow from the guest's own program, and from its slips so far.
-  kBacklog,    // It leaves its inputs untaken. Results go through, since it may need one to get on.
-  kUnread,     // It has not even looked at them, and they take much room.
-  kSuspended,  // It owes too many slips. It is frozen.
+  // These follow from the guest's own program.
+  kBacklog,  // It leaves its inputs untaken. Results go through, since it may need one to get on.
+  kUnread,   // It has not even looked at them, and they take much room.
 };
 
 constexpr std::optional<Congestion> congestion_of(OwnBacklog backlog) {

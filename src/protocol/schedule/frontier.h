@@ -26,10 +26,6 @@ class Frontier {
 
   // VirtualTime::max() if nothing more is expected.
   VirtualTime settled() const;
-  // Whether the oldest batch that has yet to be run was sealed without its decision.
-  bool has_waited_for_a_decision() const {
-    return !undelivered_.empty() && undelivered_.front().decided_in != undelivered_.front().batch;
-  }
   // The anchor of the oldest batch that has been neither decided nor parked.
   std::optional<VirtualTime> first_undecided() const;
   // The last entry that a replica needs in order to deliver the unsettled batches from before

@@ -1,54 +1,64 @@
-// Counts the bits that one host can have told a guest, by being late or on time.
+// Charges for the bits that one host can tell a guest, by being late or on time, and lengthens the
+// guest's deadline while it owes many. It never asks why a seat was late.
 //
 // At each try a ReleaseGate asks how many replicas have completed a step. With three, no one host
 // could have made it late. With none, no one host could have saved it. With two it leaves, though
 // either could have stopped it, and with one it waits. So all that one host can choose is which of
-// the *close* tries, those that found at most two, find exactly one.
+// the *close* answers, those under three, are exactly one.
 //
-// Such a try is charged what its position can tell: 1.5 + 2 floor(log2 g) bits, where g counts the
-// close tries since the last charge, itself included. The hundredth close try costs 13.5 bits, and
-// one straight after a charge costs 1.5.
+// Such an answer is charged what its position can tell. The first close answer since the last
+// charge costs 3.5 bits, and the hundredth 12.5. Every other LeakQuestion is treated alike, with
+// positions of its own. leak_costs.h has the prices, and counts the bound from them.
 //
-// The meter only counts: nothing that a guest observes depends on it. It sees late steps and late
-// saves, and no other kind of slip. See journal/a-meter-that-only-counts.md.
+// Invariants:
+//
+//   1. An answer of one is charged before anything of it is seen.
+//   2. The added wait follows from the debt alone.
+//   3. The meter never slows a guest's clock, and refuses nothing.
 #pragma once
 
-#include <algorithm>
-#include <bit>
-#include <utility>
+#include <array>
 
-#include "common/base/time.h"
 #include "common/model/leak_count.h"
+#include "protocol/core/tracer.h"
 
 namespace tercet::protocol {
 
 class LeakMeter {
  public:
-  void on_try(size_t copies, VirtualTime now) {
-    if (copies > 2) return;
-    ++close_tries_;
-    if (copies != 1) {
-      ++(copies == 0 ? count_.tries_with_no_copy : count_.tries_with_two_copies);
-      return;
-    }
-    const int64_t half_bits = 4 * std::bit_width(std::exchange(close_tries_, 0)) - 1;
-    ++count_.tries_with_one_copy;
-    count_.half_bits += half_bits;
-    paid_at_ = std::max(paid_at_, now) + half_bits * kToPayOffHalfABit;
-  }
+  explicit LeakMeter(const Timing& timing, const Tracer* tracer = nullptr)
+      : timing_(timing), tracer_(tracer) {}
 
-  LeakCount count(VirtualTime now) const {
-    LeakCount count = count_;
-    count.half_bits_owed =
-        std::max(0ns, paid_at_ - now + kToPayOffHalfABit - 1ns) / kToPayOffHalfABit;
-    return count;
+  // On this tick, so many seats had done what was asked. If an answer of one also lets a host
+  // choose among several things that the guest can tell apart, `sizes` is their number.
+  void on_answer(LeakQuestion question, size_t seats, VirtualTime now, uint32_t sizes = 1);
+  // From the guest's tenant, or from an earlier gateway.
+  void owe_at_least(VirtualTime paid_at) { paid_at_ = std::max(paid_at_, paid_at); }
+  void set_deadline(Duration deadline) { timing_.deadline = deadline; }
+
+  VirtualTime paid_at() const { return paid_at_; }
+  bool owes_much(VirtualTime now) const { return paid_at_ - kFreeLeakDebt > now; }
+  bool is_spent(VirtualTime now) const {
+    return paid_at_ - time_to_pay_off(kBitsOwedToWait.back()) > now;
   }
+  // The guest is on no lower rung than this,
+  Rung rung(VirtualTime now) const {
+    return owes_much(now) ? rung_for_leak_debt(timing_, timing_.deadline, paid_at_ - now) : 0;
+  }
+  // at least until this tick.
+  VirtualTime keeps_rung_until(VirtualTime now) const;
+  LeakCount count(VirtualTime now) const;
 
  private:
-  static constexpr Duration kToPayOffHalfABit = 15s;  // 120 bits an hour.
+  struct History {
+    uint64_t close_answers = 0;  // Since the last charge.
+    size_t ones_in_a_row = 0;
+  };
 
+  Timing timing_;
+  const Tracer* tracer_;
   LeakCount count_;
-  uint64_t close_tries_ = 0;  // Since the last charge.
+  std::array<History, kLeakQuestions> histories_;
   VirtualTime paid_at_;
 };
 

@@ -11,14 +11,18 @@ namespace tercet::protocol {
 namespace {
 
 constexpr VirtualTime kNothing = VirtualTime::min();
-// So n slips in a row take n * n / 8 seconds, and hosts that are late for half a minute cost about
-// 16 late steps.
-constexpr Duration kHoldPerSlipOwed = 250ms;
-constexpr Duration kLongestHold = 8s;
+// A lone stall of 20 ms delays the replies of about 64 ms, and hosts that are late for half a
+// minute cost about 14 late steps.
+constexpr RemedyLength::Terms kHolds = {.shortest = 32ms, .longest = 4096ms, .calm = 2s};
+constexpr Duration kBetweenHoldsCutShort = 8s;
 // For the new seat to run what has gathered in the pause.
 constexpr Duration kHoldAfterAPause = 64ms;
 
 }  // namespace
+
+ReleaseGate::ReleaseGate(const Timing& timing, SlipBudget& budget, SlipKind kind,
+                         const LeakMeter* meter)
+    : timing_(timing), budget_(budget), kind_(kind), meter_(meter), hold_length_(kHolds) {}
 
 VirtualTime ReleaseGate::due_before(VirtualTime now, Rung rung) const {
   return now - wait_on(timing_, rung) + head_of_step(timing_);
@@ -26,7 +30,7 @@ VirtualTime ReleaseGate::due_before(VirtualTime now, Rung rung) const {
 
 // What comes while nothing may leave anyway is not late.
 void ReleaseGate::note_arrival(VirtualTime made, VirtualTime now) {
-  if (!slip_ && !budget_.is_suspended(now) && made < due_before(now, rung(now))) {
+  if (!slip_ && made < due_before(now, rung(now))) {
     has_latecomer_ = true;
   }
 }
@@ -35,11 +39,13 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
   TERCET_CHECK(now == round_down(now, timing_.tick));
   last_try_.reset();
   const bool had_latecomer = std::exchange(has_latecomer_, false);
-  if (budget_.is_suspended(now) || (slip_ && now < slip_->next_try)) return kNothing;
+  if (slip_) skip_rungs_below_the_meters(now);
+  if (slip_ && now < slip_->next_try) return kNothing;
 
   if (!slip_) make_time_for_large_bodies(now);
   const VirtualTime due = due_before(now, rung(now));
-  last_try_ = {due, watermarks.settled >= due && !had_latecomer};
+  last_try_ = {due, watermarks.settled >= due && !had_latecomer, rung(now),
+               slip_ && (slip_->kind == SlipKind::kResumption || slip_->is_cause_gone)};
   if (!slip_ && (watermarks.settled < due || had_latecomer)) {
     TERCET_PROBE("gate: slipped");
     budget_.charge(kind_, now);
@@ -52,7 +58,7 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
     return kNothing;
   }
   if (slip_) end_slip(now);
-  return budget_.is_suspended(now) ? kNothing : due;
+  return due;
 }
 
 // A notice that is due and has not come makes its step late. So without a slip, all have come.
@@ -79,15 +85,20 @@ void ReleaseGate::climb(VirtualTime now) {
   slip_->next_try = now + wait_on(timing_, slip_->rung) - wait_on(timing_, from);
 }
 
+void ReleaseGate::skip_rungs_below_the_meters(VirtualTime now) {
+  const Rung least = meter_ ? meter_->rung(now) : 0;
+  if (slip_->rung >= least || now < slip_->next_try) return;
+  slip_->next_try += wait_on(timing_, least) - wait_on(timing_, slip_->rung);
+  slip_->rung = least;
+}
+
 void ReleaseGate::end_slip(VirtualTime now) {
   const Slip slip = std::exchange(slip_, std::nullopt).value();
   budget_.note_size(slip.kind, now, slip.rung + slip.outlasted_top_rung);
   if (slip.outlasted_top_rung) budget_.charge_long_end(slip.kind, now, now);
-  // A hold is there to space slips out, so the time that this one took counts towards it.
-  VirtualTime until = now - wait_on(timing_, slip.rung) +
-                      std::min(budget_.owed(now) * kHoldPerSlipOwed, kLongestHold);
   // A new gateway's first step was on time, so it is no reason to keep an old rung for longer.
-  if (!slip.has_climbed) until = hold_.until;
+  VirtualTime until =
+      slip.has_climbed ? hold_length_.begin(now - wait_on(timing_, slip.rung), now) : hold_.until;
   if (now < let_go_by_) until = std::min(until, let_go_by_);
   hold_ = {slip.rung, round_up(std::max({now, until, budget_.within_burst_at()}), timing_.tick)};
   if (slip.is_cause_gone) cut_hold_short(now);
@@ -98,15 +109,14 @@ void ReleaseGate::end_slip(VirtualTime now) {
 void ReleaseGate::cut_hold_short(VirtualTime now) {
   const VirtualTime until = round_up(now + kHoldAfterAPause, timing_.tick);
   if (wait_on(timing_, hold_.rung) <= stride(timing_) || hold_.until <= until + stride(timing_) ||
-      budget_.owed(now) + slips_to_suspension(timing_) > timing_.slip_burst ||
-      now < may_cut_short_at_) {
+      budget_.owed(now) >= timing_.slip_burst || now < may_cut_short_at_) {
     return;
   }
   TERCET_PROBE("gate: cut a hold short after a pause");
   budget_.charge(SlipKind::kResumption, now);
   budget_.note_size(SlipKind::kResumption, now, 0);
   hold_.until = until;
-  may_cut_short_at_ = now + kLongestHold;
+  may_cut_short_at_ = now + kBetweenHoldsCutShort;
 }
 
 void ReleaseGate::let_go_by(VirtualTime time) {
@@ -126,14 +136,15 @@ std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
                                                  const Watermarks& watermarks) const {
   const VirtualTime first = std::min(watermarks.settled, watermarks.oldest_held);
   if (!slip_ && first == kNever) return std::nullopt;
-  if (slip_) return std::max(slip_->next_try, budget_.unsuspended_at());
+  if (slip_) return slip_->next_try;
 
   const VirtualTime step = step_of_release(timing_, first);
   const auto due_under = [&](const Hold& hold) {
     return std::min(step + wait_on(timing_, hold.rung_at(now)), std::max(step, hold.until));
   };
+  const Hold for_debt = meter_ ? Hold{meter_->rung(now), meter_->keeps_rung_until(now)} : Hold{};
   return std::max({due_under(hold_), due_under(floor_), due_under(for_large_body_),
-                   due_under(for_long_output_), budget_.unsuspended_at()});
+                   due_under(for_long_output_), due_under(for_debt)});
 }
 
 }  // namespace tercet::protocol

@@ -18,9 +18,9 @@
 // For example, with a tick of 8 ms, the copies of step 80 come 20 ms after its deadline. The gate
 // finds them missing at 80, at 88 on rung 1, and at 96 on rung 2. At 112, on rung 3, they are
 // there, and leave. Every later step now waits 32 ms too, so hosts that stay late make no more
-// slips. The hold lasts a quarter of a second for each slip that the guest owes, and 8 s
-// at most, counted from the deadline of step 80. It also lasts for as long as the guest owes more
-// than its burst. Then the guest goes straight back to rung 0.
+// slips. The hold lasts 32 ms, and twice as long for each slip that follows soon, up to 4 s. It
+// also lasts for as long as the guest owes more than its burst. Then the guest goes straight back
+// to the lowest rung that its LeakMeter allows.
 //
 // A seat that is down for 800 ms leaves the guest on a rung of 768 ms or more, and a request that
 // makes two calls would then wait that out three times more. Nothing is late once the seat is
@@ -35,6 +35,8 @@
 #include <optional>
 #include <set>
 
+#include "protocol/schedule/leak_meter.h"
+#include "protocol/schedule/remedy_length.h"
 #include "protocol/schedule/slip_budget.h"
 
 namespace tercet::protocol {
@@ -60,11 +62,13 @@ class ReleaseGate {
   struct Try {
     VirtualTime due;
     bool has_come = false;
+    Rung rung = 0;
+    bool ends_an_outage = false;  // The step has waited for a gateway, a quorum or a third seat.
   };
 
-  // A late step is charged as `kind`.
-  ReleaseGate(const Timing& timing, SlipBudget& budget, SlipKind kind)
-      : timing_(timing), budget_(budget), kind_(kind) {}
+  // A late step is charged as `kind`. A gate that waits for no host has no `meter`.
+  ReleaseGate(const Timing& timing, SlipBudget& budget, SlipKind kind,
+              const LeakMeter* meter = nullptr);
 
   // Something has come to wait at the gate. It can be late even though its step was settled, as
   // when a dispute between copies held it up.
@@ -97,7 +101,7 @@ class ReleaseGate {
   Rung rung(VirtualTime now) const { return slip_ ? slip_->rung : held_rung(now); }
   Rung held_rung(VirtualTime now) const {
     return std::max({hold_.rung_at(now), floor_.rung_at(now), for_large_body_.rung_at(now),
-                     for_long_output_.rung_at(now)});
+                     for_long_output_.rung_at(now), meter_ ? meter_->rung(now) : 0});
   }
   const Hold& hold() const { return hold_; }
   // From the log of an earlier gateway.
@@ -116,12 +120,15 @@ class ReleaseGate {
   VirtualTime due_before(VirtualTime now, Rung rung) const;
   void make_time_for_large_bodies(VirtualTime now);
   void climb(VirtualTime now);
+  void skip_rungs_below_the_meters(VirtualTime now);
   void end_slip(VirtualTime now);
   void cut_hold_short(VirtualTime now);
 
   const Timing timing_;
   SlipBudget& budget_;
   const SlipKind kind_;
+  const LeakMeter* meter_;
+  RemedyLength hold_length_;
   bool has_latecomer_ = false;  // Since the last advance().
   std::optional<Try> last_try_;
   std::optional<Slip> slip_;

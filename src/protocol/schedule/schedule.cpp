@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/base/check.h"
+#include "common/base/format_rules.h"
 #include "common/base/probe.h"
 #include "common/exchange/large_body.h"
 #include "protocol/core/limits.h"
@@ -21,17 +22,25 @@ constexpr Duration kAcknowledgementsWait = 64ms;
 
 static_assert(static_cast<uint32_t>(Congestion::kLongPause) + 1 == kCongestionCauses);
 
-// The gate knows whether two had come. It goes by more than the seats' progress, such as the vote.
-size_t copies_at(const ReleaseGate::Try& attempt, size_t by_progress) {
-  return attempt.has_come ? std::max(by_progress, kQuorum) : std::min(by_progress, kQuorum - 1);
+// Whether two had come is known already, by more than the seats' progress, such as the vote.
+size_t answer_of(bool have_two_come, size_t by_progress) {
+  return have_two_come ? std::max(by_progress, kQuorum) : std::min(by_progress, kQuorum - 1);
+}
+
+bool is_lag(std::optional<Congestion> cause) {
+  return cause == Congestion::kCannotRun || cause == Congestion::kHostsBehind;
 }
 
 }  // namespace
 
 Schedule::Schedule(const Timing& timing, VirtualTime paid_at, const Tracer* tracer)
-    : timing_(timing), budget_(timing, paid_at, tracer) {
+    : timing_(timing), budget_(timing, paid_at, tracer), leak_meter_(timing, tracer) {
   TERCET_CHECK(timing.is_scheduled());
   acknowledgements_.set_floor({rung_within(timing, kAcknowledgementsWait - timing.delay), kNever});
+}
+
+void Schedule::inherit_leak_debt(Duration debt, VirtualTime now) {
+  if (debt > 0ns) leak_meter_.owe_at_least(now + std::min(debt, kMostLeakDebt));
 }
 
 // The log.
@@ -42,14 +51,17 @@ void Schedule::adopt(const Entry& entry) {
   slips_before_epoch_ = ladder.slips;
   budget_.owe_at_least(ladder.paid_at);
   outputs_.inherit({.rung = ladder.rung, .until = ladder.held_until});
-  governor_.inherit(ladder.slowed_until, ladder.stragglers_paid_at);
+  leak_meter_.owe_at_least(ladder.leak_paid_at.value);
+  if (entry.clocks) governor_.inherit(entry.clocks->slowdown, ladder.slowed_until, entry.anchor);
   timetable_.set_deadline(ladder.deadline);
+  leak_meter_.set_deadline(ladder.deadline);
   note(entry);
 }
 
 // The debt may have been reported long ago, so it is only a bound.
-void Schedule::adopt_report(uint64_t slips, Duration debt, VirtualTime now) {
+void Schedule::adopt_report(uint64_t slips, Duration debt, VirtualTime now, Duration leak_debt) {
   if (slips <= slips_before_epoch_) return;
+  inherit_leak_debt(leak_debt, now);
   const uint64_t unlogged = slips - std::exchange(slips_before_epoch_, slips);
   debt = std::clamp<Duration>(debt, 0ns, most_debt(timing_) + timing_.slip_refill);
   const auto owed = std::min<uint64_t>(unlogged, slips_owed(timing_, debt));
@@ -61,7 +73,7 @@ void Schedule::adopt_report(uint64_t slips, Duration debt, VirtualTime now) {
 // Nothing is seen of a new guest before it first serves, so its start is one slip, paid in advance.
 // Any other's clock may jump to this tick.
 void Schedule::begin_epoch(Entry& first, bool is_excused) {
-  is_starting_ = first.index == 1;
+  is_starting_ = is_unseen_ = first.index == 1;
   is_excused_ = is_excused && !is_starting_;
   budget_.count(is_starting_ ? SlipKind::kResumption : SlipKind::kNewGateway, first.anchor,
                 is_excused_);
@@ -69,9 +81,9 @@ void Schedule::begin_epoch(Entry& first, bool is_excused) {
   // The clients have waited out the outage, and would wait out the rung again for each request and
   // each call. If the hosts are still late, that is a new slip, for which the guest has budget.
   if (is_excused_ && first.anchor >= budget_.within_burst_at()) outputs_.inherit({});
-  first.withholds = freezes_guest(first.anchor);
+  first.withholds = freezes_guest();
   first.skips |= frontier_.is_frozen();
-  first.ladder = state(first.anchor);
+  stamp_ladder(first);
   mark_service(first.anchor, first.anchor);
   note(first);
 }
@@ -79,18 +91,34 @@ void Schedule::begin_epoch(Entry& first, bool is_excused) {
 // Entries are sealed at the hosts' pace even while the guest is frozen, to carry decisions and
 // checkpoints. So they give it no time at all, and it sees one jump, which the congestion paid for.
 void Schedule::stamp(Entry& entry) {
-  const bool has_its_last_tick = entry.anchor == suspended_in_ && !entry.skips;
-  entry.withholds = freezes_guest(entry.anchor) && (frontier_.is_frozen() || !has_its_last_tick);
+  entry.withholds = freezes_guest();
   if (entry.skips && !entry.withholds && !frontier_.is_frozen()) {
     budget_.count(SlipKind::kClockJump, entry.anchor, entry.anchor == thawed_in_);
   }
   if (!entry.upgrade.empty()) budget_.charge(SlipKind::kUpgrade, entry.anchor);
   if (entry.parks() && !frontier_.has_parked()) begin_parking(entry);
   entry.skips |= frontier_.is_frozen();
-  entry.ladder = state(entry.anchor);
-  make_time_for_inputs(entry);
+  stamp_ladder(entry);
+  if (entry.is_batch()) {
+    is_unseen_ = false;
+    timetable_.on_sealed(entry.anchor, entry.inputs.size());
+  }
   mark_service(entry.anchor, entry.anchor + timing_.tick);
   note(entry);
+}
+
+// The attack on a short grace: while one slip lasts, its host picks a late median for batch after
+// batch. Those are all decided before the meter can lengthen anything, so the grace is short only
+// while the guest could pay for them.
+void Schedule::stamp_ladder(Entry& entry) const {
+  entry.ladder = state(entry.anchor);
+  if (!format_rules::logs_leak_debt(entry.format)) return;
+  entry.ladder.leak_paid_at = {leak_meter_.paid_at()};
+  const bool has_slipped_for_long =
+      outputs_.is_slipping() &&
+      wait_on(timing_, rung(entry.anchor)) > 4 * grace_on(timing_, {.deadline = deadline()});
+  entry.ladder.has_long_grace = {has_slipped_for_long ||
+                                 leak_meter_.paid_at() - entry.anchor > kFreeLeakDebt / 2};
 }
 
 // Call it wherever service may have stopped or resumed. The results that have waited are sealed on
@@ -99,30 +127,11 @@ void Schedule::mark_service(VirtualTime now, VirtualTime from) {
   // A guest that leaves its inputs waiting may be asleep, and would not wake if its clock stood.
   const bool is_held_up = congested_ && congested_->cause != Congestion::kUnread &&
                           congested_->cause != Congestion::kBacklog;
-  if (can_seal_ && !is_held_up && !budget_.is_suspended(now)) {
+  if (can_seal_ && !is_held_up) {
     held_.end(HoldCause::kNoService, now + timing_.tick);
   } else {
     held_.begin(HoldCause::kNoService, from);
   }
-}
-
-// A seat takes its grace from the entry's rung. With less than its step is given, a late median
-// would carry what a late step no longer does.
-void Schedule::make_time_for_inputs(Entry& entry) {
-  if (!entry.is_batch()) return;
-  slow_logger_.on_sealed(entry.anchor, entry.inputs.size());
-  const Duration wait =
-      governor_.is_suspect(entry.anchor) ? slow_logger_.wait_at(entry.anchor) : 0ns;
-  timetable_.on_sealed(entry.anchor, entry.inputs.size(), wait);
-  if (wait == 0ns) return;
-  const Duration needed = wait_on(timing_, entry.ladder.rung) + wait;
-  entry.ladder.rung = std::min(rung_within(timing_, needed - 1ns) + 1, top_rung(timing_));
-}
-
-void Schedule::suspect_large_entries(VirtualTime late_step, VirtualTime now) {
-  if (!slow_logger_.was_behind_since(late_step)) return;
-  TERCET_PROBE("schedule: slipped behind a large entry");
-  governor_.suspect(now);
 }
 
 // What is seen is a late median whose time is yet to be named: no input from the oldest parked
@@ -136,20 +145,22 @@ void Schedule::begin_parking(const Entry& entry) {
 // A frozen guest takes no samples of its backlog, so refusals for that end where its clock jumps.
 void Schedule::note(const Entry& entry) {
   logged_ = entry.ladder;
+  logs_leak_debt_ = format_rules::logs_leak_debt(entry.format);
   if (has_piece(entry.inputs.view())) outputs_.note_large_body(entry.anchor);
   if (const auto jump = frontier_.note(entry)) samples_[*jump] = OwnBacklog::kNone;
 }
 
-std::optional<VirtualTime> Schedule::needs_entry_for(VirtualTime now) const {
+std::optional<VirtualTime> Schedule::needs_entry_for() const {
   // Or a new gateway would not know.
-  if (budget_.paid_at() != logged_.paid_at || outputs_.hold().until != logged_.held_until) {
+  if (budget_.paid_at() != logged_.paid_at || outputs_.hold().until != logged_.held_until ||
+      (logs_leak_debt_ && leak_meter_.paid_at() != logged_.leak_paid_at.value)) {
     return VirtualTime{};
   }
   // The guest sees where its clock jumps, so neither end may wait for a host to ask for an entry.
-  if (freezes_guest(now) != frontier_.is_frozen()) return VirtualTime{};
+  if (freezes_guest() != frontier_.is_frozen()) return VirtualTime{};
   // Only a later sample ends the refusals. The replicas ask for that too, unless they have been
   // restored from a snapshot since, which holds no samples.
-  if (!judge_.refuses() || freezes_guest(now)) return std::nullopt;
+  if (!judge_.refuses() || freezes_guest()) return std::nullopt;
   return judge_.sampled_at() + kBacklogSamplePeriod - 1ns;
 }
 
@@ -158,8 +169,7 @@ LadderState Schedule::state(VirtualTime now) const {
           .paid_at = budget_.paid_at(),
           .rung = outputs_.held_rung(now),
           .held_until = outputs_.hold().until,
-          .slowed_until = governor_.slowed_until(now),
-          .stragglers_paid_at = governor_.stragglers_paid_at(),
+          .slowed_until = governor_.slowed_until(),
           .deadline = timetable_.deadline()};
 }
 
@@ -183,15 +193,19 @@ void Schedule::on_backlog(const BacklogSample& latest) {
   }
 }
 
+void Schedule::on_punctual_median(size_t seats, VirtualTime anchor) {
+  leak_meter_.on_answer(LeakQuestion::kMedian, std::max(seats, kQuorum), anchor);
+}
+
 // The batches after a late one get the same time, until the anchors have caught up with it. And to
 // a frozen guest all inputs come at the moment that it resumes, so it cannot tell which were late.
-void Schedule::on_late_median(VirtualTime anchor, VirtualTime time) {
+void Schedule::on_late_median(VirtualTime anchor, VirtualTime time, bool is_one_hosts_choice) {
   TERCET_CHECK(time > anchor);
   if (last_late_median_ == time) return;
   last_late_median_ = time;
   admission_.on_stall(time - anchor, time);
   if (!frontier_.runs_between(anchor, time)) return;
-  pending_.emplace(anchor, PendingSlip{SlipKind::kLateMedian, time});
+  pending_.emplace(anchor, PendingSlip{SlipKind::kLateMedian, time, is_one_hosts_choice});
   if (!size_of_late_median(timing_, anchor, time)) {
     pending_.emplace(anchor, PendingSlip{SlipKind::kLongEnd, time});
   }
@@ -210,38 +224,30 @@ void Schedule::on_cluster_deadline(Duration deadline) {
 }
 
 // In the order in which a tick deals with them.
-const std::array<Schedule::Notice, 6> Schedule::kNotices = {{
+const std::array<Schedule::Notice, 4> Schedule::kNotices = {{
     {[](const Schedule& self, const Hosts& hosts, VirtualTime now) {
        return hosts.can_seal != self.can_seal_ ? now : kNever;
      },
      &Schedule::notice_quorum},
     {[](const Schedule& self, const Hosts& hosts, VirtualTime now) {
-       if (self.congested_) return self.congested_->until;
-       return self.begins_congestion(hosts.congestion) ? now : kNever;
+       return self.congestion_due(hosts.congestion, now);
      },
      &Schedule::notice_congestion},
     {[](const Schedule& self, const Hosts&, VirtualTime now) {
-       return self.admission_.next_look(now);
+       // No rung keeps one host from deciding these, so on the top one they are not asked.
+       return self.leak_meter_.is_spent(now) ? kNever : self.admission_.next_look(now);
      },
      &Schedule::notice_overload},
-    {[](const Schedule& self, const Hosts&, VirtualTime now) {
-       return self.governor_.slowdown_due(now);
-     },
-     &Schedule::notice_overrun},
-    {[](const Schedule& self, const Hosts&, VirtualTime now) { return self.blame_ ? now : kNever; },
-     &Schedule::notice_straggler},
     {[](const Schedule& self, const Hosts&, VirtualTime now) {
        return self.cluster_deadline_.value_or(self.deadline()) != self.deadline() ? now : kNever;
      },
      &Schedule::notice_deadline},
 }};
 
-// Any notice may suspend the guest. Whatever befalls it then is noticed when its suspension ends.
 void Schedule::on_tick(const Hosts& hosts, VirtualTime now) {
   if (stopped_until_ && now < *stopped_until_) return;
   stopped_until_.reset();
   for (const Notice& notice : kNotices) {
-    if (budget_.is_suspended(now)) break;
     if (notice.due(*this, hosts, now) <= now) (this->*notice.take)(hosts, now);
   }
   mark_service(now, now);
@@ -249,9 +255,9 @@ void Schedule::on_tick(const Hosts& hosts, VirtualTime now) {
 
 std::optional<VirtualTime> Schedule::next_tick(const Hosts& hosts, VirtualTime now) const {
   if (stopped_until_) return stopped_until_;
-  if (budget_.is_suspended(now)) return budget_.unsuspended_at();
   // So that the end of a hold is reported, even of an idle guest.
   VirtualTime next = outputs_.hold().rung_at(now) > 0 ? outputs_.hold().until : kNever;
+  if (leak_meter_.owes_much(now)) next = std::min(next, leak_meter_.keeps_rung_until(now));
   for (const Notice& notice : kNotices) next = std::min(next, notice.due(*this, hosts, now));
   return next == kNever ? std::nullopt : std::optional(next);
 }
@@ -266,6 +272,7 @@ void Schedule::notice_quorum(const Hosts& hosts, VirtualTime now) {
   is_starting_ = is_excused_ = false;
   if (can_seal_) {
     held_.begin(HoldCause::kLateStep, now);
+    asks_of_lag_at_ = now + stride(timing_);
     return outputs_.resume_at(now);
   }
   const Duration stop = std::min(budget_.owed(now) * kStopPerSlipOwed, kLongestStop);
@@ -273,22 +280,31 @@ void Schedule::notice_quorum(const Hosts& hosts, VirtualTime now) {
 }
 
 // Hosts that meet the guest's rung may rightly be far behind.
-bool Schedule::begins_congestion(std::optional<Congestion> cause) const {
-  return cause == Congestion::kLogFull || (cause && outputs_.is_slipping());
+VirtualTime Schedule::congestion_due(std::optional<Congestion> cause, VirtualTime now) const {
+  if (congested_) return congested_->until;
+  if (cause == Congestion::kLogFull) return now;
+  if (!outputs_.is_slipping()) return kNever;
+  return cause == Congestion::kLongPause ? now : asks_of_lag_at_;
 }
 
 void Schedule::notice_congestion(const Hosts& hosts, VirtualTime now) {
   const std::optional<Congestion> cause = hosts.congestion;
+  asks_of_lag_at_ = now + stride(timing_);
+  if (is_metered(rung(now))) {
+    const size_t seats = seats_->count_executed(now - kMaxQuorumLag);
+    leak_meter_.on_answer(LeakQuestion::kCongestion, answer_of(!is_lag(cause), seats), now);
+  }
   // Hosts that wake from a stall log at once all that they missed, and then have it all to run.
-  const bool follows_a_stall = congested_ && congested_->cause == Congestion::kHostsBehind;
-  if (congested_ && congested_->cause != cause) end_congestion(now);
-  if (!cause || budget_.is_suspended(now)) return;
+  // That is the same congestion.
+  if (congested_ && congested_->cause != cause && !(is_lag(cause) && is_lag(congested_->cause))) {
+    end_congestion(now);
+  }
+  if (!cause) return;
   if (!congested_) {
     TERCET_PROBE("schedule: congested");
     budget_.charge(SlipKind::kCongestion, now, static_cast<uint8_t>(*cause));
     // If it is requests that keep the guest so busy, the throttle has already taken those away.
-    if (cause == Congestion::kCannotRun && !is_overloaded() && !follows_a_stall)
-      governor_.slow_down(now, kSixthsToHalve);
+    if (cause == Congestion::kCannotRun && !is_overloaded()) governor_.halve(now);
     congested_ = {.cause = *cause, .since = now};
   }
   congested_->until = now + stride(timing_);
@@ -303,8 +319,9 @@ void Schedule::end_congestion(VirtualTime now) {
 }
 
 void Schedule::notice_overload(const Hosts&, VirtualTime now) {
-  const auto change = admission_.look([&](size_t seats) { leak_meter_.on_try(seats, now); },
-                                      wait_on(timing_, rung(now)), now);
+  const auto change =
+      admission_.look([&](size_t seats) { leak_meter_.on_answer(LeakQuestion::kLoad, seats, now); },
+                      wait_on(timing_, rung(now)), now);
   if (!change) return;
   budget_.charge(SlipKind::kOverload, now);
   budget_.note_size(SlipKind::kOverload, now, change->size);
@@ -314,27 +331,13 @@ void Schedule::notice_overload(const Hosts&, VirtualTime now) {
   outputs_.let_go_by(change->queue_gone_at);
 }
 
-void Schedule::notice_overrun(const Hosts&, VirtualTime now) {
-  TERCET_PROBE("schedule: slowed a guest that overran");
-  budget_.charge(SlipKind::kOverrun, now);
-  governor_.slow_down(now);
-}
-
-// Even one that does not slow the guest is a slip, since it shows in how long the next does.
-void Schedule::notice_straggler(const Hosts&, VirtualTime now) {
-  TERCET_PROBE("schedule: charged a guest for a straggler");
-  const Blame blame = *std::exchange(blame_, std::nullopt);
-  budget_.charge(SlipKind::kStraggler, now);
-  budget_.note_size(SlipKind::kStraggler, now, static_cast<uint32_t>(blame));
-  governor_.charge_straggler(blame, now);
-}
-
 // The cluster's deadline follows its hosts' pace, so it could carry a signal like any other slip.
 void Schedule::notice_deadline(const Hosts&, VirtualTime now) {
   budget_.charge(SlipKind::kNewDeadline, now);
   budget_.note_size(SlipKind::kNewDeadline, now,
                     std::ranges::find(kDeadlines, *cluster_deadline_) - kDeadlines.begin());
   timetable_.set_deadline(*cluster_deadline_);
+  leak_meter_.set_deadline(*cluster_deadline_);
 }
 
 // What leaves.
@@ -349,12 +352,21 @@ ReleaseGate::Watermarks Schedule::watermarks(VirtualTime oldest_held) const {
                     pending_.empty() ? kNever : pending_.begin()->first})};
 }
 
-// Judging a step may suspend the guest in the middle of a tick. Whether that tick has its entry by
-// then depends on the hosts, so the guest's time is withheld only from the next.
+// Only a host that is over 2 s late can miss the top rung, and that one is down. Nor does it matter
+// how a start goes that nobody has yet seen anything of.
+bool Schedule::is_metered(Rung rung) const {
+  return seats_ && !is_unseen_ && (rung == 0 || rung < top_rung(timing_));
+}
+
+// Seats come back from an outage one by one. The bound leaves outages out, so that costs nothing.
+bool Schedule::is_metered(const std::optional<ReleaseGate::Try>& attempt) const {
+  return attempt && !attempt->ends_an_outage && is_metered(attempt->rung);
+}
+
 VirtualTime Schedule::judge(VirtualTime anchor, std::invocable auto judging) {
-  const bool was_frozen = freezes_guest(anchor);
+  const bool was_slipping = outputs_.is_slipping();
   const VirtualTime due = judging();
-  if (!was_frozen && freezes_guest(anchor)) suspended_in_ = anchor;
+  if (outputs_.is_slipping() && !was_slipping) asks_of_lag_at_ = anchor + stride(timing_);
   if (outputs_.is_slipping()) {
     held_.begin(HoldCause::kLateStep, anchor + held_.least_delay());
   } else {
@@ -378,8 +390,9 @@ VirtualTime Schedule::release_acknowledgements(VirtualTime now, VirtualTime anch
                                                const ReleaseGate::Watermarks& watermarks) {
   const VirtualTime due = judge(anchor, [&] { return acknowledgements_.advance(now, watermarks); });
   const auto& attempt = acknowledgements_.last_try();
-  if (seats_ && attempt && watermarks.oldest_held < attempt->due) {
-    leak_meter_.on_try(copies_at(*attempt, seats_->count_logged(attempt->due)), now);
+  if (is_metered(attempt) && watermarks.oldest_held < attempt->due) {
+    const size_t seats = seats_->count_logged(attempt->due);
+    leak_meter_.on_answer(LeakQuestion::kSave, answer_of(attempt->has_come, seats), now);
   }
   return due;
 }
@@ -390,26 +403,21 @@ VirtualTime Schedule::release_archived(VirtualTime now, VirtualTime anchor,
 }
 
 VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held, VirtualTime unsaved) {
-  const bool was_slipping = outputs_.is_slipping();
-  const VirtualTime judged = now - wait_on(timing_, rung(now));
   ReleaseGate::Watermarks marks = watermarks(oldest_held);
   marks.settled = std::min(marks.settled, unsaved);
-  VirtualTime due = outputs_.advance(now, marks);
+  const VirtualTime due = outputs_.advance(now, marks);
   TERCET_CHECK(due <= marks.settled);
-  if (const auto& attempt = outputs_.last_try(); seats_ && attempt) {
-    const Index needed = frontier_.last_needed_for(attempt->due);
-    leak_meter_.on_try(copies_at(*attempt, seats_->count_completed(attempt->due, needed)), now);
+  if (const auto& attempt = outputs_.last_try(); is_metered(attempt)) {
+    const size_t seats =
+        seats_->count_completed(attempt->due, frontier_.last_needed_for(attempt->due));
+    leak_meter_.on_answer(LeakQuestion::kStep, answer_of(attempt->has_come, seats), now);
   }
-  // One host alone can hold up a decision, so a step that waited for one is no second witness.
-  const bool has_slipped = outputs_.is_slipping() && !was_slipping;
-  if (has_slipped && !frontier_.has_waited_for_a_decision()) governor_.on_late_step(now);
-  if (has_slipped) suspect_large_entries(judged, now);
+  if (oldest_held < due) is_unseen_ = false;
 
   while (!pending_.empty() && pending_.begin()->first < due) {
     const auto [step, slip] = *pending_.begin();
     pending_.erase(pending_.begin());
     charge(step, slip, now);
-    if (budget_.is_suspended(now)) due = step;
   }
   for (; !samples_.empty() && samples_.begin()->first < due; samples_.erase(samples_.begin())) {
     admission_.on_backlog(samples_.begin()->second, samples_.begin()->first, now);
@@ -425,7 +433,11 @@ void Schedule::charge(VirtualTime step, const PendingSlip& slip, VirtualTime now
     return budget_.note_size(slip.kind, slip.until, static_cast<uint32_t>(SlipKind::kLateMedian));
   }
   if (slip.kind != SlipKind::kLateMedian) return;
-  if (step >= excused_before_ && !parks) suspect_large_entries(step, now);
+  const bool is_charged = slip.is_one_hosts_choice && step >= excused_before_;
+  if (is_metered(leak_meter_.rung(now))) {
+    leak_meter_.on_answer(LeakQuestion::kMedian, is_charged ? 1 : 0, now,
+                          sizes_of_a_late_median(timing_));
+  }
   const uint32_t on_no_grid = sizes_of_a_late_median(timing_) - 1;
   const auto size = parks ? std::nullopt : size_of_late_median(timing_, step, slip.until);
   budget_.note_size(slip.kind, step, size.value_or(on_no_grid));
@@ -438,17 +450,16 @@ std::optional<VirtualTime> Schedule::next_release(VirtualTime now, VirtualTime o
 // What the guest is given.
 
 std::optional<Congestion> Schedule::refusal(VirtualTime now) {
-  return refusal_of(congestion(now), admission_.budget(), now);
+  return refusal_of(congestion(), admission_.budget(), now);
 }
 
-std::optional<Congestion> Schedule::congestion(VirtualTime now) const {
-  if (budget_.is_suspended(now)) return Congestion::kSuspended;
+std::optional<Congestion> Schedule::congestion() const {
   if (congested_ && congested_->cause != Congestion::kLongPause) return congested_->cause;
   return congestion_of(admission_.backlog());
 }
 
-bool Schedule::freezes_guest(VirtualTime now) const {
-  return budget_.is_suspended(now) || (congested_ && congested_->cause != Congestion::kLogFull);
+bool Schedule::freezes_guest() const {
+  return congested_ && congested_->cause != Congestion::kLogFull;
 }
 
 }  // namespace tercet::protocol

@@ -10,20 +10,21 @@
 //   -----------------       ----                        ------------
 //   send outputs        ->  Frontier -> ReleaseGate ->  when outputs leave
 //   sync entries        ->  ReleaseGate             ->  when 202s leave in a pause
-//   overrun, straggle   ->  SpeedGovernor           ->  the guest's speed
+//   compute too slowly  ->  SpeedGovernor           ->  the guest's speed
 //   let a queue stand   ->  Admission               ->  what share of requests is refused
 //   propose late, fall  ->  Schedule itself         ->  delivery times, refusals,
 //   behind or go down           |                       and jumps of the clock
 //                               v
-//                           SlipBudget              ->  holds and suspension
+//                           SlipBudget, LeakMeter   ->  holds, and a longer deadline
 //
 // Invariants:
 //
 //   1. The hosts are looked at only on a tick. Whatever is then seen of them is charged as a slip
 //      before it has any effect, and each slip has one of the sizes in kSlipTypes. What a gateway's
 //      failure or an operator brings about is a slip too, but is excused.
-//   2. All else here follows from the slips, the guest's program and its clients' arrivals.
-//   3. Nothing leaves while the guest is suspended, and it is given no input and no time.
+//   2. While three seats vote, each look is a LeakQuestion, and the LeakMeter hears its answer.
+//   3. All else here follows from the slips, the meter's debt, the guest's program and its clients'
+//      arrivals.
 //
 // It does no I/O and reads no clock. Every `now` is a whole number of ticks: an anchor for the
 // sequencer's calls, and for the gates' the step whose deadline has come, which is a little
@@ -41,7 +42,6 @@
 #include "protocol/schedule/held_spans.h"
 #include "protocol/schedule/leak_meter.h"
 #include "protocol/schedule/release_gate.h"
-#include "protocol/schedule/slow_logger.h"
 #include "protocol/schedule/speed_governor.h"
 #include "protocol/schedule/timetable.h"
 
@@ -61,6 +61,8 @@ class Schedule {
     virtual size_t count_completed(VirtualTime due, Index needed) const = 0;
     // How many have logged every entry from before `due`.
     virtual size_t count_logged(VirtualTime due) const = 0;
+    // How many have run every entry from before `due`.
+    virtual size_t count_executed(VirtualTime due) const = 0;
 
    protected:
     ~Seats() = default;
@@ -70,24 +72,22 @@ class Schedule {
   Schedule(const Timing& timing, VirtualTime paid_at, const Tracer* tracer = nullptr);
   Schedule(const Schedule&) = delete;
 
-  // What the guest's tenant owed for stragglers when it was born. An adopted log overrides it.
-  void inherit_straggler_debt(VirtualTime paid_at) { governor_.inherit({}, paid_at); }
+  // The LeakMeter's debt, from the guest's tenant or from the last gateway's report.
+  void inherit_leak_debt(Duration debt, VirtualTime now);
   void meter_leak_through(const Seats& seats) { seats_ = &seats; }
-  void allow_for_bandwidth(uint32_t mib) { slow_logger_.allow_for(mib); }
 
   // The log.
 
   // Each entry of the log that a new gateway adopts, in order.
   void adopt(const Entry& entry);
   // Then what the last gateway reported, at some time before `now`. See Takeover.
-  void adopt_report(uint64_t slips, Duration debt, VirtualTime now);
-  void adopt_bequest(Duration debt, VirtualTime now) { governor_.adopt_bequest(debt, now); }
+  void adopt_report(uint64_t slips, Duration debt, VirtualTime now, Duration leak_debt = {});
   // Then the epoch's first entry, and after it each other one, just before it is sealed. These
   // write into the entry where the guest stands, and whether it is frozen.
   void begin_epoch(Entry& first, bool is_excused = false);  // See Takeover.
   void stamp(Entry& entry);
   // The guest's time for which it needs an entry, even if the guest is idle.
-  std::optional<VirtualTime> needs_entry_for(VirtualTime now) const;
+  std::optional<VirtualTime> needs_entry_for() const;
 
   // The gateway itself has been frozen until this tick, so a jump of the clock is no host's doing.
   void on_thawed(VirtualTime now) { thawed_in_ = now; }
@@ -101,19 +101,10 @@ class Schedule {
     frontier_.on_executed(executed, next_activity);
   }
   void on_reached(VirtualTime time) { frontier_.on_reached(time); }
-  void on_overrun(const HostId& host, VirtualTime made) { governor_.on_overrun(host, made); }
-  bool is_to_be_slowed() const { return governor_.wants_slowdown(); }
-  // A step has slipped in which the guest's computation kept one seat late. See SpeedGovernor.
-  void on_straggler(Blame blame) { blame_ = std::max(blame_.value_or(blame), blame); }
-  // A blame waits while the guest is suspended. A guest that is stopped meanwhile must still owe
-  // it, or its tenant could shed every blame by keeping its budget spent.
-  bool has_uncharged_blame() const { return blame_.has_value(); }
-  VirtualTime bequest_paid_at(VirtualTime now = {}) const {
-    SpeedGovernor charged = governor_;
-    if (blame_) charged.charge_straggler(*blame_, now);
-    return charged.bequest_paid_at();
-  }
-  void on_late_median(VirtualTime anchor, VirtualTime time);
+  // A batch has been given its anchor, which so many seats had proposed by then.
+  void on_punctual_median(size_t seats, VirtualTime anchor);
+  // Or a later time. If the earliest two proposals were alike, no one host chose that time.
+  void on_late_median(VirtualTime anchor, VirtualTime time, bool is_one_hosts_choice = false);
   // In place of that, for the entry that recalls what was parked, whether or not it is late.
   void on_recalled(VirtualTime anchor, VirtualTime time);
   // A seat was down, and three vote again.
@@ -158,12 +149,16 @@ class Schedule {
   // Why a request that comes now is refused, if it is. Ask once for each.
   std::optional<Congestion> refusal(VirtualTime now);
   // Why every request is, if so.
-  std::optional<Congestion> congestion(VirtualTime now) const;
-  bool freezes_guest(VirtualTime now) const;
+  std::optional<Congestion> congestion() const;
+  bool freezes_guest() const;
   bool is_overloaded() const { return admission_.is_cut(); }
   Admission& admission() { return admission_; }
   Rung rung(VirtualTime now) const { return outputs_.rung(now); }
+  Duration wait_for_leak_debt(VirtualTime now) const {
+    return wait_on(timing_, leak_meter_.rung(now));
+  }
   unsigned slowdown(VirtualTime now) const { return governor_.slowdown(now); }
+  VirtualTime has_full_speed_at() const { return governor_.has_full_speed_at(); }
 
   HeldSpans& held_spans() { return held_; }
 
@@ -182,6 +177,7 @@ class Schedule {
   struct PendingSlip {
     SlipKind kind;
     VirtualTime until;  // Never, for batches that are parked.
+    bool is_one_hosts_choice = false;
   };
   // Something that the hosts have done, of which nothing is seen until a tick takes notice of it.
   struct Notice {
@@ -189,20 +185,19 @@ class Schedule {
     VirtualTime (*due)(const Schedule&, const Hosts&, VirtualTime now);
     void (Schedule::*take)(const Hosts&, VirtualTime now);
   };
-  static const std::array<Notice, 6> kNotices;
+  static const std::array<Notice, 4> kNotices;
 
   void note(const Entry& entry);
-  void make_time_for_inputs(Entry& entry);
-  void suspect_large_entries(VirtualTime late_step, VirtualTime now);
+  void stamp_ladder(Entry& entry) const;
+  bool is_metered(Rung rung) const;
+  bool is_metered(const std::optional<ReleaseGate::Try>& attempt) const;
   void mark_service(VirtualTime now, VirtualTime from);
   void begin_parking(const Entry& entry);
   void notice_quorum(const Hosts& hosts, VirtualTime now);
   void notice_congestion(const Hosts& hosts, VirtualTime now);
-  bool begins_congestion(std::optional<Congestion> cause) const;
+  VirtualTime congestion_due(std::optional<Congestion> cause, VirtualTime now) const;
   void end_congestion(VirtualTime now);
   void notice_overload(const Hosts& hosts, VirtualTime now);
-  void notice_overrun(const Hosts& hosts, VirtualTime now);
-  void notice_straggler(const Hosts& hosts, VirtualTime now);
   void notice_deadline(const Hosts& hosts, VirtualTime now);
   VirtualTime judge(VirtualTime anchor, std::invocable auto judging);
   VirtualTime judge_outputs(VirtualTime now, VirtualTime oldest_held, VirtualTime unsaved);
@@ -211,18 +206,18 @@ class Schedule {
 
   const Timing timing_;
   SlipBudget budget_;
-  ReleaseGate outputs_{timing_, budget_, SlipKind::kLateStep};
-  ReleaseGate acknowledgements_{timing_, budget_, SlipKind::kLateSave};
+  LeakMeter leak_meter_;
+  ReleaseGate outputs_{timing_, budget_, SlipKind::kLateStep, &leak_meter_};
+  ReleaseGate acknowledgements_{timing_, budget_, SlipKind::kLateSave, &leak_meter_};
   ReleaseGate archive_gate_{timing_, budget_, SlipKind::kLateArchive};
   Frontier frontier_{timing_.tick};
   const Seats* seats_ = nullptr;
-  LeakMeter leak_meter_;
   HeldSpans held_{timing_.tick};
   Timetable timetable_{timing_};
-  SlowLogger slow_logger_;
-  SpeedGovernor governor_{timing_};
+  SpeedGovernor governor_;
   Admission admission_{timing_.tick};
   LadderState logged_;
+  bool logs_leak_debt_ = false;  // By the format of the last entry.
   uint64_t slips_before_epoch_ = 0;
 
   // A guest's own backlog is no slip, since all replicas sample it at the same virtual times. But a
@@ -233,13 +228,13 @@ class Schedule {
   std::multimap<VirtualTime, PendingSlip> pending_;  // By step.
   std::optional<VirtualTime> last_late_median_;
   std::optional<Congested> congested_;
+  VirtualTime asks_of_lag_at_;  // While the gate slips, once in each stride.
   std::optional<Duration> cluster_deadline_;
   std::optional<VirtualTime> stopped_until_;
-  std::optional<VirtualTime> suspended_in_;
-  bool can_seal_ = false;       // On the last tick.
-  std::optional<Blame> blame_;  // Until it is charged.
+  bool can_seal_ = false;  // On the last tick.
   bool has_sealed_ = false;
   bool is_starting_ = false;
+  bool is_unseen_ = false;   // It is new, and has had no input and made no output.
   bool is_excused_ = false;  // Until the epoch's first resumption.
   VirtualTime excused_before_;
   std::optional<VirtualTime> thawed_in_;

@@ -13,7 +13,7 @@ void SlipBudget::charge(SlipKind kind, VirtualTime now, uint8_t cause) {
 void SlipBudget::count(SlipKind kind, VirtualTime now, bool is_excused, uint8_t cause) {
   TERCET_CHECK(now == round_down(now, timing_.tick));
   if (!is_excused) {
-    paid_at_ = std::max(paid_at_, now) + timing_.slip_refill;
+    owe_at_least(std::min(std::max(paid_at_, now) + timing_.slip_refill, now + most_debt(timing_)));
     ++charged_;
   }
   ++slips_;

@@ -1,15 +1,10 @@
-// Counts a guest's slips, and keeps its one debt.
+// Counts a guest's slips, of every kind and whoever caused them, and keeps its debt of those.
 //
 // Each slip takes one refill to pay off, one after another. So the whole debt is one instant, the
-// one by which all are paid, and the way out of it is a timetable that nobody can hurry.
+// one by which all are paid. A guest that owes more than its burst keeps its rung, which spaces out
+// the slips that several hosts can cause together. The LeakMeter bounds a single host.
 //
-// The bound rests on one invariant: a slip is charged before anything of it is observed, and
-// nothing is observed of a suspended guest. So by any time t, at most
-//
-//   slip_burst + slips_to_suspension() + t / slip_refill
-//
-// slips have been observed, beside those that are *excused*. Those come of a gateway's failure or
-// of an operator's command, which the bound leaves out.
+// Slips that come of a gateway's failure or of an operator's command are *excused*, and not owed.
 #pragma once
 
 #include <array>
@@ -43,11 +38,6 @@ class SlipBudget {
   VirtualTime within_burst_at() const {
     return paid_at_ - timing_.slip_burst * timing_.slip_refill;
   }
-  // The first tick on which it is not suspended.
-  VirtualTime unsuspended_at() const {
-    return round_up(paid_at_ - most_debt(timing_), timing_.tick);
-  }
-  bool is_suspended(VirtualTime now) const { return now < unsuspended_at(); }
 
   // Since this object was made.
   uint64_t slips() const { return slips_; }

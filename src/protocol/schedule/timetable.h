@@ -1,7 +1,7 @@
 // At which instant of the guest's clock each step is judged: its start, plus the deadline.
 //
 // Two things make a step later, and no host has a say in either. A large entry needs more time: see
-// time_for_inputs() and SlowLogger. And the deadline is the hosts' time, so a gateway that has used
+// time_for_inputs(). And the deadline is the hosts' time, so a gateway that has used
 // up much of it before it sent a step's entry gives that back. Otherwise its own lack of CPU would
 // be charged to its guests as slips.
 #pragma once
@@ -20,8 +20,8 @@ class Timetable {
   Duration deadline() const { return deadline_; }
   void set_deadline(Duration deadline) { deadline_ = deadline; }
 
-  void on_sealed(VirtualTime step, size_t input_bytes, Duration at_least = 0ns) {
-    postpone(step, std::max(time_for_inputs(input_bytes), at_least));
+  void on_sealed(VirtualTime step, size_t input_bytes) {
+    postpone(step, time_for_inputs(input_bytes));
   }
   // The entry of this step has left for the hosts, so long after its tick.
   void on_sent(VirtualTime step, Duration after_tick) {

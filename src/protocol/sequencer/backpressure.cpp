@@ -20,8 +20,6 @@ ByteView explain(Congestion congestion) {
     case Congestion::kBacklog:
     case Congestion::kUnread:
       return "it is not taking its requests";
-    case Congestion::kSuspended:
-      return "it is suspended for missing its schedule too often";
     default:
       return "its hosts cannot keep up";
   }

@@ -54,7 +54,6 @@ uint64_t GuestReporter::signature(const Standing& standing, RealTime now) const 
   signature = signature << 2 | static_cast<uint64_t>(lifecycle_);
   for (const Slot slot : tracker_.slots()) {
     signature = signature << 3 | static_cast<uint64_t>(parts_.health.state(slot, now));
-    signature = signature << 1 | parts_.release.is_straggler(slot, now);
   }
   // A slip is reported at once, so that a guest cannot be stopped before its tenant's debt has it.
   // That report has the first rung that the slip tries, so those to which it climbs must follow.
@@ -93,8 +92,7 @@ GuestReport GuestReporter::report(const Standing& standing, const Details& detai
     const bool is_late =
         parts_.release.is_late(slot, now) || parts_.health.keeps_relapsing(slot, now);
     report.replicas.push_back({tracker_[slot].member().host, parts_.health.state(slot, now),
-                               tracker_.lag(slot, now), votes && is_late,
-                               votes && parts_.release.is_straggler(slot, now)});
+                               tracker_.lag(slot, now), votes && is_late});
   }
   parts_.release.describe(report, now);
   if (const auto why = details.congestion; why && report.state == GuestState::kServing) {

@@ -95,8 +95,7 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
         backpressure_(parts.log, parts.tracker),
         schedule_(spec.timing, VirtualTime(spec.slip_debt), &parts.tracer),
         meter_(spec.timing) {
-    schedule_.inherit_straggler_debt(VirtualTime(spec.straggler_debt));
-    schedule_.allow_for_bandwidth(spec.bandwidth_mib);
+    schedule_.inherit_leak_debt(spec.leak_debt.value, {});
     schedule_.meter_leak_through(*this);
   }
 
@@ -109,8 +108,8 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
     backpressure_.begin_epoch(first.index);
     // A report leaves the guest's start out of its count.
     if (first.index > 1) {
-      schedule_.adopt_report(takeover.slips + 1, takeover.slip_debt, first.anchor);
-      schedule_.adopt_bequest(takeover.straggler_debt, first.anchor);
+      schedule_.adopt_report(takeover.slips + 1, takeover.slip_debt, first.anchor,
+                             takeover.leak_debt);
     }
     schedule_.begin_epoch(first, takeover.is_excused);
     is_first_epoch_ = first.index == 1;
@@ -133,20 +132,13 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
     // A queue is not the machines' pace, and the cluster's deadline should not follow it.
     if (schedule_.admission().has_had_a_queue(entry.anchor)) meter_.forget_second_copies();
   }
-  std::optional<VirtualTime> needs_entry_for(RealTime now) const override {
-    return schedule_.needs_entry_for(clock_.anchor(now));
+  std::optional<VirtualTime> needs_entry_for() const override {
+    return schedule_.needs_entry_for();
   }
 
   void on_progress(Slot slot, const Progress& progress, Index saved, RealTime now) override {
     backpressure_.observe(saved);
-    look_for_a_straggler(clock_.virtual_time(now));
-    if (progress.strained) meter_.on_strain(slot, clock_.virtual_time(now));
     meter_.on_progress(slot, progress.executed, progress.reached, clock_.virtual_time(now));
-    if (progress.overran) {
-      meter_.on_overrun(slot, clock_.virtual_time(now));
-      schedule_.on_overrun(tracker_[slot].member().host, *progress.overran);
-      if (schedule_.is_to_be_slowed()) meter_.forgive_overruns();
-    }
     advance_frontier();
     backpressure_.pass_on(slot, schedule_.admission(), clock_.anchor(now));
   }
@@ -156,17 +148,22 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
     }
     advance_frontier();
   }
-  void on_late_median(VirtualTime anchor, VirtualTime time) override {
-    schedule_.on_late_median(anchor, time);
-  }
-  void on_recalled(VirtualTime anchor, VirtualTime time) override {
-    schedule_.on_recalled(anchor, time);
+  void on_decided(const Decider::Batch& batch) override {
+    const auto count_before = [&](VirtualTime time) {
+      return std::ranges::count_if(batch.proposals,
+                                   [&](const auto& each) { return each && *each < time; });
+    };
+    if (batch.recalls) {
+      schedule_.on_recalled(batch.anchor, batch.time);
+    } else if (batch.time > batch.anchor) {
+      schedule_.on_late_median(batch.anchor, batch.time, count_before(batch.time) > 0);
+    } else {
+      schedule_.on_punctual_median(count_before(batch.anchor + 1ns), batch.anchor);
+    }
   }
   void on_tick(const Position& position) override {
     if (!has_begun_) return;
-    const unsigned slowdown_before = slowdown(position.now);
     schedule_.on_tick(look_at_hosts(position), clock_.anchor(position.now));
-    if (slowdown(position.now) > slowdown_before) meter_.forgive_overruns();
   }
   std::optional<RealTime> next_tick(const Position& position) const override {
     if (!has_begun_) return std::nullopt;
@@ -175,15 +172,13 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
   }
 
   bool stops_sealing() const override { return schedule_.stops_sealing(); }
-  std::optional<Congestion> congestion(const Position& position) const override {
-    return has_begun_ ? schedule_.congestion(clock_.anchor(position.now)) : std::nullopt;
+  std::optional<Congestion> congestion(const Position&) const override {
+    return has_begun_ ? schedule_.congestion() : std::nullopt;
   }
   std::optional<Congestion> refusal(const Position& position) override {
     return has_begun_ ? schedule_.refusal(clock_.anchor(position.now)) : std::nullopt;
   }
-  bool freezes_guest(const Position& position) const override {
-    return schedule_.freezes_guest(clock_.anchor(position.now));
-  }
+  bool freezes_guest(const Position&) const override { return schedule_.freezes_guest(); }
   unsigned slowdown(RealTime now) const override { return schedule_.slowdown(clock_.anchor(now)); }
   VirtualTime late_from(const Output& output) const override {
     return step_of_release(timing_, output.at) + schedule_.deadline();
@@ -191,9 +186,6 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
 
   bool is_late(Slot slot, RealTime now) const override {
     return meter_.is_late(slot, clock_.virtual_time(now));
-  }
-  bool is_straggler(Slot slot, RealTime now) const override {
-    return meter_.is_straggler(slot, clock_.virtual_time(now));
   }
   uint64_t slips() const override { return schedule_.budget().slips(); }
   Rung rung(RealTime now) const override { return schedule_.rung(clock_.anchor(now)); }
@@ -205,17 +197,12 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
     const uint64_t start = is_first_epoch_ ? 1 : 0;
     report.slips = ladder.slips - 1;
     report.slip_debt = std::max(0ns, ladder.paid_at - clock_.anchor(now));
-    if (schedule_.has_uncharged_blame()) report.slip_debt += timing_.slip_refill;
     report.deadline = ladder.deadline;
     report.rung = rung(now);
     report.slowdown = slowdown(now);
-    const VirtualTime slowed_until =
-        std::max(ladder.slowed_until, ladder.stragglers_paid_at - kStragglerRefill);
-    report.slowed_for = std::max(0ns, slowed_until - clock_.virtual_time(now));
-    report.straggler_debt = std::max(
-        0ns, schedule_.bequest_paid_at(clock_.virtual_time(now)) - clock_.virtual_time(now));
+    report.slowed_for = std::max(0ns, schedule_.has_full_speed_at() - clock_.virtual_time(now));
     report.deadline_needed = meter_.deadline_needed(clock_.virtual_time(now));
-    report.leak = {schedule_.leak_count(clock_.virtual_time(now))};
+    report.leak = {schedule_.leak_count(clock_.anchor(now))};
     report.counters.slips = slips() - start;
     for (const SlipType& type : kSlipTypes) {
       report.counters.slips_by_kind[static_cast<size_t>(type.kind)] =
@@ -243,6 +230,10 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
     const Index needed = last_entry_before(due);
     return count_seats([&](const Replicator& seat) { return seat.synced() >= needed; });
   }
+  size_t count_executed(VirtualTime due) const override {
+    const Index needed = last_entry_before(due);
+    return count_seats([&](const Replicator& seat) { return seat.executed() >= needed; });
+  }
 
   // While a seat is down nothing is delivered, whatever one of the others does.
   size_t count_seats(std::predicate<const Replicator&> auto has_come) const {
@@ -265,17 +256,6 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
     return {.can_seal = true, .congestion = congestion};
   }
 
-  // A slip cannot end before a seat reports, so the first report after it finds the seats as they
-  // stood at its deadline. A slower clock would not make a large entry any quicker to log: see
-  // SlowLogger.
-  void look_for_a_straggler(VirtualTime now) {
-    const uint64_t late_steps = schedule_.budget().slips_of(SlipKind::kLateStep);
-    if (late_steps == late_steps_seen_) return;
-    late_steps_seen_ = late_steps;
-    const auto straggle = meter_.on_late_step(tracker_.quorum().seats, now);
-    if (straggle && straggle->load == Load::kComputation) schedule_.on_straggler(straggle->blame);
-  }
-
   void advance_frontier() {
     schedule_.on_backlog(tracker_.agreed_backlog());
     schedule_.on_reached(tracker_.time_reached());
@@ -290,7 +270,6 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
   Backpressure backpressure_;
   Schedule schedule_;
   DeadlineMeter meter_;
-  uint64_t late_steps_seen_ = 0;
   bool has_begun_ = false;  // Until then the guest's clock is not known.
   bool is_first_epoch_ = false;
 };

@@ -9,6 +9,7 @@
 #include "common/spec/trial_deadlines.h"
 #include "protocol/schedule/schedule.h"
 #include "protocol/sequencer/backpressure.h"
+#include "protocol/sequencer/decider.h"
 #include "protocol/sequencer/epoch_clock.h"
 
 namespace tercet::protocol {
@@ -46,16 +47,13 @@ class ReleasePolicy {
   virtual void begin_epoch(Entry& first, const Takeover& takeover) = 0;
   virtual void stamp(Entry&, std::optional<VirtualTime> /*next_activity*/, RealTime /*now*/) {}
   // The guest's time for which it needs an entry, even if the guest is idle.
-  virtual std::optional<VirtualTime> needs_entry_for(RealTime /*now*/) const {
-    return std::nullopt;
-  }
+  virtual std::optional<VirtualTime> needs_entry_for() const { return std::nullopt; }
 
   // An admitted follower has reported, and its outputs have been counted.
   virtual void on_progress(Slot slot, const Progress& progress, Index saved, RealTime now) = 0;
   // The quorum has changed, and the followers in these slots are gone.
   virtual void on_reassigned(Slots /*left*/) {}
-  virtual void on_late_median(VirtualTime /*anchor*/, VirtualTime /*time*/) {}
-  virtual void on_recalled(VirtualTime /*anchor*/, VirtualTime /*time*/) {}
+  virtual void on_decided(const Decider::Batch&) {}
   // Call on_tick() on every tick that next_tick() asks for.
   virtual void on_tick(const Position&) {}
   virtual std::optional<RealTime> next_tick(const Position&) const { return std::nullopt; }
@@ -76,8 +74,6 @@ class ReleasePolicy {
 
   // Whether that seat keeps the guest's deadline too seldom, so that another host would do better.
   virtual bool is_late(Slot, RealTime /*now*/) const { return false; }
-  // See StragglerWatch.
-  virtual bool is_straggler(Slot, RealTime /*now*/) const { return false; }
   virtual uint64_t slips() const { return 0; }
   virtual Rung rung(RealTime /*now*/) const { return 0; }
   virtual void describe(GuestReport&, RealTime /*now*/) const {}

@@ -30,7 +30,6 @@ void keep_times_in_range(Progress& progress) {
   std::optional<VirtualTime>& next_activity = progress.demand.next_activity;
   if (next_activity > kEndOfTime) next_activity.reset();
   if (next_activity) keep_in_range(*next_activity);
-  if (progress.overran) keep_in_range(*progress.overran);
   keep_in_range(progress.demand.backlog.at);
   keep_in_range(progress.reached);
 }
@@ -84,8 +83,6 @@ ProgressTracker::Change Sequencer::apply(const Assignment& assignment) {
 void Sequencer::order_upgrade(const std::optional<Upgrade>& upgrade) {
   upgrades_.order(upgrade);
   if (upgrade) health_.note_program(upgrade->to.program_size);
-  Schedule* schedule = release_->schedule();
-  if (upgrade && schedule) schedule->allow_for_bandwidth(upgrade->to.bandwidth_mib);
 }
 
 void Sequencer::reassign(const Assignment& assignment, RealTime now) {
@@ -290,7 +287,7 @@ std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
   };
   if (const auto due = upgrade_due(now)) cover(clock_.anchor(*due) + timing_.tick);
   if (!is_frozen(now)) cover(forecast_.next());
-  cover(release_->needs_entry_for(now));
+  cover(release_->needs_entry_for());
   if (const auto from = parks_from(); from && decider_.first_undecided()) {
     cover(clock_.anchor(round_up(*from, timing_.tick)));
   }
@@ -346,7 +343,7 @@ void Sequencer::seal_if_needed(RealTime now) {
 
 bool Sequencer::takes_batch(RealTime now) const {
   return can_seal() && !is_restoring_ && !awaits_archive() && tick_is_free(now) &&
-         !is_handing_over_ && congestion(now) != Congestion::kSuspended;
+         !is_handing_over_;
 }
 
 const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
@@ -435,13 +432,8 @@ void Sequencer::decide() {
 
 void Sequencer::announce(const Decider::Batch& batch) {
   unannounced_.push_back({batch.id.index, batch.time});
-  const bool is_late = is_anchored() && batch.time > batch.anchor;
-  counters_.late_medians += is_late;
-  if (batch.recalls) {
-    release_->on_recalled(batch.anchor, batch.time);
-  } else if (is_late) {
-    release_->on_late_median(batch.anchor, batch.time);
-  }
+  counters_.late_medians += is_anchored() && batch.time > batch.anchor;
+  release_->on_decided(batch);
   if (tracer_.enabled()) tracer_.trace(batch.describe());
 }
 

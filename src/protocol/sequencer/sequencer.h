@@ -126,6 +126,10 @@ class Sequencer {
   WallTime voted_calendar(RealTime now) const;
   // Null unless the guest's releases are scheduled.
   Schedule* schedule() { return release_->schedule(); }
+  Duration wait_for_leak_debt(RealTime now) const {
+    const Schedule* schedule = release_->schedule();
+    return schedule && !recovery_ ? schedule->wait_for_leak_debt(clock_.anchor(now)) : 0ns;
+  }
   // Use it only once the epoch has begun, since the clock is not known before.
   HeldSpans& held_spans() { return release_->held_spans(); }
 

@@ -69,12 +69,12 @@ std::string describe(const std::optional<LeakBound>& bound) {
 }
 
 void print_leaks(const api::ClusterView& status) {
-  Table guests = {
-      {"GUEST", "SLIPS", "LEFT", "DEADLINE", "RUNG", "LEAKS AT MOST", "SLIPS ON THIS GATEWAY"}};
+  Table guests = {{"GUEST", "SLIPS", "LEFT", "DEADLINE", "RUNG", "BITS OWED",
+                   "ONE HOST TELLS AT MOST", "SLIPS ON THIS GATEWAY"}};
   for (const api::GuestView& guest : status.guests) {
     if (!guest.leak_bound) {
       const bool control = guest.timing != api::kTimingRules.front();
-      guests.push_back({guest.name, "-", "-", "-", "-", describe(guest.leak_bound),
+      guests.push_back({guest.name, "-", "-", "-", "-", "-", describe(guest.leak_bound),
                         control ? "it has --timing " + guest.timing : "it has --release at-once"});
       continue;
     }
@@ -83,19 +83,18 @@ void print_leaks(const api::ClusterView& status) {
       kinds.push_back(fmt::format("{} {}", slips, kind));
     }
     std::string rung = std::to_string(guest.rung);
-    if (guest.suspended) {
-      rung += ", suspended";
-    } else if (guest.slowdown > 0) {
+    if (guest.slowdown > 0) {
       rung += fmt::format(", at {}% of its speed", slowed_mips(100, guest.slowdown));
     }
     guests.push_back({guest.name, std::to_string(guest.slips),
                       fmt::format("{} of {}", guest.slips_left, guest.slip_budget),
-                      fmt::format("{} ms", guest.deadline_ms), rung, describe(guest.leak_bound),
+                      fmt::format("{} ms", guest.deadline_ms), rung,
+                      fmt::format("{:.0f}", guest.bits_owed), describe(guest.leak_bound),
                       fmt::to_string(fmt::join(kinds, ", "))});
   }
   print_table(guests);
 
-  Table tenants = {{"TENANT", "GUESTS", "SHARES", "FREE SHARES IN DEBT", "LEAKS AT MOST"}};
+  Table tenants = {{"TENANT", "GUESTS", "SHARES", "FREE SHARES IN DEBT", "ONE HOST TELLS AT MOST"}};
   for (const api::QuotaView& quota : status.quotas) {
     tenants.push_back({quota.tenant, fmt::format("{} of {}", quota.guests, quota.max_guests),
                        std::to_string(quota.shares), std::to_string(quota.free_shares_in_debt),
@@ -106,7 +105,7 @@ void print_leaks(const api::ClusterView& status) {
 
 std::string state_of(const api::GuestView& guest) {
   if (guest.awaits_review && guest.state == "serving") return "in review";
-  return guest.suspended && guest.state == "serving" ? "suspended" : guest.state;
+  return guest.state;
 }
 
 void print_guests(const api::ClusterView& status) {

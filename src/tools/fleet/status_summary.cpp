@@ -124,8 +124,7 @@ std::string summarize_status(const api::ClusterView& status) {
   const auto is_down = [](const api::NodeView& node) { return node.state == "down"; };
   const auto drains = [](const api::NodeView& node) { return node.state.starts_with("drain"); };
   const auto is_out = [](const Guest& guest) {
-    return guest.awaits_review || guest.suspended ||
-           (guest.state != "serving" && guest.state != "starting");
+    return guest.awaits_review || (guest.state != "serving" && guest.state != "starting");
   };
   const std::pair<const char*, std::string> lines[] = {
       {"Guests:", count_states(status.guests, "serving")},

@@ -26,9 +26,6 @@ class FakeLoop::FakeStopwatch final : public Stopwatch {
     const Duration cost = loop_.cost_of_pieces() - cost_at_start_;
     return std::max<Duration>(++readings_ * 20us, cost * 100 / loop_.pace.cpu_percent);
   }
-  Duration computed() override {
-    return std::max<Duration>(readings_ * 20us, loop_.cost_of_pieces() - cost_at_start_);
-  }
 
  private:
   const FakeLoop& loop_;

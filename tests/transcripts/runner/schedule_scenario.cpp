@@ -19,7 +19,6 @@ void ScheduleScenario::execute(const std::string& command, Words arguments) {
        }},
       {"lag", [&] { lag_ = parse_duration(argument()); }},
       {"stall", [&] { stalled_until_ = now_ + parse_duration(argument()); }},
-      {"overrun", [&] { schedule_.value().on_overrun({argument()}, now_); }},
       {"deadline", [&] { schedule_.value().on_cluster_deadline(parse_duration(argument())); }},
       {"new-gateway", [&] { new_gateway(); }},
   };
@@ -91,9 +90,6 @@ void ScheduleScenario::show_changes() {
       printer_.print_always("slip",
                             fmt::format("{}; the guest owes {}", type.name, budget.owed(now_)));
     }
-  }
-  if (std::exchange(slowdown_, schedule_->slowdown(now_)) != slowdown_) {
-    printer_.print_always("speed", fmt::format("{}% of its own", slowed_mips(100, slowdown_)));
   }
 }
 

@@ -44,7 +44,6 @@ class ScheduleScenario {
   // As last printed.
   std::array<uint64_t, kSlipKinds> slips_{};
   Duration wait_{};
-  unsigned slowdown_ = 0;
 };
 
 }  // namespace tercet::transcript

@@ -33,20 +33,19 @@ groups:
         annotations:
           summary: "Two hosts of {{ $labels.guest }} are slow at once: they moved {{ $value | humanizePercentage }} of its delivery times."
 
-      # A guest that is beyond its budget has one of the next two alerts instead.
+      # A guest that is beyond its budget has the next alert instead.
       - alert: TercetSlipBudgetLow
         expr: >
           tercet_guest_slips_left < tercet_guest_slip_budget / 4
           unless (tercet_guest_slips_left == 0 and tercet_guest_rung > 0)
-          unless tercet_guest_suspended == 1
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} has {{ $value }} slips left. Beyond those, it keeps every rung that it climbs."
 
       # A guest with slips left lets go of its rung within seconds, which is no cause for alarm.
-      # These two are not critical, since a tenant can spend its own guest's budget.
+      # This is not critical, since a tenant can spend its own guest's budget.
       - alert: TercetGuestOnLadder
-        expr: tercet_guest_rung > 0 and tercet_guest_slips_left == 0 unless tercet_guest_suspended == 1
+        expr: tercet_guest_rung > 0 and tercet_guest_slips_left == 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} is out of slips, and stays on rung {{ $value }}. Its hosts are too slow for its deadline, or somebody is signalling."
@@ -57,11 +56,11 @@ groups:
         annotations:
           summary: "{{ $labels.guest }} has a full store, so its calls are refused. Its tenant must delete keys or raise --data-mib."
 
-      - alert: TercetGuestSuspended
-        expr: tercet_guest_suspended == 1
+      - alert: TercetGuestOwesBits
+        expr: tercet_guest_least_rung >= 3
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.guest }} owes too many slips, and is refused everything until it has paid some off."
+          summary: "{{ $labels.guest }} owes the leak meter enough to stay on rung {{ $value }}. Two of its hosts are often late, or somebody is signalling."
 
       # At 5,000 such keys a second, the default room is full nine minutes after this.
       - alert: TercetGuestKeysFilling
@@ -70,7 +69,7 @@ groups:
         annotations:
           summary: "{{ $labels.guest }} has used {{ $value | humanizePercentage }} of its room for idempotency keys. When that is full, it refuses new keys that are no UUIDv7."
 
-      # A sixth comes back in two minutes, so this is a guest that has overrun again and again.
+      # Its speed comes back in seconds, unless its hosts fall behind again and again.
       - alert: TercetGuestSlowed
         expr: tercet_guest_slowdown > 0
         for: 5m

@@ -192,14 +192,15 @@ TEST_F(Failover, ANewGatewayIsToldOfTheSlipsThatTheLastReported) {
   GuestReport report = owner.reports.begin()->second;
   report.slips = 7;
   report.slip_debt = 100s;
-  report.straggler_debt = 40min;
+  report.format = Format::kFourth;
+  report.leak.value.debt = 40min;
   owner.agent.value().report(report);
   wait(2ms);
   kill("g1");
   ASSERT_TRUE(reaches("g2", 1s));
   EXPECT_EQ(record("shop").assignment.takeover.slips, 7u);
   EXPECT_GT(record("shop").assignment.takeover.slip_debt, 98s);
-  EXPECT_GT(record("shop").assignment.takeover.straggler_debt, 39min);
+  EXPECT_GT(record("shop").assignment.takeover.leak_debt, 39min);
 }
 
 TEST_F(Failover, EachNewGatewayIsToldHowFarTheLogWasSaved) {

@@ -64,13 +64,15 @@ TEST_F(Shares, ANewGuestTakesTheFreeOneThatOwesLeast) {
   EXPECT_GE(inherited_by("second"), kBudget);
 }
 
-TEST_F(Shares, EveryNewGuestOfATenantInheritsItsDebtForStragglers) {
-  straggler_debts[start("lucky").value().spec.id] = 1h;
+TEST_F(Shares, ADebtOfBitsStaysWithItsShareEvenUnderANewLeader) {
+  format_of_logs = Format::kFourth;
+  leak_debts[start("lucky").value().spec.id] = 1h;
   wait(100ms);
   ASSERT_TRUE(stop("lucky"));
-  EXPECT_THAT(start("heir").value().spec.straggler_debt, is_about(1h));
-  EXPECT_THAT(start("sibling").value().spec.straggler_debt, is_about(1h));
-  EXPECT_EQ(start("other", "bob").value().spec.straggler_debt, 0ns);
+  kill(leader_id());
+  EXPECT_GT(start("heir").value().spec.leak_debt.value, 59min);
+  EXPECT_EQ(start("sibling").value().spec.leak_debt.value, 0ns);
+  EXPECT_EQ(start("other", "bob").value().spec.leak_debt.value, 0ns);
 }
 
 TEST_F(Shares, TheOperatorsGuestsInheritNothing) {
@@ -105,12 +107,12 @@ TEST_F(Shares, PastItsRationOfDrawsATenantStillDeploysButOnTheSameHosts) {
   EXPECT_THAT(std::span(places).last(4), testing::Each(places.back()));
 }
 
-TEST_F(Shares, AGuestThatWouldStartSuspendedIsRefusedUntilItWouldNot) {
+TEST_F(Shares, AShareThatDeploymentsHaveSpentIsRefusedUntilASlipIsPaidOff) {
   set_quota(1);
-  leave_a_debt(most_debt(kUsual) - 2 * kRefill);
+  leave_a_debt(kBudget + 9 * kRefill);
   EXPECT_THAT(start("heir").error().message, HasSubstr("wait 20 s"));
   wait(kRefill);
-  EXPECT_THAT(inherited_by("heir"), is_about(most_debt(kUsual) - kRefill));
+  EXPECT_THAT(inherited_by("heir"), is_about(kBudget + 10 * kRefill));
 }
 
 TEST_F(Shares, DebtsArePaidByMeasuredTimeAndNotByTheCalendar) {
@@ -149,7 +151,7 @@ TEST_F(Shares, AGuestOfWhichTheLeaderHasHeardNothingLeavesTheMostThatItCouldOwe)
   kill(record("spent").assignment.gateway.value);
   kill(leader_id());
   ASSERT_TRUE(stop("spent"));
-  EXPECT_THAT(start("heir").error().message, HasSubstr("would be suspended"));
+  EXPECT_THAT(start("heir").error().message, HasSubstr("budget of slips"));
 }
 
 TEST_F(Shares, AGuestWithNoScheduleHandsOnTheDebtThatItTook) {

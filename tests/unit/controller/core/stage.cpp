@@ -196,7 +196,7 @@ void Stage::play_gateway(Gateway& gateway) {
     report.is_stranded = {stranded.contains(guest)};
     report.has_acknowledged = {acknowledged.contains(guest)};
     if (report.state != GuestState::kRecovering) report.slip_debt = slip_debts[guest];
-    report.straggler_debt = straggler_debts[guest];
+    report.leak.value.debt = leak_debts[guest];
     report.counters.rebuilds += last.wants_swap && !assignment.learner;
     report.upgrade = upgrade_outcomes[guest];
     report.settled_upgrade = settled_upgrade;

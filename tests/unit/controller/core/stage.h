@@ -125,7 +125,7 @@ class Stage : public testing::Test {
   std::map<std::string, std::shared_ptr<sim::FakeDisk>> disks;  // The controllers'.
   std::map<GuestId, Ailment> ailments;
   std::map<GuestId, Duration> slip_debts;  // At first, what it was born with and its start.
-  std::map<GuestId, Duration> straggler_debts;
+  std::map<GuestId, Duration> leak_debts;
   std::map<std::string, std::string> machine_of;  // A node that is not here has its own.
   std::map<std::string, std::string> zone_of;
   std::map<GuestId, UpgradeOutcome> upgrade_outcomes;

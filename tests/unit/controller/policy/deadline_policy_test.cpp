@@ -56,9 +56,16 @@ TEST_F(DeadlinePolicyTest, IgnoresAFloodAndFollowsALastingChange) {
   after(10min, 9ms);
   EXPECT_EQ(after(2min, 200ms), 12ms);
   EXPECT_EQ(after(10min, 9ms), 12ms);
-  EXPECT_EQ(after(3min, 26ms), 27ms);
-  EXPECT_EQ(after(4min, 9ms), 27ms) << "it changes once in five minutes at most";
-  EXPECT_EQ(after(1min, 9ms), 12ms);
+  EXPECT_EQ(after(518s, 26ms), 12ms);
+  EXPECT_EQ(after(2s, 26ms), 27ms) << "it chooses at the ages of 640 s, 1,040, 1,440 and 1,840";
+  EXPECT_EQ(after(398s, 9ms), 27ms);
+  EXPECT_EQ(after(2s, 9ms), 12ms);
+}
+
+TEST_F(DeadlinePolicyTest, GrowsOnceAFewLateStepsHaveRunUpADebtOfBits) {
+  add_guests("ann", 1, 45ms, /*late_steps=*/3);
+  guests.begin()->second.report->leak.value.debt = kFreeLeakDebt + 1s;
+  EXPECT_EQ(after(10s), 45ms);
 }
 
 TEST_F(DeadlinePolicyTest, DoesNotGrowOnAnEstimateWhileGuestsSeldomSlip) {
@@ -77,7 +84,7 @@ TEST_F(DeadlinePolicyTest, GrowsOnceATenthOfTheTenantsSpendAndOnlyAsFarAsTheyNee
   add_guests("ann", 1, 20ms);
   EXPECT_EQ(after(1h), 12ms);
   add_guests("bob", 1, 20ms);
-  EXPECT_EQ(after(2s), 21ms);
+  EXPECT_EQ(after(kBetweenChoicesOfDeadline), 21ms);
 }
 
 TEST_F(DeadlinePolicyTest, StaysLongWhenThatHasEndedTheSlips) {

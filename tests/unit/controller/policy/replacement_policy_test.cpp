@@ -32,9 +32,6 @@ struct Shop : PaperCluster {
   void late(int number) {
     guest.report->replicas.push_back({.host = host(number), .state = kVoting, .late = true});
   }
-  void straggles(int number) {
-    guest.report->replicas.push_back({.host = host(number), .state = kVoting, .straggles = true});
-  }
   void spend_draws(const Tenant& tenant, size_t its_guests = 1, GuestId by = GuestId{999}) {
     for (int n = 0; n < DrawRation::kBurst; ++n) {
       budget.charge_for_a_late_seat(tenant, its_guests, by, now);
@@ -209,8 +206,6 @@ TEST(ReplacementPolicy, ReplacesALateSeatWithinItsTenantsRation) {
   expect({
       {"late",                "h4 for late h2",    [](Shop& s) { s.late(2); }},
       {"no draw left",        "wait",              [](Shop& s) { s.spend_draws("acme"); s.late(2); }},
-      {"a straggler first",   "h4 for late h2",    [](Shop& s) { s.late(1); s.straggles(2); }},
-      {"it needs a draw too", "wait",              [](Shop& s) { s.spend_draws("acme"); s.straggles(2); }},
       {"one earned again",    "h4 for late h2",    [](Shop& s) { s.spend_draws("acme"); s.now += 10min; s.late(2); }},
       {"another has none",    "h4 for late h2",    [](Shop& s) { s.spend_draws("other"); s.late(2); }},
       {"its own are spent",   "wait",              [](Shop& s) { s.spend_draws("acme", 200, s.guest.id()); s.late(2); }},

@@ -47,10 +47,16 @@ TEST_F(Ladder, AStallWithinGraceIsOneSlip) {
   EXPECT_EQ(report().counters.slips, 1u);
 }
 
-// It owes half of its burst, and so keeps a rung for 8 s.
-class LadderOfADebtor : public Ladder {
+// It has just had many short stalls, and so keeps a rung for 4 s.
+class LadderInLastingTrouble : public Ladder {
  protected:
-  LadderOfADebtor() { spec.slip_debt = 32 * spec.timing.slip_refill; }
+  void SetUp() override {
+    Ladder::SetUp();
+    for (int stall = 0; stall < 80; ++stall) {
+      for (const size_t host : {0, 1, 2}) machines[host].process->loop.pause_for(22ms);
+      send_steadily(100ms);
+    }
+  }
 
   void lose_a_seat_for(Duration span) {
     send_steadily(100ms);
@@ -61,18 +67,18 @@ class LadderOfADebtor : public Ladder {
   }
 };
 
-TEST_F(LadderOfADebtor, AHighRungGoesWithThePauseThatBroughtItForOneSlipMore) {
+TEST_F(LadderInLastingTrouble, AHighRungGoesWithThePauseThatBroughtItForOneSlipMore) {
   lose_a_seat_for(800ms);
   EXPECT_LE(time_a_call(), latency_on(3));
   EXPECT_EQ(report().counters.slips_by_kind[static_cast<size_t>(SlipKind::kResumption)], 1u);
 }
 
-TEST_F(LadderOfADebtor, ButNotIfTheSeatComesAndGoes) {
+TEST_F(LadderInLastingTrouble, ButNotIfTheSeatComesAndGoes) {
   for (int times = 0; times < 2; ++times) lose_a_seat_for(800ms);
   EXPECT_GT(time_a_call(), 768ms);
 }
 
-TEST_F(LadderOfADebtor, NorAfterAStallOfTwoHosts) {
+TEST_F(LadderInLastingTrouble, NorAfterAStallOfTwoHosts) {
   stall_under_load(800ms);
   EXPECT_GT(time_a_call(), 768ms);
 }
@@ -119,10 +125,10 @@ TEST_F(GatewayFailures, LeaveLaterSlipsToBeCharged) {
 }
 
 TEST_F(GatewayFailures, DoNotCostAHighRungAgain) {
-  for (int stall = 0; stall < 5; ++stall) {
+  for (int stall = 0; stall < 7; ++stall) {
     ASSERT_TRUE(comes_to([](const GuestReport& guest) { return guest.rung == 0; }));
-    stall_under_load(1800ms);
-    send_steadily(400ms);
+    for (const size_t host : {0, 1, 2}) machines[host].process->loop.pause_for(1800ms);
+    send_steadily(2200ms);
   }
   ASSERT_GT(wait_on(spec.timing, report().rung), 1500ms);
   fail_over();
@@ -188,26 +194,11 @@ TEST_F(LadderWithNoBurst, AfterAStallOfTwoSecondsAGuestIsBackWithinThreeRefills)
   EXPECT_LE(time_a_call(), latency_on(0));
 }
 
-class SuspendedGuest : public Ladder {
- protected:
-  SuspendedGuest() {
-    spec.timing.slip_burst = 0;
-    spec.timing.slip_refill = 2s;
-  }
-};
-
-TEST_F(SuspendedGuest, ComesDownAgainAndAnswersWhatItHeld) {
-  const Duration most = most_debt(spec.timing);
-  for (; report().slip_debt + 2 * spec.timing.slip_refill < most; world.scheduler.run_for(50ms)) {
-    start_gateway();
-  }
-  const Heard& held = send();
-  pause_two_hosts(2500ms);
-  ASSERT_TRUE(comes_to([&](const GuestReport& guest) { return guest.slip_debt > most; }));
-  EXPECT_EQ(send().verdict, Verdict::kUnavailable);
-  ASSERT_TRUE(is_answered(held, 15s));
-  EXPECT_EQ(held.verdict, Verdict::kReplied);
-  world.scheduler.run_for(slips_to_suspension(spec.timing) * spec.timing.slip_refill);
+TEST_F(Ladder, AMinuteOfSlowLinksToAllHostsCostsNothingFiveSecondsLater) {
+  for (const size_t host : {0, 1, 2}) world.fabric.slow_down(name(host), {100ms, 0ms});
+  for (const sim::Instant end = now() + 1min; now() < end;) ASSERT_LT(time_a_call(), 1s);
+  for (const size_t host : {0, 1, 2}) world.fabric.slow_down(name(host), {0ms, 0ms});
+  world.scheduler.run_for(5s);
   EXPECT_LE(time_a_call(), latency_on(0));
 }
 
@@ -221,7 +212,6 @@ class StrictBudget : public Ladder {
   struct Day {
     uint64_t slips = 0;
     Rung highest = 0;
-    bool was_suspended = false;
     int unanswered = 0;
   };
 
@@ -235,7 +225,6 @@ class StrictBudget : public Ladder {
       pause_two_hosts(std::min(longest_delay, enough));
       day.unanswered += time_a_call() == Duration::max();
       day.highest = std::max(day.highest, report().rung);
-      day.was_suspended = day.was_suspended || report().slip_debt > most_debt(spec.timing);
       world.scheduler.run_for(longest_delay + 1ms * (random() % 240'000));
     }
     day.slips = report().counters.slips + 1;
@@ -246,17 +235,6 @@ class StrictBudget : public Ladder {
   }
 };
 
-TEST_F(StrictBudget, IsBoundToUnderSixtyBitsAnHourOverADay) {
-  const LeakBound bound = leak_bound(spec.timing);
-  EXPECT_LT((bound.burst_bits + bound.bits_per_second * to_seconds(24h)) / 24, 60);
-}
-
-TEST_F(StrictBudget, SuspendsAGuestRatherThanLetDelaysOfAnyLengthSayMore) {
-  const Day day = attack_for_a_day(10s);
-  EXPECT_TRUE(day.was_suspended);
-  EXPECT_LE(day.slips, slips_allowed_up_to(slips_to_suspension(spec.timing)));
-}
-
 class StrictBudgetAgainstDelays : public StrictBudget, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(OfMilliseconds, StrictBudgetAgainstDelays, testing::Values(30, 300, 2000));
 
@@ -266,7 +244,6 @@ TEST_P(StrictBudgetAgainstDelays, ServesAllDayOnARungJustAboveThem) {
   EXPECT_GT(day.highest, 1u);
   EXPECT_LE(day.slips, slips_allowed_up_to(day.highest));
   EXPECT_LE(spec.timing.deadline + wait_on(spec.timing, day.highest), 4 * longest_delay);
-  EXPECT_FALSE(day.was_suspended);
   EXPECT_EQ(day.unanswered, 0);
 }
 

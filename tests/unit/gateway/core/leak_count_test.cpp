@@ -1,4 +1,5 @@
 // The leak meter charges just the stalls that one host could have prevented.
+#include "common/base/format_rules.h"
 #include "stage.h"
 
 namespace tercet::gateway {
@@ -23,7 +24,7 @@ TEST_F(OneHostsBits, AreNoneIfOneHostStalls) {
 TEST_F(OneHostsBits, AreChargedIfTwoHostsStall) {
   const LeakCount count = after_a_stall_of({0, 1});
   EXPECT_GT(count.tries_with_one_copy, 1u);
-  EXPECT_GE(count.bits(), 1.5 * static_cast<double>(count.tries_with_one_copy));
+  EXPECT_GE(count.bits(), 5);
 }
 
 TEST_F(OneHostsBits, AreNoneIfAllHostsStall) {
@@ -31,6 +32,19 @@ TEST_F(OneHostsBits, AreNoneIfAllHostsStall) {
   EXPECT_GT(report().slips, 0u);
   EXPECT_GT(count.tries_with_no_copy, 1u);
   EXPECT_EQ(count.bits(), 0);
+}
+
+TEST_F(OneHostsBits, LengthenTheDeadlineUntilSuchStallsShowNoMore) {
+  for (int stall = 0; stall < 30; ++stall, world.scheduler.run_for(5s)) after_a_stall_of({0, 1});
+  const GuestReport before = report();
+  EXPECT_GE(before.deadline + wait_on(spec.timing, before.rung), 40ms);
+  EXPECT_EQ(after_a_stall_of({0, 1}).bits(), before.leak.value.bits());
+  EXPECT_EQ(report().slips, before.slips);
+  EXPECT_EQ(report().slowdown + report().counters.refused, 0u);
+  if (!format_rules::logs_leak_debt(before.format)) return;
+  start_gateway();
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  EXPECT_GT(report().leak.value.debt, before.leak.value.debt - 10s);
 }
 
 }  // namespace

@@ -221,9 +221,9 @@ TEST_P(Parking, GoesOnBesideAThirdReplicaThatOnlyWaitsForItsDisk) {
   EXPECT_LT(longest, 2500ms);
 }
 
-TEST_P(Parking, LeavesTheGuestOnItsRungForAsLongAsItOwes) {
+TEST_P(Parking, LeavesTheGuestOnItsRungForAsLongAsItOwesOverItsBurst) {
   if (GetParam() == ReleaseRule::kAtOnce) return;
-  for (int change = 0; change < 15; ++change) {
+  for (int change = 0; change < 33; ++change) {
     start_gateway();
     ASSERT_TRUE(reaches(GuestState::kServing));
     call();

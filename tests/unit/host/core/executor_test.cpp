@@ -14,16 +14,13 @@ namespace {
 // Makes every piece of work seem to take the same time.
 class SteadyStopwatch final : public Stopwatch {
  public:
-  explicit SteadyStopwatch(Duration per_reading, int cpu_percent = 100)
-      : per_reading_(per_reading), cpu_percent_(cpu_percent) {}
+  explicit SteadyStopwatch(Duration per_reading) : per_reading_(per_reading) {}
 
   void restart() override { elapsed_ = {}; }
   Duration elapsed() override { return elapsed_ += per_reading_; }
-  Duration computed() override { return elapsed_ * cpu_percent_ / 100; }
 
  private:
   Duration per_reading_;
-  int cpu_percent_;
   Duration elapsed_{};
 };
 
@@ -79,49 +76,12 @@ TEST(Executor, EndsASliceByTimeAndNotByInstructions) {
   EXPECT_EQ(play(instant, {.horizon = VirtualTime(20ms)}).slices, 1);
 }
 
-TEST(Executor, SaysThatAGuestOverranOnlyIfItsCodeTakesLongerThanItsClock) {
-  // It has long started, by its clock, when it begins to compute.
-  const protocol::Skip start{{}, VirtualTime(10s)};
-  for (const auto& [piece, overruns] : {std::pair{10us, false}, {100us, true}}) {
-    Executor executor = executor_of("(loop (br 0))", piece);
-    bool overran = false;
-    Executor::Order order{.plan = {{.actions = {start}, .horizon = start.to + 4ms}}};
-    for (bool unfinished = true; unfinished; order = {}) {
-      const Executor::Slice slice = executor.run(order);
-      overran = overran || slice.outcome.overran;
-      unfinished = slice.unfinished;
-    }
-    EXPECT_EQ(overran, overruns);
-  }
-}
-
-TEST(Executor, AGuestThatIsKeptOffItsCoreIsStrainedButDoesNotOverrun) {
-  const protocol::Skip start{{}, VirtualTime(10s)};
-  Executor executor(replica_of("(loop (br 0))"), std::make_unique<SteadyStopwatch>(100us, 10));
-  bool strained = false, was_kept_behind = false;
-  Executor::Order order{.plan = {{.actions = {start}, .horizon = start.to + 4ms}}};
-  for (bool unfinished = true; unfinished; order = {}) {
-    const Executor::Slice slice = executor.run(order);
-    EXPECT_EQ(slice.outcome.overran.value_or(VirtualTime{}), VirtualTime{});
-    was_kept_behind = was_kept_behind || slice.outcome.overran;
-    strained = strained || slice.outcome.strained;
-    unfinished = slice.unfinished;
-  }
-  EXPECT_TRUE(strained && was_kept_behind);
-}
-
 TEST(Executor, SaysHowFarItHasComeInTheMiddleOfAPlan) {
   Executor slow = executor_of("(loop (br 0))", kSlowMachine);
   const Executor::Slice first = slow.run({.plan = {{.horizon = VirtualTime(8ms)}}});
   EXPECT_TRUE(first.unfinished);
   EXPECT_GT(first.outcome.reached, VirtualTime{});
   EXPECT_LT(first.outcome.reached, VirtualTime(8ms));
-}
-
-TEST(OverrunMeter, DoesNotBlameTheGuestForASliceThatItsMachineHeldUp) {
-  OverrunMeter meter(Executor::kSlice);
-  for (int slice = 1; slice <= 100; ++slice)
-    EXPECT_FALSE(meter.note(2s, 2s, VirtualTime(slice * 1ms)));
 }
 
 TEST(Executor, SamplesTheBacklogAtTheSameTimesHoweverItsPlansAreCut) {

@@ -9,35 +9,76 @@
 namespace tercet::protocol {
 namespace {
 
-double cost_of_close_try(int position) {
-  LeakMeter meter;
-  for (int before = 1; before < position; ++before) meter.on_try(before % 2 == 0 ? 0 : 2, {});
-  meter.on_try(3, {});
-  meter.on_try(1, {});
+using enum LeakQuestion;
+
+double cost_of_a_row(int position, int length = 1) {
+  LeakMeter meter({});
+  for (int before = 1; before < position; ++before)
+    meter.on_answer(kStep, before % 2 == 0 ? 0 : 2, {});
+  meter.on_answer(kStep, 3, {});
+  meter.on_answer(kSave, 2, {});
+  for (; length > 0; --length) meter.on_answer(kStep, 1, {});
   return meter.count({}).bits();
 }
 
-TEST(LeakMeter, ChargesATryWithOneCopyByItsPositionAmongTheCloseOnes) {
-  EXPECT_EQ(cost_of_close_try(1), 1.5);
-  EXPECT_EQ(cost_of_close_try(3), 3.5);
-  EXPECT_EQ(cost_of_close_try(100), 13.5);
+TEST(LeakMeter, ChargesAnAnswerOfOneByItsPositionAmongTheCloseOnes) {
+  EXPECT_EQ(cost_of_a_row(1), 3.5);
+  EXPECT_EQ(cost_of_a_row(3), 5);
+  EXPECT_EQ(cost_of_a_row(100), 12.5);
 }
 
-// Kraft's inequality. Otherwise a sender could tell more than it is charged.
-TEST(LeakMeter, ChargesNoLessThanAPositionCanTell) {
+TEST(LeakMeter, ChargesTheLongestStallOnlyFourBitsMore) { EXPECT_EQ(cost_of_a_row(1, 13), 7.5); }
+
+TEST(LeakMeter, ChargesForTheSizesThatAHostCanChooseAmong) {
+  LeakMeter meter({});
+  meter.on_answer(kMedian, 1, {}, 24);
+  EXPECT_EQ(meter.count({}).bits(), 3.5 + 5);
+}
+
+// Kraft's inequality, at the bound's rate. Otherwise a sender could tell more than is published.
+TEST(LeakBound, AllowsForAllThatTheMetersPricesLetThrough) {
+  const double told_per_bit = leak_bound().bits_per_second * to_seconds(time_to_pay_off(1));
   double sum = 0;
-  for (int position = 1; position < 4096; ++position)
-    sum += std::exp2(-cost_of_close_try(position));
+  for (int position = 1; position <= 4096; position *= 2) {
+    for (int length = 1; length <= 13; ++length) {
+      sum += (2 * position - 1) * std::exp2(-told_per_bit * cost_of_a_row(position, length));
+    }
+  }
   EXPECT_LT(sum, 1);
 }
 
-TEST(LeakMeter, PaysOffTwoBitsAMinute) {
-  LeakMeter meter;
-  for (int tries = 0; tries < 4; ++tries) meter.on_try(1, at(1h));
+TEST(LeakBound, IsWhatTheDocumentsPublish) {
+  EXPECT_EQ(std::ceil(leak_bound().burst_bits), 137);
+  EXPECT_EQ(std::ceil(leak_bound().bits_per_second * 3600), 100);
+}
+
+TEST(LeakMeter, PaysOffABitAMinute) {
+  LeakMeter meter({});
+  for (int tries = 0; tries < 3; ++tries) meter.on_answer(kStep, 1, at(1h));
   EXPECT_EQ(meter.count(at(1h)).bits_owed(), 6);
-  EXPECT_EQ(meter.count(at(1h + 1min)).bits_owed(), 4);
+  EXPECT_EQ(meter.count(at(1h + 1min)).bits_owed(), 5);
   EXPECT_EQ(meter.count(at(2h)).bits_owed(), 0);
   EXPECT_EQ(meter.count(at(2h)).bits(), 6);
+}
+
+TEST(LeakMeter, ComesDownFromTheTopRungByTheDebtAlone) {
+  const Timing timing;
+  LeakMeter meter(timing);
+  meter.owe_at_least(at(time_to_pay_off(kBitsOwedToWait.back() + 1)));
+  VirtualTime now;
+  for (Duration wait = 2048ms; wait >= 8ms; wait /= 2) {
+    const VirtualTime until = meter.keeps_rung_until(now);
+    EXPECT_EQ(wait_on(timing, meter.rung(now)), wait);
+    EXPECT_EQ(wait_on(timing, meter.rung(until - timing.tick)), wait);
+    now = until;
+  }
+  EXPECT_EQ(meter.rung(now), 0u);
+}
+
+TEST(LeakMeter, CountsALongDeadlineTowardsItsWaitButNotOnTheTopRung) {
+  EXPECT_EQ(rung_for_leak_debt({}, 12ms, kFreeLeakDebt + 1s), 1u);
+  EXPECT_EQ(rung_for_leak_debt({}, 21ms, kFreeLeakDebt + 1s), 0u);
+  EXPECT_EQ(rung_for_leak_debt({}, 1s, kMostLeakDebt), top_rung({}));
 }
 
 }  // namespace

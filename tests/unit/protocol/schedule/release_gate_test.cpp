@@ -38,8 +38,7 @@ TEST(ReleaseGate, MakesALateStepWaitForTheNextRung) {
       guest.run_for(4s, stalling(at(1s), stall));
       EXPECT_EQ(guest.waits.at(at(1s)), wait);
       EXPECT_EQ(guest.budget.slips(), 1u) << "one stall is one slip";
-      const Duration hold = wait <= 250ms ? 250ms : tick;
-      EXPECT_EQ(guest.waits.at(round_up(at(1s + wait + hold), tick)), 0ns) << "and then it is back";
+      EXPECT_EQ(guest.waits.at(round_up(at(1s + wait + 32ms), tick)), 0ns) << "and then it is back";
     }
   }
 }
@@ -88,12 +87,12 @@ TEST(ReleaseGate, StaysOnTheRungThatSlowHostsCanMeetAndThenSlipsOnlyByTheTimetab
   EXPECT_LE(guest.budget.owed(guest.now), timing.slip_burst + 1);
 }
 
-TEST(ReleaseGate, LetsGoWithinEightSecondsWhileTheBudgetLasts) {
+TEST(ReleaseGate, LetsGoSoonAfterALoneStallWhileTheBudgetLasts) {
   BusyGuest guest({});
   for (int slip = 0; slip < 62; ++slip) guest.budget.charge(SlipKind::kUpgrade, guest.now);
-  guest.run_for(8s, stalling(guest.now, 100ms));
+  guest.run_for(160ms, stalling(guest.now, 100ms));
   EXPECT_EQ(guest.last_wait(), 128ms);
-  guest.run_for(200ms, late_by(0ms));
+  guest.run_for(8ms, late_by(0ms));
   EXPECT_EQ(guest.last_wait(), 0ns);
 }
 
@@ -118,19 +117,17 @@ TEST(ReleaseGate, KeepsItsRungUntilItOwesNoMoreThanItsBurst) {
   EXPECT_EQ(guest.last_wait(), 0ns);
 }
 
-TEST(ReleaseGate, ReleasesNothingWhileTheGuestIsSuspended) {
-  const Timing timing{.slip_burst = 0, .slip_refill = 1s};
-  BusyGuest guest(timing);
-  while (!guest.budget.is_suspended(guest.now)) guest.budget.charge(SlipKind::kUpgrade, guest.now);
-  guest.run_for(1s, late_by(0ms));
-  EXPECT_TRUE(guest.waits.empty());
-  guest.run_for(timing.tick, late_by(0ms));
-  EXPECT_EQ(guest.last_wait(), 0ns);
-  EXPECT_EQ(guest.budget.slips(), slips_to_suspension(timing))
-      << "what waited that out was not late";
+TEST(ReleaseGate, SkipsTheTriesThatADebtHasRuledOutSinceTheSlipBegan) {
+  SlipBudget budget({}, {});
+  LeakMeter meter({});
+  ReleaseGate gate({}, budget, SlipKind::kLateStep, &meter);
+  gate.advance(at(0ms), {.settled = at(0ms)});
+  meter.owe_at_least(at(kMostLeakDebt));
+  EXPECT_LT(gate.advance(at(8ms), {}), at(0ms));
+  EXPECT_EQ(gate.next_try(at(8ms), {}), at(2048ms));
 }
 
-TEST(ReleaseGate, KeepsAnyAttackerWithinTheBudget) {
+TEST(ReleaseGate, KeepsHostsThatAreUnderTwoSecondsLateWithinTheBudget) {
   for (unsigned trial = 0; trial < 40; ++trial) {
     const unsigned seed = trial / 2;
     const Duration tick = trial % 2 == 0 ? 5ms : Timing{}.tick;
@@ -138,10 +135,10 @@ TEST(ReleaseGate, KeepsAnyAttackerWithinTheBudget) {
     std::minstd_rand random(seed);
     BusyGuest guest(timing);
     while (guest.now < at(10min)) {
-      const Duration stall = 1ms * (1 << random() % (5 + seed % 9));
+      const Duration stall = 1ms * (1 << random() % (5 + seed % 8));
       guest.run_for(stall + tick * (random() % 8), stalling(guest.now, stall));
-      ASSERT_LE(guest.budget.slips(), 5 + slips_to_suspension(timing) +
-                                          guest.now.time_since_epoch() / timing.slip_refill);
+      ASSERT_LE(guest.budget.slips(),
+                5 + top_rung(timing) + guest.now.time_since_epoch() / timing.slip_refill);
     }
   }
 }

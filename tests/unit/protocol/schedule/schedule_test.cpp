@@ -29,12 +29,6 @@ class ScheduleTest : public testing::Test {
   }
   uint64_t slips() const { return schedule.budget().slips() - 1; }
   uint64_t slips(SlipKind kind) const { return schedule.budget().slips_of(kind); }
-  void suspend(VirtualTime now) {
-    for (size_t count = 0; !schedule.budget().is_suspended(now); ++count) {
-      schedule.on_cluster_deadline(kDeadlines.at(1 - count % 2));
-      schedule.on_tick({.can_seal = true}, now);
-    }
-  }
   // The guest has work from one second on, and its hosts do none of it.
   void slip() {
     schedule.on_executed(last, at(1005ms));
@@ -86,15 +80,6 @@ TEST_F(ScheduleTest, ChargesNoLateMedianThatLiesWhollyInTimeThatTheGuestWasFroze
   EXPECT_EQ(slips(SlipKind::kLateMedian), 2u);
 }
 
-TEST_F(ScheduleTest, ShowsNoLateMedianThatItCouldNotCharge) {
-  suspend(at(2s));
-  schedule.on_late_median(at(2s), at(2080ms));
-  schedule.on_late_median(at(4s), at(4080ms));
-  const VirtualTime end = schedule.budget().unsuspended_at();
-  EXPECT_EQ(release(end), at(2s));
-  EXPECT_EQ(release(end + timing.slip_refill), at(4s));
-}
-
 TEST_F(ScheduleTest, ChargesTheLossOfAQuorumItsReturnAndAJumpOfTheClock) {
   EXPECT_EQ(schedule.next_tick({}, at(2s)), at(2s));
   schedule.on_tick({}, at(2s));
@@ -105,7 +90,7 @@ TEST_F(ScheduleTest, ChargesTheLossOfAQuorumItsReturnAndAJumpOfTheClock) {
   EXPECT_EQ(slips(), 3u);
 }
 
-TEST_F(ScheduleTest, AQuorumThatComesAndGoesForTenSecondsSuspendsNoGuest) {
+TEST_F(ScheduleTest, AQuorumThatComesAndGoesForTenSecondsDoesNotSpendTheBudget) {
   bool can_seal = false;
   for (VirtualTime now = at(2s); now < at(12s); now += timing.tick, can_seal = !can_seal) {
     schedule.on_tick({.can_seal = can_seal}, now);
@@ -115,8 +100,6 @@ TEST_F(ScheduleTest, AQuorumThatComesAndGoesForTenSecondsSuspendsNoGuest) {
 
 TEST_F(ScheduleTest, ANewGatewayGoesOnFromTheLogAndIsTwoSlips) {
   schedule.on_cluster_deadline(27ms);
-  schedule.on_overrun({"a"}, at(1s));
-  schedule.on_overrun({"b"}, at(1s));
   schedule.on_tick({.can_seal = true}, at(2min));
   const Entry logged = seal(at(2min));
 
@@ -126,7 +109,6 @@ TEST_F(ScheduleTest, ANewGatewayGoesOnFromTheLogAndIsTwoSlips) {
   successor.begin_epoch(first);
   successor.on_tick({.can_seal = true}, at(2min + 1005ms));
   EXPECT_EQ(successor.deadline(), 27ms);
-  EXPECT_EQ(successor.slowdown(at(2min + 1s)), 1u);
   EXPECT_EQ(successor.budget().paid_at(), schedule.budget().paid_at() + 2 * timing.slip_refill);
 }
 
@@ -160,11 +142,11 @@ TEST_F(ScheduleTest, AsksForAnEntryOnTheTickOnWhichAFreezeEnds) {
   slip();
   schedule.on_tick({true, Congestion::kLongPause}, at(3s));
   seal(at(3s));
-  EXPECT_FALSE(schedule.needs_entry_for(at(3315ms)));
+  EXPECT_FALSE(schedule.needs_entry_for());
   schedule.on_tick({.can_seal = true}, at(3320ms));
-  EXPECT_LE(schedule.needs_entry_for(at(3320ms)).value_or(kNever), at(3320ms));
+  EXPECT_LE(schedule.needs_entry_for().value_or(kNever), at(3320ms));
   seal(at(3320ms));
-  EXPECT_FALSE(schedule.needs_entry_for(at(3325ms)));
+  EXPECT_FALSE(schedule.needs_entry_for());
 }
 
 TEST_F(ScheduleTest, ChargesALongCongestionTwice) {
@@ -172,17 +154,29 @@ TEST_F(ScheduleTest, ChargesALongCongestionTwice) {
   for (; now < at(1h); now += stride(timing)) schedule.on_tick({true, Congestion::kLogFull}, now);
   schedule.on_tick({.can_seal = true}, now);
   EXPECT_EQ(slips(), 2u);
-  EXPECT_FALSE(schedule.congestion(now));
+  EXPECT_FALSE(schedule.congestion());
 }
 
-TEST_F(ScheduleTest, ExpectsNothingOfTheTimeThatTheGuestWasFrozen) {
-  suspend(at(1s));
-  schedule.on_executed(seal(at(1005ms)).index, at(1010ms));
-  const VirtualTime end = schedule.budget().unsuspended_at();
-  schedule.on_executed(seal(end, /*skips=*/true).index - 1, at(1010ms));
-  schedule.on_reached(end + timing.tick);
-  EXPECT_GT(release(end, at(1s)), at(1s));
-  EXPECT_FALSE(schedule.budget().is_suspended(end));
+TEST_F(ScheduleTest, NoNumberOfSlipsRefusesARequestOrHoldsAnOutput) {
+  for (size_t count = 0; count < 200; ++count) {
+    schedule.on_cluster_deadline(kDeadlines.at(1 - count % 2));
+    schedule.on_tick({.can_seal = true}, at(2s));
+  }
+  EXPECT_FALSE(schedule.refusal(at(2s)));
+  EXPECT_GT(release(at(2s), at(2s)), at(2s));
+}
+
+TEST_F(ScheduleTest, GivesSeatsTheLongestGraceOnceAStepIsFarLate) {
+  const auto grace_at = [&](VirtualTime anchor) {
+    Entry entry{.format = Format::kFourth, .index = ++last, .anchor = anchor};
+    schedule.stamp(entry);
+    return grace_on(timing, entry.ladder);
+  };
+  EXPECT_EQ(grace_at(at(1005ms)), timing.grace);
+  slip();
+  EXPECT_LT(grace_at(at(1020ms)), 2 * timing.grace);
+  for (VirtualTime now = at(1010ms); now < at(1100ms); now += timing.tick) release(now);
+  EXPECT_GT(grace_at(at(1110ms)), 2s);
 }
 
 TEST(Frontier, PassesFrozenTimeThoughNoHostHasComeSoFar) {
@@ -202,165 +196,40 @@ TEST_F(ScheduleTest, AppliesEachChangeOfTheBacklogOnTheScheduleWhicheverReportBr
   for (const auto& [time, refuses] : {std::pair{1100ms, true}, {1200ms, false}}) {
     EXPECT_EQ(schedule.next_release(at(1s), kNever), at(time));
     release(at(time));
-    EXPECT_EQ(schedule.congestion(at(time)) == Congestion::kBacklog, refuses);
+    EXPECT_EQ(schedule.congestion() == Congestion::kBacklog, refuses);
   }
   EXPECT_EQ(slips(), 0u);
 }
 
 TEST_F(ScheduleTest, AsksForTheNextSampleWhileTheBacklogIsFull) {
   schedule.on_backlog({.at = at(1100ms), .full = 1});
-  EXPECT_EQ(schedule.needs_entry_for(seal(at(1100ms)).anchor), at(1200ms) - 1ns);
+  seal(at(1100ms));
+  EXPECT_EQ(schedule.needs_entry_for(), at(1200ms) - 1ns);
   schedule.on_backlog({.at = at(1200ms), .full = 0b10});
-  EXPECT_FALSE(schedule.needs_entry_for(at(1200ms)));
-}
-
-TEST_F(ScheduleTest, OneHostsOverrunsChangeNothing) {
-  for (int report = 0; report < 20; ++report) schedule.on_overrun({"a"}, at(1s + report * 100ms));
-  EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(3s)));
-}
-
-TEST_F(ScheduleTest, OverrunsOnOneHostAfterAnotherChangeNothing) {
-  for (int report = 0; report < 30; ++report) {
-    schedule.on_overrun({std::string(1, "abc"[report % 3])}, at(1s + report * 20ms));
-  }
-  EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(3s)));
-}
-
-TEST_F(ScheduleTest, HostsThatWereOnlyShortOfACoreSayNothingAgainstTheGuest) {
-  for (const char* host : {"a", "b"}) schedule.on_overrun({host}, VirtualTime{});
-  EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(1s)));
-}
-
-TEST_F(ScheduleTest, AHostThatIsFarBehindStillBearsOutAnothersOverrun) {
-  for (int report = 0; report < 30; ++report) schedule.on_overrun({"a"}, at(1s + report * 20ms));
-  schedule.on_overrun({"b"}, at(1s));
-  schedule.on_tick({.can_seal = true}, at(2min));
-  EXPECT_EQ(slips(SlipKind::kOverrun), 1u);
-}
-
-TEST_F(ScheduleTest, ASecondHostsOverrunIsASlipAndCostsASixthOfTheSpeedForTwoMinutes) {
-  schedule.on_overrun({"a"}, at(1996ms));
-  schedule.on_overrun({"b"}, at(2s));
-  schedule.on_tick({.can_seal = true}, at(2min));
-  EXPECT_EQ(slips(SlipKind::kOverrun), 1u);
-  EXPECT_EQ(slowed_mips(1024, schedule.slowdown(at(4min) - 1ns)), 861u);
-  EXPECT_EQ(schedule.slowdown(at(4min)), 0u);
-
-  for (const char* host : {"a", "c"}) schedule.on_overrun({host}, at(2min));
-  EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(121s))) << "that was at the old speed";
-}
-
-TEST_F(ScheduleTest, TheMomentOfASecondHostsOverrunDoesNotShow) {
-  for (const char* host : {"a", "b"}) schedule.on_overrun({host}, at(2s));
-  schedule.on_tick({.can_seal = true}, at(2s));
-  EXPECT_EQ(slips(), 0u);
-  EXPECT_EQ(schedule.slowdown(at(2s)), 0u);
-  EXPECT_EQ(schedule.next_tick({.can_seal = true}, at(2s)), at(2min));
-}
-
-TEST_F(ScheduleTest, FirstBlamesSlowNothingButTheLatestIsBequeathed) {
-  for (const Duration time : {2s, 3s, 4s, 5s}) {
-    schedule.on_straggler(Blame::kFirst);
-    schedule.on_tick({.can_seal = true}, at(time));
-    EXPECT_EQ(schedule.slowdown(at(time)), 0u);
-    EXPECT_EQ(schedule.bequest_paid_at(), at(time + kStragglerRefill));
-  }
-  EXPECT_EQ(slips(SlipKind::kStraggler), 4u);
-  schedule.on_straggler(Blame::kAgain);
-  schedule.on_tick({.can_seal = true}, at(6s));
-  EXPECT_EQ(schedule.slowdown(at(6s)), 0u);
-  EXPECT_EQ(schedule.bequest_paid_at(), at(5s + 2 * kStragglerRefill));
-}
-
-TEST_F(ScheduleTest, AFirstBlameAddsToTheBequestThatAGuestWasBornWith) {
-  schedule.inherit_straggler_debt(at(kStragglerRefill));
-  schedule.on_straggler(Blame::kFirst);
-  schedule.on_tick({.can_seal = true}, at(2s));
-  EXPECT_EQ(schedule.slowdown(at(2s)), 0u);
-  EXPECT_EQ(schedule.bequest_paid_at(), at(2 * kStragglerRefill));
-}
-
-TEST_F(ScheduleTest, ABlameThatWaitsForTheEndOfASuspensionIsBequeathed) {
-  suspend(at(2s));
-  schedule.on_straggler(Blame::kFirst);
-  schedule.on_tick({.can_seal = true}, at(3s));
-  ASSERT_EQ(slips(SlipKind::kStraggler), 0u);
-  EXPECT_EQ(schedule.bequest_paid_at(at(3s)), at(3s + kStragglerRefill));
-}
-
-TEST_F(ScheduleTest, ANewGatewayTakesOverABlameThatWasWaiting) {
-  for (const Blame blame : {Blame::kFirst, Blame::kAgain}) {
-    schedule.on_straggler(blame);
-    schedule.on_tick({.can_seal = true}, at(2s));
-  }
-  suspend(at(2s));
-  const Entry logged = seal(at(2s));
-  const auto taken_over = [&](VirtualTime now) {
-    Schedule successor(timing, {});
-    successor.adopt(logged);
-    successor.adopt_bequest(schedule.bequest_paid_at(at(2s)) - at(2s), now);
-    return std::pair(successor.bequest_paid_at() - now, successor.slowdown(now));
-  };
-  EXPECT_EQ(taken_over(at(2s)), std::pair(2 * kStragglerRefill, 0u));
-  schedule.on_straggler(Blame::kAgain);
-  EXPECT_EQ(taken_over(at(2s)), std::pair(3 * kStragglerRefill, kSixthsToHalve));
-  EXPECT_EQ(taken_over(at(1h)).second, 0u) << "the report is old";
-}
-
-TEST_F(ScheduleTest, EachRepeatedBlameButOneHalvesTheSpeedUntilItIsPaidOff) {
-  for (const unsigned halvings : {0, 1, 2}) {
-    schedule.on_straggler(Blame::kAgain);
-    EXPECT_EQ(schedule.next_tick({.can_seal = true}, at(2s)), at(2s));
-    schedule.on_tick({.can_seal = true}, at(2s));
-    EXPECT_EQ(slips(SlipKind::kStraggler), halvings + 1);
-    EXPECT_EQ(slowed_mips(1024, schedule.slowdown(at(2s))), 1024u >> halvings);
-  }
-  Schedule next_gateway{timing, {}};
-  next_gateway.adopt(seal(at(2s)));
-  EXPECT_EQ(slowed_mips(1024, next_gateway.slowdown(at(20min + 2s) - 1ns)), 256u);
-  EXPECT_EQ(slowed_mips(1024, next_gateway.slowdown(at(20min + 2s))), 512u);
-  EXPECT_EQ(next_gateway.slowdown(at(40min + 2s)), 0u);
+  EXPECT_FALSE(schedule.needs_entry_for());
 }
 
 TEST_F(ScheduleTest, AGuestThatItsHostsCannotRunIsHalvedButNotOneWhoseHostsWorkOffAStall) {
   slip();
   schedule.on_tick({.can_seal = true, .congestion = Congestion::kHostsBehind}, at(2s));
   schedule.on_tick({.can_seal = true, .congestion = Congestion::kCannotRun}, at(4s));
-  ASSERT_EQ(schedule.congestion(at(4s)), Congestion::kCannotRun);
+  ASSERT_EQ(schedule.congestion(), Congestion::kHostsBehind);
   EXPECT_EQ(schedule.slowdown(at(4s)), 0u);
 
   schedule.on_tick({.can_seal = true}, at(6s));
   schedule.on_tick({.can_seal = true, .congestion = Congestion::kCannotRun}, at(8s));
   EXPECT_EQ(slowed_mips(1024, schedule.slowdown(at(8s))), 512u);
+  EXPECT_EQ(schedule.slowdown(at(16s)), 0u) << "it may have been one large batch";
 }
 
-TEST_F(ScheduleTest, ALateStepConfirmsOneHostsOverrun) {
-  schedule.on_overrun({"a"}, at(1s));
-  slip();
-  schedule.on_tick({.can_seal = true}, at(1020ms));
-  EXPECT_EQ(schedule.slowdown(at(1020ms)), 1u);
-}
-
-TEST_F(ScheduleTest, ASixthThatCameWithARepeatedBlameIsKeptUntilThatIsPaidOff) {
-  schedule.on_overrun({"a"}, at(1s));
-  slip();
-  schedule.on_straggler(Blame::kAgain);
-  schedule.on_tick({.can_seal = true}, at(2s));
-  Schedule next_gateway{timing, {}};
-  next_gateway.adopt(seal(at(2s)));
-  EXPECT_EQ(next_gateway.slowdown(at(2s)), 1u);
-  for (const Duration time : {0min, 21min}) EXPECT_EQ(schedule.slowdown(at(2s + time)), 1u);
-  EXPECT_EQ(schedule.slowdown(at(2s + 22min)), 0u);
-}
-
-TEST_F(ScheduleTest, AStepThatWaitsForItsDecisionConfirmsNoOverrun) {
-  schedule.on_overrun({"a"}, at(1s));
-  Entry undecided{.index = ++last, .anchor = at(1005ms), .inputs = SharedBytes(Bytes("input"))};
-  schedule.stamp(undecided);
-  release(at(1005ms));
-  schedule.on_tick({.can_seal = true}, at(1020ms));
-  EXPECT_EQ(slips(SlipKind::kLateStep), 1u);
-  EXPECT_EQ(schedule.slowdown(at(1020ms)), 0u);
+TEST(SpeedGovernor, SeldomTriesTheFullSpeedOfAGuestThatItsHostsCanNeverRun) {
+  SpeedGovernor governor;
+  int halvings = 0;
+  for (VirtualTime now; now < at(1h); now = governor.has_full_speed_at() + 2s, ++halvings) {
+    ASSERT_EQ(governor.slowdown(now), 0u);
+    governor.halve(now);
+  }
+  EXPECT_LE(halvings, 13);
 }
 
 TEST_F(ScheduleTest, ASampleOfFrozenTimeEndsRefusalsOnlyWhereTheGuestResumes) {
@@ -369,9 +238,9 @@ TEST_F(ScheduleTest, ASampleOfFrozenTimeEndsRefusalsOnlyWhereTheGuestResumes) {
   seal(at(1300ms), /*skips=*/true);
   schedule.on_backlog({.at = at(1200ms), .full = 0b10});
   release(at(1200ms));
-  EXPECT_TRUE(schedule.congestion(at(1200ms)));
+  EXPECT_TRUE(schedule.congestion());
   release(at(1300ms));
-  EXPECT_FALSE(schedule.congestion(at(1300ms)));
+  EXPECT_FALSE(schedule.congestion());
 }
 
 TEST_F(ScheduleTest, RefusalsEndEvenIfAFullSampleIsHeardAfterTheGuestHasResumed) {
@@ -380,7 +249,7 @@ TEST_F(ScheduleTest, RefusalsEndEvenIfAFullSampleIsHeardAfterTheGuestHasResumed)
   release(at(1300ms));
   schedule.on_backlog({.at = at(1200ms), .full = 0b10});
   release(at(1305ms));
-  EXPECT_FALSE(schedule.congestion(at(1305ms)));
+  EXPECT_FALSE(schedule.congestion());
 }
 
 class ScheduleUnderLoad : public ScheduleTest {
@@ -427,14 +296,6 @@ TEST_F(ScheduleTest, ALateStepAloneKeepsTheSpeed) {
   EXPECT_EQ(schedule.slowdown(at(1020ms)), 0u);
 }
 
-TEST_F(ScheduleTest, ALateStepConfirmsNoOverrunOfOverASecondBefore) {
-  schedule.on_overrun({"a"}, at(4ms));
-  slip();
-  schedule.on_tick({.can_seal = true}, at(1020ms));
-  EXPECT_EQ(slips(), 1u);
-  EXPECT_EQ(schedule.slowdown(at(1020ms)), 0u);
-}
-
 TEST_F(ScheduleTest, TakesUpOnlyAListedDeadlineAndThatIsASlip) {
   for (const Duration deadline : {12ms, 26ms}) schedule.on_cluster_deadline(deadline);
   EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(2s)));
@@ -443,73 +304,6 @@ TEST_F(ScheduleTest, TakesUpOnlyAListedDeadlineAndThatIsASlip) {
   schedule.on_tick({.can_seal = true}, at(2s));
   EXPECT_EQ(schedule.timetable().instant_of(at(2s)), at(2027ms));
   EXPECT_EQ(slips(), 1u);
-}
-
-struct LargeEntries : testing::Test {
-  // Returns how much later than its deadline the step is due.
-  Duration seal(Schedule& on, VirtualTime step, size_t bytes = 1 << 20) {
-    entry = {.index = entry.index + 1, .anchor = step, .inputs = SharedBytes(Bytes(bytes, 'x'))};
-    entry.decisions = {{entry.index, step}};
-    on.stamp(entry);
-    return on.timetable().instant_of(step) - step - on.deadline();
-  }
-  void slip(VirtualTime step, size_t bytes = 1 << 20) {
-    const uint64_t before = schedule.budget().slips_of(SlipKind::kLateStep);
-    seal(schedule, step, bytes);
-    schedule.on_executed(entry.index - 1, step);
-    schedule.release_outputs(step, step, kNever);
-    schedule.on_executed(entry.index, {});
-    schedule.release_outputs(step + timing.tick, step + timing.tick, kNever);
-    ASSERT_EQ(schedule.budget().slips_of(SlipKind::kLateStep), before + 1);
-  }
-
-  const Timing timing;
-  Schedule schedule{timing, {}};
-  Entry entry;
-};
-
-TEST_F(LargeEntries, AfterOneHasSlippedEachWaitsForASlowHostAndThoseInARowAddUp) {
-  EXPECT_LT(seal(schedule, at(1s)), 8ms);
-  slip(at(2s));
-  for (int row = 0; row < 10; ++row) {
-    const Duration wait = seal(schedule, at(20s) + row * timing.tick);
-    EXPECT_GT(wait, 40ms + row * 38ms);
-    EXPECT_GE(grace_on(timing, entry.ladder), timing.grace + wait);
-  }
-  EXPECT_EQ(seal(schedule, at(24s), 20'000), 0ns);
-  EXPECT_EQ(entry.ladder.rung, 0u);
-  EXPECT_LT(seal(schedule, at(2s) + kStragglerRefill), 8ms);
-}
-
-TEST_F(LargeEntries, ASlipJustBehindOneCountsAndALaterOneDoesNot) {
-  seal(schedule, at(1s));
-  slip(at(2s), 100);
-  EXPECT_LT(seal(schedule, at(8s)), 8ms);
-  slip(at(8016ms), 100);
-  EXPECT_GT(seal(schedule, at(20s)), 40ms);
-}
-
-TEST_F(LargeEntries, SoDoesALateMedian) {
-  seal(schedule, at(2s));
-  schedule.on_executed(entry.index, {});
-  schedule.on_late_median(at(2s), at(2048ms));
-  schedule.release_outputs(at(2s), at(2s), kNever);
-  EXPECT_GT(seal(schedule, at(20s)), 40ms);
-}
-
-TEST_F(LargeEntries, TheirSlipsSlowNoGuestAndANewDeploymentWaitsToo) {
-  for (int minute = 1; minute <= 10; ++minute) slip(at(minute * 60s));
-  EXPECT_EQ(schedule.slowdown(at(600s)), 0u);
-  Schedule heir{timing, {}};
-  heir.inherit_straggler_debt(VirtualTime(schedule.bequest_paid_at() - at(600s)));
-  EXPECT_GT(seal(heir, at(1s)), 40ms);
-  EXPECT_EQ(heir.slowdown(at(1s)), 0u);
-}
-
-TEST_F(LargeEntries, AGuestThatUsesAllOfARaisedBandwidthBuildsNoQueue) {
-  schedule.allow_for_bandwidth(125);
-  slip(at(2s));
-  for (int tick = 0; tick < 200; ++tick) ASSERT_LT(seal(schedule, at(20s) + tick * 8ms), 8ms);
 }
 
 TEST(Schedule, KeepsADeadlineThatAnOperatorHasFixed) {

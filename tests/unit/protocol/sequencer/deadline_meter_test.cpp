@@ -30,80 +30,6 @@ class DeadlineMeters : public testing::Test {
   Index entry = 0;
 };
 
-class Stragglers : public DeadlineMeters {
- protected:
-  using Straggle = DeadlineMeter::Straggle;
-
-  void heavy_step(std::array<Duration, kSeats> took) {
-    for (Slot slot = 0; slot < kSeats; ++slot) meter.on_strain(slot, now + kTick);
-    step(took);
-    now += 1s;
-  }
-  // Only the seat in slot 1 is on time.
-  std::optional<Straggle> slip(Load load) {
-    now += 1s;
-    meter.add_step(++entry, now, load == Load::kLargeEntry ? 1 << 20 : 25'000);
-    if (load == Load::kComputation) meter.on_strain(1, now);
-    meter.on_progress(1, entry, {}, now + 5ms);
-    const auto blamed = meter.on_late_step(kThreeSeats, now + 15ms);
-    for (const Slot slot : {0, 2}) meter.on_progress(slot, entry, {}, now + 15ms);
-    meter.count(kThreeSeats, kDeadline, now + 15ms);
-    now += 1s;
-    return blamed;
-  }
-};
-
-TEST_F(Stragglers, TheSeatThatTrailsInLoadedStepsIsBlamedHoweverManyOthersThereAre) {
-  for (int steps = 0; steps < 2; ++steps) heavy_step({5ms, 5ms, 15ms});
-  for (int steps = 0; steps < 1000; ++steps) step({1ms, 5ms, 1ms});
-  for (int steps = 0; steps < 1000; ++steps) heavy_step({steps % 2 ? 9ms : 1ms, 5ms, 5ms});
-  EXPECT_EQ(slip(Load::kComputation), (Straggle{Load::kComputation, Blame::kFirst}));
-  EXPECT_EQ(slip(Load::kLargeEntry), (Straggle{Load::kLargeEntry, Blame::kAgain}));
-  EXPECT_TRUE(meter.is_straggler(2, now));
-  EXPECT_FALSE(meter.is_straggler(0, now));
-  meter.forget(2);
-  EXPECT_FALSE(meter.is_straggler(2, now));
-  EXPECT_FALSE(slip(Load::kComputation));
-}
-
-TEST_F(Stragglers, AStepThatIsLateOnAllSeatsCountsOnlyAgainstOneThatIsMuchSlower) {
-  heavy_step({707ms, 700ms, 707ms});
-  EXPECT_FALSE(slip(Load::kLargeEntry));
-  meter.forget(1);
-  heavy_step({700ms, 700ms, 770ms});
-  EXPECT_TRUE(slip(Load::kLargeEntry));
-}
-
-TEST_F(Stragglers, NoSeatIsBlamedForALightStep) {
-  for (int steps = 0; steps < 10; ++steps) heavy_step({5ms, 5ms, 15ms});
-  EXPECT_FALSE(slip(Load::kLight));
-}
-
-TEST_F(Stragglers, ALightStepHasTheLoadOfOneThatASeatIsStillBusyWith) {
-  for (int steps = 0; steps < 10; ++steps) heavy_step({5ms, 5ms, 15ms});
-  heavy_step({5ms, 5ms, kSilent});
-  EXPECT_EQ(slip(Load::kLight), (Straggle{Load::kComputation, Blame::kFirst}));
-  EXPECT_FALSE(slip(Load::kLight)) << "it has caught up";
-}
-
-TEST_F(Stragglers, AStallIsOneRaceLostHoweverManyStepsItTakesToWorkOff) {
-  for (int steps = 0; steps < 3; ++steps) heavy_step({5ms, 15ms, 5ms});
-  for (Duration left = 100ms; left > 5ms; left -= 2ms) {
-    meter.on_strain(0, now + kTick);
-    step({5ms, 5ms, left});
-  }
-  EXPECT_FALSE(slip(Load::kComputation));
-}
-
-TEST_F(Stragglers, NoSeatIsBlamedIfTheyTakeTurnsToBeLate) {
-  for (int steps = 0; steps < 10; ++steps) {
-    heavy_step({15ms, 5ms, 5ms});
-    heavy_step({5ms, 15ms, 5ms});
-    heavy_step({5ms, 5ms, 15ms});
-  }
-  EXPECT_FALSE(slip(Load::kComputation));
-}
-
 TEST_F(DeadlineMeters, OneHostsHiccupWouldBeASlipOnlyIfAnotherWereSilent) {
   step({1ms, 7ms, 25ms});
   EXPECT_EQ(slips_at(meter.as_it_was(), 6ms), 1u);
@@ -189,6 +115,18 @@ TEST_F(DeadlineMeters, ASeatIsLateIfItAloneMissesOverATenthOfAMinutesSteps) {
   EXPECT_TRUE(pass_a_minute(9, 2ms));
   EXPECT_FALSE(meter.is_late(1, now));
   meter.forget(2);
+  EXPECT_FALSE(meter.is_late(2, now));
+}
+
+TEST_F(DeadlineMeters, NoSeatIsLateIfTheyTakeTurns) {
+  for (int steps = 0; steps < 2min / kTick; ++steps) {
+    steps % 3 == 0 ? step({1ms, 20ms, 1ms}) : step({1ms, 1ms, 20ms});
+  }
+  for (Slot slot = 0; slot < kSeats; ++slot) EXPECT_FALSE(meter.is_late(slot, now));
+}
+
+TEST_F(DeadlineMeters, NoSeatIsLateIfItsPeersAreNearlyAsSlow) {
+  for (int steps = 0; steps < 2min / kTick; ++steps) step({11ms, 11ms, 13ms});
   EXPECT_FALSE(meter.is_late(2, now));
 }
 

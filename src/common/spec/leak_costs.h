@@ -1,0 +1,66 @@
+// What protocol::LeakMeter charges, what a debt does, and the bound that follows from those two.
+//
+// A debt is kept as the time that it takes to pay off, at one bit a minute. Costs are in half bits,
+// so that all arithmetic is exact. journal/the-meter.md has the codes and rates that were tried.
+#pragma once
+
+#include <array>
+#include <bit>
+
+#include "common/spec/ladder.h"
+
+namespace tercet {
+
+// What the gateway asks of a guest's seats. Each answer is how many have done it.
+enum class LeakQuestion : uint8_t {
+  kStep,        // Have they completed the step that is due?
+  kSave,        // Have they logged the inputs whose 202s are due?
+  kMedian,      // Did they propose a batch's anchor?
+  kCongestion,  // Are they within a second of the log's end?
+  kLoad,        // Can they run the requests that are admitted?
+};
+constexpr size_t kLeakQuestions = 5;
+
+constexpr Duration kToPayOffHalfABit = 30s;
+constexpr Duration time_to_pay_off(int bits) { return 2 * bits * kToPayOffHalfABit; }
+
+// For an answer of one, if it is the so-manyth answer under three since that question's last
+// charge: 3.5 + 1.5 floor(log2 n) bits.
+constexpr int half_bits_for_position(uint64_t close_answers) {
+  return 4 + 3 * static_cast<int>(std::bit_width(close_answers));
+}
+// For each further answer of one in a row. A long stall tells only on which rung it ended, so all
+// of its later tries cost 4 bits together. A longer row begins again with a position.
+inline constexpr std::array kHalfBitsForRepeats = {3, 2, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0};
+// On top of either, if the answer also picks one of so many sizes: log2 of that, rounded up.
+constexpr int half_bits_for_sizes(uint64_t sizes) {
+  return static_cast<int>(std::bit_width(sizes * sizes - 1));
+}
+
+// A guest that owes over so many bits waits 8, 16, 32, ... 2,048 ms longer. Only the last matters
+// to the bound. The others let an honest guest on noisy machines stop being charged well before it.
+inline constexpr std::array kBitsOwedToWait = {32, 42, 51, 59, 66, 71, 75, 78, 80};
+constexpr Duration kFreeLeakDebt = time_to_pay_off(kBitsOwedToWait.front());
+// No host under 2 s late brings a guest near this. It only limits what a report is believed for.
+constexpr Duration kMostLeakDebt = 2 * time_to_pay_off(kBitsOwedToWait.back());
+
+// The lowest rung of a guest with this debt. What its deadline has over the shortest counts towards
+// the wait, so a guest that ran into debt in a young cluster does not wait twice.
+Rung rung_for_leak_debt(const Timing& timing, Duration deadline, Duration debt);
+
+// One host may tip the median from which a cluster chooses its deadline. So it chooses only at
+// fixed ages: the first of these, and then whenever its age has doubled or the second has passed.
+constexpr Duration kFirstChoiceOfDeadline = 10s;
+constexpr Duration kBetweenChoicesOfDeadline = 400s;
+
+// The most that one host can tell a guest in a time t is `burst_bits + bits_per_second * t`, while
+// three seats vote and that host is under 2 s late. See docs/schedule.md.
+struct LeakBound {
+  double burst_bits = 0;
+  double bits_per_second = 0;
+
+  TERCET_FIELDS(burst_bits, bits_per_second)
+};
+LeakBound leak_bound();
+
+}  // namespace tercet
