@@ -1,5 +1,5 @@
-// Programs that binaryen makes from random bytes, run by our interpreter and by wabt's.
-// TERCET_PROGRAMS sets how many, and TERCET_FIRST_SEED where to begin.
+// Programs that binaryen makes from random bytes, run by both our engines and by wabt's
+// interpreter. TERCET_PROGRAMS sets how many, and TERCET_FIRST_SEED where to begin.
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -15,7 +15,7 @@
 #include "go_shapes.h"
 #include "guest/translator/decoder.h"
 #include "oracle.h"
-#include "wasm_kit/sandbox.h"
+#include "wasm_kit/engines.h"
 
 namespace tercet::wasm::differential {
 namespace {
@@ -88,6 +88,10 @@ kit::Sandbox check(const Program& program, uint64_t seed) {
   compare(program, plan, ours);
   const Result<> sliced = kit::check_slicing(*module, plan, ours.instructions(), seed);
   EXPECT_TRUE(sliced) << sliced.error().message;
+  if (kit::can_run_machine_code()) {
+    const Result<> agreed = kit::check_engines(program.binary, plan, ours.instructions(), seed);
+    EXPECT_TRUE(agreed) << agreed.error().message;
+  }
   return ours;
 }
 
@@ -131,6 +135,30 @@ TEST(MutatedPrograms, AreAcceptedJustIfWabtAcceptsThem) {
   }
   fmt::print("{} accepted, {} refused\n", accepted, refused);
   EXPECT_GT(std::min(accepted, refused), (accepted + refused) / 20);
+}
+
+// Binaryen's programs change no table and seldom trap.
+TEST(MutatedPrograms, RunAlikeOnBothEngines) {
+  if (!kit::can_run_machine_code()) GTEST_SKIP();
+  const uint64_t first = setting("TERCET_FIRST_SEED", 1);
+  uint64_t compared = 0;
+  for (uint64_t seed = first; seed < first + setting("TERCET_PROGRAMS", 200) / 4; ++seed) {
+    std::mt19937_64 random(seed);
+    Bytes parent;
+    for (int mutation = 0; mutation < 300; ++mutation) {
+      const Bytes mutant = fuzz::mutate_module(parent, random);
+      const Result<Module> module = load_module(mutant);
+      if (!module) continue;
+      parent = mutant;
+      const std::vector<kit::Invocation> plan = kit::invoke_all(*module, seed);
+      if (plan.empty() || !kit::Sandbox::start(*module, plan)) continue;
+      const Result<> agreed = kit::check_engines(mutant, plan, 20'000, random());
+      ASSERT_TRUE(agreed) << agreed.error().message << ": " << to_hex(mutant);
+      ++compared;
+    }
+  }
+  fmt::print("{} compared\n", compared);
+  EXPECT_GT(compared, 0);
 }
 
 }  // namespace
