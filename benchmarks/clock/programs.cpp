@@ -81,9 +81,14 @@ void add_memory(Programs& all) {
   };
   all.insert(
       all.end(),
-      {program("chase 128 MiB", chase(21, 64)), program("chase 8 MiB", chase(17, 64)),
-       program("chase 4 MiB", chase(16, 64)), program("chase 1 MiB", chase(14, 64)),
-       program("chase 256 KiB", chase(12, 64)), program("chase 16 KiB", chase(8, 64)),
+      {program("chase 128 MiB", chase(21, 64)),
+       program("chase 8 MiB", chase(17, 64)),
+       program("chase 4 MiB", chase(16, 64)),
+       program("chase 1 MiB", chase(14, 64)),
+       program("chase 256 KiB", chase(12, 64)),
+       program("chase 16 KiB", chase(8, 64)),
+       program("chase lines that share entries", chase(8, 8060 * 64)),  // Of the model's filter.
+       program("chase 512 KiB", chase(13, 64)),
        program("chase 512 pages", chase(9, 4096 + 64)),
        program("chase 1024 pages", chase(10, 4096 + 64)),
        program("chase 4096 pages", chase(12, 4096 + 64)),

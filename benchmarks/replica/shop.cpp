@@ -15,6 +15,8 @@ constexpr Duration kPerByte = 40ns;
 constexpr uint32_t kAccounts = 1000;
 constexpr uint64_t kBalance = 1'000'000'000;
 
+bool is_fill(const Output& output) { return output.kind == OutputKind::kFill; }
+
 GuestSpec completed(GuestSpec spec, int state_mib) {
   spec.name = "shop";
   spec.env = {fmt::format("STATE_MIB={}", state_mib), fmt::format("BALANCE={}", kBalance)};
@@ -49,7 +51,7 @@ VirtualTime Shop::start() {
   std::vector<Output> outputs;
   while (replica->lifecycle() == Lifecycle::kStartingUp)
     replica->run(now_ += 100us, UINT64_MAX, outputs);
-  TERCET_CHECK(outputs.empty());
+  TERCET_CHECK(std::ranges::all_of(outputs, is_fill));
   return now_;
 }
 
@@ -79,7 +81,7 @@ void Shop::run_batch() {
 }
 
 void Shop::check_batch(Usage& usage) {
-  std::erase_if(outputs_, [](const Output& output) { return output.kind == OutputKind::kFill; });
+  std::erase_if(outputs_, is_fill);
   TERCET_CHECK(outputs_.size() == expected_.size());
   for (size_t i = 0; i < outputs_.size(); ++i) {
     TERCET_CHECK(decode<Reply>(outputs_[i].payload).value().response.body == expected_[i]);

@@ -39,39 +39,42 @@ uint64_t CacheModel::access(uint64_t address, uint64_t size) {
 
 uint32_t CacheModel::miss(uint32_t line) {
   static_assert(kLinesPerPage * kLineSize == kPageSize);
-  uint32_t& entry = first_level_[index_of(line)];
-  if (entry == (line | kUnseen)) {
-    entry = line;
-    return 0;
-  }
-  if (format3_) return format3_miss(line);
+  const uint32_t cost = format3_ ? add_to_format3_levels(line) : add_to_levels(line);
+  filter_[index_of(line)] = line;
+  return cost;
+}
 
-  if (const uint32_t evicted = entry & ~kUnseen; evicted != kNoLine)
-    pages_[place_of(evicted / kLinesPerPage) - 1].in_first_level &= ~bit_of(evicted);
-  replace(entry, line);
-
+[[gnu::always_inline]] inline uint32_t CacheModel::add_to_levels(uint32_t line) {
   const uint16_t place = place_of(line / kLinesPerPage);
   Page& page = pages_[(place != 0 ? place : add_page(line / kLinesPerPage)) - 1];
+  if (page.in_first_level & bit_of(line)) return 0;
+  if (first_level_lines_ >= kMaxFirstLevelLines) [[unlikely]]
+    empty_first_level();
   page.in_first_level |= bit_of(line);
+  ++first_level_lines_;
+
   if (page.in_second_level & bit_of(line)) return costs::kSecondLevelHit;
   page.in_second_level |= bit_of(line);
-  if (++second_level_lines_ > kMaxSecondLevelLines) [[unlikely]]
-    empty_second_level();
+  ++second_level_lines_;
   return fetch(line) + (place != 0 ? 0 : costs::kPageWalk);
 }
 
-uint32_t CacheModel::format3_miss(uint32_t line) {
-  replace(first_level_[index_of(line)], line);
+uint32_t CacheModel::add_to_format3_levels(uint32_t line) {
   const uint32_t evicted = format3_->put_in_first_level(line);
   if (evicted == line) return 0;
-  if (uint32_t& entry = first_level_[index_of(evicted)]; (entry & ~kUnseen) == evicted)
-    replace(entry, kNoLine);
+  unlist(evicted);
   return format3_->put_in_second_level(line) ? Format3Cache::kSecondLevelHit : fetch(line);
 }
 
-void CacheModel::replace(uint32_t& entry, uint32_t line) {
-  const uint32_t evicted = std::exchange(entry, line) & ~kUnseen;
-  if (marks_ && evicted != kNoLine) marks_[mark_of(evicted)] = 0;
+// A restored Format3Cache may have any number as a line.
+void CacheModel::unlist(uint32_t line) {
+  if (filter_[index_of(line)] == line) filter_[index_of(line)] = kNoLine;
+  if (marks_ && mark_of(line) < kMarks) marks_[mark_of(line)] = 0;
+}
+
+void CacheModel::unlist(const Page& page) {
+  for (uint64_t lines = page.in_first_level; lines != 0; lines &= lines - 1)
+    unlist(page.number * kLinesPerPage + std::countr_zero(lines));
 }
 
 [[gnu::always_inline]] inline uint16_t& CacheModel::place_of(uint32_t page) {
@@ -88,9 +91,8 @@ uint16_t CacheModel::add_page(uint32_t page) {
     return place_of(page) = pages_.size();
   }
   const Page oldest = std::exchange(pages_[oldest_page_], {page});
-  for (uint64_t lines = oldest.in_first_level; lines != 0; lines &= lines - 1)
-    replace(first_level_[index_of(oldest.number * kLinesPerPage + std::countr_zero(lines))],
-            kNoLine);
+  unlist(oldest);
+  first_level_lines_ -= std::popcount(oldest.in_first_level);
   place_of(oldest.number) = 0;
   second_level_lines_ -= std::popcount(oldest.in_second_level);
   const uint16_t place = oldest_page_ + 1;
@@ -98,12 +100,15 @@ uint16_t CacheModel::add_page(uint32_t page) {
   return place_of(page) = place;
 }
 
-void CacheModel::empty_second_level() {
-  second_level_lines_ = 0;
+void CacheModel::empty_first_level() {
+  const bool is_second_full = second_level_lines_ > kMaxSecondLevelLines;
   for (Page& page : pages_) {
-    page.in_second_level = page.in_first_level;
-    second_level_lines_ += std::popcount(page.in_second_level);
+    unlist(page);
+    if (is_second_full) page.in_second_level = page.in_first_level;
+    page.in_first_level = 0;
   }
+  if (is_second_full) second_level_lines_ = first_level_lines_;
+  first_level_lines_ = 0;
 }
 
 uint32_t CacheModel::fetch(uint32_t line) {
@@ -135,21 +140,14 @@ bool CacheModel::is_first_touch(uint32_t page) {
   return is_first;
 }
 
-void CacheModel::begin_watch() {
-  for (uint32_t& entry : first_level_) entry |= kUnseen;
-}
-
-std::vector<uint32_t> CacheModel::end_watch() {
+std::vector<uint32_t> CacheModel::watched_lines() const {
   std::vector<uint32_t> seen;
-  for (uint32_t& entry : first_level_) {
-    if (entry < kNoLine) seen.push_back(entry);
-    entry &= ~kUnseen;
-  }
+  std::remove_copy(filter_.begin(), filter_.end(), std::back_inserter(seen), kNoLine);
   return seen;
 }
 
 void CacheModel::add_to(memory::WorkingSet::Builder& set) const {
-  set.add(&streams_, sizeof *this - sizeof first_level_);
+  set.add(&streams_, sizeof *this - sizeof filter_);
   set.add_items(touched_pages_);
 }
 
@@ -171,7 +169,7 @@ bool CacheModel::restore(Decoder& saved) {
         !copy_if_it_fits(saved.take<std::vector<uint16_t>>(), format3_->second_level)) {
       return false;
     }
-    for (uint32_t& entry : format3_->first_level) entry &= ~kUnseen;
+    for (uint32_t& entry : format3_->first_level) entry &= INT32_MAX;  // It ignored that bit.
   } else if (!restore_pages(saved)) {
     return false;
   }
@@ -192,10 +190,7 @@ bool CacheModel::restore_pages(Decoder& saved) {
   for (const Page& page : pages_) {
     if (page.number > last_page || std::exchange(place_of(page.number), ++place) != 0) return false;
     second_level_lines_ += std::popcount(page.in_second_level);
-    for (uint64_t lines = page.in_first_level; lines != 0; lines &= lines - 1) {
-      const uint32_t line = page.number * kLinesPerPage + std::countr_zero(lines);
-      if (std::exchange(first_level_[index_of(line)], line) != kNoLine) return false;
-    }
+    first_level_lines_ += std::popcount(page.in_first_level);
   }
   return oldest_page_ < kMaxPages;
 }

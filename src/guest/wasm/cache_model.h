@@ -2,14 +2,16 @@
 // addresses that the guest uses and is saved with the guest, so all replicas charge alike.
 //
 // It holds 1,024 pages, first in, first out, because lines that fit a cache are still slow to reach
-// if they lie on more pages than a processor can translate at once. The lines that have been used
-// on those pages are the second level. Up to 8,192 of them are also in the first level, which is
-// direct-mapped, and is all that the common case looks at. Once the second has 16,384 lines, it
-// forgets those that are not in the first.
+// if they lie on more pages than a processor can translate at once. A line that is used joins two
+// sets, the levels. When the first has 8,192 lines it is emptied, and if the second then has over
+// 16,384, that keeps only what the first had.
 //
 // So a guest that reads a new line of a page that has left the model pays for the page and for the
-// line: 24 + 192 instructions. It pays nothing for that line again until another takes its place in
-// the first level, and then 8.
+// line: 24 + 192 instructions. It pays nothing for that line again until the first level has been
+// emptied, and then 8.
+//
+// Neither engine looks at the levels in the common case. The interpreter has a filter, and machine
+// code has marks. Each lists some lines of the first level, and which ones never changes a cost.
 #pragma once
 
 #include <array>
@@ -34,7 +36,7 @@ class CacheModel {
     return kCodeBase + offset / costs::kCodeLineSize * kLineSize;
   }
 
-  CacheModel() { first_level_.fill(kNoLine); }
+  CacheModel() { filter_.fill(kNoLine); }
   // Requires: nothing has been accessed or restored yet.
   void use_format3() { format3_ = std::make_unique<Format3Cache>(); }
   bool is_of_format3() const { return format3_ != nullptr; }
@@ -42,7 +44,7 @@ class CacheModel {
   // If so, access() would cost nothing and change nothing.
   bool hits(uint64_t address) const {
     const auto line = static_cast<uint32_t>(address / kLineSize);
-    return first_level_[index_of(line)] == line;
+    return filter_[index_of(line)] == line;
   }
   // Returns the cost in instructions. Afterwards the address hits.
   uint32_t access(uint64_t address) { return hits(address) ? 0 : miss(address / kLineSize); }
@@ -50,13 +52,13 @@ class CacheModel {
   uint64_t access(uint64_t address, uint64_t size);
 
   // Finds out which lines are used from now on. Their first uses take the slow path, at no charge.
-  void begin_watch();
-  // Returns those of them that the first level still has.
-  std::vector<uint32_t> end_watch();
+  void begin_watch() { filter_.fill(kNoLine); }
+  // Returns those of them that the filter still has.
+  std::vector<uint32_t> watched_lines() const;
   // Adds what any miss reads of the model itself, and what a hit on this line does.
   void add_to(memory::WorkingSet::Builder& set) const;
   void add_to(memory::WorkingSet::Builder& set, uint32_t line) const {
-    set.add_object(first_level_[index_of(line)]);
+    set.add_object(filter_[index_of(line)]);
   }
 
   // Machine code keeps a byte for each line, which is made zero when the line leaves the first
@@ -71,13 +73,12 @@ class CacheModel {
   bool restore(Decoder& saved);
 
  private:
-  static constexpr int kFirstLevelBits = 13;
+  static constexpr int kFilterBits = 13;
   static constexpr size_t kMaxPages = 1024;
+  static constexpr uint32_t kMaxFirstLevelLines = 8192;
   static constexpr uint32_t kMaxSecondLevelLines = 16'384;
   static constexpr uint32_t kLinesPerPage = 64;
-  // Marks an entry of the first level that a watch has not seen used. No line has this bit.
-  static constexpr uint32_t kUnseen = 1U << 31;
-  static constexpr uint32_t kNoLine = kUnseen - 1;
+  static constexpr uint32_t kNoLine = UINT32_MAX;
 
   // A run of misses on neighbouring lines, which a processor learns to fetch ahead.
   struct Stream {
@@ -97,13 +98,15 @@ class CacheModel {
   // Neighbouring lines have neighbouring entries, so that the table is itself kind to the real
   // cache. One entry in 61 is skipped, or arrays a power of two apart would evict each other.
   static uint32_t index_of(uint32_t line) {
-    constexpr uint32_t kOneEntry = 1 << (32 - kFirstLevelBits);
+    constexpr uint32_t kOneEntry = 1 << (32 - kFilterBits);
     return line * (kOneEntry + kOneEntry / 61 + 1) / kOneEntry;
   }
   static uint64_t bit_of(uint32_t line) { return uint64_t{1} << line % kLinesPerPage; }
 
   uint32_t miss(uint32_t line);
-  uint32_t format3_miss(uint32_t line);
+  // Both return the cost.
+  uint32_t add_to_levels(uint32_t line);
+  uint32_t add_to_format3_levels(uint32_t line);
   uint32_t fetch(uint32_t line);
   uint32_t follow_stream(uint32_t line);
   bool is_first_touch(uint32_t page);
@@ -111,16 +114,17 @@ class CacheModel {
   uint16_t& place_of(uint32_t page);
   // Returns its place.
   uint16_t add_page(uint32_t page);
-  void empty_second_level();
-  // Every line leaves the first level by this.
-  void replace(uint32_t& entry, uint32_t line);
+  void empty_first_level();
+  // Takes a line that has left the first level out of the filter and the marks.
+  void unlist(uint32_t line);
+  void unlist(const Page& page);
   bool restore_pages(Decoder& saved);
 
-  // With `format3_`, this only has some of that one's first level, and is not saved.
-  std::array<uint32_t, 1 << kFirstLevelBits> first_level_;
+  std::array<uint32_t, 1 << kFilterBits> filter_;
   std::array<Stream, 8> streams_{};  // The most recent comes first.
   std::vector<Page> pages_;
   uint32_t oldest_page_ = 0;  // An index in `pages_`.
+  uint32_t first_level_lines_ = 0;
   uint32_t second_level_lines_ = 0;
   std::array<std::vector<uint16_t>, 2> places_;  // Of the pages of memory, and of code.
   std::vector<uint8_t> touched_pages_;           // A bit for each.

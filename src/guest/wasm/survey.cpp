@@ -55,7 +55,7 @@ void Survey::step(Machine& machine) {
 
 void Survey::end_watch(Machine& machine) {
   stretches_left_ = 0;
-  for (const uint32_t line : machine.cache.end_watch()) ++sightings_[line];
+  for (const uint32_t line : machine.cache.watched_lines()) ++sightings_[line];
 }
 
 void Survey::conclude(Machine& machine, memory::GuestLines& lines) {

@@ -190,8 +190,8 @@ TEST_F(MachineCode, AgreesWhileLinesAndPagesLeaveTheCacheAndTheMemoryGrows) {
                 (memory.copy (call $place (i32.const -1)) (call $place (i32.const -1))
                              (call $place (i32.const 0x5fff)))))
               (br_if 0 (i32.lt_u (local.tee $turns (i32.add (local.get $turns) (i32.const 1)))
-                                 (i32.const 5000))))))",
-      {{"main", {0xf00f}}, {"main", {UINT32_MAX}}, {"main", {0xfff00f}}, {"main", {UINT32_MAX}}});
+                                 (i32.const 15000))))))",
+      {{"main", {0xf00f}}, {"main", {UINT32_MAX}}, {"main", {0x1fffff}}, {"main", {UINT32_MAX}}});
 }
 
 TEST_F(MachineCode, RunsOutOfStackAtTheSameCall) {

@@ -33,6 +33,7 @@ double cost_of_random_accesses(uint64_t within) {
 TEST(CacheModel, ChargesMoreTheWiderTheAccessesAreScattered) {
   EXPECT_EQ(cost_of_random_accesses(256 << 10), 0);
   EXPECT_LE(cost_of_random_accesses(768 << 10), costs::kSecondLevelHit);
+  EXPECT_GT(cost_of_random_accesses(4 * kMebibyte), 0.7 * costs::kMiss);
   EXPECT_GT(cost_of_random_accesses(64 * kMebibyte), 0.95 * costs::kMiss);
 }
 
@@ -85,11 +86,12 @@ TEST(CacheModel, ChargesTheSameHoweverItIsWatchedAndRestored) {
     auto plain = fresh(), disturbed = fresh();
     std::mt19937_64 random(is_of_format3 ? 3 : 4);
     for (int i = 1; i <= 5 * kAccesses; ++i) {
-      const uint64_t address = uneven_address(random);
+      // Dense runs fill the levels, and the rest pushes pages out.
+      const uint64_t address =
+          i / 70'000 % 2 == 0 ? uneven_address(random) : random() % (2 * kMebibyte);
       ASSERT_EQ(disturbed->access(address), plain->access(address)) << i;
       ASSERT_TRUE(disturbed->hits(address));
       if (i % 3001 == 0) disturbed->begin_watch();
-      if (i % 7001 == 0) disturbed->end_watch();
       if (i % 50'000 != 0) continue;
       const Bytes state = state_of(*std::exchange(disturbed, fresh()));
       ASSERT_EQ(state, state_of(*plain));
