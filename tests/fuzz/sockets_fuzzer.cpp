@@ -62,6 +62,7 @@ class Trial {
   }
 
   void check() const {
+    TERCET_CHECK(table_.census() == decode<SocketTable>(encode(table_)).value().census());
     TERCET_CHECK(is_forged_ ||
                  (table_.is_within_limits() &&
                   (table_.overtaken_request() || table_.census().unanswered == open_.size())));

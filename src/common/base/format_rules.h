@@ -46,6 +46,9 @@ constexpr Rule keeps_former_origins{Format::kThird};
 constexpr Rule marks_held_spans{Format::kFourth};
 // Requests wait while a guest is near its limit of open calls or of open requests.
 constexpr Rule holds_requests_near_limits{Format::kFourth};
+// A server has more connections the more memory it has, and a call on one costs the same however
+// many are open. It goes by the format of the guest's settings.
+constexpr Rule scales_connections{Format::kFourth};
 // A guest's settings can name origins that honour idempotency keys.
 constexpr Rule has_idempotent_origins{Format::kFourth};
 // They have CallSettings and secrets, and can name classes of origins and the tenant's other

@@ -17,8 +17,6 @@ struct CallSettings {
   static constexpr uint32_t kUsualOpenCalls = 50'000;
   static constexpr uint32_t kFewestOpenCalls = 4;
   static constexpr uint32_t kMostOpenCalls = 200'000;
-  // With --listen. Such a guest has 512 connections, and a queue with a place for each result.
-  static constexpr uint32_t kMostOpenCallsOfAServer = 4096;
   static constexpr Duration kUsualReplyTimeout = 10s;
   static constexpr Duration kLongestReplyTimeout = 120s;
 

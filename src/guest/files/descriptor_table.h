@@ -7,6 +7,7 @@
 
 #include "common/base/fields.h"
 #include "guest/files/errors.h"
+#include "guest/files/free_slots.h"
 #include "guest/files/volume.h"
 
 namespace tercet::files {
@@ -35,8 +36,6 @@ struct OpenFile {
 
 class DescriptorTable {
  public:
-  static constexpr size_t kMaxOpen = 1024;
-
   // The three standard streams, and the root.
   static DescriptorTable initial() {
     DescriptorTable table;
@@ -61,15 +60,15 @@ class DescriptorTable {
   }
   // The lowest number that is free. Those of the standard streams are not used again, so that
   // nothing that a program prints can end up in one of its files.
-  Outcome<uint32_t> free_number() const {
-    uint32_t number = kStandardStreams;
-    while (number < size() && entries_[number]) ++number;
-    if (number >= kMaxOpen) return refuse(kTooManyOpen);
+  Outcome<uint32_t> free_number(size_t most_open) {
+    const size_t number = free_.lowest(entries_, kStandardStreams);
+    if (number >= most_open) return refuse(kTooManyOpen);
     return number;
   }
   // Returns what was there.
   std::optional<OpenFile> put(uint32_t number, std::optional<OpenFile> descriptor) {
     if (number >= size()) entries_.resize(number + 1);
+    if (!descriptor) free_.on_freed(number);
     return std::exchange(entries_[number], descriptor);
   }
 
@@ -88,6 +87,7 @@ class DescriptorTable {
   static constexpr uint32_t kStandardStreams = 3;
 
   std::vector<std::optional<OpenFile>> entries_;
+  FreeSlots free_;
 };
 
 }  // namespace tercet::files

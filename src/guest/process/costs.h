@@ -20,7 +20,7 @@ constexpr uint64_t of_bytes(size_t size) { return size / 4; }
 constexpr uint64_t of_random(size_t size, Format format) {
   return 200 + size / (format_rules::charges_random_bytes_in_full(format) ? 4 : 8);
 }
-// With `--listen`. A call may go through the whole table of connections.
+// With `--listen`. Format 3 charges for the whole table of connections.
 constexpr uint64_t of_socket_call(size_t connections) { return 150 + 6 * connections; }
 constexpr uint64_t kPolledDescriptor = 20;
 constexpr uint64_t of_parsing(ByteView reply) {

@@ -94,6 +94,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                  .memory = memory,
                                  .outside = outside,
                                  .format = spec.format,
+                                 .limits = spec.listen ? ServerLimits::of(spec) : ServerLimits{},
                                  .arguments = arguments_of(spec),
                                  .environment = environment_of(spec),
                                  .state = std::move(past->state),
@@ -169,8 +170,7 @@ void Process::give_to_sockets(GuestEvent event) {
   if (!client) {
     const bool has_reserve = format_rules::holds_requests_near_limits(context_.format);
     return server.sockets.give_event(
-        std::move(event),
-        has_reserve ? SocketTable::kMaxEventsWithReserve : SocketTable::kMaxEvents,
+        std::move(event), has_reserve ? context_.limits.calls() : SocketTable::kMaxEvents,
         max_body(context_.format));
   }
   server.sockets.give_request(*blocked()->taker, event.id, client->request,
@@ -359,7 +359,8 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
   if (state.phase > Phase::kHalted || past->uptime_stopped_at || state.deadline < VirtualTime{} ||
       (state.phase == Phase::kHalted && state.deadline != kNever) ||
       state.halt_reason.size() > kMaxReasonSize || state.saves > SaveWish::kNothingToSave ||
-      state.descriptors.size() > files::DescriptorTable::kMaxOpen ||
+      state.descriptors.size() >
+          (past->server ? kHighestServerLimits : ServerLimits{}).descriptors() ||
       (state.unread && state.unread->input.size() > kMaxEventSize) ||
       (past->server && !past->server->sockets.is_within_limits(kMaxLargeBody))) {
     return fail("its process is in no possible state");

@@ -11,6 +11,7 @@
 #include "common/exchange/large_body.h"
 #include "common/model/secret.h"
 #include "common/spec/guest_secret.h"
+#include "common/spec/server_limits.h"
 #include "guest/files/agenda.h"
 #include "guest/files/descriptor_table.h"
 #include "guest/files/store_reserve.h"
@@ -76,6 +77,7 @@ struct ProcessContext {
   memory::PagedMemory& memory;
   Outside& outside;
   Format format;  // Of its costs.
+  ServerLimits limits;
   std::vector<std::string> arguments;
   std::vector<std::string> environment;
   ProcessState state;

@@ -31,6 +31,11 @@ void block(ProcessContext& context, Phase phase, VirtualTime deadline,
 
 }  // namespace
 
+void charge_for_socket_call(ProcessContext& context) {
+  const bool is_flat = format_rules::scales_connections(context.format);
+  context.instance.charge(cost::of_socket_call(is_flat ? 1 : context.server->sockets.size()));
+}
+
 VirtualTime deadline_of_call(const ProcessContext& context, uint64_t nanoseconds) {
   const auto& blocked = context.server->blocked;
   const uint64_t passed = blocked ? context.uptime() - blocked->since : 0;
@@ -46,7 +51,7 @@ bool block_for(ProcessContext& context, const Interest& interest, VirtualTime de
   ServerState::Blocked blocked;
   if (interest.connection) {
     blocked.taker = interest.connection;
-  } else if (interest.listener && census.has_room_for_connection()) {
+  } else if (interest.listener && census.connections < context.limits.connections) {
     blocked.taker = SocketTable::kListener;
   }
   const bool has_overtaken = server.sockets.overtaken_request().has_value();

@@ -14,6 +14,7 @@ struct Interest {
   bool has_input = false;     // The same call has found something else to read.
 };
 
+void charge_for_socket_call(ProcessContext& context);
 // The virtual time of that long after the present call was first made.
 VirtualTime deadline_of_call(const ProcessContext& context, uint64_t nanoseconds);
 // Blocks the process, or returns false if the call is to give up now. Even a call whose deadline

@@ -4,6 +4,7 @@
 #include <string>
 #include <utility>
 
+#include "common/base/check.h"
 #include "guest/process/message_rules.h"
 
 namespace tercet::guest {
@@ -49,37 +50,47 @@ SocketTable::Connection* SocketTable::find(Socket socket) {
   return const_cast<Connection*>(std::as_const(*this).find(socket));
 }
 
-SocketTable::Census SocketTable::census() const {
-  Census census;
-  const auto count = [&](const std::optional<Connection>& connection) {
-    if (!connection) return;
-    ++census.connections;
-    census.idle += connection->is_idle();
-    census.unanswered += connection->exchange.has_value();
-    if (connection->unread) census.count_request(connection->unread->text.size());
-    if (connection->exchange) census.reply_bytes += connection->exchange->reply.size();
-  };
-  std::ranges::for_each(connections_, count);
-  count(unaccepted_);
-  for (const Delivery& delivery : overtaken_) census.count_request(delivery.unread.text.size());
+void SocketTable::count(Census& census, const Connection& connection, int sign) {
+  const auto add = [sign](size_t& total, size_t part) { sign > 0 ? total += part : total -= part; };
+  add(census.connections, 1);
+  add(census.idle, connection.is_idle());
+  add(census.unanswered, connection.exchange.has_value());
+  if (connection.unread) add(census.request_bytes, connection.unread->text.size());
+  if (connection.exchange) add(census.reply_bytes, connection.exchange->reply.size());
+}
+
+SocketTable::Census& SocketTable::running_census() const {
+  if (census_) [[likely]]
+    return *census_;
+  Census& census = census_.emplace(Census{});
+  for (const std::optional<Connection>& connection : connections_) {
+    if (connection) count(census, *connection, 1);
+  }
+  if (unaccepted_) count(census, *unaccepted_, 1);
+  for (const Delivery& delivery : overtaken_) census.request_bytes += delivery.unread.text.size();
+  for (const GuestEvent& event : events_) census.event_bytes += event.input.size();
   return census;
 }
 
-size_t SocketTable::event_bytes() const {
-  size_t bytes = 0;
-  for (const GuestEvent& event : events_) bytes += event.input.size();
-  return bytes;
+size_t SocketTable::largest_request() const {
+  const auto size_of = [](const std::optional<Connection>& connection) {
+    return connection && connection->unread ? connection->unread->text.size() : 0;
+  };
+  size_t largest = size_of(unaccepted_);
+  for (const auto& connection : connections_) largest = std::max(largest, size_of(connection));
+  for (const Delivery& each : overtaken_) largest = std::max(largest, each.unread.text.size());
+  return largest;
 }
 
 bool SocketTable::is_within_limits(size_t body_limit) const {
   const Census now = census();
   // The guest has seen nothing of such a request, so it has written nothing to it.
   const auto has_reply = [](const Delivery& each) { return each.exchange.reply.size() > 0; };
-  return size() <= 2 * kMaxConnections && std::ranges::none_of(overtaken_, has_reply) &&
-         events_.size() <= kMaxEventsWithReserve &&
-         now.request_bytes <=
-             kMaxBytes + 2 * std::clamp(now.largest_request, kMaxBody, body_limit) &&
-         now.reply_bytes <= max_bytes(body_limit) && event_bytes() <= max_bytes(body_limit);
+  return size() <= 2 * kHighestServerLimits.connections &&
+         std::ranges::none_of(overtaken_, has_reply) &&
+         events_.size() <= kHighestServerLimits.calls() &&
+         now.request_bytes <= kMaxBytes + 2 * std::clamp(largest_request(), kMaxBody, body_limit) &&
+         now.reply_bytes <= max_bytes(body_limit) && now.event_bytes <= max_bytes(body_limit);
 }
 
 void SocketTable::give_request(Socket socket, uint64_t number, const Request& request,
@@ -89,7 +100,11 @@ void SocketTable::give_request(Socket socket, uint64_t number, const Request& re
 
 void SocketTable::deliver(Socket socket, Delivery delivery) {
   Connection* connection = find(socket);
-  if (!connection) connection = &unaccepted_.emplace(Connection{});
+  if (!connection) {
+    if (!unaccepted_) count(running_census(), Connection{}, 1);
+    connection = unaccepted_ ? &*unaccepted_ : &unaccepted_.emplace(Connection{});
+  }
+  const Recount recount(*this, *connection);
   connection->unread = std::move(delivery.unread);
   connection->exchange = std::move(delivery.exchange);
 }
@@ -100,8 +115,9 @@ std::optional<uint64_t> SocketTable::overtaken_request() const {
 
 void SocketTable::give_overtaken_request(Socket socket) {
   if (overtaken_.empty()) return;
+  running_census().request_bytes -= overtaken_.front().unread.text.size();
   deliver(socket, std::move(overtaken_.front()));
-  overtaken_.erase(overtaken_.begin());
+  overtaken_.pop_front();
 }
 
 std::optional<uint64_t> SocketTable::unseen_request(Socket socket) const {
@@ -138,6 +154,7 @@ std::map<uint64_t, SocketTable::Delivery> SocketTable::unseen_requests() const {
 }
 
 bool SocketTable::recover_from(const SocketTable& crashed, uint64_t culprit, size_t body_limit) {
+  census_.reset();
   std::erase_if(overtaken_, [&](const Delivery& each) { return each.exchange.request == culprit; });
   for (std::optional<Connection>& connection : connections_) {
     if (connection && connection->exchange && connection->exchange->request == culprit) {
@@ -156,19 +173,25 @@ bool SocketTable::recover_from(const SocketTable& crashed, uint64_t culprit, siz
   // Each crash brings back what the guest had read since, so it could hoard requests without end.
   if (is_within_limits(body_limit)) return true;
   overtaken_.resize(earlier);
+  census_.reset();
   return false;
 }
 
 void SocketTable::give_event(GuestEvent event, size_t most, size_t body_limit) {
+  // A limit that has been lowered drops no result that waits already.
+  most = std::max(most, events_.size());
+  Census& census = running_census();
+  census.event_bytes += event.input.size();
   // A slice would keep its whole batch alive.
   events_.push_back({event.id, SharedBytes(Bytes(event.input.view()))});
-  while (events_.size() > most || event_bytes() > max_bytes(body_limit)) take_event();
+  while (events_.size() > most || census.event_bytes > max_bytes(body_limit)) take_event();
 }
 
 std::optional<GuestEvent> SocketTable::take_event() {
   if (events_.empty()) return std::nullopt;
+  running_census().event_bytes -= events_.front().input.size();
   GuestEvent event = std::move(events_.front());
-  events_.erase(events_.begin());
+  events_.pop_front();
   return event;
 }
 
@@ -191,9 +214,8 @@ bool SocketTable::is_writable(Socket socket) const {
 }
 
 SocketTable::Socket SocketTable::accept() {
-  const size_t slot =
-      std::ranges::find(connections_, false, &std::optional<Connection>::has_value) -
-      connections_.begin();
+  const size_t slot = free_.lowest(connections_);
+  TERCET_CHECK(slot <= slots());
   if (slot == slots()) connections_.emplace_back();
   connections_[slot] = std::exchange(unaccepted_, std::nullopt);
   return kFirstConnection + slot;
@@ -209,16 +231,21 @@ ByteView SocketTable::unread(Socket socket) const {
 void SocketTable::consume(Socket socket, size_t size) {
   Connection* connection = find(socket);
   if (!connection || !connection->unread) return;
+  const Recount recount(*this, *connection);
   connection->unread->offset += size;
   if (unread(socket).empty()) connection->unread.reset();
 }
 
 void SocketTable::hang_up(Socket socket) {
-  if (Connection* connection = find(socket)) connection->is_hung_up = true;
+  Connection* connection = find(socket);
+  if (!connection) return;
+  const Recount recount(*this, *connection);
+  connection->is_hung_up = true;
 }
 
 void SocketTable::take_back_if_overtaken(Connection& connection) {
   if (!connection.has_answered || !connection.has_unseen_request() || !is_listening_) return;
+  running_census().request_bytes += connection.unread->text.size();
   overtaken_.push_back(
       {*std::exchange(connection.unread, {}), *std::exchange(connection.exchange, {})});
 }
@@ -231,6 +258,7 @@ size_t SocketTable::reply_size(Socket socket) const {
 std::optional<Exchange> SocketTable::write(Socket socket, ByteView bytes, size_t body_limit) {
   Connection* connection = find(socket);
   if (!connection || bytes.empty()) return std::nullopt;
+  const Recount recount(*this, *connection);
   take_back_if_overtaken(*connection);
   if (!connection->exchange) {
     // What answers no request is thrown away, and could be taken for the next one's reply.
@@ -239,13 +267,14 @@ std::optional<Exchange> SocketTable::write(Socket socket, ByteView bytes, size_t
   }
   ReplyParser& reply = connection->exchange->reply;
   const bool has_excess = !reply.feed(bytes, body_limit).empty();
-  const Census now = census();
-  if (!reply.has_ended() && now.reply_bytes > max_bytes(body_limit)) reply.give_up_as_too_large();
+  const Census others = census();
+  if (!reply.has_ended() && others.reply_bytes + reply.size() > max_bytes(body_limit))
+    reply.give_up_as_too_large();
   if (!reply.has_ended()) return std::nullopt;
 
   connection->has_answered = true;
   connection->is_writable = reply.stage() == ReplyParser::Stage::kComplete;
-  if (!connection->is_writable || has_excess || !reply.keeps_alive() || now.idle >= kMaxIdle) {
+  if (!connection->is_writable || has_excess || !reply.keeps_alive() || others.idle >= kMaxIdle) {
     connection->is_hung_up = true;
   }
   return std::exchange(connection->exchange, std::nullopt);
@@ -254,6 +283,7 @@ std::optional<Exchange> SocketTable::write(Socket socket, ByteView bytes, size_t
 std::optional<Exchange> SocketTable::end_writing(Socket socket) {
   Connection* connection = find(socket);
   if (!connection) return std::nullopt;
+  const Recount recount(*this, *connection);
   take_back_if_overtaken(*connection);
   connection->is_hung_up = true;
   connection->is_writable = false;
@@ -268,7 +298,10 @@ std::optional<Exchange> SocketTable::close(Socket socket) {
     socket = accept();
   }
   std::optional<Exchange> ended = end_writing(socket);
-  if (find(socket)) connections_[socket - kFirstConnection].reset();
+  if (find(socket)) {
+    connections_[socket - kFirstConnection].reset();
+    free_.on_freed(socket - kFirstConnection);
+  }
   while (!connections_.empty() && !connections_.back()) connections_.pop_back();
   return ended;
 }

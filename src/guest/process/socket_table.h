@@ -5,11 +5,13 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
 
-#include "common/spec/call_settings.h"
+#include "common/spec/server_limits.h"
+#include "guest/files/free_slots.h"
 #include "guest/process/guest_event.h"
 #include "guest/process/reply_parser.h"
 
@@ -22,11 +24,8 @@ class SocketTable {
   static constexpr Socket kListener = 0;
   static constexpr Socket kEvents = 1;  // Readable while `wait` has something to give.
 
-  static constexpr size_t kMaxConnections = 512;
   static constexpr size_t kMaxIdle = 64;  // A server polls each of them for every request.
   static constexpr size_t kMaxEvents = 256;
-  static constexpr size_t kMaxEventsWithReserve =
-      CallSettings::kMostOpenCallsOfAServer;  // One for each call that may be open.
   // Of unread requests. Half replies and events each have as much, or room for two bodies.
   static constexpr size_t kMaxBytes = 4 << 20;
   static constexpr size_t max_bytes(size_t body_limit) {
@@ -45,26 +44,20 @@ class SocketTable {
     size_t idle = 0;
     size_t unanswered = 0;
     size_t request_bytes = 0;
-    size_t largest_request = 0;
     size_t reply_bytes = 0;
+    size_t event_bytes = 0;
 
-    void count_request(size_t size) {
-      request_bytes += size;
-      largest_request = std::max(largest_request, size);
-    }
     bool has_room_for_request() const { return request_bytes < kMaxBytes; }
-    bool has_room_for_connection() const { return connections < kMaxConnections; }
+    bool operator==(const Census&) const = default;
   };
 
   static bool is_connection(Socket socket) { return socket >= kFirstConnection; }
 
-  // It takes time in proportion to size().
-  Census census() const;
+  Census census() const { return running_census(); }
   size_t size() const { return slots() + overtaken_.size(); }
-  size_t event_bytes() const;
   // For the largest, without dropping another.
   bool has_room_for_event() const {
-    return events_.size() < kMaxEvents && event_bytes() <= kMaxBytes / 2;
+    return events_.size() < kMaxEvents && running_census().event_bytes <= kMaxBytes / 2;
   }
   // For a state that came from outside.
   bool is_within_limits(size_t body_limit = kMaxBody) const;
@@ -142,6 +135,25 @@ class SocketTable {
     TERCET_FIELDS(unread, exchange, has_answered, is_hung_up, is_writable)
   };
 
+  // Keeps the census right through whatever happens to one connection while it lives.
+  class Recount {
+   public:
+    Recount(SocketTable& table, const Connection& connection)
+        : census_(table.running_census()), connection_(connection) {
+      count(census_, connection_, -1);
+    }
+    Recount(const Recount&) = delete;
+    ~Recount() { count(census_, connection_, 1); }
+
+   private:
+    Census& census_;
+    const Connection& connection_;
+  };
+
+  static void count(Census& census, const Connection& connection, int sign);
+  // Call it before any change that it counts, since a table that was decoded has none yet.
+  Census& running_census() const;
+  size_t largest_request() const;
   size_t slots() const { return connections_.size(); }
   const Connection* find(Socket socket) const;
   Connection* find(Socket socket);
@@ -151,9 +163,11 @@ class SocketTable {
 
   std::vector<std::optional<Connection>> connections_;
   std::optional<Connection> unaccepted_;
-  std::vector<Delivery> overtaken_;
-  std::vector<GuestEvent> events_;
+  std::deque<Delivery> overtaken_;
+  std::deque<GuestEvent> events_;
   bool is_listening_ = true;
+  files::FreeSlots free_;
+  mutable std::optional<Census> census_;
 };
 
 }  // namespace tercet::guest

@@ -41,7 +41,7 @@ Outcome<> path_open(ProcessContext& context, Arguments arguments) {
   TERCET_TRY(path);
   if (flags > kAllFlags) return refuse(files::kInvalid);
   context.instance.charge(context.state.descriptors.size());
-  const auto number = context.state.descriptors.free_number();
+  const auto number = context.state.descriptors.free_number(context.limits.descriptors());
   TERCET_TRY(number);
 
   const FileSystem::OpenMode mode{.follow_link = (arguments[1] & kFollowLink) != 0,

@@ -10,9 +10,8 @@ namespace {
 using files::Outcome;
 using files::refuse;
 
-// No single call may take long. A server may wait to read and to write on every connection.
+// No single call may take long.
 constexpr size_t kMaxSubscriptions = 64;
-constexpr size_t kMaxSubscriptionsOfServer = 4 * SocketTable::kMaxConnections;
 
 struct Subscription {
   enum Type : uint8_t { kClock, kRead, kWrite };
@@ -94,7 +93,7 @@ Forecast forecast(ProcessContext& context, const Subscription& wanted, Interest&
 
 Outcome<> poll_oneoff(ProcessContext& context, Arguments arguments) {
   if (arguments[2] == 0 ||
-      arguments[2] > (context.server ? kMaxSubscriptionsOfServer : kMaxSubscriptions)) {
+      arguments[2] > (context.server ? context.limits.subscriptions() : kMaxSubscriptions)) {
     return refuse(files::kInvalid);
   }
   std::vector<Forecast> forecasts;
@@ -108,7 +107,7 @@ Outcome<> poll_oneoff(ProcessContext& context, Arguments arguments) {
 
   VirtualTime returns_at = first;
   if (context.server) {
-    context.instance.charge(cost::of_socket_call(context.server->sockets.size()));
+    charge_for_socket_call(context);
     if (block_for(context, interest, first)) return {};
     returns_at = context.now();
   } else {

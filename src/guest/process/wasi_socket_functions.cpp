@@ -46,7 +46,7 @@ Outcome<OpenFile> socket_of(ProcessContext& context, uint64_t descriptor) {
   const auto open = context.state.descriptors.get(descriptor);
   TERCET_TRY(open);
   if (!context.is_socket(**open)) return refuse(files::kNotSocket);
-  context.instance.charge(cost::of_socket_call(context.server->sockets.size()));
+  charge_for_socket_call(context);
   return **open;
 }
 
@@ -73,7 +73,8 @@ Outcome<> sock_accept(ProcessContext& context, Arguments arguments) {
   if (!sockets.is_readable(SocketTable::kListener)) {
     return block_or_refuse(context, *listener, {.listener = true});
   }
-  return context.state.descriptors.free_number().map([&](uint32_t number) {
+  const auto free = context.state.descriptors.free_number(context.limits.descriptors());
+  return free.map([&](uint32_t number) {
     context.store(arguments[2], number);
     context.state.descriptors.put(number, OpenFile::of_socket(sockets.accept(), arguments[1]));
   });
@@ -169,7 +170,7 @@ Outcome<> write_socket(ProcessContext& context, Arguments arguments) {
 
 void close_socket(ProcessContext& context, Socket socket) {
   SocketTable& sockets = context.server->sockets;
-  context.instance.charge(cost::of_socket_call(sockets.size()));
+  charge_for_socket_call(context);
   if (format_rules::redelivers_barely_read_requests(context.format))
     sockets.forget_a_first_byte(socket);
   answer(context, sockets.close(socket));

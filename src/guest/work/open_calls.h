@@ -7,7 +7,7 @@
 
 #include "common/base/format_rules.h"
 #include "common/exchange/exchange.h"
-#include "common/spec/spec.h"
+#include "common/spec/server_limits.h"
 
 namespace tercet::replica {
 
@@ -34,7 +34,7 @@ class OpenCalls {
     const size_t affordable = std::max<size_t>(1024, size_t{spec.memory_mib} * 512);
     const size_t calls =
         std::min<size_t>({spec.calls.value.open_calls, affordable,
-                          spec.listen ? CallSettings::kMostOpenCallsOfAServer : SIZE_MAX});
+                          spec.listen ? ServerLimits::of(spec).calls() : SIZE_MAX});
     const size_t bytes = std::clamp<size_t>(calls << 10, 16 << 20, 64 << 20);
     return {{calls / 4, bytes / 4},
             {calls / 4 * 3, bytes / 4 * 3},

@@ -543,6 +543,18 @@ TEST(Listening, HalfRepliesAreBoundedTogether) {
     EXPECT_EQ(server.reply_to(inputs[i]).has_value(), i >= fit);
 }
 
+TEST(Listening, AServerHasMoreConnectionsTheMoreMemoryItHas) {
+  for (const auto& [memory_mib, connections] : {std::pair{128, 1024}, {2048, 16'384}}) {
+    GuestSpec spec = listening("never-close");
+    spec.memory_mib = memory_mib;
+    Server leaky(spec);
+    leaky.send_many(connections + 5, {"/count"});
+    leaky.run_for(10s);
+    EXPECT_EQ(leaky.replies(), test::tested_format() == Format::kThird ? 512 : connections);
+    EXPECT_TRUE(leaky.replica().export_state().has_value());
+  }
+}
+
 TEST(Listening, RequestsWaitOutsideAServerThatIsFull) {
   Server deaf("never-accept");
   deaf.send({"/count"});
@@ -552,8 +564,8 @@ TEST(Listening, RequestsWaitOutsideAServerThatIsFull) {
   EXPECT_GT(deaf.replica().backlog(), 0);
 
   Server leaky("never-close");
-  leaky.send_many(SocketTable::kMaxConnections + 5, {"/count"});
-  EXPECT_EQ(leaky.replies(), SocketTable::kMaxConnections);
+  leaky.send_many(512 + 5, {"/count"});
+  EXPECT_EQ(leaky.replies(), 512);
 
   Server hoarder("never-read");
   hoarder.send_many(6, {"/count", std::string(kMaxBody, 'x')});
@@ -584,8 +596,8 @@ TEST(Listening, AResultOvertakesTheRequestsThatABlockedServerCannotTake) {
 
 TEST(Listening, ResultsThatNobodyWaitsForAreKeptUpToALimit) {
   Server server("keep-alive");
-  const size_t limit = test::tested_format() == Format::kThird ? SocketTable::kMaxEvents
-                                                               : SocketTable::kMaxEventsWithReserve;
+  const size_t limit =
+      test::tested_format() == Format::kThird ? SocketTable::kMaxEvents : ServerLimits{}.calls();
   for (uint64_t call = 1; call <= limit + 10; ++call) {
     server.ask({"/forget"});
     server.deliver(CallResult{call, {200}});
