@@ -544,7 +544,7 @@ TEST(Listening, HalfRepliesAreBoundedTogether) {
 }
 
 TEST(Listening, AServerHasMoreConnectionsTheMoreMemoryItHas) {
-  for (const auto& [memory_mib, connections] : {std::pair{128, 1024}, {2048, 16'384}}) {
+  for (const auto& [memory_mib, connections] : {std::pair{32, 512}, {128, 1024}, {4096, 16'384}}) {
     GuestSpec spec = listening("never-close");
     spec.memory_mib = memory_mib;
     Server leaky(spec);
@@ -562,10 +562,6 @@ TEST(Listening, RequestsWaitOutsideAServerThatIsFull) {
   EXPECT_EQ(deaf.replica().backlog(), 0);
   deaf.send_many(1, {"/count"});
   EXPECT_GT(deaf.replica().backlog(), 0);
-
-  Server leaky("never-close");
-  leaky.send_many(512 + 5, {"/count"});
-  EXPECT_EQ(leaky.replies(), 512);
 
   Server hoarder("never-read");
   hoarder.send_many(6, {"/count", std::string(kMaxBody, 'x')});
@@ -596,8 +592,9 @@ TEST(Listening, AResultOvertakesTheRequestsThatABlockedServerCannotTake) {
 
 TEST(Listening, ResultsThatNobodyWaitsForAreKeptUpToALimit) {
   Server server("keep-alive");
-  const size_t limit =
-      test::tested_format() == Format::kThird ? SocketTable::kMaxEvents : ServerLimits{}.calls();
+  const size_t limit = test::tested_format() == Format::kThird
+                           ? SocketTable::kMaxEvents
+                           : ServerLimits::of(server.replica().spec()).calls();
   for (uint64_t call = 1; call <= limit + 10; ++call) {
     server.ask({"/forget"});
     server.deliver(CallResult{call, {200}});
