@@ -1,6 +1,7 @@
 #include "common/base/large_buffer.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 namespace tercet {
 
@@ -13,9 +14,19 @@ void give_back_pages(std::span<char> memory) {
   }
 }
 
+void reserve_in_small_pages(Bytes& buffer, size_t size) {
+  if (size <= buffer.capacity()) return;
+  Bytes larger;
+  larger.reserve(size);
+  const size_t page = getpagesize();
+  void* place = larger.data();
+  if (std::align(page, page, place, size)) madvise(place, size - size % page, MADV_NOHUGEPAGE);
+  buffer = std::move(larger.append(buffer));
+}
+
 void reserve_if_long(Bytes& buffer, size_t limit) {
   constexpr size_t kLong = 1 << 20, kRoom = 17 << 20;
-  if (buffer.size() > kLong) buffer.reserve(std::min(limit, kRoom));
+  if (buffer.size() > kLong) reserve_in_small_pages(buffer, std::min(limit, kRoom));
 }
 
 std::shared_ptr<Bytes> share_large(Bytes bytes) {

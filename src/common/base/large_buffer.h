@@ -18,6 +18,10 @@ void give_back_pages(std::span<char> memory);
 // The last owner frees the bytes in that way.
 std::shared_ptr<Bytes> share_large(Bytes bytes);
 
+// For a buffer that a loop fills bit by bit. In a virtual machine the first touch of a huge page
+// can stop that loop for 9 ms.
+void reserve_in_small_pages(Bytes& buffer, size_t size);
+
 // For a buffer that grows to `limit` at most. Once it has passed 1 MiB it gets room for 17, of
 // which only the written pages take memory. To copy it at each doubling would stop a loop for 5 to
 // 10 ms.

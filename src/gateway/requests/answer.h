@@ -40,7 +40,13 @@ class KeptAnswer {
   KeptAnswer() = default;
   explicit KeptAnswer(const Answer& answer);
 
-  const Answer& answer() const { return answer_; }
+  // It names this object as its owner, so that a large body is not copied on its way out.
+  Answer answer() const {
+    Answer owned = answer_;
+    owned.owner = &bytes_;
+    return owned;
+  }
+  std::optional<RealTime> leave_at() const { return answer_.leave_at; }
 
  private:
   Answer answer_;

@@ -115,7 +115,7 @@ void ClientThread::submit(GuestId guest, const ClientInput& input, Await await,
 void ClientThread::take_answers() {
   const auto answers = std::make_shared<std::vector<TicketedAnswer>>();
   channel_.take(*answers);
-  const auto leave_at = [](const TicketedAnswer& each) { return each.kept.answer().leave_at; };
+  const auto leave_at = [](const TicketedAnswer& each) { return each.kept.leave_at(); };
   for (std::span<TicketedAnswer> rest = *answers; !rest.empty();) {
     const std::optional<RealTime> when = leave_at(rest.front());
     size_t count = 1;

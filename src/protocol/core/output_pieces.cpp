@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/base/large_buffer.h"
+
 namespace tercet::protocol {
 
 size_t cut_output(const Output& output, size_t offset, std::vector<Output>& message) {
@@ -20,7 +22,7 @@ void OutputJoiner::add(const Output& piece, Latest& latest) {
   const ByteView known = buffer_ ? ByteView(*buffer_) : ByteView();
   if (!buffer_ || (known.size() > size_ && !known.substr(size_).starts_with(bytes))) {
     auto own = std::make_shared<Bytes>();
-    own->reserve(kMaxLargeMessage);  // Only the pages that are written take memory.
+    reserve_in_small_pages(*own, kMaxLargeMessage);  // Only the pages that are written take memory.
     own->append(known.substr(0, size_));
     buffer_ = std::move(own);
     latest = {piece.at, buffer_};
