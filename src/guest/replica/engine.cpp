@@ -772,8 +772,17 @@ uint64_t Engine::open_call(const Call& call, VirtualTime now) {
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
   if (!is_trial()) emitter_.emit(output);
   if (format3_) format3_->timers().note_output();
-  process().charge(cost::kCall);
+  pace_calls();
   return output.id;
+}
+
+void Engine::pace_calls() {
+  if (!format_rules::has_partner_settings(std::min(format_, supervisor_.spec().format)))
+    return process().charge(cost::kCall);
+  process().charge(cost::of_call(plain_.calls.outputs().size()));
+  VirtualTime& paid_until = plain_.calls_paid_until.value;
+  paid_until = std::max(paid_until, process().now()) + cost::kCall;
+  process().jump_to(paid_until - cost::kCallsAhead);
 }
 
 void Engine::log(ByteView text) {

@@ -148,6 +148,7 @@ class Engine final : private Supervisor::Effects {
   VirtualTime next_agenda_step() const { return is_halted() ? kNever : agenda_.next_step(); }
   bool is_agendas_turn(VirtualTime time) const;
   uint64_t open_call(const Call& call, VirtualTime now);
+  void pace_calls();
   bool has_input_for_save() const;
   Finishing finishing() const {
     return {supervisor_, requests().size() > 0, awaits_calls(), plain_.refusal,

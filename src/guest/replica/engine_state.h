@@ -65,10 +65,11 @@ struct EngineState {
     Since<Format::kFourth, AgendaWork> agenda;
     // If not zero, the open requests up to this one were left by an old program that drained.
     Since<Format::kFourth, uint64_t> last_left_request;
+    Since<Format::kFourth, VirtualTime> calls_paid_until;  // See cost::kCall.
 
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
                   resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes,
-                  held_clock, brake, notices, agenda, last_left_request)
+                  held_clock, brake, notices, agenda, last_left_request, calls_paid_until)
   };
 
   Format format = kOldestFormat;
