@@ -156,6 +156,9 @@ class YieldingGo(ClusterTest):
 class GoSdk(StockGo):
     GUEST = "sdk-go"
 
+    def test_its_heap_can_take_most_of_its_memory(self):
+        self.assertEqual(self.get("/hoard").body, b"90")
+
 
 class SlowAndLarge(Outside.Handler):
     """The path says after how many milliseconds it answers."""

@@ -45,6 +45,7 @@ var before124 = []patch{
 	{"crypto/sha256", "sha256.go", []string{"block"}},
 	{"crypto/sha512", "sha512.go", []string{"block"}},
 	{"crypto/aes", "aes.go", []string{"NewCipher"}},
+	{"runtime", "arenas.go", []string{"sysReserveOS"}},
 }
 
 const fips140 = "crypto/internal/fips140"

@@ -116,6 +116,13 @@ func addRoutes() {
 		status, _ := strconv.Atoi(r.URL.RawQuery)
 		http.Error(w, "failed", status)
 	})
+	http.HandleFunc("/hoard", func(w http.ResponseWriter, _ *http.Request) {
+		var mebibytes [][]byte
+		for len(mebibytes) < 90 {
+			mebibytes = append(mebibytes, make([]byte, 1<<20))
+		}
+		fmt.Fprint(w, len(mebibytes))
+	})
 	http.HandleFunc("/untidy", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("X-Seen", "one\rline")
 		w.Header().Set("No name", "dropped")

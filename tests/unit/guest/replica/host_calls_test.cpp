@@ -120,6 +120,15 @@ TEST(Calls, ByDefaultReachFiftyThousandOrWhatTheGuestsMemoryAllows) {
   }
 }
 
+TEST(Calls, AFewCostLittleTimeAndManyComeAtTenThousandASecond) {
+  Driver driver("puppet");
+  driver.ask({"/call/250", "http://a/"});
+  const std::vector<Output> calls = driver.outputs_of(OutputKind::kCall);
+  ASSERT_THAT(calls, SizeIs(250));
+  EXPECT_EQ(calls[50].at - calls[0].at < 1ms, test::tested_format() != Format::kThird);
+  EXPECT_GE(calls[249].at - calls[149].at, 10ms);
+}
+
 TEST(Calls, MayHaveOneKeyOfTheGuestsChoosing) {
   Driver driver("puppet");
   const auto call_with = [&](const char* headers) {
