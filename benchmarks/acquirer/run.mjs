@@ -30,7 +30,9 @@ const { values: options } = parseArgs({
     "upgrade-to": { type: "string" },
     rate: { type: "string", default: "200" },
     "stage-seconds": { type: "string", default: "5" },
-    "busy-machine": { type: "boolean" }, // Starved hosts bring refusals in any stage, so the upgrade's are only counted.
+    "busy-machine": { type: "boolean" }, // A refusal in the upgrade is then excused if a slip says that nodes were starved.
+    up: { type: "string", multiple: true, default: [] }, // Further flags for the cluster,
+    deploy: { type: "string", multiple: true, default: [] }, // and for the acquirer, as in --deploy=--mips=1664.
     patience: { type: "string", default: "60" }, // In seconds. Only a failing run waits so long.
   },
 });
@@ -50,9 +52,15 @@ const failures = [];
 const tercet = async (/** @type {string[]} */ ...words) => (await promisify(execFile)(`${build}/tercet`, words, { maxBuffer: Infinity })).stdout;
 const report = async (/** @type {string[]} */ ...words) => JSON.parse(await tercet(...words, "--json"));
 const wasm = (/** @type {string} */ name) => `${build}/languages/${name}.wasm`;
-const release = (/** @type {string} */ language) => ["acquirer", wasm(`acquirer-${language}`), `--manifest=${language}.toml`];
+const release = (/** @type {string} */ language) => ["acquirer", wasm(`acquirer-${language}`), `--manifest=${language}.toml`, ...options.deploy];
 const pidOf = (/** @type {string} */ node) => JSON.parse(fs.readFileSync(`cluster/run/${node}.json`, "utf8")).pid;
 const acquirer = async () => (await report("status")).guests.find((/** @type {any} */ { name }) => name === "acquirer");
+
+/** Before any node was killed. An upgrade by itself brings none of these slips. */
+let wasStarved = false;
+const STARVED = ["overload", "congestion", "quorum-lost", "new-gateway"];
+/** @returns {Promise<{ kind: string, slips: number }[]>} */
+const slips = async () => (await report("status")).guests.flatMap((/** @type {any} */ guest) => guest.slips_by_kind);
 
 /** @param {string} node */
 function kill(node) {
@@ -136,6 +144,7 @@ async function offer() {
     await waitFor(`the stage "${stage}" to end`, async () => [...payments.values()][first]?.reply &&
       (await acquirer()).replicas.every((/** @type {any} */ { host }) => !killed.includes(host)));
     if (!usage || stage === "steady") usage = await report("usage", "acquirer");
+    if (stage === "changed secret") wasStarved = (await slips()).some(({ kind }) => STARVED.includes(kind));
     if (process.exitCode) break;
   }
   clearInterval(ticker);
@@ -165,13 +174,13 @@ function summary(some) {
     wrong: some.filter((payment) => flawOf(payment, webhookKeys)).length,
     refused: some.filter(({ refusals }) => refusals.length).length,
     deferred: some.filter(isDeferred).length,
-    "p50 ms": p50,
-    "p99 ms": p99,
+    "ms at p50": p50,
+    "at p99": p99,
   };
 }
 
 async function measure() {
-  const cluster = await report("up", "--dir=cluster", "--detach", "--port=0", "--hosts=7", "--gateways=2");
+  const cluster = await report("up", "--dir=cluster", "--detach", "--port=0", "--hosts=7", "--gateways=2", ...options.up);
   await deploy();
   const { gateway } = await acquirer();
   for (const { id, url } of cluster.gateways) gateways[id === gateway ? 0 : 1] = url;
@@ -182,7 +191,7 @@ async function measure() {
     usage.seconds.reduce((/** @type {number} */ sum, /** @type {any} */ second) => sum + second[name], 0));
   console.log(`When steady: ${Math.round(instructions / answers)} instructions for each answer, at ${usage.present_mips} of ${usage.mips} mips.`);
   const wasRefused = all.some(({ stage, refusals }) => stage === "upgrade" && refusals.some(({ at }) => at < webhookKeys[1].from));
-  if (wasRefused && !options["busy-machine"]) fail("The upgrade refused payments.");
+  if (wasRefused && !(options["busy-machine"] && wasStarved)) fail("The upgrade refused payments.");
   if (all.filter(isDeferred).length > all.length / 2) fail("Most replies had no outcome.");
   if (process.exitCode) console.error(await tercet("status"), (await tercet("logs", "acquirer")).slice(-2000));
   // The cluster would ride out a crash. This throws if the node is gone.
@@ -195,7 +204,10 @@ function giveVerdict() {
   for (const payment of wrong.slice(0, 5)) console.error(JSON.stringify({ ...payment, refusals: payment.refusals.slice(-4) }));
   const refusals = all.flatMap(({ stage, refusals }) => refusals.map(({ status, body }) => `${stage}: ${status} ${/"detail":"(.*?)"/.exec(body)?.[1] ?? body.trim()}`));
   for (const refusal of new Set(refusals)) console.log(`Refused in ${refusal}`);
-  console.table(Object.fromEntries(Object.keys(STAGES).map((name) => [name, summary(all.filter(({ stage }) => stage === name))])));
+  for (const name of new Set(all.map(({ stage }) => stage))) {
+    const figures = Object.entries(summary(all.filter(({ stage }) => stage === name))).filter(([, figure]) => figure);
+    console.log(`${name}: ${figures.map(([what, figure]) => `${figure} ${what}`).join(", ")}`);
+  }
   for (const flaw of new Set(wrong.map((payment) => flawOf(payment, webhookKeys)))) fail(`A payment had ${flaw}.`);
   for (const failure of failures) console.log(failure);
   console.log(`Of ${all.length} payments, ${wrong.length} were wrong and ${all.filter((payment) => !hasEnded(payment)).length} unfinished.`);

@@ -9,7 +9,7 @@ RUN = pathlib.Path(__file__).resolve().parents[2] / "benchmarks/acquirer/run.mjs
 
 class Acquirer(unittest.TestCase):
     def drive(self, first, second):
-        done = subprocess.run([RUN, f"--language={first}", f"--upgrade-to={second}", "--rate=10", "--stage-seconds=1",
+        done = subprocess.run([RUN, f"--language={first}", f"--upgrade-to={second}", "--rate=25", "--stage-seconds=1",
                                "--busy-machine"], capture_output=True, text=True, check=False)
         self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
 
