@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 )
 
@@ -28,12 +29,12 @@ func (*body) Close() error { return nil }
 func readRequest(first []byte, rest socket) (*http.Request, error) {
 	end := endOfHead(first)
 	for end < 0 {
-		more := make([]byte, 16<<10)
-		size, err := rest.Read(more)
+		first = slices.Grow(first, 16<<10)
+		size, err := rest.Read(first[len(first):cap(first)])
 		if err != nil {
 			return nil, err
 		}
-		first = append(first[:len(first):len(first)], more[:size]...)
+		first = first[:len(first)+size]
 		end = endOfHead(first)
 	}
 	// Each allocation costs a guest as much as several hundred bytes of one.
