@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"math/big"
+	"unsafe"
 )
 
 // Any other gives 0, which the host refuses.
@@ -14,13 +15,27 @@ var hostHashes = map[crypto.Hash]uint32{
 	crypto.SHA384: tercet.SHA384, crypto.SHA512: tercet.SHA512,
 }
 
+// What number.Bytes gives, a word at a time.
+func hostBytes(number *big.Int) []byte {
+	const evenBytes, evenPairs = 0x00ff00ff00ff00ff, 0x0000ffff0000ffff
+	words := number.Bits()
+	reversed := make([]big.Word, len(words))
+	for i, word := range words {
+		word = word&evenBytes<<8 | word>>8&evenBytes
+		word = word&evenPairs<<16 | word>>16&evenPairs
+		reversed[len(words)-1-i] = word<<32 | word>>32
+	}
+	bytes := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(reversed))), 8*len(words))
+	return bytes[len(bytes)-(number.BitLen()+7)/8:]
+}
+
 func hostKey(kind byte, public *PublicKey, secrets ...*big.Int) []byte {
 	members := make([][]byte, 0, 8)
 	for _, number := range append([]*big.Int{public.N, big.NewInt(int64(public.E))}, secrets...) {
 		if number == nil || number.Sign() < 0 || public.E > math.MaxInt32 {
 			return nil
 		}
-		members = append(members, number.Bytes())
+		members = append(members, hostBytes(number))
 	}
 	return tercet.Key(kind, members...)
 }
