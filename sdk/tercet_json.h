@@ -3,7 +3,8 @@
 #ifndef TERCET_JSON_H
 #define TERCET_JSON_H
 
-#include "tercet.h"
+#include <stddef.h>
+#include <stdint.h>
 
 #ifdef __cplusplus
 extern "C" {

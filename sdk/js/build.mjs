@@ -14,6 +14,8 @@ const ENGINE_PACKAGE = "@scriptc/runtime";
 const PACKAGES = { [ENGINE_PACKAGE]: "0.1.7", esbuild: "0.28.2", ...LIBRARY_PACKAGES };
 const sdk = path.dirname(fileURLToPath(import.meta.url));
 const requireOfProject = createRequire(path.resolve("package.json"));
+// What esbuild's keepNames calls for each named closure, whenever one is made.
+const NAME_KEEPER = /(?<=^var __name\d* = )\(target, value\) => .*(?=;$)/m;
 
 async function bundle(entry) {
   const [fs, promises] = ["fs.js", "fs_promises.js"].map((name) => path.join(sdk, "node", name));
@@ -39,7 +41,7 @@ async function bundle(entry) {
     conditions: ["workerd", "worker"],
     ...SYNTAX,
   });
-  return { source: Buffer.from(outputFiles[0].text), inputs: Object.keys(metafile.inputs) };
+  return { source: Buffer.from(outputFiles[0].text.replace(NAME_KEEPER, "globalThis.tercetNative.keepName")), inputs: Object.keys(metafile.inputs) };
 }
 
 const folderOf = (name) => requireOfProject.resolve.paths(name).map((modules) => path.join(modules, name)).find(existsSync);

@@ -38,11 +38,11 @@ async function compileInto(folder, sdk, quickjs) {
   }
   const theirs = QUICKJS_SOURCES.map((name) => path.join(folder, name));
   const compile = (options) => (source) =>
-    clang(...COMPILE, "-isystem", quickjs, ...options, source, "-o", objectIn(folder, source));
+    clang(...COMPILE, "-isystem", quickjs, "-I", path.dirname(sdk), ...options, source, "-o", objectIn(folder, source));
   await Promise.all([
     ...theirs.map(compile([...QUICKJS, "-I", path.join(sdk, "native"), "-include", path.join(sdk, "native/port.h")])),
     ...filesIn(sdk, "native").filter((file) => file.endsWith(".c"))
-      .map(compile(["-Wall", "-Wextra", "-I", path.dirname(sdk)])),
+      .map(compile(["-Wall", "-Wextra"])),
   ]);
   const compiler = path.join(folder, "compiler.wasm");
   await clang(...LINK, "-mexec-model=reactor", ...objectsIn(folder, "main.o"), "-o", compiler);
@@ -52,7 +52,7 @@ async function compileInto(folder, sdk, quickjs) {
 export async function buildEngine(sdk, quickjs) {
   const ownFiles = filesIn(sdk, "native");
   const hash = createHash("sha256");
-  const others = ["engine.mjs", "mends.mjs", "../tercet.h", "../tercet_store.h", "../tercet_timers.h", "../tercet_crypto.h"].map((name) => path.join(sdk, name));
+  const others = ["engine.mjs", "mends.mjs", "speedups.mjs", "../tercet.h", "../tercet_json.h", "../tercet_store.h", "../tercet_timers.h", "../tercet_crypto.h"].map((name) => path.join(sdk, name));
   for (const file of [...ownFiles, ...others, path.join(quickjs, "quickjs.c")]) hash.update(fs.readFileSync(file));
   const engine = path.join(CACHE, `quickjs-${hash.digest("hex").slice(0, 16)}`);
   if (fs.existsSync(engine)) return engine;

@@ -1,5 +1,6 @@
 // Where QuickJS gives a wrong answer, the build mends a copy of its source, or gives it other code.
 // Each mend has a case in tests/languages/javascript/standard.js, or in test262. web/language.js has more.
+import { SPEEDUPS } from "./speedups.mjs";
 
 // For esbuild, which would otherwise rename classes, whose names errors often take.
 export const SYNTAX = { target: "es2022", keepNames: true };
@@ -175,7 +176,7 @@ const MENDS = [
 ];
 
 export function mend(name, source) {
-  for (const { pattern, replacement } of MENDS.filter(({ file }) => file === name)) {
+  for (const { pattern, replacement } of [...MENDS, ...SPEEDUPS].filter(({ file }) => file === name)) {
     if (source.match(pattern)?.length !== 1) {
       throw new Error(`A mend does not fit this QuickJS's ${name}. Use the release that \`tercet new\` names.`);
     }

@@ -85,3 +85,6 @@ class Json(JsonComparison):
 
     def test_go_leaves_the_parsing_to_the_host(self):
         self.check_costs("go")
+
+    def test_javascript_leaves_the_parsing_to_the_host(self):
+        self.check_costs("js")

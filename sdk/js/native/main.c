@@ -39,6 +39,18 @@ NATIVE(wake_at) {
   return JS_UNDEFINED;
 }
 
+static JSAtom name_atom;
+
+// keepName(function, name): the function, which now has that name.
+NATIVE(keep_name) {
+  const int flags =
+      JS_PROP_HAS_VALUE | JS_PROP_HAS_CONFIGURABLE | JS_PROP_CONFIGURABLE | JS_PROP_THROW;
+  if (JS_DefineProperty(js, argv[0], name_atom, argv[1], JS_UNDEFINED, JS_UNDEFINED, flags) < 0) {
+    return JS_EXCEPTION;
+  }
+  return JS_DupValue(js, argv[0]);
+}
+
 static JSValue run_bytecode(JSContext* js, size_t number) {
   const JSValue script =
       JS_ReadObject(js, kBytecodes[number], kBytecodeSizes[number], JS_READ_OBJ_BYTECODE);
@@ -137,14 +149,16 @@ static JSContext* start(const char* guest_name) {
   JS_SetHostPromiseRejectionTracker(runtime, track_rejection, NULL);
   JSContext* js = JS_NewContext(runtime);
 
-  static const JSCFunctionListEntry functions[] = {JS_CFUNC_DEF("setHooks", 6, set_hooks),
-                                                   JS_CFUNC_DEF("loadLibrary", 1, load_library),
-                                                   JS_CFUNC_DEF("wakeAt", 1, wake_at)};
+  static const JSCFunctionListEntry functions[] = {
+      JS_CFUNC_DEF("setHooks", 6, set_hooks), JS_CFUNC_DEF("loadLibrary", 1, load_library),
+      JS_CFUNC_DEF("keepName", 2, keep_name), JS_CFUNC_DEF("wakeAt", 1, wake_at)};
+  name_atom = JS_NewAtom(js, "name");
   const JSValue native = JS_NewObject(js);
   DEFINE_NATIVES(js, native, functions);
   define_host_functions(js, native);
   define_text_functions(js, native);
   define_header_functions(js, native);
+  define_url_functions(js, native);
   define_crypto_functions(js, native);
   define_file_functions(js, native);
   define_store_functions(js, native);
@@ -191,6 +205,7 @@ int main(__attribute__((unused)) int argc, char** argv) {
   tercet_ready();
   // Timers and events take turns, so neither can starve the other.
   for (tercet_event event;;) {
+    collect_young_objects_if_due(JS_GetRuntime(js));
     if (tercet_next(&event, run_timer_if_due(js))) dispatch(js, &event);
   }
 }

@@ -20,10 +20,15 @@ extern bool has_made_call;
 void define_host_functions(JSContext* js, JSValueConst native);
 void define_text_functions(JSContext* js, JSValueConst native);
 void define_header_functions(JSContext* js, JSValueConst native);
+void define_url_functions(JSContext* js, JSValueConst native);
 void define_crypto_functions(JSContext* js, JSValueConst native);
 void define_file_functions(JSContext* js, JSValueConst native);
 void define_store_functions(JSContext* js, JSValueConst native);
 void define_timer_functions(JSContext* js, JSValueConst native);
+
+// ../speedups.mjs puts these into QuickJS. The first gives undefined if the host declines the text.
+JSValue parse_json_by_host(JSContext* js, const char* text, size_t size);
+void collect_young_objects_if_due(JSRuntime* runtime);
 
 // The bytes of a JavaScript value, which are let go at the end of the variable's scope.
 typedef struct {

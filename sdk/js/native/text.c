@@ -21,12 +21,12 @@ static int measure_character(const char* at, const char* end) {
 
 bool is_utf8(tercet_text text) {
   const char* end = text.data + text.size;
-  int length = 1;
-  for (const char* at = text.data + ascii_prefix(text.data, text.size); at < end && length > 0;
-       at += length) {
-    length = measure_character(at, end);
+  for (const char* at = text.data; (at += ascii_prefix(at, end - at)) < end;) {
+    const int length = measure_character(at, end);
+    if (length < 0) return false;
+    at += length;
   }
-  return length > 0;
+  return true;
 }
 
 JSValue new_string(JSContext* js, tercet_text text) {
@@ -110,6 +110,12 @@ NATIVE(decode) {
   return new_string(js, text);
 }
 
+// parseJson(string or buffer): undefined if the host declines it.
+NATIVE(parse_json) {
+  BORROWED bytes = borrow_bytes(js, argv[0]);
+  return bytes.text.data ? parse_json_by_host(js, bytes.text.data, bytes.text.size) : JS_EXCEPTION;
+}
+
 // indexOf(buffer, string, from): where its bytes next begin, or -1.
 NATIVE(index_of) {
   uint32_t from;
@@ -124,8 +130,8 @@ NATIVE(index_of) {
 }
 
 void define_text_functions(JSContext* js, JSValueConst native) {
-  static const JSCFunctionListEntry functions[] = {JS_CFUNC_DEF("encode", 1, encode),
-                                                   JS_CFUNC_DEF("decode", 3, decode),
-                                                   JS_CFUNC_DEF("indexOf", 3, index_of)};
+  static const JSCFunctionListEntry functions[] = {
+      JS_CFUNC_DEF("encode", 1, encode), JS_CFUNC_DEF("decode", 3, decode),
+      JS_CFUNC_DEF("parseJson", 1, parse_json), JS_CFUNC_DEF("indexOf", 3, index_of)};
   DEFINE_NATIVES(js, native, functions);
 }

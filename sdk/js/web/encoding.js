@@ -49,6 +49,7 @@ export class TextDecoder {
 
   decode(input = new ArrayBuffer(0), { stream = false } = {}) {
     if (this.#other) return this.#other.decode(input, { stream });
+    if (!stream && !this.#hasBegun && this.#held.length === 0) return native.decode(copyOf(input), this.fatal, this.ignoreBOM);
     const bytes = new Uint8Array(this.#held.length + input.byteLength);
     bytes.set(this.#held);
     bytes.set(new Uint8Array(copyOf(input)), this.#held.length);

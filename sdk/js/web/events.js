@@ -67,8 +67,14 @@ export class CustomEvent extends Event {
 
 const captures = (options) => Boolean(typeof options === "object" ? options?.capture : options);
 
+let hasListeners;
+
 export class EventTarget {
   #listeners = [];
+
+  static {
+    hasListeners = (target) => target.#listeners.length > 0;
+  }
 
   addEventListener(type, callback, options) {
     const { signal, passive } = options ?? {};
@@ -121,6 +127,12 @@ const sources = Symbol("sources");
 // All that follow it are aborted before any listener hears of it.
 function abort(signal, reason = new DOMException("This operation was aborted", "AbortError")) {
   if (signal.aborted) return signal;
+  // Most timeouts come long after their call has ended.
+  if (!signal[sources] && !signal[followers] && !signal.onabort && !hasListeners(signal)) {
+    signal.aborted = true;
+    signal.reason = reason;
+    return signal;
+  }
   const all = [signal];
   for (const each of all) {
     Object.assign(each, { aborted: true, reason });

@@ -2,7 +2,7 @@
 import { dueTimeOf, hasTimedOut, timeOutIfDue } from "./events.js";
 import { streamLibrary } from "./libraries.js";
 import { allowsBody, linesIn, REDIRECTS, Request, responseOf, takeContent } from "./messages.js";
-import { internal, native, refusal } from "./native.js";
+import { internal, native, refusal, unnoted } from "./native.js";
 import { checkNoTransaction } from "./store.js";
 import { URL } from "./url.js";
 

@@ -16,6 +16,7 @@ const { decode, encode, withType } = native;
 export const REDIRECTS = [301, 302, 303, 307, 308];
 const TEXT = "text/plain;charset=UTF-8";
 const FORM = "application/x-www-form-urlencoded;charset=UTF-8";
+const JSON_LINE = withType("", "application/json");
 const NO_BODIES = ["Blob", "File", "FormData"]; // A package's would leave as the name of its type.
 const NO_OPTIONS = {};
 const USED = Symbol("used");
@@ -55,9 +56,10 @@ export function takeContent(message) {
   const record = message[internal];
   const { content } = record;
   if (content === null) return null;
-  unused(content);
+  const isWhole = content !== USED && !content.getReader;
+  if (!isWhole) unused(content);
   record.content = USED;
-  return content.getReader ? drain((record.spent = content)) : content;
+  return isWhole ? content : drain((record.spent = content));
 }
 
 function read(message, convert) {
@@ -76,7 +78,7 @@ function copyOfRecord(message) {
   return { ...record, headers: linesIn(message), content };
 }
 
-const parseJson = (content) => JSON.parse(decode(content));
+const parseJson = (content) => native.parseJson(content) ?? JSON.parse(decode(content));
 
 // The members that both kinds have. A common base class would cost each message one more call.
 class Body {
@@ -163,12 +165,14 @@ function checkTogether({ cache, keepalive, mode }, method, content) {
 }
 
 function urlOfRequest(input) {
+  if (typeof input === "string" && native.cutIfNormal(input)) return input;
   const url = new URL(input);
   if (url.username || url.password) throw new TypeError("A request's URL cannot have credentials");
   return url.href;
 }
 
 function normalMethod(method) {
+  if (method === "POST" || method === "GET") return method;
   if (unnoted(/^(delete|get|head|options|post|put)$/i).test(method)) return method.toUpperCase();
   if (!unnoted(/^(?!(connect|trace|track)$)[\w!#$%&'*+.^`|~-]+$/i).test(method)) throw new TypeError(`"${method}" cannot be a method`);
   return method;
@@ -239,19 +243,22 @@ function optionsOf(init) {
   throw new TypeError("The options must be an object");
 }
 
+function withStatus(record, wanted = 200, statusText = "") {
+  const status = (record.status = wanted | 0);
+  if (status !== 200) {
+    if (status < 200 || status > 599) throw new RangeError("A status is from 200 to 599");
+    if (record.content !== null && !allowsBody(status)) throw new TypeError(`A response with status ${status} cannot have a body`);
+  }
+  if (statusText !== "" && unnoted(/[^\t -~\x80-\xff]/).test((record.statusText = `${statusText}`))) {
+    throw new TypeError("That cannot be a status's text");
+  }
+  return record;
+}
+
 export class Response {
   constructor(body, init) {
-    const { status: wanted = 200, statusText = "", headers } = init === undefined ? NO_OPTIONS : optionsOf(init);
-    const status = wanted | 0;
-    const record = (this[internal] = recordOf(linesOf(headers), body));
-    record.status = status;
-    if (status < 200 || status > 599) throw new RangeError("A status is from 200 to 599");
-    if (status !== 200 && record.content !== null && !allowsBody(status)) {
-      throw new TypeError(`A response with status ${status} cannot have a body`);
-    }
-    if (statusText !== "" && unnoted(/[^\t -~\x80-\xff]/).test((record.statusText = `${statusText}`))) {
-      throw new TypeError("That cannot be a status's text");
-    }
+    const { status, statusText, headers } = init === undefined ? NO_OPTIONS : optionsOf(init);
+    this[internal] = withStatus(recordOf(linesOf(headers), body), status, statusText);
   }
 
   static error() {
@@ -262,7 +269,8 @@ export class Response {
     const text = JSON.stringify(data);
     if (text === undefined) throw new TypeError("This value cannot be JSON");
     const { status, statusText, headers } = optionsOf(init);
-    return new Response(text, { status, statusText, headers: headersOf(withType(linesOf(headers), "application/json")) });
+    const lines = headers === undefined ? JSON_LINE : withType(linesOf(headers), "application/json");
+    return messageOf(Response, withStatus({ headers: lines, content: text }, status, statusText));
   }
 
   static redirect(url, status = 302) {

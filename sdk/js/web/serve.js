@@ -4,7 +4,7 @@ import { env } from "./globals.js";
 import { reportError } from "./console.js";
 import { onCallResult } from "./fetch.js";
 import { linesIn, requestOf, Response, takeContent } from "./messages.js";
-import { BAD_HEADERS, internal, native, refusal, unnoted } from "./native.js";
+import { BAD_HEADERS, internal, native, refusal } from "./native.js";
 import { runDueTimer } from "./store.js";
 import { onTimer, setTimeout } from "./timers.js";
 import { URL } from "./url.js";
@@ -47,8 +47,7 @@ function respond(id, response) {
 }
 
 // A router goes by the text, and a handler may parse it. So both must see the same path.
-const UNUSUAL = unnoted(/[^\w/?=&,:;+*~!$@.%-]|\/\.|%2e/i);
-const urlOf = (target) => (UNUSUAL.test(target) ? new URL(origin + target).href : origin + target);
+const urlOf = (target) => (native.isNormalTarget(target) ? origin + target : new URL(origin + target).href);
 
 function onRequest(id, method, target, headers, body) {
   const content = body.byteLength === 0 || method === "GET" || method === "HEAD" ? null : body;

@@ -19,33 +19,12 @@ function checked(transaction, text) {
 
 const stringOrBytes = (value) => (typeof value === "string" ? value : new Uint8Array(value));
 
-// Its reads see its own writes.
+// Its reads see its own writes. native/store.c gives it get, getBytes, put and delete.
 class Transaction {
-  // A string, or undefined.
-  get(key) {
-    return native.storeGet(checked(this, key), true);
-  }
-
-  // A Uint8Array, or undefined.
-  getBytes(key) {
-    const buffer = native.storeGet(checked(this, key), false);
-    return buffer && new Uint8Array(buffer);
-  }
-
-  put(key, value) {
-    native.storeWrite(checked(this, key), checked(this, value));
-  }
-
-  delete(key) {
-    native.storeWrite(checked(this, key), undefined);
-  }
-
   // The keys that begin with `prefix` and are not before `from`, in the order of their bytes.
   // Each is a string, or a Uint8Array if it is not UTF-8.
-  *keys(prefix = "", from = "") {
-    for (let next; (next = native.storeNextKey(checked(this, prefix), checked(this, from))); from = next[1]) {
-      yield stringOrBytes(next[0]);
-    }
+  keys(prefix = "", from = "") {
+    return native.storeKeys(checked(this, prefix), checked(this, from));
   }
 
   // Replaces any timer of that name. `at` is a Date, or milliseconds since 1970. See docs/timers.md.
@@ -84,6 +63,8 @@ class Transaction {
   }
 }
 
+native.storeSetUp(Transaction.prototype, Object.create(Iterator.prototype), checked);
+
 // The transaction also removes the timer, so unless it commits, the timer comes again.
 export function runDueTimer(handle) {
   transact((transaction) => {
@@ -97,12 +78,13 @@ export function transact(body) {
   checkNoTransaction();
   open = new Transaction();
   try {
+    native.storeBegin(open);
     const result = body(open);
     if (typeof result?.then === "function") throw new TypeError("A transaction cannot await anything");
     native.storeCommit();
     return result;
   } finally {
     open = null;
-    native.storeRollback();
+    native.storeEnd();
   }
 }

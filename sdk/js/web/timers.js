@@ -1,9 +1,11 @@
-// Timers on the guest's own clock. They are kept in a binary heap, earliest first.
+// Timers on the guest's own clock. Those with one delay fall due in the order in which they were set,
+// so they wait in a list. A binary heap has the first of each list, earliest first.
 import { reportError } from "./console.js";
 import { native } from "./native.js";
 
 const heap = [];
 const byId = new Map();
+const lastByDelay = new Map();
 let lastId = 0;
 
 const precedes = (a, b) => a.due < b.due || (a.due === b.due && a.id < b.id);
@@ -22,12 +24,34 @@ function settle(timer, at) {
   (heap[at] = timer).at = at;
 }
 
+function enqueue(timer) {
+  timer.due = native.now() + timer.delay;
+  timer.previous = lastByDelay.get(timer.delay);
+  lastByDelay.set(timer.delay, timer);
+  if (timer.previous) timer.previous.next = timer;
+  else settle(timer, heap.push(timer) - 1);
+}
+
+function dequeue(timer) {
+  const { previous, next } = timer;
+  timer.previous = timer.next = undefined;
+  if (next) next.previous = previous;
+  else if (previous) lastByDelay.set(timer.delay, previous);
+  else lastByDelay.delete(timer.delay);
+  if (previous) {
+    previous.next = next;
+  } else {
+    const filler = next ?? heap.pop();
+    if (filler !== timer) settle(filler, timer.at);
+  }
+}
+
 function add(callback, delay, parameters, repeats) {
   if (typeof callback !== "function") throw new TypeError("A timer needs a function");
   delay = delay >= 1 && delay <= 0x7fffffff ? delay | 0 : 1;
-  const timer = { id: ++lastId, due: native.now() + delay, at: 0, callback, parameters, delay, repeats };
+  const timer = { id: ++lastId, due: 0, at: 0, previous: undefined, next: undefined, callback, parameters, delay, repeats };
   byId.set(timer.id, timer);
-  settle(timer, heap.push(timer) - 1);
+  enqueue(timer);
   native.wakeAt(heap[0].due);
   return timer.id;
 }
@@ -39,18 +63,16 @@ export function clearTimeout(id) {
   const timer = byId.get(typeof id === "string" ? Number(id) : id);
   if (!timer) return;
   byId.delete(timer.id);
-  const last = heap.pop();
-  if (last !== timer) settle(last, timer.at);
+  dequeue(timer);
 }
 
 // Runs one timer at most, so that its promises settle before the next.
 export function onTimer() {
   const timer = heap[0];
-  const now = native.now();
-  if (timer?.due <= now) {
+  if (timer?.due <= native.now()) {
     if (timer.repeats) {
-      timer.due = now + timer.delay;
-      settle(timer, 0);
+      dequeue(timer);
+      enqueue(timer);
     } else {
       clearTimeout(timer.id);
     }

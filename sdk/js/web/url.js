@@ -4,17 +4,26 @@ import { urlLibrary } from "./libraries.js";
 import { internal, native, unnoted } from "./native.js";
 import { parseQuery, URLSearchParams } from "./search_params.js";
 
-// Its host is a name in lower case that does not end in a number, or four plain bytes.
-// No part needs escaping.
-const NORMAL = unnoted(/^(https?:)\/\/(((?:[a-z\d-]+\.)*[a-z][a-z\d-]*|(?:(?:25[0-5]|(?:2[0-4]|1\d|[1-9]?)\d)(?:\.(?=\d)|(?=[:/]))){4})(?::([1-9]\d*))?)(\/[!$-;=@-[\]_a-z~]*)(\?[!$-&(-;=?-~]+)?$/);
+// It has the members of the parser's URL. `starts` says where its host, port, path and query begin.
+class NormalUrl {
+  constructor(href, starts) {
+    this.href = href;
+    this.starts = starts;
+  }
 
-function cutIfNormal(href) {
-  const match = NORMAL.exec(href);
-  if (!match) return null;
-  const { 1: protocol, 2: host, 3: hostname, 4: port = "", 5: pathname, 6: search = "" } = match;
-  if (port && (port > 65535 || port === "80" || port === "443")) return null;
-  if (hostname.includes("xn--") || pathname.includes("/.") || pathname.includes("/%2")) return null;
-  return { isNormal: true, href, origin: `${protocol}//${host}`, protocol, username: "", password: "", host, hostname, port, pathname, search, hash: "" };
+  get origin() { return this.href.slice(0, this.starts[2]); }
+  get protocol() { return this.href.slice(0, this.starts[0] - 2); }
+  get username() { return ""; }
+  get password() { return ""; }
+  get host() { return this.href.slice(this.starts[0], this.starts[2]); }
+  get hostname() { return this.href.slice(this.starts[0], this.starts[1]); }
+  get port() { return this.href.slice(this.starts[1] + 1, this.starts[2]); }
+  get pathname() { return this.href.slice(this.starts[2], this.starts[3]); }
+  get search() { return this.href.slice(this.starts[3]); }
+  get hash() { return ""; }
+
+  // Only for a query that is escaped already.
+  set search(query) { this.href = this.href.slice(0, this.starts[3]) + query; }
 }
 
 // The guest's name is the host of each request's URL, but one like "shop-1.2" is no valid host. The
@@ -36,12 +45,13 @@ function parse(url, base) {
 }
 
 export class URL {
-  #parts; // Those of a normal form, or the parser's URL.
+  #parts; // A NormalUrl, or the parser's URL.
   #searchParams = null;
 
   constructor(url, base = undefined) {
     url = `${url}`;
-    this.#parts = base === undefined ? (cutIfNormal(url) ?? parse(url)) : parse(url, `${base}`);
+    const starts = base === undefined && native.cutIfNormal(url);
+    this.#parts = starts ? new NormalUrl(url, starts) : parse(url, base === undefined ? base : `${base}`);
   }
 
   static parse(url, base = undefined) {
@@ -82,16 +92,14 @@ export class URL {
   }
 
   #set(name, value) {
-    if (this.#parts.isNormal) this.#parts = parse(this.#parts.href);
+    if (this.#parts instanceof NormalUrl) this.#parts = parse(this.#parts.href);
     this.#parts[name] = value;
     if (this.#searchParams) this.#searchParams[internal].pairs = parseQuery(this.search.slice(1));
   }
 
   // It is escaped already, so a normal form stays one.
   #setQuery(query) {
-    const parts = this.#parts;
-    parts.search = query && `?${query}`;
-    if (parts.isNormal) parts.href = parts.origin + parts.pathname + parts.search;
+    this.#parts.search = query && `?${query}`;
   }
 
   static {

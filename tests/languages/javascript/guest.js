@@ -65,6 +65,30 @@ const paths = {
       return Response.json([...tx.keys("a/")].map((key) => (typeof key === "string" ? key : [...key])));
     }),
 
+  // A walk reads ahead, and must still see each write that is made during it.
+  walk() {
+    const sizeOf = (number) => (number % 50 === 0 ? 3000 : number % 7);
+    transact((tx) => {
+      for (let number = 100; number < 400; number++) tx.put(`w/${number}`, "v".repeat(sizeOf(number)));
+      tx.put("x", "");
+    });
+    const seen = [];
+    const unfinished = transact((tx) => {
+      for (const key of tx.keys("w/")) {
+        const number = Number(key.slice(2));
+        if (number % 40 === 1) tx.delete(`w/${number + 1}`);
+        if (number % 40 === 11) tx.put(`w/${number + 2}`, "rewritten");
+        if (number % 40 === 21) tx.put(`${key}a`, "rewritten");
+        if (number % 40 === 31) tx.put(key, "rewritten");
+        seen.push(`${key}=${tx.get(key).length} `);
+      }
+      const keys = tx.keys();
+      keys.next();
+      return keys;
+    });
+    return new Response(seen.join(""), { status: codeOf(() => unfinished.next()) === "The transaction has ended" ? 200 : 500 });
+  },
+
   // Its headers include those that no guest may set.
   echo(request) {
     const response = new Response(request.body, { status: 201, headers: request.headers });

@@ -882,6 +882,69 @@ export const cases = {
     return [literal, target, Reflect.defineProperty(sealed, 4, { value: 1 }), sealed.length, ((...[a]) => a).length];
   },
 
+  // These five are for sdk/js/speedups.mjs and native/url.c.
+  nearlyNormalUrls() {
+    const hosts = ["a", "a-1.b", "1.a", "a.1", "a..b", "a.", "-", "a.xn--nxasmq6b", "A", "10.0.0.1", "10.0.0.01", "1.2.3", "1.2.3.256", "u@a"];
+    const ports = ["", "", "", ":", ":0", ":80", ":443", ":080", ":81", ":65535", ":65536", ":100000"];
+    const pieces = [..."//ab1..?=&%:@#'\"<`{\\ \t\0é[]~!", "%2e", "%2F"];
+    return each(times(400, () => `${anyOf(["http", "https"])}://${anyOf(hosts)}${anyOf(ports)}/${times(below(5), () => anyOf(pieces)).join("")}`),
+      (text) => [...partsOf(new URL(text)), new Request(text).url]);
+  },
+
+  nearlyPlainData() {
+    const calls = [], ring = {}, gapped = { a: 1, b: 2, c: 3 }, longer = [1];
+    ring.own = [ring];
+    delete gapped.b;
+    longer.length = 3;
+    class Money { #cents = 1; unit = "EUR"; cents() { return this.#cents; } }
+    const values = [
+      { b: 1, 2: 2, 1: 3, 4294967294: 4, "1a": 5 }, gapped, longer, ring, new Money(), Object.create(null), new Date(0), 1n, Object(1), Object("a"),
+      { a: undefined, b() {}, c: Symbol(), [Symbol()]: 1 }, { a: undefined }, [undefined, () => {}], [-0, NaN, 1e21, 2 ** 31, -(2 ** 31), 0.1],
+      ["", "é", "€", "\ud800", "a\"b", "\\", "\x1f\x7f", "long é text".repeat(20).slice(5)], { "é\n": true, "€": null }, new Uint8Array(1), new Map(),
+      { get a() { return calls.push("get"); } }, Object.create({ toJSON: () => calls.push("toJSON") }), Object.defineProperty({}, "a", { value: 1 }),
+      Object.assign([1], { toJSON: () => 2 }), new Proxy([1], {}), Object.create(new Proxy({}, { get: (_, name) => void calls.push(name) })),
+    ];
+    return outcomes(...values.flatMap((value) => [() => JSON.stringify(value), () => JSON.stringify({ first: [1], value })]), () => calls);
+  },
+
+  objectsThatShareShapes() {
+    const changes = [
+      (object) => Reflect.deleteProperty(object, anyOf("abcd")), Object.freeze, Object.preventExtensions, (object) => Reflect.setPrototypeOf(object, { d: 0 }),
+      (object) => Reflect.defineProperty(object, anyOf("abcd"), anyOf([{ value: 7 }, { get: () => 8 }, { enumerable: false }])),
+      ...times(12, () => (object) => Reflect.set(object, anyOf("abcd"), below(5))),
+    ];
+    const objects = times(150, () => anyOf([{}, { a: 1 }, JSON.parse('{"a":1,"b":2}')]));
+    times(900, () => anyOf(changes)(anyOf(objects)));
+    return objects.map((object) => [Object.entries(Object.getOwnPropertyDescriptors(object)), object.d]);
+  },
+
+  // Each turn litters enough for a collection of the young, which the old point at and are pointed at by.
+  async cyclesOfManyAges() {
+    const kept = times(8, () => ({ id: 0 })), notes = new WeakMap(), seen = [];
+    for (let id = 1; id <= 400; id++) {
+      const node = { id, other: anyOf(kept), ballast: new Uint8Array(8000) };
+      node.own = node;
+      notes.set(anyOf(kept), node);
+      (async (held) => {
+        node.read = () => held.id;
+        await new Promise((resolve) => (held.resume = resolve));
+      })({ id });
+      if (below(3) === 0) anyOf(kept).other = node;
+      if (below(4) === 0) kept[below(8)] = node;
+      if (id % 8 === 0) await sleep(0);
+      const old = anyOf(kept);
+      seen.push([old.read?.(), old.other?.read?.(), old.other?.other?.id, notes.get(old)?.own.read()]);
+    }
+    return seen;
+  },
+
+  namesOfClosures() {
+    const internal = () => {};
+    function native() {}
+    class Transaction { static own = Transaction; }
+    return [internal, native, Transaction].map((named) => Object.getOwnPropertyDescriptor(named, "name"));
+  },
+
   newerLanguage() {
     class Odd {
       get;

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,6 +54,37 @@ func limited(w http.ResponseWriter, r *http.Request) {
 	} else {
 		fmt.Fprint(w, "failed")
 	}
+}
+
+// A walk reads ahead, and must still see each write that is made during it.
+func walk(w http.ResponseWriter, _ *http.Request) {
+	tercet.Transact(func(tx *tercet.Tx) error {
+		for number := 100; number < 400; number++ {
+			if tx.Put(fmt.Sprint("w/", number), make([]byte, number%7)); number%50 == 0 {
+				tx.Put(fmt.Sprint("w/", number), make([]byte, 3000))
+			}
+		}
+		tx.Put("x", nil)
+		return nil
+	})
+	tercet.Transact(func(tx *tercet.Tx) error {
+		tx.Keys("w/", "", func(key string) bool {
+			switch number, _ := strconv.Atoi(key[2:]); number % 40 {
+			case 1:
+				tx.Delete(fmt.Sprint("w/", number+1))
+			case 11:
+				tx.Put(fmt.Sprint("w/", number+2), []byte("rewritten"))
+			case 21:
+				tx.Put(key+"a", []byte("rewritten"))
+			case 31:
+				tx.Put(key, []byte("rewritten"))
+			}
+			value, _ := tx.Get(key)
+			fmt.Fprintf(w, "%s=%d ", key, len(value))
+			return true
+		})
+		return nil
+	})
 }
 
 var server *http.Server
@@ -179,6 +211,7 @@ func main() {
 		fmt.Fprint(w, err)
 	})
 	http.HandleFunc("/limited", limited)
+	http.HandleFunc("/walk", walk)
 	tercet.OnUpgrade(save)
 	go pollFor(os.Getenv("POLLED"))
 	if os.Getenv("OWN_SERVER") != "" {
