@@ -76,7 +76,7 @@ def measure(cluster: Cluster, load: str, options: argparse.Namespace) -> str:
     name, _, given_rate = load.partition(":")
     ledger = (LEDGERS | OTHERS)[name]
     rate = int(given_rate or (ledger.machine_code if options.machine_code else ledger.interpreted))
-    deploy_flags, bench_flags = [*ledger.flags, *options.deploy], []
+    deploy_flags, bench_flags = [*ledger.flags, *["--machine-code"] * options.machine_code, *options.deploy], []
     if name == "go-rs256":
         issuer, token = issue_token(cluster.folder)
         deploy_flags.append(f"--env=ISSUER={issuer}")
@@ -92,7 +92,8 @@ def measure(cluster: Cluster, load: str, options: argparse.Namespace) -> str:
     is_met = report["p99_ms"] <= (25 if options.machine_code else 30) and not report["cuts"] and not refused
     line = (f"{name}: {'met' if is_met else 'missed'}, {report['replies_per_second']:.0f}/s, p50 {report['p50_ms']:.1f}"
             f" p99 {report['p99_ms']:.1f} ms, {report['replies_per_cpu_second']:.0f} per CPU-s, {host_us:.0f} us of a host,"
-            f" {instructions / 1000:.0f}k instructions, {guest['slips']} slips, {report['cuts']} cuts, {refused} refused")
+            f" {instructions / 1000:.0f}k instructions, {guest['slips']} slips, a deadline of {guest['deadline_ms']:g} ms,"
+            f" {report['cuts']} cuts, {refused} refused")
     if options.overload:
         # It can serve no more than its clock has room for.
         offered = 2 * max(rate, usage["mips"] * 1e6 / instructions)
