@@ -2,7 +2,7 @@
 NAME := @NAME@
 GO ?= $(lastword go $(sort $(wildcard /usr/lib/go-1.2[2-9]/bin/go)))
 
-# With the overlay, Go's standard packages leave their cryptography to the host.
+# With the overlay, Go's standard packages leave their cryptography and their JSON to the host.
 $(NAME).wasm: always
 	overlay=$$($(GO) run tercet/overlay) && GOOS=wasip1 GOARCH=wasm $(GO) build -overlay "$$overlay" -o $@ .
 
