@@ -83,6 +83,8 @@ constexpr Rule keeps_modules_on_hosts{Format::kFourth};
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
 // commits cost, so it goes by the format of the guest's settings.
 constexpr Rule manages_store_space{Format::kFourth};
+// A guest may have cold pages: see data_quota.h.
+constexpr Rule has_cold_pages{Format::kFourth};
 // A store has timers and an outbox. It goes by the settings too.
 constexpr Rule has_agenda{Format::kFourth};
 // An old program with such settings may finish its requests beside the new one.

@@ -24,6 +24,8 @@ class File {
   // The same, from the disk itself: a copy in the page cache would hide what has rotted there. Only
   // for an opening of the file that no other thread uses.
   virtual Result<> reread(uint64_t offset, std::span<char> into) { return read(offset, into); }
+  // A hint that those bytes are about to be read.
+  virtual void prefetch(uint64_t /*offset*/, size_t /*size*/) {}
   // The same for every opening of one file, and for no other that is open.
   virtual Result<uint64_t> identity() { return 0; }
   // A crash may lose or tear whatever was written since the last sync().

@@ -8,6 +8,7 @@
 
 #include "common/base/format_rules.h"
 #include "common/spec/spec.h"
+#include "common/spec/data_quota.h"
 
 namespace tercet {
 
@@ -23,6 +24,10 @@ struct ReplicaMemory {
   // For each MiB of the quota of files: their blocks and tables, and the index over those.
   static constexpr size_t kFilePagesPerMib = 1120 << 10;
   static constexpr size_t kFileIndexPerMib = 64 << 10;
+  // For cold pages: their cache, with what it overflows by during a checkpoint, and their tree's.
+  static constexpr size_t kColdCache = 288 << 20;
+  // A backup's file is made in memory, so it holds no more of them than this.
+  static constexpr size_t kMostExportedColdPages = size_t{4} << 30;
   // The core holds the inputs that wait, and a long pause leaves over 96 MiB of them.
   static constexpr size_t kLargestExportedCore = 512 << 20;
 
@@ -36,20 +41,23 @@ struct ReplicaMemory {
         key_records(std::max(size_t{spec.key_limit} << 10, least_key_records(spec.format))),
         key_history(spec.key_history * kHistoryBytesPerKey),
         key_index(spec.key_limit * kIndexBytesPerKey + spec.key_history * kHistoryIndexBytesPerKey),
-        files(spec.data_mib * kFilePagesPerMib),
-        file_index(spec.data_mib * kFileIndexPerMib),
+        files(data_mib_in_memory(spec.data_mib) * kFilePagesPerMib),
+        file_index(data_mib_in_memory(spec.data_mib) * kFileIndexPerMib),
+        cold_pages(keeps_data_on_disk(spec.data_mib) ? size_t{spec.data_mib} << 20 : 0),
         program(spec.program_size) {}
 
   // What it held before a request or an upgrade that may have to be undone.
   size_t undo() const { return guest + files; }
   // A checkpoint copies the pages that changed, and that may be all of them.
   size_t checkpoint() const { return guest + key_records + key_history + files; }
+  size_t exported_cold_pages() const { return std::min(cold_pages, kMostExportedColdPages); }
+  size_t exported() const { return checkpoint() + exported_cold_pages(); }
   // Its state in a backup, if nothing compresses.
-  size_t largest_export() const { return checkpoint() + checkpoint() / 16 + kLargestExportedCore; }
+  size_t largest_export() const { return exported() + exported() / 16 + kLargestExportedCore; }
 
   uint32_t total_mib() const {
     const size_t bytes = guest + key_records + key_history + key_index + files + file_index +
-                         program + undo() + checkpoint() + kBuffers;
+                         program + undo() + checkpoint() + kBuffers + (cold_pages > 0 ? kColdCache : 0);
     return static_cast<uint32_t>(std::min<size_t>(((bytes - 1) >> 20) + 1, UINT32_MAX));
   }
 
@@ -59,6 +67,7 @@ struct ReplicaMemory {
   size_t key_index;    // Over both.
   size_t files;
   size_t file_index;
+  size_t cold_pages;  // On its disk.
   size_t program;  // Counted for each replica, though those of one module on one host share it.
 };
 

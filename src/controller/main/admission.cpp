@@ -20,6 +20,7 @@
 #include "guest/replica/state_export.h"
 #include "node/core/credentials.h"
 #include "platform/http/idempotent_origin.h"
+#include "common/spec/data_quota.h"
 
 namespace tercet::controller {
 namespace {
@@ -168,6 +169,10 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
   next.mips = asked.mips.value_or(next.mips);
   next.memory_mib = asked.memory_mib.value_or(next.memory_mib);
   next.data_mib = asked.data_mib.value_or(next.data_mib);
+  if (keeps_data_on_disk(guest.data_mib) && next.data_mib < guest.data_mib) {
+    return fail("a data-mib of over {} cannot be lowered, since its hosts' files do not shrink",
+                kMaxDataMibInMemory);
+  }
   next.rate_limit = asked.rate_limit.value_or(next.rate_limit);
   next.bandwidth_mib = asked.bandwidth_mib.value_or(next.bandwidth_mib);
   next.key_limit = asked.key_limit.value_or(next.key_limit);

@@ -23,7 +23,7 @@ constexpr const char* kNoWitness = "no two hosts gave the same state";
 // 20 s with the default limits. A host is several times as fast as this.
 Duration export_timeout(const GuestSpec& spec) {
   constexpr size_t kBytesPerSecond = 32 << 20;
-  return std::max<Duration>(20s, 1s * (ReplicaMemory(spec).checkpoint() / kBytesPerSecond));
+  return std::max<Duration>(20s, 1s * (ReplicaMemory(spec).exported() / kBytesPerSecond));
 }
 
 }  // namespace
@@ -85,6 +85,8 @@ void BackupJob::on_offer(const Response& answer) {
   if (answer.status == 413) {
     too_large_.insert(host.node);
     const std::string why =
+        keeps_data_on_disk(guest_.spec.data_mib)
+            ? fmt::format("a file holds up to {} GiB of a guest's disk, and it has more. Its archive has it all: see `tercet restore --from-archive`", ReplicaMemory::kMostExportedColdPages >> 30) :
         format_rules::keeps_modules_on_hosts(guest_.assignment.format)
             ? "too many inputs wait in its state"
             : fmt::format(

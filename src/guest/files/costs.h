@@ -16,6 +16,12 @@ constexpr uint64_t of_lookup(size_t length) { return 2000 + 8 * length; }
 // The list of a file's blocks may have to be copied when it changes length.
 constexpr uint64_t of_block_list(size_t blocks) { return 3 * blocks; }
 
+// Of a block that is not resident: 100 us at the default speed, which covers a read from flash, and
+// the hashing and writing of the block that makes room.
+constexpr uint64_t kColdBlock = 83'200;
+constexpr uint64_t kFurtherColdBlock = 25'000;  // Of those that are read together.
+constexpr uint64_t kNewColdBlock = 12'000;
+
 // Of the key-value store.
 constexpr uint64_t kCopiedPage = 1000;
 constexpr uint64_t kChangedPage = 3000;  // Making a copy of it, and later writing that to the file.

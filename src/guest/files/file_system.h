@@ -13,8 +13,6 @@ namespace tercet::files {
 
 class FileSystem {
  public:
-  static constexpr uint32_t kMaxQuotaMib = 1024;
-
   // `memory` must outlive it, and have a capacity of Volume::memory_for() this quota or a larger
   // one. Neither that nor `held`, the nodes of the descriptors that are open, need be trusted.
   // Nodes that have no name and are not held are deleted.
@@ -27,6 +25,7 @@ class FileSystem {
   uint64_t writes() const { return volume_.writes(); }
   void charge(uint64_t instructions) { volume_.charge(instructions); }
   uint64_t take_cost() { return volume_.take_cost(); }
+  void set_inspected(bool is_inspected) { volume_.set_inspected(is_inspected); }
 
   // A node that is held outlives its last name.
   void hold(NodeId node) { ++nodes_.references(node).descriptors; }

@@ -24,7 +24,7 @@ class NameTable {
 
   // `volume` must outlive it.
   NameTable(Volume& volume, uint32_t quota_mib)
-      : volume_(volume), slots_(Volume::slots_for(quota_mib)) {}
+      : volume_(volume), slots_(Volume::nodes_for(quota_mib)) {}
   // Builds its index from the volume, which need not be trusted. Call it first, and once. It is
   // for the caller to check the entries' nodes.
   Result<> load();

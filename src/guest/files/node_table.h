@@ -2,6 +2,8 @@
 //
 // A file takes quota for its whole size, so only a call that makes it longer can find no space.
 // It takes memory only for the blocks that have been written.
+//
+// Under a quota that is kept on disk, new blocks are ColdBlocks, and sizes count in whole extents.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +14,7 @@
 #include "guest/files/errors.h"
 #include "guest/files/slot_pool.h"
 #include "guest/files/volume.h"
+#include "guest/files/cold_blocks.h"
 
 namespace tercet::files {
 
@@ -29,9 +32,10 @@ class NodeTable {
   Inode get(NodeId id) const;
   void put(NodeId id, const Inode& node);
 
+  bool is_on_disk() const { return keeps_data_on_disk(quota_mib_); }
   size_t quota_blocks() const { return slots_; }
   size_t used_blocks() const { return blocks_counted_; }
-  size_t unused_blocks() const { return slots_ - blocks_counted_; }
+  size_t unused_blocks() const { return slots_ - std::min(slots_, blocks_counted_); }
   // No file grows into this many unused blocks. See store_reserve.h.
   void keep_free(size_t blocks) { kept_free_ = blocks; }
   size_t kept_free() const { return kept_free_; }
@@ -51,6 +55,9 @@ class NodeTable {
   void write(NodeId id, uint64_t offset, ByteView bytes);
   // One block within the node's size, without a copy. The view is good until any file is changed.
   ByteView block(NodeId id, uint32_t place) const;
+  // These two are as ColdBlocks's. The places must be within the node's size.
+  void prefetch(NodeId id, std::span<const uint32_t> places) const;
+  void release_views() const;
 
   // What keeps a node alive. These are not stored, as they follow from names and descriptors.
   struct References {
@@ -65,22 +72,35 @@ class NodeTable {
   static constexpr uint32_t kHole = UINT32_MAX;
 
   struct Index {
-    std::vector<uint32_t> blocks;  // Their slots, or kHole.
+    // Their slots, or kHole. Under a quota that is kept on disk, it has only those from before.
+    std::vector<uint32_t> blocks;
+    std::vector<uint32_t> extents;  // Likewise, and only under such a quota.
     References references;
   };
 
+  // Against the quota.
+  uint64_t counted_blocks(uint64_t size) const;
+  size_t counted_blocks_of(NodeId id) const;
   size_t available_blocks() const;
   Result<> load_nodes();
   Result<> load_blocks();
+  Result<> load_extents();
   void set_block_count(NodeId id, size_t count);
+  void set_extent_count(NodeId id, size_t count);
+  // Each is kHole unless the block lies there.
+  uint32_t slot_in_memory(NodeId id, uint32_t place) const;
+  uint32_t cold_block(NodeId id, uint32_t place) const;
+  void prefetch_range(NodeId id, uint64_t offset, size_t size) const;
   char* writable_block(NodeId id, uint32_t place);
 
   Volume& volume_;
+  ColdBlocks cold_{volume_};
   const uint32_t quota_mib_;
   const size_t slots_;
   std::vector<Index> indexes_;
   SlotPool node_slots_;
   SlotPool block_slots_;
+  SlotPool extent_slots_;
   size_t blocks_counted_ = 0;  // Against the quota, holes included.
   size_t kept_free_ = 0;
 };

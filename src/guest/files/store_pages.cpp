@@ -45,6 +45,11 @@ ByteView StorePages::read(PageId page) {
   return page < pages_in_file_ ? files_.nodes().block(*file_, page) : bytes_of(kZeros);
 }
 
+void StorePages::prefetch(std::vector<PageId> pages) {
+  std::erase_if(pages, [this](PageId page) { return page >= pages_in_file_; });
+  if (!pages.empty()) files_.nodes().prefetch(*file_, pages);
+}
+
 char* StorePages::change(PageId page) {
   const ByteView before = read(page);
   const auto [copy, is_new] = changed_.try_emplace(page);

@@ -56,6 +56,9 @@ class StorePages {
   // Both stay valid as long as this object does.
   ByteView read(PageId page);
   char* change(PageId page);
+  // See ColdBlocks::prefetch().
+  void prefetch(std::vector<PageId> pages);
+  bool is_on_disk() const { return files_.nodes().is_on_disk(); }
 
   PageId allocate();
   void free(PageId page) { free(Chain{1, page, page}); }
@@ -110,8 +113,10 @@ class StorePages {
 template <class Read>
 auto inspect_store(FileSystem& files, const Read& read) {
   const uint64_t owed = files.take_cost();
+  files.set_inspected(true);
   StorePages pages(files, /*counts_free_pages=*/true);
   auto result = std::invoke(read, pages);
+  files.set_inspected(false);
   files.take_cost();
   files.charge(owed);
   return result;

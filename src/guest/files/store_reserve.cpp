@@ -41,7 +41,8 @@ DataFill measure_fill(FileSystem& files) {
   if (nodes.used_blocks() == 0) return {};
   const size_t free = inspect_store(files, &StorePages::free_pages).value_or(0);
   TERCET_CHECK(free <= nodes.used_blocks());
-  return {static_cast<uint8_t>(100 * (nodes.used_blocks() - free) / nodes.quota_blocks()),
+  const size_t used = std::min(nodes.used_blocks() - free, nodes.quota_blocks());
+  return {static_cast<uint8_t>(100 * used / nodes.quota_blocks()),
           is_store_full(files)};
 }
 

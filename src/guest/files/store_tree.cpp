@@ -78,7 +78,7 @@ std::vector<StoreTree::Cell> StoreTree::cells_of(const Step& node) {
   return cells;
 }
 
-StoreTree::Descent StoreTree::descend(ByteView key) {
+StoreTree::Descent StoreTree::descend(ByteView key, uint16_t to_height) {
   Descent descent;
   for (PageId page = root_; root_ != 0 && pages_.check();) {
     const ByteView bytes = pages_.read(page);
@@ -97,9 +97,15 @@ StoreTree::Descent StoreTree::descend(ByteView key) {
     }
     if (!is_leaf) page = load_at<PageId>(cell_of(node, --node.at).value, 0);
     descent.push_back(node);
-    if (is_leaf) break;
+    if (node.header.height <= to_height) break;
   }
   return pages_.check() ? std::move(descent) : Descent();
+}
+
+PageId StoreTree::leaf_for(ByteView key) {
+  const Descent descent = descend(key, /*to_height=*/1);
+  if (descent.empty() || descent.back().header.height == 0) return 0;
+  return load_at<PageId>(cell_of(descent.back(), descent.back().at).value, 0);
 }
 
 std::optional<ByteView> StoreTree::value_in(const Step& leaf, ByteView key) {

@@ -29,6 +29,8 @@ class StoreTree {
   std::optional<Bytes> get(ByteView key);
   // The first key that is not before `from`. The view is good until the next change.
   std::optional<ByteView> seek(ByteView from);
+  // The leaf that has this key's place, without reading it. Zero if the tree has no branch.
+  PageId leaf_for(ByteView key);
   // With no value, it deletes the key. Both must be within the limits.
   void set(ByteView key, std::optional<ByteView> value);
 
@@ -51,7 +53,7 @@ class StoreTree {
   // Empty if there is no tree, or after an error.
   using Descent = std::vector<Step>;
 
-  Descent descend(ByteView key);
+  Descent descend(ByteView key, uint16_t to_height = 0);
   Cell cell_of(const Step& node, size_t index);
   std::vector<Cell> cells_of(const Step& node);
   std::optional<ByteView> value_in(const Step& leaf, ByteView key);

@@ -57,6 +57,13 @@ Outcome<Bytes> Transaction::seek(ByteView from) {
 }
 
 Outcome<> Transaction::commit(Timestamp now) {
+  // For a few writes, the second descents would cost more than they are likely to save.
+  constexpr size_t kFewestPrefetched = 8;
+  if (writes_.size() >= kFewestPrefetched && pages_.is_on_disk()) {
+    std::vector<PageId> leaves;
+    for (const auto& [key, value] : writes_) leaves.push_back(tree_.leaf_for(key));
+    pages_.prefetch(std::move(leaves));
+  }
   // Deletions go first, so that the rest can have the pages that they free.
   for (const bool deletes : {true, false}) {
     for (const auto& [key, value] : writes_) {

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "guest/memory/paged_memory.h"
+#include "common/spec/data_quota.h"
 
 namespace tercet::files {
 
@@ -54,19 +55,25 @@ struct Name {
 
 class Volume {
  public:
-  // A quota allows this many blocks, and as many nodes and names.
+  // A quota allows this many blocks,
   static constexpr size_t slots_for(uint32_t quota_mib) {
     return (size_t{quota_mib} << 20) / kBlockSize;
   }
+  // and this many nodes and names.
+  static constexpr size_t nodes_for(uint32_t quota_mib) {
+    return slots_for(data_mib_in_memory(quota_mib));
+  }
   // The capacity that its memory needs.
   static constexpr size_t memory_for(uint32_t quota_mib) {
-    return slots_for(quota_mib) / kSlotsPerGroup * kGroupSize;
+    return nodes_for(quota_mib) / kSlotsPerGroup * kGroupSize;
   }
 
   // `memory` must outlive it.
   explicit Volume(memory::PagedMemory& memory) : memory_(memory) {
     memory_.grow_to((memory_.size() + kGroupSize - 1) / kGroupSize * kGroupSize);
   }
+
+  memory::PagedMemory& memory() { return memory_; }
 
   // All slots from here on are free. It differs between replicas, so nothing may depend on it.
   uint32_t extent() const { return memory_.size() / kGroupSize * kSlotsPerGroup; }
@@ -109,10 +116,14 @@ class Volume {
 
   // Since this object was made, which differs between replicas: only a change in it means anything.
   uint64_t writes() const { return writes_; }
+  void count_write() { ++writes_; }
 
   // The instructions that work on it has cost since they were last taken.
   void charge(uint64_t instructions) const { cost_ += instructions; }
   uint64_t take_cost() { return std::exchange(cost_, 0); }
+  // While the host reads it for purposes of its own, which must leave no trace.
+  void set_inspected(bool is_inspected) { is_inspected_ = is_inspected; }
+  bool is_inspected() const { return is_inspected_; }
 
  private:
   static constexpr size_t kSlotsPerGroup = 64;
@@ -135,6 +146,7 @@ class Volume {
   memory::PagedMemory& memory_;
   mutable uint64_t cost_ = 0;
   uint64_t writes_ = 0;
+  bool is_inspected_ = false;
 };
 
 }  // namespace tercet::files

@@ -46,6 +46,7 @@ Result<Memories> Memories::reserve(const GuestSpec& spec) {
   auto files = memory::PagedMemory::reserve(files::Volume::memory_for(spec.data_mib),
                                             kFirstFilePage, hasher, kSpan);
   TERCET_TRY(files);
+  (*files)->own_cold_pages(nullptr);
   auto undo =
       memory::PagedMemory::reserve(ReplicaMemory(spec).undo(), kFirstUndoPage, hasher, kUndoSpan);
   TERCET_TRY(undo);
@@ -63,7 +64,7 @@ Result<Memories> Memories::reserve(const GuestSpec& spec) {
 Result<> Memories::prepare_process(const GuestSpec& spec) const {
   // The files may lie where only another revision's quota reaches.
   constexpr size_t kPerMib = files::Volume::memory_for(1);
-  const size_t mib = std::max<size_t>(spec.data_mib, (files->extent() + kPerMib - 1) / kPerMib);
+  const size_t mib = std::max<size_t>(data_mib_in_memory(spec.data_mib), (files->extent() + kPerMib - 1) / kPerMib);
   TERCET_TRY(files->set_capacity(mib * kPerMib));
   files->grow_to(files->extent());
   guest->forget_size();
@@ -88,6 +89,8 @@ void Memories::discard_free_blocks() const {
 }
 
 ByteView Memories::file_page(PageId page) const {
+  using memory::PagedMemory;
+  if (PagedMemory::is_cold(page)) return files->cold().read(page - PagedMemory::kFirstColdPage);
   const size_t offset = size_t{page - kFirstFilePage} * kPageSize;
   return files->contains(offset, kPageSize) ? files->read(offset, kPageSize) : ByteView();
 }

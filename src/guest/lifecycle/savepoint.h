@@ -60,6 +60,7 @@ class Savepoint final : private memory::PagedMemory::Watcher {
   void drop();
   void watch_again() { undo_.watch_again(); }
   size_t pages_kept() const { return undo_.size(); }
+  size_t bytes_copied() const { return undo_.state().copied.size() * kPageSize; }
 
   // The process is about to take a request. A replay will end just here.
   void before_request(guest::Process& process, uint32_t mips);

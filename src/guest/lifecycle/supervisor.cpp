@@ -3,6 +3,7 @@
 #include "common/base/format_rules.h"
 #include "common/base/probe.h"
 #include "common/spec/ladder.h"
+#include "common/spec/replica_memory.h"
 
 namespace tercet::replica {
 namespace {
@@ -161,8 +162,23 @@ void Supervisor::time_out() {
   process_->time_out();
 }
 
+// Files that are larger than memory can be rewritten further than it has room to undo.
+bool Supervisor::has_outgrown_savepoint() const {
+  return keeps_data_on_disk(spec_.data_mib) &&
+         savepoint_.bytes_copied() > ReplicaMemory(spec_).undo();
+}
+
+void Supervisor::bound_savepoint() {
+  if (!has_outgrown_savepoint() || !is_serving()) [[likely]]
+    return;
+  TERCET_PROBE("replica: gave up a savepoint for its size");
+  clear_suspect();
+  savepoint_.drop();
+}
+
 void Supervisor::run(VirtualTime horizon, uint64_t limit) {
-  process_->run(horizon, limit);
+  // Only where the guest has stopped by itself, or the slicing would show.
+  if (process_->run(horizon, limit)) bound_savepoint();
   if (process_->phase() == Phase::kHalted) on_halt();
 }
 
@@ -463,6 +479,8 @@ void Supervisor::run_in_trial(VirtualTime horizon, uint64_t limit) {
   if (!process_->run(horizon, limit)) return;
   // Only where the guest has stopped by itself, or the slicing would show on its clock.
   charge_for_kept_pages();
+  if (has_outgrown_savepoint())
+    return abort("it rewrote over 1 GiB of its files, and no more can be undone");
   std::optional<UpgradeStep>& step = plain_.order->step.value;
   if (!step) return;
   const UpgradeStep::HostCall call{process_->take_signal(), process_->file_writes() != writes};

@@ -15,6 +15,7 @@
 #include "guest/lifecycle/savepoint.h"
 #include "guest/lifecycle/upgrade_steps.h"
 #include "guest/work/taken_results.h"
+#include "common/spec/data_quota.h"
 
 namespace tercet::replica {
 
@@ -179,6 +180,8 @@ class Supervisor {
   }
   // The engine has moved the clock of a process that may be running.
   void note_interruption() { savepoint_.end_journal(); }
+  // The engine has changed the files, and no request is suspect.
+  void bound_savepoint();
 
   void skip_to(VirtualTime time);
   void set_clocks(const ClockSetting& clocks);
@@ -217,6 +220,7 @@ class Supervisor {
   void drop_unused_executables();
 
   void make_suspect(uint64_t request);
+  bool has_outgrown_savepoint() const;
   [[gnu::cold]] void on_halt();
   void restart();
   void report_halt(ByteView consequence);

@@ -1,1 +1,1 @@
-tercet_library(absl::flat_hash_map tercet::common::model)
+tercet_library(absl::flat_hash_set tercet::guest::cold)

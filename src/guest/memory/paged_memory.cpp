@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "common/base/large_buffer.h"
+#include "guest/cold/memory_file.h"
 
 namespace tercet::memory {
 namespace {
@@ -106,7 +107,7 @@ Result<> PagedMemory::enlarge(size_t reserved) {
 }
 
 Result<size_t> PagedMemory::reach(PageId id) {
-  TERCET_CHECK(owns(id));
+  TERCET_CHECK(is_in_span(id));
   const size_t page = id - first_page_;
   const size_t end = (page + 1) * kPageSize;
   if (end > reserved_) TERCET_TRY(enlarge(std::min(2 * end, span_)));
@@ -132,20 +133,53 @@ void PagedMemory::open_page(size_t page) {
   states_[page] |= kWritten | kChanged;
 }
 
+void PagedMemory::own_cold_pages(cold::SharedVersion base) {
+  TERCET_CHECK(!cold_);
+  owns_cold_pages_ = true;
+  cold_base_ = std::move(base);
+  if (!cold::root_of(cold_base_).hash.is_zero()) cold();
+}
+
+cold::ColdPages& PagedMemory::cold() {
+  if (!cold_) [[unlikely]] {
+    if (!cold_base_) cold_base_ = cold::make_version_in_memory({.pages = SIZE_MAX});
+    cold_ = std::make_unique<Cold>(Cold{cold::ColdPages(std::exchange(cold_base_, nullptr))});
+  }
+  return cold_->pages;
+}
+
+char* PagedMemory::write_cold(uint32_t page) {
+  char* const content = cold().write(page);
+  if (watcher_ && cold_->watched.insert(page).second)
+    watcher_->before_first_write(kFirstColdPage + page, {content, kPageSize});
+  return content;
+}
+
 void PagedMemory::set_watcher(Watcher* watcher) {
   watcher_ = watcher;
+  if (cold_) cold_->watched.clear();
   for (uint8_t& state : std::span(states_, page_count())) state &= ~(kWritten | kWatched);
 }
 
 Result<> PagedMemory::note_watched(PageId id) {
+  if (is_cold(id)) {
+    cold();
+    cold_->watched.insert(id - kFirstColdPage);
+    return {};
+  }
   return reach(id).map([this](size_t page) { states_[page] |= kWatched; });
 }
 
 Result<> PagedMemory::put_page(PageId id, ByteView content) {
-  const Result<size_t> page = reach(id);
-  TERCET_TRY(page);
-  open_page(*page);
-  char* place = data_ + *page * kPageSize;
+  char* place = nullptr;
+  if (is_cold(id)) {
+    place = write_cold(id - kFirstColdPage);
+  } else {
+    const Result<size_t> page = reach(id);
+    TERCET_TRY(page);
+    open_page(*page);
+    place = data_ + *page * kPageSize;
+  }
   content.empty() ? std::memset(place, 0, kPageSize)
                   : std::memcpy(place, content.data(), kPageSize);
   return {};
@@ -262,7 +296,7 @@ Result<size_t> PagedMemory::apply(const Delta& delta) {
   populate(delta.pages);
   size_t taken = 0;
   for (size_t i = 0; i < delta.pages.size(); ++i) {
-    if (!owns(delta.pages[i])) continue;
+    if (!is_in_span(delta.pages[i])) continue;
     TERCET_TRY(reach(delta.pages[i]));
     const size_t page = delta.pages[i] - first_page_;
     const char* content = delta.data.data() + i * kPageSize;

@@ -10,6 +10,8 @@
 // 2,000 such writes would cost one request 5 ms, and put its guest behind its clock.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -23,6 +25,7 @@
 #include "common/model/snapshot.h"
 #include "guest/memory/page_hasher.h"
 #include "guest/memory/page_tree.h"
+#include "guest/cold/cold_pages.h"
 
 namespace tercet::memory {
 
@@ -30,6 +33,10 @@ class PagedMemory {
  public:
   // Set in a page's state if it may be written without a call of write().
   static constexpr uint8_t kWritten = 1;
+
+  // A watcher knows cold pages by their numbers from this on. No delta has them.
+  static constexpr PageId kFirstColdPage = 1 << 30;
+  static bool is_cold(PageId id) { return id - kFirstColdPage < cold::kMaxPages; }
 
   // Is shown each page just before the first write to it.
   class Watcher {
@@ -60,7 +67,7 @@ class PagedMemory {
   Result<> set_capacity(size_t capacity);
   // Makes size() zero, and leaves the content as it is.
   void forget_size() { size_ = 0; }
-  bool owns(PageId id) const { return id - first_page_ < span_ / kPageSize; }
+  bool owns(PageId id) const { return is_cold(id) ? owns_cold_pages_ : is_in_span(id); }
 
   bool contains(uint64_t offset, uint64_t length) const {
     return length <= size_ && offset <= size_ - length;
@@ -76,6 +83,15 @@ class PagedMemory {
   // For the interpreter, which checks bounds itself. The states are one byte a page.
   char* unchecked_data() { return data_; }
   const uint8_t* page_states() const { return states_; }
+
+  // One memory of a replica owns its cold pages, so that they are undone with it. Without a `base`
+  // they begin as zeros, and all stay in memory.
+  void own_cold_pages(cold::SharedVersion base);
+  // If not, all are zeros. It differs between replicas.
+  bool has_cold_pages() const { return cold_ != nullptr; }
+  cold::ColdPages& cold();
+  // As ColdPages::write(), but the watcher is told.
+  char* write_cold(uint32_t page);
 
   // From now on, in place of any other. Null for none.
   void set_watcher(Watcher* watcher);
@@ -122,9 +138,15 @@ class PagedMemory {
   static constexpr uint8_t kChanged = 8;   // Perhaps, since it was last frozen.
   static constexpr uint8_t kWatched = 16;  // The watcher has seen it.
 
+  struct Cold {
+    cold::ColdPages pages;
+    absl::flat_hash_set<uint32_t> watched;
+  };
+
   PagedMemory(char* mapping, size_t capacity, size_t span, PageId first_page,
               const PageHasher& hasher);
 
+  bool is_in_span(PageId id) const { return id - first_page_ < span_ / kPageSize; }
   size_t page_count() const { return (extent_ + kPageSize - 1) / kPageSize; }
   void place_at(char* mapping, size_t reserved);
   Result<> enlarge(size_t reserved);
@@ -158,6 +180,7 @@ class PagedMemory {
   size_t reserved_;    // The largest capacity.
   size_t span_;
   Watcher* watcher_ = nullptr;
+  std::unique_ptr<Cold> cold_;  // Null until one is used.
   PageId first_page_;
   PageHasher hasher_;
   PageSum sum_ = 0;
@@ -169,6 +192,9 @@ class PagedMemory {
   std::vector<Delta> copies_;
   size_t scrub_cursor_ = 0;
   std::optional<uint64_t> injected_bit_;
+
+  bool owns_cold_pages_ = false;
+  cold::SharedVersion cold_base_;  // Until then.
 };
 
 }  // namespace tercet::memory

@@ -10,6 +10,7 @@
 #include "common/base/format.h"
 #include "common/base/format_rules.h"
 #include "common/base/time.h"
+#include "common/spec/data_quota.h"
 
 namespace tercet::guest::cost {
 
@@ -39,7 +40,8 @@ constexpr Duration kCall = 100us;
 
 // Of building the index of its files again.
 constexpr Duration of_mounting(uint32_t data_mib, size_t files) {
-  return 16us * data_mib + 1us * files;
+  const Duration of_extents = keeps_data_on_disk(data_mib) ? 500ns * data_mib : 0ns;
+  return 16us * data_mib_in_memory(data_mib) + of_extents + 1us * files;
 }
 // Of taking a guest back to before the request on which it crashed, whatever there is to replay.
 constexpr Duration of_replay(uint32_t data_mib, size_t files) {

@@ -89,7 +89,10 @@ Outcome<FileAnswer> read_path(FileSystem& files, const FileOrder& order) {
     files.charge(cost::of_bytes(answer.bytes.size()));
     return answer;
   }
+  // The guest stands meanwhile.
+  if (answer.size > uint64_t{kMaxDataMibInMemory} << 20) return refuse(files::kTooBig);
   for (uint64_t at = 0; at < answer.size; at += files::kBlockSize) {
+    nodes.release_views();
     answer.checksum = checksum(
         nodes.block(*node, at / files::kBlockSize).substr(0, answer.size - at), answer.checksum);
   }
@@ -120,7 +123,7 @@ Outcome<> FileCopier::upload(const FileOrder& order, FileSystem& files, VirtualT
     if (order.kind != kBegin) return refuse(files::kBadFile);
     TERCET_TRY(locate_target(files, order.path));
     if (uploads_.size() == kMaxUploads) return refuse(files::kTooManyOpen);
-    if (order.size > uint64_t{FileSystem::kMaxQuotaMib} << 20 || !nodes.has_room(order.size))
+    if (order.size > uint64_t{kMaxDataMib} << 20 || !nodes.has_room(order.size))
       return refuse(files::kNoSpace);
     const NodeId node = nodes.create(NodeType::kFile, calendar);
     files.hold(node);
@@ -179,6 +182,9 @@ Response refusal_of_file_order(files::Errno error) {
       return TERCET_PROBLEM(507, "Insufficient Storage", "invalid_request_error",
                             "It does not fit beside the guest's files, the old one included. "
                             "Remove some, or raise --data-mib.");
+    case files::kTooBig:
+      return TERCET_PROBLEM(413, "Content Too Large", "invalid_request_error",
+                            "A file of over 1 GiB cannot be copied out.");
     case files::kTooManyOpen:
       return TERCET_PROBLEM(409, "Conflict", "invalid_request_error",
                             "Too many copies into this guest are under way.");

@@ -848,6 +848,7 @@ void Engine::drop_stale_upload() {
 // No replay could repeat what a FileOrder did. So, as after a reply, no crash may undo it.
 void Engine::keep_files_as_they_are() {
   supervisor_.clear_suspect();
+  supervisor_.bound_savepoint();
   supervisor_.note_interruption();
 }
 

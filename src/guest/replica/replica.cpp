@@ -7,6 +7,7 @@
 #include "guest/replica/engine.h"
 #include "guest/replica/format3_forecast.h"
 #include "guest/replica/state_export.h"
+#include "guest/cold/memory_file.h"
 
 namespace tercet::replica {
 
@@ -32,6 +33,16 @@ struct Replica::Parts {
   std::optional<Digest> idle_core;
   Digest idle_inputs;   // Of Engine::save_waiting_inputs(), as of then.
   double scrubbed = 0;  // Rounds, since that was compared.
+
+  // Null while it has used none.
+  cold::ColdPages* cold() const {
+    return memories.files->has_cold_pages() ? &memories.files->cold() : nullptr;
+  }
+  // So the state's hash covers the cold pages.
+  void append_cold_root(Bytes& saved) const {
+    if (cold() && !cold()->version()->root.hash.is_zero())
+      encode_to(saved, cold()->version()->root.hash);
+  }
 
   // For `idle_core`. It leaves out the inputs, which can be tens of megabytes: a frozen guest
   // needs this digest several times for each entry.
@@ -62,7 +73,7 @@ Result<> check_range(std::string_view name, uint64_t value, uint64_t most) {
 Result<> check_limits(const GuestSpec& spec) {
   TERCET_TRY(check_range("mips", spec.mips, guest::Clock::kMaxMips));
   TERCET_TRY(check_range("memory-mib", spec.memory_mib, Memories::kMaxGuestMebibytes));
-  TERCET_TRY(check_range("data-mib", spec.data_mib, files::FileSystem::kMaxQuotaMib));
+  TERCET_TRY(check_range("data-mib", spec.data_mib, kMaxDataMib));
   if (!spec.data_path.starts_with('/') || spec.data_path.size() > files::kMaxName) {
     return fail("data-path must begin with /, and be {} bytes at most", files::kMaxName);
   }
@@ -109,7 +120,7 @@ Format least_format_for(const Program& program) { return program.executable.leas
 
 Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView origin) {
   const std::shared_ptr<const Program> borrowed(std::shared_ptr<void>(), &program);
-  const auto replica = Replica::start(borrowed, spec, origin);
+  const auto replica = Replica::start(borrowed, spec, origin, cold::make_version_in_memory());
   TERCET_TRY(replica);
   std::vector<Output> ignored;
   const VirtualTime horizon(Duration(1us) * kTrialInstructions / spec.mips);
@@ -125,13 +136,13 @@ Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView orig
     hash = (*replica)->continue_checkpoint(kPagesAtOnce, pieces);
     for (const Delta& piece : pieces) TERCET_TRY(restorer.apply(piece));
   }
-  TERCET_TRY(restorer.finish(borrowed, *hash));
+  TERCET_TRY(restorer.finish(borrowed, *hash, (*replica)->cold_version()));
   return {};
 }
 
 GuestSpec largest_spec() {
   return {.memory_mib = Memories::kMaxGuestMebibytes,
-          .data_mib = files::FileSystem::kMaxQuotaMib,
+          .data_mib = kMaxDataMib,
           .key_limit = kMaxKeyLimit,
           .key_history = KeyHistory::kMaxLimit};
 }
@@ -139,7 +150,7 @@ GuestSpec largest_spec() {
 size_t address_space_for(const GuestSpec& spec) {
   return (size_t{spec.memory_mib} << 20) + ReplicaMemory(spec).undo() + KeyTable::memory_for(spec) +
          KeyHistory::memory_for(spec) + ReplicaMemory(spec).key_index +
-         files::Volume::memory_for(spec.data_mib);
+         files::Volume::memory_for(spec.data_mib) + ReplicaMemory(spec).exported_cold_pages();
 }
 
 Result<std::unique_ptr<Replica::Parts>> Replica::Parts::reserve(const GuestSpec& spec) {
@@ -150,12 +161,15 @@ Result<std::unique_ptr<Replica::Parts>> Replica::Parts::reserve(const GuestSpec&
 }
 
 Result<std::unique_ptr<Replica>> Replica::start(std::shared_ptr<const Program> program,
-                                                const GuestSpec& spec, ByteView origin) {
+                                                const GuestSpec& spec, ByteView origin, cold::SharedVersion cold) {
   if (origin.empty() && !spec.origin.empty())
     return fail("the state that it was restored from is missing");
   const GuestSpec first = Supervisor::spec_in({}, spec);
   auto parts = Parts::reserve(spec);
   TERCET_TRY(parts);
+  if (cold_root_of_export(origin) != cold::root_of(cold).hash)
+    return fail("the state that it was restored from lacks its pages on disk");
+  (*parts)->memories.files->own_cold_pages(std::move(cold));
   if (origin.empty()) return open(std::move(*parts), std::move(program), spec, {});
 
   Memories& memories = (*parts)->memories;
@@ -195,6 +209,7 @@ Result<> Replica::provide(const std::string& module,
   parts.executables.try_emplace(module, program, &program->executable);
   prefetcher_ = Prefetcher(program.get());
   if (parts.engine || missing_module()) return {};
+  if (cold_fault()) return tl::unexpected(*cold_fault());
   auto engine = Engine::open(parts.executables, parts.spec, parts.memories, parts.core);
   TERCET_TRY(engine);
   if (parts.is_imported) TERCET_TRY((*engine)->finish_import());
@@ -252,7 +267,9 @@ void Replica::survey() {
 bool Replica::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outputs) {
   is_woken_ = false;
   if (parts_->idle_core && parts_->engine->next_step() < horizon) parts_->idle_core.reset();
-  return parts_->engine->run(horizon, budget, outputs);
+  const bool has_arrived = parts_->engine->run(horizon, budget, outputs);
+  if (parts_->cold()) parts_->cold()->trim();
+  return has_arrived;
 }
 
 void Replica::skip_to(VirtualTime time) {
@@ -306,6 +323,8 @@ std::vector<Output> Replica::open_outputs() const { return parts_->engine->open_
 Replica::Snapshot Replica::snapshot() {
   Delta delta{.core = parts_->engine->save()};
   parts_->begin_idling(delta.core);
+  if (parts_->cold()) parts_->cold()->commit();
+  parts_->append_cold_root(delta.core);
   for (memory::PagedMemory* memory : parts_->memories.all()) memory->commit(delta);
   return {parts_->memories.hash(delta.core), std::move(delta)};
 }
@@ -314,6 +333,7 @@ size_t Replica::begin_checkpoint(bool copying) {
   parts_->core = parts_->engine->save();
   parts_->begin_idling(parts_->core);
   parts_->copying = copying;
+  if (parts_->cold()) parts_->cold()->freeze();
   size_t pages = 0;
   for (memory::PagedMemory* memory : parts_->memories.all()) pages += memory->freeze(copying);
   return pages * kPageSize;
@@ -326,9 +346,10 @@ std::optional<Digest> Replica::continue_checkpoint(size_t most_pages, std::vecto
     thawed = thawed && memory->thaw(most_pages);
     memory->take_copies(pieces);
   }
-  if (!thawed) return std::nullopt;
+  if (!thawed || (parts_->cold() && !parts_->cold()->thaw(most_pages))) return std::nullopt;
 
   Bytes core = std::exchange(parts_->core, {});
+  parts_->append_cold_root(core);
   if (parts_->copying) parts_->sum = memories.sum(core);
   const Digest hash = memories.hash(core);
   if (parts_->copying) pieces.push_back({.core = std::move(core)});
@@ -336,6 +357,14 @@ std::optional<Digest> Replica::continue_checkpoint(size_t most_pages, std::vecto
 }
 
 PageSum Replica::page_sum() const { return parts_->sum; }
+
+cold::SharedVersion Replica::cold_version() const {
+  return parts_->cold() ? parts_->cold()->version() : nullptr;
+}
+
+const Error* Replica::cold_fault() const {
+  return parts_->cold() && parts_->cold()->fault() ? &*parts_->cold()->fault() : nullptr;
+}
 
 Delta Replica::read_pages(std::span<const PageId> pages, bool are_lost) {
   Delta present;
@@ -352,10 +381,10 @@ bool Replica::is_settled() const {
 }
 
 std::optional<Bytes> Replica::export_state(bool consuming, VirtualTime keeps_calls_from,
-                                           ByteView format3_forecast) {
+                                           ByteView format3_forecast, ColdExport cold) {
   TERCET_CHECK(is_settled());
   return write_export(
-      *parts_->engine, parts_->memories, consuming,
+      *parts_->engine, parts_->memories, consuming, cold == ColdExport::kRoot,
       parts_->engine->export_core(keeps_calls_from, decode<TimerWork::Forecast>(format3_forecast)));
 }
 
@@ -390,7 +419,7 @@ std::string Replica::name_of(uint32_t function) const {
 }
 
 size_t Replica::memory_size() const {
-  size_t size = 0;
+  size_t size = parts_->cold() ? parts_->cold()->size_in_memory() : 0;
   for (const memory::PagedMemory* memory : parts_->memories.all()) size += memory->size();
   return size;
 }
@@ -399,6 +428,7 @@ bool Replica::scrub(double fraction) {
   // At the others' pace, rereading a full history would cost more than all else that it does.
   constexpr double kPaceOfHistory = 1.0 / 16;
   if (parts_->engine && !parts_->engine->scrub_kept_requests(fraction)) return false;
+  if (parts_->cold() && !parts_->cold()->scrub(fraction)) return false;
   parts_->scrubbed += fraction;
   if (parts_->idle_core && parts_->scrubbed >= 1) {
     parts_->scrubbed = 0;
@@ -433,8 +463,14 @@ bool Restorer::has_hash(const Digest& expected) {
   return parts_ && !core_.empty() && (*parts_)->memories.hash(core_) == expected;
 }
 
+cold::PageHash Restorer::cold_root() const {
+  Decoder decoder(core_);
+  decoder.take<EngineState>();
+  return decoder.at_end() ? cold::PageHash{} : decoder.take<cold::PageHash>();
+}
+
 Result<std::unique_ptr<Replica>> Restorer::finish(std::shared_ptr<const Program> program,
-                                                  const Digest& expected) {
+                                                  const Digest& expected, cold::SharedVersion cold) {
   auto parts = std::exchange(parts_, fail("the replica has been restored already"));
   TERCET_TRY(parts);
   // The hash comes first, so that nothing below need doubt what it decodes.
@@ -444,6 +480,11 @@ Result<std::unique_ptr<Replica>> Restorer::finish(std::shared_ptr<const Program>
     had_another_hash_ = true;
     return fail("the snapshot does not have the agreed hash");
   }
+  if (const cold::PageHash root = cold::root_of(cold).hash; !root.is_zero()) {
+    if (root != cold_root()) return fail("the snapshot has other pages on disk than it names");
+    core_.resize(core_.size() - encode(root).size());
+  }
+  memories.files->own_cold_pages(std::move(cold));
   return Replica::open(std::move(*parts), std::move(program), spec_, core_);
 }
 

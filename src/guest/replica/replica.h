@@ -21,6 +21,7 @@
 #include "common/model/snapshot.h"
 #include "common/spec/spec.h"
 #include "guest/replica/prefetcher.h"
+#include "guest/cold/page_file.h"
 
 namespace tercet::replica {
 
@@ -40,12 +41,16 @@ size_t address_space_for(const GuestSpec& spec);
 // With the most memory, files and keys that any guest may have.
 GuestSpec largest_spec();
 
+// What an exported state has of a guest's cold pages. With the second, it names cold_version().
+enum class ColdExport { kPages, kRoot };
+
 class Replica {
  public:
   // At virtual time zero: before its first instruction, or in the state `origin`, which comes from
-  // export_state() and need not be trusted.
+  // export_state() and need not be trusted. `cold` has the cold pages that the origin names, or
+  // else none, and its file takes the replica's. Without it they stay in memory.
   static Result<std::unique_ptr<Replica>> start(std::shared_ptr<const Program> program,
-                                                const GuestSpec& spec, ByteView origin = {});
+                                                const GuestSpec& spec, ByteView origin = {}, cold::SharedVersion cold = nullptr);
   ~Replica();
 
   // Queues a batch, which the guest can take from `time` on. Batches come in order, their times
@@ -125,6 +130,11 @@ class Replica {
   std::optional<Digest> continue_checkpoint(size_t most_pages, std::vector<Delta>& pieces);
   // Of the last checkpoint that copied and has ended, or of the state that it was restored from.
   PageSum page_sum() const;
+  // Of the last checkpoint, right after it has ended. No delta has these. Null stands for none.
+  cold::SharedVersion cold_version() const;
+  // A cold page could not be read or written. The replica is then of no further use, and all that
+  // it has given since this was last null is void.
+  const Error* cold_fault() const;
   // Gives these pages of its last snapshot as they are now. If they `are_lost` there, it puts them
   // in its next delta too.
   Delta read_pages(std::span<const PageId> pages, bool are_lost);
@@ -138,7 +148,7 @@ class Replica {
   // An open call that was made before `keeps_calls_from` ends as unknown after any restore.
   std::optional<Bytes> export_state(bool consuming = false,
                                     VirtualTime keeps_calls_from = VirtualTime::min(),
-                                    ByteView format3_forecast = {});
+                                    ByteView format3_forecast = {}, ColdExport cold = ColdExport::kPages);
   // An export has no way back to before the request that the guest took last. This runs on for a
   // while, to see whether that request crashes it. The replica is of no further use.
   bool is_about_to_crash();
@@ -196,9 +206,11 @@ class Restorer {
   // In place of finish(), for one who only keeps the snapshot. A hash that can be forged never
   // does.
   bool has_hash(const Digest& expected);
-  // Fails unless the state hashes to `expected`.
+  // Of the cold pages that go with the state, once that is known to have its hash.
+  cold::PageHash cold_root() const;
+  // Fails unless the state hashes to `expected`. `cold` has those pages.
   Result<std::unique_ptr<Replica>> finish(std::shared_ptr<const Program> program,
-                                          const Digest& expected);
+                                          const Digest& expected, cold::SharedVersion cold = nullptr);
   // That is why it failed, and not, say, for a lack of memory.
   bool had_another_hash() const { return had_another_hash_; }
 

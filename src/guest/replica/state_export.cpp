@@ -38,6 +38,12 @@ struct ExportedPages {
   TERCET_FIELDS(of_files, numbers, data)
 };
 
+struct ExportedColdPages {
+  ExportedPages pages;
+
+  TERCET_FIELDS(pages)
+};
+
 struct ExportedKey {
   Key key;
   Duration age{};
@@ -63,10 +69,11 @@ struct ExportedUuids {
 
 // The core comes last, so a state that is cut off has none. Runs and then keys come oldest first.
 // The Format comes first. A backup of format 2 lacks that part, and is read as one of format 3.
+// A root of cold pages comes second.
 using ExportedPart =
     std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
                  std::vector<Format3Streams::Interrupted>, std::vector<Bytes>, TimerWork, Format,
-                 std::vector<ExportedCall>, ExportedUuids, std::vector<OutboxSender::InFlight>>;
+                 std::vector<ExportedCall>, ExportedUuids, std::vector<OutboxSender::InFlight>, ExportedColdPages, cold::PageHash>;
 
 class ExportWriter {
  public:
@@ -102,6 +109,24 @@ class ExportWriter {
       add(std::exchange(pages, {of_files}));
     }
     if (!pages.numbers.empty()) add(std::move(pages));
+  }
+
+  // They are counted first, so that too many are refused at once. The caller finds any fault.
+  void add_cold_pages(memory::PagedMemory& memory) {
+    files::Volume volume(memory);
+    const files::ColdBlocks blocks(volume);
+    std::vector<uint32_t> numbers = memory.cold().list_pages();
+    std::erase_if(numbers, [&](uint32_t page) { return !blocks.is_in_use(page); });
+    fits_ = fits_ && numbers.size() * kPageSize <= ReplicaMemory::kMostExportedColdPages;
+    for (std::span<const uint32_t> rest = numbers; fits_ && !rest.empty();) {
+      const auto some = rest.first(std::min(rest.size(), kPartSize / kPageSize));
+      rest = rest.subspan(some.size());
+      ExportedPages pages{true, {some.begin(), some.end()}};
+      for (const uint32_t page : some) memory.cold().prefetch(page);
+      for (const uint32_t page : some) pages.data += memory.cold().read(page);
+      memory.cold().trim();
+      add(ExportedColdPages{std::move(pages)});
+    }
   }
 
   void add_keys(const KeyTable& table, VirtualTime now) {
@@ -256,6 +281,25 @@ class ExportReader {
     return {};
   }
 
+  Result<> add(const ExportedColdPages& part) {
+    const auto& [of_files, numbers, data] = part.pages;
+    if (numbers.empty() || data.size() != numbers.size() * kPageSize)
+      return fail("its pages are malformed");
+    if (!keeps_data_on_disk(spec_.data_mib))
+      return fail("its files are kept on disk, so --data-mib must be above {}", kMaxDataMibInMemory);
+    cold_pages_ += numbers.size();
+    if (cold_pages_ > ReplicaMemory(spec_).cold_pages / kPageSize + cold::ColdPages::kPinnedPages)
+      return fail("its files are larger than their quota of {} MiB", spec_.data_mib);
+    cold::ColdPages& pages = memories_.files->cold();
+    for (size_t at = 0; at < numbers.size(); ++at) {
+      if (numbers[at] >= cold::kMaxPages || numbers[at] < std::exchange(next_cold_page_, numbers[at] + 1))
+        return fail("its pages are out of order");
+      data.copy(pages.write(numbers[at]), kPageSize, at * kPageSize);
+    }
+    pages.trim();
+    return {};
+  }
+
   Result<> add(const ExportedUuids& run) { return add(run.keys, /*only_uuids=*/true); }
 
   Result<> add(const ExportedRun& run, bool only_uuids = false) {
@@ -364,7 +408,7 @@ class ExportReader {
     file_pages_ += pages.numbers.size();
     const size_t end = (size_t{pages.numbers.back()} + 1) * kPageSize;
     if (file_pages_ * kPageSize > files::Volume::memory_for(spec_.data_mib) ||
-        end > files::Volume::memory_for(files::FileSystem::kMaxQuotaMib)) {
+        end > files::Volume::memory_for(kMaxDataMibInMemory)) {
       return fail("its files are larger than their quota of {} MiB", spec_.data_mib);
     }
     return memories_.files->set_capacity(std::max(end, memories_.files->capacity()));
@@ -379,19 +423,25 @@ class ExportReader {
   std::vector<ExportedCall> whole_calls_;
   std::vector<OutboxSender::InFlight> webhooks_;
   size_t file_pages_ = 0;
+  size_t cold_pages_ = 0;
+  uint32_t next_cold_page_ = 0;
   size_t runs_ = 0;
   bool has_keys_ = false;
 };
 
 }  // namespace
 
-std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
-                                  ExportedCore core) {
+std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming, bool names_cold_root, ExportedCore core) {
   // In format 3 a restore takes the state through etcd.
   ExportWriter writer(consuming, format_rules::keeps_modules_on_hosts(engine.format())
                                      ? ReplicaMemory(engine.supervisor().spec()).largest_export()
                                      : kUsualExportedState);
   writer.add(engine.format());
+  if (memories.files->has_cold_pages() && names_cold_root) {
+    writer.add(memories.files->cold().commit()->root.hash);
+  } else if (memories.files->has_cold_pages()) {
+    writer.add_cold_pages(*memories.files);
+  }
   writer.add_pages(*memories.guest, false, [](size_t) { return true; });
   const files::Volume volume(*memories.files);
   writer.add_pages(*memories.files, true, [&](size_t page) { return volume.is_in_use(page); });
@@ -412,6 +462,15 @@ Format format_of_export(ByteView state) {
   return part && std::holds_alternative<Format>(*part)
              ? std::max(std::get<Format>(*part), kOldestFormat)
              : kOldestFormat;
+}
+
+cold::PageHash cold_root_of_export(ByteView state) {
+  constexpr size_t kMostForARoot = 40;
+  Decoder frames(state);
+  frames.take<ByteView>();
+  const auto part = decode<ExportedPart>(decompress(frames.take<ByteView>(), kMostForARoot).value_or(""));
+  const auto* root = part ? std::get_if<cold::PageHash>(&*part) : nullptr;
+  return root ? *root : cold::PageHash{};
 }
 
 Bytes key_seed_of_export(ByteView state) {
@@ -450,6 +509,10 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       return fail("a part is too large");
     if (const auto* pages = std::get_if<ExportedPages>(&*part)) {
       TERCET_TRY(reader.add(*pages));
+    } else if (const auto* cold = std::get_if<ExportedColdPages>(&*part)) {
+      TERCET_TRY(reader.add(*cold));
+    } else if (const auto* root = std::get_if<cold::PageHash>(&*part)) {
+      if (*root != cold_root_of_export(state)) return fail("its pages on disk are missing");
     } else if (keys) {
       TERCET_TRY(reader.add(*keys));
     } else if (const auto* run = std::get_if<ExportedRun>(&*part)) {

@@ -9,7 +9,7 @@
 namespace tercet::replica {
 
 // See Replica::export_state().
-std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
+std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming, bool names_cold_root,
                                   ExportedCore core);
 
 // The oldest format that a guest may have which starts from `state`. An older one would not know
@@ -17,6 +17,8 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool
 Format format_of_export(ByteView state);
 // Of one that read_export() has accepted. Empty if `state` is.
 Bytes key_seed_of_export(ByteView state);
+// Zero unless it names cold pages that it does not hold.
+cold::PageHash cold_root_of_export(ByteView state);
 // The numbers of the calls for which it has no result.
 std::vector<uint64_t> unanswered_calls_of_export(ByteView state);
 

@@ -55,6 +55,7 @@ Executor::Slice Executor::run(Order order) {
     return (scrub(slice) && hashed) || runs || slice.memory_corrupt;
   });
   slice.checkpointing = checkpoint_.has_value();
+  if (const Error* fault = replica_->cold_fault()) slice = {.cold_fault = *fault};
   return slice;
 }
 
@@ -129,6 +130,7 @@ bool Executor::continue_checkpoint(Slice& slice) {
   SnapshotPieces pieces{index};
   const std::optional<Digest> hash = replica_->continue_checkpoint(pages_at_once_, pieces.deltas);
   if (hash) pieces.sum = replica_->page_sum();
+  if (hash) pieces.cold = replica_->cold_version();
   if (!pieces.deltas.empty()) slice.pieces.push_back(std::move(pieces));
   if (!hash) return false;
   slice.outcome.hashes.push_back({index, epoch, *hash});

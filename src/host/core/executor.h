@@ -40,6 +40,7 @@ class Executor {
     bool checkpointing = false;  // It needs more slices for that, with a plan or without.
     double unscrubbed = 0;       // What is left of the order's fraction.
     bool memory_corrupt = false;
+    std::optional<Error> cold_fault;  // All the rest is then void: see Replica::cold_fault().
     std::optional<std::string> missing_module;  // The next order must bring it.
     Delta present;                              // The order's pages, as they are now.
   };

@@ -10,7 +10,7 @@
 #include "common/model/holding.h"
 #include "common/runtime/lifetime.h"
 #include "common/runtime/loop.h"
-#include "host/core/disk_scrubber.h"
+#include "host/cold/disk_scrubber.h"
 #include "host/storage/replica_key.h"
 #include "host/storage/write_ahead_log.h"
 #include "protocol/follower/log_record.h"

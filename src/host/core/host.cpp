@@ -55,7 +55,7 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                .warn = [this](const std::string& message) { warn(message); }},
       inventory_(loop, disk, log_,
                  {.on_snapshot_erased = [this] { report_inventory(); },
-                  .on_disk_failure = context_.on_disk_failure}),
+                  .on_disk_failure = context_.on_disk_failure}, options_.cold_cache),
       report_timer_(loop.make_timer([this] {
         report_timer_set_for_ = RealTime::max();
         poll();
@@ -400,6 +400,7 @@ void Host::do_housekeeping() {
   const RealTime now = loop_.now();
   if (awaits_files_ && !stopped_) reconcile();
   for (auto& [id, hosted] : replicas_) hosted->do_housekeeping(now);
+  rot_mender_.do_housekeeping();
   programs_.sweep();
   modules_.remove_unless([this](const std::string& hash) {
     return inventory_.needs_module(hash) || programs_.is_in_use(hash) ||

@@ -63,6 +63,7 @@ class Host {
     uint64_t transfer_bytes_per_second = 0;
     std::function<void(uint32_t weight)> on_transfers;
     size_t checkpoint_pages_at_once = Executor::kPagesAtOnce;
+    cold::CacheLimits cold_cache;  // For each replica.
   };
 
   // Reads the disk, and listens. It serves no guest until set_replica_configs().

@@ -4,6 +4,8 @@
 
 #include "common/base/probe.h"
 #include "guest/memory/working_set.h"
+#include "guest/replica/state_export.h"
+#include "protocol/archive/messages.h"
 
 namespace tercet::host {
 namespace {
@@ -179,6 +181,13 @@ void HostedReplica::on_slice(Executor::Slice slice) {
   unfinished_ = slice.unfinished;
   order_.scrub_fraction += slice.unscrubbed;
   context_.request_poll(*this);
+  if (slice.cold_fault) {
+    TERCET_PROBE("host: a replica could not use its cold pages");
+    const Result<> health = snapshots_->cold().file->health();
+    if (health) return on_restore_failed({*slice.cold_fault, true});
+    discard_replica();
+    return context_.on_disk_failure(health.error());
+  }
   if (slice.memory_corrupt) {
     context_.warn(fmt::format("the memory of guest {} changed by itself", spec_.name));
     return follower_.on_memory_corrupt();
@@ -230,6 +239,8 @@ bool HostedReplica::corrupt(uint64_t entropy) {
 void HostedReplica::discard_replica() {
   replica_lifetime_.renew();
   origin_download_.reset();
+  origin_pages_.reset();
+  origin_retry_.reset();
   // One that is running is disposed of when its slice ends.
   if (executor_ && !running_) dispose_of(executor_, context_.loop);
   executor_.reset();
@@ -278,13 +289,35 @@ void HostedReplica::restore_replica() {
     const auto start = [this](SharedBytes origin) { restore_from(std::move(origin)); };
     if (const auto& archiver = spec_.archive.value.origin_source) {
       origin_download_ = std::make_unique<archive::BlobDownload>(
-          context_.loop, context_.network, *archiver, spec_.origin, start,
+          context_.loop, context_.network, *archiver, spec_.origin, std::bind_front(&HostedReplica::fetch_cold_pages_of, this),
           [this](size_t bytes) { downloaded_ += bytes; });
       return;
     }
     context_.fetch_origin(spec_.origin, replica_lifetime_.guard(start),
                           replica_lifetime_.observe());
   }));
+}
+
+void HostedReplica::fetch_cold_pages_of(const SharedBytes& origin) {
+  const cold::PageHash root = replica::cold_root_of_export(origin.view());
+  if (root.is_zero()) return restore_from(origin);
+  const ArchiverAddress& archiver = spec_.archive.value.origin_source.value();
+  const auto pace = [this, share = std::make_shared<TransferBudget::Share>(context_.transfers)](size_t bytes) {
+    downloaded_ += bytes;
+    return share->spend(bytes);
+  };
+  origin_pages_ = std::make_unique<TreeFetch>(
+      context_.loop,
+      context_.network.connect(archiver.address, the_node(Role::kArchiver, archiver.id)),
+      encode(archive::ArchiverHello{archiver.id, archive::ReadColdPages{spec_.origin}}),
+      TreeFetch::Order{snapshots_->cold().base_for_fetch(), {{cold::kRootPosition, root}}, UINT64_MAX, pace},
+      [this, origin, root](const Result<cold::SharedVersion>& fetched) {
+        origin_pages_.reset();
+        if (fetched) snapshots_->cold().fetched = *fetched;
+        if (fetched && (*fetched)->root.hash == root) return restore_from(origin);
+        origin_retry_ = context_.loop.make_timer([this, origin] { fetch_cold_pages_of(origin); });
+        origin_retry_->set(context_.loop.now() + 200ms);
+      });
 }
 
 void HostedReplica::restore_from(SharedBytes origin) {
@@ -324,6 +357,7 @@ void HostedReplica::complete(const std::string& module, std::unique_ptr<replica:
 
 void HostedReplica::follow(const GuestSpec& spec) {
   if (spec.revision != spec_.revision) revised_ = spec;
+  hints_.data_mib = std::max(spec.data_mib, spec.upgrade ? spec.upgrade->to.data_mib : 0);
   adopt_revision();
   prepare(spec.upgrade);
 }

@@ -14,6 +14,7 @@
 #include "host/snapshots/snapshot_store.h"
 #include "host/snapshots/transfer.h"
 #include "protocol/follower/follower.h"
+#include "host/cold/tree_exchange.h"
 
 namespace tercet::host {
 
@@ -94,6 +95,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   void load(const std::string& module, const Lifetime& asker,
             std::function<void(SharedProgram)> take);
   void when_loaded(Task task);
+  void fetch_cold_pages_of(const SharedBytes& origin);
   void restore_from(SharedBytes origin);
   void download(protocol::Rebuild order);
   void adopt(std::unique_ptr<replica::Replica> replica);
@@ -122,6 +124,8 @@ class HostedReplica final : private protocol::Follower::Effects {
   bool installing_ = false;
   std::unique_ptr<Download> download_;
   std::unique_ptr<archive::BlobDownload> origin_download_;
+  std::unique_ptr<TreeFetch> origin_pages_;
+  std::unique_ptr<Timer> origin_retry_;
   Download::Leniency leniency_;
   Download::Hints hints_;
   // Until it has a replica again, from its own snapshot or from another host's.

@@ -21,7 +21,7 @@ Result<> Inventory::read_disk() {
     auto file = storage::SnapshotFile::open(disk_, guest, log_.key_of(guest));
     TERCET_TRY(file);
     const auto snapshots =
-        std::make_shared<SnapshotStore>(loop_, disk_, guest, std::move(*file), log_.key_of(guest));
+        std::make_shared<SnapshotStore>(loop_, disk_, guest, std::move(*file), log_.key_of(guest), cold_cache_);
     snapshot_stores_[guest] = snapshots;
     find_or_add(guest);
   }
@@ -44,7 +44,7 @@ Inventory::Replica& Inventory::find_or_add(GuestId guest) {
   replica.snapshots = snapshot_stores_[guest].lock();
   if (!replica.snapshots) {
     snapshot_stores_[guest] = replica.snapshots =
-        std::make_shared<SnapshotStore>(loop_, disk_, guest, nullptr, log_.key_of(guest));
+        std::make_shared<SnapshotStore>(loop_, disk_, guest, nullptr, log_.key_of(guest), cold_cache_);
   }
   return replica;
 }
@@ -138,6 +138,11 @@ SnapshotStore* Inventory::snapshots_of(GuestId guest) const {
   const auto found = replicas_.find(guest);
   const bool has_one = found != replicas_.end() && found->second.snapshots->reader();
   return has_one ? found->second.snapshots.get() : nullptr;
+}
+
+ColdShelf* Inventory::cold_shelf_of(GuestId guest) const {
+  const auto found = replicas_.find(guest);
+  return found == replicas_.end() ? nullptr : &found->second.snapshots->cold();
 }
 
 protocol::Ticket Inventory::write_notice(GuestId guest, const SwapNotice& notice) {

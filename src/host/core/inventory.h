@@ -27,8 +27,8 @@ class Inventory {
     std::shared_ptr<SnapshotStore> snapshots;
   };
 
-  Inventory(Loop& loop, Disk& disk, GroupLog& log, Handler handler)
-      : loop_(loop), disk_(disk), log_(log), handler_(std::move(handler)) {}
+  Inventory(Loop& loop, Disk& disk, GroupLog& log, Handler handler, cold::CacheLimits cold_cache = {})
+      : loop_(loop), disk_(disk), log_(log), handler_(std::move(handler)), cold_cache_(cold_cache) {}
 
   // Blocks. All that it finds is kept, until it is taken.
   Result<> read_disk();
@@ -45,6 +45,8 @@ class Inventory {
   std::vector<GuestId> guests() const;
   // Null if the disk holds no snapshot of it.
   SnapshotStore* snapshots_of(GuestId guest) const;
+  // Null unless it is among guests().
+  ColdShelf* cold_shelf_of(GuestId guest) const;
   // For a guest that runs.
   protocol::Ticket write_notice(GuestId guest, const SwapNotice& notice);
   void write_peers(GuestId guest, const std::vector<Member>& peers);
@@ -99,6 +101,7 @@ class Inventory {
   Disk& disk_;
   GroupLog& log_;
   const Handler handler_;
+  const cold::CacheLimits cold_cache_;
   std::map<GuestId, Replica> replicas_;
   std::map<GuestId, Erasure> erasures_;
   // A snapshot store outlives its replica until its jobs are done, and the guest may be back before

@@ -13,7 +13,7 @@
 #include "common/runtime/disk.h"
 #include "common/runtime/lifetime.h"
 #include "common/runtime/loop.h"
-#include "host/core/disk_scrubber.h"
+#include "host/cold/disk_scrubber.h"
 
 namespace tercet::host {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/probe.h"
+#include "protocol/core/frame.h"
 
 namespace tercet::host {
 
@@ -13,6 +14,30 @@ void RotMender::suspect(GuestId guest) {
 void RotMender::stop() {
   stopped_ = true;
   scrubber_.stop();
+  cold_keeper_.stop();
+}
+
+ColdKeeper::Handler RotMender::handler_for_cold_pages() {
+  const auto connect = [this](GuestId guest, size_t turn) -> std::optional<ColdKeeper::Giver> {
+    const std::vector<Member> seats = other_seats_of(guest);
+    if (seats.empty()) return std::nullopt;
+    const Member& seat = seats[turn % seats.size()];
+    return ColdKeeper::Giver{
+        parts_.network.connect(seat.address, the_node(Role::kHost, seat.host.value)),
+        protocol::encode_hello({seat.host, {{guest, protocol::kColdPages}}})};
+  };
+  return {.list_guests = [this] { return parts_.inventory.guests(); },
+          .shelf_of = [this](GuestId guest) { return parts_.inventory.cold_shelf_of(guest); },
+          .connect_to_giver = connect,
+          .count_log_syncs = [this] { return parts_.log.syncs(); },
+          .on_damage = [this](GuestId guest) { note_damage(fmt::format("a cold page of guest {}", guest)); },
+          .on_disk_failure = handler_.on_disk_failure};
+}
+
+std::vector<Member> RotMender::other_seats_of(GuestId guest) const {
+  std::vector<Member> seats = parts_.inventory.peers_of(guest);
+  std::erase_if(seats, [&](const Member& seat) { return seat.host == parts_.host || seat.is_vacated(); });
+  return seats;
 }
 
 std::vector<DiskScrubber::Step> RotMender::scrubs() {
@@ -71,8 +96,7 @@ void RotMender::scrub_snapshot_now(GuestId guest, uint32_t first_slot) {
 void RotMender::ask_for_pages(GuestId guest) {
   const auto find_snapshots = [this, guest] { return parts_.inventory.snapshots_of(guest); };
   if (stopped_ || !find_snapshots() || !find_snapshots()->is_damaged()) return;
-  for (const Member& peer : parts_.inventory.peers_of(guest)) {
-    if (peer.host == parts_.host || peer.is_vacated()) continue;
+  for (const Member& peer : other_seats_of(guest)) {
     const std::pair key(guest, peer.host);
     const auto on_end = [this, key](const Result<>& written) {
       askers_.erase(key);

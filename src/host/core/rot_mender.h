@@ -5,11 +5,12 @@
 #include <map>
 #include <set>
 
-#include "host/core/disk_scrubber.h"
+#include "host/cold/disk_scrubber.h"
 #include "host/core/inventory.h"
 #include "host/core/module_shelf.h"
 #include "host/snapshots/page_exchange.h"
 #include "host/snapshots/programs.h"
+#include "host/cold/cold_keeper.h"
 
 namespace tercet::host {
 
@@ -37,6 +38,7 @@ class RotMender {
 
   // A transfer has found the guest's snapshot unreadable.
   void suspect(GuestId guest);
+  void do_housekeeping() { cold_keeper_.do_housekeeping(); }
   void stop();
   // Not from inside a handler.
   void close_links() { askers_.clear(); }
@@ -48,12 +50,15 @@ class RotMender {
                       std::function<void(const SnapshotStore::Scrubbed&)> done);
   void scrub_snapshot_now(GuestId guest, uint32_t first_slot);
   void ask_for_pages(GuestId guest);
+  ColdKeeper::Handler handler_for_cold_pages();
+  std::vector<Member> other_seats_of(GuestId guest) const;
   void note_damage(const std::string& file);
 
   const Parts parts_;
   const Handler handler_;
   DiskScrubber scrubber_{parts_.loop, [this] { return scrubs(); },
                          [this] { return parts_.log.syncs(); }};
+  ColdKeeper cold_keeper_{parts_.loop, handler_for_cold_pages()};
   std::set<GuestId> suspects_;  // Whose snapshots are being scrubbed at full speed.
   std::map<std::pair<GuestId, HostId>, PageAsker> askers_;
   RealTime warned_of_damage_at_ = RealTime::min();

@@ -8,6 +8,7 @@
 #include "host/core/inventory.h"
 #include "host/snapshots/page_exchange.h"
 #include "host/snapshots/transfer.h"
+#include "host/cold/tree_exchange.h"
 
 namespace tercet::host {
 
@@ -34,7 +35,11 @@ class SnapshotSupplier {
 
  private:
   bool give_pages(const SharedBytes& request);
+  bool give_cold_pages(const SharedBytes& request);
   bool supply_snapshot();
+  bool is_a_seat() const;
+  bool is_named() const;
+  void keep_cold_pages();
 
   const Sources& sources_;
   Link& link_;
@@ -42,7 +47,10 @@ class SnapshotSupplier {
   std::optional<protocol::SnapshotRequest> wanted_;  // Until a gateway has named the peer.
   std::optional<Upload> upload_;
   std::optional<PageGiver> giver_;
-  GuestId pages_of_;
+  bool gives_cold_pages_ = false;
+  std::optional<TreeGiver> cold_giver_;
+  cold::SharedVersion uploaded_cold_;
+  GuestId guest_;
 };
 
 }  // namespace tercet::host

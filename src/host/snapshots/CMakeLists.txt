@@ -1,1 +1,1 @@
-tercet_library(tercet::guest::replica tercet::host::storage tercet::protocol::core)
+tercet_library(tercet::guest::replica tercet::host::cold tercet::protocol::core)

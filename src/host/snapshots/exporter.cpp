@@ -14,7 +14,7 @@ tl::expected<std::unique_ptr<replica::Replica>, ExportFault> copy_from(
     if (!*piece) break;
     if (!restorer.apply(**piece)) return tl::unexpected(ExportFault::kNotYet);
   }
-  auto copy = restorer.finish(program, reader.checkpoint().hash);
+  auto copy = restorer.finish(program, reader.checkpoint().hash, reader.cold());
   if (!copy) return tl::unexpected(ExportFault::kNotYet);
   if (!(*copy)->is_settled() || (*copy)->spec().revision != spec.revision) {
     return tl::unexpected(ExportFault::kUnsettled);
@@ -30,6 +30,7 @@ Exported export_snapshot(const storage::SnapshotReader& reader, const SharedProg
   auto trial = copy_from(reader, program, spec);
   if (!trial) return tl::unexpected(trial.error());
   if ((*trial)->is_about_to_crash()) return tl::unexpected(ExportFault::kUnsettled);
+  if ((*trial)->cold_fault()) return tl::unexpected(ExportFault::kNotYet);
   const std::optional<Bytes> forecast = replica::Replica::make_format3_forecast(
       std::move(*trial), [&] { return copy_from(reader, program, spec).value_or(nullptr); });
   if (!forecast) return tl::unexpected(ExportFault::kNotYet);
@@ -38,6 +39,7 @@ Exported export_snapshot(const storage::SnapshotReader& reader, const SharedProg
   if (!copy) return tl::unexpected(copy.error());
   std::optional<Bytes> state =
       (*copy)->export_state(/*consuming=*/true, VirtualTime::min(), *forecast);
+  if ((*copy)->cold_fault()) return tl::unexpected(ExportFault::kNotYet);
   if (!state) return tl::unexpected(ExportFault::kTooLarge);
   TERCET_PROBE("host: exported a snapshot");
   return std::move(*state);

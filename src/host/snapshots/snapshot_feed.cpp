@@ -46,6 +46,7 @@ void SnapshotFeed::add(SnapshotPieces pieces) {
   } else {
     std::ranges::move(pieces.deltas, std::back_inserter(held_.back().deltas));
     held_.back().sum = pieces.sum;
+    held_.back().cold = std::move(pieces.cold);
   }
   stage_if_worthwhile();
 }
@@ -80,13 +81,14 @@ void SnapshotFeed::store(const Checkpoint& checkpoint, Task on_stored) {
   if (held_.empty() || held_.front().checkpoint != checkpoint.index) return stage_if_worthwhile();
   std::vector<Delta> deltas = std::move(held_.front().deltas);
   const std::optional<PageSum> sum = held_.front().sum;
+  cold::SharedVersion cold = std::move(held_.front().cold);
   held_.pop_front();
   ++unstored_;
   auto done = count_write(deltas, [this, on_stored = std::move(on_stored)] {
     --unstored_;
     on_stored();
   });
-  store_.store(checkpoint, std::move(deltas), sum, std::move(done));
+  store_.store(checkpoint, std::move(deltas), sum, std::move(done), std::move(cold));
   stage_if_worthwhile();
 }
 

@@ -1,10 +1,13 @@
 #include "host/snapshots/snapshot_store.h"
 
 #include <algorithm>
+#include <mutex>
+#include <atomic>
 
 #include "common/base/codec.h"
 #include "guest/keys/memories.h"
 #include "host/snapshots/snapshot_parts.h"
+#include "guest/replica/state_export.h"
 
 namespace tercet::host {
 namespace {
@@ -15,7 +18,7 @@ std::optional<storage::SnapshotReader> reader_of(const storage::SnapshotFile* fi
 }
 
 SnapshotStore::Restored restore_from(storage::SnapshotReader& reader, const SharedProgram& program,
-                                     const GuestSpec& spec) {
+const GuestSpec& spec, const cold::SharedVersion& no_pages) {
   using RestoreError = SnapshotStore::RestoreError;
   replica::Restorer restorer(spec);
   const auto classify = [&](const Error& error) {
@@ -24,7 +27,9 @@ SnapshotStore::Restored restore_from(storage::SnapshotReader& reader, const Shar
   for (;;) {
     const auto piece = reader.next();
     if (!piece) return tl::unexpected(RestoreError{piece.error(), true});
-    if (!*piece) return restorer.finish(program, reader.checkpoint().hash).map_error(classify);
+    if (!*piece) {
+return restorer.finish(program, reader.checkpoint().hash, reader.cold() ? reader.cold() : no_pages).map_error(classify);
+}
     TERCET_TRY(restorer.apply(**piece).map_error(classify));
   }
 }
@@ -44,16 +49,53 @@ Verdict judge_by_hash(storage::SnapshotReader& reader) {
 
 // A restore checks the hash anyway, so it proves the file as well.
 SnapshotStore::Restored restore_and_prove(storage::SnapshotFile& file, const SharedProgram& program,
-                                          const GuestSpec& spec) {
+                                          const GuestSpec& spec, const cold::SharedVersion& no_pages) {
   SnapshotStore::Restored restored;
   file.prove([&](storage::SnapshotReader& reader) {
-    restored = restore_from(reader, program, spec);
+    restored = restore_from(reader, program, spec, no_pages);
     return restored ? Verdict::kAgreed : Verdict::kUnreadable;
   });
   return restored;
 }
 
 }  // namespace
+
+// A replica opens its file of cold pages when it first needs it, on whichever thread that is.
+class SnapshotStore::ColdAccess : public std::enable_shared_from_this<ColdAccess> {
+ public:
+  ColdAccess(Disk& disk, GuestId guest, storage::SharedKey key)
+      : disk_(disk), guest_(guest), key_(std::move(key)) {}
+
+  // It cannot be opened until each earlier one has been removed.
+  std::shared_ptr<cold::PageFile> make_file(cold::CacheLimits limits) {
+    return std::make_shared<cold::PageFile>(
+        std::bind_front(&ColdAccess::open, shared_from_this(), files_made_++), limits);
+  }
+
+  void on_removed() { ++files_removed_; }
+
+  void set_key(storage::SharedKey key) {
+    const std::lock_guard lock(mutex_);
+    key_ = std::move(key);
+  }
+
+ private:
+  Result<std::unique_ptr<File>> open(uint64_t number) {
+    const std::lock_guard lock(mutex_);
+    if (!key_ || number != files_removed_) return fail("its file of pages is not ready");
+    TERCET_TRY(key_->store());
+    return open_file_of_pages(disk_, guest_).map([this](auto file) {
+      return key_->encrypt_pages_of(std::move(file));
+    });
+  }
+
+  Disk& disk_;
+  const GuestId guest_;
+  uint64_t files_made_ = 0;
+  std::atomic<uint64_t> files_removed_ = 0;
+  std::mutex mutex_;
+  storage::SharedKey key_;
+};
 
 class SnapshotStore::Import {
  public:
@@ -80,15 +122,20 @@ class SnapshotStore::Import {
 
   Imported<std::unique_ptr<replica::Replica>> finish(const SharedProgram& program,
                                                      const Checkpoint& checkpoint,
-                                                     std::unique_ptr<storage::SnapshotFile>& file) {
+                                                     std::unique_ptr<storage::SnapshotFile>& file, cold::SharedVersion cold) {
     if (error_) return tl::unexpected(*error_);
     if (!writer_) return abort(ImportFault::kBadSnapshot, {"it is empty"});
-    auto replica = restorer_->finish(program, checkpoint.hash);
+    if (const cold::PageHash root = restorer_->cold_root(); root.is_zero()) {
+      cold = cold->file->pin();
+    } else if (root != cold->root.hash && restorer_->has_hash(checkpoint.hash)) {
+      return tl::unexpected(ImportError{ImportFault::kLacksColdPages, {}, root});
+    }
+    auto replica = restorer_->finish(program, checkpoint.hash, cold);
     if (!replica) return abort(ImportFault::kBadSnapshot, replica.error());
     if (writer_->sum() != (*replica)->page_sum()) {
       return abort(ImportFault::kBadSnapshot, {"it changed on its way to the disk"});
     }
-    auto written = writer_->finish(checkpoint);
+    auto written = writer_->finish(checkpoint, cold);
     if (!written) return abort(ImportFault::kDisk, written.error());
     file = std::move(*written);
     writer_.reset();
@@ -125,13 +172,18 @@ class SnapshotStore::Import {
 };
 
 SnapshotStore::SnapshotStore(Loop& loop, Disk& disk, GuestId guest,
-                             std::unique_ptr<storage::SnapshotFile> file, storage::SharedKey key)
-    : cpu_(loop.make_cpu_meter()),
-      reader_(reader_of(file.get())),
+                             std::unique_ptr<storage::SnapshotFile> file, storage::SharedKey key, cold::CacheLimits cold_cache)
+    : loop_(loop), cpu_(loop.make_cpu_meter()),
+      cold_access_(std::make_shared<ColdAccess>(disk, guest, key)),
+      cold_(cold_access_->make_file(cold_cache)),
       disk_(disk),
       guest_(guest),
       file_(std::move(file)),
-      key_(std::move(key)) {}
+      key_(std::move(key)) {
+  if (file_) file_->keep_cold_pages_in(*cold_.file);
+  reader_ = reader_of(file_.get());
+  if (reader_) cold_.stored = reader_->cold();
+}
 
 template <class Work, class Done>
 void SnapshotStore::enqueue(Work work, Done done) {
@@ -142,6 +194,7 @@ void SnapshotStore::enqueue(Work work, Done done) {
 void SnapshotStore::start_next() {
   cpu_->offload(Lane::kBulk, std::move(jobs_.front().work), [self = shared_from_this()] {
     if (self->erasures_ == 0) self->reader_ = reader_of(self->file_.get());
+    self->note_cold_pages();
     self->is_damaged_ = self->file_ && self->file_->is_damaged();
     self->is_spoiled_ = self->has_refused_a_sum_;
     const Task done = std::move(self->jobs_.front().done);
@@ -149,6 +202,15 @@ void SnapshotStore::start_next() {
     if (!self->jobs_.empty()) self->start_next();
     done();
   });
+}
+
+// A seat that is a snapshot or two behind may need the old ones, to mend its own.
+void SnapshotStore::note_cold_pages() {
+  constexpr Duration kKeptForOtherSeats = 3s;
+  cold::SharedVersion stored = reader_ ? reader_->cold() : nullptr;
+  if (stored == cold_.stored) return;
+  cold_.keep_until(std::exchange(cold_.stored, std::move(stored)), loop_.now() + kKeptForOtherSeats);
+  cold_.fetched.reset();
 }
 
 Result<> SnapshotStore::change_file(const std::function<Result<>(storage::SnapshotFile&)>& change) {
@@ -173,13 +235,13 @@ void SnapshotStore::stage(std::vector<Delta> deltas, std::function<void(Result<>
 }
 
 void SnapshotStore::store(const Checkpoint& checkpoint, std::vector<Delta> deltas,
-                          std::optional<PageSum> sum, std::function<void(Result<>)> done) {
+                          std::optional<PageSum> sum, std::function<void(Result<>)> done, cold::SharedVersion cold) {
   enqueue(
-      [this, checkpoint, deltas = std::move(deltas), sum]() mutable {
+      [this, checkpoint, deltas = std::move(deltas), sum, cold = std::move(cold)]() mutable {
         return change_file([&](storage::SnapshotFile& file) -> Result<> {
           TERCET_TRY(file.stage(std::exchange(deltas, {})));
           if (sum && *sum != file.staged_sum()) has_refused_a_sum_ = true;
-          return has_refused_a_sum_ ? Result<>() : file.advance(checkpoint, {});
+          return has_refused_a_sum_ ? Result<>() : file.advance(checkpoint, {}, cold);
         });
       },
       std::move(done));
@@ -188,12 +250,13 @@ void SnapshotStore::store(const Checkpoint& checkpoint, std::vector<Delta> delta
 void SnapshotStore::restore(SharedProgram program, const GuestSpec& spec, SharedBytes origin,
                             std::function<void(Restored)> done) {
   enqueue(
-      [this, program, spec, origin = std::move(origin)]() mutable -> Restored {
+      [this, program, spec, origin = std::move(origin), no_pages = cold_.file->pin(), fetched = cold_.fetched]() mutable -> Restored {
         if (file_) file_->forget_staged();
         has_refused_a_sum_ = false;
-        if (reader_of(file_.get())) return restore_and_prove(*file_, program, spec);
+        if (reader_of(file_.get())) return restore_and_prove(*file_, program, spec, no_pages);
+        const bool names_pages = !replica::cold_root_of_export(origin.view()).is_zero();
         // The origin is freed here, and not with this job on the loop.
-        return replica::Replica::start(program, spec, std::exchange(origin, {}).view())
+        return replica::Replica::start(program, spec, std::exchange(origin, {}).view(), names_pages ? fetched : no_pages)
             .map_error([](const Error& error) { return RestoreError{error}; });
       },
       std::move(done));
@@ -251,6 +314,7 @@ void SnapshotStore::encrypt(storage::SharedKey key) {
   enqueue(
       [this, key = std::move(key)] {
         key_ = key;
+        cold_access_->set_key(key);
         encrypt_file();
         return true;
       },
@@ -265,6 +329,7 @@ void SnapshotStore::encrypt_file() {
 void SnapshotStore::destroy_key() {
   enqueue(
       [this] {
+        cold_access_->set_key(nullptr);
         if (key_) key_destroyed_ = std::exchange(key_, nullptr)->destroy();
         return true;
       },
@@ -274,12 +339,15 @@ void SnapshotStore::destroy_key() {
 void SnapshotStore::erase(std::function<void(Result<>)> done) {
   reader_.reset();
   ++erasures_;
+  const std::shared_ptr<cold::PageFile> pages = cold_.file;
+  cold_ = ColdShelf(cold_access_->make_file(pages->limits()));
   enqueue(
-      [this]() -> Result<> {
+      [this, pages]() -> Result<> {
+        pages->close();
         file_.reset();
         broken_.reset();
         TERCET_TRY(key_destroyed_);
-        return storage::SnapshotFile::remove(disk_, guest_);
+        return storage::SnapshotFile::remove(disk_, guest_).map([this] { cold_access_->on_removed(); });
       },
       [this, done = std::move(done)](Result<> erased) {
         --erasures_;
@@ -310,8 +378,8 @@ void SnapshotStore::finish_import(
     std::shared_ptr<Import> import, SharedProgram program, const Checkpoint& checkpoint,
     std::function<void(Imported<std::unique_ptr<replica::Replica>>)> done) {
   enqueue(
-      [this, import, program = std::move(program), checkpoint] {
-        auto replica = import->finish(program, checkpoint, file_);
+      [this, import, program = std::move(program), checkpoint, cold = cold_.fetched ? cold_.fetched : cold_.file->pin()] {
+        auto replica = import->finish(program, checkpoint, file_, cold);
         if (replica) broken_.reset();
         if (replica) has_refused_a_sum_ = false;
         if (replica) encrypt_file();  // The key may have come since the import began.

@@ -11,6 +11,7 @@
 #include "common/runtime/offload.h"
 #include "host/snapshots/programs.h"
 #include "host/storage/snapshot_file.h"
+#include "host/cold/cold_shelf.h"
 
 namespace tercet::host {
 
@@ -24,21 +25,23 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
 
   // A snapshot on its way here from another host.
   class Import;
-  enum class ImportFault { kBadSnapshot, kDisk };
+  enum class ImportFault { kBadSnapshot, kDisk, kLacksColdPages };
   struct ImportError {
     ImportFault fault;
     Error error;
+    cold::PageHash cold_root;  // Of those that it lacks. Fetch them, and finish it again.
   };
   template <class T = void>
   using Imported = tl::expected<T, ImportError>;
 
   // `file` is null if there is none.
   SnapshotStore(Loop& loop, Disk& disk, GuestId guest, std::unique_ptr<storage::SnapshotFile> file,
-                storage::SharedKey key = nullptr);
+                storage::SharedKey key = nullptr, cold::CacheLimits cold_cache = {});
 
   Checkpoint checkpoint() const { return reader_ ? reader_->checkpoint() : Checkpoint{}; }
   // Reads checkpoint(). Empty for genesis.
   const std::optional<storage::SnapshotReader>& reader() const { return reader_; }
+  ColdShelf& cold() { return cold_; }
   // Of all its jobs so far.
   Duration cpu_time() const { return cpu_->used(); }
 
@@ -52,7 +55,7 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   // See SnapshotFile. What is staged is forgotten when a replica is next restored or imported.
   void stage(std::vector<Delta> deltas, std::function<void(Result<>)> done);
   void store(const Checkpoint& checkpoint, std::vector<Delta> deltas, std::optional<PageSum> sum,
-             std::function<void(Result<>)> done);
+ std::function<void(Result<>)> done, cold::SharedVersion cold = nullptr);
   // `origin` is for a restored guest that has no snapshot.
   void restore(SharedProgram program, const GuestSpec& spec, SharedBytes origin,
                std::function<void(Restored)> done);
@@ -83,6 +86,8 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
                      std::function<void(Imported<std::unique_ptr<replica::Replica>>)> done);
 
  private:
+  class ColdAccess;
+
   template <class Work, class Done>
   void enqueue(Work work, Done done);
   void start_next();
@@ -90,7 +95,10 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   void encrypt_file();
   Result<> change_file(const std::function<Result<>(storage::SnapshotFile&)>& change);
 
+  Loop& loop_;
   const std::unique_ptr<CpuMeter> cpu_;
+  const std::shared_ptr<ColdAccess> cold_access_;
+  ColdShelf cold_;
   std::optional<storage::SnapshotReader> reader_;
   bool is_damaged_ = false;
   bool is_spoiled_ = false;

@@ -6,6 +6,7 @@
 #include "common/base/probe.h"
 #include "common/spec/replica_memory.h"
 #include "protocol/core/frame.h"
+#include "host/cold/tree_exchange.h"
 
 namespace tercet::host {
 namespace {
@@ -79,6 +80,7 @@ class Download::Attempt {
  public:
   Attempt(Download& download, size_t track, const Member& supplier)
       : import(download.snapshots_.begin_import(download.spec_, track)),
+        giver(supplier),
         download_(download),
         loop_(download.loop_),
         track_(track),
@@ -100,7 +102,9 @@ class Download::Attempt {
   bool is_doubted() const { return is_doubted_; }
 
   const std::shared_ptr<SnapshotStore::Import> import;
+  const Member giver;
   std::optional<Checkpoint> checkpoint;
+  std::unique_ptr<TreeFetch> cold_fetch;
   Lifetime lifetime;
 
  private:
@@ -291,6 +295,7 @@ Download::Download(Loop& loop, Network& network, TransferBudget& budget, Snapsho
       handler_(std::move(handler)),
       leniency_(leniency),
       room_(room_for_snapshot(spec) << leniency.of_size),
+      room_for_cold_pages_(most_cold_bytes(uint64_t{std::max(spec.data_mib, hints.data_mib)} << 20)),
       doubted_beyond_(hints.size ? *hints.size + *hints.size / 4 + kSizeMayGrowBy : room_),
       races_from_(loop.now() + 1s * ((1 << std::min(hints.fruitless, kMostDoublings)) - 1)),
       share_(budget),
@@ -346,9 +351,12 @@ void Download::finish_one() {
   const auto whole = std::ranges::find_if(
       attempts_, [](const auto& attempt) { return attempt && attempt->is_whole(); });
   if (finishing_ || whole == attempts_.end()) return;
-  finishing_ = whole - attempts_.begin();
-  await_program_((*whole)->lifetime.guard(
-      [this, track = *finishing_](SharedProgram program) { finish(track, std::move(program)); }));
+  finish_when_loaded(finishing_.emplace(whole - attempts_.begin()));
+}
+
+void Download::finish_when_loaded(size_t track) {
+  await_program_(attempts_[track]->lifetime.guard(
+      [this, track](SharedProgram program) { finish(track, std::move(program)); }));
 }
 
 void Download::finish(size_t track, SharedProgram program) {
@@ -364,7 +372,32 @@ void Download::finish(size_t track, SharedProgram program) {
                            attempt.lifetime.guard(take));
 }
 
+// What one supplier has given is not asked of the next, nor in a later download.
+void Download::fetch_cold_pages(size_t track, const cold::PageHash& root) {
+  Attempt& attempt = *attempts_[track];
+  const auto pace = [this](size_t bytes) {
+    handler_.on_received(bytes);
+    return share_.spend(bytes);
+  };
+  attempt.cold_fetch = std::make_unique<TreeFetch>(
+      loop_,
+      network_.connect(attempt.giver.address, the_node(Role::kHost, attempt.giver.host.value)),
+      protocol::encode_hello({attempt.giver.host, {{spec_.id, protocol::kColdPages}}}),
+      TreeFetch::Order{snapshots_.cold().base_for_fetch(),
+                       {{cold::kRootPosition, root}},
+                       room_for_cold_pages_,
+                       pace},
+      [this, track, root](const Result<cold::SharedVersion>& fetched) {
+        if (fetched) snapshots_.cold().fetched = *fetched;
+        if (!fetched || (*fetched)->root.hash != root) return give_up(track);
+        TERCET_PROBE("host: fetched cold pages");
+finish_when_loaded(track);
+      });
+}
+
 void Download::on_error(size_t track, const SnapshotStore::ImportError& error) {
+  if (error.fault == SnapshotStore::ImportFault::kLacksColdPages)
+    return fetch_cold_pages(track, error.cold_root);
   if (error.fault == SnapshotStore::ImportFault::kDisk)
     return handler_.on_disk_failure(error.error);
   TERCET_PROBE("host: was sent a bad snapshot");

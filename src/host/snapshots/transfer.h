@@ -5,6 +5,8 @@
 // an empty message. The receiver acknowledges each part that it has dealt with: by an empty
 // message, or by one byte while the transfer is urgent. Each end keeps to its own machine's budget,
 // the supplier by delaying parts and the receiver by delaying acknowledgements.
+//
+// If the state names cold pages, the receiver then fetches those that it lacks, on another link.
 #pragma once
 
 #include <array>
@@ -84,6 +86,7 @@ class Download {
     // with a small state of its own, which only the gateway can refuse. So after each of these the
     // first supplier is left alone for twice as long.
     unsigned fruitless = 0;
+    uint32_t data_mib = 0;  // The highest that etcd has named, if that is above the spec's.
   };
 
   struct Handler {
@@ -98,7 +101,7 @@ class Download {
 
   Download(Loop& loop, Network& network, TransferBudget& budget, SnapshotStore& snapshots,
            AwaitProgram await_program, const GuestSpec& spec, protocol::Rebuild order,
-           Handler handler, Leniency leniency = {0, 0}, Hints hints = {std::nullopt, 0});
+           Handler handler, Leniency leniency = {0, 0}, Hints hints = {std::nullopt, 0, 0});
   ~Download();
 
   void set_urgent(bool is_urgent) { share_.set_urgent(is_urgent); }
@@ -112,7 +115,9 @@ class Download {
   void ask_another_if_due();
   void give_up(size_t track);
   void finish_one();
+  void finish_when_loaded(size_t track);
   void finish(size_t track, SharedProgram program);
+  void fetch_cold_pages(size_t track, const cold::PageHash& root);
   void on_error(size_t track, const SnapshotStore::ImportError& error);
 
   Loop& loop_;
@@ -124,6 +129,7 @@ class Download {
   const Handler handler_;
   const Leniency leniency_;
   const uint64_t room_;
+  const uint64_t room_for_cold_pages_;
   const uint64_t doubted_beyond_;
   const RealTime races_from_;
   bool was_too_large_ = false;

@@ -1,1 +1,1 @@
-tercet_library(tercet::common::model tercet::common::runtime)
+tercet_library(tercet::guest::cold)

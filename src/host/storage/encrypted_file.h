@@ -22,6 +22,7 @@ class EncryptedFile final : public File {
   Result<> write(uint64_t offset, ByteView bytes) override;
   Result<> trickle(uint64_t offset, ByteView bytes) override;
 
+  void prefetch(uint64_t offset, size_t size) override { file_->prefetch(offset, size); }
   Result<uint64_t> size() override { return file_->size(); }
   Result<uint64_t> identity() override { return file_->identity(); }
   Result<> truncate(uint64_t size) override { return file_->truncate(size); }

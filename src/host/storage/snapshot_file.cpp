@@ -15,7 +15,7 @@ constexpr size_t kPagesPerRead = 32;
 constexpr std::string_view kCurrent = "snapshot";
 constexpr std::array<std::string_view, SnapshotWriter::kTracks> kIncoming = {"incoming", "rival"};
 constexpr std::string_view kEncrypting = "encrypting";
-constexpr std::array kPrefixes = {kCurrent, kIncoming[0], kIncoming[1], kEncrypting};
+constexpr std::array kPrefixes = {kCurrent, kColdPagesPrefix, kIncoming[0], kIncoming[1], kEncrypting};
 
 constexpr uint32_t kSlotsPerScrub = 64;
 
@@ -147,6 +147,14 @@ Result<std::unique_ptr<SnapshotFile>> SnapshotFile::open(Disk& disk, GuestId gue
   return std::unique_ptr<SnapshotFile>(new SnapshotFile(disk, std::move(*layout)));
 }
 
+void SnapshotFile::keep_cold_pages_in(cold::PageFile& pages) {
+  if (layout_->root.cold.ref.hash.is_zero()) return;
+  SnapshotLayout layout = *layout_;
+  pages.expect_size(layout.root.cold.file_size);
+  layout.cold = pages.pin(layout.root.cold.ref);
+  layout_ = std::make_shared<SnapshotLayout>(std::move(layout));
+}
+
 Result<> SnapshotFile::stage(std::span<const Delta> deltas) {
   if (!draft_) {
     draft_.emplace(layout_);
@@ -159,9 +167,9 @@ Result<> SnapshotFile::stage(std::span<const Delta> deltas) {
   return {};
 }
 
-Result<> SnapshotFile::advance(const Checkpoint& next, std::span<const Delta> deltas) {
+Result<> SnapshotFile::advance(const Checkpoint& next, std::span<const Delta> deltas, const cold::SharedVersion& cold) {
   TERCET_TRY(stage(deltas));
-  auto sealed = std::exchange(draft_, std::nullopt)->seal(next);
+  auto sealed = std::exchange(draft_, std::nullopt)->seal(next, cold);
   TERCET_TRY(sealed);
   const bool is_new_file = layout_->root.number == 0;
   if (is_new_file) TERCET_TRY(disk_.sync_names());
@@ -389,7 +397,7 @@ Result<std::unique_ptr<SnapshotWriter>> SnapshotWriter::create(Disk& disk, Guest
 
 // No sync: a name that comes back is removed again.
 Result<> SnapshotWriter::discard_all(Disk& disk) {
-  for (const std::string_view prefix : std::span(kPrefixes).subspan(1)) {
+  for (const std::string_view prefix : std::span(kPrefixes).subspan(2)) {
     const auto numbers = list_numbers(disk, prefix);
     TERCET_TRY(numbers);
     for (const uint64_t number : *numbers) std::ignore = disk.remove(file_name(prefix, number));
@@ -401,8 +409,8 @@ void SnapshotWriter::discard() { std::ignore = disk_.remove(name_); }
 
 Result<> SnapshotWriter::add(const Delta& piece) { return draft_.add(piece); }
 
-Result<std::unique_ptr<SnapshotFile>> SnapshotWriter::finish(const Checkpoint& checkpoint) {
-  auto layout = draft_.seal(checkpoint);
+Result<std::unique_ptr<SnapshotFile>> SnapshotWriter::finish(const Checkpoint& checkpoint, const cold::SharedVersion& cold) {
+  auto layout = draft_.seal(checkpoint, cold);
   TERCET_TRY(layout);
   const uint64_t guest = layout->guest.value;
   TERCET_TRY(disk_.rename(name_, file_name(kCurrent, guest)));

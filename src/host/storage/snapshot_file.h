@@ -16,6 +16,9 @@
 
 namespace tercet::storage {
 
+// Of the file that has a guest's cold pages.
+constexpr std::string_view kColdPagesPrefix = "pages";
+
 // Reads one checkpoint, whatever happens to its SnapshotFile meanwhile, on any thread.
 class SnapshotReader {
  public:
@@ -31,6 +34,8 @@ class SnapshotReader {
   size_t core_size() const { return layout_->root.core_size; }
   uint64_t size() const { return layout_->live_bytes(); }
   std::span<const StoredPage> pages() const { return layout_->pages(); }
+  // next() gives none of these. Null if there are none.
+  const cold::SharedVersion& cold() const { return layout_->cold; }
   // The first page of the core. Empty for genesis.
   Result<Bytes> read_start_of_core() const;
   // The next piece: up to 128 KiB of pages, and in the first the core. Empty after the last. Each
@@ -60,6 +65,8 @@ class SnapshotFile {
   // No reader from an earlier opening of the same file may be left.
   static Result<std::unique_ptr<SnapshotFile>> open(Disk& disk, GuestId guest,
                                                     SharedKey key = nullptr);
+  // After open(), and before `pages` is used.
+  void keep_cold_pages_in(cold::PageFile& pages);
   // Replaces a file that has no key by an encrypted copy. If the copy cannot be written, as on a
   // full disk, the file stays as it is.
   Result<> encrypt(const SharedKey& key);
@@ -73,7 +80,7 @@ class SnapshotFile {
   void forget_staged() { draft_.reset(); }
   // Durably moves on to `next`, which is checkpoint() with what was staged and then `deltas`
   // applied. After a failure of either call, the file must be opened again.
-  Result<> advance(const Checkpoint& next, std::span<const Delta> deltas);
+  Result<> advance(const Checkpoint& next, std::span<const Delta> deltas, const cold::SharedVersion& cold = nullptr);
 
   // Does no I/O.
   std::unique_ptr<SnapshotReader> read() const;
@@ -161,7 +168,7 @@ class SnapshotWriter {
 
   Result<> add(const Delta& piece);
   PageSum sum() const { return draft_.sum(); }
-  Result<std::unique_ptr<SnapshotFile>> finish(const Checkpoint& checkpoint);
+  Result<std::unique_ptr<SnapshotFile>> finish(const Checkpoint& checkpoint, const cold::SharedVersion& cold = nullptr);
   // In place of finish(). What cannot be removed goes with the guest, or at the next start.
   void discard();
 

@@ -56,7 +56,11 @@ Result<std::optional<SnapshotRoot>> parse_root(ByteView page, const std::string&
   TERCET_TRY(preamble);
   if (!*preamble || (*preamble)->subject != guest.value) return std::nullopt;
   const auto block = parse_block(page.substr(Preamble::kSize), (*preamble)->chain);
-  return block ? decode<SnapshotRoot>(block->payload) : std::nullopt;
+  if (!block) return std::nullopt;
+  Decoder decoder(block->payload);
+  auto root = decoder.take<SnapshotRoot>();
+  if (!decoder.at_end()) decoder.get(root.cold);
+  return decoder.ok() && decoder.at_end() ? std::optional(std::move(root)) : std::nullopt;
 }
 
 Result<Bytes> read_slots(File& file, std::span<const StoredPage> pages) {
@@ -182,7 +186,7 @@ Result<Bytes> SnapshotLayout::read(std::span<const StoredPage> wanted) const {
 Bytes SnapshotLayout::root_page() const {
   Bytes blocks;
   const Chain chain = append_preamble(blocks, kSnapshotFormat, guest.value, 0);
-  append_block(blocks, chain, encode(root));
+  append_block(blocks, chain, root.cold.ref.hash.is_zero() ? encode(root) : encode(root, root.cold));
   TERCET_CHECK(blocks.size() <= kPageSize);
   return padded(blocks);
 }
@@ -304,7 +308,7 @@ Result<StoredPages> SnapshotDraft::write_level(const StoredPages& level, size_t 
   return above;
 }
 
-Result<SnapshotLayout> SnapshotDraft::seal(const Checkpoint& checkpoint) {
+Result<SnapshotLayout> SnapshotDraft::seal(const Checkpoint& checkpoint, const cold::SharedVersion& cold) {
   SnapshotLayout next{.file = base_->file,
                       .guest = base_->guest,
                       .key = base_->key,
@@ -322,6 +326,11 @@ Result<SnapshotLayout> SnapshotDraft::seal(const Checkpoint& checkpoint) {
     next.levels.push_back(std::move(*above));
   }
   next.root.top = next.levels.back();
+  if (!cold::root_of(cold).hash.is_zero()) {
+    next.cold = cold;
+    next.root.cold = {cold->root, cold->file->size()};
+    TERCET_TRY(cold->file->sync());
+  }
   TERCET_TRY(next.file->sync());
   TERCET_TRY(write_root(next));
   if (wraps) {

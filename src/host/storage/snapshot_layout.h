@@ -34,6 +34,7 @@
 #include "host/storage/block.h"
 #include "host/storage/replica_key.h"
 #include "host/storage/secret_checksums.h"
+#include "guest/cold/page_file.h"
 
 namespace tercet::storage {
 
@@ -50,12 +51,21 @@ struct StoredPage {
 };
 using StoredPages = std::vector<StoredPage>;
 
+// Of the cold pages that go with a snapshot, in their own file.
+struct ColdRoot {
+  cold::PageRef ref;
+  uint64_t file_size = 0;
+
+  TERCET_FIELDS(ref, file_size)
+};
+
 struct SnapshotRoot {
   uint64_t number = 0;  // Counts this file's snapshots.
   Checkpoint checkpoint;
   uint32_t core_size = 0;
   uint32_t pages = 0;  // Of the state.
   StoredPages top;     // The last level of the index.
+  ColdRoot cold;  // It is written after the others, and only if there are such pages.
 
   TERCET_FIELDS(number, checkpoint, core_size, pages, top)
 };
@@ -85,6 +95,7 @@ struct SnapshotLayout {
   GuestId guest;
   SharedKey key;  // Under which `file` encrypts.
   SnapshotRoot root;
+  cold::SharedVersion cold;  // Keeps the root's cold pages. Null if there are none.
   // The first lists pages() and then core(). Each further one lists the pages of the one before.
   std::vector<StoredPages> levels{1};
   // Unless it is large. A replica could not give it again, for its clock has moved on.
@@ -107,7 +118,7 @@ class SnapshotDraft {
   Result<> add(const Delta& delta);
   PageSum sum() const;
   // Durably makes it the file's snapshot.
-  Result<SnapshotLayout> seal(const Checkpoint& checkpoint);
+  Result<SnapshotLayout> seal(const Checkpoint& checkpoint, const cold::SharedVersion& cold = nullptr);
 
  private:
   uint32_t take_slot();

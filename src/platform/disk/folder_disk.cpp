@@ -63,6 +63,10 @@ class FolderFile final : public File {
     return {};
   }
 
+  void prefetch(uint64_t offset, size_t size) override {
+    ::posix_fadvise(file_.get(), offset, size, POSIX_FADV_WILLNEED);
+  }
+
   Result<uint64_t> identity() override {
     struct stat status;
     TERCET_TRY(check(::fstat(file_.get(), &status) == 0, "examine", path_));

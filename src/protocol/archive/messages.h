@@ -181,9 +181,16 @@ struct ReadBlob {
   TERCET_FIELDS(hash)
 };
 
+// Those that an exported state names, by host/cold/tree_exchange.h.
+struct ReadColdPages {
+  std::string origin;
+
+  TERCET_FIELDS(origin)
+};
+
 struct ArchiverHello {
   std::string to;  // Addresses are reused, and one disk must never be counted as two.
-  std::variant<FeedLink, AskHealth, AskSuccessions, AskSeal, AskReplay, AskFormerSites, ReadBlob>
+  std::variant<FeedLink, AskHealth, AskSuccessions, AskSeal, AskReplay, AskFormerSites, ReadBlob, ReadColdPages>
       purpose;
   TERCET_FIELDS(to, purpose)
 };

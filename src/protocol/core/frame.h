@@ -18,10 +18,12 @@ constexpr uint32_t kWireVersion = 7;
 constexpr Index kSinglePages = std::numeric_limits<Index>::max();
 // Likewise, for cluster/membership/module_server.h. No guest is named.
 constexpr Index kModuleChunks = kSinglePages - 1;
+// And for host/cold/tree_exchange.h.
+constexpr Index kColdPages = kSinglePages - 2;
 
 struct SnapshotRequest {
   GuestId guest;
-  Index at_least = 0;  // Or one of those two.
+  Index at_least = 0;  // Or one of those three.
 
   TERCET_FIELDS(guest, at_least)
 };

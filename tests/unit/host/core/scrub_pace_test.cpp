@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "host/core/disk_scrubber.h"
+#include "host/cold/disk_scrubber.h"
 #include "sim/fakes/world.h"
 
 namespace tercet::host {

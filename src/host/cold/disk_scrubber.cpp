@@ -1,4 +1,4 @@
-#include "host/core/disk_scrubber.h"
+#include "host/cold/disk_scrubber.h"
 
 #include <algorithm>
 

@@ -1,0 +1,54 @@
+#include "guest/cold/tree_scrub.h"
+
+#include <tuple>
+
+namespace tercet::cold {
+namespace {
+
+struct ScrubWalk {
+  PageFile& file;
+  File& own;
+  const uint32_t first_page;
+  size_t left;
+  ScrubbedPages scrubbed;
+
+  // False once it has stopped.
+  bool visit(TreePosition at, const PageRef& ref) {
+    const uint32_t shift = kFanOutBits * at.level;
+    if (ref.hash.is_zero() || at.index < first_page >> shift) return true;
+    if (left == 0) {
+      scrubbed.next_page = at.index << shift;
+      return false;
+    }
+    // An earlier step has checked the others.
+    if (at.index << shift >= first_page) {
+      file.scrub(own, at, ref);
+      scrubbed.bytes += kPageSize;
+    }
+    TreeNode node;
+    if (at.level == 0 || !file.read_node(at, ref, node)) {
+      --left;
+      return true;
+    }
+    for (uint32_t place = 0; place < kFanOut; ++place) {
+      if (!visit(at.child(place), node.child(place))) return false;
+    }
+    return true;
+  }
+};
+
+}  // namespace
+
+ScrubbedPages scrub_pages(const TreeVersion& version, uint32_t first_page, size_t most) {
+  PageFile& file = *version.file;
+  const uint64_t found_before = file.damage_found();
+  // A lack of descriptors passes, and health() keeps any other failure.
+  const auto own = file.open_for_scrubbing();
+  if (!own) return {};
+  ScrubWalk walk{file, **own, first_page, most};
+  walk.visit(kRootPosition, version.root);
+  if (file.damage_found() != found_before) std::ignore = file.sync();
+  return walk.scrubbed;
+}
+
+}  // namespace tercet::cold

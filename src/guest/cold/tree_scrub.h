@@ -1,0 +1,17 @@
+// Rereads a version of a guest's cold pages from the disk, a little at a time.
+#pragma once
+
+#include "guest/cold/page_file.h"
+
+namespace tercet::cold {
+
+struct ScrubbedPages {
+  uint32_t next_page = kMaxPages;  // That, at the end.
+  uint64_t bytes = 0;
+};
+
+// Blocks. Checks up to `most` pages from `first_page` on, and the nodes above them. What it finds
+// is in the file's damage(). Each step may be given a later version.
+ScrubbedPages scrub_pages(const TreeVersion& version, uint32_t first_page, size_t most);
+
+}  // namespace tercet::cold

@@ -1,0 +1,1 @@
+tercet_library(tercet::host::storage)

@@ -1,0 +1,41 @@
+// One guest's file of cold pages on a host or an archiver, and the versions in it that are kept for
+// others. It is used from the loop.
+#pragma once
+
+#include <map>
+
+#include "common/base/ids.h"
+#include "common/base/time.h"
+#include "guest/cold/page_file.h"
+
+namespace tercet::host {
+
+struct ColdShelf {
+  explicit ColdShelf(std::shared_ptr<cold::PageFile> pages) : file(std::move(pages)) {}
+
+  // Another node may yet ask for its pages. `version` may be null.
+  void keep_until(const cold::SharedVersion& version, RealTime until);
+  void drop_expired(RealTime now);
+
+  // What has most in common with a version that is to be fetched.
+  cold::SharedVersion base_for_fetch() const {
+    return fetched ? fetched : stored ? stored : file->pin();
+  }
+
+  std::shared_ptr<cold::PageFile> file;
+  cold::SharedVersion stored;   // The newest snapshot's. Null if that has no cold pages.
+  cold::SharedVersion fetched;  // Whole or not, until it is stored or of no more use.
+
+ private:
+  struct Kept {
+    cold::SharedVersion version;
+    RealTime until;
+  };
+
+  std::map<cold::PageRef, Kept> kept_;
+};
+
+// Blocks. A new file's name is made durable.
+Result<std::unique_ptr<File>> open_file_of_pages(Disk& disk, GuestId guest);
+
+}  // namespace tercet::host
