@@ -140,6 +140,8 @@ int main(int argc, char** argv) {
   app.add_flag("--crypto", Simulation::guests_use_crypto,
                "The guests sign and encrypt as they reply")
       ->excludes("--listen");
+  app.add_flag("--cold", Simulation::guests_are_cold, "The guests keep their files on disk")
+      ->excludes("--listen", "--crypto");
   app.add_flag("--large", Simulation::guests_are_large, "Every guest needs a standby");
   app.add_flag("--huge", Simulation::guests_are_huge, "Every guest needs a reserve too");
   app.add_flag("--archived", Simulation::guests_are_archived, "The cluster has three archivers");

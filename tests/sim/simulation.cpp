@@ -6,6 +6,7 @@
 #include "common/base/codec.h"
 #include "common/base/files.h"
 #include "common/base/hash.h"
+#include "common/spec/data_quota.h"
 #include "controller/policy/standby_policy.h"
 #include "host/storage/snapshot_file.h"
 #include "lab/audit/audit.h"
@@ -20,7 +21,13 @@ constexpr uint64_t kMaxSteps = 5'000'000;
 constexpr Duration kPollPeriod = 10ms;
 constexpr Duration kTimeToRecover = 20s;
 
+const Bytes& cold_module() {
+  static const Bytes module = read_file(TERCET_TALLY_FOLDER "/cold_tally.wasm").value();
+  return module;
+}
+
 const Bytes& tally_module() {
+  if (Simulation::guests_are_cold) return cold_module();
   static const Bytes module =
       read_file(Simulation::guests_listen       ? TERCET_TALLY_FOLDER "/listening_tally.wasm"
                 : Simulation::guests_use_crypto ? TERCET_TALLY_FOLDER "/signing_tally.wasm"
@@ -49,6 +56,14 @@ Fleet::Plan with_archivers(Fleet::Plan plan, uint64_t seed) {
   return plan;
 }
 
+// So small that pages are evicted, and slots used again.
+Fleet::Plan with_small_caches(Fleet::Plan plan, uint64_t seed) {
+  Random random(seed);
+  plan.archiver.cold_cache = plan.host.cold_cache = {
+      .pages = random.below(40), .nodes = random.between(1, 4), .least_garbage = 8};
+  return plan;
+}
+
 }  // namespace
 
 Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
@@ -56,16 +71,23 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
       narration(world.scheduler, seed, tracing),
       random(world.random.fork()),
       fleet(world, narration,
-            guests_are_archived ? with_archivers(setup.fleet, seed) : setup.fleet),
+            with_small_caches(guests_are_archived ? with_archivers(setup.fleet, seed) : setup.fleet,
+                              seed)),
       census(world, narration, fleet),
       clients(world, narration, fleet, census),
       custody(world, narration, fleet, census, clients),
       retention(world, narration, fleet, census),
       spec_(setup.spec),
-      module_(setup.books_results ? booking_module() : tally_module()) {
+      module_(setup.books_results    ? booking_module()
+              : setup.has_cold_pages ? cold_module()
+                                     : tally_module()) {
   spec_.listen = guests_listen;
   // At 2, one signature would take the guest a tenth of a second of its own time.
   if (guests_use_crypto) spec_.mips = std::max(spec_.mips, 200U);
+  if (guests_are_cold || setup.has_cold_pages) {
+    spec_.mips = std::max(spec_.mips, 200U);
+    if (setup.has_cold_pages || seed % 5 != 0) spec_.data_mib = 2 * kMaxDataMibInMemory;
+  }
   if (guests_are_large || setup.large_guests) {
     spec_.program_size = std::max(spec_.program_size, controller::kSmallestProgramWithStandby);
   }
@@ -178,7 +200,7 @@ uint64_t Simulation::upgrade(GuestId guest, Random& choices, bool force) {
   Revision& next = order.upgrade.to;
   next.env = {TALLY_UPGRADE + order.id};
   next.memory_mib = spec_.memory_mib + choices.below(3);
-  next.data_mib = choices.between(1, 200);
+  next.data_mib = choices.between(1, 200) + (guests_are_cold ? 2 * kMaxDataMibInMemory : 0);
   next.key_limit = spec_.key_limit << choices.below(3);
   // A custom section makes it another module.
   if (choices.percent(60)) order.wasm = tally_module() + encode(uint8_t{0}, encode(order.id));

@@ -19,8 +19,9 @@ class Simulation {
     size_t guests = 1;
     GuestSpec spec;
     std::map<std::string, Duration> calendar_errors;  // By label, from before the deployments.
-    bool large_guests = false;   // Their programs are said to be large, so they need standbys.
-    bool books_results = false;  // The guests are built with tally/booking.c.
+    bool large_guests = false;    // Their programs are said to be large, so they need standbys.
+    bool books_results = false;   // The guests are built with tally/booking.c.
+    bool has_cold_pages = false;  // With tally/cold.c, and a quota that is kept on disk.
   };
 
   // For every story of this process: the guests are servers, with --listen.
@@ -30,6 +31,8 @@ class Simulation {
   static inline bool guests_are_huge = false;
   static inline bool guests_are_archived = false;
   static inline bool guests_use_crypto = false;
+  // As Setup::has_cold_pages, but in some seeds a guest gets that quota only by an upgrade.
+  static inline bool guests_are_cold = false;
 
   // Returns when every guest serves.
   Simulation(uint64_t seed, bool tracing, const Setup& setup);

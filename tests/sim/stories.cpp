@@ -10,6 +10,7 @@
 #include "sim/archive_stories.h"
 #include "sim/callers_story.h"
 #include "sim/calls_story.h"
+#include "sim/cold_stories.h"
 #include "sim/cut_gateway_stories.h"
 #include "sim/dawdler_story.h"
 #include "sim/etcd_lost.h"
@@ -645,6 +646,8 @@ constexpr std::array kStories = {
     Story{"upgrades-unheard", 0, upgrades_unheard},
     Story{"upgrade-old-disk", 0, upgrade_and_old_disk},
     Story{"full-store", 0, full_store_among_faults},
+    Story{"cold-pages-rot-in-turn", 0, cold_pages_rot_in_turn},
+    Story{"cold-pages-rot-everywhere", 0, cold_pages_rot_everywhere},
     Story{"held", 0, held_and_revived},
     Story{"forced", 0, forced_at_any_moment},
     Story{"restores", 0, restores_among_faults},

@@ -19,9 +19,10 @@ Archiver::Archiver(cluster::Context context, std::string id, std::unique_ptr<Arc
       options_(std::move(options)),
       store_(std::move(store)),
       modules_(context_.loop, *store_, std::bind_front(&cluster::ModuleFetcher::fetch, &fetcher_)),
-      feeds_({context_.loop, *store_, modules_, options_.snapshots}, context_.network,
+      cold_(context_.loop, *store_, options_.cold_cache),
+      feeds_({context_.loop, *store_, modules_, options_.snapshots, cold_}, context_.network,
              context_.log),
-      replays_(context_.loop, *store_, options_.replay, options_.replays_at_once) {}
+      replays_(context_.loop, *store_, cold_, options_.replay, options_.replays_at_once) {}
 
 Result<std::unique_ptr<Archiver>> Archiver::open(cluster::Context context,
                                                  cluster::ArchiverRecord self, Disk& disk,
@@ -63,6 +64,11 @@ void Archiver::accept(std::unique_ptr<Link> link) {
 void Archiver::on_message(Connections::iterator connection, const SharedBytes& message) {
   connection->patience->set(context_.loop.now() + kSilentAskerLimit);
   if (connection->upload) return connection->upload->on_acknowledgement();
+  if (connection->cold_giver) {
+    if (!connection->cold_giver->on_request(message, /*may_hold=*/true))
+      connections_.erase(connection);
+    return;
+  }
   const auto hello = decode<ArchiverHello>(message);
   const bool is_first = !std::exchange(connection->has_asked, true);
   const bool stays = hello && hello->to == id_ &&
@@ -74,6 +80,8 @@ void Archiver::on_message(Connections::iterator connection, const SharedBytes& m
 bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hello) {
   if (const auto* asked = std::get_if<ReadBlob>(&hello.purpose))
     return send_blob(connection, *asked);
+  if (const auto* asked = std::get_if<ReadColdPages>(&hello.purpose))
+    return give_cold_pages(*connection, *asked);
   if (std::holds_alternative<FeedLink>(hello.purpose)) {
     if (connection->link->peer_may_be(any_node(Role::kGateway)))
       feeds_.adopt(std::move(connection->link));
@@ -119,12 +127,24 @@ void Archiver::answer(Connection& connection, Bytes encoded) {
 }
 
 // A host gets only the module and the state that one of its own replicas is to start from.
-bool Archiver::send_blob(Connections::iterator connection, const ReadBlob& asked) {
+const StoredBlob* Archiver::find_blob_for(const Link& link, const std::string& hash) const {
   const auto may_read = [&](const NodeIdentity& peer) {
-    return peer.role == Role::kHost && site_->starts_from(HostId{peer.id}, asked.hash);
+    return peer.role == Role::kHost && site_->starts_from(HostId{peer.id}, hash);
   };
-  const StoredBlob* blob = store_->catalog().find_blob(asked.hash);
-  if (!blob || !connection->link->peer_may_be(may_read)) return false;
+  return link.peer_may_be(may_read) ? store_->catalog().find_blob(hash) : nullptr;
+}
+
+bool Archiver::give_cold_pages(Connection& connection, const ReadColdPages& asked) {
+  const StoredBlob* blob = find_blob_for(*connection.link, asked.origin);
+  if (!blob || blob->cold.ref.hash.is_zero()) return false;
+  connection.cold_giver.emplace(context_.loop, *connection.link,
+                                cold_.shelf_of(blob->succession).file);
+  return true;
+}
+
+bool Archiver::send_blob(Connections::iterator connection, const ReadBlob& asked) {
+  const StoredBlob* blob = find_blob_for(*connection->link, asked.hash);
+  if (!blob) return false;
   connection->upload.emplace(context_.loop, *store_, *blob, *connection->link,
                              [this, connection](const Error& error) {
                                context_.log(error.message);
@@ -137,7 +157,7 @@ AskHealth::Answer Archiver::health() const {
   AskHealth::Answer health;
   for (const auto& [id, succession] : store_->catalog().successions())
     health.guests += !succession.runs.empty();
-  health.bytes = store_->bytes();
+  health.bytes = store_->bytes() + cold_.bytes();
   return health;
 }
 

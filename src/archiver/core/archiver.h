@@ -21,8 +21,9 @@ class Archiver {
   struct Options {
     ArchiveStore::Options store;
     SnapshotPolicy snapshots;
-    ReplayQueue::Replay replay = archive::replay;
+    ReplayQueue::Replay replay = replay_in_this_process;
     size_t replays_at_once = 2;
+    cold::CacheLimits cold_cache;
     // Turns the address that was bound into the one at which other nodes reach it.
     std::function<Address(const Address& bound)> advertise = std::identity();
   };
@@ -43,6 +44,7 @@ class Archiver {
     std::unique_ptr<Link> link;
     bool has_asked = false;
     std::optional<BlobUpload> upload;
+    std::optional<host::TreeGiver> cold_giver;
     std::unique_ptr<Timer> patience;
     std::unique_ptr<Timer> heartbeat;  // While a replay or a seal is awaited.
     Lifetime lifetime;
@@ -54,9 +56,12 @@ class Archiver {
 
   void accept(std::unique_ptr<Link> link);
   void on_message(Connections::iterator connection, const SharedBytes& message);
-  // These two are false if the connection is done with.
+  // These three are false if the connection is done with.
   bool greet(Connections::iterator connection, const ArchiverHello& hello);
   bool send_blob(Connections::iterator connection, const ReadBlob& asked);
+  bool give_cold_pages(Connection& connection, const ReadColdPages& asked);
+  // Null unless that peer may have it.
+  const StoredBlob* find_blob_for(const Link& link, const std::string& hash) const;
   void keep_alive(Connection& connection);
   // Once all that the answer rests on is durable.
   void answer(Connection& connection, Bytes encoded);
@@ -74,6 +79,7 @@ class Archiver {
   cluster::ModuleFetcher fetcher_{
       context_, [this](const std::string& hash, bool) { return site_->sources_of(hash); }};
   ModuleKeeper modules_;
+  ColdArchive cold_;
   FeedServer feeds_;
   ReplayQueue replays_;
   std::optional<SiteWatcher> site_;

@@ -119,22 +119,24 @@ void FeedServer::fetch_snapshot(GuestId succession, Session& session,
   const LogFollower& follower = *session.follower;
   const StoredLog status = follower.status();
   if (status.wants_snapshot == 0 || suppliers.empty() || fetches_.contains(succession) ||
-      unconfirmed_.contains(succession) ||
+      unconfirmed_.contains(succession) || parts_.cold.is_fetching(succession) ||
       fetches_.size() >= (status.replayable < status.last ? kFetchesAtOnce : kRenewalsAtOnce)) {
     return;
   }
-  const auto take = [this, succession, run = follower.run()->number](Result<ReplayBase> base) {
+  const Member& supplier = suppliers[session.supplier_turn++ % suppliers.size()];
+  const auto take = [this, succession, supplier,
+                     run = follower.run()->number](Result<ReplayBase> base) {
     fetches_.erase(succession);
     if (!base) {
       TERCET_PROBE("archiver: got no sound snapshot from a host");
       return;
     }
-    unconfirmed_[succession] = {{run, std::move(*base)}, parts_.loop.now() + kAgreementPatience};
+    unconfirmed_[succession] = {
+        {run, std::move(*base)}, parts_.loop.now() + kAgreementPatience, supplier};
     confirm_snapshot(succession);
   };
   fetches_[succession] = std::make_unique<SnapshotFetch>(
-      parts_.loop, network_, parts_.store, follower.spec(),
-      suppliers[session.supplier_turn++ % suppliers.size()], status.wants_snapshot, take);
+      parts_.loop, network_, parts_.store, follower.spec(), supplier, status.wants_snapshot, take);
 }
 
 void FeedServer::confirm_snapshot(GuestId succession) {
@@ -154,18 +156,34 @@ void FeedServer::confirm_snapshot(GuestId succession) {
         added.base.modules.push_back(upgrade.module);
       }
     }
-    parts_.store.record(std::move(added));
-    report_soon(succession);
+    add_base(std::move(added), found->second.supplier);
   } else if (is_of_run && parts_.loop.now() < found->second.until) {
     return;
   } else {
     if (is_of_run)
       warn_(added.base.spec.name + ": a host gave a snapshot that the log does not know");
-    parts_.loop.offload(
-        Lane::kBulk,
-        [&disk = parts_.store.disk(), file = added.base.file] { (void)disk.remove(file); }, [] {});
+    discard_file_of(added.base);
   }
   unconfirmed_.erase(found);
+}
+
+void FeedServer::add_base(AddBase added, const Member& supplier) {
+  const auto record = [this, added](std::optional<storage::ColdRoot> cold) mutable {
+    if (!cold) return discard_file_of(added.base);
+    added.base.cold = *cold;
+    parts_.store.record(added);
+    report_soon(succession_of(added.base.spec));
+  };
+  const ColdArchive::OnFetched done = lifetime_.guard(record);
+  const cold::PageHash& root = added.base.cold.ref.hash;
+  root.is_zero() ? done(storage::ColdRoot{})
+                 : parts_.cold.fetch(network_, added.base.spec, supplier, root, done);
+}
+
+void FeedServer::discard_file_of(const ReplayBase& base) const {
+  parts_.loop.offload(
+      Lane::kBulk, [&disk = parts_.store.disk(), file = base.file] { (void)disk.remove(file); },
+      [] {});
 }
 
 // Answers.

@@ -41,6 +41,7 @@ class FeedServer {
   struct Unconfirmed {
     AddBase added;
     RealTime until;
+    Member supplier;
   };
 
   bool on_frame(GatewayFeeds& gateway, const SharedBytes& frame);
@@ -51,6 +52,8 @@ class FeedServer {
   void fetch_snapshot(GuestId succession, Session& session, const std::vector<Member>& suppliers);
   void confirm_snapshot(GuestId succession);
 
+  void add_base(AddBase added, const Member& supplier);
+  void discard_file_of(const ReplayBase& base) const;
   void report_soon(GuestId succession);
   void report();
 

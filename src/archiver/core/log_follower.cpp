@@ -81,7 +81,7 @@ Index LogFollower::wanted_snapshot(const LogRun& run,
   const bool is_due = run.log_size_from(newest.checkpoint.index) >
                           std::max(policy.least_log, policy.log_per_snapshot_byte * newest.size) ||
                       run.ends_at() - newest.taken > policy.longest_replay;
-  return is_due ? newest.checkpoint.index + 1 : 0;
+  return is_due || parts_.cold.wants_fetch(succession_of(spec_)) ? newest.checkpoint.index + 1 : 0;
 }
 
 }  // namespace tercet::archive

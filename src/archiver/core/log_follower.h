@@ -4,6 +4,7 @@
 #pragma once
 
 #include "archiver/core/blob_keeper.h"
+#include "archiver/core/cold_archive.h"
 #include "archiver/core/snapshot_fetch.h"
 
 namespace tercet::archive {
@@ -23,6 +24,7 @@ class LogFollower {
     ArchiveStore& store;
     ModuleKeeper& modules;
     const SnapshotPolicy& snapshots;
+    ColdArchive& cold;
   };
 
   // `on_progress` is called when status() may have changed without a message from the gateway.

@@ -24,11 +24,12 @@ class CountingStopwatch final : public Stopwatch {
 
 class Replayer {
  public:
-  explicit Replayer(ReplayOrder order)
+  Replayer(ReplayOrder order, OpenColdFiles cold)
       : order_(std::move(order)),
         restorer_(order_.spec),
         cursor_(order_.checkpoint.index, order_.spec.timing.tick) {
     log_.restart_at(order_.checkpoint.index);
+    if (order_.cold) cold_ = open_for_replay(std::move(cold), *order_.cold, order_.cold->root.ref);
   }
 
   Result<> add(InputPart part, Decoder& input) {
@@ -54,10 +55,13 @@ class Replayer {
     // The log may end before the checkpoint at which the guest would have taken the format.
     replica_->raise_format(format_rules::has_archive.first);
     std::optional<Bytes> state = replica_->export_state(
-        /*consuming=*/true, order_.until ? VirtualTime::min() : order_.resends_from);
+        /*consuming=*/true, order_.until ? VirtualTime::min() : order_.resends_from, {},
+        cold_ ? replica::ColdExport::kRoot : replica::ColdExport::kPages);
+    if (replica_->cold_fault()) return tl::unexpected(*replica_->cold_fault());
     if (!state) return fail("too many inputs wait in its state");
     Bytes key_seed = replica::key_seed_of_export(*state);
-    return ReplayedGuest{revision, std::move(key_seed), SharedBytes(std::move(*state))};
+    return ReplayedGuest{revision, std::move(key_seed), SharedBytes(std::move(*state)),
+                         cold_ ? cold::root_of(replica_->cold_version()) : cold::PageRef{}};
   }
 
  private:
@@ -72,8 +76,8 @@ class Replayer {
     const auto program = load(order_.spec.module);
     TERCET_TRY(program);
     auto replica = order_.checkpoint.is_genesis()
-                       ? replica::Replica::start(*program, order_.spec)
-                       : restorer_.finish(*program, order_.checkpoint.hash);
+                       ? replica::Replica::start(*program, order_.spec, {}, cold_)
+                       : restorer_.finish(*program, order_.checkpoint.hash, cold_);
     TERCET_TRY(replica);
     replica_ = replica->get();
     while (const auto module = replica_->missing_module()) {
@@ -112,6 +116,8 @@ class Replayer {
     log_.drop_before(cursor_.next_to_play());
     while (true) {
       const host::Executor::Slice slice = executor_->run(std::exchange(order, {}));
+      if (slice.cold_fault) return tl::unexpected(*slice.cold_fault);
+      if (cold_ && cold_->file->begin_collection_if_due()) cold_->file->collect();
       for (const Checkpoint& hash : slice.outcome.hashes) TERCET_TRY(compare(hash));
       if (slice.missing_module) {
         const auto program = load(*slice.missing_module);
@@ -146,6 +152,7 @@ class Replayer {
   const ReplayOrder order_;
   std::map<std::string, ByteView> modules_;
   replica::Restorer restorer_;
+  cold::SharedVersion cold_;
   std::optional<host::Executor> executor_;
   replica::Replica* replica_ = nullptr;  // The executor's.
   protocol::EntryLog<std::monostate> log_;
@@ -173,11 +180,18 @@ Result<Bytes> read_replay_input(Disk& disk, const Secret& key, const ReplayOrder
   return input;
 }
 
-Result<ReplayedGuest> replay(ByteView input) {
+Result<ReplayedGuest> replay(ByteView input, OpenColdFiles cold) {
   Decoder decoder(input);
-  Replayer replayer(decoder.take<ReplayOrder>());
+  Replayer replayer(decoder.take<ReplayOrder>(), std::move(cold));
   while (!decoder.at_end()) TERCET_TRY(replayer.add(decoder.take<InputPart>(), decoder));
   return replayer.finish();
+}
+
+Result<ReplayedGuest> replay_in_this_process(ByteView input, Disk& disk,
+                                             const std::optional<ColdReplayFiles>& cold) {
+  auto files = cold ? OpenColdFiles::open(disk, *cold) : OpenColdFiles{};
+  TERCET_TRY(files);
+  return replay(input, std::move(*files));
 }
 
 }  // namespace tercet::archive

@@ -4,6 +4,7 @@
 
 #pragma once
 
+#include "archiver/core/cold_replay.h"
 #include "archiver/store/archive_store.h"
 
 namespace tercet::archive {
@@ -16,7 +17,8 @@ struct ReplayOrder {
   // For a continuation: an open call from before this is not sent again, since its partner may
   // have forgotten its key.
   VirtualTime resends_from;
-  TERCET_FIELDS(spec, checkpoint, through, until, resends_from)
+  std::optional<ColdReplayOrder> cold;
+  TERCET_FIELDS(spec, checkpoint, through, until, resends_from, cold)
 };
 
 struct ReplayFiles {
@@ -33,10 +35,14 @@ struct ReplayedGuest {
   Revision revision;
   Bytes key_seed;
   SharedBytes state;
-  TERCET_FIELDS(revision, key_seed, state)
+  cold::PageRef cold_root;  // That the state names.
+  TERCET_FIELDS(revision, key_seed, state, cold_root)
 };
 
 // Blocks. Fails unless every hash that the replicas agreed on comes out again.
-Result<ReplayedGuest> replay(ByteView input);
+// `cold` is used only if the order calls for it.
+Result<ReplayedGuest> replay(ByteView input, OpenColdFiles cold);
+Result<ReplayedGuest> replay_in_this_process(ByteView input, Disk& disk,
+                                             const std::optional<ColdReplayFiles>& cold);
 
 }  // namespace tercet::archive

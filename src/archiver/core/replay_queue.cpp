@@ -1,8 +1,13 @@
 #include "archiver/core/replay_queue.h"
 
+#include <absl/cleanup/cleanup.h>
 #include "archiver/core/blob_keeper.h"
 #include "common/base/probe.h"
 #include "common/runtime/offload.h"
+#include "common/spec/data_quota.h"
+#include "guest/cold/tree_scrub.h"
+#include "host/storage/file_name.h"
+#include "host/storage/snapshot_file.h"
 
 namespace tercet::archive {
 namespace {
@@ -42,6 +47,27 @@ ReplayFiles files_for(const Catalog& catalog, const ReplayRange& range) {
   }
   for (const std::string& module : modules) files.modules.push_back(*catalog.find_blob(module));
   return files;
+}
+
+bool may_have_cold_pages(const ReplayRange& range) {
+  const GuestSpec& spec = range.run->spec;
+  return !range.base->cold.ref.hash.is_zero() || keeps_data_on_disk(spec.data_mib) ||
+         (spec.upgrade && keeps_data_on_disk(spec.upgrade->to.data_mib));
+}
+
+// Blocks. `base` is the snapshot's.
+Result<cold::SharedVersion> take_in_cold_pages(Disk& disk, const ColdReplayFiles& names,
+                                               const ColdReplayOrder& order,
+                                               const cold::PageRef& root,
+                                               const cold::SharedVersion& base) {
+  auto files = OpenColdFiles::open(disk, names);
+  TERCET_TRY(files);
+  return cold::copy_tree(open_for_replay(std::move(*files), order, root), base,
+                         host::most_cold_bytes(uint64_t{kMaxDataMib} << 20) / kPageSize)
+      .and_then([](const cold::SharedVersion& all) {
+        // Hosts would wait for ever for a page that has rotted here.
+        return cold::read_all_pages(all).map([&] { return all; });
+      });
 }
 
 }  // namespace
@@ -97,26 +123,53 @@ void ReplayQueue::start(const AskReplay& asked, const Done& done) {
   if (asked.until) order.until = virtual_time(*asked.until);
   order.resends_from = virtual_time(loop_.wall_time() - kOldestResentCall);
 
-  using Exported = std::pair<GuestSpec, StoredBlob>;
+  std::optional<ColdReplayFiles> cold_files;
+  cold::SharedVersion cold_base;
+  if (may_have_cold_pages(*range)) {
+    order.cold = {cold_.key_of(asked.succession), range->base->cold};
+    cold_files = {storage::file_name(storage::kColdPagesPrefix, asked.succession.value),
+                  store_.draw_name(ColdReplayFiles::kScratchKind)};
+    cold_base = cold_.version_of(asked.succession, range->base->cold);
+  }
+
+  struct Exported {
+    GuestSpec spec;
+    StoredBlob blob;
+    cold::SharedVersion cold;
+  };
   offload(
       loop_, Lane::kBulk,
-      [&disk = store_.disk(), key = store_.key(), order, replay = replay_,
+      [&disk = store_.disk(), key = store_.key(), order, cold_files, cold_base, replay = replay_,
        files = files_for(store_.catalog(), *range), newest = range->run->spec,
        file = store_.draw_name("blob")]() -> Result<Exported> {
-        const auto replayed = read_replay_input(disk, key, order, files).and_then(replay);
+        const absl::Cleanup remove_scratch = [&] {
+          if (cold_files) std::ignore = disk.remove(cold_files->scratch);
+        };
+        const auto replayed =
+            read_replay_input(disk, key, order, files).and_then([&](ByteView input) {
+              return replay(input, disk, cold_files);
+            });
         TERCET_TRY(replayed);
+        const auto cold = cold_files ? take_in_cold_pages(disk, *cold_files, *order.cold,
+                                                          replayed->cold_root, cold_base)
+                                     : cold::SharedVersion();
+        TERCET_TRY(cold);
         const ByteView state = replayed->state.view();
         TERCET_TRY(write_blob(disk, key, file, state));
         GuestSpec spec = successor_of(newest, *replayed);
         spec.origin = to_hex(sha256(state));
-        return Exported{spec, {spec.origin, file, state.size()}};
+        return Exported{spec, {spec.origin, file, state.size()}, *cold};
       },
-      lifetime_.guard([this, done, pin = store_.pin_files()](Result<Exported> exported) {
+      lifetime_.guard([this, done, succession = asked.succession,
+                       pin = store_.pin_files()](Result<Exported> exported) {
         if (!exported) return done({exported.error().message});
         TERCET_PROBE("archiver: replayed a guest");
-        exported->second.stored = loop_.wall_time();
-        store_.record(exported->second);
-        store_.when_durable([done, spec = exported->first] { done({.spec = spec}); });
+        StoredBlob& blob = exported->blob;
+        blob.stored = loop_.wall_time();
+        blob.succession = succession;
+        if (exported->cold) blob.cold = cold_.keep(succession, exported->cold);
+        store_.record(blob);
+        store_.when_durable([done, spec = exported->spec] { done({.spec = spec}); });
       }));
 }
 

@@ -4,18 +4,19 @@
 
 #include <deque>
 
+#include "archiver/core/cold_archive.h"
 #include "archiver/core/replay.h"
 
 namespace tercet::archive {
 
 class ReplayQueue {
  public:
-  // replay(), or the same in a child process. It is called off the loop.
-  using Replay = std::function<Result<ReplayedGuest>(ByteView input)>;
+  // replay_in_this_process(), or the same in a child process. It is called off the loop.
+  using Replay = std::function<decltype(replay_in_this_process)>;
   using Done = std::function<void(const AskReplay::Answer&)>;
 
-  ReplayQueue(Loop& loop, ArchiveStore& store, Replay replay, size_t at_once)
-      : loop_(loop), store_(store), replay_(std::move(replay)), at_once_(at_once) {}
+  ReplayQueue(Loop& loop, ArchiveStore& store, ColdArchive& cold, Replay replay, size_t at_once)
+      : loop_(loop), store_(store), cold_(cold), replay_(std::move(replay)), at_once_(at_once) {}
 
   // It is dropped if `asker` ends before its turn.
   void add(const AskReplay& asked, std::weak_ptr<char> asker, Done done);
@@ -33,6 +34,7 @@ class ReplayQueue {
 
   Loop& loop_;
   ArchiveStore& store_;
+  ColdArchive& cold_;
   const Replay replay_;
   const size_t at_once_;
   std::deque<Waiting> waiting_;  // One for each link from a controller.

@@ -39,6 +39,9 @@ class SnapshotFetch::Import {
     return false;
   }
 
+  // After the last part.
+  const cold::PageHash& cold_root() const { return cold_root_; }
+
   void dispose() {
     restorer_.reset();
     if (writer_) writer_->abandon();
@@ -47,6 +50,7 @@ class SnapshotFetch::Import {
  private:
   Result<> finish(const Digest& hash) {
     if (!restorer_->has_hash(hash)) return fail("it does not have the hash that its host named");
+    cold_root_ = restorer_->cold_root();
     TERCET_TRY(writer_->finish());
     writer_.reset();
     return {};
@@ -59,6 +63,7 @@ class SnapshotFetch::Import {
   host::PartJoiner joiner_;
   std::optional<replica::Restorer> restorer_;
   std::optional<SealedFileWriter> writer_;
+  cold::PageHash cold_root_;
 };
 
 SnapshotFetch::SnapshotFetch(Loop& loop, Network& network, ArchiveStore& store,
@@ -131,6 +136,7 @@ void SnapshotFetch::import_parts() {
       lifetime_.guard([this, count, began = loop_.now()](const Result<bool>& is_whole) {
         is_importing_ = false;
         if (!is_whole) return finish(tl::unexpected(is_whole.error()));
+        base_.cold.ref.hash = import_->cold_root();
         if (*is_whole) return finish(base_);
         if (link_) allowed_until_ += loop_.now() - began;
         for (size_t part = 0; link_ && part < count; ++part) link_->send({});

@@ -11,7 +11,7 @@ namespace tercet::archive {
 
 class SnapshotFetch {
  public:
-  // Called later, once. It may destroy the fetch.
+  // Called later, once. It may destroy the fetch. Of its cold pages, the base has only the hash.
   using Done = std::function<void(Result<ReplayBase>)>;
 
   SnapshotFetch(Loop& loop, Network& network, ArchiveStore& store, const GuestSpec& spec,

@@ -39,7 +39,7 @@ class ArchiverRole final : public node::NodeRole {
     Archiver::Options options{.store = {.key = *key,
                                         .journal_age = options_.close_every,
                                         .keep_stopped = options_.keep_stopped},
-                              .replay = replay_in_child,
+                              .replay = std::bind_front(replay_in_child, options_.data_dir),
                               .replays_at_once = replays_at_once(),
                               .advertise = std::bind_front(&node::Node::advertised, &node_)};
     options.store.on_failure = [this](const Error& error) {

@@ -3,18 +3,23 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <fcntl.h>
 #include <cstdio>
 
 #include "common/base/codec.h"
 #include "common/base/sanitizer.h"
 #include "common/spec/replica_memory.h"
 #include "guest/replica/replica.h"
+#include "platform/disk/folder_disk.h"
 #include "platform/os/child_process.h"
+#include "platform/os/descriptor.h"
 #include "platform/os/process_limits.h"
 #include "platform/sandbox/system_calls.h"
 
 namespace tercet::archive {
 namespace {
+
+using net::Descriptor;
 
 // The guest's own limits bound what it uses. This is address space, of which a replica reserves
 // far more than it touches.
@@ -32,12 +37,22 @@ constexpr net::ProcessLimits kReplayLimits{
 
 }  // namespace
 
-Result<ReplayedGuest> replay_in_child(ByteView input) {
+Result<ReplayedGuest> replay_in_child(const std::string& data_dir, ByteView input, Disk& disk,
+                                      const std::optional<ColdReplayFiles>& cold) {
+  Descriptor archived, scratch;
+  std::vector<int> passed;
+  if (cold) {
+    TERCET_TRY(OpenColdFiles::open(disk, *cold));  // That creates them.
+    archived = Descriptor(::open((data_dir + "/" + cold->archived).c_str(), O_RDONLY | O_CLOEXEC));
+    scratch = Descriptor(::open((data_dir + "/" + cold->scratch).c_str(), O_RDWR | O_CLOEXEC));
+    if (!archived || !scratch) return fail("cannot open its cold pages: {}", net::error_text());
+    passed = {archived.get(), scratch.get()};
+  }
   // An upgrade in the log may raise the guest's limits.
   const size_t largest = ReplicaMemory(replica::largest_spec()).largest_export();
   Result<net::ChildExit> child =
       net::run_child(net::kThisProgram, {"tercet", kReplayCommand}, {input},
-                     2 * kReplayLimits.cpu_time, largest + (1 << 20));
+                     2 * kReplayLimits.cpu_time, largest + (1 << 20), passed);
   TERCET_TRY(child);
   if (auto replayed = decode<ReplayedGuest>(SharedBytes(std::move(child->output))))
     return std::move(*replayed);
@@ -53,7 +68,12 @@ void run_replay_child() {
           return kIsSanitized ? Result<>{}
                               : sandbox::restrict_system_calls(sandbox::Needs::kComputing);
         })
-        .and_then([&] { return replay(input); });
+        .and_then([&] {
+          return replay(input, {net::adopt_file(Descriptor(net::kFirstPassedDescriptor),
+                                                "the archived pages"),
+                                net::adopt_file(Descriptor(net::kFirstPassedDescriptor + 1),
+                                                "the replay's scratch file")});
+        });
   });
   replayed ? end_child(stdout, encode(*replayed)) : end_child(stderr, replayed.error().message);
 }

@@ -1,5 +1,5 @@
-// Runs replay() in a confined child process. The child is given one guest's bytes, and neither the
-// archive's key nor any file.
+// Runs replay() in a confined child process. The child is given one guest's bytes, and its cold
+// pages to read. It has neither the archive's key nor any other file.
 
 #pragma once
 
@@ -10,8 +10,9 @@ namespace tercet::archive {
 // The program's main() must pass this command on to run_replay_child().
 constexpr const char* kReplayCommand = "replay-archive";
 
-// Blocks until the child has ended.
-Result<ReplayedGuest> replay_in_child(ByteView input);
+// Blocks until the child has ended. `disk` is that of `data_dir`.
+Result<ReplayedGuest> replay_in_child(const std::string& data_dir, ByteView input, Disk& disk,
+                                      const std::optional<ColdReplayFiles>& cold);
 
 [[noreturn]] void run_replay_child();
 

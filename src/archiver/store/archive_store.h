@@ -45,6 +45,7 @@ class ArchiveStore {
   bool is_closing() const { return is_closing_; }
   // No file is deleted while a copy of this lives.
   std::shared_ptr<const void> pin_files() const { return pin_; }
+  bool are_files_pinned() const { return pin_.use_count() > 1; }
 
   // A write has failed.
   void give_up(const Error& error);

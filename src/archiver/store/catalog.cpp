@@ -99,10 +99,15 @@ void Catalog::apply(CatalogChange change) {
              change);
 }
 
+// A copy has no cold pages.
 void Catalog::mark_as_copy() {
   for (auto& [id, each] : successions_) {
-    for (LogRun& run : each.runs) run.is_copy = true;
+    for (LogRun& run : each.runs) {
+      run.is_copy = true;
+      std::erase_if(run.bases, [](const auto& base) { return !base.cold.ref.hash.is_zero(); });
+    }
   }
+  std::erase_if(blobs_, [](const auto& blob) { return !blob.second.cold.ref.hash.is_zero(); });
 }
 
 void Catalog::begin_run(BeginRun begun) {

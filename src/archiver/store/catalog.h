@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "host/storage/snapshot_layout.h"
 #include "protocol/archive/messages.h"
 
 namespace tercet::archive {
@@ -16,8 +17,9 @@ struct ReplayBase {
   std::vector<std::string> modules;  // That the state may need.
   std::string file;                  // Empty for a guest that has not started.
   uint64_t size = 0;
-  WallTime taken;  // It is no later than this.
-  TERCET_FIELDS(checkpoint, spec, modules, file, size, taken)
+  WallTime taken;          // It is no later than this.
+  storage::ColdRoot cold;  // See ColdArchive.
+  TERCET_FIELDS(checkpoint, spec, modules, file, size, taken, cold)
 };
 
 struct ClosedLog {
@@ -73,7 +75,9 @@ struct StoredBlob {
   std::string file;
   uint64_t size = 0;
   WallTime stored;
-  TERCET_FIELDS(hash, file, size, stored)
+  storage::ColdRoot cold;  // That a state names,
+  GuestId succession;      // and whose file has them.
+  TERCET_FIELDS(hash, file, size, stored, cold, succession)
 };
 
 struct BeginRun {
@@ -125,6 +129,7 @@ class Catalog {
   const Succession* find(GuestId succession) const;
   const std::map<GuestId, Succession>& successions() const { return successions_; }
   const StoredBlob* find_blob(const std::string& hash) const;
+  const std::map<std::string, StoredBlob>& blobs() const { return blobs_; }
   const std::map<std::string, SiteRecords>& sites() const { return sites_; }
   // With their sizes.
   std::map<std::string, uint64_t> files() const;

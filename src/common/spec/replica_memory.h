@@ -7,8 +7,8 @@
 #include <cstdint>
 
 #include "common/base/format_rules.h"
-#include "common/spec/spec.h"
 #include "common/spec/data_quota.h"
+#include "common/spec/spec.h"
 
 namespace tercet {
 
@@ -57,7 +57,8 @@ struct ReplicaMemory {
 
   uint32_t total_mib() const {
     const size_t bytes = guest + key_records + key_history + key_index + files + file_index +
-                         program + undo() + checkpoint() + kBuffers + (cold_pages > 0 ? kColdCache : 0);
+                         program + undo() + checkpoint() + kBuffers +
+                         (cold_pages > 0 ? kColdCache : 0);
     return static_cast<uint32_t>(std::min<size_t>(((bytes - 1) >> 20) + 1, UINT32_MAX));
   }
 
@@ -68,7 +69,7 @@ struct ReplicaMemory {
   size_t files;
   size_t file_index;
   size_t cold_pages;  // On its disk.
-  size_t program;  // Counted for each replica, though those of one module on one host share it.
+  size_t program;     // Counted for each replica, though those of one module on one host share it.
 };
 
 }  // namespace tercet

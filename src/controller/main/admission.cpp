@@ -13,6 +13,7 @@
 #include "common/base/format_rules.h"
 #include "common/base/json.h"
 #include "common/model/caller_identity.h"
+#include "common/spec/data_quota.h"
 #include "controller/commands/host_name.h"
 #include "controller/main/module_check.h"
 #include "controller/main/partner_admission.h"
@@ -20,7 +21,6 @@
 #include "guest/replica/state_export.h"
 #include "node/core/credentials.h"
 #include "platform/http/idempotent_origin.h"
-#include "common/spec/data_quota.h"
 
 namespace tercet::controller {
 namespace {

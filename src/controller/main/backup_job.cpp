@@ -86,8 +86,11 @@ void BackupJob::on_offer(const Response& answer) {
     too_large_.insert(host.node);
     const std::string why =
         keeps_data_on_disk(guest_.spec.data_mib)
-            ? fmt::format("a file holds up to {} GiB of a guest's disk, and it has more. Its archive has it all: see `tercet restore --from-archive`", ReplicaMemory::kMostExportedColdPages >> 30) :
-        format_rules::keeps_modules_on_hosts(guest_.assignment.format)
+            ? fmt::format(
+                  "a file holds up to {} GiB of a guest's disk, and it has more. Its archive has "
+                  "it all: see `tercet restore --from-archive`",
+                  ReplicaMemory::kMostExportedColdPages >> 30)
+        : format_rules::keeps_modules_on_hosts(guest_.assignment.format)
             ? "too many inputs wait in its state"
             : fmt::format(
                   "its state takes over {} MiB, which needs the cluster's upgrade to be finished",

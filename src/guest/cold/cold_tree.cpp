@@ -101,7 +101,8 @@ Result<> ColdTree::write_out(TreePosition at) {
 }
 
 Result<bool> ColdTree::flush(size_t& budget) {
-  if (const uint64_t mended = file().mended_nodes(); std::exchange(mended_nodes_, mended) != mended) {
+  if (const uint64_t mended = file().mended_nodes();
+      std::exchange(mended_nodes_, mended) != mended) {
     for (const auto& [at, node] : nodes_) changed_.insert(at);
   }
   // The lowest come first.

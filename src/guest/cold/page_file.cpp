@@ -88,7 +88,8 @@ Result<std::shared_ptr<File>> PageFile::opened() {
   const Result<uint64_t> size = (*file)->size();
   TERCET_TRY(size);
   const std::lock_guard lock(mutex_);
-  next_slot_ = std::max<uint64_t>({first_slot_, is_used_.size(), (*size + kPageSize - 1) / kPageSize});
+  next_slot_ =
+      std::max<uint64_t>({first_slot_, is_used_.size(), (*size + kPageSize - 1) / kPageSize});
   is_used_.assign(next_slot_, true);
   writes_until_collection_ = next_slot_ > first_slot_ ? 0 : limits_.least_garbage;
   return file_ = std::move(*file);

@@ -1,6 +1,6 @@
 // How cold pages get from one file to another: to a new replica, to the archive and back, and to
-// mend rot. The receiver names what it lacks, from the root down, and checks each answer against the
-// hash that it asked for. So a copy costs what differs, and the giver need not be trusted.
+// mend rot. The receiver names what it lacks, from the root down, and checks each answer against
+// the hash that it asked for. So a copy costs what differs, and the giver need not be trusted.
 //
 // The answer for a page is its bytes, and for a node its children's hashes. An empty one says that
 // the giver lacks it. Calls block, and one thread at a time may use each object.

@@ -1,4 +1,5 @@
 #include "guest/cold/tree_scrub.h"
+#include "guest/cold/cold_tree.h"
 
 #include <tuple>
 
@@ -49,6 +50,29 @@ ScrubbedPages scrub_pages(const TreeVersion& version, uint32_t first_page, size_
   walk.visit(kRootPosition, version.root);
   if (file.damage_found() != found_before) std::ignore = file.sync();
   return walk.scrubbed;
+}
+
+Result<> read_all_pages(const SharedVersion& version) {
+  ColdTree tree(version);
+  PageBytes content;
+  for (Result<uint32_t> first = tree.next_page(0);;) {
+    TERCET_TRY(first);
+    if (*first == kMaxPages) return {};
+    const uint32_t end = (*first / kFanOut + 1) * kFanOut;
+    for (uint32_t page = *first; page < end; ++page)
+      tree.file().prefetch(tree.find({0, page}).value_or(PageRef{}));
+    for (uint32_t page = *first; page < end; ++page) TERCET_TRY(tree.read(page, content));
+    first = tree.next_page(end);
+  }
+}
+
+void mend_from(const SharedVersion& sound) {
+  ColdTree tree(sound);
+  for (const PageFile::Damage& damage : sound->file->damage()) {
+    if (const auto ref = tree.find(damage.at); ref && ref->hash == damage.ref.hash)
+      std::ignore = sound->file->put_back(damage, *ref);
+  }
+  std::ignore = sound->file->sync();
 }
 
 }  // namespace tercet::cold

@@ -14,4 +14,11 @@ struct ScrubbedPages {
 // is in the file's damage(). Each step may be given a later version.
 ScrubbedPages scrub_pages(const TreeVersion& version, uint32_t first_page, size_t most);
 
+// Blocks. Fails at the first that is damaged.
+Result<> read_all_pages(const SharedVersion& version);
+
+// Blocks. Puts back whatever is damaged in its file that `sound` has a copy of. That must be
+// durable. The file's health() keeps any failure.
+void mend_from(const SharedVersion& sound);
+
 }  // namespace tercet::cold

@@ -3,9 +3,9 @@
 // They are given out in extents of 16. So the table of their owners is small, 1 MiB for 8 GiB, and
 // mounting reads nothing else.
 //
-// No guest may learn from a read how busy a disk is, nor what its host has cached. So a table in the
-// replicated state says which blocks count as resident, and any other costs a fixed time. A host
-// whose disk takes longer is a slow host like any other.
+// No guest may learn from a read how busy a disk is, nor what its host has cached. So a table in
+// the replicated state says which blocks count as resident, and any other costs a fixed time. A
+// host whose disk takes longer is a slow host like any other.
 //
 //   page 0             how many extents have ever been in use
 //   pages 1 to 32      the resident blocks: 4,096 sets of 8, each the newest first

@@ -121,7 +121,8 @@ size_t NodeTable::available_blocks() const {
 }
 
 bool NodeTable::has_room(uint64_t size) const {
-  return node_slots_.used() < Volume::nodes_for(quota_mib_) && counted_blocks(size) <= available_blocks();
+  return node_slots_.used() < Volume::nodes_for(quota_mib_) &&
+         counted_blocks(size) <= available_blocks();
 }
 
 NodeId NodeTable::create(NodeType type, Timestamp now) {
@@ -157,8 +158,7 @@ Outcome<> NodeTable::resize_within_quota(NodeId id, uint64_t size, Timestamp now
   Inode node = get(id);
   set_block_count(id, blocks_for(size));
   // What is cut off must read as zeros if the file grows again.
-  if (const size_t kept = size % kBlockSize;
-      size < node.size && kept > 0) {
+  if (const size_t kept = size % kBlockSize; size < node.size && kept > 0) {
     if (const uint32_t slot = slot_in_memory(id, size / kBlockSize); slot != kHole) {
       volume_.charge(cost::kNewBlock);
       std::memset(volume_.writable_block(slot) + kept, 0, kBlockSize - kept);

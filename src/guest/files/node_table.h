@@ -11,10 +11,10 @@
 #include <vector>
 
 #include "common/base/result.h"
+#include "guest/files/cold_blocks.h"
 #include "guest/files/errors.h"
 #include "guest/files/slot_pool.h"
 #include "guest/files/volume.h"
-#include "guest/files/cold_blocks.h"
 
 namespace tercet::files {
 

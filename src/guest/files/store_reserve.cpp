@@ -42,8 +42,7 @@ DataFill measure_fill(FileSystem& files) {
   const size_t free = inspect_store(files, &StorePages::free_pages).value_or(0);
   TERCET_CHECK(free <= nodes.used_blocks());
   const size_t used = std::min(nodes.used_blocks() - free, nodes.quota_blocks());
-  return {static_cast<uint8_t>(100 * used / nodes.quota_blocks()),
-          is_store_full(files)};
+  return {static_cast<uint8_t>(100 * used / nodes.quota_blocks()), is_store_full(files)};
 }
 
 size_t StoreReserve::blocks_for(size_t bookings) const {

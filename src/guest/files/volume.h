@@ -10,8 +10,8 @@
 #include <cstring>
 #include <utility>
 
-#include "guest/memory/paged_memory.h"
 #include "common/spec/data_quota.h"
+#include "guest/memory/paged_memory.h"
 
 namespace tercet::files {
 

@@ -64,7 +64,8 @@ Result<Memories> Memories::reserve(const GuestSpec& spec) {
 Result<> Memories::prepare_process(const GuestSpec& spec) const {
   // The files may lie where only another revision's quota reaches.
   constexpr size_t kPerMib = files::Volume::memory_for(1);
-  const size_t mib = std::max<size_t>(data_mib_in_memory(spec.data_mib), (files->extent() + kPerMib - 1) / kPerMib);
+  const size_t mib = std::max<size_t>(data_mib_in_memory(spec.data_mib),
+                                      (files->extent() + kPerMib - 1) / kPerMib);
   TERCET_TRY(files->set_capacity(mib * kPerMib));
   files->grow_to(files->extent());
   guest->forget_size();

@@ -9,13 +9,13 @@
 #include <memory>
 
 #include "common/model/clock_setting.h"
+#include "common/spec/data_quota.h"
 #include "guest/lifecycle/draining.h"
 #include "guest/lifecycle/format3_rehearsal.h"
 #include "guest/lifecycle/format3_upgrade.h"
 #include "guest/lifecycle/savepoint.h"
 #include "guest/lifecycle/upgrade_steps.h"
 #include "guest/work/taken_results.h"
-#include "common/spec/data_quota.h"
 
 namespace tercet::replica {
 

@@ -23,9 +23,9 @@
 #include "common/base/result.h"
 #include "common/model/page_sum.h"
 #include "common/model/snapshot.h"
+#include "guest/cold/cold_pages.h"
 #include "guest/memory/page_hasher.h"
 #include "guest/memory/page_tree.h"
-#include "guest/cold/cold_pages.h"
 
 namespace tercet::memory {
 

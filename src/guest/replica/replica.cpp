@@ -4,10 +4,10 @@
 #include "common/base/format_rules.h"
 #include "common/model/caller_identity.h"
 #include "common/spec/replica_memory.h"
+#include "guest/cold/memory_file.h"
 #include "guest/replica/engine.h"
 #include "guest/replica/format3_forecast.h"
 #include "guest/replica/state_export.h"
-#include "guest/cold/memory_file.h"
 
 namespace tercet::replica {
 
@@ -161,7 +161,8 @@ Result<std::unique_ptr<Replica::Parts>> Replica::Parts::reserve(const GuestSpec&
 }
 
 Result<std::unique_ptr<Replica>> Replica::start(std::shared_ptr<const Program> program,
-                                                const GuestSpec& spec, ByteView origin, cold::SharedVersion cold) {
+                                                const GuestSpec& spec, ByteView origin,
+                                                cold::SharedVersion cold) {
   if (origin.empty() && !spec.origin.empty())
     return fail("the state that it was restored from is missing");
   const GuestSpec first = Supervisor::spec_in({}, spec);
@@ -470,7 +471,8 @@ cold::PageHash Restorer::cold_root() const {
 }
 
 Result<std::unique_ptr<Replica>> Restorer::finish(std::shared_ptr<const Program> program,
-                                                  const Digest& expected, cold::SharedVersion cold) {
+                                                  const Digest& expected,
+                                                  cold::SharedVersion cold) {
   auto parts = std::exchange(parts_, fail("the replica has been restored already"));
   TERCET_TRY(parts);
   // The hash comes first, so that nothing below need doubt what it decodes.

@@ -20,8 +20,8 @@
 #include "common/model/page_sum.h"
 #include "common/model/snapshot.h"
 #include "common/spec/spec.h"
-#include "guest/replica/prefetcher.h"
 #include "guest/cold/page_file.h"
+#include "guest/replica/prefetcher.h"
 
 namespace tercet::replica {
 
@@ -50,7 +50,8 @@ class Replica {
   // export_state() and need not be trusted. `cold` has the cold pages that the origin names, or
   // else none, and its file takes the replica's. Without it they stay in memory.
   static Result<std::unique_ptr<Replica>> start(std::shared_ptr<const Program> program,
-                                                const GuestSpec& spec, ByteView origin = {}, cold::SharedVersion cold = nullptr);
+                                                const GuestSpec& spec, ByteView origin = {},
+                                                cold::SharedVersion cold = nullptr);
   ~Replica();
 
   // Queues a batch, which the guest can take from `time` on. Batches come in order, their times
@@ -148,7 +149,8 @@ class Replica {
   // An open call that was made before `keeps_calls_from` ends as unknown after any restore.
   std::optional<Bytes> export_state(bool consuming = false,
                                     VirtualTime keeps_calls_from = VirtualTime::min(),
-                                    ByteView format3_forecast = {}, ColdExport cold = ColdExport::kPages);
+                                    ByteView format3_forecast = {},
+                                    ColdExport cold = ColdExport::kPages);
   // An export has no way back to before the request that the guest took last. This runs on for a
   // while, to see whether that request crashes it. The replica is of no further use.
   bool is_about_to_crash();
@@ -210,7 +212,8 @@ class Restorer {
   cold::PageHash cold_root() const;
   // Fails unless the state hashes to `expected`. `cold` has those pages.
   Result<std::unique_ptr<Replica>> finish(std::shared_ptr<const Program> program,
-                                          const Digest& expected, cold::SharedVersion cold = nullptr);
+                                          const Digest& expected,
+                                          cold::SharedVersion cold = nullptr);
   // That is why it failed, and not, say, for a lack of memory.
   bool had_another_hash() const { return had_another_hash_; }
 

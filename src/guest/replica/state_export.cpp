@@ -73,7 +73,8 @@ struct ExportedUuids {
 using ExportedPart =
     std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
                  std::vector<Format3Streams::Interrupted>, std::vector<Bytes>, TimerWork, Format,
-                 std::vector<ExportedCall>, ExportedUuids, std::vector<OutboxSender::InFlight>, ExportedColdPages, cold::PageHash>;
+                 std::vector<ExportedCall>, ExportedUuids, std::vector<OutboxSender::InFlight>,
+                 ExportedColdPages, cold::PageHash>;
 
 class ExportWriter {
  public:
@@ -286,13 +287,15 @@ class ExportReader {
     if (numbers.empty() || data.size() != numbers.size() * kPageSize)
       return fail("its pages are malformed");
     if (!keeps_data_on_disk(spec_.data_mib))
-      return fail("its files are kept on disk, so --data-mib must be above {}", kMaxDataMibInMemory);
+      return fail("its files are kept on disk, so --data-mib must be above {}",
+                  kMaxDataMibInMemory);
     cold_pages_ += numbers.size();
     if (cold_pages_ > ReplicaMemory(spec_).cold_pages / kPageSize + cold::ColdPages::kPinnedPages)
       return fail("its files are larger than their quota of {} MiB", spec_.data_mib);
     cold::ColdPages& pages = memories_.files->cold();
     for (size_t at = 0; at < numbers.size(); ++at) {
-      if (numbers[at] >= cold::kMaxPages || numbers[at] < std::exchange(next_cold_page_, numbers[at] + 1))
+      if (numbers[at] >= cold::kMaxPages ||
+          numbers[at] < std::exchange(next_cold_page_, numbers[at] + 1))
         return fail("its pages are out of order");
       data.copy(pages.write(numbers[at]), kPageSize, at * kPageSize);
     }
@@ -431,7 +434,8 @@ class ExportReader {
 
 }  // namespace
 
-std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming, bool names_cold_root, ExportedCore core) {
+std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
+                                  bool names_cold_root, ExportedCore core) {
   // In format 3 a restore takes the state through etcd.
   ExportWriter writer(consuming, format_rules::keeps_modules_on_hosts(engine.format())
                                      ? ReplicaMemory(engine.supervisor().spec()).largest_export()
@@ -468,7 +472,8 @@ cold::PageHash cold_root_of_export(ByteView state) {
   constexpr size_t kMostForARoot = 40;
   Decoder frames(state);
   frames.take<ByteView>();
-  const auto part = decode<ExportedPart>(decompress(frames.take<ByteView>(), kMostForARoot).value_or(""));
+  const auto part =
+      decode<ExportedPart>(decompress(frames.take<ByteView>(), kMostForARoot).value_or(""));
   const auto* root = part ? std::get_if<cold::PageHash>(&*part) : nullptr;
   return root ? *root : cold::PageHash{};
 }

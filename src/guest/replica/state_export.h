@@ -9,8 +9,8 @@
 namespace tercet::replica {
 
 // See Replica::export_state().
-std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming, bool names_cold_root,
-                                  ExportedCore core);
+std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
+                                  bool names_cold_root, ExportedCore core);
 
 // The oldest format that a guest may have which starts from `state`. An older one would not know
 // its keys' credentials or its timers' secret, and would drop the requests of a held guest.

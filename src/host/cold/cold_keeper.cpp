@@ -126,23 +126,10 @@ void ColdKeeper::mend(GuestId guest, Upkeep& upkeep) {
       loop_, std::move(giver->link), std::move(giver->hello), std::move(order),
       [this, &upkeep](const Result<cold::SharedVersion>& fetched) {
         upkeep.sound_pages = fetched.value_or(nullptr);
-        fetched ? put_back(upkeep) : upkeep.mend.reset();
+        if (!fetched) return upkeep.mend.reset();
+        loop_.offload(Lane::kBulk, std::bind_front(cold::mend_from, *fetched),
+                      upkeep.lifetime.guard([&upkeep] { upkeep.mend.reset(); }));
       });
-}
-
-// The file's health() keeps any failure to write.
-void ColdKeeper::put_back(Upkeep& upkeep) {
-  loop_.offload(
-      Lane::kBulk,
-      [sound = upkeep.sound_pages] {
-        cold::ColdTree tree(sound);
-        for (const cold::PageFile::Damage& damage : sound->file->damage()) {
-          if (const auto ref = tree.find(damage.at); ref && ref->hash == damage.ref.hash)
-            std::ignore = sound->file->put_back(damage, *ref);
-        }
-        std::ignore = sound->file->sync();
-      },
-      upkeep.lifetime.guard([&upkeep] { upkeep.mend.reset(); }));
 }
 
 }  // namespace tercet::host

@@ -51,7 +51,6 @@ class ColdKeeper {
   void scrub(GuestId guest, uint32_t first_page, std::function<void(uint32_t, uint64_t)> done);
   void scrub_at_once(GuestId guest, Upkeep& upkeep, uint32_t first_page);
   void mend(GuestId guest, Upkeep& upkeep);
-  void put_back(Upkeep& upkeep);
 
   Loop& loop_;
   const Handler handler_;

@@ -17,7 +17,9 @@ constexpr Duration kGiverPatiencePerByte = 250ns;
 
 }  // namespace
 
-uint64_t most_cold_bytes(uint64_t quota_bytes) { return quota_bytes + quota_bytes / 32 + (32 << 20); }
+uint64_t most_cold_bytes(uint64_t quota_bytes) {
+  return quota_bytes + quota_bytes / 32 + (32 << 20);
+}
 
 TreeGiver::TreeGiver(Loop& loop, Link& link, std::shared_ptr<cold::PageFile> file, TreePace pace)
     : loop_(loop),
@@ -41,7 +43,8 @@ bool TreeGiver::on_request(const SharedBytes& message, bool may_hold) {
   } else if (names->front().at == cold::kRootPosition) {
     // It may have the same pages more than once, each damaged elsewhere.
     std::vector<cold::SharedVersion> versions = file_->versions();
-    std::erase_if(versions, [&](const auto& each) { return each->root.hash != names->front().hash; });
+    std::erase_if(versions,
+                  [&](const auto& each) { return each->root.hash != names->front().hash; });
     held_ = std::make_shared<cold::TreeSource>(versions);
   }
   requests_.push_back(std::move(*names));
@@ -55,7 +58,8 @@ void TreeGiver::answer_next() {
   offload(
       loop_, Lane::kBulk,
       [held = held_, file = file_, names = std::move(requests_.front())] {
-        return encode(held ? held->answer(names) : cold::TreeSource(file->versions()).answer(names));
+        return encode(held ? held->answer(names)
+                           : cold::TreeSource(file->versions()).answer(names));
       },
       lifetime_.guard([this](Bytes answers) {
         timer_->set(pace_ ? pace_(std::max(answers.size(), kPageSize)) : loop_.now());
@@ -111,8 +115,8 @@ TreeFetch::TreeFetch(Loop& loop, std::unique_ptr<Link> link, Bytes hello, Order 
       in_hand_(kGiverPatience),
       waiting_since_(loop.now()),
       patience_(loop.make_timer([this] { give_up(); })) {
-  link_->start({[this](SharedBytes answers) { on_answers(std::move(answers)); },
-                [this] { give_up(); }});
+  link_->start(
+      {[this](SharedBytes answers) { on_answers(std::move(answers)); }, [this] { give_up(); }});
   link_->send(std::move(hello));
   work();
 }
@@ -126,7 +130,8 @@ void TreeFetch::on_answers(SharedBytes answers) {
   answered_.push_back({std::move(asked_.front()), std::move(answers)});
   asked_.pop_front();
   work();
-  in_hand_ = std::min(kGiverPatience, in_hand_ + static_cast<int64_t>(size) * kGiverPatiencePerByte);
+  in_hand_ =
+      std::min(kGiverPatience, in_hand_ + static_cast<int64_t>(size) * kGiverPatiencePerByte);
 }
 
 void TreeFetch::give_up() {
@@ -143,7 +148,8 @@ void TreeFetch::work() {
       [copier = copier_, answered = std::exchange(answered_, {}), awaited = asked_.size(),
        is_gone = !link_] { return copier->advance(answered, awaited, is_gone); },
       lifetime_.guard([this](Progress progress) {
-        if (progress.outcome || paced_until_ <= loop_.now()) return on_progress(std::move(progress));
+        if (progress.outcome || paced_until_ <= loop_.now())
+          return on_progress(std::move(progress));
         pause_ = loop_.make_timer([this, progress] { on_progress(progress); });
         pause_->set(paced_until_);
       }));
@@ -159,7 +165,7 @@ void TreeFetch::on_progress(Progress progress) {
   }
   is_working_ = false;
   waiting_since_ = loop_.now();
-  link_ && answered_.empty() ? patience_->set(waiting_since_ + in_hand_) : work();
+  link_&& answered_.empty() ? patience_->set(waiting_since_ + in_hand_) : work();
 }
 
 }  // namespace tercet::host

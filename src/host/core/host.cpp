@@ -55,7 +55,8 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                .warn = [this](const std::string& message) { warn(message); }},
       inventory_(loop, disk, log_,
                  {.on_snapshot_erased = [this] { report_inventory(); },
-                  .on_disk_failure = context_.on_disk_failure}, options_.cold_cache),
+                  .on_disk_failure = context_.on_disk_failure},
+                 options_.cold_cache),
       report_timer_(loop.make_timer([this] {
         report_timer_set_for_ = RealTime::max();
         poll();

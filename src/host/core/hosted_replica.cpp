@@ -289,7 +289,8 @@ void HostedReplica::restore_replica() {
     const auto start = [this](SharedBytes origin) { restore_from(std::move(origin)); };
     if (const auto& archiver = spec_.archive.value.origin_source) {
       origin_download_ = std::make_unique<archive::BlobDownload>(
-          context_.loop, context_.network, *archiver, spec_.origin, std::bind_front(&HostedReplica::fetch_cold_pages_of, this),
+          context_.loop, context_.network, *archiver, spec_.origin,
+          std::bind_front(&HostedReplica::fetch_cold_pages_of, this),
           [this](size_t bytes) { downloaded_ += bytes; });
       return;
     }
@@ -302,15 +303,17 @@ void HostedReplica::fetch_cold_pages_of(const SharedBytes& origin) {
   const cold::PageHash root = replica::cold_root_of_export(origin.view());
   if (root.is_zero()) return restore_from(origin);
   const ArchiverAddress& archiver = spec_.archive.value.origin_source.value();
-  const auto pace = [this, share = std::make_shared<TransferBudget::Share>(context_.transfers)](size_t bytes) {
-    downloaded_ += bytes;
-    return share->spend(bytes);
-  };
+  const auto pace =
+      [this, share = std::make_shared<TransferBudget::Share>(context_.transfers)](size_t bytes) {
+        downloaded_ += bytes;
+        return share->spend(bytes);
+      };
   origin_pages_ = std::make_unique<TreeFetch>(
       context_.loop,
       context_.network.connect(archiver.address, the_node(Role::kArchiver, archiver.id)),
       encode(archive::ArchiverHello{archiver.id, archive::ReadColdPages{spec_.origin}}),
-      TreeFetch::Order{snapshots_->cold().base_for_fetch(), {{cold::kRootPosition, root}}, UINT64_MAX, pace},
+      TreeFetch::Order{
+          snapshots_->cold().base_for_fetch(), {{cold::kRootPosition, root}}, UINT64_MAX, pace},
       [this, origin, root](const Result<cold::SharedVersion>& fetched) {
         origin_pages_.reset();
         if (fetched) snapshots_->cold().fetched = *fetched;

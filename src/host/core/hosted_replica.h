@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cluster/archive/blob_download.h"
+#include "host/cold/tree_exchange.h"
 #include "host/core/executor.h"
 #include "host/core/gateway_link.h"
 #include "host/core/group_log.h"
@@ -14,7 +15,6 @@
 #include "host/snapshots/snapshot_store.h"
 #include "host/snapshots/transfer.h"
 #include "protocol/follower/follower.h"
-#include "host/cold/tree_exchange.h"
 
 namespace tercet::host {
 

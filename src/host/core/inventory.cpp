@@ -20,8 +20,8 @@ Result<> Inventory::read_disk() {
   for (const GuestId guest : *guests) {
     auto file = storage::SnapshotFile::open(disk_, guest, log_.key_of(guest));
     TERCET_TRY(file);
-    const auto snapshots =
-        std::make_shared<SnapshotStore>(loop_, disk_, guest, std::move(*file), log_.key_of(guest), cold_cache_);
+    const auto snapshots = std::make_shared<SnapshotStore>(loop_, disk_, guest, std::move(*file),
+                                                           log_.key_of(guest), cold_cache_);
     snapshot_stores_[guest] = snapshots;
     find_or_add(guest);
   }
@@ -43,8 +43,8 @@ Inventory::Replica& Inventory::find_or_add(GuestId guest) {
   replica.log.emplace();
   replica.snapshots = snapshot_stores_[guest].lock();
   if (!replica.snapshots) {
-    snapshot_stores_[guest] = replica.snapshots =
-        std::make_shared<SnapshotStore>(loop_, disk_, guest, nullptr, log_.key_of(guest), cold_cache_);
+    snapshot_stores_[guest] = replica.snapshots = std::make_shared<SnapshotStore>(
+        loop_, disk_, guest, nullptr, log_.key_of(guest), cold_cache_);
   }
   return replica;
 }

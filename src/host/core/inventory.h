@@ -27,8 +27,13 @@ class Inventory {
     std::shared_ptr<SnapshotStore> snapshots;
   };
 
-  Inventory(Loop& loop, Disk& disk, GroupLog& log, Handler handler, cold::CacheLimits cold_cache = {})
-      : loop_(loop), disk_(disk), log_(log), handler_(std::move(handler)), cold_cache_(cold_cache) {}
+  Inventory(Loop& loop, Disk& disk, GroupLog& log, Handler handler,
+            cold::CacheLimits cold_cache = {})
+      : loop_(loop),
+        disk_(disk),
+        log_(log),
+        handler_(std::move(handler)),
+        cold_cache_(cold_cache) {}
 
   // Blocks. All that it finds is kept, until it is taken.
   Result<> read_disk();

@@ -30,13 +30,15 @@ ColdKeeper::Handler RotMender::handler_for_cold_pages() {
           .shelf_of = [this](GuestId guest) { return parts_.inventory.cold_shelf_of(guest); },
           .connect_to_giver = connect,
           .count_log_syncs = [this] { return parts_.log.syncs(); },
-          .on_damage = [this](GuestId guest) { note_damage(fmt::format("a cold page of guest {}", guest)); },
+          .on_damage =
+              [this](GuestId guest) { note_damage(fmt::format("a cold page of guest {}", guest)); },
           .on_disk_failure = handler_.on_disk_failure};
 }
 
 std::vector<Member> RotMender::other_seats_of(GuestId guest) const {
   std::vector<Member> seats = parts_.inventory.peers_of(guest);
-  std::erase_if(seats, [&](const Member& seat) { return seat.host == parts_.host || seat.is_vacated(); });
+  std::erase_if(seats,
+                [&](const Member& seat) { return seat.host == parts_.host || seat.is_vacated(); });
   return seats;
 }
 

@@ -5,12 +5,12 @@
 #include <map>
 #include <set>
 
+#include "host/cold/cold_keeper.h"
 #include "host/cold/disk_scrubber.h"
 #include "host/core/inventory.h"
 #include "host/core/module_shelf.h"
 #include "host/snapshots/page_exchange.h"
 #include "host/snapshots/programs.h"
-#include "host/cold/cold_keeper.h"
 
 namespace tercet::host {
 

@@ -4,11 +4,11 @@
 
 #include <optional>
 
+#include "host/cold/tree_exchange.h"
 #include "host/core/hosted_replica.h"
 #include "host/core/inventory.h"
 #include "host/snapshots/page_exchange.h"
 #include "host/snapshots/transfer.h"
-#include "host/cold/tree_exchange.h"
 
 namespace tercet::host {
 

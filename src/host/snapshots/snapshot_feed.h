@@ -19,7 +19,7 @@ struct SnapshotPieces {
   Index checkpoint = 0;
   std::vector<Delta> deltas;
   std::optional<PageSum> sum;  // Of the whole snapshot. It comes with the last pieces.
-  cold::SharedVersion cold;  // Likewise.
+  cold::SharedVersion cold;    // Likewise.
 };
 
 class SnapshotFeed {

@@ -1,13 +1,13 @@
 #include "host/snapshots/snapshot_store.h"
 
 #include <algorithm>
-#include <mutex>
 #include <atomic>
+#include <mutex>
 
 #include "common/base/codec.h"
 #include "guest/keys/memories.h"
-#include "host/snapshots/snapshot_parts.h"
 #include "guest/replica/state_export.h"
+#include "host/snapshots/snapshot_parts.h"
 
 namespace tercet::host {
 namespace {
@@ -18,7 +18,7 @@ std::optional<storage::SnapshotReader> reader_of(const storage::SnapshotFile* fi
 }
 
 SnapshotStore::Restored restore_from(storage::SnapshotReader& reader, const SharedProgram& program,
-const GuestSpec& spec, const cold::SharedVersion& no_pages) {
+                                     const GuestSpec& spec, const cold::SharedVersion& no_pages) {
   using RestoreError = SnapshotStore::RestoreError;
   replica::Restorer restorer(spec);
   const auto classify = [&](const Error& error) {
@@ -28,8 +28,10 @@ const GuestSpec& spec, const cold::SharedVersion& no_pages) {
     const auto piece = reader.next();
     if (!piece) return tl::unexpected(RestoreError{piece.error(), true});
     if (!*piece) {
-return restorer.finish(program, reader.checkpoint().hash, reader.cold() ? reader.cold() : no_pages).map_error(classify);
-}
+      return restorer
+          .finish(program, reader.checkpoint().hash, reader.cold() ? reader.cold() : no_pages)
+          .map_error(classify);
+    }
     TERCET_TRY(restorer.apply(**piece).map_error(classify));
   }
 }
@@ -49,7 +51,8 @@ Verdict judge_by_hash(storage::SnapshotReader& reader) {
 
 // A restore checks the hash anyway, so it proves the file as well.
 SnapshotStore::Restored restore_and_prove(storage::SnapshotFile& file, const SharedProgram& program,
-                                          const GuestSpec& spec, const cold::SharedVersion& no_pages) {
+                                          const GuestSpec& spec,
+                                          const cold::SharedVersion& no_pages) {
   SnapshotStore::Restored restored;
   file.prove([&](storage::SnapshotReader& reader) {
     restored = restore_from(reader, program, spec, no_pages);
@@ -122,7 +125,8 @@ class SnapshotStore::Import {
 
   Imported<std::unique_ptr<replica::Replica>> finish(const SharedProgram& program,
                                                      const Checkpoint& checkpoint,
-                                                     std::unique_ptr<storage::SnapshotFile>& file, cold::SharedVersion cold) {
+                                                     std::unique_ptr<storage::SnapshotFile>& file,
+                                                     cold::SharedVersion cold) {
     if (error_) return tl::unexpected(*error_);
     if (!writer_) return abort(ImportFault::kBadSnapshot, {"it is empty"});
     if (const cold::PageHash root = restorer_->cold_root(); root.is_zero()) {
@@ -172,8 +176,10 @@ class SnapshotStore::Import {
 };
 
 SnapshotStore::SnapshotStore(Loop& loop, Disk& disk, GuestId guest,
-                             std::unique_ptr<storage::SnapshotFile> file, storage::SharedKey key, cold::CacheLimits cold_cache)
-    : loop_(loop), cpu_(loop.make_cpu_meter()),
+                             std::unique_ptr<storage::SnapshotFile> file, storage::SharedKey key,
+                             cold::CacheLimits cold_cache)
+    : loop_(loop),
+      cpu_(loop.make_cpu_meter()),
       cold_access_(std::make_shared<ColdAccess>(disk, guest, key)),
       cold_(cold_access_->make_file(cold_cache)),
       disk_(disk),
@@ -209,7 +215,8 @@ void SnapshotStore::note_cold_pages() {
   constexpr Duration kKeptForOtherSeats = 3s;
   cold::SharedVersion stored = reader_ ? reader_->cold() : nullptr;
   if (stored == cold_.stored) return;
-  cold_.keep_until(std::exchange(cold_.stored, std::move(stored)), loop_.now() + kKeptForOtherSeats);
+  cold_.keep_until(std::exchange(cold_.stored, std::move(stored)),
+                   loop_.now() + kKeptForOtherSeats);
   cold_.fetched.reset();
 }
 
@@ -235,7 +242,8 @@ void SnapshotStore::stage(std::vector<Delta> deltas, std::function<void(Result<>
 }
 
 void SnapshotStore::store(const Checkpoint& checkpoint, std::vector<Delta> deltas,
-                          std::optional<PageSum> sum, std::function<void(Result<>)> done, cold::SharedVersion cold) {
+                          std::optional<PageSum> sum, std::function<void(Result<>)> done,
+                          cold::SharedVersion cold) {
   enqueue(
       [this, checkpoint, deltas = std::move(deltas), sum, cold = std::move(cold)]() mutable {
         return change_file([&](storage::SnapshotFile& file) -> Result<> {
@@ -250,13 +258,15 @@ void SnapshotStore::store(const Checkpoint& checkpoint, std::vector<Delta> delta
 void SnapshotStore::restore(SharedProgram program, const GuestSpec& spec, SharedBytes origin,
                             std::function<void(Restored)> done) {
   enqueue(
-      [this, program, spec, origin = std::move(origin), no_pages = cold_.file->pin(), fetched = cold_.fetched]() mutable -> Restored {
+      [this, program, spec, origin = std::move(origin), no_pages = cold_.file->pin(),
+       fetched = cold_.fetched]() mutable -> Restored {
         if (file_) file_->forget_staged();
         has_refused_a_sum_ = false;
         if (reader_of(file_.get())) return restore_and_prove(*file_, program, spec, no_pages);
         const bool names_pages = !replica::cold_root_of_export(origin.view()).is_zero();
         // The origin is freed here, and not with this job on the loop.
-        return replica::Replica::start(program, spec, std::exchange(origin, {}).view(), names_pages ? fetched : no_pages)
+        return replica::Replica::start(program, spec, std::exchange(origin, {}).view(),
+                                       names_pages ? fetched : no_pages)
             .map_error([](const Error& error) { return RestoreError{error}; });
       },
       std::move(done));
@@ -347,7 +357,9 @@ void SnapshotStore::erase(std::function<void(Result<>)> done) {
         file_.reset();
         broken_.reset();
         TERCET_TRY(key_destroyed_);
-        return storage::SnapshotFile::remove(disk_, guest_).map([this] { cold_access_->on_removed(); });
+        return storage::SnapshotFile::remove(disk_, guest_).map([this] {
+          cold_access_->on_removed();
+        });
       },
       [this, done = std::move(done)](Result<> erased) {
         --erasures_;
@@ -378,7 +390,8 @@ void SnapshotStore::finish_import(
     std::shared_ptr<Import> import, SharedProgram program, const Checkpoint& checkpoint,
     std::function<void(Imported<std::unique_ptr<replica::Replica>>)> done) {
   enqueue(
-      [this, import, program = std::move(program), checkpoint, cold = cold_.fetched ? cold_.fetched : cold_.file->pin()] {
+      [this, import, program = std::move(program), checkpoint,
+       cold = cold_.fetched ? cold_.fetched : cold_.file->pin()] {
         auto replica = import->finish(program, checkpoint, file_, cold);
         if (replica) broken_.reset();
         if (replica) has_refused_a_sum_ = false;

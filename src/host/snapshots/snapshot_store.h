@@ -9,9 +9,9 @@
 
 #include "common/runtime/cpu_meter.h"
 #include "common/runtime/offload.h"
+#include "host/cold/cold_shelf.h"
 #include "host/snapshots/programs.h"
 #include "host/storage/snapshot_file.h"
-#include "host/cold/cold_shelf.h"
 
 namespace tercet::host {
 
@@ -55,7 +55,7 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   // See SnapshotFile. What is staged is forgotten when a replica is next restored or imported.
   void stage(std::vector<Delta> deltas, std::function<void(Result<>)> done);
   void store(const Checkpoint& checkpoint, std::vector<Delta> deltas, std::optional<PageSum> sum,
- std::function<void(Result<>)> done, cold::SharedVersion cold = nullptr);
+             std::function<void(Result<>)> done, cold::SharedVersion cold = nullptr);
   // `origin` is for a restored guest that has no snapshot.
   void restore(SharedProgram program, const GuestSpec& spec, SharedBytes origin,
                std::function<void(Restored)> done);
@@ -91,6 +91,7 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   template <class Work, class Done>
   void enqueue(Work work, Done done);
   void start_next();
+  void note_cold_pages();
   // For jobs.
   void encrypt_file();
   Result<> change_file(const std::function<Result<>(storage::SnapshotFile&)>& change);

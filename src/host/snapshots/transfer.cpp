@@ -5,8 +5,8 @@
 #include "common/base/check.h"
 #include "common/base/probe.h"
 #include "common/spec/replica_memory.h"
-#include "protocol/core/frame.h"
 #include "host/cold/tree_exchange.h"
+#include "protocol/core/frame.h"
 
 namespace tercet::host {
 namespace {
@@ -295,7 +295,8 @@ Download::Download(Loop& loop, Network& network, TransferBudget& budget, Snapsho
       handler_(std::move(handler)),
       leniency_(leniency),
       room_(room_for_snapshot(spec) << leniency.of_size),
-      room_for_cold_pages_(most_cold_bytes(uint64_t{std::max(spec.data_mib, hints.data_mib)} << 20)),
+      room_for_cold_pages_(
+          most_cold_bytes(uint64_t{std::max(spec.data_mib, hints.data_mib)} << 20)),
       doubted_beyond_(hints.size ? *hints.size + *hints.size / 4 + kSizeMayGrowBy : room_),
       races_from_(loop.now() + 1s * ((1 << std::min(hints.fruitless, kMostDoublings)) - 1)),
       share_(budget),
@@ -391,7 +392,7 @@ void Download::fetch_cold_pages(size_t track, const cold::PageHash& root) {
         if (fetched) snapshots_.cold().fetched = *fetched;
         if (!fetched || (*fetched)->root.hash != root) return give_up(track);
         TERCET_PROBE("host: fetched cold pages");
-finish_when_loaded(track);
+        finish_when_loaded(track);
       });
 }
 

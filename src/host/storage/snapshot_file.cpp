@@ -15,7 +15,8 @@ constexpr size_t kPagesPerRead = 32;
 constexpr std::string_view kCurrent = "snapshot";
 constexpr std::array<std::string_view, SnapshotWriter::kTracks> kIncoming = {"incoming", "rival"};
 constexpr std::string_view kEncrypting = "encrypting";
-constexpr std::array kPrefixes = {kCurrent, kColdPagesPrefix, kIncoming[0], kIncoming[1], kEncrypting};
+constexpr std::array kPrefixes = {kCurrent, kColdPagesPrefix, kIncoming[0], kIncoming[1],
+                                  kEncrypting};
 
 constexpr uint32_t kSlotsPerScrub = 64;
 
@@ -167,7 +168,8 @@ Result<> SnapshotFile::stage(std::span<const Delta> deltas) {
   return {};
 }
 
-Result<> SnapshotFile::advance(const Checkpoint& next, std::span<const Delta> deltas, const cold::SharedVersion& cold) {
+Result<> SnapshotFile::advance(const Checkpoint& next, std::span<const Delta> deltas,
+                               const cold::SharedVersion& cold) {
   TERCET_TRY(stage(deltas));
   auto sealed = std::exchange(draft_, std::nullopt)->seal(next, cold);
   TERCET_TRY(sealed);
@@ -409,7 +411,8 @@ void SnapshotWriter::discard() { std::ignore = disk_.remove(name_); }
 
 Result<> SnapshotWriter::add(const Delta& piece) { return draft_.add(piece); }
 
-Result<std::unique_ptr<SnapshotFile>> SnapshotWriter::finish(const Checkpoint& checkpoint, const cold::SharedVersion& cold) {
+Result<std::unique_ptr<SnapshotFile>> SnapshotWriter::finish(const Checkpoint& checkpoint,
+                                                             const cold::SharedVersion& cold) {
   auto layout = draft_.seal(checkpoint, cold);
   TERCET_TRY(layout);
   const uint64_t guest = layout->guest.value;

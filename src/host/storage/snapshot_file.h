@@ -80,7 +80,8 @@ class SnapshotFile {
   void forget_staged() { draft_.reset(); }
   // Durably moves on to `next`, which is checkpoint() with what was staged and then `deltas`
   // applied. After a failure of either call, the file must be opened again.
-  Result<> advance(const Checkpoint& next, std::span<const Delta> deltas, const cold::SharedVersion& cold = nullptr);
+  Result<> advance(const Checkpoint& next, std::span<const Delta> deltas,
+                   const cold::SharedVersion& cold = nullptr);
 
   // Does no I/O.
   std::unique_ptr<SnapshotReader> read() const;
@@ -168,7 +169,8 @@ class SnapshotWriter {
 
   Result<> add(const Delta& piece);
   PageSum sum() const { return draft_.sum(); }
-  Result<std::unique_ptr<SnapshotFile>> finish(const Checkpoint& checkpoint, const cold::SharedVersion& cold = nullptr);
+  Result<std::unique_ptr<SnapshotFile>> finish(const Checkpoint& checkpoint,
+                                               const cold::SharedVersion& cold = nullptr);
   // In place of finish(). What cannot be removed goes with the guest, or at the next start.
   void discard();
 

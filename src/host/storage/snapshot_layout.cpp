@@ -186,7 +186,8 @@ Result<Bytes> SnapshotLayout::read(std::span<const StoredPage> wanted) const {
 Bytes SnapshotLayout::root_page() const {
   Bytes blocks;
   const Chain chain = append_preamble(blocks, kSnapshotFormat, guest.value, 0);
-  append_block(blocks, chain, root.cold.ref.hash.is_zero() ? encode(root) : encode(root, root.cold));
+  append_block(blocks, chain,
+               root.cold.ref.hash.is_zero() ? encode(root) : encode(root, root.cold));
   TERCET_CHECK(blocks.size() <= kPageSize);
   return padded(blocks);
 }
@@ -308,7 +309,8 @@ Result<StoredPages> SnapshotDraft::write_level(const StoredPages& level, size_t 
   return above;
 }
 
-Result<SnapshotLayout> SnapshotDraft::seal(const Checkpoint& checkpoint, const cold::SharedVersion& cold) {
+Result<SnapshotLayout> SnapshotDraft::seal(const Checkpoint& checkpoint,
+                                           const cold::SharedVersion& cold) {
   SnapshotLayout next{.file = base_->file,
                       .guest = base_->guest,
                       .key = base_->key,

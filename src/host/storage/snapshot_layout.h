@@ -31,10 +31,10 @@
 #include "common/model/page_sum.h"
 #include "common/model/snapshot.h"
 #include "common/runtime/disk.h"
+#include "guest/cold/page_file.h"
 #include "host/storage/block.h"
 #include "host/storage/replica_key.h"
 #include "host/storage/secret_checksums.h"
-#include "guest/cold/page_file.h"
 
 namespace tercet::storage {
 
@@ -65,7 +65,7 @@ struct SnapshotRoot {
   uint32_t core_size = 0;
   uint32_t pages = 0;  // Of the state.
   StoredPages top;     // The last level of the index.
-  ColdRoot cold;  // It is written after the others, and only if there are such pages.
+  ColdRoot cold;       // It is written after the others, and only if there are such pages.
 
   TERCET_FIELDS(number, checkpoint, core_size, pages, top)
 };
@@ -118,7 +118,8 @@ class SnapshotDraft {
   Result<> add(const Delta& delta);
   PageSum sum() const;
   // Durably makes it the file's snapshot.
-  Result<SnapshotLayout> seal(const Checkpoint& checkpoint, const cold::SharedVersion& cold = nullptr);
+  Result<SnapshotLayout> seal(const Checkpoint& checkpoint,
+                              const cold::SharedVersion& cold = nullptr);
 
  private:
   uint32_t take_slot();

@@ -231,6 +231,10 @@ void sync_ancestors(const fs::path& folder) {
 
 }  // namespace
 
+std::unique_ptr<File> adopt_file(Descriptor file, const std::string& name) {
+  return std::make_unique<FolderFile>(std::move(file), name, nullptr);
+}
+
 Result<std::unique_ptr<Disk>> open_disk(const fs::path& folder, const Faults* faults) {
   TERCET_TRY(make_private_folder(folder));
   Descriptor opened = open_folder(folder);

@@ -6,6 +6,7 @@
 
 #include "common/runtime/disk.h"
 #include "platform/faults/faults.h"
+#include "platform/os/descriptor.h"
 
 namespace tercet::net {
 
@@ -13,5 +14,8 @@ namespace tercet::net {
 // the Disk lives: a second node on the same folder is refused. `faults` may be null.
 Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& folder,
                                         const Faults* faults = nullptr);
+
+// One that is open already. `name` is for errors.
+std::unique_ptr<File> adopt_file(Descriptor file, const std::string& name);
 
 }  // namespace tercet::net

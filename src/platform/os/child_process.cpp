@@ -48,7 +48,7 @@ std::vector<char*> pointers_to(std::vector<std::string>& words) {
 }
 
 Result<pid_t> spawn(const char* program, std::vector<std::string> arguments, int input, int output,
-                    int errors) {
+                    int errors, const std::vector<int>& passed) {
   std::vector<std::string> environment;
   for (const char* name : {"LD_LIBRARY_PATH", "ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"}) {
     if (const char* value = std::getenv(name)) {
@@ -61,7 +61,15 @@ Result<pid_t> spawn(const char* program, std::vector<std::string> arguments, int
   posix_spawn_file_actions_adddup2(&files, input, STDIN_FILENO);
   posix_spawn_file_actions_adddup2(&files, output, STDOUT_FILENO);
   posix_spawn_file_actions_adddup2(&files, errors, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  // By way of higher numbers, since one may have the number that another is to get.
+  const int end = kFirstPassedDescriptor + static_cast<int>(passed.size());
+  std::vector<Descriptor> copies;
+  for (const int descriptor : passed) {
+    const int number = kFirstPassedDescriptor + static_cast<int>(copies.size());
+    copies.emplace_back(::fcntl(descriptor, F_DUPFD_CLOEXEC, end));
+    posix_spawn_file_actions_adddup2(&files, copies.back().get(), number);
+  }
+  posix_spawn_file_actions_addclosefrom_np(&files, end);
 
   // A signal that we ignore or block would otherwise not stop the child either.
   sigset_t none, all;
@@ -105,7 +113,7 @@ Result<Bytes> read_to_end(const Descriptor& pipe, Duration timeout, size_t max_o
 
 Result<ChildExit> run_child(const char* program, std::vector<std::string> arguments,
                             std::initializer_list<ByteView> input, Duration timeout,
-                            size_t max_output) {
+                            size_t max_output, const std::vector<int>& passed) {
   const Result<Descriptor> input_file = file_in_memory(input);
   TERCET_TRY(input_file);
   const Result<Descriptor> error_file = file_in_memory({});
@@ -114,7 +122,7 @@ Result<ChildExit> run_child(const char* program, std::vector<std::string> argume
   if (pipe2(ends, O_CLOEXEC) != 0) return fail("cannot make a pipe: {}", error_text());
   const Descriptor read_end(ends[0]);
   const Result<pid_t> pid = spawn(program, std::move(arguments), input_file->get(),
-                                  Descriptor(ends[1]).get(), error_file->get());
+                                  Descriptor(ends[1]).get(), error_file->get(), passed);
   TERCET_TRY(pid);
 
   Result<Bytes> output = read_to_end(read_end, timeout, max_output);

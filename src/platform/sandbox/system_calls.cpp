@@ -20,7 +20,8 @@ namespace {
 
 // A name that the processor does not have is skipped.
 constexpr const char* kForComputing =
-    "brk munmap mremap madvise mincore futex getrandom read readv write writev close "
+    "brk munmap mremap madvise mincore futex getrandom read readv write writev close pread64 "
+    "pwrite64 "
     "clock_gettime clock_getres clock_nanosleep gettimeofday nanosleep sched_yield "
     "getpid gettid sysinfo rt_sigaction rt_sigprocmask rt_sigreturn sigaltstack restart_syscall "
     "exit exit_group";
@@ -33,7 +34,7 @@ constexpr const char* kForThreads =
 
 constexpr const char* kForFiles =
     "openat access faccessat faccessat2 fstat newfstatat statx fstatfs statfs readlink readlinkat "
-    "getcwd getdents64 lseek pread64 preadv pwrite64 pwritev flock ftruncate fallocate "
+    "getcwd getdents64 lseek preadv pwritev flock ftruncate fallocate "
     "fadvise64 fsync fdatasync sync_file_range mkdir mkdirat rename renameat renameat2 "
     "unlink unlinkat rmdir";
 

@@ -190,7 +190,8 @@ struct ReadColdPages {
 
 struct ArchiverHello {
   std::string to;  // Addresses are reused, and one disk must never be counted as two.
-  std::variant<FeedLink, AskHealth, AskSuccessions, AskSeal, AskReplay, AskFormerSites, ReadBlob, ReadColdPages>
+  std::variant<FeedLink, AskHealth, AskSuccessions, AskSeal, AskReplay, AskFormerSites, ReadBlob,
+               ReadColdPages>
       purpose;
   TERCET_FIELDS(to, purpose)
 };

@@ -1,0 +1,160 @@
+#include "archiver/core/cold_archive.h"
+
+#include "archiver/core/cold_replay.h"
+#include "common/base/codec.h"
+#include "common/base/probe.h"
+#include "guest/cold/tree_scrub.h"
+#include "host/storage/file_name.h"
+#include "host/storage/snapshot_file.h"
+#include "protocol/core/frame.h"
+
+namespace tercet::archive {
+
+ColdArchive::ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limits)
+    : loop_(loop),
+      store_(store),
+      limits_(limits),
+      keeper_(loop,
+              {.list_guests =
+                   [this] {
+                     std::vector<GuestId> all;
+                     for (const auto& [succession, entry] : entries_) all.push_back(succession);
+                     return all;
+                   },
+               .shelf_of =
+                   [this](GuestId id) { return entries_.contains(id) ? &shelf_of(id) : nullptr; },
+               .connect_to_giver = [](GuestId, size_t) { return std::nullopt; },
+               .count_log_syncs = [this] { return store_.last_block(); },
+               .on_damage = [this](GuestId id) { entry_of(id).wants_fetch = true; },
+               .on_disk_failure = [this](const Error& error) { store_.give_up(error); }}),
+      timer_(loop.make_timer([this] { do_housekeeping(); })) {
+  for (const auto& [succession, root] : roots_in_catalog()) {
+    Entry& entry = entry_of(succession);
+    entry.shelf.file->expect_size(root.file_size);
+    entry.named[root.ref] = entry.shelf.stored = entry.shelf.file->pin(root.ref);
+  }
+  Disk& disk = store.disk();
+  for (const uint64_t number :
+       storage::list_numbers(disk, storage::kColdPagesPrefix).value_or(std::vector<uint64_t>())) {
+    if (!entries_.contains({number}))
+      std::ignore = disk.remove(storage::file_name(storage::kColdPagesPrefix, number));
+  }
+  for (const std::string& name : disk.list().value_or(std::vector<std::string>())) {
+    if (name.starts_with(ColdReplayFiles::kScratchKind)) std::ignore = disk.remove(name);
+  }
+}
+
+Bytes ColdArchive::key_of(GuestId succession) const {
+  const ByteView key(reinterpret_cast<const char*>(store_.key().data()), store_.key().size());
+  return keyed_hash(key, encode(ByteView("cold pages"), succession, 0)) +
+         keyed_hash(key, encode(ByteView("cold pages"), succession, 1));
+}
+
+ColdArchive::Entry& ColdArchive::entry_of(GuestId succession) {
+  if (entries_.contains(succession)) return entries_.at(succession);
+  if (entries_.empty()) timer_->set(loop_.now() + 1s);
+  const auto open = [&disk = store_.disk(), succession, key = key_of(succession)] {
+    return host::open_file_of_pages(disk, succession).map([&](auto file) {
+      return encrypt_cold_pages(std::move(file), key);
+    });
+  };
+  const host::ColdShelf shelf(std::make_shared<cold::PageFile>(open, limits_));
+  return entries_.emplace(succession, Entry{shelf}).first->second;
+}
+
+// Each succession's newest snapshot's is its last.
+std::multimap<GuestId, storage::ColdRoot> ColdArchive::roots_in_catalog() const {
+  std::multimap<GuestId, storage::ColdRoot> roots;
+  const auto add = [&](GuestId succession, const storage::ColdRoot& root) {
+    if (!root.ref.hash.is_zero()) roots.emplace(succession, root);
+  };
+  for (const auto& [hash, blob] : store_.catalog().blobs()) add(blob.succession, blob.cold);
+  for (const auto& [id, succession] : store_.catalog().successions()) {
+    for (const LogRun& run : succession.runs) {
+      for (const ReplayBase& base : run.bases) add(id, base.cold);
+    }
+  }
+  return roots;
+}
+
+cold::SharedVersion ColdArchive::version_of(GuestId succession, const storage::ColdRoot& root) {
+  const Entry& entry = entry_of(succession);
+  return root.ref.hash.is_zero() ? entry.shelf.file->pin() : entry.named.at(root.ref);
+}
+
+storage::ColdRoot ColdArchive::keep(GuestId succession, const cold::SharedVersion& version) {
+  TERCET_CHECK(version->file == shelf_of(succession).file);
+  entry_of(succession).named[version->root] = version;
+  return {version->root, version->file->size()};
+}
+
+void ColdArchive::fetch(Network& network, const GuestSpec& spec, const Member& host,
+                        const cold::PageHash& root, OnFetched done) {
+  const GuestId succession = succession_of(spec);
+  Entry& entry = entry_of(succession);
+  TERCET_CHECK(!entry.fetch);
+  const auto take = [this, &entry, succession, root, done = std::move(done),
+                     damage_found = entry.shelf.file->damage_found()](
+                        const Result<cold::SharedVersion>& fetched) {
+    entry.fetch.reset();
+    if (fetched) entry.shelf.fetched = *fetched;
+    if (!fetched || (*fetched)->root.hash != root) return done(std::nullopt);
+    entry.wants_fetch = entry.shelf.file->damage_found() != damage_found;
+    TERCET_PROBE("archiver: fetched cold pages");
+    entry.shelf.stored = std::exchange(entry.shelf.fetched, nullptr);
+    loop_.offload(Lane::kBulk, std::bind_front(cold::mend_from, *fetched), [] {});
+    done(keep(succession, *fetched));
+  };
+  // The root has been agreed, so the host cannot send too much.
+  entry.fetch = std::make_unique<host::TreeFetch>(
+      loop_, network.connect(host.address, the_node(Role::kHost, host.host.value)),
+      protocol::encode_hello({host.host, {{spec.id, protocol::kColdPages}}}),
+      host::TreeFetch::Order{entry.shelf.base_for_fetch(), {{cold::kRootPosition, root}}}, take);
+}
+
+bool ColdArchive::is_fetching(GuestId succession) const {
+  return entries_.contains(succession) && entries_.at(succession).fetch;
+}
+
+bool ColdArchive::wants_fetch(GuestId succession) const {
+  return entries_.contains(succession) && entries_.at(succession).wants_fetch;
+}
+
+uint64_t ColdArchive::bytes() const {
+  uint64_t total = 0;
+  for (const auto& [succession, entry] : entries_) total += entry.shelf.file->size();
+  return total;
+}
+
+void ColdArchive::do_housekeeping() {
+  if (entries_.empty()) return;
+  timer_->set(loop_.now() + 1s);
+  keeper_.do_housekeeping();
+  // Until then, a restart would find the catalog that was before.
+  if (!store_.is_closing()) drop_what_is_not_named();
+}
+
+void ColdArchive::drop_what_is_not_named() {
+  const auto roots = roots_in_catalog();
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const auto at = next++;
+    Entry& entry = at->second;
+    auto dropped = std::exchange(entry.named, {});
+    for (auto [root, end] = roots.equal_range(at->first); root != end; ++root)
+      entry.named.insert(dropped.extract(root->second.ref));
+    // A blob may have been recorded again, with other slots.
+    if (!dropped.empty()) store_.when_durable([dropped] {});
+
+    const Succession* succession = store_.catalog().find(at->first);
+    if (!entry.named.empty() || (succession && !succession->runs.empty())) continue;
+    entry.shelf.stored = entry.shelf.fetched = nullptr;
+    if (entry.fetch || !dropped.empty() || store_.are_files_pinned()) continue;
+    entry.shelf.file->close();
+    // It takes no time: a large file's blocks are freed later.
+    std::ignore =
+        store_.disk().remove(storage::file_name(storage::kColdPagesPrefix, at->first.value));
+    entries_.erase(at);
+  }
+}
+
+}  // namespace tercet::archive

@@ -1,0 +1,13 @@
+// Guests whose files are cold pages. With --cold, every other story has such guests too.
+#pragma once
+
+#include <cstdint>
+
+namespace tercet::sim {
+
+// Each seat's file rots, is cut short or vanishes in turn, while its host runs or is down.
+uint64_t cold_pages_rot_in_turn(uint64_t seed, bool tracing);
+// All seats' files rot at once, each in other pages, perhaps while the power is off.
+uint64_t cold_pages_rot_everywhere(uint64_t seed, bool tracing);
+
+}  // namespace tercet::sim
