@@ -4,8 +4,9 @@
 #include "archiver/core/blob_keeper.h"
 #include "common/base/probe.h"
 #include "common/runtime/offload.h"
-#include "common/spec/data_quota.h"
+#include "common/spec/replica_memory.h"
 #include "guest/cold/tree_scrub.h"
+#include "guest/replica/replica.h"
 #include "host/storage/file_name.h"
 #include "host/storage/snapshot_file.h"
 
@@ -50,9 +51,7 @@ ReplayFiles files_for(const Catalog& catalog, const ReplayRange& range) {
 }
 
 bool may_have_cold_pages(const ReplayRange& range) {
-  const GuestSpec& spec = range.run->spec;
-  return !range.base->cold.ref.hash.is_zero() || keeps_data_on_disk(spec.data_mib) ||
-         (spec.upgrade && keeps_data_on_disk(spec.upgrade->to.data_mib));
+  return !range.base->cold.ref.hash.is_zero() || most_cold_pages_of(range.run->spec) > 0;
 }
 
 // Blocks. `base` is the snapshot's.
@@ -62,8 +61,9 @@ Result<cold::SharedVersion> take_in_cold_pages(Disk& disk, const ColdReplayFiles
                                                const cold::SharedVersion& base) {
   auto files = OpenColdFiles::open(disk, names);
   TERCET_TRY(files);
-  return cold::copy_tree(open_for_replay(std::move(*files), order, root), base,
-                         host::most_cold_bytes(uint64_t{kMaxDataMib} << 20) / kPageSize)
+  return cold::copy_tree(
+             open_for_replay(std::move(*files), order, root), base,
+             host::most_cold_bytes(most_cold_pages_of(replica::largest_spec())) / kPageSize)
       .and_then([](const cold::SharedVersion& all) {
         // Hosts would wait for ever for a page that has rotted here.
         return cold::read_all_pages(all).map([&] { return all; });

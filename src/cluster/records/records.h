@@ -36,10 +36,11 @@ struct HostRecord : NodeRecord {
   // Budgets for the sums of its guests' limits. Zero for no budget.
   uint32_t memory_mib = 0;
   uint32_t mips = 0;
-  uint32_t cores = 0;  // On which it runs guests. Zero if unknown.
+  uint32_t cores = 0;                // On which it runs guests. Zero if unknown.
+  std::optional<uint32_t> disk_mib;  // A budget, for cold pages.
 
   TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, address, data_dir,
-                slots, memory_mib, mips, cores)
+                slots, memory_mib, mips, cores, disk_mib)
 };
 
 struct GatewayRecord : NodeRecord {

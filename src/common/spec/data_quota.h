@@ -1,5 +1,6 @@
-// What --data-mib means. Up to 1 GiB a guest's files are all in memory. With a larger quota their
-// blocks are cold pages, of which only the recently used are: see guest/cold/tree_node.h.
+// Which of a guest's limits take disk. Up to a --data-mib of 1 GiB, a guest's files are all in
+// memory. With a larger quota their blocks are cold pages, of which only the recently used are: see
+// guest/cold/tree_node.h.
 #pragma once
 
 #include <algorithm>
@@ -15,6 +16,18 @@ constexpr bool keeps_data_on_disk(uint32_t data_mib) { return data_mib > kMaxDat
 // A guest whose quota was raised past that limit keeps in memory the blocks that it had.
 constexpr uint32_t data_mib_in_memory(uint32_t data_mib) {
   return std::min(data_mib, kMaxDataMibInMemory);
+}
+
+// Likewise for --key-history: see guest/keys/cold_keys.h.
+constexpr uint32_t kMaxKeyHistoryInMemory = 50'000'000;
+constexpr uint32_t kMaxKeyHistory = 500'000'000;
+
+constexpr bool keeps_keys_on_disk(uint32_t key_history) {
+  return key_history > kMaxKeyHistoryInMemory;
+}
+
+constexpr uint32_t key_history_in_memory(uint32_t key_history) {
+  return std::min(key_history, kMaxKeyHistoryInMemory);
 }
 
 }  // namespace tercet

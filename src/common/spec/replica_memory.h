@@ -26,6 +26,9 @@ struct ReplicaMemory {
   static constexpr size_t kFileIndexPerMib = 64 << 10;
   // For cold pages: their cache, with what it overflows by during a checkpoint, and their tree's.
   static constexpr size_t kColdCache = 288 << 20;
+  // For a key in cold pages, and for the last page of each of their partitions.
+  static constexpr size_t kColdBytesPerKey = 14;
+  static constexpr size_t kColdKeysSlack = 256 << 20;
   // A backup's file is made in memory, so it holds no more of them than this.
   static constexpr size_t kMostExportedColdPages = size_t{4} << 30;
   // The core holds the inputs that wait, and a long pause leaves over 96 MiB of them.
@@ -39,11 +42,15 @@ struct ReplicaMemory {
   explicit ReplicaMemory(const GuestSpec& spec)
       : guest(size_t{spec.memory_mib} << 20),
         key_records(std::max(size_t{spec.key_limit} << 10, least_key_records(spec.format))),
-        key_history(spec.key_history * kHistoryBytesPerKey),
-        key_index(spec.key_limit * kIndexBytesPerKey + spec.key_history * kHistoryIndexBytesPerKey),
+        key_history(key_history_in_memory(spec.key_history) * kHistoryBytesPerKey),
+        key_index(spec.key_limit * kIndexBytesPerKey +
+                  key_history_in_memory(spec.key_history) * kHistoryIndexBytesPerKey),
         files(data_mib_in_memory(spec.data_mib) * kFilePagesPerMib),
         file_index(data_mib_in_memory(spec.data_mib) * kFileIndexPerMib),
-        cold_pages(keeps_data_on_disk(spec.data_mib) ? size_t{spec.data_mib} << 20 : 0),
+        cold_pages((keeps_data_on_disk(spec.data_mib) ? size_t{spec.data_mib} << 20 : 0) +
+                   (keeps_keys_on_disk(spec.key_history)
+                        ? spec.key_history * kColdBytesPerKey + kColdKeysSlack
+                        : 0)),
         program(spec.program_size) {}
 
   // What it held before a request or an upgrade that may have to be undone.
@@ -62,6 +69,9 @@ struct ReplicaMemory {
     return static_cast<uint32_t>(std::min<size_t>(((bytes - 1) >> 20) + 1, UINT32_MAX));
   }
 
+  // Of its host's disk. Beside the cold pages are their tree, and their old versions.
+  uint32_t disk_mib() const { return std::min<size_t>((cold_pages >> 20) * 3 / 2, UINT32_MAX); }
+
   size_t guest;        // Its linear memory.
   size_t key_records;  // Idempotency keys and their replies.
   size_t key_history;  // The fingerprints of older keys.
@@ -71,5 +81,11 @@ struct ReplicaMemory {
   size_t cold_pages;  // On its disk.
   size_t program;     // Counted for each replica, though those of one module on one host share it.
 };
+
+// In bytes, under its settings or those of the upgrade that has been ordered.
+inline size_t most_cold_pages_of(const GuestSpec& spec) {
+  const size_t next = spec.upgrade ? ReplicaMemory(revised(spec, spec.upgrade->to)).cold_pages : 0;
+  return std::max(ReplicaMemory(spec).cold_pages, next);
+}
 
 }  // namespace tercet

@@ -4,7 +4,7 @@
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
 #include "common/exchange/siblings.h"
-#include "common/spec/data_quota.h"
+#include "common/spec/replica_memory.h"
 #include "controller/commands/host_name.h"
 
 namespace tercet::controller {
@@ -41,11 +41,13 @@ Result<> check_fits_format(const GuestSpec& spec, Format format) {
         "cluster still uses {}: finish its upgrade first",
         number_of(format_rules::identifies_callers.first), number_of(format));
   }
-  if (keeps_data_on_disk(spec.data_mib) && !format_rules::has_cold_pages(format)) {
+  if (ReplicaMemory(spec).cold_pages > 0 && !format_rules::has_cold_pages(format)) {
     return fail(
-        "a --data-mib of over {} needs format {}, and this cluster still uses {}: finish its "
+        "a --data-mib of over {}, or a --key-history of over {}, needs format {}, and this cluster "
+        "still uses {}: finish its "
         "upgrade first",
-        kMaxDataMibInMemory, number_of(format_rules::has_cold_pages.first), number_of(format));
+        kMaxDataMibInMemory, kMaxKeyHistoryInMemory, number_of(format_rules::has_cold_pages.first),
+        number_of(format));
   }
   const auto is_new_kind = [](ByteView origin) {
     return origin.find('*') != ByteView::npos || sibling_in(origin);

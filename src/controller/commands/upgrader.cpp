@@ -223,10 +223,16 @@ Outcome<> Upgrader::check_slips(const Guest& guest) const {
 Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next, bool by_tenant) const {
   const placement::Demand now = start_of(guest.record.spec).demand;
   const placement::Demand then = start_of(next).demand;
-  const placement::Demand more{then.memory_mib - now.memory_mib, then.mips - now.mips};
+  const placement::Demand more{then.memory_mib - now.memory_mib, then.mips - now.mips,
+                               then.disk_mib - now.disk_mib};
   for (const placement::Place place : state_.fleet().footprint(guest.id()).places()) {
     const placement::Fleet::Host& host = state_.fleet().host(place);
     if (!host.capacity) continue;
+    if (!host.has_disk(more)) {
+      return refuse(Kind::kNoRoom,
+                    "{} has no room for {} more MiB of disk: ask for less, or drain that host",
+                    host.id, more.disk_mib);
+    }
     const bool lacks_memory = more.memory_mib > 0 && !host.has_memory(more);
     if (lacks_memory || (more.mips > 0 && !host.has_mips(more))) {
       return refuse(Kind::kNoRoom,
@@ -234,7 +240,7 @@ Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next, bool b
                     lacks_memory ? more.memory_mib : more.mips, lacks_memory ? "MiB" : "mips");
     }
   }
-  if (!by_tenant || (more.memory_mib == 0 && more.mips == 0)) return {};
+  if (!by_tenant || (more.memory_mib == 0 && more.mips == 0 && more.disk_mib == 0)) return {};
   placement::Footprint larger = state_.fleet().footprint(guest.id());
   larger.demand = then;
   if (more.memory_mib > 0 && has_raised_limits(revised(next, next.upgrade->to)) &&

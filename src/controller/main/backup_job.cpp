@@ -85,7 +85,7 @@ void BackupJob::on_offer(const Response& answer) {
   if (answer.status == 413) {
     too_large_.insert(host.node);
     const std::string why =
-        keeps_data_on_disk(guest_.spec.data_mib)
+        ReplicaMemory(guest_.spec).cold_pages > ReplicaMemory::kMostExportedColdPages
             ? fmt::format(
                   "a file holds up to {} GiB of a guest's disk, and it has more. Its archive has "
                   "it all: see `tercet restore --from-archive`",

@@ -130,13 +130,14 @@ bool is_stranger(const Fleet& fleet, const Replacement& replacement, Place place
 // Empty if `wanted` hosts have room.
 std::optional<std::string> explain_budgets(const Fleet& fleet, const Demand& demand, size_t wanted,
                                            const Avoid& avoid) {
-  size_t open = 0, with_slot = 0, with_memory = 0, with_mips = 0;
+  size_t open = 0, with_slot = 0, with_memory = 0, with_disk = 0, with_mips = 0;
   for (Place place = 0; place < fleet.hosts().size(); ++place) {
     const Fleet::Host& host = fleet.host(place);
     if (!host.open || (avoid && avoid(place))) continue;
     ++open;
     with_slot += host.has_slot();
     with_memory += host.has_slot() && host.has_memory(demand);
+    with_disk += host.has_slot() && host.has_memory(demand) && host.has_disk(demand);
     with_mips += host.fits(demand);
   }
   const auto shortage = [&](size_t have, const std::string& what, std::string_view help) {
@@ -153,6 +154,11 @@ std::optional<std::string> explain_budgets(const Fleet& fleet, const Demand& dem
         fmt::format("with {} MiB free for its memory, files, keys and program", demand.memory_mib),
         "add hosts, stop a guest, or ask for less --memory-mib, --data-mib, --key-limit or "
         "--key-history");
+  }
+  if (with_disk < wanted) {
+    return shortage(with_disk,
+                    fmt::format("with {} MiB of disk free for its files and keys", demand.disk_mib),
+                    "add hosts, stop a guest, or ask for less --data-mib or --key-history");
   }
   if (with_mips < wanted) {
     return shortage(with_mips, fmt::format("with {} mips of its budget free", demand.mips),

@@ -33,14 +33,20 @@ bool Fleet::Host::has_mips(const Demand& demand) const {
   return within(mips + demand.mips, capacity->mips);
 }
 
+// A budget that has shrunk keeps out no guest that takes nothing of it.
+bool Fleet::Host::has_disk(const Demand& demand) const {
+  return demand.disk_mib == 0 || within(disk_mib + demand.disk_mib, capacity->disk_mib);
+}
+
 bool Fleet::Host::fits(const Demand& demand) const {
-  return has_slot() && has_memory(demand) && has_mips(demand);
+  return has_slot() && has_memory(demand) && has_mips(demand) && has_disk(demand);
 }
 
 bool Fleet::Host::fits_instead(const Demand& demand, const Demand& leaving) const {
   return open && capacity && guests.size() + reserved_slots <= capacity->slots &&
          within(memory_mib - leaving.memory_mib + demand.memory_mib, capacity->memory_mib) &&
-         within(mips - leaving.mips + demand.mips, capacity->mips);
+         within(mips - leaving.mips + demand.mips, capacity->mips) &&
+         has_disk({.disk_mib = demand.disk_mib - std::min(demand.disk_mib, leaving.disk_mib)});
 }
 
 bool Fleet::Host::is_fully_reserved() const { return share(mips, capacity->reservable_mips) >= 1; }
@@ -142,12 +148,14 @@ void Fleet::put(GuestId guest, Footprint footprint) {
       host.learners += place == footprint.learner;
       host.memory_mib += footprint.demand.memory_mib;
       host.mips += footprint.demand.mips;
+      host.disk_mib += footprint.demand.disk_mib;
       host.requests_per_second += footprint.requests_per_second;
     });
   }
   if (!footprint.tenant.empty()) add_to_tenant(footprint);
   memory_demands_.insert(footprint.demand.memory_mib);
   mips_demands_.insert(footprint.demand.mips);
+  disk_demands_.insert(footprint.demand.disk_mib);
   guests_.emplace(guest, std::move(footprint));
 }
 
@@ -165,12 +173,14 @@ void Fleet::erase(GuestId guest) {
       host.learners -= place == footprint.learner;
       host.memory_mib -= footprint.demand.memory_mib;
       host.mips -= footprint.demand.mips;
+      host.disk_mib -= footprint.demand.disk_mib;
       host.requests_per_second -= footprint.requests_per_second;
     });
   }
   if (!footprint.tenant.empty()) take_from_tenant(footprint);
   memory_demands_.extract(footprint.demand.memory_mib);
   mips_demands_.extract(footprint.demand.mips);
+  disk_demands_.extract(footprint.demand.disk_mib);
 }
 
 void Fleet::set_reserved(const std::vector<Place>& places, const Demand& demand, bool is_reserved) {
@@ -185,6 +195,7 @@ void Fleet::set_reserved(const std::vector<Place>& places, const Demand& demand,
       host.reserved_slots += change;
       host.memory_mib += change * demand.memory_mib;
       host.mips += change * demand.mips;
+      host.disk_mib += change * demand.disk_mib;
     });
   }
 }
@@ -259,7 +270,7 @@ size_t Fleet::zones_present() const {
 
 Demand Fleet::largest_demand() const {
   if (memory_demands_.empty()) return {};
-  return {*memory_demands_.rbegin(), *mips_demands_.rbegin()};
+  return {*memory_demands_.rbegin(), *mips_demands_.rbegin(), *disk_demands_.rbegin()};
 }
 
 }  // namespace tercet::placement

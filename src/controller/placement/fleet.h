@@ -31,13 +31,15 @@ struct Capacity {
   // What its cores keep up with. Unlike a budget, it is exceeded when no other host will do. Zero
   // if unknown.
   uint32_t reservable_mips = 0;
-  std::string zone;  // Empty if it has none. Such a host shares a zone with no other.
+  std::string zone;       // Empty if it has none. Such a host shares a zone with no other.
+  uint32_t disk_mib = 0;  // A budget too.
 };
 
 // What each of a guest's replicas takes, beside a slot.
 struct Demand {
   uint32_t memory_mib = 0;
   uint32_t mips = 0;
+  uint32_t disk_mib = 0;
 };
 
 struct Footprint {
@@ -82,6 +84,7 @@ class Fleet {
     size_t reserved_slots = 0;
     uint64_t memory_mib = 0;
     uint64_t mips = 0;
+    uint64_t disk_mib = 0;
     uint64_t requests_per_second = 0;
 
     bool has_slot() const {
@@ -89,6 +92,7 @@ class Fleet {
     }
     bool has_memory(const Demand& demand) const;
     bool has_mips(const Demand& demand) const;
+    bool has_disk(const Demand& demand) const;
     bool fits(const Demand& demand) const;
     // If a replica that takes `leaving` were gone.
     bool fits_instead(const Demand& demand, const Demand& leaving) const;
@@ -175,6 +179,7 @@ class Fleet {
   std::map<std::string, Zone> zones_;
   std::multiset<uint32_t> memory_demands_;  // One for each guest.
   std::multiset<uint32_t> mips_demands_;
+  std::multiset<uint32_t> disk_demands_;
   size_t members_ = 0;
   size_t learners_ = 0;
 };

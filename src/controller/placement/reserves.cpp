@@ -48,8 +48,11 @@ bool Reserves::fits(GuestId guest, Place place) const {
     if (other == guest) continue;
     beside_the_fleet.memory_mib += fleet_.footprint(other).demand.memory_mib;
     beside_the_fleet.mips += fleet_.footprint(other).demand.mips;
+    beside_the_fleet.disk_mib += fleet_.footprint(other).demand.disk_mib;
   }
-  if (!host.has_memory(beside_the_fleet) || !host.has_mips(beside_the_fleet)) return false;
+  if (!host.has_memory(beside_the_fleet) || !host.has_mips(beside_the_fleet) ||
+      !host.has_disk(beside_the_fleet))
+    return false;
 
   return std::ranges::none_of(fleet_.footprint(guest).places(), [&](Place own) {
     const auto is_on_both = [&](GuestId other) { return std::ranges::count(others, other) > 0; };

@@ -103,15 +103,16 @@ bool can_replace_all_lost_seats(Fleet& fleet) {
 class LossForecast {
  public:
   explicit LossForecast(const Fleet& fleet) : fleet_(fleet) {
-    uint64_t replicas = 0, memory_mib = 0, mips = 0;
+    uint64_t replicas = 0, memory_mib = 0, mips = 0, disk_mib = 0;
     for (const Fleet::Host& host : fleet.hosts()) {
       replicas += host.guests.size();
       memory_mib += host.memory_mib;
       mips += host.mips;
+      disk_mib += host.disk_mib;
     }
     if (replicas > 0) {
-      mean_ = {static_cast<uint32_t>(memory_mib / replicas),
-               static_cast<uint32_t>(mips / replicas)};
+      mean_ = {static_cast<uint32_t>(memory_mib / replicas), static_cast<uint32_t>(mips / replicas),
+               static_cast<uint32_t>(disk_mib / replicas)};
     }
     machines_ = group_by(&Capacity::machine);
     // The room that was kept for a zone is in use while one of three is away.
@@ -144,7 +145,8 @@ class LossForecast {
     };
     return std::min({host.capacity->slots - host.guests.size(),
                      within_budget(host.capacity->memory_mib, host.memory_mib, mean_.memory_mib),
-                     within_budget(host.capacity->mips, host.mips, mean_.mips)});
+                     within_budget(host.capacity->mips, host.mips, mean_.mips),
+                     within_budget(host.capacity->disk_mib, host.disk_mib, mean_.disk_mib)});
   }
 
   // The largest first.

@@ -5,12 +5,14 @@
 namespace tercet::controller {
 
 placement::Start start_of(const GuestSpec& spec) {
-  placement::Demand demand{ReplicaMemory(spec).total_mib(), spec.mips};
+  placement::Demand demand{ReplicaMemory(spec).total_mib(), spec.mips,
+                           ReplicaMemory(spec).disk_mib()};
   // Either program may be the one that goes on.
   if (spec.upgrade) {
     const GuestSpec next = revised(spec, spec.upgrade->to);
     demand = {std::max(demand.memory_mib, ReplicaMemory(next).total_mib()),
-              std::max(demand.mips, next.mips)};
+              std::max(demand.mips, next.mips),
+              std::max(demand.disk_mib, ReplicaMemory(next).disk_mib())};
   }
   return {demand, spec.timing.seats(), spec.tenant};
 }

@@ -602,7 +602,7 @@ void ClusterState::set_host(const HostId& host, std::optional<HostRecord> record
   }
   fleet_.set_host(place,
                   {{record->machine, record->slots, record->memory_mib, record->mips,
-                    record->cores * kMipsPerCore, record->zone}},
+                    record->cores * kMipsPerCore, record->zone, record->disk_mib.value_or(0)}},
                   up && !is_draining(host));
   hosts_[host] = *record;
 

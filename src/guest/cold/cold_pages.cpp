@@ -54,6 +54,19 @@ char* ColdPages::write(uint32_t page) {
   return frame.bytes->data();
 }
 
+PageBytes ColdPages::read_once(uint32_t page) {
+  if (const auto place = places_.find(page); place != places_.end())
+    return *frames_[place->second].bytes;
+  PageBytes content;
+  if (!succeeds(tree_.read(page, content))) content.fill(0);
+  return content;
+}
+
+void ColdPages::replace(uint32_t page, const PageBytes& content) {
+  if (!is_frozen_ && !places_.contains(page)) return write_back(page, content);
+  std::ranges::copy(content, write(page));
+}
+
 void ColdPages::prefetch(uint32_t page) {
   if (places_.contains(page)) return;
   if (const Result<PageRef> ref = tree_.find({0, page})) tree_.file().prefetch(*ref);

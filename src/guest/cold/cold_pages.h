@@ -25,6 +25,9 @@ class ColdPages {
   // Each is good until the next trim() or freeze(), or the next write() of that page.
   ByteView read(uint32_t page);
   char* write(uint32_t page);
+  // For a page that is not worth caching.
+  PageBytes read_once(uint32_t page);
+  void replace(uint32_t page, const PageBytes& content);
   // Has the disk begin to read it.
   void prefetch(uint32_t page);
 

@@ -28,27 +28,78 @@ size_t most_with_reserves(uint32_t limit, uint32_t replies_limit) {
   return most_keys(limit) + replies_limit + 3 * KeyHistory::kReserve;
 }
 
+// Where ordinary keys go on to the disk, it only bounds the UUIDv7s.
+uint32_t limit_in_memory(const GuestSpec& spec) {
+  return keeps_keys_on_disk(spec.key_history) ? GuestSpec{}.key_history : spec.key_history;
+}
+
 }  // namespace
 
 size_t KeyHistory::memory_for(const GuestSpec& spec) {
   static_assert(kFingerprintSize < ReplicaMemory::kHistoryBytesPerKey);
   static_assert(FifoIndex::kBytesPerItem < ReplicaMemory::kHistoryIndexBytesPerKey);
-  return ByteQueue::memory_for(most_with_reserves(spec.key_history, spec.key_limit) *
-                               kFingerprintSize);
+  // What it had under a lower limit stays until the sweep has been round once.
+  const size_t first_sweep = keeps_keys_on_disk(spec.key_history) ? ColdKeys::kKeysPerSweep : 0;
+  return ByteQueue::memory_for(
+      (most_with_reserves(key_history_in_memory(spec.key_history), spec.key_limit) + first_sweep) *
+      kFingerprintSize);
 }
 
-KeyHistory::KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory, State state)
-    : limit_(spec.key_history),
+KeyHistory::KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory,
+                       memory::PagedMemory& of_cold_pages, State state)
+    : limit_(limit_in_memory(spec)),
       replies_limit_(spec.key_limit),
       uuid_runs_(state.uuid_runs.value),
       lifetime_(spec.key_lifetime),
       fingerprints_(memory, std::move(state.fingerprints)),
       runs_(std::move(state.runs)),
-      newest_stamp_(state.newest_stamp) {
+      newest_stamp_(state.newest_stamp),
+      of_cold_pages_(of_cold_pages) {
   std::memcpy(&index_secret_, derive_secret(spec.seed, "history index").data(),
               sizeof index_secret_);
 
   if (!runs_.empty()) rebuild_index();
+  if (state.cold.value || keeps_keys_on_disk(spec.key_history))
+    open_cold(state.cold.value.value_or(ColdKeys::State{}));
+}
+
+void KeyHistory::open_cold(ColdKeys::State state) {
+  cold_ = std::make_unique<ColdKeys>(of_cold_pages_, std::move(state));
+  uint64_t first = window().begin;
+  for (size_t run = 0; run < uuid_runs_; ++run) first += runs_[run].count;
+  note_for_cold(first);
+}
+
+void KeyHistory::note_for_cold(uint64_t first) {
+  for (uint64_t number = first; number < window().end; ++number)
+    cold_->note(fingerprint_at(number), number, window().end);
+}
+
+void KeyHistory::import_cold(ColdKeys::State state) {
+  TERCET_CHECK(runs_.empty());
+  state.swept_since.reset();
+  open_cold(std::move(state));
+}
+
+void KeyHistory::sweep(Duration now, StampSpans& forgotten) {
+  cold_->step(window().end, now - lifetime_, [this](uint64_t number) {
+    return number < window().begin
+               ? std::nullopt
+               : std::optional(std::pair(fingerprint_at(number), run_of(number).last_answered));
+  });
+  if (protected_keys_ == 0) return;
+  // UUIDv7s that are in the way leave their stamps.
+  while (window().begin + runs_.front().count <= cold_->holds_before(window().end)) {
+    const Run& run = runs_.front();
+    if (uuid_runs_ == 0)
+      cold_->add_run({run.count, run.first_answered, run.last_answered}, lifetime_);
+    drop_oldest(run.count, forgotten);
+  }
+}
+
+bool KeyHistory::is_known_on_disk(const Key& key, Duration now) const {
+  const auto answered = key.stamp == kNoStamp ? cold_->find(fingerprint_of(key)) : std::nullopt;
+  return answered && now - *answered < lifetime_;
 }
 
 void KeyHistory::set_format(Format format) {
@@ -68,8 +119,9 @@ void KeyHistory::recount() {
 void KeyHistory::set_limits(const GuestSpec& spec, StampSpans& forgotten) {
   lifetime_ = spec.key_lifetime;
   replies_limit_ = spec.key_limit;
-  if (spec.key_history == limit_) return;
-  limit_ = spec.key_history;
+  if (!cold_ && keeps_keys_on_disk(spec.key_history)) open_cold({});
+  if (limit_in_memory(spec) == limit_) return;
+  limit_ = limit_in_memory(spec);
   make_room(0, forgotten);
   fingerprints_.discard_spare_blocks();
   if (!runs_.empty()) rebuild_index();
@@ -101,18 +153,19 @@ void KeyHistory::add(const Key& key, Duration answered, StampSpans& forgotten) {
   }
 
   const Fingerprint fingerprint = fingerprint_of(key);
+  if (cold_ && uuid_runs_ < runs_.size()) cold_->note(fingerprint, window().end, window().end);
   fingerprints_.append(fingerprint.data(), fingerprint.size());
   window().size() > index_.capacity() ? rebuild_index() : index(fingerprint, window().end - 1);
   prepare_full_index();
+  if (cold_) sweep(answered, forgotten);
 }
 
 void KeyHistory::import_run(const Run& run, ByteView fingerprints, bool only_uuids,
                             StampSpans& forgotten) {
   TERCET_CHECK(run.count > 0 && fingerprints.size() == run.count * kFingerprintSize);
   Run imported = run;
-  imported.count = std::min<size_t>(run.count, keeps_ordinary_keys_ && !only_uuids
-                                                   ? most_with_reserves(limit_, replies_limit_)
-                                                   : most_keys(limit_));
+  imported.count = std::min<size_t>(
+      run.count, keeps_ordinary_keys_ && !only_uuids ? most_protected() : most_keys(limit_));
   if (imported.count < run.count) forgotten.add_all(run.stamps);
   make_room(imported.count, forgotten);
   fingerprints.remove_prefix((run.count - imported.count) * kFingerprintSize);
@@ -122,6 +175,10 @@ void KeyHistory::import_run(const Run& run, ByteView fingerprints, bool only_uui
   if (keeps_ordinary_keys_ && only_uuids && protected_keys_ == 0) uuid_runs_ = runs_.size();
   recount();
   drop_index();
+  if (cold_ && uuid_runs_ < runs_.size()) {
+    cold_->restart_sweep();
+    note_for_cold(window().end - runs_.back().count);
+  }
 }
 
 void KeyHistory::for_each(const std::function<void(const Run&, Bytes, bool)>& visit) const {
@@ -177,11 +234,16 @@ const KeyHistory::Run& KeyHistory::run_of(uint64_t number) const {
   return *run;
 }
 
+size_t KeyHistory::most_protected() const {
+  return cold_
+             ? most_with_reserves(kMaxKeyHistoryInMemory, replies_limit_) + ColdKeys::kKeysPerSweep
+             : most_with_reserves(limit_, replies_limit_);
+}
+
 // A run that was made under a higher limit is too long to go all at once.
 void KeyHistory::make_room(size_t count, StampSpans& forgotten) {
   while (window().size() + count > most_keys(limit_)) {
-    if (keeps_ordinary_keys_ && uuid_runs_ == 0 &&
-        window().size() + count <= most_with_reserves(limit_, replies_limit_))
+    if (keeps_ordinary_keys_ && uuid_runs_ == 0 && window().size() + count <= most_protected())
       return;
     const size_t excess = window().size() + count - limit_;
     drop_oldest(std::min<size_t>(runs_.front().count, excess), forgotten);

@@ -13,6 +13,8 @@
 // repeats. They must then be at the queue's front. So while it holds any ordinary key (see
 // key_table.h), a UUIDv7 does not enter it, and leaves only its stamp at once.
 //
+// Under a limit that is kept on disk, ordinary keys go on from here to ColdKeys.
+//
 // Format 3 put both kinds into one run, and did not record which key was which. So its runs are
 // kept for their whole lifetime, as ordinary keys are.
 #pragma once
@@ -22,6 +24,7 @@
 #include <vector>
 
 #include "guest/keys/byte_queue.h"
+#include "guest/keys/cold_keys.h"
 #include "guest/keys/fifo_index.h"
 #include "guest/keys/stamp_spans.h"
 
@@ -29,7 +32,6 @@ namespace tercet::replica {
 
 class KeyHistory {
  public:
-  static constexpr uint32_t kMaxLimit = 50'000'000;
   static constexpr size_t kFingerprintSize = 10;
   // Ordinary keys beyond the limit, for requests that had their 202 before the gateway knew that
   // the guest was nearly full. A gateway lets fewer than this wait for a guest.
@@ -49,8 +51,9 @@ class KeyHistory {
     std::vector<Run> runs;  // Oldest first.
     Stamp newest_stamp = kNoStamp;
     Since<Format::kFourth, uint32_t> uuid_runs;  // So many of the oldest hold only UUIDv7s.
+    Since<Format::kFourth, std::optional<ColdKeys::State>> cold;
 
-    TERCET_FIELDS(fingerprints, runs, newest_stamp, uuid_runs)
+    TERCET_FIELDS(fingerprints, runs, newest_stamp, uuid_runs, cold)
   };
 
   enum class Finding : uint8_t { kUnknown, kExpired, kKnown };
@@ -58,15 +61,28 @@ class KeyHistory {
   // The capacity that its memory needs.
   static size_t memory_for(const GuestSpec& spec);
 
-  // `memory` must outlive it, and hold the pages that go with `state`.
-  KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory, State state);
-  State state() const { return {fingerprints_.state(), runs_, newest_stamp_, {uuid_runs_}}; }
+  // The memories must outlive it, and hold the pages that go with `state`.
+  KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory, memory::PagedMemory& of_cold_pages,
+             State state);
+  State state() const {
+    return {fingerprints_.state(),
+            runs_,
+            newest_stamp_,
+            {uuid_runs_},
+            {cold_ ? std::optional(cold_->state()) : std::nullopt}};
+  }
 
   void set_format(Format format);
   bool keeps_ordinary_keys() const { return keeps_ordinary_keys_; }
   // Those that take up the guest's room. Keys of unknown kind have a reserve of their own, so a
   // guest whose history format 3 filled with UUIDv7s can still take ordinary keys.
-  size_t ordinary_keys() const { return protected_keys_ - std::min(mixed_keys_, kReserve); }
+  size_t ordinary_keys() const {
+    return protected_keys_ - std::min(mixed_keys_, kReserve) + (cold_ ? cold_->count() : 0);
+  }
+  // Null unless its limit is, or has been, one that is kept on disk.
+  const ColdKeys* cold() const { return cold_.get(); }
+  // From a backup, before any run.
+  void import_cold(ColdKeys::State state);
 
   // These four drop the oldest runs as the limits demand, and add their stamps to `forgotten`.
   // Its memory must have the capacity for the new limits.
@@ -76,13 +92,16 @@ class KeyHistory {
   void import_run(const Run& run, ByteView fingerprints, bool only_uuids, StampSpans& forgotten);
   // Of one run at most. False if none has expired.
   bool expire(Duration now, StampSpans& forgotten) {
+    if (cold_ && cold_->expire_run(now - lifetime_)) return true;
     if (runs_.empty() || !has_expired(runs_.front(), now)) return false;
     drop_oldest(runs_.front().count, forgotten);
     return true;
   }
 
   Finding find(const Key& key, Duration now) const {
-    return may_hold(key) ? search(key, now) : Finding::kUnknown;
+    const Finding finding = may_hold(key) ? search(key, now) : Finding::kUnknown;
+    return cold_ && finding != Finding::kKnown && is_known_on_disk(key, now) ? Finding::kKnown
+                                                                             : finding;
   }
   // Oldest first, each with its fingerprints, and whether those are known to be only UUIDv7s'.
   void for_each(const std::function<void(const Run&, Bytes, bool)>& visit) const;
@@ -92,6 +111,8 @@ class KeyHistory {
     if (may_hold(key)) index_.prefetch(scatter(fingerprint_of(key)));
   }
   void prefetch_for_add(const Key& key) const;
+  // And this asks the disk. Requires: cold().
+  void prefetch_from_disk(const Key& key) const { cold_->prefetch(fingerprint_of(key)); }
 
  private:
   using Fingerprint = std::array<char, kFingerprintSize>;
@@ -100,6 +121,10 @@ class KeyHistory {
   // A fresh UUIDv7 is newer than all that are here, and so costs no search.
   bool may_hold(const Key& key) const { return !runs_.empty() && key.stamp <= newest_stamp_; }
   Finding search(const Key& key, Duration now) const;
+  bool is_known_on_disk(const Key& key, Duration now) const;
+  void open_cold(ColdKeys::State state);
+  void note_for_cold(uint64_t first);
+  void sweep(Duration now, StampSpans& forgotten);
   uint64_t scatter(const Fingerprint& fingerprint) const;
   // Keys are numbered in the order in which they came.
   FifoIndex::Window window() const {
@@ -112,6 +137,7 @@ class KeyHistory {
   }
   void recount();
   size_t full_index_size() const;
+  size_t most_protected() const;
   void make_room(size_t count, StampSpans& forgotten);
   // From the oldest run.
   void drop_oldest(uint32_t count, StampSpans& forgotten);
@@ -130,12 +156,14 @@ class KeyHistory {
   size_t protected_keys_ = 0;  // In all later runs. None of them is dropped to make room.
   size_t mixed_keys_ = 0;      // Of those, the ones in runs that have stamps.
   Duration lifetime_;
+  std::unique_ptr<ColdKeys> cold_;
   ByteQueue fingerprints_;
   std::vector<Run> runs_;
   Stamp newest_stamp_;
   FifoIndex index_;
   FifoIndex next_index_;  // Empty, and of the full size. See prepare_full_index().
   Digest index_secret_;
+  memory::PagedMemory& of_cold_pages_;
 };
 
 }  // namespace tercet::replica

@@ -22,7 +22,7 @@ KeyTable::KeyTable(const GuestSpec& spec, Format format, const Memories& memorie
       ordinary_limit_(size_t{spec.key_limit} + spec.key_history),
       records_(*memories.keys, std::move(state.records)),
       count_(state.count),
-      history_(spec, *memories.key_history, std::move(state.history)),
+      history_(spec, *memories.key_history, *memories.files, std::move(state.history)),
       forgotten_(state.forgotten),
       index_(count_),
       inherited_seed_(std::move(state.inherited_seed)),
@@ -234,6 +234,17 @@ void KeyTable::for_each_run(VirtualTime now,
     run.last_answered -= measured_for_judging(now);
     visit(std::move(run), std::move(fingerprints), only_uuids);
   });
+}
+
+std::optional<ColdKeys::State> KeyTable::export_cold(VirtualTime now) const {
+  if (!is_on_disk()) return std::nullopt;
+  ColdKeys::State state = history_.cold()->state();
+  state.clock_lead += measured_for_judging(now);
+  for (ColdKeys::Run& run : state.runs) {
+    run.first_answered -= measured_for_judging(now);
+    run.last_answered -= measured_for_judging(now);
+  }
+  return state;
 }
 
 void KeyTable::inherit(Bytes seed, const ForgottenKeys::State& forgotten) {

@@ -123,6 +123,8 @@ class KeyTable {
 
   // Asks the processor for the lines that finding and remembering this key will touch.
   void prefetch(const Key& key) const;
+  bool is_on_disk() const { return history_.cold() != nullptr; }
+  void prefetch_from_disk(const Key& key) const { history_.prefetch_from_disk(key); }
   void add_to(memory::WorkingSet::Builder& set) const { records_.add_to(set); }
 
   // Of so many replies at most.
@@ -134,11 +136,15 @@ class KeyTable {
   // The history's runs, oldest first, with their times counted from `now`.
   void for_each_run(VirtualTime now,
                     const std::function<void(KeyHistory::Run, Bytes, bool)>& visit) const;
-  // These two take from the guest that this one is restored from. Runs come before any remember(),
-  // and the table is then good only for its state().
+  // With its times counted from `now`. Empty unless keeps_keys_on_disk().
+  std::optional<ColdKeys::State> export_cold(VirtualTime now) const;
+
+  // These three take from the guest that this one is restored from. Runs come before any
+  // remember(), and the table is then good only for its state().
   void inherit_run(const KeyHistory::Run& run, ByteView fingerprints, bool only_uuids) {
     history_.import_run(run, fingerprints, only_uuids, forgotten_.stamps());
   }
+  void inherit_cold(ColdKeys::State state) { history_.import_cold(std::move(state)); }
   const Bytes& inherited_seed() const { return inherited_seed_; }
   // If it was restored as a fork, and so refuses every older key.
   std::optional<Stamp> forked_at() const { return knows_its_past_ ? std::nullopt : restored_at_; }

@@ -126,6 +126,8 @@ void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
 void Engine::add_to_inbox(Inbox::Batch batch) {
   fold(hasher_, plain_.deliveries, batch.rest.view(), batch_of(batch.next),
        nanoseconds_of(batch.time));
+  if (keys_.table().is_on_disk()) [[unlikely]]
+    keys_.prefetch_from_disk(batch.rest.view());
   const bool comes_next = inbox_.empty();
   inbox_.add(std::move(batch));
   if (comes_next) look_ahead();
@@ -636,6 +638,8 @@ void Engine::take_input(VirtualTime now) {
   process().charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
   if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
     if (const uint64_t spent = keys_.on_request(*request, now)) process().charge(spent);
+    if (key && keys_.table().is_on_disk() && key->stamp == kNoStamp) [[unlikely]]
+      process().charge(ColdKeys::kCost);
     if (key) key = keys_.as_first_used(*key, *request, requests(), kept(), now);
     if (request->is_file_order) [[unlikely]]
       return take_file_order(key, *taken, now);

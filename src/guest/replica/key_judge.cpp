@@ -5,6 +5,7 @@
 #include "common/exchange/problems.h"
 #include "common/model/caller_identity.h"
 #include "common/model/format3_checked_key.h"
+#include "common/spec/data_quota.h"
 
 namespace tercet::replica {
 namespace {
@@ -141,6 +142,10 @@ bool KeyJudge::is_freed_by(const Response& reply) const {
 }
 
 Result<> KeyJudge::check_fits(const Revision& next) const {
+  if (table_.is_on_disk() && next.key_history < spec_.key_history) {
+    return fail("a key-history of over {} cannot be lowered, since its hosts' files do not shrink",
+                kMaxKeyHistoryInMemory);
+  }
   const size_t room = size_t{next.key_limit} + next.key_history;
   if (!format_rules::keeps_keys_for_their_lifetime(format_) ||
       room >= std::min(table_.ordinary_keys(), size_t{spec_.key_limit} + spec_.key_history)) {
@@ -150,6 +155,15 @@ Result<> KeyJudge::check_fits(const Revision& next) const {
       "the guest must still remember {} idempotency keys, and --key-limit and --key-history "
       "together have room for {}. Shorten --key-lifetime first",
       table_.ordinary_keys(), room);
+}
+
+void KeyJudge::prefetch_from_disk(ByteView batch) const {
+  for (Decoder decoder(batch); !decoder.at_end();) {
+    const auto input = decoder.take<Input>();
+    const auto* request = std::get_if<ClientInput>(&input);
+    if (request && !request->key.empty() && stamp_of(CheckedKey::of(*request).key) == kNoStamp)
+      table_.prefetch_from_disk(key_of(*request));
+  }
 }
 
 uint64_t KeyJudge::on_request(const ClientInput& request, VirtualTime now) {

@@ -41,6 +41,8 @@ class KeyJudge {
 
   // Requires: `input` has a key.
   Key key_of(const ClientInput& input) const;
+  // Requires: table().is_on_disk().
+  void prefetch_from_disk(ByteView batch) const;
   // A key that was used before an upgrade gave the guest a scope stays in none, so that its retry
   // is not carried out again. Returns `key` for any other.
   Key as_first_used(const Key& key, const ClientInput& input, const OpenRequests& open,

@@ -78,7 +78,7 @@ Result<> check_limits(const GuestSpec& spec) {
     return fail("data-path must begin with /, and be {} bytes at most", files::kMaxName);
   }
   TERCET_TRY(check_range("key-limit", spec.key_limit, kMaxKeyLimit));
-  TERCET_TRY(check_range("key-history", spec.key_history, KeyHistory::kMaxLimit));
+  TERCET_TRY(check_range("key-history", spec.key_history, kMaxKeyHistory));
   if (spec.key_lifetime <= 0ns || spec.key_lifetime > kMaxKeyLifetime) {
     return fail("key-lifetime must be above zero, and ten years at most");
   }
@@ -144,7 +144,7 @@ GuestSpec largest_spec() {
   return {.memory_mib = Memories::kMaxGuestMebibytes,
           .data_mib = kMaxDataMib,
           .key_limit = kMaxKeyLimit,
-          .key_history = KeyHistory::kMaxLimit};
+          .key_history = kMaxKeyHistory};
 }
 
 size_t address_space_for(const GuestSpec& spec) {

@@ -27,6 +27,8 @@ constexpr size_t kLeastRoomForTheCore = 32 << 20;
 // What a waiting input or a batch takes in memory, beside its bytes.
 constexpr size_t kWeightOfAnItem = 64;
 constexpr Duration kMaxAge = 24h * 36'500;
+// Every snapshot lists the runs. A guest has a few hundred, or more for a while after upgrades.
+constexpr size_t kMaxRuns = 4096;
 constexpr uint64_t kMaxCount = uint64_t{1} << 62;
 
 // Those that are left out are zeros.
@@ -74,7 +76,7 @@ using ExportedPart =
     std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
                  std::vector<Format3Streams::Interrupted>, std::vector<Bytes>, TimerWork, Format,
                  std::vector<ExportedCall>, ExportedUuids, std::vector<OutboxSender::InFlight>,
-                 ExportedColdPages, cold::PageHash>;
+                 ExportedColdPages, cold::PageHash, ColdKeys::State>;
 
 class ExportWriter {
  public:
@@ -131,6 +133,7 @@ class ExportWriter {
   }
 
   void add_keys(const KeyTable& table, VirtualTime now) {
+    if (auto cold = table.export_cold(now)) add(std::move(*cold));
     table.for_each_run(now, [&](KeyHistory::Run run, Bytes fingerprints, bool only_uuids) {
       run.last_answered = std::clamp(run.last_answered, -kMaxAge, 0ns);
       run.first_answered = std::clamp(run.first_answered, -kMaxAge, run.last_answered);
@@ -286,9 +289,10 @@ class ExportReader {
     const auto& [of_files, numbers, data] = part.pages;
     if (numbers.empty() || data.size() != numbers.size() * kPageSize)
       return fail("its pages are malformed");
-    if (!keeps_data_on_disk(spec_.data_mib))
+    if (numbers.front() < files::ColdBlocks::kEndPage && !keeps_data_on_disk(spec_.data_mib))
       return fail("its files are kept on disk, so --data-mib must be above {}",
                   kMaxDataMibInMemory);
+    if (numbers.back() >= files::ColdBlocks::kEndPage) TERCET_TRY(check_keys_are_on_disk());
     cold_pages_ += numbers.size();
     if (cold_pages_ > ReplicaMemory(spec_).cold_pages / kPageSize + cold::ColdPages::kPinnedPages)
       return fail("its files are larger than their quota of {} MiB", spec_.data_mib);
@@ -303,11 +307,23 @@ class ExportReader {
     return {};
   }
 
+  Result<> add(ColdKeys::State state) {
+    TERCET_TRY(check_keys_are_on_disk());
+    const auto is_near = [](Duration time) { return -kMaxAge <= time && time <= kMaxAge; };
+    const auto is_possible = [&](const ColdKeys::Run& run) {
+      return is_near(run.first_answered) && is_near(run.last_answered);
+    };
+    if (has_keys_ || runs_ > 0 || state.runs.size() > kMaxRuns || !is_near(state.clock_lead) ||
+        !std::ranges::all_of(state.runs, is_possible)) {
+      return fail("its history of keys is malformed");
+    }
+    keys_.inherit_cold(std::move(state));
+    return {};
+  }
+
   Result<> add(const ExportedUuids& run) { return add(run.keys, /*only_uuids=*/true); }
 
   Result<> add(const ExportedRun& run, bool only_uuids = false) {
-    // Every snapshot lists the runs. A guest has a few hundred, or more for a while after upgrades.
-    constexpr size_t kMaxRuns = 4096;
     if (!is_valid(run) || has_keys_ || ++runs_ > kMaxRuns) {
       return fail("its history of keys is malformed");
     }
@@ -401,6 +417,12 @@ class ExportReader {
   }
 
  private:
+  Result<> check_keys_are_on_disk() const {
+    if (keeps_keys_on_disk(spec_.key_history)) return {};
+    return fail("its keys are kept on disk, so its key-history must be above {}",
+                kMaxKeyHistoryInMemory);
+  }
+
   Result<> check_room_in_memory(const ExportedPages& pages) const {
     if (pages.numbers.back() < memories_.guest->capacity() / kPageSize) return {};
     return fail("its memory is larger than its limit of {} MiB", spec_.memory_mib);
@@ -518,6 +540,8 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(*cold));
     } else if (const auto* root = std::get_if<cold::PageHash>(&*part)) {
       if (*root != cold_root_of_export(state)) return fail("its pages on disk are missing");
+    } else if (auto* cold_keys = std::get_if<ColdKeys::State>(&*part)) {
+      TERCET_TRY(reader.add(std::move(*cold_keys)));
     } else if (keys) {
       TERCET_TRY(reader.add(*keys));
     } else if (const auto* run = std::get_if<ExportedRun>(&*part)) {

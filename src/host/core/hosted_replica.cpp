@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/probe.h"
+#include "common/spec/replica_memory.h"
 #include "guest/memory/working_set.h"
 #include "guest/replica/state_export.h"
 #include "protocol/archive/messages.h"
@@ -360,7 +361,7 @@ void HostedReplica::complete(const std::string& module, std::unique_ptr<replica:
 
 void HostedReplica::follow(const GuestSpec& spec) {
   if (spec.revision != spec_.revision) revised_ = spec;
-  hints_.data_mib = std::max(spec.data_mib, spec.upgrade ? spec.upgrade->to.data_mib : 0);
+  hints_.cold_pages = most_cold_pages_of(spec);
   adopt_revision();
   prepare(spec.upgrade);
 }

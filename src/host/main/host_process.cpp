@@ -153,6 +153,9 @@ class HostRole final : public node::NodeRole {
     record.memory_mib = options_.memory_mib;
     record.mips = options_.mips;
     record.cores = cores_;
+    std::error_code unknown;  // The size is then the highest there is.
+    const uint64_t disk_size = std::filesystem::space(options_.data_dir, unknown).capacity;
+    record.disk_mib = options_.disk_mib.value_or(std::min<uint64_t>(disk_size >> 20, UINT32_MAX));
     return record;
   }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "common/base/result.h"
@@ -18,6 +19,7 @@ struct HostProcessOptions : node::NodeOptions {
   // trusted. What they gain in service was not measured. See journal/what-a-replica-takes.md.
   uint32_t memory_mib = 0;
   uint32_t mips = 0;
+  std::optional<uint32_t> disk_mib;  // For cold pages. By default, all of its file system.
   uint32_t threads = 0;
   uint32_t transfer_mib = 200;
   // Does without seccomp and Landlock. It gains a host where they cannot be had, or under a tool

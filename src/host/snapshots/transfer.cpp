@@ -295,8 +295,7 @@ Download::Download(Loop& loop, Network& network, TransferBudget& budget, Snapsho
       handler_(std::move(handler)),
       leniency_(leniency),
       room_(room_for_snapshot(spec) << leniency.of_size),
-      room_for_cold_pages_(
-          most_cold_bytes(uint64_t{std::max(spec.data_mib, hints.data_mib)} << 20)),
+      room_for_cold_pages_(most_cold_bytes(std::max(most_cold_pages_of(spec), hints.cold_pages))),
       doubted_beyond_(hints.size ? *hints.size + *hints.size / 4 + kSizeMayGrowBy : room_),
       races_from_(loop.now() + 1s * ((1 << std::min(hints.fruitless, kMostDoublings)) - 1)),
       share_(budget),

@@ -86,7 +86,7 @@ class Download {
     // with a small state of its own, which only the gateway can refuse. So after each of these the
     // first supplier is left alone for twice as long.
     unsigned fruitless = 0;
-    uint32_t data_mib = 0;  // The highest that etcd has named, if that is above the spec's.
+    uint64_t cold_pages = 0;  // The most, in bytes, by later settings than the download's.
   };
 
   struct Handler {

@@ -25,6 +25,9 @@ void add_host(Command root) {
       "--mips", &options.mips,
       fmt::format("Budget for its guests' --mips: {} a core forbids overcommitting; 0 for none",
                   kMipsPerCore));
+  command.option(
+      "--disk-mib", &options.disk_mib,
+      "Budget for guests that are larger than memory; 0 for none [default: its whole file system]");
   command.option("--threads", &options.threads,
                  "Cores for guest code, which placement reserves; 0 for all, up to 8");
   command.option("--transfer-mib", &options.transfer_mib,
