@@ -12,6 +12,8 @@ target_compile_definitions(replica_test PRIVATE BUILD_FOLDER="${PROJECT_BINARY_D
                            FORMAT2_BACKUP="${PROJECT_SOURCE_DIR}/tests/golden/format2_keys.backup")
 tercet_guest(unit_mirror ../../../cluster/guests/mirror.c)
 add_dependencies(replica_test unit_mirror_wasm)
+tercet_guest(unit_annalist ../../../cluster/guests/annalist.c)
+add_dependencies(replica_test unit_annalist_wasm)
 tercet_guest(signaller server.c FLAGS -DSIGNALS)
 tercet_guest(driven_notifier ../../../cluster/guests/notifier.c)
 add_dependencies(replica_test signaller_wasm driven_notifier_wasm)

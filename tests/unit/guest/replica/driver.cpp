@@ -26,7 +26,7 @@ std::shared_ptr<const Program> program_named(const std::string& name) {
     const char* folder = name == "cashier" || name == "planner" || name == "puppet" ||
                                  name == "server" || name == "signaller" || name == "storekeeper" ||
                                  name == "bookkeeper" || name == "unit_mirror" ||
-                                 name == "driven_notifier"
+                                 name == "driven_notifier" || name == "unit_annalist"
                              ? "tests/unit/guest/replica"
                              : "guests";
     const Bytes binary = or_throw(read_file(fmt::format(BUILD_FOLDER "/{}/{}.wasm", folder, name)));
@@ -49,7 +49,7 @@ std::string uuid_at(VirtualTime time, uint32_t distinction) {
 Driver::Driver(std::shared_ptr<const Program> program, GuestSpec spec, ByteView origin)
     : program_(std::move(program)),
       spec_(std::move(spec)),
-      replica_(or_throw(Replica::start(program_, spec_, origin))) {}
+      replica_(or_throw(Replica::start(program_, spec_, origin, cold_))) {}
 
 InputId Driver::deliver(const Input& input) {
   replica_->deliver(++last_batch_, now_, SharedBytes(encode(input)));
@@ -146,6 +146,7 @@ void Driver::edit_core(const std::function<void(Bytes&)>& edit) {
 Digest Driver::snapshot() {
   auto [hash, delta] = replica_->snapshot();
   deltas_.push_back(std::move(delta));
+  if (replica_->cold_version()) cold_ = replica_->cold_version();
   return hash;
 }
 
@@ -159,7 +160,7 @@ Result<std::unique_ptr<Replica>> Driver::rebuild(const std::vector<Delta>& delta
                                                  const Digest& hash) const {
   Restorer restorer(spec_);
   for (const Delta& delta : deltas) TERCET_TRY(restorer.apply(delta));
-  auto replica = restorer.finish(program_, hash);
+  auto replica = restorer.finish(program_, hash, cold_);
   if (replica) provide_modules(**replica);
   return replica;
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "guest/cold/memory_file.h"
 #include "guest/replica/replica.h"
 #include "support/tested_format.h"
 
@@ -94,6 +95,8 @@ class Driver {
 
   std::shared_ptr<const Program> program_;
   GuestSpec spec_;
+  // As of the last snapshot.
+  cold::SharedVersion cold_ = cold::make_version_in_memory({.pages = 16, .nodes = 2});
   std::unique_ptr<Replica> replica_;
   VirtualTime now_;
   Index last_batch_ = 0;

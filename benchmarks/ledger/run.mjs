@@ -1,0 +1,167 @@
+#!/usr/bin/env node
+// One guest takes payments, and reads old ones, until its ledger is larger than memory. Then it
+// meets one fault after another, and each payment is read back.
+//
+// It needs `make configure-tests`, and `cmake --build build --target all annalist_wasm`. The cluster
+// is made under TMPDIR, and takes up to eight times --gib there.
+import { execFile, execFileSync } from "node:child_process";
+import crypto from "node:crypto";
+import fs from "node:fs";
+import os from "node:os";
+import path from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { parseArgs, promisify } from "node:util";
+
+import { Load } from "./load.mjs";
+
+const { values: options } = parseArgs({
+  options: {
+    gib: { type: "string", default: "8" },
+    size: { type: "string", default: "1400" }, // Of a payment, in bytes.
+    rate: { type: "string", default: "5000" },
+    reads: { type: "string", default: "1000" },
+    prefill: { type: "string", default: "0" }, // Payments that are stored in bulk first.
+    "random-ids": { type: "boolean", default: false },
+    "ordinary-keys": { type: "boolean", default: false }, // With room for a day of them.
+    "no-faults": { type: "boolean", default: false },
+  },
+});
+const build = path.resolve(process.argv[1], "../../../build");
+const folder = fs.mkdtempSync(path.join(os.tmpdir(), "tercet-ledger-"));
+const wasm = `${build}/tests/cluster/guests/annalist.wasm`;
+const env = { ...process.env, TERCET_CLUSTER: `${folder}/cluster.json` };
+
+/** @param {string[]} words */
+async function tercet(...words) {
+  return (await promisify(execFile)(`${build}/tercet`, words, { env })).stdout;
+}
+
+const up = () => tercet("up", "--dir", folder, "--detach");
+const guest = async () => JSON.parse(await tercet("status", "--json")).guests[0];
+const nodes = () => fs.readdirSync(`${folder}/run`).map((file) => path.basename(file, ".json"));
+const pidOf = (/** @type {string} */ node) => JSON.parse(fs.readFileSync(`${folder}/run/${node}.json`, "utf8")).pid;
+
+/** @param {string} host */
+function pagesOn(host) {
+  const name = fs.readdirSync(`${folder}/hosts/${host}`).find((each) => each.startsWith("pages-"));
+  return `${folder}/hosts/${host}/${name}`;
+}
+
+/** The most that any host's process has had. */
+function peakMib() {
+  const peaks = nodes()
+    .filter((node) => node.startsWith("h") && fs.existsSync(`/proc/${pidOf(node)}`))
+    .map((node) => /VmHWM:\s*(\d+)/.exec(fs.readFileSync(`/proc/${pidOf(node)}/status`, "utf8"))?.[1] ?? 0);
+  return Math.max(...peaks.map(Number)) >> 10;
+}
+
+/**
+ * @param {string} what
+ * @param {() => Promise<unknown>} act
+ * @param {Load} [load]
+ */
+async function step(what, act, load) {
+  const began = performance.now();
+  await act();
+  const seconds = ((performance.now() - began) / 1000).toFixed(1);
+  console.log(`${what}: ${seconds} s, ${peakMib()} MiB${load ? `, ${load.takeFigures()}` : ""}`);
+}
+
+/** @param {string} url */
+async function ask(url) {
+  const headers = { "Idempotency-Key": crypto.randomUUID() };
+  for (;;) {
+    const reply = await fetch(url, { method: "POST", headers }).catch(() => null);
+    const text = await reply?.text();
+    if (reply?.status === 200) return Number(text);
+    if (reply && ![429, 503, 504].includes(reply.status)) throw new Error(`${url}: ${reply.status} ${text}`);
+    await sleep(100);
+  }
+}
+
+/**
+ * @param {string} url
+ * @param {number} payments
+ */
+async function audit(url, payments) {
+  if ((await ask(`${url}/fill/0`)) !== payments) throw new Error("a payment was lost or doubled");
+  let next = 0;
+  const check = async () => {
+    while (next < payments) await ask(`${url}/audit/${(next += 2000) - 2000}`);
+  };
+  await Promise.all([check(), check()]);
+}
+
+/** @param {string} lost A host. */
+async function awaitFourReplicas(lost) {
+  for (; ; await sleep(500)) {
+    const now = await guest();
+    /** @type {{ host: string, state: string, learner: boolean }[]} */
+    const replicas = now.replicas;
+    const seats = replicas.filter((each) => each.host !== lost && each.state === "voting" && !each.learner);
+    if (seats.length + Number(now.standby_state === "ready") >= 4) return;
+  }
+}
+
+/** @param {string} host */
+async function rotAndAwaitMend(host) {
+  const name = pagesOn(host);
+  const file = fs.openSync(name, "r+");
+  const rot = Buffer.from("this page has rotted");
+  // Some may be free slots, which nothing reads.
+  const places = Array.from({ length: 20 }, () => 4096 * Math.floor((Math.random() * fs.fstatSync(file).size) / 4096));
+  for (const place of places) fs.writeSync(file, rot, 0, rot.length, place);
+  const isRotten = (/** @type {number} */ place) => {
+    const found = Buffer.alloc(rot.length);
+    fs.readSync(file, found, 0, rot.length, place);
+    return found.equals(rot);
+  };
+  while (fs.existsSync(name) && places.filter(isRotten).length > places.length / 3) await sleep(500);
+  if (!fs.existsSync(name)) console.log(`${host} met the rot in a read, and was replaced`);
+  fs.closeSync(file);
+}
+
+async function run() {
+  await tercet("up", "--dir", folder, "--detach", "--port", "0", "--hosts", "5");
+  const quota = Math.max(1025, Math.ceil(Number(options.gib) * 2048));
+  const flags = [`--data-mib=${quota}`, `--env=SIZE=${options.size}`];
+  if (options["random-ids"]) flags.push("--env=IDS=random");
+  if (options["ordinary-keys"]) flags.push("--key-history=432000000");
+  const { url } = JSON.parse(await tercet("deploy", "books", wasm, "--json", ...flags));
+  await awaitFourReplicas("");
+  let first = 0;
+  while (first < Number(options.prefill)) first = await ask(`${url}/fill/5000`);
+
+  const load = new Load(new URL(url), {
+    payments: Number(options.rate),
+    reads: Number(options.reads),
+    ordinaryKeys: Boolean(options["ordinary-keys"]),
+    first,
+  });
+  for (let percent = 0; percent < 50; ) {
+    await sleep(60_000);
+    percent = (await guest()).data_used_percent;
+    console.log(`${((percent * quota) / 102_400).toFixed(1)} GiB: ${peakMib()} MiB, ${load.takeFigures()}`);
+  }
+  if (options["no-faults"]) return load.stop();
+
+  const victim = (await guest()).replicas[0].host;
+  process.kill(pidOf(victim), "SIGKILL");
+  await step("a host is killed, until there are four replicas", () => awaitFourReplicas(victim), load);
+  await step("an upgrade", () => tercet("upgrade", "books", wasm, "--env=RELEASE=2").then(() => sleep(2000)), load);
+  await step("rot is mended", async () => rotAndAwaitMend((await guest()).replicas[0].host), load);
+  for (const node of nodes().filter((each) => each !== victim)) process.kill(pidOf(node), "SIGKILL");
+  await sleep(500);
+  await step("every process is killed, until all is answered", () => Promise.all([up(), load.stop()]), load);
+  await step("a restore from the archive", () => tercet("restore", "books", "--from-archive", "--replace"));
+  await step(`all ${load.next} payments are read back`, () => audit(url, load.next));
+}
+
+process.on("exit", () => {
+  execFileSync(`${build}/tercet`, ["down", "--dir", folder]);
+  if (process.exitCode === 0) fs.rmSync(folder, { recursive: true });
+  else console.log(`The cluster's logs and data are in ${folder}`);
+});
+for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
+await run();
+process.exit(0);

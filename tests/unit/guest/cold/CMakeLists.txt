@@ -1,0 +1,1 @@
+tercet_unit_test(cold tercet::fakes tercet::guest::cold)
