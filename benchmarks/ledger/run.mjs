@@ -109,7 +109,7 @@ async function rotAndAwaitMend(host) {
   const file = fs.openSync(name, "r+");
   const rot = Buffer.from("this page has rotted");
   // Some may be free slots, which nothing reads.
-  const places = Array.from({ length: 20 }, () => 4096 * Math.floor((Math.random() * fs.fstatSync(file).size) / 4096));
+  const places = Array.from({ length: 200 }, () => 4096 * Math.floor((Math.random() * fs.fstatSync(file).size) / 4096));
   for (const place of places) fs.writeSync(file, rot, 0, rot.length, place);
   const isRotten = (/** @type {number} */ place) => {
     const found = Buffer.alloc(rot.length);

@@ -1,9 +1,11 @@
 """Guests whose files or keys are cold pages on their hosts' disks."""
 
 import os
+import re
+import resource
 from unittest import mock
 
-from harness import BUILD, ClusterTest, wait_until, wasm
+from harness import BUILD, ClusterTest, fresh_key, wait_until, wasm
 
 LARGE = ("--data-mib", "8192")
 PAYMENTS = 3000
@@ -67,18 +69,26 @@ class Faults(LargeLedgerTest):
                 os.pwrite(file.fileno(), b"rot", offset)
         cluster.up()
         self.check_ledger(PAYMENTS)
+        wait_until("it has noticed", lambda: cluster.metrics("h1")["tercet_host_damage_found_total"])
         cluster.await_whole()
         self.check_ledger(PAYMENTS)
 
-    def test_a_full_disk_stops_its_host_with_that_reason_and_loses_nothing(self):
-        cluster = self.start(hosts=5)
+    def test_full_disks_stop_their_hosts_with_that_reason_and_lose_nothing(self):
+        cluster = self.start(hosts=3)
         self.open_ledger(*LARGE)
-        host = cluster.seats("books")[0]
-        cluster.run("inject", host, "--disk-full")
-        self.ask("/fill/500")
-        cluster.await_exit(host)
-        self.assertIn("No space left", (cluster.folder / "logs" / f"{host}.log").read_text())
-        self.check_ledger(PAYMENTS + 500)
+        self.back_up()
+        # The log's segments fit, and the pages do not.
+        for host in ("h1", "h2", "h3"):
+            resource.prlimit(cluster.pid(host), resource.RLIMIT_FSIZE, (12 << 20, 12 << 20))
+        saved = cluster.insist("books", "POST", "/fill/15000", headers=fresh_key() | {"Prefer": "respond-async"})
+        self.assertEqual(saved.status, 202)
+        cluster.ended.update(("h1", "h2", "h3"))
+        wait_until("two have said why they stop", lambda: sum(
+            bool(re.search("tercet host: the disk failed: .*pages-", log.read_text()))
+            for log in cluster.folder.glob("logs/h*.log")) >= 2)
+        cluster.down()
+        cluster.up()
+        self.check_ledger(PAYMENTS + 15000)
 
     def test_a_guest_cannot_time_its_hosts_disks(self):
         cluster = self.start(hosts=3)

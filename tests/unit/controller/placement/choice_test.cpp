@@ -67,6 +67,17 @@ TEST(Fleet, CountsLearnersOnTheMachinesThatTheirHostsAreOnNow) {
   EXPECT_EQ(fleet.learners(), 0u);
 }
 
+TEST(Choice, DiskIsABudgetOnlyForGuestsThatTakeSome) {
+  Fleet fleet = make_fleet(5, 1, {.slots = 12, .disk_mib = 10'000});
+  const Start large{.demand = {.disk_mib = 6000}};
+  fleet.put({1}, {.demand = large.demand, .seats = choose_seats(fleet, large).value()});
+  EXPECT_FALSE(choose_seats(fleet, large));
+  EXPECT_THAT(explain_no_seats(fleet, large), HasSubstr("6000 MiB of disk"));
+  EXPECT_TRUE(choose_seats(fleet, {}));
+  fleet.erase({1});
+  EXPECT_TRUE(choose_seats(fleet, large));
+}
+
 TEST(Choice, ALearnerCountsInTheRule) {
   Fleet fleet = make_fleet(6, 1);
   fleet.put({1}, {.seats = {0, 1, 2}, .learner = 3});
