@@ -72,7 +72,7 @@ TEST(Choice, DiskIsABudgetOnlyForGuestsThatTakeSome) {
   const Start large{.demand = {.disk_mib = 6000}};
   fleet.put({1}, {.demand = large.demand, .seats = choose_seats(fleet, large).value()});
   EXPECT_FALSE(choose_seats(fleet, large));
-  EXPECT_THAT(explain_no_seats(fleet, large), HasSubstr("6000 MiB of disk"));
+  EXPECT_THAT(explain(fleet, large), HasSubstr("6000 MiB of disk"));
   EXPECT_TRUE(choose_seats(fleet, {}));
   fleet.erase({1});
   EXPECT_TRUE(choose_seats(fleet, large));
