@@ -17,10 +17,11 @@ import { Load } from "./load.mjs";
 const { values: options } = parseArgs({
   options: {
     gib: { type: "string", default: "8" },
-    size: { type: "string", default: "1400" }, // Of a payment, in bytes.
+    size: { type: "string", default: "500" }, // Of a payment, in bytes.
     rate: { type: "string", default: "5000" },
     reads: { type: "string", default: "1000" },
-    prefill: { type: "string", default: "0" }, // Payments that are stored in bulk first.
+    skip: { type: "boolean", default: false }, // Between the first minute and the last, fill it in bulk.
+    "audit-every": { type: "string", default: "1" }, // Read back one run of payments in so many.
     "random-ids": { type: "boolean", default: false },
     "ordinary-keys": { type: "boolean", default: false }, // With room for a day of them.
     "no-faults": { type: "boolean", default: false },
@@ -85,9 +86,10 @@ async function ask(url) {
  */
 async function audit(url, payments) {
   if ((await ask(`${url}/fill/0`)) !== payments) throw new Error("a payment was lost or doubled");
+  const stride = 2000 * Number(options["audit-every"]);
   let next = 0;
   const check = async () => {
-    while (next < payments) await ask(`${url}/audit/${(next += 2000) - 2000}`);
+    while (next < payments) await ask(`${url}/audit/${(next += stride) - stride}`);
   };
   await Promise.all([check(), check()]);
 }
@@ -121,6 +123,19 @@ async function rotAndAwaitMend(host) {
   fs.closeSync(file);
 }
 
+/**
+ * Gives how full the guest is by then.
+ * @param {Load} load
+ * @param {number} quota
+ */
+async function watchMinute(load, quota) {
+  await sleep(60_000);
+  const now = await guest();
+  const gib = ((now.data_used_percent * quota) / 102_400).toFixed(1);
+  console.log(`${gib} GiB: ${peakMib()} MiB, ${load.takeFigures()}, ${now.slips} slips, deadline ${now.deadline_ms}`);
+  return now.data_used_percent;
+}
+
 async function run() {
   await tercet("up", "--dir", folder, "--detach", "--port", "0", "--hosts", "5");
   const quota = Math.max(1025, Math.ceil(Number(options.gib) * 2048));
@@ -129,20 +144,27 @@ async function run() {
   if (options["ordinary-keys"]) flags.push("--key-history=432000000");
   const { url } = JSON.parse(await tercet("deploy", "books", wasm, "--json", ...flags));
   await awaitFourReplicas("");
-  let first = 0;
-  while (first < Number(options.prefill)) first = await ask(`${url}/fill/5000`);
-
-  const load = new Load(new URL(url), {
-    payments: Number(options.rate),
-    reads: Number(options.reads),
-    ordinaryKeys: Boolean(options["ordinary-keys"]),
-    first,
-  });
-  for (let percent = 0; percent < 50; ) {
-    await sleep(60_000);
-    percent = (await guest()).data_used_percent;
-    console.log(`${((percent * quota) / 102_400).toFixed(1)} GiB: ${peakMib()} MiB, ${load.takeFigures()}`);
+  const startLoad = (/** @type {number} */ first) =>
+    new Load(new URL(url), {
+      payments: Number(options.rate),
+      reads: Number(options.reads),
+      ordinaryKeys: Boolean(options["ordinary-keys"]),
+      first,
+    });
+  let load = startLoad(0);
+  let percent = await watchMinute(load, quota);
+  if (options.skip) {
+    await load.stop();
+    let count = load.next;
+    await step("filled in bulk", async () => {
+      while ((await guest()).data_used_percent < 50) {
+        for (let round = 0; round < 10; round++) count = await ask(`${url}/fill/4000`);
+      }
+    });
+    await sleep(5000);
+    load = startLoad(count);
   }
+  while (percent < 50) percent = await watchMinute(load, quota);
   if (options["no-faults"]) return load.stop();
 
   const victim = (await guest()).replicas[0].host;

@@ -32,8 +32,10 @@ class File {
   virtual Result<> write(uint64_t offset, ByteView bytes) = 0;
   // The same, for much that can wait: it does not crowd the disk's queue at the next sync().
   virtual Result<> trickle(uint64_t offset, ByteView bytes) { return write(offset, bytes); }
-  // The same, for a log: sync() follows at once, and nothing after these bytes is of any use. So it
-  // may pass by the page cache, and write zeros up to the end of their last sector.
+  // Sends what has been written in that range to the disk, and waits. It is not yet durable.
+  virtual Result<> push(uint64_t /*offset*/, uint64_t /*size*/) { return {}; }
+  // As write(), for a log: sync() follows at once, and nothing after these bytes is of any use. So
+  // it may pass by the page cache, and write zeros up to the end of their last sector.
   virtual Result<> write_tail(uint64_t offset, ByteView bytes) { return write(offset, bytes); }
   virtual Result<> truncate(uint64_t size) = 0;
   virtual Result<> sync() = 0;

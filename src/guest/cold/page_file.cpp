@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <span>
 #include <utility>
 
 #include "common/base/check.h"
@@ -13,6 +14,9 @@ namespace {
 
 // More is found again when this has been mended.
 constexpr size_t kMostDamageListed = 16 << 10;
+
+// Only a file that is never synced has so many.
+constexpr size_t kMostUnpushedListed = 1 << 20;
 
 uint64_t offset_of_slot(uint64_t slot) { return slot * kPageSize; }
 ByteView view_of_page(const PageBytes& page) { return {page.data(), page.size()}; }
@@ -147,6 +151,7 @@ Result<uint32_t> PageFile::write_page(Claim& claim, ByteView content) {
     slot = next_slot_++;
     set_slot_bit(is_used_, slot);
     claim.slots.push_back(slot);
+    if (unpushed_.size() < kMostUnpushedListed) unpushed_.push_back(slot);
     if (is_collecting_) taken_while_collecting_.push_back(slot);
     if (writes_until_collection_ > 0) --writes_until_collection_;
   }
@@ -174,12 +179,31 @@ Result<> PageFile::health() {
   return health_;
 }
 
+// The log shares the disk, and its syncs would wait behind one that had tens of megabytes to write.
+void PageFile::push_in_slices(File& file) {
+  constexpr size_t kSlotsPerSlice = 32;
+  std::vector<uint32_t> slots;
+  {
+    const std::lock_guard lock(mutex_);
+    slots.swap(unpushed_);
+  }
+  std::sort(slots.begin(), slots.end());
+  for (size_t first = 0; first + kSlotsPerSlice <= slots.size(); first += kSlotsPerSlice) {
+    const uint64_t begin = offset_of_slot(slots[first]);
+    const uint64_t end = offset_of_slot(slots[first + kSlotsPerSlice - 1] + uint64_t{1});
+    if (const Result<> pushed = file.push(begin, end - begin); !pushed)
+      std::ignore = note_outcome(pushed);
+  }
+}
+
 Result<> PageFile::sync() {
   const std::lock_guard syncing(sync_mutex_);
   std::shared_ptr<File> file;
   if (const std::lock_guard lock(mutex_); std::exchange(has_unsynced_writes_, false)) file = file_;
-  if (const Result<> synced = file ? file->sync() : Result<>(); !synced)
-    return note_outcome(synced);
+  if (!file) return health();
+  push_in_slices(*file);
+  push_in_slices(*file);  // What was written meanwhile.
+  if (const Result<> synced = file->sync(); !synced) return note_outcome(synced);
   return health();
 }
 
@@ -274,12 +298,26 @@ Result<std::unique_ptr<File>> PageFile::open_for_scrubbing() {
   return open_();
 }
 
-void PageFile::scrub(File& own, TreePosition at, const PageRef& ref) {
-  PageBytes stored;
-  if (own.reread(offset_of_slot(ref.slot), stored) && is_sound(at, ref.hash, stored)) return;
-  note_damage(at, ref);
-  // health() keeps a failure.
-  if (read_slot(at, ref, stored)) std::ignore = rewrite({at, ref}, stored);
+void PageFile::scrub(File& own, std::vector<Damage> suspects) {
+  std::sort(suspects.begin(), suspects.end(),
+            [](const Damage& one, const Damage& other) { return one.ref.slot < other.ref.slot; });
+  for (std::span<const Damage> rest = suspects; !rest.empty();) {
+    const uint32_t first = rest.front().ref.slot;
+    size_t count = 1;
+    while (count < rest.size() && rest[count].ref.slot == first + count) ++count;
+    std::vector<PageBytes> stored(count);
+    const bool is_read = own.reread(offset_of_slot(first),
+                                    {reinterpret_cast<char*>(stored.data()), count * kPageSize})
+                             .has_value();
+    for (const Damage& suspect : rest.first(count)) {
+      PageBytes& page = stored[suspect.ref.slot - first];
+      if (is_read && is_sound(suspect.at, suspect.ref.hash, page)) continue;
+      note_damage(suspect.at, suspect.ref);
+      // health() keeps a failure.
+      if (read_slot(suspect.at, suspect.ref, page)) std::ignore = rewrite(suspect, page);
+    }
+    rest = rest.subspan(count);
+  }
 }
 
 void PageFile::note_damage(TreePosition at, const PageRef& ref) {

@@ -110,7 +110,7 @@ class PageFile : public std::enable_shared_from_this<PageFile> {
   // is first written again from the opening that is in use.
   Result<std::unique_ptr<File>> open_for_scrubbing();
   // Reads the disk itself. If the page cache alone has a sound copy, that is written again.
-  void scrub(File& own, TreePosition at, const PageRef& ref);
+  void scrub(File& own, std::vector<Damage> suspects);
   // These three take no I/O.
   std::vector<Damage> damage();
   uint64_t damage_found();
@@ -123,6 +123,7 @@ class PageFile : public std::enable_shared_from_this<PageFile> {
   Result<> read_slot(TreePosition at, const PageRef& ref, PageBytes& into);
   void note_damage(TreePosition at, const PageRef& ref);
   Result<> rewrite(const Damage& damage, const PageBytes& content);
+  void push_in_slices(File& file);
   Result<> note_outcome(const Result<>& written);
   Result<> mark(TreePosition at, const PageRef& ref, std::vector<bool>& reached);
 
@@ -139,6 +140,7 @@ class PageFile : public std::enable_shared_from_this<PageFile> {
   bool is_closed_ = false;
   Result<> health_;
   bool has_unsynced_writes_ = false;
+  std::vector<uint32_t> unpushed_;  // Slots.
 
   std::vector<std::weak_ptr<const TreeVersion>> versions_;
   std::vector<std::weak_ptr<Claim>> claims_;

@@ -8,10 +8,10 @@ namespace {
 
 struct ScrubWalk {
   PageFile& file;
-  File& own;
   const uint32_t first_page;
   size_t left;
   ScrubbedPages scrubbed;
+  std::vector<PageFile::Damage> suspects;
 
   // False once it has stopped.
   bool visit(TreePosition at, const PageRef& ref) {
@@ -22,10 +22,7 @@ struct ScrubWalk {
       return false;
     }
     // An earlier step has checked the others.
-    if (at.index << shift >= first_page) {
-      file.scrub(own, at, ref);
-      scrubbed.bytes += kPageSize;
-    }
+    if (at.index << shift >= first_page) suspects.push_back({at, ref});
     TreeNode node;
     if (at.level == 0 || !file.read_node(at, ref, node)) {
       --left;
@@ -46,8 +43,10 @@ ScrubbedPages scrub_pages(const TreeVersion& version, uint32_t first_page, size_
   // A lack of descriptors passes, and health() keeps any other failure.
   const auto own = file.open_for_scrubbing();
   if (!own) return {};
-  ScrubWalk walk{file, **own, first_page, most};
+  ScrubWalk walk{file, first_page, most};
   walk.visit(kRootPosition, version.root);
+  walk.scrubbed.bytes = walk.suspects.size() * kPageSize;
+  file.scrub(**own, std::move(walk.suspects));
   if (file.damage_found() != found_before) std::ignore = file.sync();
   return walk.scrubbed;
 }

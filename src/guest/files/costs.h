@@ -20,7 +20,7 @@ constexpr uint64_t of_block_list(size_t blocks) { return 3 * blocks; }
 // the hashing and writing of the block that makes room.
 constexpr uint64_t kColdBlock = 83'200;
 constexpr uint64_t kFurtherColdBlock = 25'000;  // Of those that are read together.
-constexpr uint64_t kNewColdBlock = 12'000;
+constexpr uint64_t kNewColdBlock = 8000;        // Hashing, encrypting and writing it.
 
 // Of the key-value store.
 constexpr uint64_t kCopiedPage = 1000;

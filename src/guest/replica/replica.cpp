@@ -347,7 +347,9 @@ std::optional<Digest> Replica::continue_checkpoint(size_t most_pages, std::vecto
     thawed = thawed && memory->thaw(most_pages);
     memory->take_copies(pieces);
   }
-  if (!thawed || (parts_->cold() && !parts_->cold()->thaw(most_pages))) return std::nullopt;
+  // Each takes four times as long, since it is also encrypted and written.
+  size_t cold_pages = (most_pages + 3) / 4;
+  if (!thawed || (parts_->cold() && !parts_->cold()->thaw(cold_pages))) return std::nullopt;
 
   Bytes core = std::exchange(parts_->core, {});
   parts_->append_cold_root(core);

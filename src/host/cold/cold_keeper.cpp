@@ -97,11 +97,18 @@ void ColdKeeper::scrub(GuestId guest, uint32_t first_page,
 }
 
 void ColdKeeper::scrub_at_once(GuestId guest, Upkeep& upkeep, uint32_t first_page) {
-  scrub(guest, first_page, upkeep.lifetime.guard([this, guest, &upkeep](uint32_t next, uint64_t) {
-    if (next < cold::kMaxPages) return scrub_at_once(guest, upkeep, next);
-    look_after(guest, upkeep);
-    upkeep.is_scrubbing_at_once = false;
-  }));
+  constexpr Duration kStepAt64MibPerSecond = 4ms;
+  const RealTime due = loop_.now() + kStepAt64MibPerSecond;
+  scrub(guest, first_page,
+        upkeep.lifetime.guard([this, guest, &upkeep, due](uint32_t next, uint64_t) {
+          if (next < cold::kMaxPages) {
+            upkeep.next_scrub = loop_.make_timer(
+                [this, guest, &upkeep, next] { scrub_at_once(guest, upkeep, next); });
+            return upkeep.next_scrub->set(due);
+          }
+          look_after(guest, upkeep);
+          upkeep.is_scrubbing_at_once = false;
+        }));
 }
 
 // Mending it.

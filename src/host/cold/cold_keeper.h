@@ -39,6 +39,7 @@ class ColdKeeper {
     std::shared_ptr<cold::PageFile> file;
     uint64_t damage_seen = 0;
     bool is_scrubbing_at_once = false;
+    std::unique_ptr<Timer> next_scrub;
     size_t mends_tried = 0;  // Since it last had no damage.
     RealTime next_mend;
     cold::SharedVersion sound_pages;  // What the mends have fetched.

@@ -23,6 +23,7 @@ class EncryptedFile final : public File {
   Result<> trickle(uint64_t offset, ByteView bytes) override;
 
   void prefetch(uint64_t offset, size_t size) override { file_->prefetch(offset, size); }
+  Result<> push(uint64_t offset, uint64_t size) override { return file_->push(offset, size); }
   Result<uint64_t> size() override { return file_->size(); }
   Result<uint64_t> identity() override { return file_->identity(); }
   Result<> truncate(uint64_t size) override { return file_->truncate(size); }

@@ -105,11 +105,15 @@ class FolderFile final : public File {
       unpushed_ += std::max(part.size(), kLeastWeight);
       if (unpushed_ < kSlice) break;
       unpushed_ = 0;
-      const int flags = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-      // Its errors must not be dropped, for the next sync would not report them again.
-      TERCET_TRY(check(::sync_file_range(file_.get(), 0, 0, flags) == 0, "write", path_));
+      TERCET_TRY(push(0, 0));  // That is all of it.
     }
     return {};
+  }
+
+  // Its errors must not be dropped, for the next sync would not report them again.
+  Result<> push(uint64_t offset, uint64_t size) override {
+    const int flags = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    return check(::sync_file_range(file_.get(), offset, size, flags) == 0, "write", path_);
   }
 
   Result<> truncate(uint64_t size) override {
