@@ -44,10 +44,14 @@ Result<> check_fits_format(const GuestSpec& spec, Format format) {
   if (ReplicaMemory(spec).cold_pages > 0 && !format_rules::has_cold_pages(format)) {
     return fail(
         "a --data-mib of over {}, or a --key-history of over {}, needs format {}, and this cluster "
-        "still uses {}: finish its "
-        "upgrade first",
+        "still uses {}: finish its upgrade first",
         kMaxDataMibInMemory, kMaxKeyHistoryInMemory, number_of(format_rules::has_cold_pages.first),
         number_of(format));
+  }
+  if (spec.machine_code.value && !format_rules::places_by_engine(format)) {
+    return fail(
+        "--machine-code needs format {}, and this cluster still uses {}: finish its upgrade first",
+        number_of(format_rules::places_by_engine.first), number_of(format));
   }
   const auto is_new_kind = [](ByteView origin) {
     return origin.find('*') != ByteView::npos || sibling_in(origin);

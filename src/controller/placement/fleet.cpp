@@ -39,14 +39,16 @@ bool Fleet::Host::has_disk(const Demand& demand) const {
 }
 
 bool Fleet::Host::fits(const Demand& demand) const {
-  return has_slot() && has_memory(demand) && has_mips(demand) && has_disk(demand);
+  return has_slot() && has_memory(demand) && has_mips(demand) && has_disk(demand) &&
+         has_engine(demand);
 }
 
 bool Fleet::Host::fits_instead(const Demand& demand, const Demand& leaving) const {
   return open && capacity && guests.size() + reserved_slots <= capacity->slots &&
          within(memory_mib - leaving.memory_mib + demand.memory_mib, capacity->memory_mib) &&
          within(mips - leaving.mips + demand.mips, capacity->mips) &&
-         has_disk({.disk_mib = demand.disk_mib - std::min(demand.disk_mib, leaving.disk_mib)});
+         has_disk({.disk_mib = demand.disk_mib - std::min(demand.disk_mib, leaving.disk_mib)}) &&
+         has_engine(demand);
 }
 
 bool Fleet::Host::is_fully_reserved() const { return share(mips, capacity->reservable_mips) >= 1; }
@@ -189,8 +191,8 @@ void Fleet::set_reserved(const std::vector<Place>& places, const Demand& demand,
     change_host(place, [&](Host& host) {
       for (const Place other : places) {
         if (other == place) continue;
-        is_reserved ? host.partners.push_back(other)
-                    : void(host.partners.erase(std::ranges::find(host.partners, other)));
+        const auto in_order = std::ranges::lower_bound(host.partners, other);
+        is_reserved ? host.partners.insert(in_order, other) : host.partners.erase(in_order);
       }
       host.reserved_slots += change;
       host.memory_mib += change * demand.memory_mib;

@@ -14,6 +14,9 @@ placement::Start start_of(const GuestSpec& spec) {
               std::max(demand.mips, next.mips),
               std::max(demand.disk_mib, ReplicaMemory(next).disk_mib())};
   }
+  demand.machine_code = spec.machine_code.value;
+  if (demand.machine_code)
+    demand.mips = (demand.mips + kMachineCodeSpeedup - 1) / kMachineCodeSpeedup;
   return {demand, spec.timing.seats(), spec.tenant};
 }
 

@@ -159,7 +159,8 @@ void ColdKeys::write_partition(uint32_t partition, const std::vector<Entry>& ent
     uint32_t at = 0;
     for (const Entry& entry : entries) {
       at = std::max(at, home_among(count, entry.rest));
-      if (pages[at].count == KeyPage::kRoom && ++at == count) return false;
+      if (pages[at].count == KeyPage::kRoom) ++at;
+      if (at == count) return false;
       pages[at].rests[pages[at].count] = entry.rest;
       pages[at].seconds[pages[at].count++] = entry.seconds;
     }

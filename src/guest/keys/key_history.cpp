@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/base/format_rules.h"
+#include "common/spec/data_quota.h"
 #include "common/spec/replica_memory.h"
 
 namespace tercet::replica {

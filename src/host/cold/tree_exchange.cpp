@@ -1,5 +1,6 @@
 #include "host/cold/tree_exchange.h"
 
+#include <algorithm>
 #include "common/base/codec.h"
 #include "common/base/probe.h"
 #include "common/runtime/offload.h"

@@ -77,7 +77,7 @@ TEST(ColdPages, EachVersionKeepsWhatWasFrozenThroughLaterWritesAndCollections) {
   for (int round = 0; round < 60; ++round) {
     for (size_t writes = random() % 200; writes > 0; --writes) scribble();
     pages.freeze();
-    const Content frozen = now;
+    const Content frozen(now.begin(), now.end());
     for (size_t budget = 1; !pages.thaw(budget); budget = 1) scribble();
     kept.emplace_back(pages.version(), frozen);
     if (kept.size() > 3) kept.pop_front();

@@ -2,6 +2,7 @@
 #include <random>
 
 #include "common/base/codec.h"
+#include "common/spec/data_quota.h"
 #include "guest/cold/memory_file.h"
 #include "guest/keys/key_history.h"
 #include "guest/keys/memories.h"
