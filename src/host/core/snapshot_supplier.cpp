@@ -46,7 +46,7 @@ bool SnapshotSupplier::is_named() const {
 
 bool SnapshotSupplier::give_cold_pages(const SharedBytes& request) {
   SnapshotStore* snapshots = sources_.inventory.snapshots_of(guest_);
-  if (!snapshots || (!is_named() && !is_a_seat())) return false;
+  if (!snapshots || !(is_named() || is_a_seat())) return false;
   if (!cold_giver_) {
     const auto share = std::make_shared<TransferBudget::Share>(sources_.transfers);
     cold_giver_.emplace(sources_.loop, link_, snapshots->cold().file,
