@@ -10,6 +10,7 @@
 #include "common/base/format.h"
 #include "common/base/format_rules.h"
 #include "common/base/time.h"
+#include "common/spec/data_quota.h"
 
 namespace tercet::guest::cost {
 
@@ -44,7 +45,8 @@ constexpr uint64_t of_call(size_t open) { return 2000 + 2 * open; }
 
 // Of building the index of its files again.
 constexpr Duration of_mounting(uint32_t data_mib, size_t files) {
-  return 16us * data_mib + 1us * files;
+  const Duration of_extents = keeps_data_on_disk(data_mib) ? 500ns * data_mib : 0ns;
+  return 16us * data_mib_in_memory(data_mib) + of_extents + 1us * files;
 }
 // How much work a savepoint serves for, on the default clock.
 constexpr Duration longest_replay(Format format) {
