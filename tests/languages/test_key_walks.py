@@ -12,10 +12,14 @@ def expected_walk():
 
 
 class KeyWalks(ClusterTest):
-    def test_a_walk_sees_the_writes_that_are_made_during_it(self):
-        cluster = self.start(hosts=5)
-        for guest, flags in (("sdk-go", ["--listen"]), ("javascript", [])):
-            with self.subTest(guest):
-                cluster.run("deploy", guest, BUILD / f"languages/{guest}.wasm", *flags)
-                reply = cluster.insist(guest, "GET", "/walk")
-                self.assertEqual((reply.status, reply.body.decode().split()), (200, expected_walk()))
+    def check(self, guest, *flags):
+        cluster = self.start(hosts=3)
+        cluster.run("deploy", "app", BUILD / f"languages/{guest}.wasm", *flags)
+        reply = cluster.insist("app", "GET", "/walk")
+        self.assertEqual((reply.status, reply.body.decode().split()), (200, expected_walk()))
+
+    def test_a_walk_in_go_sees_the_writes_that_are_made_during_it(self):
+        self.check("sdk-go", "--listen")
+
+    def test_a_walk_in_javascript_sees_the_writes_that_are_made_during_it(self):
+        self.check("javascript")
