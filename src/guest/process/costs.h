@@ -20,7 +20,7 @@ constexpr uint64_t of_bytes(size_t size) { return size / 4; }
 constexpr uint64_t of_random(size_t size, Format format) {
   return 200 + size / (format_rules::charges_random_bytes_in_full(format) ? 4 : 8);
 }
-// With `--listen`. A call may go through the whole table of connections.
+// With `--listen`. Format 3 charges for the whole table of connections.
 constexpr uint64_t of_socket_call(size_t connections) { return 150 + 6 * connections; }
 constexpr uint64_t kPolledDescriptor = 20;
 constexpr uint64_t of_parsing(ByteView reply) {
@@ -35,7 +35,12 @@ constexpr uint64_t of_reopening(size_t size, size_t elements) {
 
 // In time, so that no `mips` lets a guest send faster than a link and a gateway can bear.
 constexpr Duration of_output(size_t size) { return 1us + 16ns * size; }
+// Calls are this far apart on average, and may be so much ahead of that pace. The guest works on
+// meanwhile, except in format 3. See journal/an-acquirer-as-a-tenant-writes-it.md.
 constexpr Duration kCall = 100us;
+constexpr Duration kCallsAhead = 8ms;
+// In instructions. To close a call may move half of those that are open.
+constexpr uint64_t of_call(size_t open) { return 2000 + 2 * open; }
 
 // Of building the index of its files again.
 constexpr Duration of_mounting(uint32_t data_mib, size_t files) {
