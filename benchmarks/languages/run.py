@@ -5,7 +5,8 @@
     benchmarks/languages/run.py go hono:500 --seconds 20 --overload     # NAME or NAME:RATE
 
 Each has a fresh cluster of three hosts, on cores of its own. As many run at once as there are cores for. `tercet bench`
-checks every reply. It fails on a wrong one, and says "missed" for a refusal, a slowed guest or a p99 over the target.
+checks every reply. It fails on one that is wrong or never comes. It says "missed" for a refusal, a slowed guest
+or a p99 over the target.
 TERCET_BUILD picks the build. TERCET_NODES_BUILD picks another for the nodes and the guests, to compare the two.
 """
 
@@ -132,9 +133,11 @@ def main() -> None:
     with concurrent.futures.ThreadPoolExecutor(free_cores.qsize()) as pool:
         runs = [pool.submit(run, load) for load in options.loads]
         for load, each in zip(options.loads, runs):
-            print(f"{load}: failed" if each.exception() else each.result(), flush=True)
-    for each in runs:
-        each.result()
+            try:
+                print(each.result(), flush=True)
+            except AssertionError as failure:  # Of a command, whose last line says why.
+                print(f"{load}: {str(failure).strip().splitlines()[-1]}", flush=True)
+    sys.exit(any(each.exception() for each in runs))
 
 
 if __name__ == "__main__":
