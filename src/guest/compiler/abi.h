@@ -50,14 +50,14 @@ enum class Helper : uint8_t {
 };
 constexpr size_t kHelpers = 8;
 
-// Follows a helper's call in the code: at once if the helper never comes back, and otherwise after
-// the jump back.
+// Follows a helper's call in the code, after the jump back, or a breakpoint if it never comes back.
 struct Site {
   uint32_t cell;
   int32_t position;  // At which `fuel` was what was really left.
   uint32_t detail;
 };
 constexpr size_t kJumpSize = 5;
+constexpr size_t kBreakpointSize = 1;
 
 // Compiled code addresses a frame from this slot, so that one byte reaches 32 of them.
 constexpr int kFrameBias = 16;

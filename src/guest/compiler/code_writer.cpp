@@ -92,7 +92,7 @@ void CodeWriter::write_stub(const Stub& stub) {
     xor_(ecx, ecx);
   }
   call_target(trampoline(stub.helper));
-  if (stub.back) jump(*stub.back);
+  stub.back ? jump(*stub.back) : int3();  // So the site is never run, not even ahead.
   db(reinterpret_cast<const uint8_t*>(&stub.site), sizeof stub.site);
 }
 

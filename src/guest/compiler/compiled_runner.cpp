@@ -39,7 +39,7 @@ CompiledRunner::CompiledRunner(Machine& machine, const char* image)
       marks_(map_marks()),
       context_(*new (marks_ - sizeof(CompiledContext)) CompiledContext{
           // In the order of Helper.
-          .helpers = {with_site<&CompiledRunner::hand_over, 0>,
+          .helpers = {with_site<&CompiledRunner::hand_over, kBreakpointSize>,
                       [](CompiledRunner& runner, Stack stack) { return runner.refuse_call(stack); },
                       with_site<&CompiledRunner::load>, with_site<&CompiledRunner::store>,
                       with_site<&CompiledRunner::fetch_code>, with_site<&CompiledRunner::arrive>,

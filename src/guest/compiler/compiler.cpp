@@ -94,6 +94,7 @@ class ImageWriter {
     write_trampolines(out_);
     out_.bind(refuse_call_);
     out_.call_target(out_.trampoline(Helper::kRefuseCall));
+    out_.int3();
   }
 
   void write_function(size_t function) {

@@ -8,10 +8,38 @@ namespace {
 // With the return address, these leave the stack aligned. So does each call in compiled code.
 constexpr std::array kCalleeSaved{kFrame, kMarks, kFuel, kGlobals, kImage};
 
-void write_leave(CodeWriter& out) {
-  out.mov(rsp, qword[TERCET_CONTEXT(native_stack_base)]);
+// `base` is the native stack's.
+void write_leave(CodeWriter& out, const Xbyak::Operand& base) {
+  out.mov(rsp, base);
   for (size_t i = kCalleeSaved.size(); i-- > 0;) out.pop(kCalleeSaved[i]);
   out.ret();
+}
+
+// The processor still expects a return to each call that is in progress. Left like that, it would
+// mispredict the host's own returns, and run the guest's code ahead on the host's registers. So
+// those predictions are used up here, while no register that a template reads through points
+// anywhere.
+void write_early_leave(CodeWriter& out) {
+  constexpr int kMostPredictions = 64;
+  out.mov(r8, qword[TERCET_CONTEXT(native_stack_base)]);
+  out.mov(r9, r8);
+  out.sub(r9, rsp);
+  out.shr(r9, std::countr_zero<unsigned>(kNativeFrameSize));
+  out.mov(ecx, kMostPredictions);
+  out.cmp(r9, rcx);
+  out.cmova(r9, rcx);
+  for (const Xbyak::Reg64& each : {rax, rcx, rdx, rdi, kFrame, kMarks, kMemory, kGlobals, kImage})
+    out.xor_(each.cvt32(), each.cvt32());
+
+  Xbyak::Label again, returned;
+  out.lea(r10, ptr[rip + returned]);
+  out.L(again);
+  out.push(r10);
+  out.ret();
+  out.L(returned);
+  out.dec(r9);
+  out.jnz(again);
+  write_leave(out, r8);
 }
 
 // Such a store would otherwise call its helper every time.
@@ -67,7 +95,7 @@ void write_enter(CodeWriter& out) {
   out.bind(outermost);
   out.mov(qword[TERCET_CONTEXT(fuel)], kFuel);
   out.mov(eax, 1);
-  write_leave(out);
+  write_leave(out, qword[TERCET_CONTEXT(native_stack_base)]);
 }
 
 void write_trampolines(CodeWriter& out) {
@@ -94,7 +122,7 @@ void write_trampolines(CodeWriter& out) {
     out.ret();
   }
   out.bind(leave);
-  write_leave(out);
+  write_early_leave(out);
 }
 
 }  // namespace tercet::wasm::compiler
