@@ -33,3 +33,17 @@ On such a machine the controller replaces a late seat every few seconds, and the
 - **The timer repeated a charge every 10 s**, with a timeout of 8 s. A slowed guest spent its clock on repeats. It now backs off.
 - **The script waited for no learner to exist** before each fault. With four clusters on four cores, that never came in one. It now waits for a new reply, and for the killed host to be replaced.
 - **Any refusal during the upgrade was to fail the test.** In another of those four, 39 got "the guest cannot take requests just now". The steady stage gets that too when hosts starve, and a client cannot tell why. So only the benchmark fails on it.
+
+## The stall, traced
+
+The benchmark now judges each payment as far as it got. A stalled run at 300 a second had no wrong answer among 14,351. Blames had taken its guest to 8% of its speed, seven healthy seats were replaced, and [refusals were on or off](one-budget-for-admission.md).
+
+**Go could also run out of memory**, with 23 MB of heap in 128 MiB, and every open payment then got 502. Before 1.24 it takes 8 MB for each arena of 4. We saw that only once the SDK's stacks had grown and 1,024 requests could be open, so whether it ended the one run that had no verdict is not known.
+
+| Go, by `tercet run --profile` with 350 clients | instructions |
+| --- | --- |
+| With JSON by the host, and the wider model of the cache | 1,330,000 |
+| Calls are paced to 10,000 a second, and no longer charged 100 µs each | 1,070,000 |
+| `gcshrinkstackoff`, not kept, since the SDK's stacks became small again | 1,010,000 |
+
+We had guessed that `poll_oneoff` cost so much for its connections. It was the outbox's call and two commits, which are charged to whatever the guest waits in.

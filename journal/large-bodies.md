@@ -43,3 +43,8 @@ Of those sixteen requests one cost slips, a late step and an overrun, and had a 
 
 - The clock undercharges fresh pages. A notice on `memory.grow` would cover that, but would add 256 ms to payments whenever a Go heap grows.
 - A large call and its result are copied whole on the core thread.
+
+## The longest replies, traced
+
+`perf` showed the client thread zeroing huge pages for 58 and 36 ms on end. An answer that was kept for that thread forgot its owner, so the path that shares a large body was never taken, and all 16 MiB were copied.
+With that mended, and large buffers in small pages, the neighbour's longest reply fell from 111 and 116 ms to 52 and 74. Its p99, on a busy machine, was 30 and 39 before, and 31 and 55 after.

@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kGrid = 64ms;
 constexpr Duration kLongestQueueAtCut = 512ms;
+constexpr Duration kPeriodInDebt = 16s;
+constexpr Duration kPeriodAfterALateStep = 256s;
+// Of the measured rate. A late step may be only a stall, so many of them cut no deeper than one.
+constexpr double kShareAfterALateStep = 0.85;
 constexpr Duration kCalmToLift = 3s;
 constexpr Duration kEaseToLift = 2s;
 
@@ -66,7 +70,7 @@ bool Admission::has_had_a_queue(VirtualTime now) const {
 // While a seat is down nothing is delivered, so the others have nothing to fall behind with.
 bool Admission::is_any_seat_overloaded(VirtualTime now) const {
   const auto is_measured = [&](const SeatLoad& seat) { return seat.is_measured(now); };
-  return std::ranges::any_of(seats_, is_measured) && voting_.count() >= kSeats &&
+  return std::ranges::any_of(seats_, is_measured) && voting_.count() >= kSeats && !asks_nothing() &&
          count_able(budget_.load(now), now) < voting_.count();
 }
 
@@ -93,7 +97,7 @@ std::optional<Admission::Change> Admission::look(const Meter& meter, Duration la
   }
   if (now < asks_to_lift_at()) return std::nullopt;
   // Hosts that often have a short queue, and never a long one, must not keep the guest on its rung.
-  if (now < budget_.outgrown_at() + kCalmToLift) {
+  if (now < budget_.outgrown_at() + kCalmToLift && !owes_much_) {
     const size_t at_ease = count_at_ease_since(now - kEaseToLift);
     meter(at_ease);
     lift_refused_at_ = now;
@@ -112,8 +116,22 @@ Admission::Change Admission::cut(const Meter& meter, Duration late_by, VirtualTi
     if (able >= kQuorum) break;
   }
   for (SeatLoad& seat : seats_) seat.start_over(budget_.admitted());
-  const Duration queued_for = std::clamp(late_by, kAllowance, kLongestQueueAtCut);
-  return {size, budget_.cut(kCutShares[size] * load, queued_for, now)};
+  must_measure_ = false;
+  measured_rate_ = kCutShares[size] * load;
+  limit_to(measured_rate_, owes_much_ ? kPeriodInDebt : 0ns, late_by, now);
+  return {size, queue_gone_at_};
+}
+
+void Admission::on_late_step(Duration late_by, VirtualTime now) {
+  if (!asks_nothing() || now < queue_gone_at_ || !budget_.is_strict(now)) return;
+  must_measure_ = budget_.load(now) < measured_rate_ && late_by > kLongestQueueAtCut;
+  limit_to(kShareAfterALateStep * measured_rate_, kPeriodAfterALateStep, late_by, now);
+}
+
+void Admission::limit_to(double rate, Duration least_period, Duration late_by, VirtualTime now) {
+  const Duration queued_for =
+      std::clamp(late_by, kAllowance, owes_much_ ? 4 * kLongestQueueAtCut : kLongestQueueAtCut);
+  queue_gone_at_ = budget_.cut(rate, queued_for, now, least_period);
 }
 
 }  // namespace tercet::protocol

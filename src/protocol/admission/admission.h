@@ -49,6 +49,9 @@ class Admission {
   void on_backlog(OwnBacklog backlog, VirtualTime sampled_at, VirtualTime now);
   OwnBacklog backlog() const { return backlog_; }
 
+  // Questions cost bits. While the guest owes the meter many, its limit grows slowly, and once it
+  // is cut nothing more is asked: it goes by its late steps.
+  void set_owes_much(bool owes_much) { owes_much_ = owes_much; }
   void set_voting_seats(Slots seats);
   void on_progress(Slot slot, const SeatProgress& progress, VirtualTime now);
   // Delivery has been held up for so long, until `end`.
@@ -60,8 +63,12 @@ class Admission {
   VirtualTime next_look(VirtualTime now) const;
   // Requires: next_look(now) <= now. The guest's outputs are `late_by` behind their deadline.
   std::optional<Change> look(const Meter& meter, Duration late_by, VirtualTime now);
+  // Outputs have left on a higher rung than before, which is public.
+  void on_late_step(Duration late_by, VirtualTime now);
 
  private:
+  bool asks_nothing() const { return is_cut() && owes_much_ && !must_measure_; }
+  void limit_to(double rate, Duration least_period, Duration late_by, VirtualTime now);
   size_t count_able(double rate, VirtualTime now) const;
   size_t count_at_ease_since(VirtualTime time) const;
   bool is_any_seat_overloaded(VirtualTime now) const;
@@ -75,6 +82,10 @@ class Admission {
   Slots voting_;
   PerSlot<SeatLoad> seats_;
   VirtualTime lift_refused_at_;
+  bool owes_much_ = false;
+  bool must_measure_ = false;  // It is very late even below that rate, so the capacity has fallen.
+  double measured_rate_ = 0;   // Of the last cut that asked the seats.
+  VirtualTime queue_gone_at_;
 };
 
 }  // namespace tercet::protocol

@@ -33,6 +33,7 @@ constexpr int kPeriodsToNoLimit = 6;
 
 constexpr Duration kShortestWindow = 256ms;
 constexpr Duration kHistory = 16 * kShortestWindow;
+constexpr uint64_t kSmallestSurge = 32;
 constexpr double kLeastLoad = 16;
 
 }  // namespace
@@ -136,13 +137,15 @@ void AdmissionBudget::on_queue_gone(VirtualTime sampled_at, VirtualTime now) {
   level_ = depth() / 2;
 }
 
-VirtualTime AdmissionBudget::cut(double rate, Duration queued_for, VirtualTime now) {
+VirtualTime AdmissionBudget::cut(double rate, Duration queued_for, VirtualTime now,
+                                 Duration least_period) {
   TERCET_CHECK(rate > 0);
   const bool confirms = by_hosts_ && rate < by_hosts_->first_rate * kSameCapacityWithin &&
                         rate > by_hosts_->first_rate / kSameCapacityWithin;
   by_hosts_ = {
       rate, now,
       confirms ? std::min(2 * by_hosts_->period, kLongestPeriodOfHosts) : kFirstPeriodOfHosts};
+  by_hosts_->period = std::max(by_hosts_->period, least_period);
   become_strict(now);
   const double queued = admitted_ - admitted_before(now - queued_for);
   level_ = depth() + queued;
@@ -161,6 +164,12 @@ double AdmissionBudget::load(VirtualTime now) const {
     most = std::max(most, (admitted_ - admitted_before(now - window)) / to_seconds(window));
   }
   return std::max(kLeastLoad, by_hosts_ ? std::min(most, by_hosts_->rate_at(now)) : most);
+}
+
+bool AdmissionBudget::sees_a_surge(VirtualTime now) const {
+  const uint64_t recent = admitted_ - admitted_before(now - 2 * kShortestWindow);
+  return recent >= kSmallestSurge && 2 * recent > admitted_ - admitted_before(now - kHistory) &&
+         batches_.back().at >= now;
 }
 
 uint64_t AdmissionBudget::admitted_before(VirtualTime anchor) const {

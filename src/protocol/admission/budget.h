@@ -46,7 +46,7 @@ class AdmissionBudget {
 
   // The hosts can run only `rate`, and may still have what was admitted in the last `queued_for`.
   // Returns when they should have run that. Nothing is admitted until then.
-  VirtualTime cut(double rate, Duration queued_for, VirtualTime now);
+  VirtualTime cut(double rate, Duration queued_for, VirtualTime now, Duration least_period = 0ns);
   void lift() { by_hosts_.reset(); }
   bool is_cut() const { return by_hosts_.has_value(); }
   // When the hosts' limit will have grown to hundreds of times its first rate. Requires: is_cut().
@@ -54,6 +54,8 @@ class AdmissionBudget {
 
   // Requests a second: the most that the hosts are being given.
   double load(VirtualTime now) const;
+  // Whether most of what the last few seconds admitted came in the last half second.
+  bool sees_a_surge(VirtualTime now) const;
   bool is_strict(VirtualTime now) const;
   VirtualTime refused_at() const { return refused_at_; }
   // Running totals, by the anchors of the requests' batches. They reach back for a few seconds.

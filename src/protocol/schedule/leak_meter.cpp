@@ -23,6 +23,7 @@ void LeakMeter::on_answer(LeakQuestion question, size_t seats, VirtualTime now, 
   history.close_answers = 0;
   ++count_.tries_with_one_copy;
   count_.half_bits += half_bits;
+  is_waived_ = false;
   paid_at_ = std::max(paid_at_, now) + half_bits * kToPayOffHalfABit;
   if (!owes_much(now)) return;
   TERCET_PROBE("meter: a debt lengthened the deadline");

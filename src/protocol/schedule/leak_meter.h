@@ -13,7 +13,7 @@
 // Invariants:
 //
 //   1. An answer of one is charged before anything of it is seen.
-//   2. The added wait follows from the debt alone.
+//   2. The added wait follows from the debt alone, and from whether it has been waived.
 //   3. The meter never slows a guest's clock, and refuses nothing.
 #pragma once
 
@@ -34,6 +34,9 @@ class LeakMeter {
   void on_answer(LeakQuestion question, size_t seats, VirtualTime now, uint32_t sizes = 1);
   // From the guest's tenant, or from an earlier gateway.
   void owe_at_least(VirtualTime paid_at) { paid_at_ = std::max(paid_at_, paid_at); }
+  // An overload is over. The wait is dropped until the next charge, unless the meter is spent: the
+  // bound rests on that last wait alone.
+  void waive_wait() { is_waived_ = true; }
   void set_deadline(Duration deadline) { timing_.deadline = deadline; }
 
   VirtualTime paid_at() const { return paid_at_; }
@@ -43,6 +46,7 @@ class LeakMeter {
   }
   // The guest is on no lower rung than this,
   Rung rung(VirtualTime now) const {
+    if (is_waived_ && !is_spent(now)) return 0;
     return owes_much(now) ? rung_for_leak_debt(timing_, timing_.deadline, paid_at_ - now) : 0;
   }
   // at least until this tick.
@@ -60,6 +64,7 @@ class LeakMeter {
   LeakCount count_;
   std::array<History, kLeakQuestions> histories_;
   VirtualTime paid_at_;
+  bool is_waived_ = false;
 };
 
 }  // namespace tercet::protocol

@@ -143,8 +143,8 @@ std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
     return std::min(step + wait_on(timing_, hold.rung_at(now)), std::max(step, hold.until));
   };
   const Hold for_debt = meter_ ? Hold{meter_->rung(now), meter_->keeps_rung_until(now)} : Hold{};
-  return std::max({due_under(hold_), due_under(floor_), due_under(for_large_body_),
-                   due_under(for_long_output_), due_under(for_debt)});
+  return std::max({due_under(hold_), due_under(floor_), due_under(for_queue_),
+                   due_under(for_large_body_), due_under(for_long_output_), due_under(for_debt)});
 }
 
 }  // namespace tercet::protocol

@@ -86,6 +86,8 @@ class ReleaseGate {
 
   // The guest is on no lower rung than this, whatever its slips. See Admission.
   void set_floor(const Hold& floor) { floor_ = floor; }
+  // Likewise, for a queue that is growing or draining.
+  void make_room(const Hold& room) { for_queue_ = room; }
   // The guest handles a large body from this time on, so its outputs wait longer for a while. That
   // begins only when this time is due: how much sooner a notice had come must not show.
   void note_large_body(VirtualTime at, bool is_long = false) { large_bodies_.emplace(at, is_long); }
@@ -100,8 +102,9 @@ class ReleaseGate {
   bool is_slipping() const { return slip_.has_value(); }
   Rung rung(VirtualTime now) const { return slip_ ? slip_->rung : held_rung(now); }
   Rung held_rung(VirtualTime now) const {
-    return std::max({hold_.rung_at(now), floor_.rung_at(now), for_large_body_.rung_at(now),
-                     for_long_output_.rung_at(now), meter_ ? meter_->rung(now) : 0});
+    return std::max({hold_.rung_at(now), floor_.rung_at(now), for_queue_.rung_at(now),
+                     for_large_body_.rung_at(now), for_long_output_.rung_at(now),
+                     meter_ ? meter_->rung(now) : 0});
   }
   const Hold& hold() const { return hold_; }
   // From the log of an earlier gateway.
@@ -134,6 +137,7 @@ class ReleaseGate {
   std::optional<Slip> slip_;
   Hold hold_;
   Hold floor_;
+  Hold for_queue_;
   Hold for_large_body_;
   Hold for_long_output_;
   std::set<std::pair<VirtualTime, bool>> large_bodies_;  // Not yet due.

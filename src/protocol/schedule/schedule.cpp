@@ -20,6 +20,11 @@ constexpr Duration kLongestStop = 1s;
 // its batches are sealed so much ahead of their steps.
 constexpr Duration kAcknowledgementsWait = 64ms;
 
+constexpr int kAllowancePerWait = 8;
+constexpr unsigned kLateStepsInASurge = 3;
+constexpr Duration kBetweenLateSteps = 128ms;
+constexpr Duration kRoomForASurge = 512ms;
+
 static_assert(static_cast<uint32_t>(Congestion::kLongPause) + 1 == kCongestionCauses);
 
 // Whether two had come is known already, by more than the seats' progress, such as the vote.
@@ -319,16 +324,45 @@ void Schedule::end_congestion(VirtualTime now) {
 }
 
 void Schedule::notice_overload(const Hosts&, VirtualTime now) {
-  const auto change =
-      admission_.look([&](size_t seats) { leak_meter_.on_answer(LeakQuestion::kLoad, seats, now); },
-                      wait_on(timing_, rung(now)), now);
+  const auto ask = [&](size_t seats) {
+    leak_meter_.on_answer(LeakQuestion::kLoad, seats, now);
+    if (seats < kQuorum) admission_.set_owes_much(leak_meter_.owes_much(now));
+  };
+  const Duration late_by = wait_on(timing_, rung(now));
+  const auto change = admission_.look(ask, late_by, now);
   if (!change) return;
   budget_.charge(SlipKind::kOverload, now);
   budget_.note_size(SlipKind::kOverload, now, change->size);
-  outputs_.set_floor({rung_within(timing_, Admission::kAllowance), is_overloaded() ? kNever : now});
-  if (!is_overloaded()) return;
+  outputs_.set_floor({allowance(now), is_overloaded() ? kNever : now});
+  if (!is_overloaded()) return leak_meter_.waive_wait();
   TERCET_PROBE("schedule: cut the admitted rate");
   outputs_.let_go_by(change->queue_gone_at);
+  if (late_by <= Admission::kAllowance) return;
+  const Duration drain = change->queue_gone_at - now + stride(timing_);
+  outputs_.make_room({rung_within(timing_, drain), now + drain});
+}
+
+// The meter's first waits are far too short to stop the charges of full hosts.
+Rung Schedule::allowance(VirtualTime now) const {
+  if (!leak_meter_.owes_much(now)) return rung_within(timing_, Admission::kAllowance);
+  const Duration for_debt = kAllowancePerWait * wait_on(timing_, leak_meter_.rung(now));
+  return rung_within(timing_, std::max(2 * Admission::kAllowance, for_debt));
+}
+
+// A queue that grows meets each rung in turn, and the meter may charge for every one. So a guest
+// that is late again and again in a surge skips them, while Admission measures its hosts.
+void Schedule::on_late_step_ended(VirtualTime now) {
+  const bool follows_another = now - std::exchange(late_step_ended_, now) <= kBetweenLateSteps;
+  late_steps_in_a_row_ = follows_another ? late_steps_in_a_row_ + 1 : 1;
+  const Duration late_by = wait_on(timing_, rung(now));
+  if (is_overloaded()) {
+    admission_.set_owes_much(leak_meter_.owes_much(now));
+    admission_.on_late_step(late_by, now);
+    outputs_.set_floor({allowance(now), kNever});
+  } else if (late_steps_in_a_row_ >= kLateStepsInASurge && admission_.budget().sees_a_surge(now)) {
+    outputs_.make_room(
+        {rung_within(timing_, kRoomForASurge), round_up(now + kRoomForASurge, timing_.tick)});
+  }
 }
 
 // The cluster's deadline follows its hosts' pace, so it could carry a signal like any other slip.
@@ -405,6 +439,7 @@ VirtualTime Schedule::release_archived(VirtualTime now, VirtualTime anchor,
 VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held, VirtualTime unsaved) {
   ReleaseGate::Watermarks marks = watermarks(oldest_held);
   marks.settled = std::min(marks.settled, unsaved);
+  const bool was_slipping = outputs_.is_slipping();
   const VirtualTime due = outputs_.advance(now, marks);
   TERCET_CHECK(due <= marks.settled);
   if (const auto& attempt = outputs_.last_try(); is_metered(attempt)) {
@@ -414,6 +449,7 @@ VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held, Vi
   }
   if (oldest_held < due) is_unseen_ = false;
 
+  if (was_slipping && !outputs_.is_slipping()) on_late_step_ended(now);
   while (!pending_.empty() && pending_.begin()->first < due) {
     const auto [step, slip] = *pending_.begin();
     pending_.erase(pending_.begin());

@@ -198,6 +198,8 @@ class Schedule {
   VirtualTime congestion_due(std::optional<Congestion> cause, VirtualTime now) const;
   void end_congestion(VirtualTime now);
   void notice_overload(const Hosts& hosts, VirtualTime now);
+  Rung allowance(VirtualTime now) const;
+  void on_late_step_ended(VirtualTime now);
   void notice_deadline(const Hosts& hosts, VirtualTime now);
   VirtualTime judge(VirtualTime anchor, std::invocable auto judging);
   VirtualTime judge_outputs(VirtualTime now, VirtualTime oldest_held, VirtualTime unsaved);
@@ -216,6 +218,8 @@ class Schedule {
   Timetable timetable_{timing_};
   SpeedGovernor governor_;
   Admission admission_{timing_.tick};
+  VirtualTime late_step_ended_;
+  unsigned late_steps_in_a_row_ = 0;
   LadderState logged_;
   bool logs_leak_debt_ = false;  // By the format of the last entry.
   uint64_t slips_before_epoch_ = 0;
