@@ -13,7 +13,7 @@ using namespace trace;
 constexpr const char* kNoSeats = "the event that named the seats is lost";
 constexpr const char* kNotRecording = "a host was not recording";
 
-// The median of three, if these proposals are enough to know it.
+// The median of three, if these proposals are enough to know it. Of four, the earliest count.
 std::optional<VirtualTime> median_of(std::vector<HeardProposal> heard, TimingRule rule) {
   std::ranges::sort(heard, {}, &HeardProposal::time);
   if (rule == TimingRule::kNone) {
@@ -21,7 +21,7 @@ std::optional<VirtualTime> median_of(std::vector<HeardProposal> heard, TimingRul
   }
   static_assert(kSeats == 3, "only of three is the second earliest the median");
   const bool equal_pair = heard.size() == kQuorum && heard[0].time == heard[1].time;
-  if (heard.size() == kSeats || (equal_pair && rule == TimingRule::kAnchored)) return heard[1].time;
+  if (heard.size() >= kSeats || (equal_pair && rule == TimingRule::kAnchored)) return heard[1].time;
   return std::nullopt;
 }
 
@@ -130,6 +130,18 @@ class DecisionChecker {
     tally_.violated(kPromise, "{} was acknowledged on {} logs", name_of(batch), logs);
   }
 
+  // Two late seats of four can decide one batch, and the other two the next. That is then delivered
+  // at the same time, and not before it.
+  bool follows_a_later_median(const Decided& decided) const {
+    const auto& batches = history_.batches;
+    return std::any_of(std::reverse_iterator(batches.lower_bound(decided.batch)), batches.rend(),
+                       [&](const auto& each) {
+                         return each.first.index < decided.batch.index &&
+                                std::ranges::count(each.second.decisions, decided.time,
+                                                   &Batch::Decision::time) > 0;
+                       });
+  }
+
   // What is wrong with a decision on the gateway's own evidence, if anything.
   std::optional<std::string> fault_of(const Decided& decided, const Seated& seated) {
     std::set<HostId> proposers;
@@ -139,12 +151,15 @@ class DecisionChecker {
       }
       if (!proposers.insert(heard.host).second) return fmt::format("counts {} twice", heard.host);
     }
+    size_t voters = seated.seats.size();
     for (const HostId& seat : seated.seats) {
-      if (!voting_[seat]) return fmt::format("was decided while {} was down", seat);
+      if (!voting_[seat] && --voters < kSeats)
+        return fmt::format("was decided while {} was down", seat);
     }
     const auto median = median_of(decided.proposals, seated.timing.rule);
     if (!median) return fmt::format("was decided on {} proposals", decided.proposals.size());
-    if (*median == decided.time) return std::nullopt;
+    if (*median == decided.time || (*median < decided.time && follows_a_later_median(decided)))
+      return std::nullopt;
     return fmt::format("was decided at {} ms, but the median is {} ms", milliseconds(decided.time),
                        milliseconds(*median));
   }

@@ -19,7 +19,8 @@ void drop_last_delivery(ReplicaRun& run) {
 bool has_quorum_of(const std::set<HostId>& hosts, const std::vector<HostId>& seats) {
   const size_t present =
       std::ranges::count_if(seats, [&](const HostId& seat) { return hosts.contains(seat); });
-  return present >= kQuorum;
+  // A trace does not say which two of four share a zone, and so are no quorum.
+  return present >= std::max(kQuorum, seats.size() - 1);
 }
 
 // Files the events of one trace.

@@ -57,15 +57,15 @@ foreach(story full-store keyless-partner notifier siblings siblings-noisy-neighb
 endforeach()
 add_test(NAME sim.etcd-older-than-upgrade
          COMMAND simulate --story etcd-older-than-upgrade --seeds 100)
-foreach(story large-guest-loses-two middling-guest-loses-two lost-files weeks)
+foreach(story four-seats-lose-a-host four-seats-lose-a-zone four-seats-lose-three lost-files weeks)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 add_test(NAME sim.key-after-a-drifting-sleep
          COMMAND simulate --story key-after-a-drifting-sleep --seeds 10)
-add_test(NAME sim.huge COMMAND simulate --huge --seeds 200)
-add_test(NAME sim.huge-many-tenants COMMAND simulate --huge --story many-tenants --seeds 30)
-tercet_open_bug(large-guest-loses-three "inbound delivery pauses only briefly"
-                --story large-guest-loses-three --seeds 1)
+add_test(NAME sim.four-seats COMMAND simulate --story four-seats --seeds 300)
+add_test(NAME sim.large COMMAND simulate --large --seeds 200)
+tercet_open_bug(large-guest-loses-two "inbound delivery pauses only briefly"
+                --story large-guest-loses-two --seeds 1)
 tercet_open_bug(outputs-behind-a-result "a reply while a replica is down"
                 --story outputs-behind-a-result --seeds 100)
 add_test(NAME sim.tokens-and-full-keys COMMAND simulate --story tokens-and-full-keys --seeds 60)
@@ -76,7 +76,6 @@ foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forg
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfer --seeds 30)
-add_test(NAME sim.huge-rot COMMAND simulate --huge --story rot-meets-a-transfer --seeds 30)
 add_test(NAME sim.key-behind-bodies
          COMMAND simulate --story key-behind-bodies --first 7000001 --seeds 2)
 foreach(story key-by-a-reset key-by-overruns key-under-the-strain)

@@ -129,9 +129,9 @@ void Census::check_spread(const GuestRecord& record) {
   }
   if (machines_ < 3) {
     crowded_.insert(guest);
-  } else if (labels.size() < record.spec.timing.seats() && !crowded_.contains(guest)) {
+  } else if (labels.size() < record.assignment.seats.size() && !crowded_.contains(guest)) {
     narration_.violation("the seats of guest {} are on {} machines", guest, labels.size());
-  } else if (labels.size() == 3 && !record.assignment.learner) {
+  } else if (labels.size() == record.assignment.seats.size() && !record.assignment.extra()) {
     crowded_.erase(guest);
   }
 }
@@ -148,15 +148,13 @@ void Census::check_change(const GuestRecord& before, const GuestRecord& after) {
   if (from.fresh) return;
   if (to.fresh) narration_.violation("guest {} became fresh again", guest);
 
-  bool swapped = false;
   for (const Member& seat : to.seats) {
     if (std::ranges::count(from.seats, seat.host, &Member::host) > 0) continue;
-    if (!from.learner || from.learner->member.host != seat.host) {
+    if (!from.extra() || from.extra()->member.host != seat.host) {
       narration_.violation("{} got a seat of guest {} without being built", seat.host, guest);
     }
-    swapped = true;
   }
-  if (swapped) on_swap(after);
+  if (from.seat_hosts() != to.seat_hosts() || from.zone_mates != to.zone_mates) on_swap(after);
 }
 
 void Census::check_placement() {

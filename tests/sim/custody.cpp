@@ -123,9 +123,11 @@ void Custody::check_saved(GuestId guest, const Errand& errand) {
   if (!record || errand.order.action == kTallyCrash) return;
   // Nor has it the token of one that got 502 or 503, whether or not its client has heard that.
   if (errand.reply.empty() && clients_.history_of(guest).meets_trouble(errand)) return;
-  size_t copies = 0;
+  size_t copies = 0, mates = 0;
   for (const Member& seat : record->assignment.seats) {
-    if (holds(guest, seat.host, errand) && ++copies == 2) return;
+    if (!holds(guest, seat.host, errand)) continue;
+    if (std::ranges::count(record->assignment.zone_mates, seat.host) > 0 && ++mates == 2) continue;
+    if (++copies == 2) return;
   }
   narration_.violation("{:x} is acknowledged, and durable on {} of the seats of guest {}",
                        errand.order.token, copies, guest);

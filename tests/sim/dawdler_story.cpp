@@ -145,6 +145,16 @@ class LostSeat {
     return run.narration.fingerprint();
   }
 
+  // The host lies from now on, so it is still the standby when a second seat is lost.
+  uint64_t outlast_with_another_loss(Machine& host, Duration longest) {
+    {
+      const Dawdler dawdler(run, host, [](Session) { return true; });
+      strike();
+      await_host_of(&Assignment::learner);
+    }
+    return outlast(host, longest);
+  }
+
   Simulation run;
   const GuestId guest;
 
@@ -168,13 +178,11 @@ uint64_t dawdling_learner(uint64_t seed, bool tracing) {
 
 uint64_t dawdling_standby(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_with_spare_hosts(seed);
-  // With a standby alone, or with a reserve too.
-  if (seed % 2 == 0) setup.spec.memory_mib = 2 * GuestSpec().memory_mib;
-  if (seed % 2 == 1) setup.spec.program_size = controller::kSmallestGuestWithReserve;
+  setup.spec.memory_mib = 2 * GuestSpec().memory_mib;
   LostSeat scene(seed, tracing, setup);
-  await_standby(scene.run, scene.guest);
+  await_fourth_seat(scene.run, scene.guest);
   scene.strike();
-  return scene.outlast(scene.await_host_of(&Assignment::learner), 2s);
+  return scene.outlast_with_another_loss(scene.await_host_of(&Assignment::standby), 2s);
 }
 
 // The learner takes 2 s, and other hosts next to nothing.

@@ -176,10 +176,6 @@ uint64_t draw_percent(Random& random) { return std::array{1, 5, 30, 100}[random.
 uint64_t hostile_host(uint64_t seed, bool tracing) {
   Scene scene(seed, tracing);
   Simulation& run = scene.run;
-  if (Simulation::guests_are_huge) {
-    run.await("the bystander's reserve", 5s,
-              [&] { return run.census.find(scene.bystander())->assignment.reserve.has_value(); });
-  }
   const Epoch epoch = run.census.find(scene.held())->assignment.epoch;
   const Assignment before = run.census.find(scene.bystander())->assignment;
   run.on_event = [&](Machine& machine, GuestId guest, const trace::Event& event) {

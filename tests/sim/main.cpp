@@ -140,12 +140,11 @@ int main(int argc, char** argv) {
   app.add_flag("--crypto", Simulation::guests_use_crypto,
                "The guests sign and encrypt as they reply")
       ->excludes("--listen");
-  app.add_flag("--large", Simulation::guests_are_large, "Every guest needs a standby");
-  app.add_flag("--huge", Simulation::guests_are_huge, "Every guest needs a reserve too");
+  app.add_flag("--large", Simulation::guests_are_large, "Every guest needs four replicas");
+  app.add_flag("--zones", Simulation::has_three_zones, "The machines are in three zones");
   app.add_flag("--archived", Simulation::guests_are_archived, "The cluster has three archivers");
   app.add_flag("--trace", options.tracing, "Print all that happens");
   app.add_flag("--probes", options.probes, "Print how many seeds reached each rare path");
   CLI11_PARSE(app, argc, argv);
-  Simulation::guests_are_large |= Simulation::guests_are_huge;
   return simulate(options);
 }

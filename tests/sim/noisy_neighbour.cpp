@@ -76,7 +76,7 @@ Observed observe_beside(size_t noisy_hosts, Calls calls, Victim victim, uint64_t
   serve_calls(run);
   const GuestId guest = run.census.guests().begin()->first;
   std::vector<Machine*> seats = seats_of(run, guest);
-  Machine* standby = setup.large_guests ? &await_standby(run, guest) : nullptr;
+  Machine* standby = setup.large_guests ? &await_fourth_seat(run, guest) : nullptr;
   Random noise = run.random.fork();
   if (noisy_hosts < 2) demand_offers(run);
 

@@ -185,7 +185,6 @@ uint64_t rot_in_turn(uint64_t seed, bool tracing) {
 uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   if (Simulation::guests_are_large) setup.fleet.hosts = setup.fleet.labels = 5;
-  if (Simulation::guests_are_huge) setup.fleet.hosts = setup.fleet.labels = 7;
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
   const GuestId guest = run.census.guests().begin()->first;
@@ -193,17 +192,11 @@ uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing) {
   come_to_rest(run);
   for (Machine* host : seats_of(run, guest)) rot_snapshot(run, *host);
   if (Simulation::guests_are_large) {
-    // A standby or a reserve that is ready would take the seat with no transfer.
-    nemesis.kill(await_standby(run, guest), kForGood);
-    if (const auto reserve = run.census.find(guest)->assignment.reserve) {
-      nemesis.kill(run.fleet.named(reserve->member.host.value), kForGood);
-    }
+    // So that the guest needs a transfer. A fourth seat would let it go on without one.
+    Machine& lost = await_fourth_seat(run, guest);
+    nemesis.kill(lost, kForGood);
     run.pass(100ms);
-    run.await("another standby", 10s, [&] {
-      const auto& next = run.census.find(guest)->assignment.standby;
-      return next && run.fleet.named(next->member.host.value).host();
-    });
-    await_standby(run, guest);
+    run.await("another fourth seat", 10s, [&] { return &await_fourth_seat(run, guest) != &lost; });
   }
   take_a_host_away(run, nemesis, guest);
   expect_replies(run, "replies from the new seats", 1s);
@@ -220,7 +213,7 @@ uint64_t rot_meets_a_standby(uint64_t seed, bool tracing) {
   const GuestId guest = run.census.guests().begin()->first;
   warm_up(run);
   come_to_rest(run);
-  await_standby(run, guest);
+  await_fourth_seat(run, guest);
   // Nothing reads the rot before the swap. So the swap is checked against what the seats held
   // before it, and again against the disks alone when they have had their time to mend.
   for (Machine* host : seats_of(run, guest)) {

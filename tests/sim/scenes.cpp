@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/model/seat_change.h"
+
 namespace tercet::sim {
 
 Simulation::Setup draw_setup(uint64_t seed) {
@@ -66,13 +68,10 @@ std::vector<Machine*> seats_of(Simulation& run, GuestId guest) {
   return seats;
 }
 
-Machine& await_standby(Simulation& run, GuestId guest) {
-  const auto standby = [&] { return run.census.find(guest)->assignment.standby; };
-  run.await("a standby to be ready", 30s, [&] {
-    const std::optional<GuestReport> report = run.report_of(guest);
-    return standby() && report && report->standby == ReplicaState::kStandingBy;
-  });
-  return run.fleet.named(standby()->member.host.value);
+Machine& await_fourth_seat(Simulation& run, GuestId guest) {
+  const auto fourth = [&] { return fourth_seat(run.census.find(guest)->assignment); };
+  run.await("a fourth seat to vote", 30s, [&] { return fourth() && run.healthy(guest); });
+  return run.fleet.named(fourth().value().value);
 }
 
 void warm_up(Simulation& run) {

@@ -21,9 +21,8 @@ std::string usage_of(Simulation& run, GuestId guest);
 
 // In a random order.
 std::vector<Machine*> seats_of(Simulation& run, GuestId guest);
+Machine& await_fourth_seat(Simulation& run, GuestId guest);
 // Leaves requests at every stage of their way.
-// Waits until the guest has one that is ready.
-Machine& await_standby(Simulation& run, GuestId guest);
 void warm_up(Simulation& run);
 // A request to each guest, sent now and only once, must be answered within `patience`.
 void expect_replies(Simulation& run, const char* what, Duration patience);

@@ -42,7 +42,9 @@ uint64_t token_of(const std::vector<std::string>& env) {
   return token;
 }
 
-Fleet::Plan with_archivers(Fleet::Plan plan, uint64_t seed) {
+Fleet::Plan with_options(Fleet::Plan plan, uint64_t seed) {
+  if (Simulation::has_three_zones) plan.zones = 3;
+  if (!Simulation::guests_are_archived) return plan;
   Random random(seed);
   plan.archivers = 3;
   plan.archiver = draw_archiver_options(random);
@@ -55,8 +57,7 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
     : world(seed),
       narration(world.scheduler, seed, tracing),
       random(world.random.fork()),
-      fleet(world, narration,
-            guests_are_archived ? with_archivers(setup.fleet, seed) : setup.fleet),
+      fleet(world, narration, with_options(setup.fleet, seed)),
       census(world, narration, fleet),
       clients(world, narration, fleet, census),
       custody(world, narration, fleet, census, clients),
@@ -69,7 +70,6 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
   if (guests_are_large || setup.large_guests) {
     spec_.program_size = std::max(spec_.program_size, controller::kSmallestProgramWithStandby);
   }
-  if (guests_are_huge) spec_.program_size = controller::kSmallestGuestWithReserve;
   world.fabric.latency = setup.latency;
   fleet.on_event = std::bind_front(&Simulation::observe, this);
   for (const auto& [label, error] : setup.calendar_errors) fleet.set_calendar_error(label, error);
@@ -238,8 +238,11 @@ std::optional<GuestReport> Simulation::report_of(GuestId guest) {
 
 bool Simulation::healthy(GuestId guest) {
   const std::optional<GuestReport> report = report_of(guest);
-  return report && report->state == GuestState::kServing && report->replicas.size() == 3 &&
-         std::ranges::count(report->replicas, ReplicaState::kVoting, &ReplicaReport::state) == 3;
+  if (!report || report->state != GuestState::kServing) return false;
+  const ptrdiff_t seats = std::ssize(census.find(guest)->assignment.seats);
+  return std::ssize(report->replicas) == seats &&
+         std::ranges::count(report->replicas, ReplicaState::kVoting, &ReplicaReport::state) ==
+             seats;
 }
 
 bool Simulation::all_healthy() {

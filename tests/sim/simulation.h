@@ -19,7 +19,7 @@ class Simulation {
     size_t guests = 1;
     GuestSpec spec;
     std::map<std::string, Duration> calendar_errors;  // By label, from before the deployments.
-    bool large_guests = false;   // Their programs are said to be large, so they need standbys.
+    bool large_guests = false;   // Their programs are said to be large, so they have four seats.
     bool books_results = false;  // The guests are built with tally/booking.c.
   };
 
@@ -27,7 +27,7 @@ class Simulation {
   static inline bool guests_listen = false;
   // Likewise: as Setup::large_guests.
   static inline bool guests_are_large = false;
-  static inline bool guests_are_huge = false;
+  static inline bool has_three_zones = false;
   static inline bool guests_are_archived = false;
   static inline bool guests_use_crypto = false;
 

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "common/base/probe.h"
-#include "controller/policy/standby_policy.h"
 #include "sim/archive_stories.h"
 #include "sim/callers_story.h"
 #include "sim/calls_story.h"
@@ -15,6 +14,7 @@
 #include "sim/etcd_lost.h"
 #include "sim/etcd_restored.h"
 #include "sim/fleet_stories.h"
+#include "sim/four_seats_stories.h"
 #include "sim/full_store_story.h"
 #include "sim/held_story.h"
 #include "sim/hostile_host.h"
@@ -170,7 +170,7 @@ uint64_t large_guest_fails_over(uint64_t seed, bool tracing) {
   Nemesis nemesis(run);
   const GuestId guest = run.census.guests().begin()->first;
   for (int loss = 0; loss < 2; ++loss) {
-    await_standby(run, guest);
+    await_fourth_seat(run, guest);
     warm_up(run);
     const Assignment before = run.census.find(guest)->assignment;
     Machine& seat = *seats_of(run, guest)[0];
@@ -178,11 +178,16 @@ uint64_t large_guest_fails_over(uint64_t seed, bool tracing) {
     const bool with_gateway = run.random.percent(40);
     if (with_gateway) take_away(run, nemesis, run.fleet.named(before.gateway.value));
     send_burst(run, 100, 2s);
-    run.await("the standby to take the seat", 2s, [&] {
-      const Assignment& now = run.census.find(guest)->assignment;
-      return run.healthy(guest) && (!with_gateway || now.gateway != before.gateway) &&
-             std::ranges::count(now.seats, HostId{seat.name}, &Member::host) == 0;
+    run.await("three other seats to vote", 2s, [&] {
+      const std::optional<GuestReport> report = run.report_of(guest);
+      const auto is_another_voter = [&](const ReplicaReport& replica) {
+        return replica.state == ReplicaState::kVoting && replica.host.value != seat.name;
+      };
+      return report && report->state == GuestState::kServing &&
+             (!with_gateway || run.census.find(guest)->assignment.gateway != before.gateway) &&
+             std::ranges::count_if(report->replicas, is_another_voter) == kSeats;
     });
+    run.pass(3s);
   }
   return conclude(run, nemesis, 2s);
 }
@@ -220,18 +225,14 @@ uint64_t hung_disks(uint64_t seed, bool tracing) {
 }
 
 // Each loss comes long before a new replica could be ready.
-uint64_t lose_in_a_row(int losses, uint64_t seed, bool tracing, bool is_huge = true) {
+uint64_t lose_in_a_row(int losses, uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_roomy_setup(seed);
-  if (is_huge) {
-    setup.spec.program_size = controller::kSmallestGuestWithReserve;
-  } else {
-    setup.large_guests = true;
-  }
+  setup.large_guests = true;
   make_guests_slow(setup, /*to_load=*/4s, 1ms);
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
   const GuestId guest = run.census.guests().begin()->first;
-  await_standby(run, guest);
+  await_fourth_seat(run, guest);
   warm_up(run);
   for (int loss = 0; loss < losses; ++loss) {
     nemesis.kill(*seats_of(run, guest)[0], kForGood);
@@ -242,16 +243,9 @@ uint64_t lose_in_a_row(int losses, uint64_t seed, bool tracing, bool is_huge = t
   return conclude(run, nemesis, 2s);
 }
 
+// An open bug: the second loss leaves two seats, until the next replica is built.
 uint64_t large_guest_loses_two(uint64_t seed, bool tracing) {
   return lose_in_a_row(2, seed, tracing);
-}
-// Its size calls for no reserve, and yet it is slow to build.
-uint64_t middling_guest_loses_two(uint64_t seed, bool tracing) {
-  return lose_in_a_row(2, seed, tracing, /*is_huge=*/false);
-}
-// An open bug: there is no third standby.
-uint64_t large_guest_loses_three(uint64_t seed, bool tracing) {
-  return lose_in_a_row(3, seed, tracing);
 }
 
 // One host at a time loses some of its files, among other faults.
@@ -322,7 +316,7 @@ uint64_t hot_host_among_standbys(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
   const GuestId guest = run.census.guests().begin()->first;
-  Machine& standby = await_standby(run, guest);
+  Machine& standby = await_fourth_seat(run, guest);
   const bool is_seat = run.random.percent(50);
   Machine& hot = is_seat ? *seats_of(run, guest)[0] : standby;
   const auto has_a_replica = [&](const Machine& host) {
@@ -591,8 +585,10 @@ constexpr std::array kStories = {
     Story{"noisy-standby", 0, noisy_standby},
     Story{"large-guest-fails-over", 0, large_guest_fails_over},
     Story{"large-guest-loses-two", 0, large_guest_loses_two},
-    Story{"large-guest-loses-three", 0, large_guest_loses_three},
-    Story{"middling-guest-loses-two", 0, middling_guest_loses_two},
+    Story{"four-seats", 0, four_seats_among_faults},
+    Story{"four-seats-lose-a-host", 0, four_seats_lose_a_host},
+    Story{"four-seats-lose-a-zone", 0, four_seats_lose_a_zone},
+    Story{"four-seats-lose-three", 0, four_seats_lose_three},
     Story{"lost-files", 0, lost_files},
     Story{"weeks", 0, weeks},
     Story{"key-after-a-drifting-sleep", 0, key_after_a_drifting_sleep},

@@ -68,6 +68,7 @@ BackupFile BackupFile::of(const GuestSpec& spec, Bytes wasm, Bytes state) {
   settings.host_name = spec.host_name;
   settings.restart_on_crash = spec.restart_on_crash;
   settings.listen = spec.listen;
+  settings.replicas = spec.asks_for_four_replicas.value ? kMostSeats : kSeats;
   settings.protect = spec.protect;
   settings.archive = kArchiveModes[spec.archive.value.holds_replies ? 1 : 0];
   settings.retention_hours = spec.archive.value.retention / 1h;

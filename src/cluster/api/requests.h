@@ -72,6 +72,7 @@ struct DeployRequest : Pacing {
   std::string gateway;                // Likewise.
   std::string timing = "anchored";    // Or "paper" or "none".
   std::string release = "scheduled";  // Or "at-once".
+  uint32_t replicas = kSeats;
   uint32_t mips = GuestSpec{}.mips;
   uint32_t memory_mib = GuestSpec{}.memory_mib;
   uint32_t data_mib = GuestSpec{}.data_mib;
@@ -96,9 +97,9 @@ struct DeployRequest : Pacing {
   uint32_t retention_hours = 0;
   bool continues = false;  // For a restore: the backup lacks no call, so none needs review.
 
-  TERCET_FIELDS(name, tenant, restart_on_crash, listen, env, on, gateway, timing, release, tick_ms,
-                delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms, mips, memory_mib,
-                rate_limit, key_limit, key_history, key_lifetime_s, allowed_calls,
+  TERCET_FIELDS(name, tenant, restart_on_crash, listen, env, on, gateway, replicas, timing, release,
+                tick_ms, delay_ms, grace_ms, deadline_ms, slip_burst, slip_refill_ms, mips,
+                memory_mib, rate_limit, key_limit, key_history, key_lifetime_s, allowed_calls,
                 idempotent_origins, partners, caller_token, credential_headers, ignored_headers,
                 key_scope, bandwidth_mib, data_mib, data_path, host_name, protect, archive,
                 retention_hours, continues)
@@ -109,6 +110,7 @@ struct UpgradeRequest {
   std::string id;                      // Makes it safe to repeat. Draw it at random.
   std::vector<std::string> env;        // Each is added, or replaces the variable of its name.
   std::vector<std::string> unset_env;  // Names.
+  std::optional<uint32_t> replicas;
   std::optional<uint32_t> mips;
   std::optional<uint32_t> memory_mib;
   std::optional<uint32_t> data_mib;
@@ -132,7 +134,7 @@ struct UpgradeRequest {
   std::string done_at = "block";  // One of kDoneAt.
   std::optional<double> time_limit_s;
 
-  TERCET_FIELDS(id, env, unset_env, mips, memory_mib, data_mib, rate_limit, bandwidth_mib,
+  TERCET_FIELDS(id, env, unset_env, replicas, mips, memory_mib, data_mib, rate_limit, bandwidth_mib,
                 key_limit, key_history, key_lifetime_s, allowed_calls, idempotent_origins, partners,
                 caller_token, no_caller_token, credential_headers, ignored_headers, key_scope,
                 restart_on_crash, listen, force, discard_memory, done_at, time_limit_s)

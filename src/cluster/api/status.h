@@ -130,12 +130,12 @@ struct GuestView : TenantGuestView {
   std::string gateway;
   bool displaced = false;  // Its tenant has a dedicated gateway, but it is on a shared one.
   uint64_t epoch = 0;
-  std::vector<ReplicaView> replicas;
-  std::string standby;  // Its host. Empty if it has none.
+  uint32_t seats = 0;
+  std::vector<ReplicaView> replicas;  // Without the fourth.
+  std::string standby;  // The host of its fourth replica, with a seat or not. May be empty.
   // "ready", "catching-up", "stalled" or "down". Without one: "unneeded", "awaited" or "no-host".
   std::string standby_state;
-  std::string
-      reserve;  // The host of its second standby, and how that stands. Empty if it has none.
+  std::string reserve;  // The host that races its learner, and how that stands. May be empty.
   std::string reserve_state;
   uint32_t snapshot_mib = 0;
   uint64_t requests = 0;
@@ -171,13 +171,13 @@ struct GuestView : TenantGuestView {
   GuestArchiveView archive;
 
   TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, module, revision,
-                key_fill_percent, upgrading, slowed, gateway, displaced, epoch, replicas, standby,
-                standby_state, reserve, reserve_state, snapshot_mib, requests, replies, refused,
-                batches, late_medians, missed_ticks, slips, slips_by_kind, slips_left, slip_budget,
-                debt_s, one_host_bits, deadline_ms, rung, slowdown, suspended, leak_bound,
-                divergences, last_diverged, rebuilds, longest_pause_ms, latencies, counted_for_ms,
-                yields, format, clock_format, crashes, data_used_percent, store_full, archive,
-                awaits_review, secrets)
+                key_fill_percent, upgrading, slowed, gateway, displaced, epoch, seats, replicas,
+                standby, standby_state, reserve, reserve_state, snapshot_mib, requests, replies,
+                refused, batches, late_medians, missed_ticks, slips, slips_by_kind, slips_left,
+                slip_budget, debt_s, one_host_bits, deadline_ms, rung, slowdown, suspended,
+                leak_bound, divergences, last_diverged, rebuilds, longest_pause_ms, latencies,
+                counted_for_ms, yields, format, clock_format, crashes, data_used_percent,
+                store_full, archive, awaits_review, secrets)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/records/keys.h"
+#include "common/model/seat_change.h"
 
 namespace tercet::cluster {
 namespace {
@@ -20,6 +21,28 @@ Result<> check_rates(const Revision& revision) {
 
 ptrdiff_t seats_on(const Assignment& assignment, const HostId& host) {
   return std::ranges::count(assignment.seats, host, &Member::host);
+}
+
+bool has_sound_zone_mates(const Assignment& assignment) {
+  const std::vector<HostId>& mates = assignment.zone_mates;
+  return mates.empty() ||
+         (assignment.has_four_seats() && mates.size() == 2 && mates[0] != mates[1] &&
+          seats_on(assignment, mates[0]) > 0 && seats_on(assignment, mates[1]) > 0);
+}
+
+bool has_a_sound_change(const Assignment& assignment) {
+  const std::optional<Learner>& extra = assignment.extra();
+  const std::vector<Member> members = assignment.members();
+  for (const Member& member : members) {
+    if (std::ranges::count(members, member.host, &Member::host) > 1) return false;
+  }
+  if (assignment.reserve && assignment.has_four_seats()) return false;
+  if (assignment.learner && seats_on(assignment, extra->replaces) == 0) return false;
+  if (assignment.standby && (assignment.learner || assignment.seats.size() != kSeats)) return false;
+  if (assignment.retiring &&
+      (extra || !assignment.has_four_seats() || seats_on(assignment, *assignment.retiring) == 0))
+    return false;
+  return !pending_change(assignment) || has_sound_zone_mates(with_change_made(assignment));
 }
 
 }  // namespace
@@ -55,7 +78,7 @@ Result<> check_guest(const std::string& name, const GuestRecord& record) {
   const Assignment& assignment = record.assignment;
   if (record.spec.name != name) return fail("it holds the settings of another guest");
   TERCET_TRY(check_runnable(record.spec));
-  if (assignment.seats.size() != record.spec.timing.seats()) {
+  if (!record.spec.timing.can_have_seats(assignment.seats.size())) {
     return fail("it has {} seats, and needs {}", assignment.seats.size(),
                 record.spec.timing.seats());
   }
@@ -65,6 +88,7 @@ Result<> check_guest(const std::string& name, const GuestRecord& record) {
   for (const HostId& host : assignment.forgotten) {
     if (seats_on(assignment, host) == 0) return fail("its forgotten seat {} is no seat", host);
   }
+  if (!has_sound_zone_mates(assignment)) return fail("its zone mates are not two of four seats");
   return {};
 }
 
@@ -92,15 +116,9 @@ Result<NodeRecord> parse_node(Role role, ByteView value) {
 }
 
 std::vector<HostId> drop_unsound_extras(Assignment& assignment) {
-  const std::optional<Learner>& extra = assignment.extra();
-  const std::vector<Member> members = assignment.members();
-  const auto has_its_own_host = [&](const std::optional<Learner>& each) {
-    return !each || std::ranges::count(members, each->member.host, &Member::host) == 1;
-  };
-  const bool is_sound =
-      has_its_own_host(extra) && has_its_own_host(assignment.reserve) &&
-      (!assignment.learner || (!assignment.standby && seats_on(assignment, extra->replaces) > 0));
-  if (is_sound) return {};
+  if (has_a_sound_change(assignment)) return {};
+  assignment.retiring.reset();
+  assignment.next_zone_mates = assignment.zone_mates;
   std::vector<HostId> dropped;
   for (std::optional<Learner>* each :
        {&assignment.learner, &assignment.standby, &assignment.reserve}) {

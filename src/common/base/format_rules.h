@@ -71,6 +71,9 @@ constexpr Rule allows_large_bodies{Format::kFourth};
 // Likewise, an input may be a FileOrder.
 constexpr Rule takes_file_orders{Format::kFourth};
 
+// A standby is given a fourth seat once it has caught up, and a spec can ask for one.
+constexpr Rule has_fourth_seats{Format::kFourth};
+
 // Hosts encrypt a replica's log and snapshots, and etcd has a new guest's environment encrypted.
 constexpr Rule encrypts_at_rest{Format::kFourth};
 // An assignment may name archivers, and a spec has ArchiveSettings.

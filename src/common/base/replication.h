@@ -6,13 +6,13 @@
 
 namespace tercet {
 
-// The voting replicas of a protected guest.
+// The voting replicas of a protected guest. No input is delivered while fewer vote.
 constexpr size_t kSeats = 3;
-// A majority of them: enough to save an input, or to release an output.
-constexpr size_t kQuorum = kSeats / 2 + 1;
-// Seats are replaced one at a time.
+// Some guests have one more, so that one host's failure changes nothing: see docs/four-replicas.md.
+constexpr size_t kMostSeats = 4;
+// Of either number: enough to save an input, or to release an output.
+constexpr size_t kQuorum = 2;
+// Seats are replaced one at a time. A guest with three has room for a reserve too.
 constexpr size_t kMaxLearners = 1;
-// A very large guest has a second standby, which stays while the first is the learner.
-constexpr size_t kMaxReserves = 1;
 
 }  // namespace tercet

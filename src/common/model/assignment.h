@@ -36,7 +36,7 @@ struct Member {
 // A gateway tells the leader of a host that has given no timely answer so long after a ping.
 constexpr Duration kPingPatience = 400ms;
 
-// A replica under construction beside the three seats.
+// A replica under construction beside the seats.
 struct Learner {
   Member member;
   HostId replaces;
@@ -91,13 +91,13 @@ struct Assignment {
   uint64_t gateway_incarnation = 0;  // A restarted gateway remembers nothing, so it is another.
   std::string gateway_machine;
 
-  // While `fresh`, the controller may change these at will, with a new epoch. Afterwards a seat
-  // changes only by a swap that the gateway has asked for: see GuestReport::wants_swap.
+  // While `fresh`, the controller may change these at will, with a new epoch. Afterwards they
+  // change only when the gateway asks for it: see seat_change.h.
   std::vector<Member> seats;
   // The controller may set, change or clear this at any time.
   std::optional<Learner> learner;
-  // A fourth replica that runs along and counts for nothing, so that it can become the learner
-  // with no state to fetch. It `replaces` nobody yet. A guest never has both.
+  // A replica that is built without hurry beside three seats, to be the fourth. It `replaces`
+  // nobody, unless a seat fails first and it is made the learner. A guest never has both.
   std::optional<Learner> standby;
 
   // No input was ever accepted, so empty disks are no loss. The gateway accepts none until it
@@ -114,11 +114,19 @@ struct Assignment {
   // The `named_in` of a learner that other guests' learners are waiting for. It takes its seat as
   // soon as it is ready, although the leaver may yet recover.
   uint64_t hurried_learner = 0;
-  // A second standby, beside the first or the learner.
+  // A replica that races the learner of a paused guest with three seats. A controller of format 3
+  // also names one beside a standby.
   std::optional<Learner> reserve;
   std::vector<KnownToken> known_tokens;
   std::vector<ArchiverAddress> archivers;  // None if the guest is not archived. From format 4.
+  // One of four seats, which is to go with no successor. There is no learner meanwhile.
+  std::optional<HostId> retiring;
+  // None, or the two of four seats that share a zone. They count as one towards a quorum. So that
+  // zone never has the only copies of an input, and a new gateway can do without both.
+  std::vector<HostId> zone_mates;
+  std::vector<HostId> next_zone_mates;  // After the change that is under way, if there is one.
 
+  bool has_four_seats() const { return seats.size() == kMostSeats; }
   std::vector<HostId> seat_hosts() const {
     std::vector<HostId> hosts;
     for (const Member& seat : seats) hosts.push_back(seat.host);
@@ -138,7 +146,7 @@ struct Assignment {
 
   TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, gateway_machine, seats, learner,
                 standby, fresh, forced, forgotten, format, takeover, hurried_learner, reserve,
-                known_tokens, archivers)
+                known_tokens, archivers, retiring, zone_mates, next_zone_mates)
 };
 
 enum class ReplicaState : uint8_t {
@@ -147,7 +155,7 @@ enum class ReplicaState : uint8_t {
   kCatchingUp,  // It is being brought up to date. However long that takes, leave it be.
   kStalled,     // It should be catching up, but gets nowhere. Another host would do better.
   kDown,        // Unreachable, or past the bound on the gap.
-  kStandingBy,  // It is a standby, has caught up, and keeps up.
+  kStandingBy,  // It has caught up, and only runs along: a reserve, or a standby of format 3.
 };
 
 struct ReplicaReport {
@@ -204,8 +212,8 @@ struct GuestReport {
   std::vector<ReplicaReport> replicas;               // The seats in order, then any learner.
   ReplicaState standby = ReplicaState::kCatchingUp;  // If the assignment has one.
   uint16_t snapshot_mib = 0;                         // What a new replica would have to fetch.
-  // Everything saved is on two of the seats that the swap would leave, and will be from now on.
-  // The controller may give the learner its seat if the assignment still has this version.
+  // Everything saved is on two of the seats that the pending change would leave, and will be from
+  // now on. The controller may record that change if the assignment still has this version.
   bool wants_swap = false;
   // These are known only once the gateway has the log, and only of a guest on a schedule.
   uint64_t slips = 0;    // Since it was deployed, but for its start.

@@ -15,6 +15,7 @@ struct SwapNotice {
   Epoch epoch;
   uint64_t version = 0;  // Of the assignment. If there is a swap, it makes the very next one.
   std::vector<HostId> seats;
+  // Either is empty if the change has none: see seat_change.h.
   HostId leaver;
   HostId learner;
 

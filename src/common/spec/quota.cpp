@@ -13,6 +13,7 @@ uint64_t setting(const GuestSpec& spec) {
 }
 
 uint64_t one(const GuestSpec&) { return 1; }
+uint64_t fourth_replicas(const GuestSpec& spec) { return always_has_four_replicas(spec) ? 1 : 0; }
 uint64_t module_mib(const GuestSpec& spec) { return (spec.program_size + (1 << 20) - 1) >> 20; }
 uint64_t open_calls(const GuestSpec& spec) { return spec.calls.value.open_calls; }
 uint64_t reply_seconds(const GuestSpec& spec) {
@@ -38,6 +39,8 @@ std::span<const QuotaKind> quota_kinds() {
        setting<&GuestSpec::data_mib>, kMostMib, usual.data_mib},
       {"--max-module-mib", "MiB of translated code of all guests", &Quota::max_module_mib,
        kAllGuests, module_mib, 1024, 64},
+      {"--max-fourth-replicas", "guests with four replicas", &Quota::max_fourth_replicas,
+       kAllGuests, fourth_replicas, 100, 1},
       {"--max-guest-mips", "mips of one guest", &Quota::max_guest_mips, kEachGuest,
        setting<&GuestSpec::mips>, kMostMips},
       {"--max-guest-memory-mib", "MiB of memory of one guest", &Quota::max_guest_memory_mib,

@@ -32,6 +32,7 @@ struct Quota {
   Limit max_guest_retention_hours;
   Limit max_guest_open_calls;
   Limit max_guest_reply_seconds;
+  Limit max_fourth_replicas;
 
   // The value in force of one of those members.
   uint64_t most(Limit Quota::*limit) const;
@@ -46,7 +47,7 @@ struct Quota {
                 max_guest_memory_mib, max_guest_data_mib, max_guest_rate_limit,
                 max_guest_bandwidth_mib, max_guest_key_limit, max_guest_key_history,
                 max_deployments, max_guest_retention_hours, max_guest_open_calls,
-                max_guest_reply_seconds)
+                max_guest_reply_seconds, max_fourth_replicas)
 };
 
 struct QuotaKind {

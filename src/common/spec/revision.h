@@ -45,6 +45,7 @@ struct Revision {
   std::string caller_token_hash;
   bool restart_on_crash = false;
   bool listen = false;
+  Since<Format::kFourth, bool> asks_for_four_replicas;
   Since<Format::kFourth, std::vector<std::string>> idempotent_origins;
   Since<Format::kFourth, Bytes> encrypted_env;
   Since<Format::kFourth, CallSettings> calls;
@@ -54,8 +55,8 @@ struct Revision {
   bool operator==(const Revision&) const = default;
   TERCET_FIELDS(format, number, module, program_size, env, mips, memory_mib, data_mib, rate_limit,
                 bandwidth_mib, key_limit, key_history, key_lifetime, key_headers, allowed_calls,
-                caller_token_hash, restart_on_crash, listen, idempotent_origins, encrypted_env,
-                calls, secrets, encrypted_secrets)
+                caller_token_hash, restart_on_crash, listen, asks_for_four_replicas,
+                idempotent_origins, encrypted_env, calls, secrets, encrypted_secrets)
 };
 
 // Whether a program that runs under `from` must be replaced for `to` to take effect.

@@ -18,8 +18,8 @@ auto revisable_fields(Spec& spec) {
                   spec.memory_mib, spec.data_mib, spec.rate_limit, spec.bandwidth_mib,
                   spec.key_limit, spec.key_history, spec.key_lifetime, spec.key_headers,
                   spec.allowed_calls, spec.caller_token_hash, spec.restart_on_crash, spec.listen,
-                  spec.idempotent_origins, spec.encrypted_env, spec.calls, spec.secrets,
-                  spec.encrypted_secrets);
+                  spec.asks_for_four_replicas, spec.idempotent_origins, spec.encrypted_env,
+                  spec.calls, spec.secrets, spec.encrypted_secrets);
 }
 
 }  // namespace
@@ -41,6 +41,13 @@ bool knows_upgrades_of(const GuestSpec& spec, const GuestSpec& other) {
   if (ended < last_ended_upgrade(other)) return false;
   return !other.upgrade || other.upgrade->to.number <= ended ||
          (spec.upgrade && spec.upgrade->is_same_order_as(*other.upgrade));
+}
+
+bool has_raised_limits(const GuestSpec& spec) {
+  static const GuestSpec usual;
+  return spec.timing.seats() == kSeats &&
+         (spec.memory_mib > usual.memory_mib || spec.data_mib > usual.data_mib ||
+          spec.key_limit > usual.key_limit || spec.key_history > usual.key_history);
 }
 
 std::vector<std::string> modules_of(const GuestSpec& spec) {

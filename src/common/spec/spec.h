@@ -72,6 +72,9 @@ struct Timing {
   // Whether seats propose in advance. A shorter grace would not outlast the offer's own journey.
   bool takes_offers() const { return rule == TimingRule::kAnchored && grace >= 2 * tick; }
   size_t seats() const { return rule == TimingRule::kNone ? 1 : kSeats; }
+  bool can_have_seats(size_t count) const {
+    return count == seats() || (count == kMostSeats && seats() == kSeats);
+  }
   TERCET_FIELDS(rule, release, tick, delay, grace, deadline, deadline_is_fixed, slip_burst,
                 slip_refill)
 };
@@ -154,6 +157,10 @@ struct GuestSpec {
   std::optional<Upgrade> upgrade;  // It has been ordered, and its outcome is not known yet.
   std::vector<RetiredModule> retired;
   Since<Format::kThird, std::vector<FormerOrigin>> former_calls;  // Newest first.
+  // Four make one host's crash or pause invisible, where three pause for a replacement. The default
+  // is three, since a fourth costs a third more CPU and memory, and twice the pairs of hosts. Ask
+  // for it where a neighbour may stop its host on purpose. See journal/the-fourth-seat.md.
+  Since<Format::kFourth, bool> asks_for_four_replicas;
   // Secret, in hex. A restored guest goes on hashing keys under its backup's: see CheckedKey.
   Since<Format::kThird, std::string> inherited_key_seed;
   // "ORIGIN" or "ORIGIN=HEADER": servers that act once for each key, so that a call to them may be
@@ -179,8 +186,8 @@ struct GuestSpec {
                 allowed_calls, caller_token_hash, credential_headers, ignored_headers, key_headers,
                 bandwidth_mib, data_mib, data_path, host_name, restart_on_crash, revision,
                 first_revision, upgrade, retired, protect, origin, listen, former_calls,
-                inherited_key_seed, idempotent_origins, idempotent_since, archive, encrypted_env,
-                env_key, env_key_hash, calls, secrets, encrypted_secrets)
+                asks_for_four_replicas, inherited_key_seed, idempotent_origins, idempotent_since,
+                archive, encrypted_env, env_key, env_key_hash, calls, secrets, encrypted_secrets)
 };
 
 // The number of the last upgrade that is over: it took over, was undone, or was given up.
@@ -193,6 +200,14 @@ bool knows_upgrades_of(const GuestSpec& spec, const GuestSpec& other);
 // See ArchiveSettings::succession.
 inline GuestId succession_of(const GuestSpec& spec) {
   return spec.archive.value.generation == 0 ? spec.id : spec.archive.value.succession;
+}
+
+// Its limits let it hold more than a guest with the default ones, and it can fill that at any
+// moment.
+bool has_raised_limits(const GuestSpec& spec);
+// For that reason, or because its tenant asks. Other guests have four only while they are large.
+inline bool always_has_four_replicas(const GuestSpec& spec) {
+  return spec.asks_for_four_replicas.value || has_raised_limits(spec);
 }
 
 // All that a replica may have to load.

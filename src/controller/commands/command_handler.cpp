@@ -7,6 +7,7 @@
 #include "cluster/records/keys.h"
 #include "common/base/format_rules.h"
 #include "common/model/caller_identity.h"
+#include "common/model/seat_change.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -112,12 +113,15 @@ Outcome<> CommandHandler::check_majorities_outlast(const HostId& host) const {
   for (const GuestId id : parts_.state.guests_on(host)) {
     const Guest& guest = *parts_.state.find(id);
     const Assignment& assignment = guest.assignment();
+    std::vector<HostId> lost = assignment.forgotten;
+    lost.push_back(host);
     if (std::ranges::count(assignment.seats, host, &Member::host) == 0 ||
-        assignment.forgotten.size() < assignment.seats.size() / 2)
+        lost.size() <= tolerated_losses(assignment.seats.size()) ||
+        std::ranges::is_permutation(lost, assignment.zone_mates))
       continue;
     return refuse(
         Kind::kConflict,
-        "{} has a seat of {}, and most of that guest's seats would then be forgotten, with "
+        "{} has a seat of {}, and too many of that guest's seats would then be forgotten, with "
         "inputs that may be on no other disk. Bring one of them back, or wait until the "
         "first is replaced. If their disks are gone for good, add --force",
         host, guest.name());

@@ -30,9 +30,11 @@ tl::unexpected<Refusal> name_is_taken(const std::string& name) {
                 name);
 }
 
-// A guest with raised limits was admitted only if it could have a standby. Others have one because
-// they have grown, and no quota has counted it.
-bool is_uncounted(const Guest& guest) { return !has_raised_limits(guest.record.spec); }
+// It has a fourth replica only because it has grown, so no quota has counted that.
+bool is_uncounted(const Guest& guest) { return !always_has_four_replicas(guest.record.spec); }
+bool has_asked_for_three(const Guest& guest) {
+  return !guest.record.spec.asks_for_four_replicas.value;
+}
 
 // An input may have had its 202 while the guest was starting, and an upgrade would deliver it. A
 // gateway gives no more once it reports the halt, but it knows only of its own epoch.
@@ -285,12 +287,17 @@ bool Deployer::takes_room_for_replacements(placement::Demand demand,
   return takes() && standbys_.holds_without(is_uncounted, takes);
 }
 
+bool Deployer::lacks_room_for_four(const GuestSpec& spec,
+                                   const std::vector<placement::Place>& seats, bool by_tenant) {
+  return must_have_room_for_four(state_.fleet(), spec, by_tenant) &&
+         lacks_room_for_standby(state_.fleet(), GuestId{}, {start_of(spec).demand, seats});
+}
+
 bool Deployer::leaves_enough_room(const GuestSpec& spec,
                                   const std::vector<placement::Place>& seats) {
   const placement::Demand demand = start_of(spec).demand;
   return !takes_room_for_replacements(demand, seats) &&
-         !(has_raised_limits(spec) &&
-           lacks_room_for_standby(state_.fleet(), GuestId{}, {demand, seats}));
+         !lacks_room_for_four(spec, seats, /*by_tenant=*/true);
 }
 
 // The hosts that are best for the guest may be the last that could step in for another. That is no
@@ -310,15 +317,15 @@ std::optional<std::vector<placement::Place>> Deployer::find_harmless_seats(const
 // Or one tenant's guests, by growing, would take a third more than its quota, and shut others out.
 // No standby is given up for a guest that would be refused all the same, nor for a tenant that
 // would then have as many guests as the standby's: it could deploy in order to take them away.
-std::optional<std::vector<placement::Place>> Deployer::take_room_of_uncounted_standbys(
-    const GuestSpec& spec, const StandbyKeeper::Search& search) {
+StandbyKeeper::Room Deployer::take_room_of_uncounted_standbys(
+    const GuestSpec& spec, const StandbyKeeper::Search& search,
+    std::vector<placement::Place>& seats) {
   placement::Fleet& fleet = state_.fleet();
   const placement::Demand demand = start_of(spec).demand;
-  std::vector<placement::Place> seats;
   const auto find_all_places = [&] {
     std::vector<placement::Place> places = seats = search();
     if (seats.empty() || takes_room_for_replacements(demand, seats)) places.clear();
-    if (places.empty() || !has_raised_limits(spec)) return places;
+    if (places.empty() || !always_has_four_replicas(spec)) return places;
     fleet.put(GuestId{}, {demand, seats});
     const auto standby = choose_learner(fleet, {GuestId{}});
     fleet.erase(GuestId{});
@@ -331,8 +338,7 @@ std::optional<std::vector<placement::Place>> Deployer::take_room_of_uncounted_st
     return is_uncounted(guest) &&
            (guest.tenant() == spec.tenant || guests_of[guest.tenant()] > guests_of[spec.tenant]);
   };
-  if (!standbys_.make_way({demand}, find_all_places, yields)) return std::nullopt;
-  return seats;
+  return standbys_.make_way({demand}, find_all_places, yields);
 }
 
 // A guest that is replaced lends its room to the search, and is deleted only if that succeeds.
@@ -357,18 +363,23 @@ void Deployer::seat(const std::string& name) {
   const auto search = [&] {
     return find_seats(deployment, inherited->hosts).value_or(std::vector<placement::Place>());
   };
-  // The operator may use up the room of standbys, like any other spare room.
-  if (!seats && deployment.by.tenant.empty() && !detector_.awaits(Role::kHost) &&
-      standbys_.make_way({demand}, search)) {
-    seats = find_seats(deployment, inherited->hosts);
+  using Room = StandbyKeeper::Room;
+  Room room = Room::kNone;
+  // The operator may use up the room of fourth replicas that nobody asked for, like other spare
+  // room.
+  if (!seats && deployment.by.tenant.empty() && !detector_.awaits(Role::kHost)) {
+    room = standbys_.make_way({demand}, search, has_asked_for_three);
+    if (room == Room::kMade) seats = find_seats(deployment, inherited->hosts);
   }
   if (!deployment.by.tenant.empty() && !detector_.awaits(Role::kHost) &&
       !(seats && leaves_enough_room(deployment.spec, *seats))) {
     auto others =
         seats && deployment.on.empty() ? find_harmless_seats(deployment.spec) : std::nullopt;
-    if (!others) others = take_room_of_uncounted_standbys(deployment.spec, search);
-    if (others) seats = *others;
+    room = others ? Room::kMade
+                  : take_room_of_uncounted_standbys(deployment.spec, search, others.emplace());
+    if (room == Room::kMade) seats = *others;
   }
+  if (room == Room::kComing && may_wait) return;
   if (!seats) {
     if (may_wait && detector_.awaits(Role::kHost)) return;
     // No replica may be moved into room that is only lent.
@@ -382,8 +393,7 @@ void Deployer::seat(const std::string& name) {
     if (may_wait && detector_.awaits(Role::kHost)) return;
     return finish(name, room_is_spare());
   }
-  if (!deployment.by.tenant.empty() && has_raised_limits(deployment.spec) &&
-      lacks_room_for_standby(state_.fleet(), GuestId{}, {demand, *seats})) {
+  if (lacks_room_for_four(deployment.spec, *seats, !deployment.by.tenant.empty())) {
     if (may_wait && detector_.awaits(Role::kHost)) return;
     return finish(name, no_room_for_standby());
   }

@@ -73,10 +73,14 @@ class Deployer {
                                                     const std::vector<HostId>& last_hosts);
   bool takes_room_for_replacements(placement::Demand demand,
                                    const std::vector<placement::Place>& seats);
+  bool lacks_room_for_four(const GuestSpec& spec, const std::vector<placement::Place>& seats,
+                           bool by_tenant);
   bool leaves_enough_room(const GuestSpec& spec, const std::vector<placement::Place>& seats);
   std::optional<std::vector<placement::Place>> find_harmless_seats(const GuestSpec& spec);
-  std::optional<std::vector<placement::Place>> take_room_of_uncounted_standbys(
-      const GuestSpec& spec, const StandbyKeeper::Search& search);
+  // `seats` are set to those for which it has made room.
+  StandbyKeeper::Room take_room_of_uncounted_standbys(const GuestSpec& spec,
+                                                      const StandbyKeeper::Search& search,
+                                                      std::vector<placement::Place>& seats);
   void finish(const std::string& name, Outcome<GuestId> outcome);
 
   const cluster::Context& context_;

@@ -34,7 +34,11 @@ std::optional<Outcome<GuestStatus>> ServingWaiters::outcome_for(Waiter& waiter) 
     waiter.serving_since = waiter.serving_since.value_or(now);
     const bool settled =
         guest->is(GuestState::kHalted) || guest->report->lifecycle == Lifecycle::kReady;
-    if (!settled && now - *waiter.serving_since < waiter.start_up_patience) return std::nullopt;
+    const bool lacks_a_seat = guest->record.spec.asks_for_four_replicas.value &&
+                              !guest->assignment().has_four_seats() &&
+                              guest->is(GuestState::kServing);
+    if ((!settled || lacks_a_seat) && now - *waiter.serving_since < waiter.start_up_patience)
+      return std::nullopt;
     // A heavy start is a late step, and the first requests would wait out its rung.
     constexpr Duration kWaitForRungZero = 400ms;
     waiter.settled_since = waiter.settled_since.value_or(now);

@@ -19,6 +19,8 @@ Result<> check_spec(const GuestSpec& spec) {
   if (!spec.tenant.empty()) TERCET_TRY(cluster::check_name("tenant", spec.tenant));
   if (!spec.host_name.empty()) TERCET_TRY(check_host_name(spec.host_name));
   TERCET_TRY(cluster::check_runnable(spec));
+  if (spec.asks_for_four_replicas.value && !spec.timing.can_have_seats(kMostSeats))
+    return fail("--timing none runs a single copy, so it takes no --replicas");
   for (const std::string& setting : spec.env) {
     const size_t equals = setting.find('=');
     if (equals == 0 || equals == std::string::npos || setting.find('\0') != std::string::npos) {
@@ -39,6 +41,11 @@ Result<> check_fits_format(const GuestSpec& spec, Format format) {
         "--key-scope, and a change of the headers that are compared, need format {}, and this "
         "cluster still uses {}: finish its upgrade first",
         number_of(format_rules::identifies_callers.first), number_of(format));
+  }
+  if (spec.asks_for_four_replicas.value && !format_rules::has_fourth_seats(format)) {
+    return fail(
+        "--replicas needs format {}, and this cluster still uses {}: finish its upgrade first",
+        number_of(format_rules::has_fourth_seats.first), number_of(format));
   }
   const auto is_new_kind = [](ByteView origin) {
     return origin.find('*') != ByteView::npos || sibling_in(origin);

@@ -73,7 +73,7 @@ GuestStatus StatusReporter::describe_without_yields(const Guest& guest) const {
     status.slowdown = report.slowdown;
     status.slowed = context_.loop.now() < guest.ladder->slowed_until;
   }
-  status.needs_standby = needs_standby(guest);
+  status.needs_standby = needs_four_replicas(guest) && !assignment.has_four_seats();
   status.lacks_standby_host =
       status.needs_standby && !assignment.extra() && !can_replace(state_.fleet(), {guest.id()});
   status.standby = guest.standby.state;

@@ -24,7 +24,7 @@ Status StatusSnapshot::finish() && {
     if (guest.is_quarantined) continue;
     guest.yields = yields_of(books, guest.spec.id);
     const std::vector<placement::Place>& seats = books.footprint(guest.spec.id).seats;
-    status.guests_sharing_a_zone += count_zones(books, seats) < seats.size();
+    status.guests_sharing_a_zone += count_zones(books, seats) < std::min(seats.size(), kSeats);
   }
   const placement::SpareRoom spare = measure_spare_room(books);
   status.guests_without_spare = spare.guests_without_spare;

@@ -3,6 +3,7 @@
 #include "cluster/records/env_encryption.h"
 #include "common/base/format_rules.h"
 #include "common/base/hash.h"
+#include "common/model/seat_change.h"
 #include "common/spec/slips.h"
 #include "controller/commands/spec_check.h"
 #include "controller/placement/room.h"
@@ -115,7 +116,7 @@ void Upgrader::deliver_module(Place caller) {
   const std::vector<HostId> seats = guest->assignment().seat_hosts();
   modules_.courier().deliver({{caller->order.upgrade.to.module},
                               seats,
-                              std::min(seats.size(), kQuorum),
+                              seats.size() - tolerated_losses(seats.size()),
                               kPatienceForLastSeat},
                              caller->lifetime, [this, caller](const Outcome<>& delivered) {
                                delivered ? place_order(caller)
@@ -234,13 +235,16 @@ Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next, bool b
                     lacks_memory ? more.memory_mib : more.mips, lacks_memory ? "MiB" : "mips");
     }
   }
-  if (!by_tenant || (more.memory_mib == 0 && more.mips == 0)) return {};
   placement::Footprint larger = state_.fleet().footprint(guest.id());
   larger.demand = then;
-  if (more.memory_mib > 0 && has_raised_limits(revised(next, next.upgrade->to)) &&
-      !larger.learner && lacks_room_for_standby(state_.fleet(), guest.id(), larger)) {
+  const GuestSpec upgraded = revised(next, next.upgrade->to);
+  const bool grows = more.memory_mib > 0 ||
+                     (upgraded.asks_for_four_replicas.value && !next.asks_for_four_replicas.value);
+  if (grows && must_have_room_for_four(state_.fleet(), upgraded, by_tenant) && !larger.learner &&
+      lacks_room_for_standby(state_.fleet(), guest.id(), larger)) {
     return no_room_for_standby();
   }
+  if (!by_tenant || (more.memory_mib == 0 && more.mips == 0)) return {};
   if (takes_spare_room(state_.fleet(), guest.id(), std::move(larger))) return room_is_spare();
   return {};
 }

@@ -24,6 +24,13 @@
 namespace tercet::controller {
 namespace {
 
+Result<> choose_replicas(bool& asks_for_four, uint32_t replicas) {
+  if (replicas != kSeats && replicas != kMostSeats)
+    return fail("--replicas must be {} or {}", kSeats, kMostSeats);
+  asks_for_four = replicas == kMostSeats;
+  return {};
+}
+
 // Parsed JSON takes dozens of bytes for each value, and a module's base64 has none of these marks.
 Result<json::Value> parse_sparse(ByteView body) {
   constexpr ptrdiff_t kMaxValues = 30'000;
@@ -174,6 +181,8 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
   next.key_history = asked.key_history.value_or(next.key_history);
   next.allowed_calls = asked.allowed_calls.value_or(next.allowed_calls);
   next.restart_on_crash = asked.restart_on_crash.value_or(next.restart_on_crash);
+  if (asked.replicas)
+    TERCET_TRY(choose_replicas(next.asks_for_four_replicas.value, *asked.replicas));
   next.listen = asked.listen.value_or(next.listen);
   if (asked.key_lifetime_s) {
     TERCET_TRY(convert(next.key_lifetime, "the keys' lifetime", *asked.key_lifetime_s * 1000));
@@ -266,6 +275,7 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
   TERCET_TRY(convert(spec.key_lifetime, "the keys' lifetime", asked.key_lifetime_s * 1000));
   TERCET_TRY(change_partners(asked.partners, spec));
   TERCET_TRY(http::check_idempotent_origins(asked.idempotent_origins, asked.allowed_calls));
+  TERCET_TRY(choose_replicas(spec.asks_for_four_replicas.value, asked.replicas));
   spec.idempotent_origins = {asked.idempotent_origins};
   if (!asked.caller_token.empty()) {
     const Result<std::string> token = api::clean_token("caller_token", asked.caller_token);

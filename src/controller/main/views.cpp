@@ -9,6 +9,7 @@
 #include "cluster/api/tokens.h"
 #include "cluster/api/views.h"
 #include "common/base/format_rules.h"
+#include "common/model/seat_change.h"
 
 namespace tercet::controller {
 namespace {
@@ -29,6 +30,20 @@ std::string name_of(ReplicaState state) {
       break;
   }
   return "down";
+}
+
+std::string describe_fourth_replica(const GuestStatus& guest) {
+  const auto is_admitted = [](ReplicaState state) {
+    return state == ReplicaState::kVoting || state == ReplicaState::kSlow;
+  };
+  if (const std::optional<HostId> fourth = fourth_seat(guest.assignment)) {
+    const auto replica = std::ranges::find(guest.replicas, *fourth, &ReplicaReport::host);
+    if (replica == guest.replicas.end()) return name_of(ReplicaState::kDown);
+    return is_admitted(replica->state) ? "ready" : name_of(replica->state);
+  }
+  if (guest.assignment.standby)
+    return name_of(is_admitted(guest.standby) ? ReplicaState::kCatchingUp : guest.standby);
+  return guest.lacks_standby_host ? "no-host" : guest.needs_standby ? "awaited" : "unneeded";
 }
 
 api::NodeView view_node(const cluster::NodeRecord& record, bool up) {
@@ -172,7 +187,10 @@ api::GuestView view(const GuestStatus& guest) {
   status.gateway = guest.assignment.gateway.value;
   status.displaced = guest.displaced;
   status.epoch = guest.assignment.epoch.value;
+  const std::optional<HostId> fourth = fourth_seat(guest.assignment);
+  status.seats = guest.assignment.seats.size();
   for (const ReplicaReport& replica : guest.replicas) {
+    if (replica.host == fourth) continue;
     const bool learner =
         guest.assignment.learner && guest.assignment.learner->member.host == replica.host;
     status.replicas.push_back({replica.host.value, name_of(replica.state),
@@ -180,10 +198,8 @@ api::GuestView view(const GuestStatus& guest) {
                                replica.late || replica.straggles});
   }
   if (guest.assignment.standby) status.standby = guest.assignment.standby->member.host.value;
-  status.standby_state = guest.assignment.standby   ? name_of(guest.standby)
-                         : guest.lacks_standby_host ? "no-host"
-                         : guest.needs_standby      ? "awaited"
-                                                    : "unneeded";
+  if (fourth) status.standby = fourth->value;
+  status.standby_state = describe_fourth_replica(guest);
   if (guest.assignment.reserve) {
     status.reserve = guest.assignment.reserve->member.host.value;
     status.reserve_state = name_of(guest.reserve);

@@ -345,7 +345,7 @@ std::optional<Place> find_crowded_seat(const Fleet& fleet, GuestId guest) {
 
 bool has_spare(const Fleet& fleet, GuestId guest, const Avoid& avoid) {
   const Footprint& footprint = fleet.footprint(guest);
-  return footprint.learner || footprint.standby ||
+  return footprint.learner || footprint.fourth() ||
          std::ranges::all_of(footprint.seats, [&](Place seat) {
            return can_replace(fleet, {guest, seat, true}, avoid);
          });

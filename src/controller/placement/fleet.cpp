@@ -25,6 +25,17 @@ std::vector<Place> Footprint::places() const {
   return all;
 }
 
+std::optional<Place> Footprint::fourth() const {
+  return seats.size() > kSeats ? seats.back() : standby;
+}
+
+Footprint Footprint::without_fourth() const {
+  Footprint smaller = *this;
+  smaller.standby.reset();
+  if (seats.size() > kSeats) smaller.seats.pop_back();
+  return smaller;
+}
+
 bool Fleet::Host::has_memory(const Demand& demand) const {
   return within(memory_mib + demand.memory_mib, capacity->memory_mib);
 }

@@ -42,10 +42,10 @@ struct Demand {
 
 struct Footprint {
   Demand demand;
-  std::vector<Place> seats;
+  std::vector<Place> seats;      // Of four, the one that the guest would give up is the last.
   std::optional<Place> learner;  // It counts like a seat, for the rule and for capacity.
   uint32_t requests_per_second = 0;
-  std::optional<Place> standby;  // That counts like a seat too.
+  std::optional<Place> standby;  // Or the reserve. That counts like a seat too.
 
   // For tenant_rules.h:
   std::string tenant;  // Empty for the operator's own guests.
@@ -54,6 +54,9 @@ struct Footprint {
   bool vacated = false;          // That seat is cut off.
 
   std::vector<Place> places() const;
+  // The standby or the fourth seat, which the guest can do without.
+  std::optional<Place> fourth() const;
+  Footprint without_fourth() const;
   // Of one of its places.
   bool runs_on(Place place) const { return !vacated || place != leaving; }
 };

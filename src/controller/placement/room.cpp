@@ -36,8 +36,8 @@ std::optional<Move> draw_move(const Fleet& fleet, const Movable& movable,
   if (!host.open || host.guests.empty()) return std::nullopt;
   const GuestId guest = host.guests[random() % host.guests.size()];
   const Footprint& footprint = fleet.footprint(guest);
-  // A move would cost a guest its standby for a while.
-  if (footprint.learner || footprint.standby || !movable(guest)) return std::nullopt;
+  // A guest with a fourth replica is mostly large, and slow to move.
+  if (footprint.learner || footprint.fourth() || !movable(guest)) return std::nullopt;
   // The slot that an earlier move freed may be what the goal needs, or what this move needs.
   const bool keep_freed = random() % 2 == 0;
   const std::optional<Place> to = choose_learner(fleet, {guest, from}, [&](Place place) {
@@ -49,13 +49,10 @@ std::optional<Move> draw_move(const Fleet& fleet, const Movable& movable,
 
 }  // namespace
 
-bool lacks_room_for_standby(Fleet& fleet, GuestId guest, Footprint footprint) {
-  // So few hosts could not replace a seat of the smallest guest either.
-  if (fleet.members() <= kSeats) return false;
+bool lacks_room_for_standby(Fleet& fleet, GuestId guest, const Footprint& footprint) {
   const auto found = fleet.guests().find(guest);
   const auto before = found == fleet.guests().end() ? std::nullopt : std::optional(found->second);
-  footprint.standby.reset();
-  fleet.put(guest, std::move(footprint));
+  fleet.put(guest, footprint.without_fourth());
   const bool has_room = can_replace(fleet, {guest});
   before ? fleet.put(guest, *before) : fleet.erase(guest);
   return !has_room;

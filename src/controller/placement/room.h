@@ -26,7 +26,8 @@ std::vector<Move> make_room(Fleet& fleet, const Goal& goal, const Movable& movab
 // As if the move had been made.
 void apply(Fleet& fleet, const Move& move);
 
-// Whether no host could be the standby of a guest with this footprint. Leaves `fleet` as it was.
-bool lacks_room_for_standby(Fleet& fleet, GuestId guest, Footprint footprint);
+// Whether no host could have the fourth replica of a guest with this footprint. Leaves `fleet` as
+// it was.
+bool lacks_room_for_standby(Fleet& fleet, GuestId guest, const Footprint& footprint);
 
 }  // namespace tercet::placement

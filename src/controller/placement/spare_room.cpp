@@ -29,12 +29,12 @@ struct FailureDomain {
   }
 };
 
-// As it will be when the swaps under way are over. Standbys make way for any replacement.
+// As it will be when the swaps under way are over. Fourth replicas make way for any replacement.
 Fleet with_seats_only(const Fleet& fleet) {
   Fleet settled = fleet;
   for (const auto& [guest, footprint] : fleet.guests()) {
-    std::vector<Place> seats = footprint.seats;
-    if (footprint.learner) {
+    std::vector<Place> seats = footprint.without_fourth().seats;
+    if (footprint.learner && (!footprint.fourth() || footprint.fourth() != footprint.leaving)) {
       std::erase(seats, footprint.leaving);
       seats.push_back(*footprint.learner);
     }

@@ -31,14 +31,15 @@ Hosts members_of(const Evidence& evidence) {
   const SwapNotice* swap = open_swap(evidence);
   if (!swap) return newest_config(evidence.holdings).seats;
   Hosts members = swap->seats;
-  members.push_back(swap->learner);
+  if (swap->learner != HostId{}) members.push_back(swap->learner);
   return members;
 }
 
 // Of the leaver and the learner, the one that is further on has all that was saved with the other.
 Hosts choose_seats(const Evidence& evidence) {
   const SwapNotice* swap = open_swap(evidence);
-  if (!swap) return members_of(evidence);
+  // Whether or not a fourth seat has come or gone, all four together have all that was saved.
+  if (!swap || swap->leaver == HostId{} || swap->learner == HostId{}) return members_of(evidence);
   const auto progress_of = [&](const HostId& host) {
     const auto found = evidence.holdings.find(host);
     if (found == evidence.holdings.end()) return std::tuple(false, false, Epoch{}, Index{});

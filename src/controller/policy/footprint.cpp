@@ -1,5 +1,6 @@
 #include "controller/policy/footprint.h"
 
+#include "common/model/seat_change.h"
 #include "common/spec/replica_memory.h"
 
 namespace tercet::controller {
@@ -29,8 +30,11 @@ placement::Footprint footprint_of(const Guest& guest, placement::Fleet& fleet) {
       footprint.vacated = seat.is_vacated();
     }
   }
+  if (const auto fourth = fourth_seat(assignment); footprint.seats.size() > kSeats)
+    std::swap(*std::ranges::find(footprint.seats, fleet.place_of(*fourth)), footprint.seats.back());
   if (assignment.learner) footprint.learner = fleet.place_of(assignment.learner->member.host);
   if (assignment.standby) footprint.standby = fleet.place_of(assignment.standby->member.host);
+  if (assignment.reserve) footprint.standby = fleet.place_of(assignment.reserve->member.host);
   return footprint;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "common/model/seat_change.h"
 #include "controller/policy/gateway_forecast.h"
 #include "controller/policy/timings.h"
 
@@ -198,7 +199,7 @@ std::optional<Handover> review_paths(const Observation& seen, const Guest& guest
   const size_t dead = std::ranges::count_if(assignment.seats, [&](const Member& seat) {
     return seat.is_vacated() || !seen.health.is_up(seat.host) || seen.health.is_overdue(seat.host);
   });
-  const size_t minority = assignment.seats.size() / 2;
+  const size_t minority = tolerated_losses(assignment.seats.size());
   if (broken == 0 || dead > minority) return std::nullopt;
 
   // One seat is better replaced, which its guest does not feel.

@@ -18,6 +18,7 @@ struct Guest {
     ReplicaState state = ReplicaState::kCatchingUp;
     RealTime since;
     bool has_voted = false;  // At some time in this epoch.
+    RealTime unsound_since;  // Unless it is voting: since when it has not been.
   };
 
   // As the last gateway that had the guest's log reported it.
@@ -41,11 +42,9 @@ struct Guest {
   std::map<HostId, ReplicaStatus> replicas;  // How long each has been as that report says,
   ReplicaStatus standby;                     // its standby, if it has one,
   ReplicaStatus reserve;                     // and its reserve.
-  std::optional<Ladder> ladder;              // These three outlast an epoch.
-  std::optional<HostId> former_seat;         // The last that became its standby.
+  std::optional<Ladder> ladder;              // These two outlast an epoch.
   std::string halt_reason;
-  bool was_slow_to_build = false;  // Some standby was. See timings::kSlowBuild.
-  bool is_being_stopped = false;   // See Stopper.
+  bool is_being_stopped = false;  // See Stopper.
   uint32_t requests_per_second = 0;
   uint64_t sampled_requests = 0;
   std::optional<RealTime> sampled_at;
@@ -84,9 +83,15 @@ struct Guest {
              return replica.straggles && replica.host == host;
            });
   }
+  bool votes_on(const HostId& host) const {
+    const ReplicaState state = replica_on(host).state;
+    return state == ReplicaState::kVoting || state == ReplicaState::kSlow;
+  }
   ReplicaStatus replica_on(const HostId& host) const {
     const auto found = replicas.find(host);
-    return found == replicas.end() ? ReplicaStatus{.since = epoch_since} : found->second;
+    return found == replicas.end()
+               ? ReplicaStatus{.since = epoch_since, .unsound_since = epoch_since}
+               : found->second;
   }
 };
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "common/base/replication.h"
+#include "common/model/seat_change.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -436,7 +437,8 @@ bool Health::is_cut_off(const Guest& guest) const {
         host.liveness == Liveness::kUp && host.heard_at > both_since + timings::kMessageDelay;
     ++(alive ? missed : dead);
   }
-  return missed > 0 && dead <= seats.size() / 2 && missed + dead > seats.size() / 2;
+  const size_t tolerated = tolerated_losses(seats.size());
+  return missed > 0 && dead <= tolerated && missed + dead > tolerated;
 }
 
 }  // namespace tercet::controller

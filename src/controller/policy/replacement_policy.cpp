@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "common/model/seat_change.h"
 #include "controller/placement/spare_room.h"
+#include "controller/policy/fourth_seat_policy.h"
 #include "controller/policy/host_ranking.h"
 #include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
@@ -27,7 +29,7 @@ bool has_just_left_a_slow_seat(const Observation& seen, const ReplacementHistory
 
 bool has_failed_to_start(const Observation& seen, const Guest& guest, const HostId& seat) {
   if (seen.health.are_repairs_congested() && seen.health.is_up(seat)) return false;
-  const auto [state, since, has_voted] = guest.replica_on(seat);
+  const auto [state, since, has_voted, unsound_since] = guest.replica_on(seat);
   return state == ReplicaState::kStalled ||
          (state == ReplicaState::kDown && seen.now - since >= timings::kFirstContact);
 }
@@ -104,14 +106,9 @@ bool is_open(const Observation& seen, const HostId& host) {
   return place && seen.fleet.host(*place).open;
 }
 
-bool votes(const Guest& guest, const HostId& host) {
-  const ReplicaState state = guest.replica_on(host).state;
-  return state == ReplicaState::kVoting || state == ReplicaState::kSlow;
-}
-
 bool has_a_voting_seat(const Guest& guest) {
   return std::ranges::any_of(guest.assignment().seats,
-                             [&](const Member& seat) { return votes(guest, seat.host); });
+                             [&](const Member& seat) { return guest.votes_on(seat.host); });
 }
 
 // With no seat voting, one whose host is running may have the only snapshot that is left.
@@ -188,6 +185,8 @@ std::optional<ReplacementBudget::Account> account_for(const Observation& seen, c
 SeatAction decide_without_learner(const Observation& seen, const Guest& guest,
                                   const ReplacementHistory& history,
                                   const ReplacementBudget& budget) {
+  if (const auto seat = find_seat_to_retire(seen, guest)) return Retire{seat};
+  if (can_wait_for_its_bad_seat(seen, guest)) return Wait{};
   const SeatNeed wanted = neediest_seat(seen, guest);
   if (wanted.need == Need::kNone || waits_for_the_storm(seen, guest, wanted)) return Wait{};
   if (wanted.need == Need::kSlow && has_just_left_a_slow_seat(seen, history)) return Wait{};
@@ -197,6 +196,9 @@ SeatAction decide_without_learner(const Observation& seen, const Guest& guest,
   if (account && !budget.covers(*account, seen.now)) return Wait{};
   if (account && !budget.is_turn_of(guest.tenant(), *account)) return Wait{};
   std::optional<AddLearner> add = place_learner(seen, guest, wanted);
+  // A fifth host must be a stranger to four, and a fourth only to three.
+  const bool must_go = wanted.need == Need::kPlanned || wanted.need >= Need::kSilent;
+  if (!add && must_go && may_retire(guest, wanted.seat)) return Retire{wanted.seat};
   // Nobody else is moved for a seat that is only late.
   if (!add) return is_late ? SeatAction(Wait{}) : SeekRoom{wanted};
   add->paid_from = account;
@@ -256,7 +258,7 @@ Failings judge_learner(const Observation& seen, const Guest& guest,
                        const ReplacementHistory& history, const SeatNeed& served) {
   const HostId& host = guest.assignment().learner->member.host;
   const placement::Place place = *seen.fleet.find(host);
-  const auto [state, since, has_voted] = guest.replica_on(host);
+  const auto [state, since, has_voted, unsound_since] = guest.replica_on(host);
   const bool can_wait = seen.health.is_storm_raging() && could_sit_out_a_storm(seen, guest, served);
   const bool pressing = served.need >= Need::kSlow && !can_wait;
   const bool surely_down =
@@ -273,8 +275,9 @@ Failings judge_learner(const Observation& seen, const Guest& guest,
 SeatAction decide_race(const Observation& seen, const Guest& guest,
                        const ReplacementHistory& history) {
   const Assignment& assignment = guest.assignment();
-  if (!guest.is(GuestState::kPaused) || votes(guest, assignment.learner->member.host) ||
-      !has_a_voting_seat(guest) || seen.now < history.learner_alone_until) {
+  if (!guest.is(GuestState::kPaused) || guest.votes_on(assignment.learner->member.host) ||
+      assignment.has_four_seats() || !has_a_voting_seat(guest) ||
+      seen.now < history.learner_alone_until) {
     return Wait{};
   }
   if (!assignment.reserve)
@@ -316,7 +319,8 @@ bool is_at_rest(const Observation& seen, const Guest& guest, const ReplacementHi
     return guest.replica_on(seat.host).state == ReplicaState::kVoting &&
            !seen.health.has_hung_disk(seat.host);
   };
-  return !assignment.fresh && !assignment.learner && std::ranges::all_of(assignment.seats, votes) &&
+  return !assignment.fresh && !pending_change(assignment) &&
+         std::ranges::all_of(assignment.seats, votes) &&
          neediest_seat(seen, guest).need == Need::kNone &&
          !has_just_left_a_slow_seat(seen, history);
 }
@@ -346,11 +350,17 @@ SeatAction decide_seats(const Observation& seen, const Guest& guest,
   if (assignment.fresh) return decide_start(seen, guest);
   if (has_recovered(seen, guest, history)) {
     if (!has_proven_its_recovery(seen, guest, history)) return Wait{};
-    return needs_standby(guest) ? SeatAction(KeepAsStandby{}) : DropLearner{};
+    const bool lacks_a_fourth = needs_four_replicas(guest) && !assignment.has_four_seats();
+    return lacks_a_fourth ? SeatAction(KeepAsStandby{}) : DropLearner{};
   }
   if (assignment.learner && report->wants_swap && !is_needed_elsewhere(seen, guest)) {
     return keeps_its_seat_for_now(seen, guest) ? SeatAction(Wait{}) : PromoteLearner{};
   }
+  if (!assignment.learner && report->wants_swap && pending_change(assignment) &&
+      !should_drop_standby(seen, guest))
+    return RecordChange{};
+  if (assignment.retiring)
+    return may_retire(guest, *assignment.retiring) ? SeatAction(Wait{}) : Retire{};
   if (needs_its_vacated_seat(seen, guest)) return DropLearner{};
   if (!has_its_log(guest)) return Wait{};
   return assignment.learner ? decide_with_learner(seen, guest, history, budget)

@@ -19,8 +19,6 @@ struct ReplacementHistory {
   std::optional<HostId> stand_in;
   std::optional<Epoch> doubted_in;  // In which that seat was reported, if this leader heard it.
   bool build_failed = false;        // Since its last swap.
-  unsigned overtakings = 0;         // Likewise.
-  RealTime learner_alone_until;     // See timings::kLearnerHeadStart.
   std::optional<RealTime> learner_added_at;  // If this leader added it.
   unsigned learners_given_up = 0;            // Since its last swap,
   std::set<HostId> failed_hosts;             // and where builds have failed.
@@ -72,10 +70,19 @@ struct OvertakeLearner {
 struct PromoteLearner {
   bool operator==(const PromoteLearner&) const = default;
 };
+// Sets Assignment::retiring, or takes that back.
+struct Retire {
+  std::optional<HostId> seat;
+  bool operator==(const Retire&) const = default;
+};
+// The gateway asks for a SeatChange that is no swap.
+struct RecordChange {
+  bool operator==(const RecordChange&) const = default;
+};
 struct DropLearner {
   bool operator==(const DropLearner&) const = default;
 };
-// The seat has recovered, and the guest needs a standby anyway.
+// The seat has recovered, and the guest lacks a fourth replica anyway.
 struct KeepAsStandby {
   bool operator==(const KeepAsStandby&) const = default;
 };
@@ -91,7 +98,8 @@ using SeatAction =
     std::variant<seat_action::Wait, seat_action::FinishStart, seat_action::MoveFreshSeat,
                  seat_action::Reinstate, seat_action::AddLearner, seat_action::RetargetLearner,
                  seat_action::PromoteLearner, seat_action::DropLearner, seat_action::KeepAsStandby,
-                 seat_action::SeekRoom, seat_action::RaceLearner, seat_action::OvertakeLearner>;
+                 seat_action::SeekRoom, seat_action::RaceLearner, seat_action::OvertakeLearner,
+                 seat_action::Retire, seat_action::RecordChange>;
 
 // There is nothing to decide or remember until its gateway reports a change, or a host is drained.
 bool is_at_rest(const Observation& seen, const Guest& guest, const ReplacementHistory& history);

@@ -44,7 +44,7 @@ bool should_leave_hung_disks(const Observation& seen, const Guest& guest) {
 }
 
 Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
-  const auto [state, since, has_voted] = guest.replica_on(seat);
+  const auto [state, since, has_voted, unsound_since] = guest.replica_on(seat);
   const Duration lasted = seen.now - since;
   const auto leaving = seen.replacing(guest, seat).leaving;
   const bool vacated =
@@ -67,8 +67,7 @@ Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
   // guest.
   // One that has yet to vote under a new gateway is only replaying, and will do so soon.
   const bool has_ready_standby =
-      (guest.assignment().standby && guest.standby.state == ReplicaState::kStandingBy) ||
-      (guest.assignment().reserve && guest.reserve.state == ReplicaState::kStandingBy);
+      guest.assignment().standby && guest.standby.state == ReplicaState::kStandingBy;
   if (state == ReplicaState::kCatchingUp && guest.is(GuestState::kPaused) && has_ready_standby &&
       has_voted && lasted >= timings::kStandbyHeadStart) {
     return Need::kStuck;

@@ -8,36 +8,30 @@
 namespace tercet::controller {
 namespace {
 
-// A guest's standby, or its reserve.
-struct Standing {
-  HostId host;
-  Guest::ReplicaStatus status;
-};
-
-std::optional<Standing> standby_of(const Guest& guest) {
-  const std::optional<Learner>& standby = guest.assignment().standby;
-  return standby ? std::optional(Standing{standby->member.host, guest.standby}) : std::nullopt;
+// No guest has both a standby and a reserve.
+std::optional<HostId> standby_or_reserve(const Guest& guest) {
+  const Assignment& assignment = guest.assignment();
+  const std::optional<Learner>& either =
+      assignment.reserve ? assignment.reserve : assignment.standby;
+  return either ? std::optional(either->member.host) : std::nullopt;
 }
 
-std::optional<Standing> reserve_of(const Guest& guest) {
-  const std::optional<Learner>& reserve = guest.assignment().reserve;
-  return reserve ? std::optional(Standing{reserve->member.host, guest.reserve}) : std::nullopt;
+const Guest::ReplicaStatus& status_of_standby(const Guest& guest) {
+  return guest.assignment().reserve ? guest.reserve : guest.standby;
 }
 
-bool has_lasted(const Observation& seen, const Standing& one, ReplicaState state, Duration time) {
-  return one.status.state == state && seen.now - one.status.since > time;
+bool standby_has_been(const Observation& seen, const Guest& guest, ReplicaState state,
+                      Duration time) {
+  const Guest::ReplicaStatus& status = status_of_standby(guest);
+  return status.state == state && seen.now - status.since > time;
 }
 
 // Its host is draining or gone, or shares a machine with a seat. A host that only the controller
 // misses is not gone: to build another standby costs too much for a doubt.
-bool is_misplaced(const Observation& seen, const Guest& guest, const Standing& one) {
-  const HostId& host = one.host;
-  const placement::Place place = *seen.fleet.find(host);
-  // A seat that was given up for its silence has a moment to come back.
-  const bool is_awaited = host == guest.former_seat && !seen.health.has_hung_up(host) &&
-                          seen.now - one.status.since < timings::kLeaverPatience;
-  return seen.draining.contains(host) || !spreads_after_swap(seen.fleet, {guest.id()}, place) ||
-         (seen.health.is_down(host) && one.status.state == ReplicaState::kDown && !is_awaited);
+bool is_misplaced(const Observation& seen, const Guest& guest, const HostId& host) {
+  return seen.draining.contains(host) ||
+         !spreads_after_swap(seen.fleet, {guest.id()}, *seen.fleet.find(host)) ||
+         (seen.health.is_down(host) && status_of_standby(guest).state == ReplicaState::kDown);
 }
 
 bool has_long_hung(const Observation& seen, const HostId& host) {
@@ -53,154 +47,91 @@ bool is_untroubled(const Observation& seen, const Guest& guest) {
          std::ranges::all_of(guest.assignment().seats, votes) && !seen.health.is_storm_raging();
 }
 
-// Even one that has stalled is likely to be ready before a new replica, once its guest has paused.
-bool is_sound(const Observation& seen, const Guest& guest, const std::optional<Standing>& one) {
-  if (!one || is_misplaced(seen, guest, *one)) return false;
-  if (one->host == guest.former_seat && seen.health.is_overdue(one->host)) return false;
-  return !seen.health.has_hung_disk(one->host) &&
-         !has_lasted(seen, *one, ReplicaState::kDown, timings::kFirstContact);
-}
-
-bool is_of_no_use(const Observation& seen, const Guest& guest, const Standing& one,
-                  bool is_needed) {
-  if (is_misplaced(seen, guest, one)) return true;
-  return is_untroubled(seen, guest) &&
-         (!is_needed || has_long_hung(seen, one.host) ||
-          has_lasted(seen, one, ReplicaState::kDown, timings::kStandbyPatience) ||
-          has_lasted(seen, one, ReplicaState::kStalled, timings::kStandbyPatience));
-}
-
 bool is_large(const Guest& guest) {
-  // So that a guest near the limit does not have a standby built again and again.
-  const int least = kSmallestSnapshotMibWithStandby / (guest.assignment().standby ? 2 : 1);
+  // So that a guest near the limit does not have a fourth replica built again and again.
+  const bool has_four = guest.assignment().standby || guest.assignment().has_four_seats();
+  const int least = kSmallestSnapshotMibWithStandby / (has_four ? 2 : 1);
   return guest.record.spec.program_size >= kSmallestProgramWithStandby ||
          (guest.report && guest.report->snapshot_mib >= least);
 }
 
-bool needs_reserve(const Guest& guest) {
-  if (!needs_standby(guest) || !guest.report) return false;
-  const uint64_t size =
-      (uint64_t{guest.report->snapshot_mib} << 20) + guest.record.spec.program_size;
-  return size >= kSmallestGuestWithReserve / (guest.assignment().reserve ? 2 : 1) ||
-         guest.report->is_slow_to_repeat.value || (guest.was_slow_to_build && is_large(guest));
+}  // namespace
+
+bool needs_four_replicas(const Guest& guest) {
+  const GuestSpec& spec = guest.record.spec;
+  if (spec.timing.seats() != kSeats || guest.is(GuestState::kHalted)) return false;
+  return always_has_four_replicas(spec) || is_large(guest) ||
+         (guest.report && guest.report->is_slow_to_repeat.value);
+}
+
+bool must_have_room_for_four(const placement::Fleet& fleet, const GuestSpec& spec, bool by_tenant) {
+  // Three hosts could not replace a seat of the smallest guest either.
+  return spec.asks_for_four_replicas.value ||
+         (by_tenant && has_raised_limits(spec) && fleet.members() > kSeats);
+}
+
+// Even one that has stalled is likely to be ready before a new replica, once its guest has paused.
+std::optional<HostId> find_sound_standby(const Observation& seen, const Guest& guest) {
+  const std::optional<HostId> host = standby_or_reserve(guest);
+  const bool is_sound = host && !is_misplaced(seen, guest, *host) &&
+                        !seen.health.has_hung_disk(*host) &&
+                        !standby_has_been(seen, guest, ReplicaState::kDown, timings::kFirstContact);
+  return is_sound ? host : std::nullopt;
+}
+
+bool stands_by_on(const Guest& guest, const HostId& host) {
+  return standby_or_reserve(guest) == host;
+}
+
+bool should_drop_standby(const Observation& seen, const Guest& guest) {
+  if (!guest.assignment().standby) return false;
+  const HostId& host = guest.assignment().standby->member.host;
+  if (is_misplaced(seen, guest, host)) return true;
+  return is_untroubled(seen, guest) &&
+         (!needs_four_replicas(guest) || has_long_hung(seen, host) ||
+          standby_has_been(seen, guest, ReplicaState::kDown, timings::kStandbyPatience) ||
+          standby_has_been(seen, guest, ReplicaState::kStalled, timings::kStandbyPatience));
+}
+
+bool has_a_needless_seat(const Observation& seen, const Guest& guest) {
+  return guest.assignment().has_four_seats() && !guest.assignment().retiring &&
+         !needs_four_replicas(guest) && is_untroubled(seen, guest);
+}
+
+bool should_add_standby(const Observation& seen, const Guest& guest) {
+  return !guest.assignment().standby && !guest.assignment().has_four_seats() &&
+         needs_four_replicas(guest) && is_untroubled(seen, guest);
 }
 
 // The emptiest hosts are often those of a machine that has just vanished, and is not yet down.
-std::optional<placement::Place> find_host_among(
-    const Observation& seen, const Guest& guest, const std::set<GuestId>& building,
-    const std::function<bool(placement::Place)>& will_do) {
+std::optional<placement::Place> find_standby_host(const Observation& seen, const Guest& guest,
+                                                  const std::set<GuestId>& building) {
   const placement::Replacement any_seat{guest.id()};
+  const std::optional<placement::Place> learner = seen.fleet.footprint(guest.id()).learner;
   return choose_best_learner(seen.fleet, any_seat, [&](placement::Place place) {
     const auto is_built_beside = [&](GuestId other) {
       const auto standby = seen.fleet.footprint(other).standby;
       return standby && seen.fleet.share_machine(*standby, place);
     };
     placement::Penalty penalty = rank_host(seen, guest, any_seat, false, place);
-    if (seen.health.is_silent(seen.fleet.host(place).id) || !will_do(place)) penalty.reset();
+    const bool is_near_learner =
+        learner && (seen.fleet.are_partners(*learner, place) ||
+                    (seen.fleet.machines() >= kSeats && seen.fleet.share_machine(*learner, place)));
+    if (is_near_learner || seen.health.is_silent(seen.fleet.host(place).id)) penalty.reset();
     if (penalty && std::ranges::any_of(building, is_built_beside)) ++*penalty;
     return penalty;
   });
 }
 
-}  // namespace
-
-bool has_raised_limits(const GuestSpec& spec) {
-  static const GuestSpec usual;
-  return spec.timing.seats() == kSeats &&
-         (spec.memory_mib > usual.memory_mib || spec.data_mib > usual.data_mib ||
-          spec.key_limit > usual.key_limit || spec.key_history > usual.key_history);
-}
-
-bool needs_standby(const Guest& guest) {
-  const GuestSpec& spec = guest.record.spec;
-  if (spec.timing.seats() != kSeats || guest.is(GuestState::kHalted)) return false;
-  return has_raised_limits(spec) || is_large(guest) ||
-         (guest.report && guest.report->is_slow_to_repeat.value);
-}
-
-std::optional<HostId> find_sound_standby(const Observation& seen, const Guest& guest) {
-  std::vector<Standing> sound;
-  for (const std::optional<Standing>& one : {standby_of(guest), reserve_of(guest)}) {
-    if (is_sound(seen, guest, one)) sound.push_back(*one);
-  }
-  if (sound.empty()) return std::nullopt;
-  const auto doubts = [&](const Standing& one) {
-    return std::pair(seen.health.is_overdue(one.host),
-                     one.status.state != ReplicaState::kStandingBy);
-  };
-  return std::ranges::min(sound, {}, doubts).host;
-}
-
 bool has_a_ready_reserve(const Observation& seen, const Guest& guest) {
-  const std::optional<Standing> reserve = reserve_of(guest);
-  return is_sound(seen, guest, reserve) && !seen.health.is_overdue(reserve->host) &&
-         has_lasted(seen, *reserve, ReplicaState::kStandingBy, timings::kStandbyHeadStart);
+  const std::optional<HostId> host = find_sound_standby(seen, guest);
+  return guest.assignment().reserve && host && !seen.health.is_overdue(*host) &&
+         standby_has_been(seen, guest, ReplicaState::kStandingBy, timings::kStandbyHeadStart);
 }
 
-// It has its room and its pairs of hosts already, but for the pair with a seat that it vacated.
-bool can_put_learner_in_reserve(const Observation& seen, const placement::Reserves& reserves,
-                                const Guest& guest) {
-  const placement::Place place = *seen.fleet.find(guest.assignment().learner->member.host);
-  return std::ranges::none_of(guest.assignment().seats, &Member::is_vacated) &&
-         spreads_after_swap(seen.fleet, {guest.id()}, place) &&
-         reserves.keeps_tenants_apart(guest.id(), place);
-}
-
-bool stands_by_on(const Guest& guest, const HostId& host) {
-  const auto is_there = [&](const auto& one) { return one && one->host == host; };
-  return is_there(standby_of(guest)) || is_there(reserve_of(guest));
-}
-
-// A host that has only been silent for a while has the whole state, and a new standby would take as
-// long as a copy. But one that is slow and heard would be no better next time, and two bad
-// hosts must not pass a seat to and fro.
-bool should_keep_leaver(const Observation& seen, const Guest& guest) {
-  const Assignment& assignment = guest.assignment();
-  const HostId& leaver = assignment.learner->replaces;
-  const bool is_cut_off = guest.has_forgotten(leaver) ||
-                          std::ranges::find(assignment.seats, leaver, &Member::host)->is_vacated();
-  return needs_standby(guest) && !is_cut_off && seen.health.is_overdue(leaver) &&
-         !seen.health.has_hung_up(leaver) && !seen.draining.contains(leaver) &&
-         assignment.learner->member.host != guest.former_seat;
-}
-
-bool should_drop_standby(const Observation& seen, const Guest& guest) {
-  const std::optional<Standing> standby = standby_of(guest);
-  return standby && is_of_no_use(seen, guest, *standby, needs_standby(guest));
-}
-
-bool should_add_standby(const Observation& seen, const Guest& guest) {
-  return !guest.assignment().standby && needs_standby(guest) && is_untroubled(seen, guest);
-}
-
-std::optional<placement::Place> find_standby_host(const Observation& seen, const Guest& guest,
-                                                  const std::set<GuestId>& building) {
-  return find_host_among(seen, guest, building, [](placement::Place) { return true; });
-}
-
-bool should_drop_reserve(const Observation& seen, const placement::Reserves& reserves,
-                         const Guest& guest) {
-  const std::optional<Standing> reserve = reserve_of(guest);
-  if (!reserve) return false;
-  const placement::Place place = *seen.fleet.find(reserve->host);
-  return is_of_no_use(seen, guest, *reserve, needs_reserve(guest)) ||
-         !reserves.fits(guest.id(), place);
-}
-
-bool should_add_reserve(const Observation& seen, const Guest& guest) {
-  return guest.assignment().standby && !guest.assignment().reserve && needs_reserve(guest) &&
-         is_untroubled(seen, guest);
-}
-
-std::optional<placement::Place> find_reserve_host(const Observation& seen,
-                                                  const placement::Reserves& reserves,
-                                                  const Guest& guest,
-                                                  const std::set<GuestId>& building) {
-  return find_host_among(seen, guest, building, [&](placement::Place place) {
-    const placement::Fleet::Host& host = seen.fleet.host(place);
-    return !host.warm && !host.is_fully_reserved() && reserves.fits(guest.id(), place) &&
-           reserves.keeps_tenants_apart(guest.id(), place);
-  });
+bool should_drop_reserve(const Observation& seen, const Guest& guest) {
+  const std::optional<Learner>& reserve = guest.assignment().reserve;
+  return reserve && is_misplaced(seen, guest, reserve->member.host);
 }
 
 }  // namespace tercet::controller

@@ -148,10 +148,12 @@ constexpr Duration kStandbyHeadStart = 100ms;
 // A paused guest waits so long for its learner alone. Then a reserve races it, which has the rest
 // of the longest pause. It doubles each time that the two change places.
 constexpr Duration kLearnerHeadStart = 500ms;
-// A standby that takes longer shows that a second loss could not be mended within a pause.
-constexpr Duration kSlowBuild = 1s;
-// A former seat that stands by is kept this long although its host is still silent.
-constexpr Duration kLeaverPatience = 1s;
+// One of four seats that is slow or silent holds nobody up, and may come back with its state. So it
+// is kept for kLost, and twice the time that the usual budget takes to copy its snapshot.
+constexpr Duration kFourthSeatPatiencePerMib = 10ms;
+// One that is catching up has as long as a gateway gives a learner.
+constexpr Duration kCatchUpPatience = 15s;
+constexpr Duration kCatchUpPatiencePerMib = 250ms;
 // A standby that has stalled is kept this long. It may recover, and another costs a whole snapshot.
 constexpr Duration kStandbyPatience = 10s;
 // When all disks stall together, their hosts say so up to a second apart if they are idle, and a

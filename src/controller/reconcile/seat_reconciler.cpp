@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "common/base/probe.h"
+#include "common/model/seat_change.h"
+#include "controller/policy/fourth_seat_policy.h"
 #include "controller/policy/heat_policy.h"
 #include "controller/policy/host_ranking.h"
 #include "controller/policy/standby_policy.h"
@@ -154,17 +156,22 @@ void SeatReconciler::reconcile(GuestId id) {
   if (must_wait_for_its_turn(seen, *guest)) return;
   take_room_for_forgotten_seat(*guest);
   SeatAction action = decide_seats(seen, *guest, history, budget_);
-  if (const auto* seek = std::get_if<SeekRoom>(&action);
-      seek && (take_room_of_standbys(*guest, seek->wanted) || preempt_for(*guest, seek->wanted))) {
-    action = decide_seats(seen, *guest, history, budget_);
+  if (const auto* seek = std::get_if<SeekRoom>(&action)) {
+    const StandbyKeeper::Room room = take_room_of_standbys(*guest, seek->wanted);
+    if (room == StandbyKeeper::Room::kComing) return;
+    if (room == StandbyKeeper::Room::kMade || preempt_for(*guest, seek->wanted))
+      action = decide_seats(seen, *guest, history, budget_);
   }
   std::visit([&](const auto& chosen) { apply(*guest, chosen); }, action);
 }
 
 // A guest that has a learner may give it up, swap it or change it, and none of that adds a build.
-// Nor does calling on a standby.
+// Nor does calling on a standby, or retiring a seat.
 bool SeatReconciler::must_wait_for_its_turn(const Observation& seen, const Guest& guest) {
   if (guest.assignment().extra() || guest.assignment().fresh || !guest.current_report())
+    return false;
+  if (guest.assignment().retiring || guest.report->wants_swap || find_seat_to_retire(seen, guest) ||
+      can_wait_for_its_bad_seat(seen, guest))
     return false;
   const SeatNeed wanted = neediest_seat(seen, guest);
   if (wanted.need == Need::kNone) return false;
@@ -175,8 +182,9 @@ bool SeatReconciler::must_wait_for_its_turn(const Observation& seen, const Guest
                                                                : kGuestIsPaused);
 }
 
-// A standby is for a fault that may come, and this one is here.
-bool SeatReconciler::take_room_of_standbys(const Guest& guest, const SeatNeed& wanted) {
+// A fourth replica is for a fault that may come, and this one is here.
+StandbyKeeper::Room SeatReconciler::take_room_of_standbys(const Guest& guest,
+                                                          const SeatNeed& wanted) {
   const Observation seen = state_.observe(health_);
   return standbys_.make_way(seen.fleet.footprint(guest.id()), [&] {
     const auto place = find_host(seen, guest, last_resort(seen, guest, wanted), wanted.is_urgent());
@@ -196,8 +204,11 @@ void SeatReconciler::take_room_for_forgotten_seat(const Guest& guest) {
       return will_do ? std::vector{*place} : std::vector<placement::Place>();
     };
     const bool has_a_host = !search().empty() || find_sound_standby(seen, guest) ||
+                            may_retire(guest, seat) ||
                             find_host(seen, guest, seen.replacing(guest, seat), true);
-    if (!has_a_host && standbys_.make_way(seen.fleet.footprint(guest.id()), search)) return;
+    if (!has_a_host &&
+        standbys_.make_way(seen.fleet.footprint(guest.id()), search) != StandbyKeeper::Room::kNone)
+      return;
   }
 }
 
@@ -249,11 +260,11 @@ void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
   if (add.paid_from && add.serves.need == Need::kSlow) history.left_slow_seat_at = now;
   history.stand_in = add.serves.need >= Need::kSlow ? std::optional(add.host) : std::nullopt;
   history.doubted_in = guest.assignment().epoch;
-  history.learner_alone_until = now + timings::kLearnerHeadStart;
   history.learner_added_at = now;
   history.learners_given_up += guest.assignment().learner.has_value();
   Assignment assignment = guest.assignment();
   assignment.learner = {state_.member_on(add.host), add.serves.seat};
+  assignment.reserve.reset();  // It is that host, or else was not fit to be.
   if (add.vacates) {
     TERCET_PROBE("controller: vacated a seat");
     seat_on(assignment, add.serves.seat).address.clear();
@@ -272,7 +283,8 @@ void SeatReconciler::apply(const Guest& guest, const RetargetLearner& retarget) 
 // If the learner would be lost by it, a broken reserve could end an honest build with a word.
 void SeatReconciler::apply(const Guest& guest, const OvertakeLearner&) {
   constexpr unsigned kMostDoublings = 10;
-  if (!can_put_learner_in_reserve(state_.observe(health_), state_.reserves(), guest)) return;
+  const placement::Footprint& has = state_.fleet().footprint(guest.id());
+  if (has.vacated || !spreads_after_swap(state_.fleet(), {guest.id()}, *has.learner)) return;
   TERCET_PROBE("controller: a reserve overtook a learner");
   Assignment assignment = guest.assignment();
   Learner &learner = *assignment.learner, &reserve = *assignment.reserve;
@@ -288,24 +300,46 @@ void SeatReconciler::apply(const Guest& guest, const OvertakeLearner&) {
   reassign(guest, std::move(assignment));
 }
 
-void SeatReconciler::apply(const Guest& guest, const PromoteLearner&) {
+void SeatReconciler::apply(const Guest& guest, const Retire& retire) {
+  if (retire.seat) {
+    const Need need = need_of(state_.observe(health_), guest, *retire.seat).need;
+    const bool is_well = guest.replica_on(*retire.seat).state == ReplicaState::kVoting;
+    context_.log(fmt::format("{}: {} {}, retiring its seat", guest.name(), *retire.seat,
+                             describe(is_well || need >= Need::kSlow ? need : Need::kStuck)));
+    // So that the same host is not the first choice for the standby.
+    if (!is_well) health_.hear_of_late_seat(guest, *retire.seat, context_.loop.now());
+  }
   Assignment assignment = guest.assignment();
-  const auto promoted = *std::exchange(assignment.learner, std::nullopt);
+  assignment.retiring = retire.seat;
+  reassign(guest, std::move(assignment));
+}
+
+void SeatReconciler::apply(const Guest& guest, const RecordChange&) {
+  const Assignment& assignment = guest.assignment();
+  if (assignment.retiring) {
+    TERCET_PROBE("controller: retired one of four seats");
+    context_.log(fmt::format("{}: goes on without {}", guest.name(), *assignment.retiring));
+    freed_room_ = true;
+  } else if (assignment.standby) {
+    TERCET_PROBE("controller: gave a standby the fourth seat");
+    context_.log(
+        fmt::format("{}: {} takes a fourth seat", guest.name(), assignment.standby->member.host));
+  }
+  reassign(guest, with_change_made(assignment));
+}
+
+void SeatReconciler::apply(const Guest& guest, const PromoteLearner&) {
+  const Learner& promoted = *guest.assignment().learner;
   context_.log(fmt::format("{}: {} takes the seat of {}", guest.name(), promoted.member.host,
                            promoted.replaces));
-  if (should_keep_leaver(state_.observe(health_), guest)) {
-    TERCET_PROBE("controller: kept a leaver as a standby");
-    assignment.standby = {seat_on(assignment, promoted.replaces)};
-  }
-  seat_on(assignment, promoted.replaces) = promoted.member;
+  if (guest.assignment().has_four_seats()) TERCET_PROBE("controller: swapped one of four seats");
   ReplacementHistory& history = troubled_.at(guest.id());
   history.build_failed = false;
-  history.overtakings = 0;
   history.failed_hosts.clear();
   history.learners_given_up = 0;
   history.stand_in.reset();
   freed_room_ = true;
-  reassign(guest, std::move(assignment));
+  reassign(guest, with_change_made(guest.assignment()));
 }
 
 void SeatReconciler::apply(const Guest& guest, const DropLearner&) {

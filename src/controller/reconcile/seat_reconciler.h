@@ -37,7 +37,7 @@ class SeatReconciler {
   bool must_wait_for_its_turn(const Observation& seen, const Guest& guest);
   void pass_turn();
   void keep_headroom();
-  bool take_room_of_standbys(const Guest& guest, const SeatNeed& wanted);
+  StandbyKeeper::Room take_room_of_standbys(const Guest& guest, const SeatNeed& wanted);
   void take_room_for_forgotten_seat(const Guest& guest);
   bool preempt_for(const Guest& guest, const SeatNeed& wanted);
 
@@ -49,6 +49,8 @@ class SeatReconciler {
   void apply(const Guest& guest, const seat_action::RetargetLearner& retarget);
   void apply(const Guest& guest, const seat_action::RaceLearner&) { standbys_.race(guest); }
   void apply(const Guest& guest, const seat_action::OvertakeLearner&);
+  void apply(const Guest& guest, const seat_action::Retire& retire);
+  void apply(const Guest& guest, const seat_action::RecordChange&);
   void apply(const Guest& guest, const seat_action::PromoteLearner&);
   void apply(const Guest& guest, const seat_action::DropLearner&);
   void apply(const Guest& guest, const seat_action::KeepAsStandby&);

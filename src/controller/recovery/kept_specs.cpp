@@ -29,7 +29,7 @@ bool is_later(const GuestSpec& kept, const GuestRecord& record) {
          (kept.upgrade && kept.upgrade->to.number > ended && !knows_upgrades_of(listed, kept));
 }
 
-// Of its seats, enough to begin an upgrade, and so enough that the others could not.
+// Of its seats, enough to begin an upgrade.
 ptrdiff_t quorum_of(const Guest& guest) {
   return std::min<ptrdiff_t>(std::ssize(guest.assignment().seats), kQuorum);
 }
@@ -195,7 +195,8 @@ bool KeptSpecs::has_not_begun(const GuestSpec& spec, const Guest& guest) {
            (witness == witnesses_.end() || witness->second.has_answered) &&
            !shows_that_it_may_have_begun(seat, spec);
   };
-  if (std::ranges::count_if(guest.assignment().seat_hosts(), shows_no_sign) < quorum_of(guest)) {
+  const std::vector<HostId> seats = guest.assignment().seat_hosts();
+  if (std::ssize(seats) - std::ranges::count_if(seats, shows_no_sign) >= quorum_of(guest)) {
     unbegun_since_.erase(guest.id());
     return false;
   }

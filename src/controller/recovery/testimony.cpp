@@ -21,7 +21,7 @@ auto age_of(const ReplicaConfig& config) {
 }
 
 bool are_seats_of(const GuestSpec& spec, const std::vector<HostId>& seats) {
-  return seats.size() == spec.timing.seats() &&
+  return spec.timing.can_have_seats(seats.size()) &&
          std::set(seats.begin(), seats.end()).size() == seats.size();
 }
 
@@ -67,6 +67,14 @@ bool is_disputed(const ReplicaConfig& config, const Holdings& holdings) {
   });
 }
 
+bool is_a_possible_change(const GuestSpec& spec, const SwapNotice& notice) {
+  if (std::ranges::count(notice.seats, notice.learner) > 0) return false;
+  std::vector<HostId> after = notice.seats;
+  if (notice.leaver != HostId{} && std::erase(after, notice.leaver) == 0) return false;
+  if (notice.learner != HostId{}) after.push_back(notice.learner);
+  return are_seats_of(spec, after);
+}
+
 // No seal covers a notice or a log's end. Numbers near their largest would leave none for later.
 bool is_plausible(const ReplicaOnDisk& holding) {
   const ReplicaConfig& config = holding.config;
@@ -79,8 +87,7 @@ bool is_plausible(const ReplicaOnDisk& holding) {
   return !notice ||
          (is_near(notice->epoch.value, config.epoch.value) &&
           is_near(notice->version, config.version) && are_seats_of(config.spec, notice->seats) &&
-          std::ranges::count(notice->seats, notice->leaver) == 1 &&
-          std::ranges::count(notice->seats, notice->learner) == 0);
+          is_a_possible_change(config.spec, *notice));
 }
 
 // A former seat that missed its tombstone takes any replica config of an old copy of etcd, and then

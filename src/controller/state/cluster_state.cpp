@@ -12,6 +12,7 @@
 #include "common/base/hash.h"
 #include "common/base/probe.h"
 #include "controller/policy/footprint.h"
+#include "controller/policy/fourth_seat_policy.h"
 #include "controller/policy/timings.h"
 #include "controller/state/seal.h"
 
@@ -37,8 +38,10 @@ Member member_of(const HostRecord& host) { return {HostId{host.id}, host.address
 
 // Its hosts may have had notice of a swap, which only a later replica config takes back.
 bool drops_learner(const Assignment& before, const Assignment& after) {
-  return before.learner &&
-         (!after.learner || after.learner->member.host != before.learner->member.host);
+  const auto drops = [](const std::optional<Learner>& from, const std::optional<Learner>& to) {
+    return from && (!to || to->member.host != from->member.host);
+  };
+  return drops(before.learner, after.learner) || drops(before.extra(), after.extra());
 }
 
 // One that stays on its host keeps its replica, and so its number.
@@ -58,7 +61,8 @@ Lineage lineage_after(const GuestRecord& record, const Assignment& next) {
   const Assignment& last = record.assignment;
   Lineage lineage = record.lineage;
   if (last.fresh && !next.fresh) lineage.first_seats = next.seat_hosts();
-  if (!last.fresh && last.seat_hosts() != next.seat_hosts()) ++lineage.swaps;
+  if (!last.fresh && (last.seat_hosts() != next.seat_hosts() || last.zone_mates != next.zone_mates))
+    ++lineage.swaps;
   if (next.forced && next.epoch != last.epoch) ++lineage.forced_recoveries;
   return lineage;
 }
@@ -146,12 +150,14 @@ void ClusterState::load_sound(GuestRecord record) {
   chain_.note_guest_id(record.spec.id);
   const std::vector<HostId> dropped = drop_unsound_extras(record.assignment);
   const Guest& guest = admit(std::move(record));
-  guests_.at(guest.id()).was_slow_to_build = guest.assignment().reserve.has_value();
-  if (dropped.empty()) return;
-  context_.log(fmt::format("{}: giving up a learner or standby that makes no sense", name));
-  // In a new epoch, so that the seats take back any notice of a swap.
   Assignment assignment = guest.assignment();
-  ++assignment.epoch.value;
+  if (!assignment.learner) assignment.reserve.reset();
+  if (dropped.empty() && assignment == guest.assignment()) return;
+  if (!dropped.empty()) {
+    context_.log(fmt::format("{}: giving up a learner or standby that makes no sense", name));
+    // In a new epoch, so that the seats take back any notice of a swap.
+    ++assignment.epoch.value;
+  }
   reassign(guest.id(), std::move(assignment));
   for (const HostId& host : dropped) {
     if (hosts_of(&guest.record).contains(host)) continue;
@@ -214,7 +220,6 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
                         .epoch_nonce = draw_nonce()});
   guest.ladder = {.paid_at = context_.loop.now() + guest.record.spec.slip_debt,
                   .stragglers_paid_at = context_.loop.now() + guest.record.spec.straggler_debt};
-  displace_reserves(guest);
   write(nullptr, &guest.record);
   chain_.require_absent(keys::kGuests + guest.name());
   return guest;
@@ -224,7 +229,6 @@ void ClusterState::revive(GuestRecord record) {
   record.epoch_nonce = draw_nonce();
   amend_new_guest_(record.spec, record.assignment);
   Guest& guest = admit(std::move(record));
-  displace_reserves(guest);
   write(nullptr, &guest.record);
 }
 
@@ -344,12 +348,12 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
                            const Takeover& takeover) {
   record.lineage = lineage_after(record, assignment);
   assignment.version = record.assignment.version + 1;
-  if (assignment.learner) assignment.standby.reset();
-  if (const auto& standby = assignment.standby;
-      standby &&
-      std::ranges::count(record.assignment.seats, standby->member.host, &Member::host) > 0) {
-    guest.former_seat = standby->member.host;
+  if (assignment.learner) {
+    assignment.standby.reset();
+    assignment.retiring.reset();
   }
+  TERCET_CHECK(!assignment.retiring || assignment.has_four_seats());
+  TERCET_CHECK(!assignment.standby || !assignment.has_four_seats());
   name_extras(record.assignment, assignment);
   const auto &last_reserve = record.assignment.reserve, &reserve = assignment.reserve;
   if (!last_reserve || (reserve && reserve->member.host != last_reserve->member.host) ||
@@ -413,13 +417,15 @@ bool ClusterState::take(const GuestReport& report, RealTime made_at) {
     const bool same = before != guest.replicas.end() && before->second.state == replica.state;
     const bool has_voted = replica.state == ReplicaState::kVoting ||
                            (before != guest.replicas.end() && before->second.has_voted);
+    const bool was_unsound =
+        before != guest.replicas.end() && before->second.state != ReplicaState::kVoting;
+    const RealTime now = context_.loop.now();
     replicas[replica.host] =
-        same ? before->second : Guest::ReplicaStatus{replica.state, context_.loop.now(), has_voted};
+        same ? before->second
+             : Guest::ReplicaStatus{replica.state, now, has_voted,
+                                    was_unsound ? before->second.unsound_since : now};
   }
   guest.replicas = std::move(replicas);
-  guest.was_slow_to_build |= guest.assignment().standby && guest.is(GuestState::kServing) &&
-                             guest.standby.state == ReplicaState::kCatchingUp &&
-                             context_.loop.now() - guest.standby.since > timings::kSlowBuild;
   if (guest.assignment().standby && report.version == guest.assignment().version &&
       report.standby != guest.standby.state) {
     guest.standby = {report.standby, context_.loop.now()};
@@ -470,9 +476,6 @@ void ClusterState::enter(const Guest& guest) {
   if (!guest.assignment().forgotten.empty()) with_forgotten_seats_.insert(guest.id());
   if (lacks_env_key(guest.record.spec)) without_env_keys_.insert(guest.id());
   fleet_.put(guest.id(), footprint_of(guest, fleet_));
-  if (const auto& reserve = guest.assignment().reserve) {
-    reserves_.put(guest.id(), fleet_.place_of(reserve->member.host));
-  }
   GatewayLoad& load = loads_[guest.assignment().gateway];
   ++load.guests;
   load.requests += guest.load();
@@ -485,27 +488,9 @@ void ClusterState::withdraw(const Guest& guest) {
   with_forgotten_seats_.erase(guest.id());
   without_env_keys_.erase(guest.id());
   fleet_.erase(guest.id());
-  reserves_.put(guest.id(), std::nullopt);
   const auto load = loads_.find(guest.assignment().gateway);
   load->second.requests -= guest.load();
   if (--load->second.guests == 0) loads_.erase(load);
-}
-
-// For a change that has been entered and is yet to be written.
-void ClusterState::displace_reserves(Guest& guest) {
-  while (const auto id = reserves_.find_displaced_by(guest.id())) {
-    Guest& loser = guests_.at(*id);
-    GuestRecord& record = loser.record;
-    const GuestRecord before = record;
-    record.assignment.reserve.reset();
-    reserves_.put(*id, std::nullopt);
-    if (&loser == &guest) continue;
-    TERCET_PROBE("controller: a reserve made way");
-    context_.log(fmt::format("{}: giving up the reserve on {}, to make room", loser.name(),
-                             before.assignment.reserve->member.host));
-    ++record.assignment.version;
-    write(&before, &record);
-  }
 }
 
 void ClusterState::rewrite(Guest& guest, GuestRecord record) {
@@ -521,10 +506,10 @@ void ClusterState::rewrite(Guest& guest, GuestRecord record) {
     record.assignment.standby = std::exchange(record.assignment.reserve, std::nullopt);
     guest.standby = guest.reserve;
   }
+  record.assignment.next_zone_mates = choose_zone_mates(fleet_, guest, record.assignment);
   withdraw(guest);
   const GuestRecord before = std::exchange(guest.record, std::move(record));
   enter(guest);
-  displace_reserves(guest);
   write(&before, &guest.record);
 }
 
@@ -577,14 +562,6 @@ void ClusterState::write_tombstone(const HostId& host, const Tombstone& tombston
   const std::string key = keys::replica_config(host, tombstone.guest);
   chain_.append({{key, print_record(PlacementRecord{.tombstone = tombstone})},
                  {key + keys::kSpecSuffix, std::nullopt}});
-}
-
-std::vector<GuestId> ClusterState::guests_on(const HostId& host) const {
-  std::vector<GuestId> guests = fleet_.guests_on(host);
-  if (const auto place = fleet_.find(host)) {
-    std::ranges::copy(reserves_.on(*place), std::back_inserter(guests));
-  }
-  return guests;
 }
 
 Member ClusterState::member_on(const HostId& host) const { return member_of(hosts_.at(host)); }

@@ -10,7 +10,6 @@
 #include <string>
 
 #include "cluster/membership/mirror.h"
-#include "controller/placement/reserves.h"
 #include "controller/policy/observation.h"
 #include "controller/state/commit_chain.h"
 
@@ -67,8 +66,8 @@ class ClusterState {
   bool take_env_key(GuestId id, ByteView key);
   void choose_gateway(GuestId id, const GatewayId& gateway);
   // Gives `assignment` the next version. A learner takes the place of any standby, and if it is on
-  // the same host as that or the reserve it keeps that replica. With neither a learner nor a
-  // standby, the reserve becomes the standby.
+  // the same host as that or the reserve it keeps that replica. With no learner, the reserve
+  // becomes the standby. This also sets its next_zone_mates.
   void reassign(GuestId id, Assignment assignment);
   // Only if it is of the guest's present epoch, and from the gateway that has that.
   void note_saved(uint64_t gateway_incarnation, GuestId id, const SavedMark& saved);
@@ -120,9 +119,7 @@ class ClusterState {
 
   placement::Fleet& fleet() { return fleet_; }
   const placement::Fleet& fleet() const { return fleet_; }
-  const placement::Reserves& reserves() const { return reserves_; }
-  // Those with a reserve there too.
-  std::vector<GuestId> guests_on(const HostId& host) const;
+  std::vector<GuestId> guests_on(const HostId& host) const { return fleet_.guests_on(host); }
 
  private:
   void load_sound(cluster::GuestRecord record);
@@ -134,7 +131,6 @@ class ClusterState {
   void index_modules(const GuestSpec& spec, bool is_listed);
   void enter(const Guest& guest);
   void withdraw(const Guest& guest);
-  void displace_reserves(Guest& guest);
   void rewrite(Guest& guest, cluster::GuestRecord record);
   void write(const cluster::GuestRecord* before, cluster::GuestRecord* after);
   void sample_rate(Guest& guest);
@@ -155,7 +151,6 @@ class ClusterState {
   std::map<GatewayId, GatewayLoad> loads_;
   std::map<std::string, std::set<GuestId>> module_users_;
   placement::Fleet fleet_;
-  placement::Reserves reserves_{fleet_};
 };
 
 }  // namespace tercet::controller

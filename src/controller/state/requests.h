@@ -263,9 +263,11 @@ inline tl::unexpected<Refusal> room_is_spare() {
 }
 
 inline tl::unexpected<Refusal> no_room_for_standby() {
-  return refuse(Refusal::Kind::kNoRoom,
-                "a guest with more than the default limits needs a standby to fail over in 2 s, "
-                "and no host can be that: keep to the defaults, or ask the operator");
+  return refuse(
+      Refusal::Kind::kNoRoom,
+      "a guest with --replicas 4, or with more than the default limits, needs a fourth host, "
+      "and none can take it: keep to the defaults, or have the operator add a host on a fourth "
+      "machine");
 }
 
 inline tl::unexpected<Refusal> dedicated_to_another(const GatewayId& gateway) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/records/keys.h"
+#include "common/model/seat_change.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -86,7 +87,7 @@ void SlipShares::take(const Guest& guest) {
     const auto share = next_share(account.free, quota_of(tenant) - guests + 1);
     last_hosts = std::move(account.free.extract(share).mapped());
   }
-  if (!guest.record.chosen_hosts && guest.assignment().seat_hosts() != last_hosts) {
+  if (!guest.record.chosen_hosts && first_three_seats(guest.assignment()) != last_hosts) {
     account.draws.charge(guests + account.free.size(), context_.loop.now());
   }
   save(tenant);
@@ -110,7 +111,7 @@ void SlipShares::add_share_of(const Guest& guest, Account& account) const {
     paid_at = std::max(paid_at, now + most_debt(timing) + timing.slip_refill);
   }
   if (timing.is_scheduled()) paid_at += kSlipsOutsideTheGateway * timing.slip_refill;
-  account.free.emplace(paid_at, guest.assignment().seat_hosts());
+  account.free.emplace(paid_at, first_three_seats(guest.assignment()));
   account.stragglers_paid_at =
       std::max(account.stragglers_paid_at,
                guest.ladder ? guest.ladder->stragglers_paid_at : now + spec.straggler_debt);

@@ -1,6 +1,7 @@
 #include "protocol/core/median.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/base/check.h"
 #include "common/base/replication.h"
@@ -23,10 +24,11 @@ VirtualTime propose(const Timing& timing, const Lateness& seat) {
 
 std::optional<VirtualTime> median(const Timing& timing, std::span<const VirtualTime> heard) {
   static_assert(kSeats == 3, "the median of more seats needs other rules than these");
-  TERCET_CHECK(heard.size() <= timing.seats());
-  if (heard.size() == kSeats) {
-    const auto [low, high] = std::minmax(heard[0], heard[1]);
-    return std::clamp(heard[2], low, high);
+  TERCET_CHECK(heard.size() <= timing.seats() || timing.can_have_seats(heard.size()));
+  if (heard.size() >= kSeats) {
+    std::array<VirtualTime, kSeats> earliest;
+    std::partial_sort_copy(heard.begin(), heard.end(), earliest.begin(), earliest.end());
+    return earliest[1];
   }
   if (heard.size() == timing.seats()) return heard[0];
   // Whatever the third seat says, it is on one side of an equal pair.

@@ -18,8 +18,8 @@ struct Lateness {
 
 VirtualTime propose(const Timing& timing, const Lateness& seat);
 
-// The median of all the seats' proposals, if those heard so far determine it. There is at most
-// one from each seat, and none from a learner.
+// The median of three seats' proposals, if those heard so far determine it. Of four, the earliest
+// three count. There is at most one from each seat, and none from a learner.
 std::optional<VirtualTime> median(const Timing& timing, std::span<const VirtualTime> heard);
 
 // When replicas send an output that the guest made at `made`, under `--release at-once`.

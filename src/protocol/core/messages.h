@@ -96,7 +96,8 @@ struct Admit {
   TERCET_FIELDS(proposes, first_undecided, last_decision)
 };
 
-// To a standby, in place of Admit. It sends no outputs, hashes or proposals in this session.
+// To a reserve, or to a standby of format 3, in place of Admit. It sends no outputs, hashes or
+// proposals in this session.
 struct StandBy {
   TERCET_FIELDS()
 };

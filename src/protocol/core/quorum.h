@@ -13,7 +13,7 @@ namespace tercet::protocol {
 
 // A gateway's own number for each replica of a guest: seats, learner and reserve, in no order.
 using Slot = size_t;
-constexpr size_t kSlots = kSeats + kMaxLearners + kMaxReserves;
+constexpr size_t kSlots = kMostSeats + kMaxLearners;
 using Slots = std::bitset<kSlots>;
 
 template <class T>
@@ -26,15 +26,32 @@ Slots slots_where(Predicate holds) {
   return slots;
 }
 
+// Any two seats, unless they are zone mates. Two of four are no majority, and two such pairs need
+// not meet. That is safe because each epoch has one gateway, and the logs that the next one reads
+// meet every pair: see covers_all_saved().
 struct Quorum {
   Slots seats;
-  // The seats that a swap would leave. A swap both removes and adds, so an old and a new majority
-  // need not meet: while etcd may record it at any moment, both must be had.
+  // The seats that a change would leave. An old and a new pair need not meet: while etcd may record
+  // the change at any moment, both must be had.
   std::optional<Slots> next_seats;
+  // See Assignment::zone_mates.
+  Slots zone_mates;
+  Slots next_zone_mates;
 
+  Quorum before_change() const { return {.seats = seats, .zone_mates = zone_mates}; }
+  Quorum after_change() const {
+    return {.seats = next_seats.value(), .zone_mates = next_zone_mates};
+  }
+
+  // How many of the present seats these are. Zone mates together count as one.
+  size_t count(Slots voters) const {
+    return (voters & seats).count() - (voters & zone_mates).count() / 2;
+  }
   bool met_by(Slots voters) const {
-    const auto majority_of = [&](Slots all) { return 2 * (voters & all).count() > all.count(); };
-    return majority_of(seats) && (!next_seats || majority_of(*next_seats));
+    const auto is_enough_for = [&](const Quorum& one) {
+      return one.count(voters) >= (one.seats.count() == 1 ? 1 : kQuorum);
+    };
+    return is_enough_for(*this) && (!next_seats || is_enough_for(after_change()));
   }
 
   // The furthest point that a quorum has reached.

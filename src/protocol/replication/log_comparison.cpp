@@ -5,11 +5,18 @@
 
 namespace tercet::protocol {
 
-bool covers_all_saved(std::span<const LogStatus> statuses, size_t seats) {
-  const size_t majority = seats / 2 + 1;
-  const size_t intact = std::ranges::count_if(statuses, &LogStatus::intact);
-  const size_t whole = std::ranges::count_if(statuses, &LogStatus::whole);
-  return intact >= majority || (statuses.size() == seats && whole >= majority);
+bool covers_all_saved(const LogsRead& read, const Quorum& quorum) {
+  const Quorum savers = quorum.before_change();
+  for (Slot one = 0; one < kSlots; ++one) {
+    // With one seat, that alone saves.
+    for (Slot other = one; other < kSlots; ++other) {
+      const Slots pair = Slots().set(one).set(other);
+      if ((pair & ~savers.seats).any() || !savers.met_by(pair)) continue;
+      const bool has_a_sound_disk = (pair & ~read.all).none() && (pair & read.whole).any();
+      if ((pair & read.intact).none() && !has_a_sound_disk) return false;
+    }
+  }
+  return true;
 }
 
 bool less_advanced(const LogStatus& left, const LogStatus& right) {

@@ -2,16 +2,31 @@
 #pragma once
 
 #include <optional>
-#include <span>
 
 #include "protocol/core/entry_log.h"
 #include "protocol/core/messages.h"
+#include "protocol/core/quorum.h"
 
 namespace tercet::protocol {
 
+// The seats whose logs a new gateway has read, and those of them that say each thing: see
+// LogStatus.
+struct LogsRead {
+  Slots all;
+  Slots intact;
+  Slots whole;
+
+  void add(Slot slot, const LogStatus& status) {
+    all.set(slot);
+    intact[slot] = status.intact;
+    whole[slot] = status.whole;
+  }
+};
+
 // Whether the most advanced of these logs is sure to hold every entry that was ever saved, given
-// that at most one of `seats` has an old or an empty disk.
-bool covers_all_saved(std::span<const LogStatus> statuses, size_t seats);
+// that at most one seat has an old or an empty disk. Of each pair that could have saved an entry,
+// one seat must be intact, or else both must have been read. seat_model_test.cpp checks this rule.
+bool covers_all_saved(const LogsRead& read, const Quorum& quorum);
 
 // Orders logs by the epoch of their last entry, then by length. A gateway's first entry follows the
 // whole log that it adopted, so a log shows an epoch only once it has all of that.

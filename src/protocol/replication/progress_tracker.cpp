@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/check.h"
+#include "common/model/seat_change.h"
 
 namespace tercet::protocol {
 namespace {
@@ -49,20 +50,17 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
     }
     change.moved[*slot] = (*this)[*slot].readdress(member);
     quorum_.seats[*slot] = order_.size() < assignment.seats.size();
-    change.seated[*slot] = stays && slot == learner_ && is_seat(*slot);
-    change.unseated[*slot] = stays && seats_before[*slot] && !is_seat(*slot);
     order_.push_back(*slot);
+    change.seated[*slot] = stays && !seats_before[*slot] && is_seat(*slot);
   }
+  change.unseated = seats_before & (change.left | ~quorum_.seats);
+  quorum_.zone_mates = slots_of(assignment.zone_mates);
 
-  learner_.reset();
-  reserve_.reset();
+  learner_ = reserve_ = std::nullopt;
   if (change.seated.any()) learners_given_up_ = 0;
   if (last_learner && change.left[*last_learner]) ++learners_given_up_;
   if (assignment.learner) {
     learner_ = order_[assignment.seats.size()];
-    leaver_ = find(assignment.learner->replaces).value();
-    notice_ = {assignment.epoch, assignment.version, assignment.seat_hosts(),
-               assignment.learner->replaces, assignment.learner->member.host};
   } else if (assignment.standby) {
     standbys_.set(order_[assignment.seats.size()]);
   }
@@ -72,7 +70,27 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
     name(*assignment.reserve, change);
   }
   if (assignment.extra()) name(*assignment.extra(), change);
+  note_pending_change(assignment);
   return change;
+}
+
+Slots ProgressTracker::slots_of(const std::vector<HostId>& hosts) const {
+  Slots slots;
+  for (const HostId& host : hosts) slots.set(find(host).value());
+  return slots;
+}
+
+void ProgressTracker::note_pending_change(const Assignment& assignment) {
+  after_change_.reset();
+  joiner_ = leaver_ = std::nullopt;
+  const std::optional<SeatChange> pending = pending_change(assignment);
+  if (!pending) return;
+  const Assignment after = with_change_made(assignment);
+  after_change_ = {.seats = slots_of(after.seat_hosts()), .zone_mates = slots_of(after.zone_mates)};
+  notice_ = {assignment.epoch, assignment.version, assignment.seat_hosts(),
+             pending->leaver.value_or(HostId{}), pending->joiner.value_or(Member{}).host};
+  if (pending->leaver) leaver_ = find(notice_.leaver);
+  if (pending->joiner) joiner_ = find(notice_.learner);
 }
 
 // A standby that becomes the learner starts a new session, and so must catch up with the log as it
@@ -112,8 +130,13 @@ bool ProgressTracker::stop_presuming(Slot slot) {
 
 void ProgressTracker::note_unlinked(Slot slot, RealTime now) {
   TERCET_CHECK(presumed_[slot]);
-  if (!has_an_unlinked_seat()) unlinked_since_ = now;
+  if ((unlinked_ & presumed_).none()) unlinked_since_ = now;
   unlinked_.set(slot);
+}
+
+bool ProgressTracker::awaits_an_unlinked_seat() const {
+  return (unlinked_ & presumed_).any() &&
+         !are_enough_to_decide(admitted() | (presumed_ & ~unlinked_));
 }
 
 bool ProgressTracker::has_long_been_unlinked(Slot slot, RealTime now) const {
@@ -122,8 +145,7 @@ bool ProgressTracker::has_long_been_unlinked(Slot slot, RealTime now) const {
 
 bool ProgressTracker::no_seat_is_down() const {
   const Slots voters = admitted();
-  return ((voters | presumed_) & quorum_.seats) == quorum_.seats &&
-         Quorum{quorum_.seats}.met_by(voters);
+  return are_enough_to_decide(voters | presumed_) && quorum_.before_change().met_by(voters);
 }
 
 Slots ProgressTracker::with_snapshots() const {
@@ -224,7 +246,7 @@ Index ProgressTracker::first_needed(RealTime now) const {
 
 // A disk that comes back old may hold a snapshot, or a log, from before an upgrade. Its replica
 // then waits for a module that etcd let go of when every seat had a later snapshot. A rebuild costs
-// that seat its log, so both of the others must hold all of it.
+// that seat its log, so each of the others must hold all of it.
 bool ProgressTracker::is_outdated(Slot slot) const {
   const Replicator& seat = (*this)[slot];
   if (!seat.is_stuck() || seat.is_admitted() || !is_seat(slot)) return false;
@@ -246,8 +268,9 @@ void ProgressTracker::monitor_catch_ups(RealTime now) {
 }
 
 void ProgressTracker::require_joint_quorum() {
-  TERCET_CHECK(learner_ && (*this)[*learner_].is_admitted());
-  quorum_.next_seats = Slots(quorum_.seats).reset(leaver_).set(*learner_);
+  TERCET_CHECK(after_change_ && (!joiner_ || (*this)[*joiner_].is_admitted()));
+  quorum_.next_seats = after_change_->seats;
+  quorum_.next_zone_mates = after_change_->zone_mates;
 }
 
 void ProgressTracker::measure_pace(RealTime now) {

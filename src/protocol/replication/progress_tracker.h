@@ -19,8 +19,8 @@ class ProgressTracker {
   struct Change {
     Slots left;      // These followers are gone. Their slots may have been given to others.
     Slots moved;     // These have a new address, were named again, or began or ceased to stand by.
-    Slots seated;    // These were learners.
-    Slots unseated;  // These had seats, and are learners now.
+    Slots seated;    // These were the learner or the standby.
+    Slots unseated;  // These had seats, and have left or are being built again.
     Slots named;     // These have just been made a learner, a standby or a reserve.
     Slots stood_by;  // These were standbys or reserves before.
   };
@@ -45,13 +45,15 @@ class ProgressTracker {
   bool is_standby(Slot slot) const { return standbys_[slot]; }
   bool is_reserve(Slot slot) const { return slot == reserve_; }
   std::optional<Slot> learner() const { return learner_; }
-  // These two only while there is a learner.
-  Slot leaver() const { return leaver_; }
+  // See SeatChange.
+  bool has_pending_change() const { return after_change_.has_value(); }
+  std::optional<Slot> joiner() const { return joiner_; }
+  std::optional<Slot> leaver() const { return leaver_; }
   const SwapNotice& notice() const { return notice_; }
   unsigned learners_given_up() const { return learners_given_up_; }
-  // Both the old majority and the new, until the assignment next changes.
+  // Both the old quorum and the new, until the assignment next changes.
   void require_joint_quorum();
-  bool is_leaving(Slot slot) const { return learner_ && slot == leaver_; }
+  bool is_leaving(Slot slot) const { return slot == leaver_; }
   Slots admitted() const;
   // Those whose disks hold more than genesis.
   Slots with_snapshots() const;
@@ -60,6 +62,11 @@ class ProgressTracker {
   // See GuestReport::is_stranded.
   bool is_stranded(RealTime now) const;
   bool all_seats_vote() const { return (admitted() & quorum_.seats) == quorum_.seats; }
+  // Whether these include the three seats that a median needs, or the one of a single copy.
+  bool are_enough_to_decide(Slots slots) const {
+    return (slots & quorum_.seats).count() >= std::min(quorum_.seats.count(), kSeats);
+  }
+  bool enough_seats_vote() const { return are_enough_to_decide(admitted()); }
 
   // These seats voted until the last gateway handed the guest over. Until one is admitted it counts
   // for nothing, but is taken for slow and not for down, as it would have been under that gateway.
@@ -71,14 +78,16 @@ class ProgressTracker {
   bool presumes_any() const { return presumed_.any(); }
   // False if it was not presumed to vote.
   bool stop_presuming(Slot slot);
+  // None that the guest needs, that is. One of four may be.
   bool no_seat_is_down() const;
   // A seat whose link was reset may be dead, until it answers on another.
   void note_unlinked(Slot slot, RealTime now);
   void note_linked(Slot slot) { unlinked_.reset(slot); }
-  bool has_an_unlinked_seat() const { return (unlinked_ & presumed_).any(); }
+  // False if enough others vote.
+  bool awaits_an_unlinked_seat() const;
   bool has_long_been_unlinked(Slot slot, RealTime now) const;
   // Whether three replicas exist, so that two equal proposals are their median.
-  bool may_decide() const { return no_seat_is_down() && !has_an_unlinked_seat(); }
+  bool may_decide() const { return no_seat_is_down() && !awaits_an_unlinked_seat(); }
 
   // The furthest that the admitted members of `quorum` have come, by one measure.
   Index reached(const Quorum& quorum, Index (Replicator::*measure)() const) const;
@@ -132,6 +141,8 @@ class ProgressTracker {
     return points;
   }
 
+  Slots slots_of(const std::vector<HostId>& hosts) const;
+  void note_pending_change(const Assignment& assignment);
   void name(const Learner& extra, Change& change);
 
   Replicator::Shared shared_;
@@ -141,8 +152,10 @@ class ProgressTracker {
   std::optional<Slot> learner_;
   Slots standbys_;
   std::optional<Slot> reserve_;
-  Slot leaver_ = 0;
-  SwapNotice notice_;               // While there is a learner.
+  std::optional<Quorum> after_change_;  // These four are of the pending change.
+  std::optional<Slot> joiner_;
+  std::optional<Slot> leaver_;
+  SwapNotice notice_;
   unsigned learners_given_up_ = 0;  // In a row.
   Pace pace_;
   Slots presumed_;

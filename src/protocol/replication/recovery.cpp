@@ -5,7 +5,6 @@
 #include "common/base/probe.h"
 #include "common/base/replication.h"
 #include "protocol/core/limits.h"
-#include "protocol/replication/log_comparison.h"
 
 namespace tercet::protocol {
 namespace {
@@ -24,14 +23,6 @@ constexpr Duration kFetchPatience[] = {500ms, 4s, 32s, 256s};
 constexpr Duration kFetchPatiencePerByte = 250ns;
 constexpr size_t kUsualLogBytes = 2 * kCheckpointBytes;
 
-SavedMark furthest_of(const std::vector<LogStatus>& statuses) {
-  SavedMark furthest;
-  for (const LogStatus& status : statuses) {
-    if (!status.blank()) furthest = std::max(furthest, {status.runs.back().epoch, status.last});
-  }
-  return furthest;
-}
-
 }  // namespace
 
 bool Recovery::advance(const Assignment& assignment, RealTime now) {
@@ -41,9 +32,8 @@ bool Recovery::advance(const Assignment& assignment, RealTime now) {
   began_ = began_.value_or(now);
   Slots seats = fenced_seats();
   unreachable_ &= ~seats;
-  const std::vector<LogStatus> heard = statuses(seats, assignment);
-  lacks_saved_entries_ = covers_all_saved(heard, assignment.seats.size()) &&
-                         furthest_of(heard) < assignment.takeover.saved;
+  lacks_saved_entries_ = covers_all_saved(logs_of(seats, assignment), tracker_.quorum()) &&
+                         furthest_of(seats) < assignment.takeover.saved;
   if (are_enough(seats & ~doubted_, assignment)) seats &= ~doubted_;
   if (source_ && !seats[source_->slot]) {
     TERCET_PROBE("recovery: gave up on a slow source");
@@ -65,31 +55,41 @@ Slots Recovery::fenced_seats() const {
 
 // With an empty disk for each other seat that an operator has declared gone, or whose log alone was
 // refused. Two refusals are more than one fault explains.
-std::vector<LogStatus> Recovery::statuses(Slots seats, const Assignment& assignment) const {
-  std::vector<LogStatus> statuses;
+LogsRead Recovery::logs_of(Slots seats, const Assignment& assignment) const {
+  LogsRead read;
   for (const Slot slot : tracker_.slots()) {
     const Replicator& follower = tracker_[slot];
     if (seats[slot]) {
-      statuses.push_back(follower.status());
+      read.add(slot, follower.status());
     } else if (std::ranges::count(assignment.forgotten, follower.member().host) > 0 ||
                refused_ == Slots().set(slot)) {
-      statuses.emplace_back();
+      read.add(slot, LogStatus{});
     }
   }
-  return statuses;
+  return read;
+}
+
+SavedMark Recovery::furthest_of(Slots seats) const {
+  SavedMark furthest;
+  for (const Slot slot : tracker_.slots()) {
+    const LogStatus& status = tracker_[slot].status();
+    if (seats[slot] && !status.blank())
+      furthest = std::max(furthest, {status.runs.back().epoch, status.last});
+  }
+  return furthest;
 }
 
 bool Recovery::are_enough(Slots seats, const Assignment& assignment) const {
-  const std::vector<LogStatus> heard = statuses(seats, assignment);
-  if (std::ranges::all_of(heard, &LogStatus::blank)) return false;
-  return assignment.forced || (covers_all_saved(heard, assignment.seats.size()) &&
-                               furthest_of(heard) >= assignment.takeover.saved);
+  const auto has_a_log = [&](Slot slot) { return seats[slot] && !tracker_[slot].status().blank(); };
+  if (slots_where(has_a_log).none()) return false;
+  return assignment.forced || (covers_all_saved(logs_of(seats, assignment), tracker_.quorum()) &&
+                               furthest_of(seats) >= assignment.takeover.saved);
 }
 
 // For a seat that has not answered. It can have nothing more if the last gateway handed over all.
 bool Recovery::is_worth_waiting(Slots seats, const Assignment& assignment, RealTime now) const {
   const Takeover& takeover = assignment.takeover;
-  if (takeover.is_clean && furthest_of(statuses(seats, assignment)) == takeover.saved) return false;
+  if (takeover.is_clean && furthest_of(seats) == takeover.saved) return false;
   return (tracker_.quorum().seats & ~seats & ~unreachable_ & ~doubted_).any() &&
          now < patience_ends(assignment);
 }
@@ -104,19 +104,18 @@ bool Recovery::may_adopt(Slots seats, const Assignment& assignment, RealTime now
     enough_since_.reset();
     return false;
   }
-  const std::vector<LogStatus> heard = statuses(seats, assignment);
-  const bool safe = covers_all_saved(heard, assignment.seats.size());
+  const LogsRead read = logs_of(seats, assignment);
+  const bool safe = covers_all_saved(read, tracker_.quorum());
   enough_since_ = enough_since_.value_or(now);
   const bool waits = now - *enough_since_ < (safe ? kThirdSeatWait : kForcedWait) ||
                      is_worth_waiting(seats, assignment, now);
-  if (heard.size() < assignment.seats.size() && waits) {
+  if (read.all.count() < assignment.seats.size() && waits) {
     if (now - *enough_since_ >= kThirdSeatWait) laggards_ |= tracker_.quorum().seats & ~seats;
     return false;
   }
 
   if (!safe) TERCET_PROBE("recovery: forced");
-  const size_t intact = std::ranges::count_if(heard, &LogStatus::intact);
-  if (intact < kQuorum) TERCET_PROBE("recovery: from all seats");
+  if (read.intact.count() < kQuorum) TERCET_PROBE("recovery: from all seats");
   return true;
 }
 
@@ -234,11 +233,16 @@ void Recovery::on_session_closed(Slot slot) {
 
 ByteView Recovery::why_it_waits() const {
   if (has_met_a_forgery_) {
-    return "a seat gave a log that no gateway sealed, and the other two are needed. If every seat "
+    return "a seat gave a log that no gateway sealed, and the others are needed. If every seat "
            "does that, this gateway's log.key is not the one that the guest's last gateway had";
   }
   if (lacks_saved_entries_) {
     return "the seats that have answered lack entries that its last gateway had saved";
+  }
+  if (tracker_.quorum().seats.count() == kMostSeats) {
+    return "its log must be read from three seats that have not restarted, or else from all four, "
+           "of "
+           "which three must have their disks";
   }
   return "its log must be read from two seats that have not restarted, or else from all three, of "
          "which two must have their disks";

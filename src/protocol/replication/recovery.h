@@ -15,11 +15,14 @@
 // third seat is waited for unless its link has failed, and no log is adopted that is shorter than
 // earlier gateways have told the controller was saved. They tell it before an entry that a seat
 // lacks is acknowledged: see Sequencer::take_mark().
+//
+// With four seats all this holds for "the other three" and "the fourth": see covers_all_saved().
 #pragma once
 
 #include <optional>
 #include <vector>
 
+#include "protocol/replication/log_comparison.h"
 #include "protocol/replication/progress_tracker.h"
 
 namespace tercet::protocol {
@@ -57,7 +60,9 @@ class Recovery {
   };
 
   Slots fenced_seats() const;
-  std::vector<LogStatus> statuses(Slots seats, const Assignment& assignment) const;
+  LogsRead logs_of(Slots seats, const Assignment& assignment) const;
+  // Zero if all are blank.
+  SavedMark furthest_of(Slots seats) const;
   bool are_enough(Slots seats, const Assignment& assignment) const;
   bool is_worth_waiting(Slots seats, const Assignment& assignment, RealTime now) const;
   bool may_adopt(Slots seats, const Assignment& assignment, RealTime now);

@@ -3,7 +3,7 @@
 // A first start, a restart, a broken link, a new gateway and a learner all take the same way:
 //
 //   Waiting -> Fencing -> Fenced -> Following -> Admitted
-//      ^                    |           \-> StandingBy, if it is a standby
+//      ^                    |           \-> StandingBy, if no seat is meant for it
 //      +--- needs a snapshot, or from any stage: its session is closed
 #pragma once
 
@@ -97,6 +97,7 @@ class Replicator {
   bool is_fenced() const { return stage_ == Stage::kFenced; }
   bool is_following() const { return stage_ >= Stage::kFollowing; }
   bool has_caught_up() const { return stage_ >= Stage::kStandingBy; }
+  bool is_standing_by() const { return stage_ == Stage::kStandingBy; }
   bool is_admitted() const { return stage_ == Stage::kAdmitted; }
   // It has followed for a while, and its host has neither run an entry nor done any work for it.
   bool is_stuck() const { return is_stuck_; }

@@ -6,7 +6,7 @@ namespace tercet::protocol {
 namespace {
 
 // The vote is taken for every entry, so it allocates nothing.
-using Times = absl::InlinedVector<WallTime, kSeats + 1>;
+using Times = absl::InlinedVector<WallTime, kMostSeats + 1>;
 
 // An even number of times has two medians, and anything between them is as good.
 WallTime median_nearest(WallTime current, Times& times) {

@@ -20,7 +20,7 @@ struct CalendarVote {
   };
 
   Voter gateway;
-  absl::InlinedVector<Voter, kSeats> seats;
+  absl::InlinedVector<Voter, kMostSeats> seats;
 
   // The time nearest to `current` that no majority of the machines finds too early or too late. So
   // a tie changes nothing, and a machine that has not been heard is content with `current`.

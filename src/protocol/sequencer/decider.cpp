@@ -101,11 +101,11 @@ const Decider::Batch* Decider::decide(const Batch& batch) {
   const auto time = median(timing_, std::span(heard).first(count));
   if (!time) return nullptr;
 
-  TERCET_CHECK(*time >= last_.time);
-  last_ = {batch.id.index, *time};
+  // Of four seats, two late ones may have decided the last batch, and the other two this one.
+  last_ = {batch.id.index, std::max(*time, last_.time)};
   if (history_.size() == kHistoryLength) history_.pop_front();
   Batch& decided = history_.emplace_back(batch);
-  decided.time = *time;
+  decided.time = last_.time;
   decided.hosts = hosts_;
   return &decided;
 }

@@ -33,8 +33,7 @@ class Decider {
   // Each entry of the log in order, whether adopted or newly sealed.
   void note(const Entry& entry);
 
-  // A seat begins to propose, from first_undecided() on, and no earlier than last_decision(). So
-  // two seats are always at or after the last decision, and medians never decrease.
+  // A seat begins to propose, from first_undecided() on, and no earlier than last_decision().
   void open(Slot slot, const HostId& host);
   // Forgets what a seat proposed: it may have lost that with its disk.
   void close(Slot slot);

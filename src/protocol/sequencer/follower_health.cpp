@@ -35,7 +35,7 @@ Replicator::Due FollowerHealth::supervise(Slot slot, RealTime now) {
   if (!tracker_[slot].is_admitted()) stalls_[slot] = {};
   stalls_[slot].observe(state_by_lag(slot, now) == ReplicaState::kSlow, now);
   // Delivery may be waiting for it. If not, it can take the time to get close.
-  Duration allowed_lag = tracker_.all_seats_vote() ? kSlowLag / 3 : kMaxGap / 2;
+  Duration allowed_lag = tracker_.enough_seats_vote() ? kSlowLag / 3 : kMaxGap / 2;
   if (tracker_.is_presumed(slot)) allowed_lag = kMaxGap;
   if (tracker_[slot].is_following() && tracker_.is_outdated(slot)) return Replicator::Due::kDismiss;
   note_arrears(slot, now);
@@ -76,7 +76,7 @@ void FollowerHealth::note_arrears(Slot slot, RealTime now) {
 bool FollowerHealth::hangs_the_guest(Slot slot, RealTime now) const {
   if (!tracker_.quorum().next_seats) return false;
   const Slots hung = slots_where([&](Slot each) { return now >= arrears_[each].hung_at; });
-  return hung[slot] && !Quorum{tracker_.quorum().seats}.met_by(tracker_.admitted() & ~hung);
+  return hung[slot] && !tracker_.quorum().before_change().met_by(tracker_.admitted() & ~hung);
 }
 
 RealTime FollowerHealth::next_wake(RealTime now) const {
@@ -117,10 +117,10 @@ void FollowerHealth::watch_hold_ups(std::optional<Index> batch, Slots proposers,
   for (const Slot slot : tracker_.slots()) {
     Replicator& follower = tracker_[slot];
     const auto is_the_last_of = [&](Slots done) {
-      return (tracker_.quorum().seats & ~done) == Slots().set(slot);
+      return !tracker_.are_enough_to_decide(done) && tracker_.are_enough_to_decide(done.set(slot));
     };
     const bool is_needed = slot == tracker_.learner()
-                               ? voters.any() && voters != tracker_.quorum().seats
+                               ? voters.any() && !tracker_.are_enough_to_decide(voters)
                                : has_quorum && is_the_last_of(voters);
     const bool builds = (is_needed || (tracker_.is_standby(slot) && has_quorum)) &&
                         state_by_lag(slot, now) == ReplicaState::kCatchingUp;
@@ -131,13 +131,13 @@ void FollowerHealth::watch_hold_ups(std::optional<Index> batch, Slots proposers,
     if (slot == tracker_.learner() && is_learner_light_.value_or(false)) stake = kALightBuild;
     if (slot == tracker_.learner() && was_learner_ready_ && tracker_.learners_given_up() == 0)
       stake = kAReadyReplica;
-    const bool withholds = batch && voters == tracker_.quorum().seats &&
+    const bool withholds = batch && voters[slot] && tracker_.are_enough_to_decide(voters) &&
                            is_the_last_of(proposers) && follower.executed() >= *batch;
     hold_ups_.observe(slot,
                       {.stake = stake,
                        .is_admitted = follower.is_admitted(),
                        .is_awaited = builds || withholds,
-                       .others_vote = is_the_last_of(voters),
+                       .others_vote = (tracker_.quorum().seats & ~voters) == Slots().set(slot),
                        .has_short_work = has_short_work,
                        .leniency = follower.catch_up().leniency()},
                       now);
@@ -216,14 +216,13 @@ Rebuild FollowerHealth::rebuild_order(Slot slot, RealTime now) const {
     while (is_too_early(order.at_least)) ++order.at_least;
   }
   for (const Slot other : able) order.suppliers.push_back(tracker_[other].member());
+  Slots sound;
+  for (const Slot each : tracker_.slots()) sound[each] = state(each, now) == ReplicaState::kVoting;
   // A snapshot that comes too slowly is also in vain, since the log after it is gone by then.
   // A reserve gives way to a learner, unless that has said that it needs no snapshot.
   const bool gives_way = tracker_.is_reserve(slot) && !(tracker_.learner() && was_learner_ready_);
-  order.is_urgent =
-      tracker_.log().weight() > tracker_.most_log_kept() / 2 ||
-      std::ranges::any_of(tracker_.slots(), [&](Slot each) {
-        return !gives_way && tracker_.is_seat(each) && state(each, now) != ReplicaState::kVoting;
-      });
+  order.is_urgent = tracker_.log().weight() > tracker_.most_log_kept() / 2 ||
+                    (!gives_way && !tracker_.are_enough_to_decide(sound));
   return order;
 }
 

@@ -19,13 +19,15 @@ void FollowerSupervisor::on_reassigned(const ProgressTracker::Change& change, Re
     forget_votes(slot);
     refused_since_[slot].reset();
   }
+  parts_.counters.rebuilds += change.unseated.count();
   for (const Slot slot : tracker_.slots()) {
     // Only a new session stops a seat from proposing.
     if (change.moved[slot] || change.unseated[slot]) dismiss(slot, now);
-    if (tracker_.is_standby(slot)) forget_votes(slot);
+    // The format has risen, so a standby that only ran along must catch up again and be admitted.
+    if (slot == tracker_.joiner() && tracker_[slot].is_standing_by()) dismiss(slot, now);
+    if (tracker_.is_standby(slot) && !tracker_[slot].is_admitted()) forget_votes(slot);
     if (!change.seated[slot]) continue;
     TERCET_PROBE("sequencer: seated a learner");
-    ++parts_.counters.rebuilds;
     if (tracker_[slot].is_admitted()) admit(slot, now);
   }
 }
@@ -58,8 +60,8 @@ void FollowerSupervisor::supervise(Slot slot, RealTime now) {
       follower.send(SnapshotSize{tracker_.snapshot_mib()});
       return follower.order_rebuild(parts_.health.rebuild_order(slot, now), now);
     case Replicator::Due::kCaughtUp:
-      if (!tracker_.is_standby(slot)) return admit(slot, now);
-      TERCET_PROBE("sequencer: a standby is ready");
+      if (tracker_.is_seat(slot) || slot == tracker_.joiner()) return admit(slot, now);
+      TERCET_PROBE("sequencer: a standby of format 3 is ready");
       return follower.stand_by(now);
     case Replicator::Due::kDismiss:
       return dismiss(slot, now);
@@ -133,7 +135,8 @@ bool FollowerSupervisor::tolerate_link_reset(Slot slot, RealTime now) {
   if (parts_.recovery || parts_.assignment.fresh || parts_.timing.seats() < kSeats ||
       !tracker_.is_seat(slot))
     return false;
-  const bool is_first = tracker_.all_seats_vote();
+  if (tracker_.are_enough_to_decide(tracker_.admitted().reset(slot))) return false;
+  const bool is_first = tracker_.enough_seats_vote();
   if (!is_first && !tracker_.is_presumed(slot)) return false;
   TERCET_PROBE("sequencer: bore a reset of a seat's link");
   if (is_first) tracker_.presume_voting(Slots().set(slot), now - tracker_.lag(slot, now));

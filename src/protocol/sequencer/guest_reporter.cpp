@@ -30,12 +30,13 @@ bool GuestReporter::time_pauses(GuestState state, RealTime now) {
 
 // See GuestReport::is_slow_to_repeat.
 void GuestReporter::watch_replay(RealTime now) {
-  // So that a guest whose load comes and goes does not have a standby built again and again.
+  // So that a guest whose load comes and goes does not have a fourth replica built again and again.
   constexpr Duration kRemembered = 5min;
-  // A standby that the last gateway had is kept until this one can judge.
+  // One that the last gateway had is kept until this one can judge.
   constexpr Duration kToJudge = kSnapshotAge;
   if (!slow_to_repeat_until_)
-    slow_to_repeat_until_ = now + (parts_.assignment.standby ? kToJudge : 0ns);
+    slow_to_repeat_until_ =
+        now + (parts_.assignment.standby || parts_.assignment.has_four_seats() ? kToJudge : 0ns);
   const auto says_so = [](const GuestDemand& demand) {
     return demand.replay_is_long && demand.snapshot_pages * kPageSize > kSnapshotBytesPerSecond / 2;
   };

@@ -222,9 +222,9 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
   // While a seat is down nothing is delivered, whatever one of the others does.
   size_t count_seats(std::predicate<const Replicator&> auto has_come) const {
     if (!tracker_.no_seat_is_down()) return 0;
-    return std::ranges::count_if(tracker_.slots(), [&](Slot slot) {
+    return tracker_.quorum().count(slots_where([&](Slot slot) {
       return tracker_.is_seat(slot) && tracker_[slot].is_admitted() && has_come(tracker_[slot]);
-    });
+    }));
   }
 
   Index last_entry_before(VirtualTime time) const {

@@ -125,7 +125,7 @@ void Sequencer::receive(const HostId& from, Session session, ToSequencer message
                    supervisor_.convict(*slot, now);
                  },
                  [&](Progress& progress) { on_progress(*slot, progress, now); },
-                 [&](Work& work) { follower.on_work(work, !tracker_.all_seats_vote(), now); },
+                 [&](Work& work) { follower.on_work(work, !tracker_.enough_seats_vote(), now); },
                  [&](Lost& lost) { supervisor_.on_lost(*slot, lost.cause, now); },
                  [&](Noted& noted) { follower.on_noted(noted); },
                  [&](NoSnapshot&) { follower.on_no_snapshot(); },
@@ -155,7 +155,7 @@ bool Sequencer::on_link_lost(const Member& member, RealTime now, bool was_reset)
 
 std::optional<RealTime> Sequencer::holds_tick_until(RealTime now) const {
   const RealTime limit = round_down(now, timing_.tick) + timing_.tick / 2;
-  return tracker_.has_an_unlinked_seat() && now < limit ? std::optional(limit) : std::nullopt;
+  return tracker_.awaits_an_unlinked_seat() && now < limit ? std::optional(limit) : std::nullopt;
 }
 
 void Sequencer::poll(Now now) {
@@ -177,7 +177,7 @@ void Sequencer::poll(Now now) {
   const bool is_dated = undecided && log_.contains(undecided->id.index);
   health_.note_undecided(is_dated ? std::optional(log_.note(undecided->id.index).when)
                                   : std::nullopt);
-  const bool awaits_disks = tracker_.all_seats_vote() && log_.contains(commit_index_ + 1);
+  const bool awaits_disks = tracker_.enough_seats_vote() && log_.contains(commit_index_ + 1);
   health_.note_unsaved(awaits_disks ? std::optional(log_.note(commit_index_ + 1).when)
                                     : std::nullopt);
   if (!recovery_) {
@@ -447,7 +447,7 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   keep_times_in_range(progress);
   const Decider::Batch* undecided = decider_.first_undecided();
   follower.on_progress(progress, undecided ? undecided->anchor : log_[log_.last()].anchor, now);
-  // Nothing below may hear of a standby, whose pace would then show in the guest's.
+  // Nothing below may hear of one that is being built, whose pace would then show in the guest's.
   if (!follower.is_admitted()) return;
 
   if (is_restoring_) is_restoring_ = !tracker_.quorum().met_by(tracker_.with_snapshots());

@@ -57,7 +57,7 @@ void UpgradeTracker::look_at_modules(RealTime now) {
   for (const Slot slot : followers_.slots()) {
     prepared[slot] = followers_[slot].prepared() == unlogged_->to.number;
   }
-  if (!followers_.all_seats_vote() || !followers_.quorum().met_by(prepared)) return due_.reset();
+  if (!followers_.enough_seats_vote() || !followers_.quorum().met_by(prepared)) return due_.reset();
   if (!due_) due_ = *ordered_at_ + beginning(now - *ordered_at_);
 }
 

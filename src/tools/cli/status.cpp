@@ -24,7 +24,11 @@ std::string describe_replicas(const api::GuestView& guest) {
       word += "(late)";
     }
   }
-  if (!guest.standby.empty()) {
+  if (guest.seats == kMostSeats) {
+    words.push_back(guest.standby_state == "ready"
+                        ? guest.standby
+                        : fmt::format("{}({})", guest.standby, guest.standby_state));
+  } else if (!guest.standby.empty()) {
     words.push_back(
         fmt::format("[{} {}]", guest.standby,
                     guest.standby_state == "ready" ? "stands by" : guest.standby_state));

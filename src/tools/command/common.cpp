@@ -140,7 +140,8 @@ void add_limit_options(Command command, api::DeployRequest& guest) {
 void warn_if_without_standby(const api::GuestView& guest, std::FILE* to) {
   if (guest.standby_state != "no-host") return;
   fmt::print(to,
-             "Warning: {} is large, and no host can be its standby, so a host's failure may pause "
+             "Warning: {} needs four replicas, and no host can take the fourth, so a host's "
+             "failure may pause "
              "it for over 2 s. Add a host, on a fourth machine if its seats are on three.\n",
              guest.name);
 }

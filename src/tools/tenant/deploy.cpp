@@ -80,6 +80,9 @@ void add_deploy(Command root) {
   options.secrets.add_caller_token_options(
       command, guest.caller_token,
       "A bearer token that callers must show. Or set TERCET_CALLER_TOKEN");
+  command
+      .option("--replicas", &guest.replicas, "With 4, one host's crash or pause costs it no pause")
+      .value_name("3|4");
   command.flag(
       "--restart-on-crash", guest.restart_on_crash,
       "After a crash that cannot be undone, start it again on its files, and lose its memory");

@@ -133,6 +133,8 @@ void add_upgrade(Command root) {
   options.secrets.add_caller_token_options(settings, options.caller_token,
                                            "A bearer token that callers must show");
   settings.flag("--no-caller-token", options.no_caller_token, "Anyone may call it");
+  settings.option("--replicas", &options.request.replicas, "As for `tercet deploy`")
+      .value_name("3|4");
   settings.flag("--restart-on-crash", options.restart_on_crash, "As for `tercet deploy`");
   settings.flag("--hold-on-crash", options.hold_on_crash, "The opposite, which is the default");
   settings.flag("--listen", options.listen, "As for `tercet deploy`");

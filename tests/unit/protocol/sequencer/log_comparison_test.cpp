@@ -26,27 +26,32 @@ LogStatus status(std::vector<trace::EntryId> runs, Index last, bool intact = fal
           .whole = whole};
 }
 
+bool cover_three_seats(const std::vector<LogStatus>& statuses) {
+  LogsRead read;
+  for (Slot slot = 0; slot < statuses.size(); ++slot) read.add(slot, statuses[slot]);
+  return covers_all_saved(read, Quorum{0b111});
+}
+
 TEST(LogComparison, NeedsTwoIntactSeatsOrAllThree) {
   const LogStatus intact = status({{1, Epoch{1}}}, 5, true);
   const LogStatus restarted = status({{1, Epoch{1}}}, 5);
   const LogStatus wiped = status({}, 0);
-  EXPECT_TRUE(covers_all_saved(std::array{intact, intact}, 3));
-  EXPECT_FALSE(covers_all_saved(std::array{intact, restarted}, 3));
-  EXPECT_TRUE(covers_all_saved(std::array{restarted, restarted, wiped}, 3));
-  EXPECT_FALSE(covers_all_saved(std::array{intact, wiped, wiped}, 3));
+  EXPECT_TRUE(cover_three_seats({intact, intact}));
+  EXPECT_FALSE(cover_three_seats({intact, restarted}));
+  EXPECT_TRUE(cover_three_seats({restarted, restarted, wiped}));
+  EXPECT_FALSE(cover_three_seats({intact, wiped, wiped}));
 }
 
 TEST(LogComparison, AWipedDiskCountsOnlyOnceItIsFullAgain) {
   const LogStatus laggard = status({{1, Epoch{1}}}, 5);
   LogStatus half_filled = status({{1, Epoch{1}}}, 3);
   half_filled.whole = false;
-  EXPECT_FALSE(covers_all_saved(std::array{laggard, half_filled, status({}, 0)}, 3));
+  EXPECT_FALSE(cover_three_seats({laggard, half_filled, status({}, 0)}));
 }
 
 TEST(LogComparison, ASeatWhoseSnapshotHasJustReplacedItsLogHasLostNothing) {
   const LogStatus installed{.stored = Checkpoint{8, Epoch{1}}, .last = 7, .whole = true};
-  EXPECT_TRUE(
-      covers_all_saved(std::array{status({{8, Epoch{1}}}, 9), installed, status({}, 0)}, 3));
+  EXPECT_TRUE(cover_three_seats({status({{8, Epoch{1}}}, 9), installed, status({}, 0)}));
 }
 
 TEST(LogComparison, PrefersALaterEpochToALongerLog) {

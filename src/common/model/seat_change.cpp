@@ -1,0 +1,45 @@
+#include "common/model/seat_change.h"
+
+#include <algorithm>
+
+#include "common/base/format_rules.h"
+
+namespace tercet {
+
+std::optional<SeatChange> pending_change(const Assignment& assignment) {
+  if (const auto& learner = assignment.learner)
+    return SeatChange{learner->replaces, learner->member};
+  if (assignment.retiring) return SeatChange{.leaver = assignment.retiring};
+  if (assignment.standby && format_rules::has_fourth_seats(assignment.format))
+    return SeatChange{.joiner = assignment.standby->member};
+  if (assignment.next_zone_mates != assignment.zone_mates) return SeatChange{};
+  return std::nullopt;
+}
+
+Assignment with_change_made(Assignment assignment) {
+  const auto [leaver, joiner] = pending_change(assignment).value_or(SeatChange{});
+  std::vector<Member>& seats = assignment.seats;
+  const auto place =
+      leaver ? seats.erase(std::ranges::find(seats, *leaver, &Member::host)) : seats.end();
+  if (joiner) {
+    seats.insert(place, *joiner);
+    assignment.learner = assignment.standby = std::nullopt;
+  }
+  assignment.retiring.reset();
+  assignment.zone_mates = assignment.next_zone_mates;
+  return assignment;
+}
+
+std::optional<HostId> fourth_seat(const Assignment& assignment) {
+  if (!assignment.has_four_seats()) return std::nullopt;
+  return assignment.zone_mates.empty() ? assignment.seats.back().host
+                                       : assignment.zone_mates.back();
+}
+
+std::vector<HostId> first_three_seats(const Assignment& assignment) {
+  std::vector<HostId> hosts = assignment.seat_hosts();
+  std::erase(hosts, fourth_seat(assignment));
+  return hosts;
+}
+
+}  // namespace tercet

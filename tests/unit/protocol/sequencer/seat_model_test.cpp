@@ -1,0 +1,353 @@
+// An exhaustive model of one saved input, through changes of seats and of gateways.
+//
+// It visits every state that five hosts and three epochs can reach, with any number of changes of
+// seats: a swap, a fourth seat that joins, one that retires, and other zone mates. It asks the
+// product's own Quorum and covers_all_saved(). In no state may a gateway lack the input that an
+// earlier one saved, whether that was saved before or after the later one read the logs.
+//
+// A log is reduced to the epoch of its last entry, and whether it holds the input. A host that has
+// restarted with a sound disk is left out, since it only makes a recovery wait for more logs.
+#include <absl/container/flat_hash_set.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <vector>
+
+#include "protocol/replication/log_comparison.h"
+
+namespace tercet::protocol::seat_model {
+
+constexpr size_t kHosts = kSlots;
+constexpr uint8_t kEpochs = 3;
+
+enum class Fault {
+  kBadDisk,  // One host at a time comes back with an old or an empty disk.
+  // One host says that it has synced what it has not, obeys no fence, and denies what it has. That
+  // is borne if the saved mark reaches the controller, or else if every seat's log is read.
+  kLiarAndMark,
+  kLiarAndAllRead,
+};
+
+// Each takes away one rule, to show that the model would notice.
+enum class Flaw { kNone, kReadsAnyTwo, kNoJointQuorum, kNoCatchingUp, kMatesSave, kTrustsOldDisks };
+
+// Hosts are alike, so all that is said of one is in its own bits, and states are sorted by those.
+struct Host {
+  uint16_t seat : 1 = 0, mate : 1 = 0;            // In etcd.
+  uint16_t next_seat : 1 = 0, next_mate : 1 = 0;  // Of the change that the gateway has prepared.
+  // As they were when the gateway that sealed the input was replaced, while that can yet save it.
+  uint16_t old_seat : 1 = 0, old_mate : 1 = 0;
+  uint16_t log_epoch : 2 = 0, has_input : 1 = 0;
+  uint16_t confirmed : 1 = 0;      // It has told the present gateway that it has the input,
+  uint16_t old_confirmed : 1 = 0;  // or the one that sealed it.
+  uint16_t fenced : 1 = 0;         // Against that one.
+  uint16_t faulty : 1 = 0;         // It is the liar, or its bad disk is yet to be filled again.
+  uint16_t unused : 3 = 0;
+};
+
+struct State {
+  std::array<Host, kHosts> hosts;
+  uint8_t epoch = 1;
+  uint8_t sealed_in = 0;  // The epoch of the input.
+  bool has_log = true;    // The present gateway has recovered,
+  bool has_input = false;
+  bool change_awaits_input = false;  // The input was in its log when it prepared the change.
+  uint8_t saved_in = 0;
+
+  using Key = std::array<uint64_t, 2>;
+  Key key() const {
+    State sorted = *this;
+    std::sort(sorted.hosts.begin(), sorted.hosts.end(), [](Host one, Host other) {
+      return std::bit_cast<uint16_t>(one) < std::bit_cast<uint16_t>(other);
+    });
+    return std::bit_cast<Key>(sorted);
+  }
+  Slots where(auto holds) const {
+    return slots_where([&](Slot slot) { return holds(hosts[slot]) != 0; });
+  }
+  Quorum quorum() const {
+    const Slots next = where([](Host host) { return host.next_seat; });
+    return {where([](Host host) { return host.seat; }),
+            next.any() ? std::optional(next) : std::nullopt,
+            where([](Host host) { return host.mate; }),
+            where([](Host host) { return host.next_mate; })};
+  }
+  Quorum quorum_of_old_gateway() const {
+    return {.seats = where([](Host host) { return host.old_seat; }),
+            .zone_mates = where([](Host host) { return host.old_mate; })};
+  }
+};
+
+std::vector<Slots> subsets_of(Slots all) {
+  std::vector<Slots> subsets;
+  for (unsigned bits = 0; bits < 1U << kHosts; ++bits) {
+    if ((Slots(bits) & ~all).none()) subsets.emplace_back(bits);
+  }
+  return subsets;
+}
+
+class Model {
+ public:
+  Model(Fault fault, Flaw flaw) : fault_(fault), flaw_(flaw) {}
+
+  bool loses_the_input() {
+    for (const Slot liar : {Slot{0}, kHosts - 1}) {
+      State first;
+      for (Slot slot = 0; slot < kSeats; ++slot) first.hosts[slot] = {.seat = 1, .log_epoch = 1};
+      first.hosts[liar].faulty = has_liar();
+      reach(first);
+    }
+    while (!open_.empty() && !is_lost_) {
+      const State state = open_.back();
+      open_.pop_back();
+      replace_gateway(state);
+      run_old_gateway(state);
+      if (!has_liar()) spoil_a_disk(state);
+      if (!state.has_log) recover(state);
+      // What the last gateway does is read by no other.
+      if (state.has_log && state.epoch < kEpochs) run_gateway(state);
+    }
+    return is_lost_;
+  }
+  size_t states() const { return seen_.size(); }
+
+ private:
+  bool has_liar() const { return fault_ != Fault::kBadDisk; }
+  bool lies(Host host) const { return has_liar() && host.faulty; }
+
+  void reach(State state) {
+    const auto may_confirm = [&](Host host) {
+      return host.old_confirmed || !host.fenced || lies(host);
+    };
+    if (state.saved_in != 0 || !saves(state.quorum_of_old_gateway(), state.where(may_confirm)))
+      state = without_old_gateway(state);
+    is_lost_ |= state.saved_in != 0 && state.has_log && !state.has_input;
+    if (seen_.insert(state.key()).second) open_.push_back(state);
+  }
+
+  bool saves(Quorum quorum, Slots confirmed) const {
+    if (flaw_ == Flaw::kNoJointQuorum) quorum = quorum.before_change();
+    if (flaw_ == Flaw::kMatesSave) quorum.zone_mates = quorum.next_zone_mates = {};
+    return quorum.met_by(confirmed);
+  }
+
+  void run_gateway(const State& state) {
+    if (state.sealed_in == 0) {
+      State next = state;
+      next.sealed_in = state.epoch;
+      next.has_input = true;
+      reach(next);
+    }
+    for (Slot slot = 0; slot < kHosts; ++slot) {
+      State next = state;
+      Host& host = next.hosts[slot];
+      host.log_epoch = state.epoch;
+      host.has_input = state.has_input;
+      host.confirmed = state.has_input;
+      host.fenced = state.sealed_in != 0 && state.sealed_in < state.epoch;
+      host.faulty = lies(host);
+      reach(next);
+    }
+    const Quorum quorum = state.quorum();
+    if (state.has_input && state.saved_in == 0 && saves(quorum, confirmers(state))) {
+      State next = state;
+      next.saved_in = state.epoch;
+      reach(next);
+    }
+    if (!quorum.next_seats) return prepare_changes(state);
+    record_change(state);
+    reach(without_change(state));
+  }
+
+  // What a host has confirmed stands, though its disk may have gone bad since.
+  Slots confirmers(const State& state) const {
+    return state.where([&](Host host) { return host.confirmed || lies(host); });
+  }
+
+  void record_change(State state) {
+    const Slots admitted =
+        state.where([&](Host host) { return host.faulty || host.log_epoch == state.epoch; });
+    const bool awaits_input = state.change_awaits_input && flaw_ != Flaw::kNoCatchingUp;
+    if (!state.quorum().after_change().met_by(awaits_input ? confirmers(state) : admitted)) return;
+    for (Host& host : state.hosts) {
+      host.seat = host.next_seat;
+      host.mate = host.next_mate;
+    }
+    reach(without_change(state));
+  }
+
+  static State without_change(State state) {
+    for (Host& host : state.hosts) host.next_seat = host.next_mate = 0;
+    state.change_awaits_input = false;
+    return state;
+  }
+
+  void prepare_changes(const State& state) {
+    const Slots seats = state.quorum().seats;
+    for (const Slots next_seats : subsets_of(Slots().set())) {
+      if (next_seats.count() < kSeats || next_seats.count() > kMostSeats) continue;
+      if ((next_seats & ~seats).count() > 1 || (seats & ~next_seats).count() > 1) continue;
+      for (const Slots mates : subsets_of(next_seats)) {
+        if (mates.any() && (mates.count() != 2 || next_seats.count() < kMostSeats)) continue;
+        State next = state;
+        for (Slot slot = 0; slot < kHosts; ++slot) {
+          next.hosts[slot].next_seat = next_seats[slot];
+          next.hosts[slot].next_mate = mates[slot];
+        }
+        next.change_awaits_input = state.has_input;
+        // Once the input is sealed, nothing can come of a wait between these two steps.
+        state.sealed_in == 0 ? reach(next) : record_change(next);
+      }
+    }
+  }
+
+  void replace_gateway(const State& state) {
+    if (state.epoch == kEpochs) return;
+    State next = state;
+    // A mark is taken only from the present gateway, and nothing is acknowledged before it is sent.
+    if (state.sealed_in == state.epoch && state.saved_in == 0 && fault_ != Fault::kLiarAndMark) {
+      for (Host& host : next.hosts) {
+        host.old_confirmed = host.confirmed;
+        host.old_seat = host.seat;
+        host.old_mate = host.mate;
+      }
+    }
+    for (Host& host : next.hosts) host.confirmed = 0;
+    ++next.epoch;
+    next.has_log = next.has_input = false;
+    reach(without_change(next));
+  }
+
+  // It does not know that it has been replaced, and goes on with whoever is not fenced.
+  void run_old_gateway(const State& state) {
+    const Quorum quorum = state.quorum_of_old_gateway();
+    if (quorum.seats.none()) return;
+    for (Slot slot = 0; slot < kHosts; ++slot) {
+      State next = state;
+      Host& host = next.hosts[slot];
+      if (host.fenced || !host.old_seat) continue;
+      host.log_epoch = state.sealed_in;
+      host.has_input = host.old_confirmed = 1;
+      host.faulty = lies(host);
+      reach(next);
+    }
+    const auto has_confirmed = [&](Host host) { return host.old_confirmed || lies(host); };
+    if (!saves(quorum, state.where(has_confirmed))) return;
+    State next = state;
+    next.saved_in = state.sealed_in;
+    reach(next);
+  }
+
+  static State without_old_gateway(State state) {
+    for (Host& host : state.hosts)
+      host.old_seat = host.old_mate = host.old_confirmed = host.fenced = 0;
+    return state;
+  }
+
+  // Any log that a host could once have had, or none.
+  static std::vector<Host> earlier_logs(Host host, uint8_t sealed_in) {
+    std::vector<Host> logs{host};
+    for (uint8_t epoch = 0; epoch <= host.log_epoch; ++epoch) {
+      // A later epoch's first entry comes after the input, if it adopted that.
+      if (host.has_input && epoch > sealed_in) break;
+      Host& earlier = logs.emplace_back(host);
+      earlier.log_epoch = epoch;
+      earlier.has_input = 0;
+    }
+    return logs;
+  }
+
+  void spoil_a_disk(const State& state) {
+    if (state.where([](Host host) { return host.faulty; }).any()) return;
+    for (Slot slot = 0; slot < kHosts; ++slot) {
+      for (Host host : earlier_logs(state.hosts[slot], state.sealed_in)) {
+        host.faulty = 1;
+        // After a restart it takes its epoch from etcd, and not from its disk.
+        host.fenced = state.sealed_in != 0 && state.sealed_in < state.epoch;
+        State next = state;
+        next.hosts[slot] = host;
+        reach(next);
+      }
+    }
+  }
+
+  bool are_enough(const State& state, Slots read) const {
+    const Quorum quorum = state.quorum();
+    if (flaw_ == Flaw::kReadsAnyTwo) return read.count() >= kQuorum;
+    if (fault_ == Fault::kLiarAndAllRead) return read == quorum.seats;
+    const auto is_whole = [&](Host host) { return host.log_epoch > 0 || lies(host); };
+    const auto is_intact = [&](Host host) {
+      return is_whole(host) && (!host.faulty || lies(host) || flaw_ == Flaw::kTrustsOldDisks);
+    };
+    return covers_all_saved({read, read & state.where(is_intact), read & state.where(is_whole)},
+                            quorum);
+  }
+
+  void recover(const State& state) {
+    for (const Slots read : subsets_of(state.quorum().seats)) {
+      if (!are_enough(state, read)) continue;
+      adopt(state, read, state.hosts);
+      for (Slot slot = 0; slot < kHosts; ++slot) {
+        if (!read[slot] || !lies(state.hosts[slot])) continue;
+        std::array<Host, kHosts> shown = state.hosts;
+        for (const Host lie : earlier_logs(state.hosts[slot], state.sealed_in)) {
+          shown[slot] = lie;
+          adopt(state, read, shown);
+        }
+      }
+    }
+  }
+
+  void adopt(State state, Slots read, const std::array<Host, kHosts>& shown) {
+    using Position = std::pair<unsigned, bool>;
+    Position furthest;
+    for (Slot slot = 0; slot < kHosts; ++slot) {
+      if (!read[slot]) continue;
+      furthest = std::max(furthest, Position(+shown[slot].log_epoch, shown[slot].has_input != 0));
+      state.hosts[slot].fenced = state.sealed_in != 0;
+    }
+    const bool has_mark = fault_ == Fault::kLiarAndMark && state.saved_in != 0;
+    if (has_mark && furthest < Position(state.saved_in, true)) return;
+    state.has_log = true;
+    state.has_input = furthest.second;
+    reach(state);
+  }
+
+  const Fault fault_;
+  const Flaw flaw_;
+  absl::flat_hash_set<State::Key> seen_;
+  std::vector<State> open_;
+  bool is_lost_ = false;
+};
+
+void expect_no_loss(Fault fault) {
+  Model model(fault, Flaw::kNone);
+  EXPECT_FALSE(model.loses_the_input());
+  testing::Test::RecordProperty("states", static_cast<int>(model.states()));
+}
+
+bool is_noticed(Flaw flaw) { return Model(Fault::kBadDisk, flaw).loses_the_input(); }
+
+TEST(SeatModel, NoInputIsLostWithAnOldOrEmptyDisk) { expect_no_loss(Fault::kBadDisk); }
+TEST(SeatModel, NoInputIsLostToALiarOnceItIsMarked) { expect_no_loss(Fault::kLiarAndMark); }
+TEST(SeatModel, NoInputIsLostToALiarIfAllLogsAreRead) { expect_no_loss(Fault::kLiarAndAllRead); }
+
+TEST(SeatModel, TwoLogsOfFourAreTooFew) { EXPECT_TRUE(is_noticed(Flaw::kReadsAnyTwo)); }
+TEST(SeatModel, AChangeNeedsBothQuorums) { EXPECT_TRUE(is_noticed(Flaw::kNoJointQuorum)); }
+TEST(SeatModel, TheNewSeatsMustHaveTheLog) { EXPECT_TRUE(is_noticed(Flaw::kNoCatchingUp)); }
+TEST(SeatModel, ZoneMatesMustNotSave) { EXPECT_TRUE(is_noticed(Flaw::kMatesSave)); }
+TEST(SeatModel, ARestartedSeatMayBeOld) { EXPECT_TRUE(is_noticed(Flaw::kTrustsOldDisks)); }
+
+TEST(SeatModel, AnyOneZoneCanBeLostWithTheGateway) {
+  const Quorum quorum{.seats = 0b1111, .zone_mates = 0b1100};
+  for (const Slots zone : {Slots(0b0001), Slots(0b0010), Slots(0b1100)}) {
+    const Slots left = quorum.seats & ~zone;
+    EXPECT_FALSE(quorum.met_by(zone));
+    EXPECT_TRUE(quorum.met_by(left));
+    EXPECT_TRUE(covers_all_saved({left, left, left}, quorum));
+  }
+}
+
+}  // namespace tercet::protocol::seat_model
