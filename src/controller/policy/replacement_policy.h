@@ -19,6 +19,8 @@ struct ReplacementHistory {
   std::optional<HostId> stand_in;
   std::optional<Epoch> doubted_in;  // In which that seat was reported, if this leader heard it.
   bool build_failed = false;        // Since its last swap.
+  unsigned overtakings = 0;         // Likewise.
+  RealTime learner_alone_until;     // See timings::kLearnerHeadStart.
   std::optional<RealTime> learner_added_at;  // If this leader added it.
   unsigned learners_given_up = 0;            // Since its last swap,
   std::set<HostId> failed_hosts;             // and where builds have failed.

@@ -260,6 +260,7 @@ void SeatReconciler::apply(const Guest& guest, const AddLearner& add) {
   if (add.paid_from && add.serves.need == Need::kSlow) history.left_slow_seat_at = now;
   history.stand_in = add.serves.need >= Need::kSlow ? std::optional(add.host) : std::nullopt;
   history.doubted_in = guest.assignment().epoch;
+  history.learner_alone_until = now + timings::kLearnerHeadStart;
   history.learner_added_at = now;
   history.learners_given_up += guest.assignment().learner.has_value();
   Assignment assignment = guest.assignment();
@@ -335,6 +336,7 @@ void SeatReconciler::apply(const Guest& guest, const PromoteLearner&) {
   if (guest.assignment().has_four_seats()) TERCET_PROBE("controller: swapped one of four seats");
   ReplacementHistory& history = troubled_.at(guest.id());
   history.build_failed = false;
+  history.overtakings = 0;
   history.failed_hosts.clear();
   history.learners_given_up = 0;
   history.stand_in.reset();

@@ -80,9 +80,11 @@ struct State {
   }
 };
 
-std::vector<Slots> subsets_of(Slots all) {
-  std::vector<Slots> subsets;
-  for (unsigned bits = 0; bits < 1U << kHosts; ++bits) {
+const std::vector<Slots>& subsets_of(Slots all) {
+  static std::array<std::vector<Slots>, 1U << kHosts> known;
+  std::vector<Slots>& subsets = known.at(all.to_ulong());
+  if (!subsets.empty()) return subsets;
+  for (unsigned bits = 0; bits < known.size(); ++bits) {
     if ((Slots(bits) & ~all).none()) subsets.emplace_back(bits);
   }
   return subsets;
@@ -124,6 +126,8 @@ class Model {
     if (state.saved_in != 0 || !saves(state.quorum_of_old_gateway(), state.where(may_confirm)))
       state = without_old_gateway(state);
     is_lost_ |= state.saved_in != 0 && state.has_log && !state.has_input;
+    // The last gateway has the input, so nothing can go wrong any more.
+    if (state.epoch == kEpochs && state.has_input) return;
     if (seen_.insert(state.key()).second) open_.push_back(state);
   }
 
@@ -204,7 +208,7 @@ class Model {
   }
 
   void replace_gateway(const State& state) {
-    if (state.epoch == kEpochs) return;
+    if (state.epoch == kEpochs || state.sealed_in == 0) return;
     State next = state;
     // A mark is taken only from the present gateway, and nothing is acknowledged before it is sent.
     if (state.sealed_in == state.epoch && state.saved_in == 0 && fault_ != Fault::kLiarAndMark) {
