@@ -61,7 +61,8 @@ uint64_t four_seats_among_faults(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_setup_of_four_seats(seed, 4 + seed % 3, seed % 2 == 0));
   Nemesis nemesis(run, seed % 5 == 0 ? 4s : 500ms);
   Random& random = run.random;
-  await_fourth_seat(run, run.census.guests().begin()->first);
+  const GuestId guest = run.census.guests().begin()->first;
+  await_fourth_seat(run, guest);
   for (uint64_t faults = random.between(2, 16); faults > 0; --faults) {
     send_burst(run, random.below(6), 20ms);
     if (random.percent(30)) nemesis.drain(nemesis.some_seat(), random.spread(10ms, 500ms));
@@ -70,7 +71,10 @@ uint64_t four_seats_among_faults(uint64_t seed, bool tracing) {
     if (random.percent(15)) nemesis.kill(nemesis.some_gateway(), random.spread(1ms, 500ms));
     run.pass(random.spread(1ms, 1500ms));
   }
-  return conclude(run, nemesis);
+  conclude(run, nemesis);
+  // The nemesis may have stopped the guest, or given its room to another.
+  if (run.census.find(guest) && run.census.guests().size() == 1) await_fourth_seat(run, guest);
+  return run.narration.fingerprint();
 }
 
 uint64_t four_seats_lose_a_host(uint64_t seed, bool tracing) {

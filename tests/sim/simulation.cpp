@@ -238,7 +238,7 @@ std::optional<GuestReport> Simulation::report_of(GuestId guest) {
 
 bool Simulation::healthy(GuestId guest) {
   const std::optional<GuestReport> report = report_of(guest);
-  if (!report || report->state != GuestState::kServing) return false;
+  if (!report || report->state != GuestState::kServing || report->is_restoring) return false;
   const ptrdiff_t seats = std::ssize(census.find(guest)->assignment.seats);
   return std::ssize(report->replicas) == seats &&
          std::ranges::count(report->replicas, ReplicaState::kVoting, &ReplicaReport::state) ==

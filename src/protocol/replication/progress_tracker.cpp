@@ -282,12 +282,16 @@ void ProgressTracker::measure_pace(RealTime now) {
 void ProgressTracker::trace_seats(const Timing& timing, const Tracer& tracer) const {
   if (!tracer.enabled()) return;
   trace::Seated seated{shared_.last_session.epoch, timing};
+  trace::ZoneMates mates;
   for (const Slot slot : order_) {
     const HostId& host = (*this)[slot].member().host;
     if (is_seat(slot)) seated.seats.push_back(host);
-    if (slot == learner_) seated.learner = host;
+    if (slot == joiner_) seated.learner = host;
+    if (quorum_.zone_mates[slot]) mates.of_seats.push_back(host);
+    if (quorum_.next_zone_mates[slot]) mates.of_next_seats.push_back(host);
     if (quorum_.next_seats.value_or(Slots())[slot]) seated.next_seats.push_back(host);
   }
+  if ((quorum_.zone_mates | quorum_.next_zone_mates).any()) tracer.trace(mates);
   tracer.trace(seated);
   for (const Slot slot : order_) {
     const Replicator& follower = (*this)[slot];

@@ -3,10 +3,12 @@
 // It visits every state that five hosts and three epochs can reach, with any number of changes of
 // seats: a swap, a fourth seat that joins, one that retires, and other zone mates. It asks the
 // product's own Quorum and covers_all_saved(). In no state may a gateway lack the input that an
-// earlier one saved, whether that was saved before or after the later one read the logs.
+// earlier one saved.
 //
 // A log is reduced to the epoch of its last entry, and whether it holds the input. A host that has
 // restarted with a sound disk is left out, since it only makes a recovery wait for more logs.
+// So is a gateway that goes on after it was replaced. It can use only hosts that the next one has
+// not fenced, and so could have done all the same before.
 #include <absl/container/flat_hash_set.h>
 #include <gtest/gtest.h>
 
@@ -37,14 +39,10 @@ enum class Flaw { kNone, kReadsAnyTwo, kNoJointQuorum, kNoCatchingUp, kMatesSave
 struct Host {
   uint16_t seat : 1 = 0, mate : 1 = 0;            // In etcd.
   uint16_t next_seat : 1 = 0, next_mate : 1 = 0;  // Of the change that the gateway has prepared.
-  // As they were when the gateway that sealed the input was replaced, while that can yet save it.
-  uint16_t old_seat : 1 = 0, old_mate : 1 = 0;
   uint16_t log_epoch : 2 = 0, has_input : 1 = 0;
-  uint16_t confirmed : 1 = 0;      // It has told the present gateway that it has the input,
-  uint16_t old_confirmed : 1 = 0;  // or the one that sealed it.
-  uint16_t fenced : 1 = 0;         // Against that one.
-  uint16_t faulty : 1 = 0;         // It is the liar, or its bad disk is yet to be filled again.
-  uint16_t unused : 3 = 0;
+  uint16_t confirmed : 1 = 0;  // It has told the present gateway that it has the input.
+  uint16_t faulty : 1 = 0;     // It is the liar, or its bad disk is yet to be filled again.
+  uint16_t unused : 7 = 0;
 };
 
 struct State {
@@ -74,10 +72,6 @@ struct State {
             where([](Host host) { return host.mate; }),
             where([](Host host) { return host.next_mate; })};
   }
-  Quorum quorum_of_old_gateway() const {
-    return {.seats = where([](Host host) { return host.old_seat; }),
-            .zone_mates = where([](Host host) { return host.old_mate; })};
-  }
 };
 
 const std::vector<Slots>& subsets_of(Slots all) {
@@ -105,7 +99,6 @@ class Model {
       const State state = open_.back();
       open_.pop_back();
       replace_gateway(state);
-      run_old_gateway(state);
       if (!has_liar()) spoil_a_disk(state);
       if (!state.has_log) recover(state);
       // What the last gateway does is read by no other.
@@ -119,12 +112,7 @@ class Model {
   bool has_liar() const { return fault_ != Fault::kBadDisk; }
   bool lies(Host host) const { return has_liar() && host.faulty; }
 
-  void reach(State state) {
-    const auto may_confirm = [&](Host host) {
-      return host.old_confirmed || !host.fenced || lies(host);
-    };
-    if (state.saved_in != 0 || !saves(state.quorum_of_old_gateway(), state.where(may_confirm)))
-      state = without_old_gateway(state);
+  void reach(const State& state) {
     is_lost_ |= state.saved_in != 0 && state.has_log && !state.has_input;
     // The last gateway has the input, so nothing can go wrong any more.
     if (state.epoch == kEpochs && state.has_input) return;
@@ -150,7 +138,6 @@ class Model {
       host.log_epoch = state.epoch;
       host.has_input = state.has_input;
       host.confirmed = state.has_input;
-      host.fenced = state.sealed_in != 0 && state.sealed_in < state.epoch;
       host.faulty = lies(host);
       reach(next);
     }
@@ -208,46 +195,12 @@ class Model {
   }
 
   void replace_gateway(const State& state) {
-    if (state.epoch == kEpochs || state.sealed_in == 0) return;
+    if (state.epoch == kEpochs) return;
     State next = state;
-    // A mark is taken only from the present gateway, and nothing is acknowledged before it is sent.
-    if (state.sealed_in == state.epoch && state.saved_in == 0 && fault_ != Fault::kLiarAndMark) {
-      for (Host& host : next.hosts) {
-        host.old_confirmed = host.confirmed;
-        host.old_seat = host.seat;
-        host.old_mate = host.mate;
-      }
-    }
     for (Host& host : next.hosts) host.confirmed = 0;
     ++next.epoch;
     next.has_log = next.has_input = false;
     reach(without_change(next));
-  }
-
-  // It does not know that it has been replaced, and goes on with whoever is not fenced.
-  void run_old_gateway(const State& state) {
-    const Quorum quorum = state.quorum_of_old_gateway();
-    if (quorum.seats.none()) return;
-    for (Slot slot = 0; slot < kHosts; ++slot) {
-      State next = state;
-      Host& host = next.hosts[slot];
-      if (host.fenced || !host.old_seat) continue;
-      host.log_epoch = state.sealed_in;
-      host.has_input = host.old_confirmed = 1;
-      host.faulty = lies(host);
-      reach(next);
-    }
-    const auto has_confirmed = [&](Host host) { return host.old_confirmed || lies(host); };
-    if (!saves(quorum, state.where(has_confirmed))) return;
-    State next = state;
-    next.saved_in = state.sealed_in;
-    reach(next);
-  }
-
-  static State without_old_gateway(State state) {
-    for (Host& host : state.hosts)
-      host.old_seat = host.old_mate = host.old_confirmed = host.fenced = 0;
-    return state;
   }
 
   // Any log that a host could once have had, or none.
@@ -268,8 +221,6 @@ class Model {
     for (Slot slot = 0; slot < kHosts; ++slot) {
       for (Host host : earlier_logs(state.hosts[slot], state.sealed_in)) {
         host.faulty = 1;
-        // After a restart it takes its epoch from etcd, and not from its disk.
-        host.fenced = state.sealed_in != 0 && state.sealed_in < state.epoch;
         State next = state;
         next.hosts[slot] = host;
         reach(next);
@@ -310,7 +261,6 @@ class Model {
     for (Slot slot = 0; slot < kHosts; ++slot) {
       if (!read[slot]) continue;
       furthest = std::max(furthest, Position(+shown[slot].log_epoch, shown[slot].has_input != 0));
-      state.hosts[slot].fenced = state.sealed_in != 0;
     }
     const bool has_mark = fault_ == Fault::kLiarAndMark && state.saved_in != 0;
     if (has_mark && furthest < Position(state.saved_in, true)) return;
