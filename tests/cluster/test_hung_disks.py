@@ -56,7 +56,7 @@ class DisksHang(ClusterTest):
             self.await_shown(standby)
         self.await_shown()
         log = (cluster.folder / "logs" / f"{cluster.leader()}.log").read_text()
-        self.assertNotIn("giving up the standby", log)
+        self.assertNotRegex(log, "giving up the fourth replica|retiring its seat")
 
     def test_a_guest_whose_disks_all_hang_is_not_said_to_serve(self):
         url = self.cluster.deploy("shop", "payments", "--on", "h1,h2,h3")

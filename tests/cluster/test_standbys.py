@@ -1,4 +1,4 @@
-"""A guest that is too large to be copied within a pause fails over to its standby."""
+"""A guest that is too large to be copied within a pause has four seats. The status calls the fourth its standby."""
 
 import os
 import shutil
@@ -30,36 +30,22 @@ class Standbys(ClusterTest):
         self.verify(max_pause="2s")
 
     @quiet
-    def test_a_seat_that_diverges_gives_way_to_the_standby(self):
+    def test_a_seat_that_diverges_pauses_nothing(self):
         # A seat is rebuilt in place from its own snapshot, which at this rate of reading takes 4 s.
         cluster = self.start(hosts=4, machines=4, transfer_mib=16)
         cluster.kill("h1", "h2", "h3")
         with mock.patch.dict(os.environ, LD_PRELOAD=str(BUILD / "tests/cluster/libslow_reads.so")):
             cluster.up()
         self.start_load(["h1,h2,h3"], "--env=STATE_MIB=64")
-        standby = self.await_standby("load-1")
+        self.await_standby("load-1")
         victim = min(cluster.seats("load-1"))
         snapshot = cluster.data_dir(victim) / f"snapshot-{cluster.guest('load-1')['id']:016x}"
         wait_until("its state is in its snapshot",
                    lambda: snapshot.exists() and snapshot.stat().st_size > 64 << 20)
         cluster.run("inject", victim, "--corrupt", "load-1")
-        wait_until("the standby has a seat", lambda: standby in cluster.seats("load-1"))
+        wait_until("it has diverged", lambda: cluster.guest("load-1")["divergences"])
         self.load.await_replies()
-        self.assertTrue(cluster.guest("load-1")["divergences"])
-        self.verify(max_pause="2s")
-
-    @quiet
-    def test_a_very_large_guest_loses_two_hosts_in_a_row(self):
-        # At this rate its 128 MiB take 4 s.
-        self.start(hosts=6, machines=6, transfer_mib=32)
-        self.start_load(["h1,h2,h3"], "--env=STATE_MIB=128", "--memory-mib=160")
-        self.await_standby("load-1")
-        wait_until("the reserve is ready",
-                   lambda: self.cluster.guest("load-1")["reserve_state"] == "ready")
-        for victim in ("h1", "h2"):
-            self.cluster.kill(victim)
-            wait_until("it is replaced", lambda v=victim: v not in self.cluster.seats("load-1"))
-            self.load.await_replies()
+        cluster.await_whole()
         self.verify(max_pause="2s")
 
     def test_a_standby_makes_way_for_a_forgotten_seat_whose_host_has_come_back(self):
@@ -92,4 +78,4 @@ class Standbys(ClusterTest):
         self.cluster.run("stop", "small", "--yes")
         deployed = self.cluster.run("deploy", "large", wasm("probe"), "--memory-mib=512")
         for text in (deployed.stderr, self.cluster.run("status").stdout):
-            self.assertIn("no host can be its standby", text)
+            self.assertIn("no host can take the fourth", text)

@@ -411,7 +411,7 @@ AS_STARTED = {
         flipped_bit_and_failures, stranded, reply_under_way, two_paused_seats, two_gateways,
         blackout_during_recovery, failure_during_replacement, every_seat_in_turn, maintenance,
         planned_handover, slow_syncs, right_after_a_kill, aimed.overload, storm,
-        payments.flipped_log, pressure.standby_has_no_say,
+        payments.flipped_log, pressure.four_seats_stranded,
         door.retries_join, door.too_many_streams, lifetime.backup_under_load,
         lifetime.etcd_lost_in_an_upgrade,
         clocks.calendar_stepped_in_a_pause,
@@ -440,6 +440,6 @@ SHORT = ["one_slow_host:cpu", "one_host:kill", "one_gateway:pause", "flipped_bit
          "stranded", "amnesia:old", "blackout:wiped", "two_slow_hosts:network", "slow_syncs",
          "after_sealing:two-seats", "overload", "one_wrong_calendar:ahead", "owner_lost:kill",
          "upgrade:gateway", "restore:quiet", "flipped_log", "restore_unfinished:given",
-         "restart_on_crash:gateway", "ladder", "standby_has_no_say", "clients_give_up:two-seats"]
+         "restart_on_crash:gateway", "ladder", "four_seats_stranded", "clients_give_up:two-seats"]
 LONG = [*AS_STARTED, "storm", "storm", "failure_during_replacement", "two_gateways"]
 FINALE = [*GROWING, *["worst_machine:kill", "worst_machine:pause"] * 2]

@@ -43,12 +43,14 @@ def _large_lodger(faults, state_mib):
         faults.heal()
 
 
-def standby_has_no_say(faults):
-    """As `stranded`: a fourth replica must stand in for no proposal, no log and no copy."""
+def four_seats_stranded(faults):
+    """As `stranded`: two of four seats decide nothing, and one saves nothing."""
     with _large_lodger(faults, state_mib=1) as name:
-        first, second, _ = faults.random.sample(seats(_once_settled(faults, name)), 3)
+        guest = _once_settled(faults, name)
+        hosts = seats(guest) + [guest["standby"]] * bool(guest["standby"])
+        _, second, *first = faults.random.sample(hosts, len(hosts))
         faults.pause(*faults.cluster.controllers)
-        faults.kill(first)
+        faults.kill(*first)
         faults.linger(0.5)
         with faults.claim("delivers_nothing", [name]):
             faults.linger(1)
@@ -71,7 +73,9 @@ def large_guest(how, faults):
             with faults.claim("short_pause", promised), faults.claim("steps_in", promised) as window:
                 strike(victim, *[guest["gateway"]] * (how == "with-gateway"))
                 faults.linger(3.5)
-                window.update(standby=standby, seats=seats(_view(faults, name)))
+                after = _view(faults, name)
+                fourth = [after["standby"]] * (after["seats"] == 4 and after["standby_state"] == "ready")
+                window.update(standby=standby, seats=seats(after) + fourth)
             faults.heal()
 
 

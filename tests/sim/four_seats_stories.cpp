@@ -72,6 +72,10 @@ uint64_t four_seats_among_faults(uint64_t seed, bool tracing) {
     run.pass(random.spread(1ms, 1500ms));
   }
   conclude(run, nemesis);
+  // An order to undo a drain may have been lost with a leader.
+  run.await("a leader", 10s, [&] { return run.fleet.leader() != nullptr; });
+  for (const Machine* host : run.fleet.with_role(Role::kHost))
+    run.fleet.leader()->controller()->controller().drain({host->name}, false, [](const auto&) {});
   // The nemesis may have stopped the guest, or given its room to another.
   if (run.census.find(guest) && run.census.guests().size() == 1) await_fourth_seat(run, guest);
   return run.narration.fingerprint();

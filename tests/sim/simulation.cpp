@@ -67,7 +67,7 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
   spec_.listen = guests_listen;
   // At 2, one signature would take the guest a tenth of a second of its own time.
   if (guests_use_crypto) spec_.mips = std::max(spec_.mips, 200U);
-  if (guests_are_large || setup.large_guests) {
+  if ((guests_are_large && !setup.needs_three_seats) || setup.large_guests) {
     spec_.program_size = std::max(spec_.program_size, controller::kSmallestProgramWithStandby);
   }
   world.fabric.latency = setup.latency;

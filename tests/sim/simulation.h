@@ -19,6 +19,7 @@ class Simulation {
     size_t guests = 1;
     GuestSpec spec;
     std::map<std::string, Duration> calendar_errors;  // By label, from before the deployments.
+    bool needs_three_seats = false;  // The story makes no sense with `--large`, and ignores it.
     bool large_guests = false;   // Their programs are said to be large, so they have four seats.
     bool books_results = false;  // The guests are built with tally/booking.c.
   };

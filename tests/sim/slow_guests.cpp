@@ -91,9 +91,17 @@ uint64_t learner_starves(uint64_t seed, bool tracing) {
   make_guests_slow(setup, /*to_load=*/Random(seed).between(150ms, 600ms), /*per_slice=*/1ms);
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  if (Simulation::guests_are_large) await_fourth_seat(run, guest);
   warm_up(run);
   send_burst(run, 100, 4s);
   nemesis.kill(nemesis.some_seat(), kForGood);
+  // With four seats it takes a second loss to need a learner.
+  if (Simulation::guests_are_large) {
+    run.pass(run.random.between(1ms, 100ms));
+    const std::vector<Machine*> seats = seats_of(run, guest);
+    nemesis.kill(*seats[seats.front()->node ? 0 : 1], kForGood);
+  }
   const auto learner = [&] { return assignment_of(run).learner; };
   if (!run.world.scheduler.run_until([&] { return learner().has_value(); }, 1s)) {
     run.narration.violation("no learner");
@@ -109,6 +117,7 @@ uint64_t slow_tenant(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup(seed);
   setup.guests = 0;
   setup.fleet.hosts = setup.fleet.labels = 3 * kGuests;
+  setup.needs_three_seats = true;
   make_guests_slow(setup, /*to_load=*/1ms, /*per_slice=*/Duration(1s) / kSlices);
   Simulation run(seed, tracing, setup);
   const auto host = [](size_t number) { return HostId{fmt::format("h{}", number)}; };

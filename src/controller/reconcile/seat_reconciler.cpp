@@ -357,7 +357,7 @@ void SeatReconciler::apply(const Guest& guest, const KeepAsStandby&) {
   TERCET_PROBE("controller: kept a learner as a standby");
   Assignment assignment = guest.assignment();
   assignment.standby = {assignment.learner->member};
-  assignment.learner.reset();
+  assignment.learner = assignment.reserve = std::nullopt;
   context_.log(fmt::format("{}: {} stands by", guest.name(), assignment.standby->member.host));
   troubled_.at(guest.id()).stand_in.reset();
   reassign(guest, std::move(assignment));

@@ -4,6 +4,7 @@
 
 #include "cluster/records/keys.h"
 #include "common/base/codec.h"
+#include "common/model/seat_change.h"
 
 namespace tercet::controller {
 
@@ -166,12 +167,13 @@ void Stage::play_gateway(Gateway& gateway) {
   for (const auto& [guest, assignment] : gateway.guests) {
     const GuestReport last = gateway.reports[guest];
     GuestReport report{.guest = guest, .version = assignment.version, .counters = last.counters};
-    bool all_vote = true;
+    size_t voters = 0;
     for (const Member& seat : assignment.seats) {
       const ReplicaState state = state_of(gateway, guest, seat);
       report.replicas.push_back({seat.host, state});
-      all_vote &= state == ReplicaState::kVoting || state == ReplicaState::kSlow;
+      voters += state == ReplicaState::kVoting || state == ReplicaState::kSlow;
     }
+    const bool all_vote = voters >= std::min(assignment.seats.size(), kSeats);
     report.replicas.front().late =
         ailments.contains(guest) && ailments.at(guest).first_seat_is_late;
     report.state = all_vote ? GuestState::kServing : GuestState::kPaused;
@@ -181,6 +183,9 @@ void Stage::play_gateway(Gateway& gateway) {
       const ReplicaState state = state_of(gateway, guest, learner->member);
       report.replicas.push_back({learner->member.host, state});
       report.wants_swap = state == ReplicaState::kVoting && !swaps_held;
+    } else if (const auto change = pending_change(assignment)) {
+      report.wants_swap = !swaps_held && voters >= kQuorum &&
+          (!change->joiner || state_of(gateway, guest, *change->joiner) == ReplicaState::kVoting);
     }
     const auto standing_of = [&, id = guest](const Learner& standby) {
       const ReplicaState state = state_of(gateway, id, standby.member);

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "common/model/seat_change.h"
 #include "common/spec/replica_memory.h"
 #include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
@@ -23,18 +24,22 @@ class Standbys : public Stage {
     ASSERT_TRUE(try_deploy({{.name = name, .program_size = size}, name + "'s module", on}));
   }
 
-  // Empty if it has none.
+  // The host of its fourth replica, with a seat or not. Empty if it has none.
   std::string standby_of(const std::string& name) {
-    const std::optional<Learner> standby = record(name).assignment.standby;
-    return standby ? standby->member.host.value : "";
+    const Assignment assignment = record(name).assignment;
+    return assignment.standby ? assignment.standby->member.host.value
+                              : fourth_seat(assignment).value_or(HostId{}).value;
   }
 
-  // Kills the host of that seat, and returns the one that takes over.
+  // Kills the host of that seat, and returns the one that joins the first three seats for it.
   std::string fail_over(const std::string& name, size_t seat) {
-    const std::string lost = record(name).assignment.seats.at(seat).host.value;
-    kill(lost);
-    EXPECT_TRUE(eventually([&] { return !sits_on(name, lost); }));
-    return record(name).assignment.seats.at(seat).host.value;
+    const std::vector<HostId> before = first_three_seats(record(name).assignment);
+    kill(before.at(seat).value);
+    EXPECT_TRUE(eventually([&] { return !sits_on(name, before.at(seat).value); }));
+    for (const HostId& host : first_three_seats(record(name).assignment)) {
+      if (std::ranges::count(before, host) == 0) return host.value;
+    }
+    return "";
   }
 };
 
@@ -50,7 +55,7 @@ TEST_F(Standbys, ALargeModuleOrARaisedLimitHasOneFromTheStartAndItIsKept) {
   wait(60s);
   EXPECT_EQ(standby_of("large"), first);
   EXPECT_EQ(standby_of("small"), "");
-  EXPECT_EQ(status("large").replicas.size(), kSeats);
+  EXPECT_EQ(status("large").replicas.size(), kMostSeats);
 }
 
 TEST_F(Standbys, ComeWhenAGuestHasGrownAndGoWhenItHasShrunkToHalf) {
@@ -67,89 +72,102 @@ TEST_F(Standbys, ComeWhenAGuestHasGrownAndGoWhenItHasShrunkToHalf) {
   EXPECT_FALSE(has_one_at(31));
 }
 
-class Reserves : public Standbys {
+class FourSeats : public Standbys {
  protected:
-  void deploy_huge(const std::string& name, std::vector<HostId> on = {}) {
-    deploy_sized(name, kSmallestGuestWithReserve, std::move(on));
+  Outcome<GuestStatus> ask_for_four(const std::string& name, const std::string& tenant = "") {
+    Deployment deployment{.spec = {.name = name, .tenant = tenant}, .wasm = "module", .by = {tenant}};
+    deployment.spec.asks_for_four_replicas = {true};
+    return try_deploy(deployment);
   }
-  std::string reserve_of(const std::string& name) {
-    const std::optional<Learner> reserve = record(name).assignment.reserve;
-    return reserve ? reserve->member.host.value : "";
-  }
+  std::vector<HostId> seats() { return record("shop").assignment.seat_hosts(); }
 };
 
-TEST_F(Reserves, ComeWhenAGuestIsVeryLargeAndGoWhenItHasShrunkToHalf) {
+TEST_F(FourSeats, AreThereWhenTheDeploymentReturns) {
+  start_cluster(4);
+  EXPECT_TRUE(ask_for_four("shop").value().assignment.has_four_seats());
+}
+
+TEST_F(FourSeats, AreRefusedWithThreeHostsEvenToTheOperator) {
+  start_cluster(3);
+  EXPECT_THAT(ask_for_four("shop").error().message, HasSubstr("needs a fourth host"));
+}
+
+TEST_F(FourSeats, AreRefusedInFormat3) {
+  formats_of_hosts.newest = number_of(Format::kThird);
+  start_cluster(4);
+  EXPECT_THAT(ask_for_four("shop").error().message, HasSubstr("needs format 4"));
+}
+
+TEST_F(FourSeats, ADeadOneIsRetiredAtOnceAndAnotherIsBuilt) {
+  start_cluster(5);
+  ASSERT_TRUE(ask_for_four("shop"));
+  kill(seats().front().value);
+  EXPECT_TRUE(eventually([&] { return seats().size() == kSeats; }, 200ms));
+  EXPECT_TRUE(eventually([&] { return seats().size() == kMostSeats; }, 200ms));
+  EXPECT_EQ(learners_added, 0);
+}
+
+TEST_F(FourSeats, ASlowOneIsKeptForAsLongAsACopyWouldTake) {
   start_cluster(6);
-  deploy_sized("shop", 0, {});
-  const auto has_one_at = [&](uint16_t mib) {
-    snapshot_mib[record("shop").spec.id] = mib;
-    wait(2s);
-    return !reserve_of("shop").empty();
-  };
-  EXPECT_FALSE(has_one_at(127));
-  EXPECT_TRUE(has_one_at(128));
-  EXPECT_TRUE(has_one_at(64));
-  EXPECT_FALSE(has_one_at(63));
+  snapshot_mib[ask_for_four("shop").value().spec.id] = 500;
+  const std::vector<HostId> before = seats();
+  hosts.at(before.front().value).slow = true;
+  wait(7s);
+  EXPECT_EQ(seats(), before);
+  wait(1s);
+  EXPECT_FALSE(sits_on("shop", before.front().value));
+  EXPECT_EQ(seats().size(), kMostSeats);
+  EXPECT_EQ(learners_added, 0);
 }
 
-TEST_F(Reserves, ComeForASmallerGuestThatIsSlowToRepeatAndGoWithItsStandby) {
+TEST_F(FourSeats, TwoSlowOnesGetALearner) {
   start_cluster(6);
-  deploy_sized("shop", 0, {});
-  slow_to_repeat.insert(record("shop").spec.id);
-  wait(2s);
-  EXPECT_NE(reserve_of("shop"), "");
-  slow_to_repeat.clear();
-  wait(2s);
-  EXPECT_EQ(record("shop").assignment.members().size(), kSeats);
+  ASSERT_TRUE(ask_for_four("shop"));
+  hosts.at(seats()[0].value).slow = hosts.at(seats()[1].value).slow = true;
+  EXPECT_TRUE(eventually([&] { return learners_added > 0; }, 1200ms));
 }
 
-TEST_F(Reserves, TakeTheSecondLostSeatWithTheReplicaThatTheyHave) {
-  start_cluster(9);
-  deploy_huge("shop");
-  const Assignment before = record("shop").assignment;
-  ASSERT_TRUE(before.standby && before.reserve);
-  EXPECT_EQ(fail_over("shop", 0), before.standby->member.host.value);
-  EXPECT_EQ(record("shop").assignment.standby, before.reserve);
-  EXPECT_EQ(fail_over("shop", 1), before.reserve->member.host.value);
-}
-
-TEST_F(Reserves, AreCalledWhenTheStandbyIsLostWithTheSeat) {
-  start_cluster(9);
-  deploy_huge("shop");
-  const std::string reserve = reserve_of("shop");
-  kill(standby_of("shop"));
-  EXPECT_EQ(fail_over("shop", 0), reserve);
-}
-
-TEST_F(Reserves, MakeWayForANewGuestAndLeaveTheStandby) {
-  start_cluster(6);
-  deploy_huge("shop", {{"h1"}, {"h2"}, {"h3"}});
-  const std::string standby = standby_of("shop"), reserve = reserve_of("shop");
-  std::vector<HostId> on{{"h1"}};
-  for (const char* host : {"h4", "h5", "h6"}) {
-    if (host != standby) on.push_back({host});
+TEST_F(FourSeats, StayFourThroughADrainIfThereIsAFifthHost) {
+  start_cluster(5);
+  ASSERT_TRUE(ask_for_four("shop"));
+  for (const size_t least : {kMostSeats, kSeats}) {
+    const HostId drained = seats().front();
+    leader().drain(drained, true, [](const auto&) {});
+    ASSERT_TRUE(eventually([&] { return !sits_on("shop", drained.value); }));
+    EXPECT_EQ(seats().size(), least);
   }
-  deploy_sized("other", 0, on);
-  wait(20s);
-  EXPECT_EQ(standby_of("shop"), standby);
-  EXPECT_EQ(reserve_of("shop"), "");
-  EXPECT_FALSE(hosts.at(reserve).hosts(record("shop").spec.id));
 }
 
-TEST_F(Reserves, LeaveAHostThatIsDrainedOrDead) {
-  start_cluster(9);
-  deploy_huge("shop");
-  const std::string drained = reserve_of("shop");
-  ASSERT_TRUE(ask([&](auto done) { leader().drain({drained}, true, done); }));
-  wait(10s);
-  const std::string dead = reserve_of("shop");
-  ASSERT_THAT(dead, testing::Not(testing::AnyOf("", drained)));
-  kill(dead);
-  wait(10s);
-  EXPECT_THAT(reserve_of("shop"), testing::Not(testing::AnyOf("", drained, dead)));
+TEST_F(FourSeats, ThatWereAskedForMakeNoWayForADeployment) {
+  start_cluster(6, 2, 1, /*slots=*/1);
+  ASSERT_TRUE(ask_for_four("shop"));
+  EXPECT_FALSE(deploy("till"));
+  EXPECT_EQ(seats().size(), kMostSeats);
 }
 
-TEST_F(Standbys, TakeOverEachSeatWithTheReplicaThatTheyHave) {
+TEST_F(FourSeats, TwoInOneZoneAreZoneMatesEvenIfTheZonesComeLater) {
+  start_cluster(4);
+  ASSERT_TRUE(ask_for_four("shop"));
+  const uint64_t swaps = record("shop").lineage.swaps;
+  zone_of = {{"h1", "east"}, {"h2", "west"}, {"h3", "north"}, {"h4", "west"}};
+  swaps_held = true;
+  for (const auto& [host, zone] : zone_of) kill(host);
+  for (const auto& [host, zone] : zone_of) start_host(host);
+  wait(2s);
+  EXPECT_THAT(record("shop").assignment.zone_mates, testing::IsEmpty());
+  swaps_held = false;
+  wait(2s);
+  EXPECT_THAT(record("shop").assignment.zone_mates,
+              testing::UnorderedElementsAre(HostId{"h2"}, HostId{"h4"}));
+  EXPECT_GT(record("shop").lineage.swaps, swaps);
+}
+
+class StandbysOfFormat3 : public Standbys {
+ protected:
+  StandbysOfFormat3() { formats_of_hosts.newest = number_of(Format::kThird); }
+};
+
+TEST_F(StandbysOfFormat3, TakeOverEachSeatWithTheReplicaThatTheyHave) {
   start_cluster(9);
   deploy_sized("shop", kLarge, {{"h1"}, {"h2"}, {"h3"}});
   for (size_t seat = 0; seat < kSeats; ++seat) {
@@ -167,7 +185,7 @@ TEST_F(Standbys, TakeOverEachSeatWithTheReplicaThatTheyHave) {
   }
 }
 
-TEST_F(Standbys, StandByAgainWhenASlowSeatRecovers) {
+TEST_F(StandbysOfFormat3, StandByAgainWhenASlowSeatRecovers) {
   start_cluster(9);
   deploy_sized("shop", kLarge, {{"h1"}, {"h2"}, {"h3"}});
   const std::string ready = standby_of("shop");
@@ -176,24 +194,6 @@ TEST_F(Standbys, StandByAgainWhenASlowSeatRecovers) {
   hosts.at("h1").slow = false;
   ASSERT_TRUE(eventually([&] { return !record("shop").assignment.learner; }));
   EXPECT_EQ(standby_of("shop"), ready);
-}
-
-TEST_F(Standbys, AreMadeOfASeatThatWasSilentForAWhileButNotTwiceInARow) {
-  start_cluster(9);
-  deploy_sized("shop", kLarge, {{"h1"}, {"h2"}, {"h3"}});
-  const auto pause = [&](const std::string& host) {
-    hosts.at(host).process.loop.pause_for(1800ms);
-    wait(1600ms);
-    hosts.at(host).slow = true;
-    ASSERT_TRUE(eventually([&] { return !sits_on("shop", host); }));
-    hosts.at(host).slow = false;
-    wait(3s);
-  };
-  pause("h1");
-  EXPECT_EQ(standby_of("shop"), "h1");
-  pause("h2");
-  EXPECT_TRUE(sits_on("shop", "h1"));
-  EXPECT_THAT(standby_of("shop"), testing::Not(testing::AnyOf("", "h2")));
 }
 
 TEST_F(Standbys, AreOnAFourthMachineOrNowhere) {
@@ -214,7 +214,7 @@ TEST_F(Standbys, OnlyTheOperatorMayRaiseALimitWhereNoHostCanStandBy) {
   deployment.by.tenant = "ann";
   const Outcome<GuestStatus> refused = try_deploy(deployment);
   ASSERT_FALSE(refused);
-  EXPECT_THAT(refused.error().message, HasSubstr("ask the operator"));
+  EXPECT_THAT(refused.error().message, HasSubstr("have the operator add a host"));
   deployment.by = {};
   EXPECT_TRUE(try_deploy(deployment).value().lacks_standby_host);
 
@@ -339,7 +339,7 @@ TEST_F(Standbys, AreReplacedWhenLostOrStalledAndOutlastALeader) {
   ASSERT_THAT(second, testing::Not(testing::AnyOf("", first)));
 
   hosts.at(second).slow = true;
-  wait(timings::kStandbyPatience / 2);
+  wait(timings::kLost / 2);
   EXPECT_EQ(standby_of("shop"), second);
   wait(timings::kStandbyPatience);
   EXPECT_THAT(standby_of("shop"), testing::Not(testing::AnyOf("", second)));

@@ -259,7 +259,6 @@ TEST(ReplacementPolicy, CallsAReadyStandbyForASeatThatIsBeingRebuiltInPlace) {
       {"for a moment",        "wait",              [](Shop& s) { s.add_standby(s.guest, 5); s.seat(1, kCatchingUp, 99ms); s.guest.report->state = GuestState::kPaused; }},
       {"a new epoch",         "wait",              [](Shop& s) { s.add_standby(s.guest, 5); s.guest.replicas.erase(s.host(1)); s.guest.report->state = GuestState::kPaused; }},
       {"it is not ready",     "wait",              [](Shop& s) { s.add_standby(s.guest, 5); s.guest.standby.state = kCatchingUp; s.seat(1, kCatchingUp, 100ms); s.guest.report->state = GuestState::kPaused; }},
-      {"the reserve is",      "h4 for stuck h1",   [](Shop& s) { s.add_standby(s.guest, 5); s.guest.record.assignment.reserve = {{s.host(4), "there", "h4"}}; s.guest.reserve = std::exchange(s.guest.standby, {kDown, s.now}); s.seat(1, kCatchingUp, 100ms); s.guest.report->state = GuestState::kPaused; }},
   });
 }
 

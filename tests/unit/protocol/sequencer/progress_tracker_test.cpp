@@ -226,7 +226,8 @@ TEST_F(ProgressTrackerTest, ASwapSeatsTheLearnerWithItsProgress) {
   const ProgressTracker::Change change = tracker.apply(assignment);
   EXPECT_EQ(change.left, leaver);
   EXPECT_EQ(change.seated, learner);
-  EXPECT_TRUE((change.moved | change.unseated).none());
+  EXPECT_EQ(change.unseated, leaver);
+  EXPECT_TRUE(change.moved.none());
   EXPECT_EQ(tracker.find({"c"}), std::nullopt);
   EXPECT_EQ(saved(), 7u);
 }
