@@ -1010,6 +1010,7 @@ components:
         public_only: {type: array, items: {type: string}, description: "For a restore: the allowed origins that lead only to public addresses."}
         secrets: {type: array, items: {type: string}, description: "For a restore: the kind and name of each that the guest had."}
         encrypted_secrets: {type: string, description: "For a restore: as in the backup."}
+        replicas: {type: integer, enum: [3, 4], default: 3, description: "With 4, one host's crash or pause costs it no pause. A large guest has four in any case."}
         restart_on_crash: {type: boolean, default: false, description: "After a crash that cannot be undone, it starts again on its files."}
         listen: {type: boolean, default: false, description: "Its requests come as HTTP/1.1, on the socket LISTEN_FD."}
         host_name: {type: string, description: "A DNS name at which the guest has the whole path. A tenant's must be under `TENANT.DOMAIN`, for a `--tenant-domain` of the controllers."}
@@ -1060,6 +1061,7 @@ components:
         credential_headers: {type: [array, "null"], items: {type: string}}
         ignored_headers: {type: [array, "null"], items: {type: string}}
         key_scope: {type: [array, "null"], items: {type: string}, description: It cannot change once it is set.}
+        replicas: {type: [integer, "null"], description: 3 or 4.}
         restart_on_crash: {type: [boolean, "null"]}
         listen: {type: [boolean, "null"]}
         force: {type: boolean, default: false, description: The old program is given no time to finish or to save.}
@@ -1135,10 +1137,11 @@ components:
         gateway: {type: string}
         displaced: {type: boolean, description: "Its tenant has a dedicated gateway, but it is on a shared one."}
         epoch: {type: integer}
-        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: "The seats, then any learner."}
-        standby: {type: string, description: "The host of its standby. Empty if it has none."}
+        seats: {type: integer, description: "How many of its replicas have a seat."}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: "The seats, then any learner. A fourth seat is under `standby`."}
+        standby: {type: string, description: "The host of its fourth replica, with a seat or not. Empty if it has none."}
         standby_state: {type: string, enum: [ready, catching-up, stalled, down, unneeded, awaited, no-host]}
-        reserve: {type: string, description: "The host of its second standby. Empty if it has none."}
+        reserve: {type: string, description: "The host that races its learner. Empty if it has none."}
         reserve_state: {type: string, enum: [ready, catching-up, stalled, down, ""]}
         snapshot_mib: {type: integer, description: "What a new replica would have to fetch."}
         requests: {type: integer}
@@ -1280,6 +1283,7 @@ components:
         max_guest_retention_hours: {type: integer}
         max_guest_open_calls: {type: integer}
         max_guest_reply_seconds: {type: integer}
+        max_fourth_replicas: {type: integer}
         max_deployments: {type: integer, description: "Deployments, upgrades and restores in a minute."}
 
     PartnerChanges:

@@ -31,7 +31,7 @@ class Settings(FourReplicasTest):
         cluster, key = self.cluster, fresh_key()
         self.deploy("shop")
         cluster.insist("shop", "POST", "/transfer", TRANSFER, key)
-        balance = cluster.insist("shop", "GET", "/balance/0").json()["balance"]
+        balance = cluster.insist("shop", "GET", "/balance/0").json["balance"]
         self.assertEqual(cluster.guest("shop")["seats"], 3)
         cluster.run("upgrade", "shop", "--replicas=4")
         self.assertIn(" ".join(self.await_four("shop")), cluster.run("status").stdout)
@@ -39,7 +39,7 @@ class Settings(FourReplicasTest):
         self.assertEqual(cluster.guest("shop")["seats"], 4)
         cluster.run("upgrade", "shop", "--replicas=3")
         wait_until("it has three", lambda: cluster.guest("shop")["standby_state"] == "unneeded")
-        self.assertEqual(cluster.insist("shop", "GET", "/balance/0").json()["balance"], balance)
+        self.assertEqual(cluster.insist("shop", "GET", "/balance/0").json["balance"], balance)
 
     def test_a_manifest_asks_for_four_and_a_backup_keeps_that(self):
         cluster, folder = self.cluster, self.cluster.folder / "project"
@@ -47,7 +47,7 @@ class Settings(FourReplicasTest):
         (folder / "tercet.toml").write_text(f'name = "till"\nmodule = "{wasm("payments")}"\nreplicas = 4\n')
         tercet("deploy", "--cluster", cluster.file, cwd=folder)
         self.await_four("till")
-        cluster.run("stop", "till", "--backup", folder / "till.backup")
+        cluster.run("stop", "till", "--yes", "--backup", folder / "till.backup")
         cluster.run("restore", "till", folder / "till.backup")
         self.addCleanup(cluster.run, "stop", "till", "--yes")
         self.await_four("till")

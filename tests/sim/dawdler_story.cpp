@@ -92,7 +92,11 @@ uint64_t dawdle(uint64_t seed, bool tracing, void (*fault)(Simulation&, Nemesis&
     fault(run, nemesis, run.fleet.named(before.gateway.value));
     run.send_traffic(2s);
     run.await("the next gateway to serve in spite of a dawdler", 2s, [&] {
-      return run.census.find(guest)->assignment.gateway != before.gateway && run.healthy(guest);
+      const std::optional<GuestReport> report = run.report_of(guest);
+      const bool does_without_it =
+          before.has_four_seats() && report && report->state == GuestState::kServing;
+      return run.census.find(guest)->assignment.gateway != before.gateway &&
+             (run.healthy(guest) || does_without_it);
     });
   }
   nemesis.heal();

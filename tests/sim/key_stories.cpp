@@ -64,6 +64,8 @@ class SimulatedRig final : public key::Rig {
     spec.mips = (asked.mips + kScale - 1) / kScale;
     spec.memory_mib = asked.role == key::SpyRole::kReceiver ? kReceiversMemoryMib : 4;
     spec.key_limit = 1000;
+    spec.asks_for_four_replicas = {Simulation::guests_are_large &&
+                                   asked.role == key::SpyRole::kReceiver};
     if (sends) spec.timing.release = ReleaseRule::kAtOnce;
     if (asked.role == key::SpyRole::kGauge) spec.timing.rule = TimingRule::kNone;
     // An attacker that rides on a start calls its guest as soon as that is ready, confirmed or not.

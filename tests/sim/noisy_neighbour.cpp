@@ -75,8 +75,8 @@ Observed observe_beside(size_t noisy_hosts, Calls calls, Victim victim, uint64_t
   run.clients.repeats = false;
   serve_calls(run);
   const GuestId guest = run.census.guests().begin()->first;
-  std::vector<Machine*> seats = seats_of(run, guest);
   Machine* standby = setup.large_guests ? &await_fourth_seat(run, guest) : nullptr;
+  std::vector<Machine*> seats = seats_of(run, guest);
   Random noise = run.random.fork();
   if (noisy_hosts < 2) demand_offers(run);
 
@@ -96,6 +96,7 @@ Observed observe_beside(size_t noisy_hosts, Calls calls, Victim victim, uint64_t
     if (noisy_hosts == 2) {
       nemesis.pause(host, 80ms);
       nemesis.pause(*seats[1], 90ms);
+      if (seats.size() == kMostSeats) nemesis.pause(*seats[2], 90ms);
     }
     const Duration calm = run.random.spread(100ms, 1s);
     run.send_traffic(calm);
@@ -132,7 +133,7 @@ uint64_t compare_neighbours(Calls calls, Victim victim, uint64_t seed, bool trac
     narration.violation("one noisy host moved an answer to another tick");
   }
   if (beside(2).histories == quiet.histories)
-    narration.violation("two slow hosts did not move the median");
+    narration.violation("slowing all hosts but one did not move the median");
   return fingerprint;
 }
 

@@ -190,7 +190,11 @@ uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing) {
   const GuestId guest = run.census.guests().begin()->first;
   warm_up(run);
   come_to_rest(run);
-  for (Machine* host : seats_of(run, guest)) rot_snapshot(run, *host);
+  for (Machine* host : seats_of(run, guest)) {
+    // Nothing reads the rot before a fourth seat is retired.
+    if (Simulation::guests_are_large) run.custody.expect_rot(*host);
+    rot_snapshot(run, *host);
+  }
   if (Simulation::guests_are_large) {
     // So that the guest needs a transfer. A fourth seat would let it go on without one.
     Machine& lost = await_fourth_seat(run, guest);

@@ -6,6 +6,7 @@
 #include "common/base/codec.h"
 #include "common/base/files.h"
 #include "common/base/hash.h"
+#include "common/model/seat_change.h"
 #include "controller/policy/standby_policy.h"
 #include "host/storage/snapshot_file.h"
 #include "lab/audit/audit.h"
@@ -84,6 +85,14 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
   for (const auto& [probe, cost] : setup.fleet.pace.cpu_costs) patience += cost;
   await("the guests to start", patience,
         [&] { return census.guests().size() == setup.guests && all_healthy(); });
+  if (!guests_are_large) return;
+  pass(100ms);
+  await("the standbys to be seated", 4 * patience, [&] {
+    const auto is_changing = [](const auto& guest) {
+      return !!pending_change(guest.second.assignment);
+    };
+    return all_healthy() && std::ranges::none_of(census.guests(), is_changing);
+  });
 }
 
 void Simulation::observe(Machine& machine, GuestId guest, const trace::Event& event) {

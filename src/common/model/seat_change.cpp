@@ -42,4 +42,14 @@ std::vector<HostId> first_three_seats(const Assignment& assignment) {
   return hosts;
 }
 
+bool can_save(const Assignment& assignment, const std::function<bool(const Member&)>& is_there) {
+  size_t seats = 0, mates = 0;
+  for (const Member& seat : assignment.seats) {
+    if (!is_there(seat)) continue;
+    ++seats;
+    mates += std::ranges::count(assignment.zone_mates, seat.host);
+  }
+  return seats - mates / 2 >= std::min(assignment.seats.size(), kQuorum);
+}
+
 }  // namespace tercet

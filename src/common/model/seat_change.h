@@ -10,6 +10,7 @@
 // records with_change_made().
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "common/model/assignment.h"
@@ -28,6 +29,9 @@ Assignment with_change_made(Assignment assignment);
 std::optional<HostId> fourth_seat(const Assignment& assignment);
 // All seats but that.
 std::vector<HostId> first_three_seats(const Assignment& assignment);
+
+// Whether the seats of which `is_there` holds are enough to save an input.
+bool can_save(const Assignment& assignment, const std::function<bool(const Member&)>& is_there);
 
 // How many of so many seats can be lost, whichever they are, with every saved input still on one.
 constexpr size_t tolerated_losses(size_t seats) { return seats > 1 ? kQuorum - 1 : 0; }

@@ -50,8 +50,14 @@ std::optional<HostId> find_seat_to_retire(const Observation& seen, const Guest& 
 }
 
 bool can_wait_for_its_bad_seat(const Observation& seen, const Guest& guest) {
-  const auto does_well = [&](const Member& seat) { return is_well(seen, guest, seat.host); };
-  return guest.assignment().has_four_seats() && !guest.is(GuestState::kPaused) &&
+  const auto does_well = [&](const Member& seat) {
+    // One that has yet to vote under a new gateway is only replaying, and will do so soon.
+    const Guest::ReplicaStatus status = guest.replica_on(seat.host);
+    return is_well(seen, guest, seat.host) ||
+           (status.state == ReplicaState::kCatchingUp && !status.has_voted &&
+            need_of(seen, guest, seat.host).need < Need::kSlow);
+  };
+  return guest.assignment().has_four_seats() &&
          std::ranges::count_if(guest.assignment().seats, does_well) == kSeats;
 }
 
@@ -62,16 +68,17 @@ std::vector<HostId> choose_zone_mates(const placement::Fleet& fleet, const Guest
   if (seats.size() < kMostSeats) return {};
   for (const HostId& seat : seats) {
     std::vector<HostId> mates;
-    bool can_save = false;  // Or a guest that is down to one seat could never seat its learner.
+    bool has_a_partner =
+        false;  // Or a guest that is down to one seat could never seat its learner.
     for (const HostId& other : seats) {
       const auto here = fleet.find(seat), there = fleet.find(other);
       if (here && there && fleet.share_zone(*here, *there)) {
         mates.push_back(other);
       } else if (guest.replica_on(other).state != ReplicaState::kDown) {
-        can_save = true;
+        has_a_partner = true;
       }
     }
-    if (mates.size() == 2 && (can_save || !assignment.learner)) return mates;
+    if (mates.size() == 2 && (has_a_partner || !assignment.learner)) return mates;
   }
   return {};
 }

@@ -196,21 +196,25 @@ std::optional<Handover> review_paths(const Observation& seen, const Guest& guest
     });
   };
   const size_t broken = count_broken_from(assignment.gateway);
-  const size_t dead = std::ranges::count_if(assignment.seats, [&](const Member& seat) {
+  const auto is_dead = [&](const Member& seat) {
     return seat.is_vacated() || !seen.health.is_up(seat.host) || seen.health.is_overdue(seat.host);
-  });
-  const size_t minority = tolerated_losses(assignment.seats.size());
-  if (broken == 0 || dead > minority) return std::nullopt;
+  };
+  const size_t dead = std::ranges::count_if(assignment.seats, is_dead);
+  if (broken == 0 || dead > tolerated_losses(assignment.seats.size())) return std::nullopt;
 
-  // One seat is better replaced, which its guest does not feel.
-  if (broken + dead <= minority) {
+  // While it can save, seats are better replaced, which the guest does not feel.
+  const auto is_in_reach = [&](const Member& seat) {
+    return !is_dead(seat) && !seen.health.is_path_broken(assignment.gateway, seat.host);
+  };
+  if (can_save(assignment, is_in_reach)) {
     const auto has_no_substitute = [&](const Member& seat) {
       if (!seen.health.is_path_broken(assignment.gateway, seat.host)) return false;
       if (assignment.learner)
         return seen.health.is_path_broken(assignment.gateway, assignment.learner->member.host);
       placement::Replacement replacement = seen.replacing(guest, seat.host);
       replacement.vacates = true;
-      return !assignment.standby && !can_replace(seen.fleet, replacement);
+      return !assignment.standby && !assignment.has_four_seats() &&
+             !can_replace(seen.fleet, replacement);
     };
     if (!guest.is(GuestState::kPaused) || std::ranges::none_of(assignment.seats, has_no_substitute))
       return std::nullopt;

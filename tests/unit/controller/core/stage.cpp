@@ -184,7 +184,8 @@ void Stage::play_gateway(Gateway& gateway) {
       report.replicas.push_back({learner->member.host, state});
       report.wants_swap = state == ReplicaState::kVoting && !swaps_held;
     } else if (const auto change = pending_change(assignment)) {
-      report.wants_swap = !swaps_held && voters >= kQuorum &&
+      report.wants_swap =
+          !swaps_held && voters >= kQuorum &&
           (!change->joiner || state_of(gateway, guest, *change->joiner) == ReplicaState::kVoting);
     }
     const auto standing_of = [&, id = guest](const Learner& standby) {

@@ -75,7 +75,8 @@ TEST_F(Standbys, ComeWhenAGuestHasGrownAndGoWhenItHasShrunkToHalf) {
 class FourSeats : public Standbys {
  protected:
   Outcome<GuestStatus> ask_for_four(const std::string& name, const std::string& tenant = "") {
-    Deployment deployment{.spec = {.name = name, .tenant = tenant}, .wasm = "module", .by = {tenant}};
+    Deployment deployment{
+        .spec = {.name = name, .tenant = tenant}, .wasm = "module", .by = {tenant}};
     deployment.spec.asks_for_four_replicas = {true};
     return try_deploy(deployment);
   }

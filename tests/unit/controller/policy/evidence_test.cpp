@@ -86,6 +86,19 @@ TEST_F(EvidenceTest, OfLeaverAndLearnerSeatsTheOneThatIsFurtherOn) {
   EXPECT_THAT(proof()->seats, ElementsAre(kA, kB, kC));
 }
 
+TEST_F(EvidenceTest, AFourthSeatThatMayHaveJoinedIsSeated) {
+  holdings.at(kA).notice = {config.epoch, config.version + 1, config.seats, {}, kD};
+  EXPECT_THAT(refusal(), HasSubstr("no answer from d"));
+  hold(kD, 9);
+  EXPECT_THAT(proof()->seats, ElementsAre(kA, kB, kC, kD));
+}
+
+TEST_F(EvidenceTest, ASeatThatMayHaveRetiredIsSeated) {
+  holdings.at(kA).notice = {config.epoch, config.version + 1, {kA, kB, kC, kD}, kC, {}};
+  hold(kD, 9);
+  EXPECT_THAT(proof()->seats, ElementsAre(kA, kB, kC, kD));
+}
+
 TEST_F(EvidenceTest, ALaterReplicaConfigTakesANoticeBack) {
   give_notice_of_d_for_c(kA);
   holdings.at(kB).config.version += 2;

@@ -77,21 +77,22 @@ std::string describe(const SeatAction& action) {
     return fmt::format("{} {}", kNeeds.at(static_cast<size_t>(wanted.need)), wanted.seat);
   };
   return std::visit<std::string>(
-      Overloaded{[](const Wait&) { return "wait"; },
-                 [](const FinishStart&) { return "finish start"; },
-                 [](const RaceLearner&) { return "race"; },
-                 [](const OvertakeLearner&) { return "overtake"; },
-                 [](const MoveFreshSeat& move) { return move.from.value + " to " + move.to.value; },
-                 [](const Reinstate& back) { return "reinstate " + back.seat.value; },
-                 [&](const AddLearner& add) {
-                   return fmt::format("{} for {}{}", add.host, of(add.serves),
-                                      add.vacates ? ", vacated" : "");
-                 },
-                 [](const RetargetLearner& to) { return "retarget to " + to.seat.value; },
-                 [](const PromoteLearner&) { return "promote"; },
-                 [](const DropLearner&) { return "drop"; },
-                 [](const KeepAsStandby&) { return "keep as standby"; },
-                 [&](const SeekRoom& seek) { return "room for " + of(seek.wanted); }},
+      Overloaded{
+          [](const Wait&) { return "wait"; }, [](const FinishStart&) { return "finish start"; },
+          [](const Retire&) { return "retire"; }, [](const RecordChange&) { return "record"; },
+          [](const RaceLearner&) { return "race"; },
+          [](const OvertakeLearner&) { return "overtake"; },
+          [](const MoveFreshSeat& move) { return move.from.value + " to " + move.to.value; },
+          [](const Reinstate& back) { return "reinstate " + back.seat.value; },
+          [&](const AddLearner& add) {
+            return fmt::format("{} for {}{}", add.host, of(add.serves),
+                               add.vacates ? ", vacated" : "");
+          },
+          [](const RetargetLearner& to) { return "retarget to " + to.seat.value; },
+          [](const PromoteLearner&) { return "promote"; },
+          [](const DropLearner&) { return "drop"; },
+          [](const KeepAsStandby&) { return "keep as standby"; },
+          [&](const SeekRoom& seek) { return "room for " + of(seek.wanted); }},
       action);
 }
 

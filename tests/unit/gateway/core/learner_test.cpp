@@ -186,7 +186,7 @@ using Standbys = Stage;
 TEST_F(Standbys, OneThatHasCaughtUpDoesNotKeepItsGatewayAwake) {
   change([](Assignment& next) { next.standby = {member(3)}; });
   ASSERT_TRUE(
-      comes_to([](const GuestReport& now) { return now.standby == ReplicaState::kStandingBy; }));
+      comes_to([](const GuestReport& now) { return now.standby != ReplicaState::kCatchingUp; }));
   world.scheduler.run_for(1s);
   const RealTime before = gateway_process->loop.now();
   call();

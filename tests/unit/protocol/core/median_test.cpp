@@ -56,6 +56,10 @@ TEST(Median, IsTheMiddleOfThreeInEveryOrder) {
   } while (std::ranges::next_permutation(times).found);
 }
 
+TEST(Median, OfFourIsThatOfTheEarliestThree) {
+  EXPECT_EQ(median(kAnchored, std::array{at(4ms), at(3ms), at(2ms), at(1ms)}), at(2ms));
+}
+
 TEST(Median, IsKnownFromAnEqualPairAndFromNothingLess) {
   EXPECT_EQ(median(kAnchored, std::array{at(5ms), at(5ms)}), at(5ms));
   EXPECT_FALSE(median(kAnchored, std::array{at(5ms), at(7ms)}));
@@ -73,7 +77,6 @@ TEST(Median, OfAnUnprotectedGuestIsItsOneProposal) {
 TEST(MedianDeathTest, OfMoreProposalsThanSeatsStopsTheProcess) {
   const std::array five{at(1ms), at(2ms), at(3ms), at(4ms), at(5ms)};
   EXPECT_DEATH(median(kAnchored, five), "seats");
-  EXPECT_DEATH(median(kAnchored, std::span(five).first(kSeats + 1)), "seats");
   EXPECT_DEATH(median({.rule = TimingRule::kNone}, std::span(five).first(kSeats)), "seats");
 }
 

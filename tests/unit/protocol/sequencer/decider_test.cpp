@@ -38,6 +38,16 @@ TEST(Decider, ANewSeatMayNotProposeBeforeTheLastDecision) {
   EXPECT_FALSE(decider.hear(1, {2, at(12ms)}));
 }
 
+TEST(Decider, TwoOtherSeatsOfFourCannotDecideAnEarlierTime) {
+  Decider decider(kAnchored);
+  decider.note(batch(1, 10ms));
+  decider.note(batch(2, 12ms));
+  ASSERT_TRUE(decider.hear(0, {1, at(100ms)}) && decider.hear(1, {1, at(100ms)}));
+  ASSERT_TRUE(decider.decide_next());
+  ASSERT_TRUE(decider.hear(2, {2, at(12ms)}) && decider.hear(3, {2, at(12ms)}));
+  EXPECT_EQ(decider.decide_next()->time, at(100ms));
+}
+
 TEST(Decider, AnOfferStandsUntilAGraceAfterTheNextEntry) {
   Decider decider(kAnchored);
   decider.hear_offer(0, {});
