@@ -1,5 +1,6 @@
 #include "sim/four_seats_stories.h"
 
+#include "cluster/records/keys.h"
 #include "sim/scenes.h"
 
 namespace tercet::sim {
@@ -73,9 +74,13 @@ uint64_t four_seats_among_faults(uint64_t seed, bool tracing) {
   }
   conclude(run, nemesis);
   // An order to undo a drain may have been lost with a leader.
-  run.await("a leader", 10s, [&] { return run.fleet.leader() != nullptr; });
-  for (const Machine* host : run.fleet.with_role(Role::kHost))
-    run.fleet.leader()->controller()->controller().drain({host->name}, false, [](const auto&) {});
+  run.await("every drain to be undone", 20s, [&] {
+    for (const Machine* host : run.fleet.with_role(Role::kHost)) {
+      if (Machine* leader = run.fleet.leader())
+        leader->controller()->controller().drain({host->name}, false, [](const auto&) {});
+    }
+    return run.world.etcd.list(cluster::keys::kDrains).items.empty();
+  });
   // The nemesis may have stopped the guest, or given its room to another.
   if (run.census.find(guest) && run.census.guests().size() == 1) await_fourth_seat(run, guest);
   return run.narration.fingerprint();

@@ -10,6 +10,10 @@ export function staysOnRung({ rung, slips_left }) {
   return rung > 0 && slips_left === 0;
 }
 
+function withFourthSeat({ replicas, seats, standby: host, standby_state: state }) {
+  return seats === 4 ? [...replicas, { host, state: state === "ready" ? "voting" : state }] : replicas;
+}
+
 function trouble(guest) {
   const { state, replicas, slowdown, suspended } = guest;
   if (state === "paused" || state === "recovering" || suspended) return 3;
@@ -23,7 +27,7 @@ export function inOrderOfConcern(guests) {
 
 function matches(guest, word) {
   return guest.name.includes(word) || [guest.tenant, guest.state, guest.gateway].includes(word) ||
-    guest.replicas.some(({ host, state }) => host === word || state === word);
+    withFourthSeat(guest).some(({ host, state }) => host === word || state === word);
 }
 
 // The slips, the budget that is left, the deadline, the rung and the bound.
@@ -51,7 +55,7 @@ function row(guest, isWatched, bounds) {
     html("td", {}, html("a", { href: `#${guest.name}` }, guest.name)),
     html("td", { class: guest.suspended ? "bad" : guest.state, title: guest.reason },
       guest.suspended ? "suspended" : guest.slowdown > 0 ? `${guest.state}, slowed` : guest.state),
-    html("td", {}, ...guest.replicas.map(chip)),
+    html("td", {}, ...withFourthSeat(guest).map(chip)),
     number(duration(lag), guest.replicas.some(({ state }) => state !== "voting") ? "warn" : ""),
     number(whole(guest.rate.replies)),
     number(duration(quantile(0.99, guest.rate.latencies, bounds))),
