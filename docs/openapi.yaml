@@ -72,6 +72,11 @@ paths:
       operationId: getStatus
       tags: [controller]
       security: [operator: [], tenant: [], viewer: []]
+      parameters:
+        - name: only
+          in: query
+          description: Lists only the gateways and the controllers, which costs the leader little. The rest is empty or zero.
+          schema: {type: string, enum: [gateways]}
       responses:
         "200":
           description: A tenant gets the second form, with its own guests.
@@ -1002,6 +1007,7 @@ components:
         caller_token: {type: string, minLength: 1, description: "Callers must then present it."}
         credential_headers: {type: array, items: {type: string}, description: "Headers that usually may change on a retry, but here must not."}
         key_scope: {type: array, items: {type: string}, description: "Headers each value of which has its own idempotency keys."}
+        machine_code: {type: boolean, default: false, description: "It is placed only on hosts that run machine code. Give it 1664 mips."}
         protect: {type: boolean, default: false, description: "Stopping it then gets 403."}
         archive: {enum: [calls, all], default: calls, description: "What waits for the archive."}
         retention_hours: {type: integer, default: 0, description: "How far back a restore from the archive can go."}

@@ -9,6 +9,7 @@ before any code.
 
 ## The protocol
 
+- [The fourth seat](the-fourth-seat.md): any two of four save, a recovery meets every pair, and two seats in one zone count as one.
 - [One log for each guest](one-log-per-guest.md): one kind of entry and one rule of durability, in place of four.
 - [Proposals through the gateway](proposals-through-the-gateway.md): seat to seat answers quiet guests 6 ms sooner, for half as much CPU again.
 - [Proposing in advance](proposing-in-advance.md): a round trip and a sync less for every batch, which was the largest gain of all.
@@ -91,6 +92,7 @@ before any code.
 ## Cost and scale
 
 - [A tenth of the fleet, with the defaults](a-tenth-of-the-fleet-with-the-defaults.md)
+- [The whole fleet, with the defaults](the-whole-fleet.md)
 - [Earlier runs of the fleet](earlier-fleet-runs.md): 600 hosts before scheduled release, and 60 with the second schedule.
 - [Where the CPU goes](where-the-cpu-goes.md): v0.1.0's figures; wake-ups and our own checkpoints, not the interpreter.
 - [Earlier speeds](earlier-speeds.md): the figures of older versions, on two kinds of machine, and a profile from before the schedule.

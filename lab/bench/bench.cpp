@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <bit>
+
 #include "lab/bench/bench_session.h"
 #include "lab/bench/etcd_stream.h"
 #include "lab/bench/padded_module.h"
@@ -15,8 +17,6 @@
 namespace tercet::bench {
 namespace {
 
-constexpr size_t kManagementThreads = 16;
-
 // The guests of a run. Each place has its share of the load, and one guest at a time.
 class GuestPool {
  public:
@@ -29,7 +29,7 @@ class GuestPool {
 
   ~GuestPool() {
     if (plan_.keep || !plan_.existing.empty()) return;
-    load::side_by_side(places_.size(), kManagementThreads, [this](size_t place) {
+    load::side_by_side(places_.size(), plan_.deployers, [this](size_t place) {
       if (places_[place].guest) cluster_.stop(places_[place].guest->name);
       return Result<>{};
     });
@@ -78,9 +78,9 @@ class GuestPool {
   }
 
   Result<> find_gateways() {
-    return cluster_.status().map([this](const api::ClusterView& status) {
+    return cluster_.gateways().map([this](const std::vector<api::GatewayView>& gateways) {
       std::vector<std::string> origins;
-      for (const api::GatewayView& gateway : status.gateways) {
+      for (const api::GatewayView& gateway : gateways) {
         if (gateway.state == "up") origins.push_back(gateway.url);
       }
       if (!origins.empty()) gateways_.set(std::move(origins));
@@ -93,22 +93,26 @@ class GuestPool {
     return gateways_.next_after(own).append(path);
   }
 
-  // If the controllers are away, the old list is the best there is.
+  // If the controllers are away, the old list is the best there is. In a long fault it asks ever
+  // less often, since hundreds of generators would take the leader's time from the repairs.
   void renew_gateways_if_wanted() {
-    if (gateways_.take_demand()) find_gateways();
+    constexpr unsigned kLongestGap = 16;
+    if (!gateways_.take_demand()) return void(demands_in_a_row_ = 0);
+    const unsigned demands = ++demands_in_a_row_;
+    if (std::has_single_bit(demands) || demands % kLongestGap == 0) find_gateways();
   }
 
   Result<> fill_places() {
     plan_.on_progress(fmt::format("Preparing {} guests.", places_.size()));
     if (!plan_.existing.empty()) {
-      return load::side_by_side(places_.size(), kManagementThreads,
+      return load::side_by_side(places_.size(), plan_.deployers,
                                 [this](size_t place) { return adopt(place); });
     }
     // Those with chosen hosts go first, while they are sure to fit.
     const size_t chosen = std::min(plan_.placements.size(), places_.size());
-    TERCET_TRY(load::side_by_side(chosen, kManagementThreads,
+    TERCET_TRY(load::side_by_side(chosen, plan_.deployers,
                                   [this](size_t place) { return deploy(place); }));
-    return load::side_by_side(places_.size() - chosen, kManagementThreads,
+    return load::side_by_side(places_.size() - chosen, plan_.deployers,
                               [&](size_t place) { return deploy(chosen + place); });
   }
 
@@ -174,7 +178,7 @@ class GuestPool {
   void churn(BenchSession& session) {
     const BenchRun& run = session.run();
     const auto turns = static_cast<size_t>(plan_.churn * to_seconds(plan_.duration) / 60);
-    load::side_by_side(turns, kManagementThreads, [&](size_t turn) -> Result<> {
+    load::side_by_side(turns, plan_.deployers, [&](size_t turn) -> Result<> {
       if (!session.wait_until(run.measured_from.load() + plan_.duration / turns * turn)) {
         return fail("the run is over");
       }
@@ -207,6 +211,7 @@ class GuestPool {
   const PaymentsModel::Settings settings_;
   std::vector<Place> places_;
   load::Gateways gateways_;
+  std::atomic<unsigned> demands_in_a_row_ = 0;
   SlipTally slips_;
   std::atomic<uint64_t> deployed_ = 0;
   std::atomic<uint64_t> streams_ = 0;

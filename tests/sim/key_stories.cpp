@@ -5,6 +5,7 @@
 
 #include "common/base/check.h"
 #include "common/base/files.h"
+#include "common/model/seat_change.h"
 #include "common/spec/ladder.h"
 #include "lab/key/attack.h"
 #include "lab/key/dialogue.h"
@@ -123,8 +124,8 @@ class SimulatedRig final : public key::Rig {
   Standing look_at_receiver() override {
     const GuestId guest = receiver();
     Standing standing{.slips = run_.report_of(guest).value_or(GuestReport{}).slips};
-    for (const Member& seat : run_.census.find(guest)->assignment.seats) {
-      standing.seats.push_back(seat.host.value);
+    for (const HostId& seat : first_three_seats(run_.census.find(guest)->assignment)) {
+      standing.seats.push_back(seat.value);
     }
     return standing;
   }

@@ -4,7 +4,6 @@
 
 #include "common/model/seat_change.h"
 #include "controller/placement/spare_room.h"
-#include "controller/policy/fourth_seat_policy.h"
 #include "controller/policy/host_ranking.h"
 #include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"

@@ -4,7 +4,6 @@
 
 #include "common/base/probe.h"
 #include "common/model/seat_change.h"
-#include "controller/policy/fourth_seat_policy.h"
 #include "controller/policy/heat_policy.h"
 #include "controller/policy/host_ranking.h"
 #include "controller/policy/standby_policy.h"
@@ -78,7 +77,8 @@ void SeatReconciler::review(const std::vector<GuestId>& guests) {
     reconcile(id);
   }
   preemption_.reset();
-  if (freed_room_) tick();
+  // After a lost zone there are thousands to go through, and a swap in nearly every report.
+  if (freed_room_ && !repairs_.is_congested()) tick();
 }
 
 void SeatReconciler::review_later(const std::vector<GuestId>& guests) {

@@ -4,7 +4,6 @@
 
 #include "common/base/probe.h"
 #include "common/model/seat_change.h"
-#include "controller/policy/fourth_seat_policy.h"
 #include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
 

@@ -12,7 +12,7 @@
 #include "common/base/hash.h"
 #include "common/base/probe.h"
 #include "controller/policy/footprint.h"
-#include "controller/policy/fourth_seat_policy.h"
+#include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
 #include "controller/state/seal.h"
 
@@ -579,7 +579,7 @@ void ClusterState::set_host(const HostId& host, std::optional<HostRecord> record
   }
   fleet_.set_host(place,
                   {{record->machine, record->slots, record->memory_mib, record->mips,
-                    record->cores * kMipsPerCore, record->zone}},
+                    record->cores * kMipsPerCore, record->zone, record->machine_code}},
                   up && !is_draining(host));
   hosts_[host] = *record;
 
