@@ -93,6 +93,8 @@ constexpr Rule keeps_modules_on_hosts{Format::kFourth};
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
 // commits cost, so it goes by the format of the guest's settings.
 constexpr Rule manages_store_space{Format::kFourth};
+// A guest may have cold pages: see data_quota.h.
+constexpr Rule has_cold_pages{Format::kFourth};
 // A program that starts under such settings has a CacheModel of 1,024 pages.
 constexpr Rule has_wide_cache{Format::kFourth};
 // A savepoint serves for 4 ms of work, and not for one. It goes by the settings too.

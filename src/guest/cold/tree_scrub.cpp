@@ -1,0 +1,77 @@
+#include "guest/cold/tree_scrub.h"
+#include "guest/cold/cold_tree.h"
+
+#include <tuple>
+
+namespace tercet::cold {
+namespace {
+
+struct ScrubWalk {
+  PageFile& file;
+  const uint32_t first_page;
+  size_t left;
+  ScrubbedPages scrubbed;
+  std::vector<PageFile::Damage> suspects;
+
+  // False once it has stopped.
+  bool visit(TreePosition at, const PageRef& ref) {
+    const uint32_t shift = kFanOutBits * at.level;
+    if (ref.hash.is_zero() || at.index < first_page >> shift) return true;
+    if (left == 0) {
+      scrubbed.next_page = at.index << shift;
+      return false;
+    }
+    // An earlier step has checked the others.
+    if (at.index << shift >= first_page) suspects.push_back({at, ref});
+    TreeNode node;
+    if (at.level == 0 || !file.read_node(at, ref, node)) {
+      --left;
+      return true;
+    }
+    for (uint32_t place = 0; place < kFanOut; ++place) {
+      if (!visit(at.child(place), node.child(place))) return false;
+    }
+    return true;
+  }
+};
+
+}  // namespace
+
+ScrubbedPages scrub_pages(const TreeVersion& version, uint32_t first_page, size_t most) {
+  PageFile& file = *version.file;
+  const uint64_t found_before = file.damage_found();
+  // A lack of descriptors passes, and health() keeps any other failure.
+  const auto own = file.open_for_scrubbing();
+  if (!own) return {};
+  ScrubWalk walk{file, first_page, most};
+  walk.visit(kRootPosition, version.root);
+  walk.scrubbed.bytes = walk.suspects.size() * kPageSize;
+  file.scrub(**own, std::move(walk.suspects));
+  if (file.damage_found() != found_before) std::ignore = file.sync();
+  return walk.scrubbed;
+}
+
+Result<> read_all_pages(const SharedVersion& version) {
+  ColdTree tree(version);
+  PageBytes content;
+  for (Result<uint32_t> first = tree.next_page(0);;) {
+    TERCET_TRY(first);
+    if (*first == kMaxPages) return {};
+    const uint32_t end = (*first / kFanOut + 1) * kFanOut;
+    for (uint32_t page = *first; page < end; ++page)
+      tree.file().prefetch(tree.find({0, page}).value_or(PageRef{}));
+    for (uint32_t page = *first; page < end; ++page) TERCET_TRY(tree.read(page, content));
+    first = tree.next_page(end);
+  }
+}
+
+void mend_from(const SharedVersion& sound) {
+  ColdTree tree(sound);
+  for (const PageFile::Damage& damage : sound->file->damage()) {
+    if (const auto ref = tree.find(damage.at); ref && ref->hash == damage.ref.hash)
+      std::ignore = sound->file->put_back(damage, *ref);
+  }
+  std::ignore = sound->file->sync();
+}
+
+}  // namespace tercet::cold
