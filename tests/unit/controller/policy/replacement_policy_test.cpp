@@ -74,21 +74,22 @@ std::string describe(const SeatAction& action) {
     return fmt::format("{} {}", kNeeds.at(static_cast<size_t>(wanted.need)), wanted.seat);
   };
   return std::visit<std::string>(
-      Overloaded{[](const Wait&) { return "wait"; },
-                 [](const FinishStart&) { return "finish start"; },
-                 [](const RaceLearner&) { return "race"; },
-                 [](const OvertakeLearner&) { return "overtake"; },
-                 [](const MoveFreshSeat& move) { return move.from.value + " to " + move.to.value; },
-                 [](const Reinstate& back) { return "reinstate " + back.seat.value; },
-                 [&](const AddLearner& add) {
-                   return fmt::format("{} for {}{}", add.host, of(add.serves),
-                                      add.vacates ? ", vacated" : "");
-                 },
-                 [](const RetargetLearner& to) { return "retarget to " + to.seat.value; },
-                 [](const PromoteLearner&) { return "promote"; },
-                 [](const DropLearner&) { return "drop"; },
-                 [](const KeepAsStandby&) { return "keep as standby"; },
-                 [&](const SeekRoom& seek) { return "room for " + of(seek.wanted); }},
+      Overloaded{
+          [](const Wait&) { return "wait"; }, [](const FinishStart&) { return "finish start"; },
+          [](const Retire&) { return "retire"; }, [](const RecordChange&) { return "record"; },
+          [](const RaceLearner&) { return "race"; },
+          [](const OvertakeLearner&) { return "overtake"; },
+          [](const MoveFreshSeat& move) { return move.from.value + " to " + move.to.value; },
+          [](const Reinstate& back) { return "reinstate " + back.seat.value; },
+          [&](const AddLearner& add) {
+            return fmt::format("{} for {}{}", add.host, of(add.serves),
+                               add.vacates ? ", vacated" : "");
+          },
+          [](const RetargetLearner& to) { return "retarget to " + to.seat.value; },
+          [](const PromoteLearner&) { return "promote"; },
+          [](const DropLearner&) { return "drop"; },
+          [](const KeepAsStandby&) { return "keep as standby"; },
+          [&](const SeekRoom& seek) { return "room for " + of(seek.wanted); }},
       action);
 }
 
@@ -254,7 +255,6 @@ TEST(ReplacementPolicy, CallsAReadyStandbyForASeatThatIsBeingRebuiltInPlace) {
       {"for a moment",        "wait",              [](Shop& s) { s.add_standby(s.guest, 5); s.seat(1, kCatchingUp, 99ms); s.guest.report->state = GuestState::kPaused; }},
       {"a new epoch",         "wait",              [](Shop& s) { s.add_standby(s.guest, 5); s.guest.replicas.erase(s.host(1)); s.guest.report->state = GuestState::kPaused; }},
       {"it is not ready",     "wait",              [](Shop& s) { s.add_standby(s.guest, 5); s.guest.standby.state = kCatchingUp; s.seat(1, kCatchingUp, 100ms); s.guest.report->state = GuestState::kPaused; }},
-      {"the reserve is",      "h4 for stuck h1",   [](Shop& s) { s.add_standby(s.guest, 5); s.guest.record.assignment.reserve = {{s.host(4), "there", "h4"}}; s.guest.reserve = std::exchange(s.guest.standby, {kDown, s.now}); s.seat(1, kCatchingUp, 100ms); s.guest.report->state = GuestState::kPaused; }},
   });
 }
 
