@@ -8,7 +8,7 @@ GUESTS += checker-rust checkout-rust ledger-rust sdk-rust stock-rust
 GUESTS += ledger-sqlite
 GUESTS += ledger-hono ledger-js javascript conformance hoarder notifier notifier-rust starting stripe
 GUESTS += crypto-c crypto-go crypto-js crypto-rust tokens-go tokens-js
-GUESTS += json-go json-js
+GUESTS += json-go json-js scans-go scans-js scans-rust
 GUESTS += acquirer-go acquirer-ts fraud-rust
 
 .PHONY: all always
@@ -25,7 +25,7 @@ GO_BUILD = overlay=$(GO_OVERLAY) && GOOS=wasip1 GOARCH=wasm $(GO) build -buildvc
 $(OUT)/stock-go.wasm: GO_OVERLAY =
 $(OUT)/tokens-go.wasm: always | $(OUT)
 	cd $(ROOT)/benchmarks/crypto/go && $(GO_BUILD) -o $@ .
-$(OUT)/crypto-go.wasm $(OUT)/json-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
+$(OUT)/crypto-go.wasm $(OUT)/json-go.wasm $(OUT)/scans-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
 	cd $(TESTS)/$*/go && $(GO_BUILD) -o $@ .
 $(OUT)/%-go.wasm: always | $(OUT)
 	cd $*-go && $(GO_BUILD) -o $@ .
@@ -51,6 +51,8 @@ $(OUT)/checker-rust.wasm $(OUT)/sdk-rust.wasm $(OUT)/stock-rust.wasm: $(OUT)/%-r
 $(OUT)/crypto-rust.wasm: $(TESTS)/crypto/signer.rs $(OUT)/libtercet.rlib
 	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
 
+$(OUT)/scans-rust.wasm: $(TESTS)/scans/guest.rs $(OUT)/libtercet.rlib
+	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
 $(OUT)/notifier-rust.wasm: $(TESTS)/servers/notifier.rs $(OUT)/libtercet.rlib
 	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
 
@@ -91,7 +93,7 @@ $(OUT)/acquirer-ts.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) ../acquirer-ts/index.ts $@
 $(OUT)/tokens-js.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(ROOT)/benchmarks/crypto/acquirer.mjs $@
-$(OUT)/crypto-js.wasm $(OUT)/json-js.wasm: $(OUT)/%-js.wasm: $(OUT)/ledger-hono.wasm
+$(OUT)/crypto-js.wasm $(OUT)/json-js.wasm $(OUT)/scans-js.wasm: $(OUT)/%-js.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(TESTS)/$*/guest.js $@
 
 # For test_javascript.py alone: the tests of QuickJS of March 2021, which are no part of the project either.

@@ -34,5 +34,10 @@ export interface Transaction {
 
 /** Runs `body`, which cannot await. Then all of its writes stand. If this throws, none does. */
 export function transact<Result>(body: (tx: Transaction) => Result): Result;
+/**
+ * Gives `visit` the keys that begin with `prefix` and are not before `from`, until it returns false. It works in short
+ * transactions, and lets other requests in between them.
+ */
+export function scan(prefix: Data, from: Data, visit: (tx: Transaction, key: string | Uint8Array) => unknown): Promise<void>;
 export function secret(name: string): string | undefined;
 export function secretBytes(name: string): Uint8Array | undefined;

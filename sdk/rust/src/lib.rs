@@ -21,6 +21,7 @@ mod executor;
 mod message;
 mod raw;
 mod reactor;
+mod scan;
 mod store;
 mod timers;
 
@@ -29,6 +30,7 @@ use std::time::Duration;
 
 pub use message::{Error, Headers, Request, Response};
 pub use raw::{nothing_to_save, secret};
+pub use scan::scan;
 pub use store::{transact, StoreError, Transaction};
 pub use timers::{on_timer, FailedWebhook, Timer, Webhook};
 

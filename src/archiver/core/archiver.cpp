@@ -19,7 +19,7 @@ Archiver::Archiver(cluster::Context context, std::string id, std::unique_ptr<Arc
       options_(std::move(options)),
       store_(std::move(store)),
       modules_(context_.loop, *store_, std::bind_front(&cluster::ModuleFetcher::fetch, &fetcher_)),
-      cold_(context_.loop, *store_, options_.cold_cache),
+      cold_(context_.loop, *store_, options_.cold_cache, options_.on_cold_pages),
       feeds_({context_.loop, *store_, modules_, options_.snapshots, cold_}, context_.network,
              context_.log),
       replays_(context_.loop, *store_, cold_, options_.replay, options_.replays_at_once) {}

@@ -24,6 +24,8 @@ class Archiver {
     ReplayQueue::Replay replay = replay_in_this_process;
     size_t replays_at_once = 2;
     cold::CacheLimits cold_cache;
+    // With a guest's name, once in each run of the archiver. Optional.
+    std::function<void(const std::string&)> on_cold_pages;
     // Turns the address that was bound into the one at which other nodes reach it.
     std::function<Address(const Address& bound)> advertise = std::identity();
   };

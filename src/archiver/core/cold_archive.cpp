@@ -10,10 +10,12 @@
 
 namespace tercet::archive {
 
-ColdArchive::ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limits)
+ColdArchive::ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limits,
+                         std::function<void(const std::string&)> on_first_fetch)
     : loop_(loop),
       store_(store),
       limits_(limits),
+      on_first_fetch_(std::move(on_first_fetch)),
       keeper_(loop,
               {.list_guests =
                    [this] {
@@ -93,6 +95,7 @@ void ColdArchive::fetch(Network& network, const GuestSpec& spec, const Member& h
   const GuestId succession = succession_of(spec);
   Entry& entry = entry_of(succession);
   TERCET_CHECK(!entry.fetch);
+  if (!std::exchange(entry.has_fetched, true) && on_first_fetch_) on_first_fetch_(spec.name);
   const auto take = [this, &entry, succession, root, done = std::move(done),
                      damage_found = entry.shelf.file->damage_found()](
                         const Result<cold::SharedVersion>& fetched) {

@@ -10,8 +10,9 @@ namespace tercet::archive {
 
 class ColdArchive {
  public:
-  // Blocks.
-  ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limits);
+  // Blocks. `on_first_fetch` is given a guest's name, unless it is empty.
+  ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limits,
+              std::function<void(const std::string&)> on_first_fetch);
 
   // Of the succession's file, and of nothing else.
   Bytes key_of(GuestId succession) const;
@@ -38,6 +39,7 @@ class ColdArchive {
     std::map<cold::PageRef, cold::SharedVersion> named;
     std::unique_ptr<host::TreeFetch> fetch;
     bool wants_fetch = false;
+    bool has_fetched = false;
   };
 
   Entry& entry_of(GuestId succession);
@@ -48,6 +50,7 @@ class ColdArchive {
   Loop& loop_;
   ArchiveStore& store_;
   const cold::CacheLimits limits_;
+  const std::function<void(const std::string&)> on_first_fetch_;
   std::map<GuestId, Entry> entries_;
   host::ColdKeeper keeper_;
   const std::unique_ptr<Timer> timer_;

@@ -45,6 +45,12 @@ class ArchiverRole final : public node::NodeRole {
     options.store.on_failure = [this](const Error& error) {
       node_.give_up({fmt::format("the disk failed: {}. Mend it, then restart", error.message)});
     };
+    if (*s3) {
+      options.on_cold_pages = [](const std::string& guest) {
+        spdlog::warn("the copy in S3 cannot restore {}, whose files or keys are kept on disk",
+                     guest);
+      };
+    }
     auto archiver = Archiver::open(node_.context(), self(), *disk_, std::move(options));
     TERCET_TRY(archiver);
     archiver_ = std::move(*archiver);

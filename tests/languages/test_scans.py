@@ -1,0 +1,43 @@
+"""A scan of the store lets other requests in. The guests are in scans/."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import BUILD, ClusterTest, wait_until
+
+ROWS = 10_000
+
+
+class Scans(ClusterTest):
+    def check(self, guest, *flags):
+        cluster = self.start(hosts=3)
+        cluster.run("deploy", "books", BUILD / f"languages/{guest}.wasm", *flags)
+
+        def ask(path):
+            reply = cluster.insist("books", "POST", path)
+            self.assertEqual(reply.status, 200)
+            return [int(word) for word in reply.body.split()]
+
+        def count_pings_in_a_scan():
+            with ThreadPoolExecutor() as pool:
+                scan = pool.submit(ask, "/scan")
+                while not scan.done():
+                    ask("/ping")
+            size, pings = scan.result()
+            self.assertEqual(size, 3 * ROWS)
+            return pings
+
+        for _ in range(ROWS // 500):
+            ask("/fill")
+        wait_until("a request is served during a scan", count_pings_in_a_scan)
+        ask("/purge")
+        kept = sum(not "2" <= str(row) <= "4" for row in range(ROWS))
+        self.assertEqual(ask("/scan")[0], 3 * kept)
+
+    def test_go(self):
+        self.check("scans-go", "--listen")
+
+    def test_javascript(self):
+        self.check("scans-js")
+
+    def test_rust(self):
+        self.check("scans-rust")
