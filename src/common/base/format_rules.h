@@ -46,6 +46,9 @@ constexpr Rule keeps_former_origins{Format::kThird};
 constexpr Rule marks_held_spans{Format::kFourth};
 // Requests wait while a guest is near its limit of open calls or of open requests.
 constexpr Rule holds_requests_near_limits{Format::kFourth};
+// A server has more connections the more memory it has, and a call on one costs the same however
+// many are open. It goes by the format of the guest's settings.
+constexpr Rule scales_connections{Format::kFourth};
 // A guest's settings can name origins that honour idempotency keys.
 constexpr Rule has_idempotent_origins{Format::kFourth};
 // They have CallSettings and secrets, and can name classes of origins and the tenant's other
@@ -60,6 +63,8 @@ constexpr Rule upgrades_by_stated_steps{Format::kFourth};
 // A crash is undone though the guest has taken results since the request, and it gets those again.
 constexpr Rule redelivers_results{Format::kFourth};
 
+// Entries and specs carry the debt of the LeakMeter.
+constexpr Rule logs_leak_debt{Format::kFourth};
 // Nodes tell the controllers of hosts that they cannot reach, and of a leader that answers late.
 constexpr Rule reports_broken_paths{Format::kFourth};
 // An input has a CallerIdentity, former tokens are in the key table, and a spec has KeyHeaders.
