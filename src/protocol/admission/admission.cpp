@@ -30,16 +30,17 @@ void Admission::on_backlog(OwnBacklog backlog, VirtualTime sampled_at, VirtualTi
                           sampled_at);
 }
 
-void Admission::set_voting_seats(Slots seats) {
-  if (seats == voting_) return;
+void Admission::set_voting_seats(Slots seats, Slots zone_mates) {
+  voting_.zone_mates = zone_mates & seats;
+  if (seats == voting_.seats) return;
   for (Slot slot = 0; slot < kSlots; ++slot) {
     if (!seats[slot]) seats_[slot] = {};
   }
-  voting_ = seats;
+  voting_.seats = seats;
 }
 
 void Admission::on_progress(Slot slot, const SeatProgress& progress, VirtualTime now) {
-  if (!voting_[slot]) return;
+  if (!voting_.seats[slot]) return;
   const auto [saved, reached] = progress;
   using enum SeatLoad::Limit;
   const SeatLoad::Limit if_cut = budget_.is_strict(now) ? kCutAndStrict : kCut;
@@ -55,23 +56,22 @@ void Admission::on_stall(Duration length, VirtualTime end) {
 }
 
 size_t Admission::count_able(double rate, VirtualTime now) const {
-  return (voting_ & slots_where([&](Slot slot) { return seats_[slot].can_run(rate, now); }))
-      .count();
+  return voting_.count(slots_where([&](Slot slot) { return seats_[slot].can_run(rate, now); }));
 }
 
 size_t Admission::count_at_ease_since(VirtualTime time) const {
-  return (voting_ & slots_where([&](Slot slot) { return seats_[slot].busy_at() < time; })).count();
+  return voting_.count(slots_where([&](Slot slot) { return seats_[slot].busy_at() < time; }));
 }
 
 bool Admission::has_had_a_queue(VirtualTime now) const {
-  return is_cut() || (voting_.count() >= kSeats && count_at_ease_since(now - 1s) < kQuorum);
+  return is_cut() || (voting_.seats.count() >= kSeats && count_at_ease_since(now - 1s) < kQuorum);
 }
 
 // While a seat is down nothing is delivered, so the others have nothing to fall behind with.
 bool Admission::is_any_seat_overloaded(VirtualTime now) const {
   const auto is_measured = [&](const SeatLoad& seat) { return seat.is_measured(now); };
-  return std::ranges::any_of(seats_, is_measured) && voting_.count() >= kSeats && !asks_nothing() &&
-         count_able(budget_.load(now), now) < voting_.count();
+  return std::ranges::any_of(seats_, is_measured) && voting_.seats.count() >= kSeats &&
+         !asks_nothing() && count_able(budget_.load(now), now) < voting_.count(voting_.seats);
 }
 
 // Each question may be charged, so after a no the next waits half as long again.

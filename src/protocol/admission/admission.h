@@ -52,7 +52,7 @@ class Admission {
   // Questions cost bits. While the guest owes the meter many, its limit grows slowly, and once it
   // is cut nothing more is asked: it goes by its late steps.
   void set_owes_much(bool owes_much) { owes_much_ = owes_much; }
-  void set_voting_seats(Slots seats);
+  void set_voting_seats(Slots seats, Slots zone_mates = {});
   void on_progress(Slot slot, const SeatProgress& progress, VirtualTime now);
   // Delivery has been held up for so long, until `end`.
   void on_stall(Duration length, VirtualTime end);
@@ -79,7 +79,7 @@ class Admission {
   const Duration grid_;
   AdmissionBudget budget_{tick_};
   OwnBacklog backlog_ = OwnBacklog::kNone;
-  Slots voting_;
+  Quorum voting_;
   PerSlot<SeatLoad> seats_;
   VirtualTime lift_refused_at_;
   bool owes_much_ = false;
