@@ -298,7 +298,8 @@ std::optional<Exchange> SocketTable::close(Socket socket) {
     socket = accept();
   }
   std::optional<Exchange> ended = end_writing(socket);
-  if (find(socket)) {
+  if (const Connection* connection = find(socket)) {
+    count(running_census(), *connection, -1);
     connections_[socket - kFirstConnection].reset();
     free_.on_freed(socket - kFirstConnection);
   }

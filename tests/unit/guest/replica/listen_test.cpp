@@ -555,6 +555,12 @@ TEST(Listening, AServerHasMoreConnectionsTheMoreMemoryItHas) {
   }
 }
 
+TEST(Listening, AConnectionThatIsClosedMakesRoomForAnother) {
+  Server server("close");
+  server.send_many(3000, {"/count"});
+  EXPECT_EQ(server.replies(), 3000);
+}
+
 TEST(Listening, RequestsWaitOutsideAServerThatIsFull) {
   Server deaf("never-accept");
   deaf.send({"/count"});
