@@ -21,6 +21,7 @@ import queue
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "tests" / "cluster"))
@@ -73,7 +74,7 @@ def offer(cluster: Cluster, rate: float, seconds: int, *flags: str) -> dict[str,
     return {**bench.result(), "cuts": max(cuts, cluster.guest("ledger")["slowdown"])}
 
 
-def measure(cluster: Cluster, load: str, options: argparse.Namespace) -> str:
+def measure(cluster: Cluster, load: str, options: argparse.Namespace) -> Iterator[str]:
     name, _, given_rate = load.partition(":")
     ledger = (LEDGERS | OTHERS)[name]
     rate = int(given_rate or (ledger.machine_code if options.machine_code else ledger.interpreted))
@@ -91,16 +92,16 @@ def measure(cluster: Cluster, load: str, options: argparse.Namespace) -> str:
     host_us = report["observed"]["cost"]["host_cpu_seconds"] / report["counts"]["replies"] / 3 * 1e6
     refused = sum(answer["count"] for answer in usage["answers"] if answer["status"] in (429, 503))
     is_met = report["p99_ms"] <= (25 if options.machine_code else 30) and not report["cuts"] and not refused
-    line = (f"{name}: {'met' if is_met else 'missed'}, {report['replies_per_second']:.0f}/s, p50 {report['p50_ms']:.1f}"
-            f" p99 {report['p99_ms']:.1f} ms, {report['replies_per_cpu_second']:.0f} per CPU-s, {host_us:.0f} us of a host,"
-            f" {instructions / 1000:.0f}k instructions, {guest['slips']} slips, a deadline of {guest['deadline_ms']:g} ms,"
-            f" {report['cuts']} cuts, {refused} refused")
+    yield (f"{'met' if is_met else 'missed'}, {report['replies_per_second']:.0f}/s, p50 {report['p50_ms']:.1f}"
+           f" p99 {report['p99_ms']:.1f} ms, {report['replies_per_cpu_second']:.0f} per CPU-s, {host_us:.0f} us of a host,"
+           f" {instructions / 1000:.0f}k instructions, {guest['slips']} slips, a deadline of {guest['deadline_ms']:g} ms,"
+           f" {report['cuts']} cuts, {refused} refused")
     if options.overload:
         # It can serve no more than its clock has room for.
         offered = 2 * max(rate, usage["mips"] * 1e6 / instructions)
+        yield f"offered {offered:.0f}/s"
         served = offer(cluster, offered, 20, "--warmup=5s", "--overload", *bench_flags)["replies_per_second"]
-        line += f"; offered {offered:.0f}/s, it serves {served:.0f}, {served / rate:.0%} of its rate"
-    return line
+        yield f"it serves {served:.0f}, {served / rate:.0%} of its rate"
 
 
 def main() -> None:
@@ -120,24 +121,25 @@ def main() -> None:
     for share in range(max(1, len(cores) // options.cores)):
         free_cores.put(cores[share * options.cores:][:options.cores])
 
-    def run(load: str) -> str:
-        own = free_cores.get()
+    def run(load: str) -> bool:
+        own, parts = free_cores.get(), []
         os.sched_setaffinity(0, own)  # That is this thread, and the processes that it starts.
         try:
             engine = {"machine_code": True} if options.machine_code else {}
             with contextlib.closing(Cluster(hosts=3, gateways=1, **engine)) as cluster:
-                return measure(cluster, load, options)
+                for part in measure(cluster, load, options):
+                    parts.append(part)
+            return True
+        except AssertionError as failure:  # Of a command, whose last line says why.
+            parts.append(str(failure).strip().splitlines()[-1])
+            return False
         finally:
+            print(f"{load}: {'; '.join(parts)}\n", end="", flush=True)
             free_cores.put(own)
 
     with concurrent.futures.ThreadPoolExecutor(free_cores.qsize()) as pool:
-        runs = [pool.submit(run, load) for load in options.loads]
-        for load, each in zip(options.loads, runs):
-            try:
-                print(each.result(), flush=True)
-            except AssertionError as failure:  # Of a command, whose last line says why.
-                print(f"{load}: {str(failure).strip().splitlines()[-1]}", flush=True)
-    sys.exit(any(each.exception() for each in runs))
+        successes = list(pool.map(run, options.loads))
+    sys.exit(0 if all(successes) else 1)
 
 
 if __name__ == "__main__":
