@@ -29,6 +29,7 @@ class ReleaseChecker {
                        withdraw([&](const HostId& host) { return host == diverged.host; });
                      },
                      [&](const CopyArrived& arrived) { note(arrived); },
+                     [&](const ZoneMates& mates) { coming_mates_ = mates; },
                      [&](const HeldForArchive& held) {
                        ballots_[output_copy(held.output)].awaits_archive = true;
                      },
@@ -76,6 +77,7 @@ class ReleaseChecker {
   }
 
   void note(const Seated& seated) {
+    mates_ = std::exchange(coming_mates_, {});
     const bool new_epoch = seated_ && seated_->epoch != seated.epoch;
     seated_ = &seated;
     if (new_epoch) {
@@ -98,14 +100,17 @@ class ReleaseChecker {
 
   // The second copy is the second from the seats, and during a swap from the next seats too.
   void count(Ballot& ballot) {
-    const auto enough_of = [&](const std::vector<HostId>& seats) {
+    const auto enough_of = [&](const std::vector<HostId>& seats, const std::vector<HostId>& mates) {
       const size_t copies = std::ranges::count_if(ballot.hosts, [&](const HostId* host) {
         return seats.empty() || std::ranges::count(seats, *host) > 0;
       });
-      return copies >= history_.quorum();
+      const size_t of_mates = std::ranges::count_if(
+          ballot.hosts, [&](const HostId* host) { return std::ranges::count(mates, *host) > 0; });
+      return copies - of_mates / 2 >= history_.quorum();
     };
-    const bool enough =
-        seated_ ? enough_of(seated_->seats) && enough_of(seated_->next_seats) : enough_of({});
+    const bool enough = seated_ ? enough_of(seated_->seats, mates_.of_seats) &&
+                                      enough_of(seated_->next_seats, mates_.of_next_seats)
+                                : enough_of({}, {});
     if (ballot.carried || !enough) return;
     ballot.carried = now_.time;
     ballot.seals_by_then = seals_;
@@ -193,6 +198,7 @@ class ReleaseChecker {
   const int64_t drift_;
   Tally& tally_;
   Moment now_;
+  ZoneMates mates_, coming_mates_;
   const Seated* seated_ = nullptr;
   Epoch epoch_;
   uint64_t seals_ = 0;

@@ -3,6 +3,7 @@ add_subdirectory(fakes)
 tercet_guest(tally tally/tally.c tally/direct.c)
 tercet_guest(listening_tally tally/tally.c tally/sockets.c)
 tercet_guest(booking_tally tally/tally.c tally/booking.c)
+tercet_guest(cold_tally tally/tally.c tally/cold.c)
 tercet_guest(simulated_trader ../cluster/guests/trader.c)
 tercet_guest(simulated_notifier ../cluster/guests/notifier.c)
 tercet_guest(signing_tally tally/tally.c tally/signing.c)
@@ -20,7 +21,7 @@ set_property(SOURCE simulation.cpp large_body_stories.cpp notifier_story.cpp sib
 set_property(SOURCE key_stories.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_SPY="${PROJECT_BINARY_DIR}/guests/spy.wasm"
              TERCET_LATE_SPY="${CMAKE_CURRENT_BINARY_DIR}/late_spy.wasm")
-add_dependencies(simulate booking_tally_wasm)
+add_dependencies(simulate booking_tally_wasm cold_tally_wasm)
 add_dependencies(simulate simulated_trader_wasm simulated_notifier_wasm)
 add_dependencies(simulate spy_wasm late_spy_wasm tally_wasm listening_tally_wasm signing_tally_wasm)
 add_dependencies(simulate simulated_mirror_wasm)
@@ -57,15 +58,15 @@ foreach(story full-store keyless-partner notifier siblings siblings-noisy-neighb
 endforeach()
 add_test(NAME sim.etcd-older-than-upgrade
          COMMAND simulate --story etcd-older-than-upgrade --seeds 100)
-foreach(story large-guest-loses-two middling-guest-loses-two lost-files weeks)
+foreach(story four-seats-lose-a-host four-seats-lose-a-zone four-seats-lose-three lost-files weeks)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 add_test(NAME sim.key-after-a-drifting-sleep
          COMMAND simulate --story key-after-a-drifting-sleep --seeds 10)
-add_test(NAME sim.huge COMMAND simulate --huge --seeds 200)
-add_test(NAME sim.huge-many-tenants COMMAND simulate --huge --story many-tenants --seeds 30)
-tercet_open_bug(large-guest-loses-three "inbound delivery pauses only briefly"
-                --story large-guest-loses-three --seeds 1)
+add_test(NAME sim.four-seats COMMAND simulate --story four-seats --seeds 300)
+add_test(NAME sim.large COMMAND simulate --large --seeds 200)
+tercet_open_bug(large-guest-loses-two "inbound delivery pauses only briefly"
+                --story large-guest-loses-two --seeds 1)
 tercet_open_bug(outputs-behind-a-result "a reply while a replica is down"
                 --story outputs-behind-a-result --seeds 100)
 add_test(NAME sim.tokens-and-full-keys COMMAND simulate --story tokens-and-full-keys --seeds 60)
@@ -76,7 +77,6 @@ foreach(story rot-in-turn rot-meets-a-transfer rot-in-a-pause restores-fail forg
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
 endforeach()
 add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfer --seeds 30)
-add_test(NAME sim.huge-rot COMMAND simulate --huge --story rot-meets-a-transfer --seeds 30)
 add_test(NAME sim.key-behind-bodies
          COMMAND simulate --story key-behind-bodies --first 7000001 --seeds 2)
 foreach(story key-by-a-reset key-by-overruns key-under-the-strain)
@@ -177,6 +177,14 @@ foreach(story site-lost fork-reviewed original-cut-off restores-race stop-and-re
 endforeach()
 add_test(NAME sim.archived COMMAND simulate --archived --seeds 100)
 add_test(NAME sim.listen-new-settings COMMAND simulate --listen --story new-settings --seeds 50)
+add_test(NAME sim.cold COMMAND simulate --cold --seeds 150)
+add_test(NAME sim.cold-archived COMMAND simulate --cold --archived --seeds 40)
+foreach(story upgrades new-settings forced restores noisy-neighbour-calls hostile-host site-lost)
+  add_test(NAME sim.cold-${story} COMMAND simulate --cold --story ${story} --seeds 20)
+endforeach()
+foreach(story cold-pages-rot-in-turn cold-pages-rot-everywhere)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
+endforeach()
 add_test(NAME sim.crypto COMMAND simulate --crypto --seeds 30)
 add_test(NAME sim.crypto-upgrades COMMAND simulate --crypto --story upgrades --seeds 15)
 add_test(NAME sim.listen COMMAND simulate --listen --seeds 200)

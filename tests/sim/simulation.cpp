@@ -6,6 +6,8 @@
 #include "common/base/codec.h"
 #include "common/base/files.h"
 #include "common/base/hash.h"
+#include "common/model/seat_change.h"
+#include "common/spec/data_quota.h"
 #include "controller/policy/standby_policy.h"
 #include "host/storage/snapshot_file.h"
 #include "lab/audit/audit.h"
@@ -20,7 +22,13 @@ constexpr uint64_t kMaxSteps = 5'000'000;
 constexpr Duration kPollPeriod = 10ms;
 constexpr Duration kTimeToRecover = 20s;
 
+const Bytes& cold_module() {
+  static const Bytes module = read_file(TERCET_TALLY_FOLDER "/cold_tally.wasm").value();
+  return module;
+}
+
 const Bytes& tally_module() {
+  if (Simulation::guests_are_cold) return cold_module();
   static const Bytes module =
       read_file(Simulation::guests_listen       ? TERCET_TALLY_FOLDER "/listening_tally.wasm"
                 : Simulation::guests_use_crypto ? TERCET_TALLY_FOLDER "/signing_tally.wasm"
@@ -42,10 +50,20 @@ uint64_t token_of(const std::vector<std::string>& env) {
   return token;
 }
 
-Fleet::Plan with_archivers(Fleet::Plan plan, uint64_t seed) {
+Fleet::Plan with_options(Fleet::Plan plan, uint64_t seed) {
+  if (Simulation::has_three_zones) plan.zones = 3;
+  if (!Simulation::guests_are_archived) return plan;
   Random random(seed);
   plan.archivers = 3;
   plan.archiver = draw_archiver_options(random);
+  return plan;
+}
+
+// So small that pages are evicted, and slots used again.
+Fleet::Plan with_small_caches(Fleet::Plan plan, uint64_t seed) {
+  Random random(seed);
+  plan.archiver.cold_cache = plan.host.cold_cache = {
+      .pages = random.below(40), .nodes = random.between(1, 4), .least_garbage = 8};
   return plan;
 }
 
@@ -55,21 +73,25 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
     : world(seed),
       narration(world.scheduler, seed, tracing),
       random(world.random.fork()),
-      fleet(world, narration,
-            guests_are_archived ? with_archivers(setup.fleet, seed) : setup.fleet),
+      fleet(world, narration, with_small_caches(with_options(setup.fleet, seed), seed)),
       census(world, narration, fleet),
       clients(world, narration, fleet, census),
       custody(world, narration, fleet, census, clients),
       retention(world, narration, fleet, census),
       spec_(setup.spec),
-      module_(setup.books_results ? booking_module() : tally_module()) {
+      module_(setup.books_results    ? booking_module()
+              : setup.has_cold_pages ? cold_module()
+                                     : tally_module()) {
   spec_.listen = guests_listen;
   // At 2, one signature would take the guest a tenth of a second of its own time.
   if (guests_use_crypto) spec_.mips = std::max(spec_.mips, 200U);
-  if (guests_are_large || setup.large_guests) {
+  if (guests_are_cold || setup.has_cold_pages) {
+    spec_.mips = std::max(spec_.mips, 200U);
+    if (setup.has_cold_pages || seed % 5 != 0) spec_.data_mib = 2 * kMaxDataMibInMemory;
+  }
+  if ((guests_are_large && !setup.needs_three_seats) || setup.large_guests) {
     spec_.program_size = std::max(spec_.program_size, controller::kSmallestProgramWithStandby);
   }
-  if (guests_are_huge) spec_.program_size = controller::kSmallestGuestWithReserve;
   world.fabric.latency = setup.latency;
   fleet.on_event = std::bind_front(&Simulation::observe, this);
   for (const auto& [label, error] : setup.calendar_errors) fleet.set_calendar_error(label, error);
@@ -84,6 +106,14 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
   for (const auto& [probe, cost] : setup.fleet.pace.cpu_costs) patience += cost;
   await("the guests to start", patience,
         [&] { return census.guests().size() == setup.guests && all_healthy(); });
+  if (!guests_are_large) return;
+  pass(100ms);
+  await("the standbys to be seated", 4 * patience, [&] {
+    const auto is_changing = [](const auto& guest) {
+      return !!pending_change(guest.second.assignment);
+    };
+    return all_healthy() && std::ranges::none_of(census.guests(), is_changing);
+  });
 }
 
 void Simulation::observe(Machine& machine, GuestId guest, const trace::Event& event) {
@@ -178,7 +208,7 @@ uint64_t Simulation::upgrade(GuestId guest, Random& choices, bool force) {
   Revision& next = order.upgrade.to;
   next.env = {TALLY_UPGRADE + order.id};
   next.memory_mib = spec_.memory_mib + choices.below(3);
-  next.data_mib = choices.between(1, 200);
+  next.data_mib = choices.between(1, 200) + (guests_are_cold ? 2 * kMaxDataMibInMemory : 0);
   next.key_limit = spec_.key_limit << choices.below(3);
   // A custom section makes it another module.
   if (choices.percent(60)) order.wasm = tally_module() + encode(uint8_t{0}, encode(order.id));
@@ -238,9 +268,11 @@ std::optional<GuestReport> Simulation::report_of(GuestId guest) {
 
 bool Simulation::healthy(GuestId guest) {
   const std::optional<GuestReport> report = report_of(guest);
-  return report && report->state == GuestState::kServing && !report->is_restoring &&
-         report->replicas.size() == 3 &&
-         std::ranges::count(report->replicas, ReplicaState::kVoting, &ReplicaReport::state) == 3;
+  if (!report || report->state != GuestState::kServing || report->is_restoring) return false;
+  const ptrdiff_t seats = std::ssize(census.find(guest)->assignment.seats);
+  return std::ssize(report->replicas) == seats &&
+         std::ranges::count(report->replicas, ReplicaState::kVoting, &ReplicaReport::state) ==
+             seats;
 }
 
 bool Simulation::all_healthy() {

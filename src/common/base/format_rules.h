@@ -78,6 +78,9 @@ constexpr Rule allows_large_bodies{Format::kFourth};
 // Likewise, an input may be a FileOrder.
 constexpr Rule takes_file_orders{Format::kFourth};
 
+// A standby is given a fourth seat once it has caught up, and a spec can ask for one.
+constexpr Rule has_fourth_seats{Format::kFourth};
+
 // Hosts encrypt a replica's log and snapshots, and etcd has a new guest's environment encrypted.
 constexpr Rule encrypts_at_rest{Format::kFourth};
 // An assignment may name archivers, and a spec has ArchiveSettings.
@@ -90,6 +93,8 @@ constexpr Rule keeps_modules_on_hosts{Format::kFourth};
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
 // commits cost, so it goes by the format of the guest's settings.
 constexpr Rule manages_store_space{Format::kFourth};
+// A guest may have cold pages: see data_quota.h.
+constexpr Rule has_cold_pages{Format::kFourth};
 // A program that starts under such settings has a CacheModel of 1,024 pages.
 constexpr Rule has_wide_cache{Format::kFourth};
 // A savepoint serves for 4 ms of work, and not for one. It goes by the settings too.

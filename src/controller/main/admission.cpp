@@ -13,6 +13,7 @@
 #include "common/base/format_rules.h"
 #include "common/base/json.h"
 #include "common/model/caller_identity.h"
+#include "common/spec/data_quota.h"
 #include "controller/commands/host_name.h"
 #include "controller/main/module_check.h"
 #include "controller/main/partner_admission.h"
@@ -23,6 +24,13 @@
 
 namespace tercet::controller {
 namespace {
+
+Result<> choose_replicas(bool& asks_for_four, uint32_t replicas) {
+  if (replicas != kSeats && replicas != kMostSeats)
+    return fail("--replicas must be {} or {}", kSeats, kMostSeats);
+  asks_for_four = replicas == kMostSeats;
+  return {};
+}
 
 // Parsed JSON takes dozens of bytes for each value, and a module's base64 has none of these marks.
 Result<json::Value> parse_sparse(ByteView body) {
@@ -169,12 +177,18 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
   next.mips = asked.mips.value_or(next.mips);
   next.memory_mib = asked.memory_mib.value_or(next.memory_mib);
   next.data_mib = asked.data_mib.value_or(next.data_mib);
+  if (keeps_data_on_disk(guest.data_mib) && next.data_mib < guest.data_mib) {
+    return fail("a data-mib of over {} cannot be lowered, since its hosts' files do not shrink",
+                kMaxDataMibInMemory);
+  }
   next.rate_limit = asked.rate_limit.value_or(next.rate_limit);
   next.bandwidth_mib = asked.bandwidth_mib.value_or(next.bandwidth_mib);
   next.key_limit = asked.key_limit.value_or(next.key_limit);
   next.key_history = asked.key_history.value_or(next.key_history);
   next.allowed_calls = asked.allowed_calls.value_or(next.allowed_calls);
   next.restart_on_crash = asked.restart_on_crash.value_or(next.restart_on_crash);
+  if (asked.replicas)
+    TERCET_TRY(choose_replicas(next.asks_for_four_replicas.value, *asked.replicas));
   next.listen = asked.listen.value_or(next.listen);
   if (asked.key_lifetime_s) {
     TERCET_TRY(convert(next.key_lifetime, "the keys' lifetime", *asked.key_lifetime_s * 1000));
@@ -268,6 +282,7 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
   TERCET_TRY(convert(spec.key_lifetime, "the keys' lifetime", asked.key_lifetime_s * 1000));
   TERCET_TRY(change_partners(asked.partners, spec));
   TERCET_TRY(http::check_idempotent_origins(asked.idempotent_origins, asked.allowed_calls));
+  TERCET_TRY(choose_replicas(spec.asks_for_four_replicas.value, asked.replicas));
   spec.idempotent_origins = {asked.idempotent_origins};
   if (!asked.caller_token.empty()) {
     const Result<std::string> token = api::clean_token("caller_token", asked.caller_token);

@@ -1,16 +1,19 @@
 #include "controller/policy/footprint.h"
 
+#include "common/model/seat_change.h"
 #include "common/spec/replica_memory.h"
 
 namespace tercet::controller {
 
 placement::Start start_of(const GuestSpec& spec) {
-  placement::Demand demand{ReplicaMemory(spec).total_mib(), spec.mips};
+  placement::Demand demand{ReplicaMemory(spec).total_mib(), spec.mips,
+                           ReplicaMemory(spec).disk_mib()};
   // Either program may be the one that goes on.
   if (spec.upgrade) {
     const GuestSpec next = revised(spec, spec.upgrade->to);
     demand = {std::max(demand.memory_mib, ReplicaMemory(next).total_mib()),
-              std::max(demand.mips, next.mips)};
+              std::max(demand.mips, next.mips),
+              std::max(demand.disk_mib, ReplicaMemory(next).disk_mib())};
   }
   demand.machine_code = spec.machine_code.value;
   if (demand.machine_code)
@@ -32,8 +35,11 @@ placement::Footprint footprint_of(const Guest& guest, placement::Fleet& fleet) {
       footprint.vacated = seat.is_vacated();
     }
   }
+  if (const auto fourth = fourth_seat(assignment); footprint.seats.size() > kSeats)
+    std::swap(*std::ranges::find(footprint.seats, fleet.place_of(*fourth)), footprint.seats.back());
   if (assignment.learner) footprint.learner = fleet.place_of(assignment.learner->member.host);
   if (assignment.standby) footprint.standby = fleet.place_of(assignment.standby->member.host);
+  if (assignment.reserve) footprint.standby = fleet.place_of(assignment.reserve->member.host);
   return footprint;
 }
 

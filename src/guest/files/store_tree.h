@@ -33,6 +33,8 @@ class StoreTree {
   // value that has pages of its own is left out.
   using Visit = std::function<bool(ByteView key, std::optional<ByteView> value)>;
   void visit_leaf(ByteView from, const Visit& visit);
+  // The leaf that has this key's place, without reading it. Zero if the tree has no branch.
+  PageId leaf_for(ByteView key);
   // With no value, it deletes the key. Both must be within the limits.
   void set(ByteView key, std::optional<ByteView> value);
 
@@ -55,7 +57,7 @@ class StoreTree {
   // Empty if there is no tree, or after an error.
   using Descent = std::vector<Step>;
 
-  Descent descend(ByteView key);
+  Descent descend(ByteView key, uint16_t to_height = 0);
   Cell cell_of(const Step& node, size_t index);
   std::vector<Cell> cells_of(const Step& node);
   std::optional<ByteView> value_in(const Step& leaf, ByteView key);

@@ -63,6 +63,10 @@ class FolderFile final : public File {
     return {};
   }
 
+  void prefetch(uint64_t offset, size_t size) override {
+    ::posix_fadvise(file_.get(), offset, size, POSIX_FADV_WILLNEED);
+  }
+
   Result<uint64_t> identity() override {
     struct stat status;
     TERCET_TRY(check(::fstat(file_.get(), &status) == 0, "examine", path_));
@@ -101,11 +105,15 @@ class FolderFile final : public File {
       unpushed_ += std::max(part.size(), kLeastWeight);
       if (unpushed_ < kSlice) break;
       unpushed_ = 0;
-      const int flags = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-      // Its errors must not be dropped, for the next sync would not report them again.
-      TERCET_TRY(check(::sync_file_range(file_.get(), 0, 0, flags) == 0, "write", path_));
+      TERCET_TRY(push(0, 0));  // That is all of it.
     }
     return {};
+  }
+
+  // Its errors must not be dropped, for the next sync would not report them again.
+  Result<> push(uint64_t offset, uint64_t size) override {
+    const int flags = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    return check(::sync_file_range(file_.get(), offset, size, flags) == 0, "write", path_);
   }
 
   Result<> truncate(uint64_t size) override {
@@ -226,6 +234,10 @@ void sync_ancestors(const fs::path& folder) {
 }
 
 }  // namespace
+
+std::unique_ptr<File> adopt_file(Descriptor file, const std::string& name) {
+  return std::make_unique<FolderFile>(std::move(file), name, nullptr);
+}
 
 Result<std::unique_ptr<Disk>> open_disk(const fs::path& folder, const Faults* faults) {
   TERCET_TRY(make_private_folder(folder));
