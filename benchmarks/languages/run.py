@@ -48,6 +48,8 @@ OTHERS = {
     "c": Ledger("guests/payments", 5000, 10_000),
     "go-stock": Ledger("languages/ledger-go-stock", 800, 2000, ("--listen",)),
 }
+# Each request is offered once. A client that repeats after 2 s of silence offers several times as much.
+OVERLOAD = ["--overload", "--duplicates=0", "--async=0", "--try-timeout=30s", "--connections=10000", "--connections-for=3s"]
 
 
 def issue_token(folder: pathlib.Path) -> tuple[str, str]:
@@ -100,7 +102,7 @@ def measure(cluster: Cluster, load: str, options: argparse.Namespace) -> Iterato
         # It can serve no more than its clock has room for.
         offered = 2 * max(rate, usage["mips"] * 1e6 / instructions)
         yield f"offered {offered:.0f}/s"
-        served = offer(cluster, offered, 20, "--warmup=5s", "--overload", *bench_flags)["replies_per_second"]
+        served = offer(cluster, offered, 20, "--warmup=5s", *OVERLOAD, *bench_flags)["replies_per_second"]
         yield f"it serves {served:.0f}, {served / rate:.0%} of its rate"
 
 
