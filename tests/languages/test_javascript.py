@@ -31,6 +31,11 @@ class CompressingHandler(Outside.Handler):
         self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Encoding: gzip\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
 
 
+class OddlyEncodingHandler(Outside.Handler):
+    def do_GET(self):
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Encoding: utf-8\r\nContent-Length: 8\r\n\r\napproved")
+
+
 def locales_in_node(expression):
     program = f'import {{ callIntl, EVERYDAY }} from "./locales.js"; console.log(JSON.stringify({expression}));'
     return json.loads(subprocess.check_output(["node", "--input-type=module", "-e", program], cwd=SOURCES,
@@ -180,6 +185,24 @@ class JavaScript(ClusterTest):
         in_node = subprocess.check_output(["node", "-e", f"(async () => {{{program}}})().then(console.log)"], text=True)
         self.assertEqual(in_node, "row\n")
         self.assertEqual(self.await_reply("POST", "/evaluate", program).json, "row")
+
+    def test_an_answer_with_an_unknown_encoding_is_given_as_it_came(self):
+        self.outside.RequestHandlerClass = OddlyEncodingHandler
+        reply = self.await_reply("POST", "/evaluate", f'return (await fetch("{self.outside.origin}/")).text();')
+        self.assertEqual(reply.body, b'"approved"')
+
+    def test_timers_with_one_delay_keep_their_order_whichever_are_cleared(self):
+        program = """const all = [];
+          for (let cleared = 0; cleared < 16; cleared++) {
+            const seen = [], ids = [0, 1, 2, 3].map((at) => setInterval(() => seen.push(at), 5));
+            ids.forEach((id, at) => cleared >> at & 1 && clearInterval(id));
+            await new Promise((resolve) => setTimeout(resolve, 5));
+            ids.forEach(clearInterval);
+            all.push(seen);
+          }
+          return all;"""
+        self.assertEqual(self.await_reply("POST", "/evaluate", program).json,
+                         [[at for at in range(4) if not cleared >> at & 1] for cleared in range(16)])
 
     def test_the_largest_bodies_arrive_whole(self):
         self.cluster.run("stop", "app", "--yes")
