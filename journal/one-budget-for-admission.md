@@ -49,3 +49,13 @@ No rule kept it under 32, so a lift also waives the wait until the next charge. 
 
 - **First bursts on hosts 40 times slower than the clock.** That test lets in 44 of a first burst of 285, and its neighbour demands all of a first burst of 142. Nothing public tells them apart before the hosts have run some. Trying 16 requests first would do, but would refuse on a measure of 84 ms, which any stall can fake.
 - **A gateway that runs for 31 ms in every 231.** Its guest no longer climbs above rung 1. But a request needs the gateway twice, a deadline apart, and with reactions of up to 20 ms both seldom fit one turn. So its p90 is 431 ms, and only shorter stalls would help.
+
+## The acquirer on starved cores
+
+Every node, the clients and the mocks shared four cores of a machine with a load of 53. None of 37,916 payments was wrong.
+
+| | bits owed | outcome |
+| --- | --- | --- |
+| Go, 300/s | 84 | Half were unfinished. These two Go runs also had a bug of ours: closed connections still counted against a server's limit. |
+| Go, 450/s, on hosts that compile | 69 | 152 of 17,280 were unfinished. |
+| TypeScript, 200/s | 85 | All finished. It was steady at a p99 of 626 ms until the upgrade, and then most were refused at first. |
