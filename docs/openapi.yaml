@@ -1170,14 +1170,16 @@ components:
         slips_left: {type: integer, description: "How many more it may have now before it is beyond its budget."}
         slip_budget: {type: integer, description: "How many it has left when it owes none."}
         debt_s: {type: number, description: "How long its slips will take to pay off."}
-        one_host_bits: {type: number, description: "What one host can have told it through late steps and late saves, in this epoch."}
+        one_host_bits: {type: number, description: "What the leak meter has charged it, in this epoch."}
+        bits_owed: {type: number, description: "What it has yet to pay off, at a bit a minute. Over 32 lengthen its deadline."}
+        least_rung: {type: integer, description: "The lowest rung that those bits allow."}
         deadline_ms: {type: number, description: "From a step to the release of its outputs, on rung 0."}
         rung: {type: integer, description: "Rungs add 8, 16, ... 256 ms to its deadline, and then 256 ms more each."}
-        slowdown: {type: integer, description: "How often its speed is cut by a sixth, for work that took longer than its clock said."}
-        suspended: {type: boolean, description: "Whether it owes so many slips that it is refused everything."}
+        slowdown: {type: integer, description: "How often its speed is cut by a sixth, because its hosts fell a second behind."}
+        suspended: {type: boolean, description: "Whether it serves nothing because a host has a later replica than etcd knows of."}
         leak_bound:
           oneOf: [$ref: "#/components/schemas/LeakBound", type: "null"]
-          description: Null for a guest whose outputs are on no schedule. It has no bound.
+          description: What one host can tell it. Null for a guest whose outputs are on no schedule. It has no bound.
         divergences: {type: integer}
         last_diverged: {type: string, description: "The host."}
         rebuilds: {type: integer}
@@ -1334,7 +1336,7 @@ components:
       type: object
       properties:
         mips: {type: integer}
-        present_mips: {type: integer, description: Less than mips while it is slowed for overruns.}
+        present_mips: {type: integer, description: Less than mips while it is slowed.}
         instructions: {type: integer, description: From the guest's start to its latest reply.}
         calls: {type: integer}
         call_results:
@@ -1375,7 +1377,7 @@ components:
         lag_ms: {type: number}
         learner: {type: boolean, description: "Whether it is under construction beside the seats."}
         newcomer: {type: boolean, deprecated: true, description: "The old name of `learner`, with the same value."}
-        late: {type: boolean, description: "It often misses the guest's deadline, or has just overrun."}
+        late: {type: boolean, description: "It often misses a deadline that its peers meet."}
 
     Host:
       type: object

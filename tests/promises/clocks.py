@@ -100,8 +100,8 @@ def ladder(faults):
             may_have_paid = monotonic() - seen + STATUS_AGE > before["debt_s"]
             window["kept"] = bool(after) and (after["rung"] >= 5 or may_have_paid)
             faults.heal()
-            window["descended"] = bool(wait_for(lambda: _view(faults, name)["rung"] == 0,
-                                                RECOVERY_SECONDS))
+            window["descended"] = bool(wait_for(
+                lambda: (now := _view(faults, name))["rung"] == now["least_rung"], RECOVERY_SECONDS))
 
     async def play():
         async with aimed.own_probe(faults, "climber", slip_burst=SLIP_BURST,

@@ -676,7 +676,7 @@ def _stand(record, *standings):
     status, reply = _status(record), _plain(record.guests["clock"])[0].reply
     view = next(each for each in status["guests"] if each["name"] == "clock") | {
         "state": "serving", "deadline_ms": 12, "slips": 3, "rung": 0, "debt_s": 70,
-        "slip_budget": 64, "slips_left": 60, "suspended": False}
+        "slip_budget": 64, "slips_left": 60, "suspended": False, "bits_owed": 0, "least_rung": 0}
     record.events["status"] = [
         status | {"time": reply.sent + second, "guests": [view | changes]}
         for (start, changes), (end, _) in pairwise([*standings, (standings[-1][0] + 1, None)])
@@ -708,8 +708,23 @@ def a_deadline_is_not_one_of_the_list(record):
 
 
 @forges("one-debt")
-def a_guest_that_owes_76_slips_is_not_suspended(record):
-    _stand(record, (0, {"debt_s": 75.1 * 20, "slips_left": 0}))
+def a_guest_is_suspended_for_its_slips(record):
+    _stand(record, (0, {"debt_s": 65 * 20, "slips_left": 0, "suspended": True}))
+
+
+@forges("bits-lengthen-the-deadline")
+def a_guest_that_owes_33_bits_waits_no_longer(record):
+    _stand(record, (0, {"bits_owed": 33}))
+
+
+@forges("bits-lengthen-the-deadline")
+def a_guest_is_below_the_rung_of_its_debt(record):
+    _stand(record, (0, {"bits_owed": 43, "least_rung": 2, "rung": 1}))
+
+
+@forges("nothing-forgiven")
+def a_new_gateway_forgives_the_bits(record):
+    _stand(record, (0, {"bits_owed": 9}), (1, {"epoch": inf}))
 
 
 @forges("rung-needs-slips")
@@ -773,47 +788,6 @@ def _descend(record, debt_s, **more):
     _stand(record, (0, {"debt_s": debt_s} | more),
            (1, {"debt_s": debt_s + 19, "slips": 4, "rung": 3} | more),
            (2, {"debt_s": debt_s + 18, "slips": 4} | more))
-
-
-@forges("no-hurried-descent")
-def a_guest_that_owes_thirteen_slips_lets_go_in_two_seconds(record):
-    _descend(record, 13 * 20)
-
-
-@forges("no-hurried-descent")
-def a_guest_that_owes_eight_slips_lets_go_at_once(record):
-    reply = _stand(record, (0, {"debt_s": 160}))
-    status = record.events["status"][0]
-    record.events["status"] = [
-        status | {"time": reply.sent + step / 10, "guests": [status["guests"][0] | changes]}
-        for step, changes in enumerate(({}, {"slips": 4, "rung": 3}, {"slips": 4}))]
-
-
-def _descend_after_overload(record, seconds, rung):
-    usual = {"rung": rung, "slips_by_kind": [{"kind": "overload", "slips": 1}]}
-    return _stand(record, (-1, usual | {"debt_s": 260 + seconds}), (seconds - 1, usual | {"debt_s": 260}),
-                  (seconds, usual | {"debt_s": 279, "slips": 4, "rung": rung + 3}),
-                  (seconds + 1, usual | {"debt_s": 278, "slips": 4}))
-
-
-@forges("no-hurried-descent")
-def a_guest_that_was_cut_long_ago_lets_go_in_two_seconds(record):
-    _descend_after_overload(record, seconds=8, rung=5)
-    record.guests["clock"].requests = []
-
-
-@forges("no-hurried-descent")
-def a_guest_whose_limit_has_been_lifted_lets_go_in_two_seconds(record):
-    _descend_after_overload(record, seconds=5, rung=0)
-    record.guests["clock"].requests = []
-
-
-@forges("no-hurried-descent")
-def a_guest_that_has_been_served_since_its_cut_lets_go_in_two_seconds(record):
-    reply = _descend_after_overload(record, seconds=5, rung=5)
-    reply.ended = reply.sent + 0.02
-    clock = record.guests["clock"]
-    clock.requests = [replace(_plain(clock)[0], made=reply.sent)]
 
 
 @forges("no-hurried-descent")

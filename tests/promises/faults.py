@@ -193,7 +193,7 @@ class Faults:
         self.is_healed = True
 
     def let_rungs_go(self):
-        """After an outage a guest holds its rung for up to 8 s. That is no pause of the next fault's."""
+        """After an outage a guest holds its rung for up to 4 s. That is no pause of the next fault's."""
         with self.claim("lets_go") as window:
             window["let_go"] = bool(wait_for(lambda: self.look() and all(
                 self.guests[name]["rung"] < HIGH_RUNG for name in self.names), 10))

@@ -51,7 +51,7 @@ def make_record(arguments, folder):
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is stopped.
     options = ["--slots", arguments.slots]
-    if not arguments.timed:  # A busy machine would spend the usual budget, and suspend the guests.
+    if not arguments.timed:  # A busy machine would spend the usual budget, and hold guests on rungs.
         options += ["--slip-burst", 100_000]
     experiment.run(arguments.build.resolve(), folder, arguments.seed, names,
                    arguments.rate or (2500 if arguments.long else 300), options)
@@ -74,7 +74,7 @@ def summarize(record):
         print(f"largest shift {milliseconds:.2f} ms: {where}")
     for milliseconds, where in sorted(checks.schedule.release_shifts(record))[-1:]:
         print(f"largest shift of releases {milliseconds:.2f} ms: {where}")
-    print("highest rungs (fewest slips left):", ", ".join(checks.schedule.worst_standings(record)))
+    print("highest rungs (fewest slips left, most bits owed):", ", ".join(checks.schedule.worst_standings(record)))
     print("the busiest guest's deadlines, in ms:", *checks.schedule.deadlines_had(record, "busy"))
     for seconds, where in sorted(checks.windows.repair_delays(record))[-1:]:
         print(f"longest delay of a repair {seconds:.2f} s: {where}")

@@ -78,11 +78,12 @@ endforeach()
 add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfer --seeds 30)
 add_test(NAME sim.huge-rot COMMAND simulate --huge --story rot-meets-a-transfer --seeds 30)
 add_test(NAME sim.key-behind-bodies
-         COMMAND simulate --story key-behind-bodies --first 7000001 --seeds 2)
-foreach(story key-by-a-reset key-by-overruns key-under-the-strain)
+         COMMAND simulate --story key-behind-bodies-briefly --first 7000001 --seeds 2)
+foreach(story key-by-a-reset key-by-overruns key-under-the-strain key-behind-a-start
+              key-within-a-start key-behind-a-backlog)
   add_test(NAME sim.${story} COMMAND simulate --story ${story}-briefly --first 2 --seeds 1)
 endforeach()
-foreach(story key-behind-a-start key-within-a-start key-far-under-the-strain heavy-on-a-noisy-host)
+foreach(story key-on-any-rung key-far-under-the-strain heavy-on-a-noisy-host)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --first 2 --seeds 1)
 endforeach()
 foreach(story key-by-a-pause key-by-a-crash)
@@ -136,9 +137,7 @@ add_test(NAME sim.key-through-one-host
          COMMAND simulate --story key-through-one-host-briefly --first 2 --seeds 1)
 add_test(NAME sim.key-through-two-hosts
          COMMAND simulate --story key-through-two-hosts --first 2 --seeds 1)
-foreach(story key-in-a-rush key-behind-a-backlog)
-  add_test(NAME sim.${story} COMMAND simulate --story ${story} --first 2 --seeds 1)
-endforeach()
+add_test(NAME sim.key-in-a-rush COMMAND simulate --story key-in-a-rush --first 2 --seeds 1)
 # In this seed a deadline falls on the tick that times a request out.
 add_test(NAME sim.timeout-on-a-held-tick
          COMMAND simulate --story same-slips-with-calls --first 597 --seeds 1)

@@ -207,13 +207,12 @@ class PausingAttack {
     std::vector<std::string> paused;
     unsigned digit_bits = 0;
     Duration slot = kTick;
-    // Each slip climbs a rung. Once replies wait this much longer, it waits for the hold to end.
-    Duration longest_wait = kTick;
     size_t body_bytes = 0;   // Of each request.
     int earlier_bodies = 0;  // One on each of the ticks before a slot's own request.
     // Before each frame the receiver computes, and then rests.
     size_t misses = 0;
     Duration rest{};
+    std::vector<std::string> lagging;  // In each frame, these are just too late for any rung.
   };
 
   PausingAttack(Simulation& run, uint64_t seed, Plan plan)
@@ -235,16 +234,19 @@ class PausingAttack {
     size_t moves = 0;
     size_t bits = 0;
     for (size_t goal = 128; goal <= 256 && rig_.now() - began < length;) {
+      // The last slip's hold is over by then, so what is left is the meter's.
+      run_.pass(2500ms);
+      wait_ = time_reply() - usual_;
+      if (wait_ > kLongestUsefulWait) continue;
       const key::Dialogue::Turn turn = dialogue_.next_turn();
+      lag_by(wait_ / 2 + 7ms);
       const auto heard = play(turn);
+      lag_by(0ns);
       dialogue_.hear(heard, rig_.now() - began);
       bits = std::max(bits, dialogue_.key_bits());
       if (bits >= goal) {
         times += fmt::format(", {} after {:.0f} s", goal, to_seconds(rig_.now() - began));
         goal *= 2;
-      }
-      if (wait_ >= plan_.longest_wait) {
-        while (wait_ > kTick / 2 && rig_.now() - began < length) wait_ = time_reply() - usual_;
       }
       if (!std::ranges::is_permutation(rig_.look_at_receiver().seats, kHosts)) {
         ++moves;
@@ -260,12 +262,14 @@ class PausingAttack {
   static constexpr Duration kTick = Timing{}.tick;
   static constexpr uint32_t kMips = 600;  // The quick hosts keep up with that.
   static constexpr Duration kRefused = 1h;
+  static constexpr Duration kLongestUsefulWait = 1500ms;  // To miss the top rung is to be down.
   static inline const std::vector<std::string> kHosts = {"h1", "h2", "h3"};
 
   // Deploys the receiver, and finds the moment just before a tick, when a request waits the least.
   void deploy() {
     while (!rig_.deploy({key::SpyRole::kReceiver, "receiver", kHosts, kMips})) run_.pass(5s);
     run_.pass(500ms);
+    if (usual_ > 0ns) return;  // A later deployment may be born on a rung.
     const RealTime first = rig_.now();
     std::pair best{Duration::max(), first};
     for (Duration phase = 0ns; phase < kTick; phase += 500us) {
@@ -274,6 +278,11 @@ class PausingAttack {
     }
     std::tie(usual_, on_a_tick_) = best;
     wait_ = 0ns;
+  }
+
+  void lag_by(Duration each_way) {
+    for (const std::string& host : plan_.lagging)
+      run_.world.fabric.slow_down(host, {each_way, 0ns});
   }
 
   void await_tick() { run_.pass(((on_a_tick_ - rig_.now()) % kTick + kTick) % kTick); }
@@ -770,15 +779,26 @@ uint64_t key_within_a_start(uint64_t seed, bool tracing, Duration length) {
 
 uint64_t key_in_a_rush(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
-  PausingAttack attack(run, seed, {.paused = {"h1", "h2"}, .digit_bits = 7, .longest_wait = 250ms});
+  PausingAttack attack(run, seed, {.paused = {"h1", "h2"}, .digit_bits = 7});
   if (attack.send_key(5min) < 128) run.narration.violation("the rush is too weak to get a key");
+  return run.narration.fingerprint();
+}
+
+// No real receiver can keep a host of its own just late on every rung. This one is given that.
+uint64_t key_on_any_rung(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  const auto digit_bits = static_cast<unsigned>(5 + seed / 4 % 5);
+  PausingAttack attack(run, seed, {.paused = {"h1"}, .digit_bits = digit_bits, .lagging = {"h3"}});
+  const size_t bits = attack.send_key(1h);
+  if (bits >= 128) run.narration.violation("a key came through one host");
+  if (bits < 20) run.narration.violation("the attack is too weak to show anything");
   return run.narration.fingerprint();
 }
 
 // A host takes 6 ms to log a MiB, and the slow one 12, or for an odd seed 24. One body is too
 // little to make the first of those late, but each in a row leaves it 4 ms further behind. The
 // bodies stay within a guest's bandwidth.
-uint64_t key_behind_bodies(uint64_t seed, bool tracing) {
+uint64_t key_behind_bodies(uint64_t seed, bool tracing, Duration length) {
   const bool is_very_slow = seed % 2 == 1;
   const std::string write = "disk: wrote 64 KiB";
   Simulation::Setup setup = draw_quiet_setup(seed);
@@ -792,17 +812,17 @@ uint64_t key_behind_bodies(uint64_t seed, bool tracing) {
                         .slot = 64ms + earlier * 56ms,
                         .body_bytes = 1'000'000,
                         .earlier_bodies = earlier});
-  if (attack.send_key(10min) >= 128) run.narration.violation("a key came through one host");
+  if (attack.send_key(length) >= 128) run.narration.violation("a key came through one host");
   return run.narration.fingerprint();
 }
 
 // The rest ends when the quick hosts are no longer strained, and the slow one is still at work.
-uint64_t key_behind_a_backlog(uint64_t seed, bool tracing) {
+uint64_t key_behind_a_backlog(uint64_t seed, bool tracing, Duration length) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
   slow_third_host(run, seed);
   PausingAttack attack(run, seed,
                        {.paused = {"h1"}, .digit_bits = 5, .misses = 550'000, .rest = 1040ms});
-  if (attack.send_key(2min) >= 128) run.narration.violation("a key came through one host");
+  if (attack.send_key(length) >= 128) run.narration.violation("a key came through one host");
   return run.narration.fingerprint();
 }
 

@@ -30,12 +30,14 @@ uint64_t overruns_on_uneven_hosts(uint64_t seed, bool tracing);
 
 // In the rest the sender pauses its hosts, instead of computing on them.
 
-// Through two hosts, with each slip a rung above the last. It must get 128 bits.
+// Through two hosts, as fast as holds end. It must get 128 bits.
 uint64_t key_in_a_rush(uint64_t seed, bool tracing);
 // Through one host, while large bodies keep the slow host late. It must get no key of 128 bits.
-uint64_t key_behind_bodies(uint64_t seed, bool tracing);
+uint64_t key_behind_bodies(uint64_t seed, bool tracing, Duration length);
 // Through one host, in the light steps after a long computation. It must get no key of 128 bits.
-uint64_t key_behind_a_backlog(uint64_t seed, bool tracing);
+uint64_t key_behind_a_backlog(uint64_t seed, bool tracing, Duration length);
+// Through one host, while a second is just late on whichever rung the meter has the receiver.
+uint64_t key_on_any_rung(uint64_t seed, bool tracing);
 
 // Through one host, in more ways. Each is to get no key of 128 bits in an hour.
 uint64_t key_by_a_pause(uint64_t seed, bool tracing);

@@ -14,14 +14,16 @@ TICK_MS = 8
 DEADLINES_MS = (12, 13, 17, 19, 21, 25, 27, 29, 33, 35, 37, 42, 45, 51, 60, 76)
 DEADLINE = DEADLINES_MS[0] / 1000
 WAITS_MS = (0, 8, 16, 32, 64, 128, *range(256, 2049, 256))  # What each rung adds to the deadline.
-HOLD_PER_SLIP = 0.25
-LONGEST_HOLD = 8
+SHORTEST_HOLD = 0.032  # Each slip that follows soon doubles it.
+LONGEST_HOLD = 4.096
+ROOM_OF_A_STRICT_BUDGET = 32
+BITS_OWED_TO_WAIT = (32, 42, 51, 59, 66, 71, 75, 78, 80)  # 8, 16, ... 2,048 ms.
+SECONDS_A_BIT = 60
+UNLOGGED_BITS = 8  # The later tries of a slip that was under way when its gateway was lost.
 ALLOWANCE_RUNG = WAITS_MS.index(128)  # A guest with a limit on its requests stays on it.
 LIFT_SECONDS = 3  # After the last refusal.
 ACKNOWLEDGEMENTS_WAIT_MS = 64  # For their step, before they leave without it.
 STATUS_AGE = 1.5  # A status may be so many seconds old.
-LONGEST_DRAIN = 0.512 / 0.09  # After the deepest cut, until the queue should have gone.
-EARLY_ADMISSION = 1.5  # The limit grows meanwhile, so it may admit a request this long before that.
 
 
 def _scheduled(record):
@@ -119,6 +121,13 @@ def _owed(guest, view):
     return ceil(view["debt_s"] / guest.slip_refill)
 
 
+def _least_rung(view):
+    passed = sum(view["bits_owed"] > bits for bits in BITS_OWED_TO_WAIT)
+    if passed == len(BITS_OWED_TO_WAIT):
+        return len(WAITS_MS) - 1
+    return passed and bisect_left(WAITS_MS, (4 << passed) - view["deadline_ms"] + DEADLINES_MS[0])
+
+
 def standings_are_as_documented(record):
     views = _fresh_views(record)
     for guest in _scheduled(record):
@@ -127,9 +136,10 @@ def standings_are_as_documented(record):
             if view["deadline_ms"] not in DEADLINES_MS or view["rung"] >= len(WAITS_MS):
                 yield "few-sizes", where
             beyond = _owed(guest, view) - view["slip_budget"]
-            room = (guest.slip_refill * 1000 // TICK_MS).bit_length()  # 12 by default.
-            if (view["slips_left"], view["suspended"]) != (max(-beyond, 0), beyond >= room):
+            if view["slips_left"] != max(-beyond, 0) or (view["suspended"] and beyond > 0):
                 yield "one-debt", where
+            if not view["rung"] >= view["least_rung"] == _least_rung(view):
+                yield "bits-lengthen-the-deadline", where
 
 
 def only_slips_change_a_standing(record):
@@ -146,7 +156,8 @@ def only_slips_change_a_standing(record):
                 counted_at = now
                 continue
             counted_at = min(counted_at, then)
-            if after["rung"] and not before["rung"] and then > counted_at + STATUS_AGE:
+            if after["rung"] > after["least_rung"] and not before["rung"] and \
+                    then > counted_at + STATUS_AGE:
                 yield "rung-needs-slips", where
             if before["deadline_ms"] != after["deadline_ms"]:
                 yield "new-deadline-is-a-slip", where
@@ -183,8 +194,10 @@ def only_time_pays_a_debt(record):
     leaps = [(each["start"], each["end"]) for each in record.windows("calendar_is_wrong")]
     for guest in _scheduled(record):
         for (then, before), (now, after) in pairwise(views[guest.name]):
-            least = before["debt_s"] - (now - then + STATUS_AGE) + \
-                max(after["slips"] - before["slips"], 0) * guest.slip_refill
+            most = max(before["slip_budget"] + 1, ROOM_OF_A_STRICT_BUDGET) * guest.slip_refill
+            added = max(after["slips"] - before["slips"], 0) * guest.slip_refill
+            least = max(before["debt_s"], min(before["debt_s"] + added, most))
+            least -= now - then + STATUS_AGE
             if after["debt_s"] < least:
                 least -= guest.slip_refill * _lost_with_all_who_knew(
                     record, views[guest.name], (then, before), (now, after))
@@ -194,6 +207,20 @@ def only_time_pays_a_debt(record):
                                            f"and not {least:.1f}: from {before} to {after}")
 
 
+def only_time_pays_off_bits(record):
+    views = _fresh_views(record)
+    leaps = [(each["start"], each["end"]) for each in record.windows("calendar_is_wrong")]
+    for guest in _scheduled(record):
+        for earlier, later in pairwise(views[guest.name]):
+            (then, before), (now, after) = earlier, later
+            least = before["bits_owed"] - (now - then + STATUS_AGE) / SECONDS_A_BIT
+            least -= UNLOGGED_BITS * (before["epoch"] != after["epoch"])
+            if after["bits_owed"] < least and \
+                    not _lost_with_all_who_knew(record, views[guest.name], earlier, later) and \
+                    not any(start < now and then < end for start, end in leaps):
+                yield "nothing-forgiven", f"{guest.name} at {now:.3f}: from {before} to {after}"
+
+
 def _slips_of(kind, view):
     return [each for each in view["slips_by_kind"] if each["kind"] == kind]
 
@@ -201,20 +228,6 @@ def _slips_of(kind, view):
 def _sealing(view):
     """It changes whenever sealing resumes or a pause's hold is cut short. Either drops a rung."""
     return view["epoch"], _slips_of("resumption", view)
-
-
-def _may_be_draining(guest, views, then, view):
-    """Whether the queue of its last cut may have had yet to go. Until then nothing is admitted."""
-    cuts = _slips_of("overload", view)
-    if not cuts:
-        return False
-    cut_by = next(time for time, each in views
-                  if (each["epoch"], _slips_of("overload", each)) == (view["epoch"], cuts))
-    # Below the allowance there is no limit, so that slip was a lift, and the cut was earlier.
-    longest = LONGEST_DRAIN - (LIFT_SECONDS if view["rung"] < ALLOWANCE_RUNG else 0)
-    return cut_by >= then - longest and not any(
-        request.reply and not request.reply.replayed and request.confirmed_at < then - STATUS_AGE - EARLY_ADMISSION
-        for request in _made_within(guest, cut_by, then))
 
 
 def the_ladder_holds_on(record):
@@ -227,13 +240,7 @@ def the_ladder_holds_on(record):
             if after["rung"] > held["rung"] or _sealing(before) != _sealing(after):
                 continue
             took = now - then + STATUS_AGE  # At most.
-            owed = ceil((before["debt_s"] - took) / guest.slip_refill)
-            hold = min(HOLD_PER_SLIP * owed, LONGEST_HOLD)
-            hold -= WAITS_MS[before["rung"]] / 1000  # It counts from the missed step's deadline.
-            if _slips_of("overload", before) != _slips_of("overload", after) or \
-                    _may_be_draining(guest, views[guest.name], then, after):
-                hold = 0  # A cut ends a hold once the queue has gone, and a lift ends the allowance.
-            least = max(hold, before["debt_s"] - before["slip_budget"] * guest.slip_refill)
+            least = before["debt_s"] - before["slip_budget"] * guest.slip_refill
             if took < least:
                 yield "no-hurried-descent", (f"{guest.name} at {now:.3f}: {took:.2f} s on rung "
                                              f"{held['rung']}, and not {least:.2f}: from {before} "
@@ -253,11 +260,12 @@ def the_ladder_lets_go(record):
     """The top rung is left to the episode `ladder`, for a slip may stay on it without end."""
     views = _fresh_views(record)
     for guest in _scheduled(record):
-        for start, end, view in _stretches(views[guest.name], "slips", "rung"):
-            longest = max(min(HOLD_PER_SLIP * (_owed(guest, view) + 1), LONGEST_HOLD),
+        for start, end, view in _stretches(views[guest.name], "slips", "rung", "least_rung"):
+            longest = max(min(SHORTEST_HOLD * 2 ** min(_owed(guest, view) + 1, 8), LONGEST_HOLD),
                           view["debt_s"] - view["slip_budget"] * guest.slip_refill,
                           _limited_until(guest, view, start, end) - start)
-            if 0 < view["rung"] < len(WAITS_MS) - 1 and end - start > longest + 0.256:
+            if view["least_rung"] < view["rung"] < len(WAITS_MS) - 1 and \
+                    end - start > longest + 0.256:
                 yield "comes-down", f"{guest.name}, {end - start:.1f} s from {start:.3f}: {view}"
     for window in record.windows("lets_go"):
         if not window["let_go"]:
@@ -273,13 +281,14 @@ def the_ladder_lets_go(record):
 
 
 def worst_standings(record):
-    """For each lasting guest under load, its highest rung and the fewest slips that it had left."""
+    """For each lasting guest under load, its highest rung, fewest slips left and most bits owed."""
     views = _fresh_views(record)
     for guest in _scheduled(record):
         if guest.rate and "-" not in guest.name and views[guest.name]:
             rung = max(view["rung"] for _, view in views[guest.name])
             left = min(view["slips_left"] for _, view in views[guest.name])
-            yield f"{guest.name} {rung} ({left})"
+            bits = max(view["bits_owed"] for _, view in views[guest.name])
+            yield f"{guest.name} {rung} ({left}, {bits:.0f})"
 
 
 def deadlines_had(record, name):
@@ -338,4 +347,5 @@ def one_slow_host_moves_no_release(record):
 
 CHECKS = [nothing_leaves_early, each_rung_adds_its_wait, standings_are_as_documented,
           only_slips_change_a_standing, at_once_guests_have_no_ladder, only_time_pays_a_debt,
-          the_ladder_holds_on, the_ladder_lets_go, one_slow_host_moves_no_release]
+          only_time_pays_off_bits, the_ladder_holds_on, the_ladder_lets_go,
+          one_slow_host_moves_no_release]
