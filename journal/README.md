@@ -53,6 +53,8 @@ before any code.
 - [Large modules](large-modules.md): a validator of our own, standbys, and a pause that turned out to be replay.
 - [Modules on hosts](modules-on-hosts.md): etcd has only hashes, and a host asks the leader before it deletes a copy.
 - [A tenant's metrics, log and manifest](a-tenants-view-of-its-guest.md): the fill is a scheduled output, and a cursor has a tag.
+- [A wider model of the cache](a-wider-cache.md): three designs, two holes, longer savepoints, and the Rust SDK.
+- [Machine code](machine-code.md): a quarter of the time, by templates that leave all that is unusual to the interpreter.
 - [Charging for locality](charging-for-locality.md): the slowest guest went from 159 times its clock to 2.7, for a tenth of the interpreter's speed.
 - [A replica is always cold](cold-replicas.md): it learns which lines it uses, and fetches them all at once.
 - [Paged memory](paged-memory.md): state is hashed and saved by dirty page.
@@ -212,6 +214,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A cheaper archive, on by default](a-cheaper-archive.md): what its CPU went on, its allowance between real machines, and backups of any size.
 - [Nothing gets ahead of the archive](nothing-gets-ahead-of-the-archive.md): starts, upgrades and stops wait for what a replay needs.
 - [Cards charged twice in a roll](cards-charged-twice-in-a-roll.md): the last release does that whenever it takes a guest over.
+- [Loose ends of restores and calls](loose-ends-of-restores.md): crowds of open calls, early timers, encrypted backups, TLS resumption, and a default for slow calls in upgrades.
 - [The archive in S3](the-archive-in-s3.md): a copy that no call waits for, and that therefore restores forks.
 - [A job that polls or sleeps between two calls loses its keys in a restore](a-job-that-pauses-loses-its-keys.md): three mends were tried, and each broke other keys.
 - [A timer's later call holds the time, and is charged twice](a-later-call-held-the-time.md): previews with false clocks mended that, and were undone.
@@ -518,5 +521,6 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.
 - [Formats 1 and 2 stop running, but stay readable](formats-1-and-2-stop-running.md): format 3 itself writes the one, and leaves the other on disks.
 - [Bodies of 16 MiB](large-bodies.md): pieces, and a notice that moves the deadline before the work.
+- [A ledger larger than memory](a-ledger-larger-than-memory.md): a hash tree on disk, and a fixed cost for a miss.
 - [Copying files into and out of a guest](copying-files.md): requests that the replica answers, by a ticket.
 - [An acquirer as a tenant writes it](an-acquirer-as-a-tenant-writes-it.md): what a whole payment counts, and why both rates were missed.

@@ -4,6 +4,7 @@
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
 #include "common/exchange/siblings.h"
+#include "common/spec/replica_memory.h"
 #include "controller/commands/host_name.h"
 
 namespace tercet::controller {
@@ -39,6 +40,13 @@ Result<> check_fits_format(const GuestSpec& spec, Format format) {
         "--key-scope, and a change of the headers that are compared, need format {}, and this "
         "cluster still uses {}: finish its upgrade first",
         number_of(format_rules::identifies_callers.first), number_of(format));
+  }
+  if (ReplicaMemory(spec).cold_pages > 0 && !format_rules::has_cold_pages(format)) {
+    return fail(
+        "a --data-mib of over {}, or a --key-history of over {}, needs format {}, and this cluster "
+        "still uses {}: finish its upgrade first",
+        kMaxDataMibInMemory, kMaxKeyHistoryInMemory, number_of(format_rules::has_cold_pages.first),
+        number_of(format));
   }
   if (spec.machine_code.value && !format_rules::places_by_engine(format)) {
     return fail(

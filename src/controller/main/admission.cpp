@@ -13,6 +13,7 @@
 #include "common/base/format_rules.h"
 #include "common/base/json.h"
 #include "common/model/caller_identity.h"
+#include "common/spec/data_quota.h"
 #include "controller/commands/host_name.h"
 #include "controller/main/module_check.h"
 #include "controller/main/partner_admission.h"
@@ -169,6 +170,10 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
   next.mips = asked.mips.value_or(next.mips);
   next.memory_mib = asked.memory_mib.value_or(next.memory_mib);
   next.data_mib = asked.data_mib.value_or(next.data_mib);
+  if (keeps_data_on_disk(guest.data_mib) && next.data_mib < guest.data_mib) {
+    return fail("a data-mib of over {} cannot be lowered, since its hosts' files do not shrink",
+                kMaxDataMibInMemory);
+  }
   next.rate_limit = asked.rate_limit.value_or(next.rate_limit);
   next.bandwidth_mib = asked.bandwidth_mib.value_or(next.bandwidth_mib);
   next.key_limit = asked.key_limit.value_or(next.key_limit);

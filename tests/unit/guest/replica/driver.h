@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "guest/cold/memory_file.h"
 #include "guest/replica/replica.h"
 #include "support/tested_format.h"
 
@@ -59,7 +60,7 @@ class Driver {
   InputId deliver(const Input& input);
   InputId send(const Sent& request) { return deliver(request.input()); }
   // As while a seat is down. Replica::recall() delivers it.
-  InputId park(const Sent& request);
+  InputId park(const Sent& request, Format format = test::tested_format());
   // Without running. `next.module` is the name of a guest, or empty to keep it.
   void order_upgrade(const GuestSpec& next, VirtualTime at, bool force = false);
   // For later upgrades to a spec of format 4.
@@ -96,6 +97,8 @@ class Driver {
 
   std::shared_ptr<const Program> program_;
   GuestSpec spec_;
+  // As of the last snapshot.
+  cold::SharedVersion cold_ = cold::make_version_in_memory({.pages = 16, .nodes = 2});
   std::unique_ptr<Replica> replica_;
   VirtualTime now_;
   Index last_batch_ = 0;
