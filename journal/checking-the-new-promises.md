@@ -39,4 +39,4 @@ On open connections the p90 was then 0.31 to 1.47 s, while the same kind of clie
 
 ## The budget under many failures
 
-One run changed a guest's gateway about 35 times in six minutes. That spent its 64 slips and 12 more, and it was suspended, as [the schedule](../docs/schedule.md#one-debt) says that it will be.
+One run changed a guest's gateway about 35 times in six minutes. That spent its 64 slips and 12 more, and it was suspended, as [the schedule](../docs/schedule.md#holds) says that it will be.

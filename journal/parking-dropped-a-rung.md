@@ -6,7 +6,7 @@ Found by: a tester
 
 **How it showed.** A guest that owed 72 slips was paused for 2 s, climbed to rung 13, and was on rung 0 a moment later. The rule `no-hurried-descent` failed.
 
-**The cause.** When its inputs were parked, the guest's hold was ended, since no later step would wait for a decision. But [the schedule](../docs/schedule.md#one-debt) lets a hold be cut short only as a slip, and not often.
+**The cause.** When its inputs were parked, the guest's hold was ended, since no later step would wait for a decision. But [the schedule](../docs/schedule.md#holds) lets a hold be cut short only as a slip, and not often.
 
 **The mend.** Parking leaves the hold alone.
 

@@ -9,7 +9,7 @@ There are twelve kinds of limit, and each needs a field in etcd, a check, a flag
 
 - **No running totals.** Sums are made from the guests at each check, which is one pass over them for each kind. Totals would have had to follow upgrades that are undone, rebuilds and new leaders.
 - **The check is made twice**: before the module is stored, and again in the step that places the guest. With the first alone, deployments that arrive together all pass.
-- **Twice the usual speed by default.** A faster clock lets a guest make its hosts late, but so does slow code, and [overruns](../docs/schedule.md#overruns) already bound that.
+- **Twice the usual speed by default.** A faster clock lets a guest make its hosts late, but so does slow code, and [overruns](../docs/schedule.md#a-guest-that-its-hosts-cannot-run) already bound that.
   The attacks of `tercet leak` have not been measured at 1,664 mips.
 - **Room for replacements** could have been a fixed share of the slots. But in a small cluster pairs of hosts run out long before slots do: 9 hosts are full at 12 guests, with 72 of their 108 slots free.
   So the controller puts the guest on its books for a moment, and asks the placement whether anybody has lost a last spare host.

@@ -110,33 +110,25 @@ class TwoHostsAreSlow(ClusterTest):
         self.assertGreater(audit["late_medians"], 50)
 
     @quiet
-    def test_they_move_a_scheduled_guests_until_the_grace_of_its_rung_covers_them(self):
+    def test_they_move_a_scheduled_guests_until_the_grace_of_its_debt_covers_them(self):
         self.start(hosts=3)
-        # A quick refill keeps the debt low, and so the rung is soon let go between the rounds.
-        self.start_load(["h1,h2,h3"], "--slip-burst=1000", "--slip-refill=1s", rate=300)
+        self.start_load(["h1,h2,h3"], "--deadline=45ms", rate=300)  # Which a busy machine keeps.
 
-        def late_medians():
-            return self.cluster.guest("load-1")["late_medians"]
+        def guest():
+            return self.cluster.guest("load-1")
 
-        def is_on_a_low_rung():
-            return self.cluster.guest("load-1")["rung"] < 3
-
-        # When a guest comes down, all that its rung held leaves at once. Those replies must not
-        # count as given under the next fault, which would then end as soon as it began.
-        def has_settled():
-            if not is_on_a_low_rung():
-                return False
-            self.load.await_replies()
-            return is_on_a_low_rung()
-
-        rounds = moved = 0
-        while rounds < 2 or moved <= 50:
-            wait_until("it has settled on a low rung", has_settled)
-            before = late_medians()
+        rounds = 0
+        while rounds == 0 or guest()["bits_owed"] < 20:
             self.slow_two_hosts()
-            wait_until("medians have moved", lambda before=before: late_medians() > before)
-            rounds, moved = rounds + 1, moved + late_medians() - before
-            self.assertLessEqual(rounds, 10, f"only {moved} medians have moved")
+            rounds += 1
+            self.assertLessEqual(rounds, 10, guest())
+        wait_until("its hold is over", lambda: (now := guest())["rung"] == now["least_rung"])
+        self.load.await_replies(count=600)  # So that the status has every late median.
+        moved = guest()["late_medians"]
+        self.assertGreater(moved, 0)
+        self.slow_two_hosts()
+        self.load.await_replies(count=600)
+        self.assertEqual(guest()["late_medians"], moved)
         _, audit = self.verify()
         self.assertGreaterEqual(audit["late_medians"], moved)
 

@@ -178,7 +178,7 @@ class SlowDisks(ClusterTest):
         self.until("it has climbed", lambda guest: guest["rung"] >= 3)
         self.load.await_replies(count=2000)
         self.heal()
-        guest = self.until("it is back on rung 0", lambda guest: guest["rung"] == 0)
+        guest = self.until("only its bits hold it", lambda guest: guest["rung"] == guest["least_rung"])
         self.assertGreater(guest["slips_left"], 0)
         self.assertEqual((guest["slowdown"], guest["deadline_ms"]), (0, 45))
 
@@ -187,7 +187,8 @@ class SlowDisks(ClusterTest):
             self.assertEqual(request("GET", guest["url"] + "/nothing").status, 404)
             return time.monotonic() - began
         self.load.finish()
-        wait_until("a reply comes sooner than any rung would let it", lambda: took() < 0.045 + 0.008)
+        wait_until("a reply comes sooner than any higher rung would let it",
+                   lambda: took() < 0.045 + 0.008 * 2 ** guest["rung"])
 
     def test_a_running_guest_takes_up_the_deadline_that_its_cluster_measures(self):
         self.slow_down("10ms")

@@ -4,6 +4,7 @@ An episode starts from a whole cluster, and is healed afterwards. No guest ever 
 seats at a time.
 """
 
+import asyncio
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from time import monotonic
@@ -88,12 +89,10 @@ def one_slow_host(how, faults):
         faults.linger(2)
 
 
-def two_slow_hosts(how, faults):
-    """If this moved nothing, the delivery time would not be the hosts' median at all."""
-    with faults.claim("shifted", ["clock"]) as window:
+def _slow_two_hosts_of(name, how, faults):
+    with faults.claim("shifted", [name]) as window:
         faults.linger(1)
-        wait_for(faults.look, 60)
-        guest = faults.guests["clock"]
+        guest = wait_for(lambda: faults.cluster.manage(f"/v1/guests/{name}"), 60)
         hosts = faults.random.sample(seats(guest), 2)
         more_grace = WAITS_MS[guest["rung"]] / 1000
         faults.pause(*faults.cluster.controllers)
@@ -113,12 +112,31 @@ def two_slow_hosts(how, faults):
         faults.resume(*faults.cluster.controllers)
 
     def is_counted():
-        now = faults.cluster.manage("/v1/guests/clock")
+        now = faults.cluster.manage(f"/v1/guests/{name}")
         return now and (now["epoch"] != guest["epoch"]  # Then the count began again.
                         or now["late_medians"] > guest["late_medians"])
 
-    with faults.claim("counted", ["clock"]) as window:
+    with faults.claim("counted", [name]) as window:
         window["counted"] = bool(wait_for(is_counted, 30))
+
+
+def two_slow_hosts(how, faults):
+    """If this moved nothing, the delivery time would not be the hosts' median at all.
+
+    A guest that owes 16 bits has a grace of 2 s. So the probe is new, and has a long deadline.
+    """
+    async def play():
+        async with aimed.own_probe(faults, "moved", "--deadline=76ms") as client:
+            aimed.once_whole(faults, client)
+            driving = asyncio.create_task(
+                asyncio.to_thread(_slow_two_hosts_of, client.guest.name, how, faults))
+            asking = []
+            while not driving.done():
+                asking.append(asyncio.create_task(client.insist(*aimed.make(client, 1))))
+                await asyncio.sleep(0.01)
+            await asyncio.gather(driving, *asking)
+
+    asyncio.run(play())
 
 
 def slow_syncs(faults):

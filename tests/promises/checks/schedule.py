@@ -138,7 +138,10 @@ def standings_are_as_documented(record):
             beyond = _owed(guest, view) - view["slip_budget"]
             if view["slips_left"] != max(-beyond, 0) or (view["suspended"] and beyond > 0):
                 yield "one-debt", where
-            if not view["rung"] >= view["least_rung"] == _least_rung(view):
+            least = _least_rung(view)
+            if _slips_of("overload", view) and not view["least_rung"] and least < len(WAITS_MS) - 1:
+                least = 0  # The end of an overload drops the wait.
+            if not view["rung"] >= view["least_rung"] == least:
                 yield "bits-lengthen-the-deadline", where
 
 
