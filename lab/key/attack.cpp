@@ -32,7 +32,7 @@ constexpr unsigned kFirstDigitWithHalvings = 10;
 constexpr unsigned kWidestDigitWithOverruns = 9;
 constexpr unsigned kWidestDigitWithHolds = 7;
 constexpr unsigned kWidestDigitWhenHiding = 6;
-constexpr unsigned kWidestDigitWithoutHolds = 4;
+constexpr unsigned kWidestDigitWithoutHolds = 8;
 // A seat is replaced if it is late on a tenth of a minute's steps.
 constexpr double kHiddenShareOfSteps = 0.09;
 
@@ -223,13 +223,13 @@ Result<> Attacker::deploy_beside(SpyRole role, const std::optional<std::string>&
 }
 
 // On noisy machines many a late reply is no slip, and to heed those makes every recipe look too
-// heavy. So it heeds single late replies only where it cannot hear holds.
+// heavy. But a lone slip's hold is too short to hear, so single late replies are tried first.
 Result<Score> Attacker::tune(const Speeds& speeds) {
   const RealTime end = rig_.now() + plan_.tuning;
   std::optional<Score> best;
   for (const Span& span : kSpans) {
     bool was_heard = false;
-    for (const bool holds : {true, false}) {
+    for (const bool holds : {false, true}) {
       const Result<Score> score = search(speeds, span, holds);
       TERCET_TRY(score);
       plan_.on_progress(fmt::format("{} right and {} wrong, for {} slips and {} deployments: {}",

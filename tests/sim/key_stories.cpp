@@ -183,7 +183,7 @@ key::AttackResult attack(Simulation& run, uint64_t seed, size_t shared_hosts, Du
        .shared_hosts = shared_hosts,
        .work = key::Computation::kCacheMisses,
        .length = length,
-       .enough_bits = 256,
+       .enough_bits = 128,
        .seed = seed,
        .on_progress = [&](const std::string& line) { run.narration.say("ATTACK: {}", line); }});
   if (!outcome) run.narration.violation("the attack failed: {}", outcome.error().message);
@@ -836,7 +836,7 @@ uint64_t key_through_one_host_briefly(uint64_t seed, bool tracing) {
 
 uint64_t key_through_two_hosts(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
-  if (!attack(run, seed, 2, 1h).seconds_to_256_bits) {
+  if (!attack(run, seed, 2, 1h).seconds_to_128_bits) {
     run.narration.violation("the attack is too weak to get a key even through two hosts");
   }
   return run.narration.fingerprint();

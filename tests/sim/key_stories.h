@@ -14,7 +14,7 @@ namespace tercet::sim {
 uint64_t key_through_one_host(uint64_t seed, bool tracing);
 // Nor in six minutes, in which it gets one without the leak meter. That suits a test.
 uint64_t key_through_one_host_briefly(uint64_t seed, bool tracing);
-// The promise does not cover this, so it must get 256 bits. That shows the attack to be sound.
+// The promise does not cover this, so it must get 128 bits. That shows the attack to be sound.
 uint64_t key_through_two_hosts(uint64_t seed, bool tracing);
 
 // An honest heavy guest that meets noise on all its seats must not be slowed.

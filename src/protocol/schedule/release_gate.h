@@ -100,7 +100,9 @@ class ReleaseGate {
   }
 
   bool is_slipping() const { return slip_.has_value(); }
-  Rung rung(VirtualTime now) const { return slip_ ? slip_->rung : held_rung(now); }
+  Rung rung(VirtualTime now) const {
+    return slip_ ? std::max(slip_->rung, meter_ ? meter_->rung(now) : 0) : held_rung(now);
+  }
   Rung held_rung(VirtualTime now) const {
     return std::max({hold_.rung_at(now), floor_.rung_at(now), for_queue_.rung_at(now),
                      for_large_body_.rung_at(now), for_long_output_.rung_at(now),
