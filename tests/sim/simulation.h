@@ -19,7 +19,8 @@ class Simulation {
     size_t guests = 1;
     GuestSpec spec;
     std::map<std::string, Duration> calendar_errors;  // By label, from before the deployments.
-    bool large_guests = false;    // Their programs are said to be large, so they need standbys.
+    bool needs_three_seats = false;  // The story makes no sense with `--large`, and ignores it.
+    bool large_guests = false;    // Their programs are said to be large, so they have four seats.
     bool books_results = false;   // The guests are built with tally/booking.c.
     bool has_cold_pages = false;  // With tally/cold.c, and a quota that is kept on disk.
   };
@@ -28,7 +29,7 @@ class Simulation {
   static inline bool guests_listen = false;
   // Likewise: as Setup::large_guests.
   static inline bool guests_are_large = false;
-  static inline bool guests_are_huge = false;
+  static inline bool has_three_zones = false;
   static inline bool guests_are_archived = false;
   static inline bool guests_use_crypto = false;
   // As Setup::has_cold_pages, but in some seeds a guest gets that quota only by an upgrade.
