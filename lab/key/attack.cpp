@@ -32,7 +32,7 @@ constexpr unsigned kFirstDigitWithHalvings = 10;
 constexpr unsigned kWidestDigitWithOverruns = 9;
 constexpr unsigned kWidestDigitWithHolds = 7;
 constexpr unsigned kWidestDigitWhenHiding = 6;
-constexpr unsigned kWidestDigitWithoutHolds = 8;
+constexpr unsigned kWidestDigitWithoutHolds = 7;
 // A seat is replaced if it is late on a tenth of a minute's steps.
 constexpr double kHiddenShareOfSteps = 0.09;
 
@@ -60,7 +60,6 @@ struct Score {
   Recipe recipe;
   int right = 0;
   int wrong = 0;
-  int held = 0;  // Of the right ones.
   int deployments = 0;
   int moves = 0;
   int slips = 0;
@@ -130,7 +129,6 @@ Result<AttackResult> Attacker::run() {
   const Score& score = *best;
 
   Recipe recipe = score.recipe;
-  recipe.holds = recipe.holds || 2 * score.held >= score.right;
   unsigned widest = kWidestDigitWithoutHolds;
   if (recipe.holds) widest = score.is_clean() ? kWidestDigitWithHolds : kWidestDigitWithOverruns;
   // A seat that overruns is replaced however seldom it is late. And long frames would take too long
@@ -313,7 +311,6 @@ Result<Score> Attacker::try_out(const Recipe& recipe, int frames) {
     TERCET_TRY(frame);
     if (!frame->late_slot) continue;
     ++(frame->late_slot == pushed ? score.right : score.wrong);
-    score.held += frame->late_slot == pushed && frame->was_held;
   }
   score.deployments = static_cast<int>(player.deployments());
   score.moves = static_cast<int>(player.moves());

@@ -185,6 +185,7 @@ key::AttackResult attack(Simulation& run, uint64_t seed, size_t shared_hosts, Du
        .others = {"h4", "h5", "h6", "h7"},
        .shared_hosts = shared_hosts,
        .work = key::Computation::kCacheMisses,
+       .tuning = 0s,
        .length = length,
        .enough_bits = 128,
        .seed = seed,

@@ -25,8 +25,8 @@ void LeakMeter::on_answer(LeakQuestion question, size_t seats, VirtualTime now, 
   count_.half_bits += half_bits;
   is_waived_ = false;
   paid_at_ = std::max(paid_at_, now) + half_bits * kToPayOffHalfABit;
-  if (!owes_much(now)) return;
-  TERCET_PROBE("meter: a debt lengthened the deadline");
+  if (!owes_half_of_what_is_free(now)) return;  // So small a debt changes nothing.
+  if (owes_much(now)) TERCET_PROBE("meter: a debt lengthened the deadline");
   if (tracer_) tracer_->trace(trace::RanIntoDebt{now, paid_at_});
 }
 

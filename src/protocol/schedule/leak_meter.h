@@ -40,6 +40,9 @@ class LeakMeter {
   void set_deadline(Duration deadline) { timing_.deadline = deadline; }
 
   VirtualTime paid_at() const { return paid_at_; }
+  bool owes_half_of_what_is_free(VirtualTime now) const {
+    return paid_at_ - kFreeLeakDebt / 2 > now;
+  }
   bool owes_much(VirtualTime now) const { return paid_at_ - kFreeLeakDebt > now; }
   bool is_spent(VirtualTime now) const {
     return paid_at_ - time_to_pay_off(kBitsOwedToWait.back()) > now;

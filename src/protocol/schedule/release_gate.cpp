@@ -50,6 +50,7 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
     TERCET_PROBE("gate: slipped");
     budget_.charge(kind_, now);
     slip_ = {.kind = kind_, .rung = rung(now)};
+    if (meter_) slip_->meter_paid_at = meter_->paid_at();
     climb(now);
     return kNothing;
   }
@@ -99,6 +100,10 @@ void ReleaseGate::end_slip(VirtualTime now) {
   // A new gateway's first step was on time, so it is no reason to keep an old rung for longer.
   VirtualTime until =
       slip.has_climbed ? hold_length_.begin(now - wait_on(timing_, slip.rung), now) : hold_.until;
+  // With short holds, two hosts that stay late would run up the meter's whole debt in a second.
+  if (meter_ && meter_->paid_at() > slip.meter_paid_at && meter_->owes_half_of_what_is_free(now)) {
+    until = now + kHolds.longest;
+  }
   if (now < let_go_by_) until = std::min(until, let_go_by_);
   hold_ = {slip.rung, round_up(std::max({now, until, budget_.within_burst_at()}), timing_.tick)};
   if (slip.is_cause_gone) cut_hold_short(now);

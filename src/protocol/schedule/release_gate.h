@@ -120,6 +120,7 @@ class ReleaseGate {
     bool has_climbed = false;  // A resumption may end on its first try.
     bool outlasted_top_rung = false;
     bool is_cause_gone = false;
+    VirtualTime meter_paid_at = kNever;  // As it began.
   };
 
   VirtualTime due_before(VirtualTime now, Rung rung) const;

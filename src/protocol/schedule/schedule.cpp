@@ -122,8 +122,11 @@ void Schedule::stamp_ladder(Entry& entry) const {
   const bool has_slipped_for_long =
       outputs_.is_slipping() &&
       wait_on(timing_, rung(entry.anchor)) > 4 * grace_on(timing_, {.deadline = deadline()});
-  entry.ladder.has_long_grace = {has_slipped_for_long ||
-                                 leak_meter_.paid_at() - entry.anchor > kFreeLeakDebt / 2};
+  // A batch behind an undecided one gets no earlier time than that anyway.
+  const bool follows_a_late_batch =
+      timing_.takes_offers() && entry.decisions.empty() && frontier_.first_undecided();
+  entry.ladder.has_long_grace = {has_slipped_for_long || follows_a_late_batch ||
+                                 leak_meter_.owes_half_of_what_is_free(entry.anchor)};
 }
 
 // Call it wherever service may have stopped or resumed. The results that have waited are sealed on

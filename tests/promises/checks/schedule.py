@@ -265,6 +265,7 @@ def the_ladder_lets_go(record):
     for guest in _scheduled(record):
         for start, end, view in _stretches(views[guest.name], "slips", "rung", "least_rung"):
             longest = max(min(SHORTEST_HOLD * 2 ** min(_owed(guest, view) + 1, 8), LONGEST_HOLD),
+                          LONGEST_HOLD * (view["bits_owed"] > BITS_OWED_TO_WAIT[0] / 2 - 1),
                           view["debt_s"] - view["slip_budget"] * guest.slip_refill,
                           _limited_until(guest, view, start, end) - start)
             if view["least_rung"] < view["rung"] < len(WAITS_MS) - 1 and \
