@@ -40,6 +40,7 @@ before any code.
 - [A deadline that the cluster measures](a-deadline-that-the-cluster-measures.md): a cliff and a slope, and why a change of deadline is a slip.
 - [A deadline that wandered](a-deadline-that-wandered.md): it now grows only while budgets are being spent.
 - [Following the tail](following-the-tail.md): the second copy's 4.4 ms, one disk's stalls, and what did not help.
+- [The meter, turned on](the-meter.md): its prices, its rate, and what it replaced.
 - [A meter that only counts](a-meter-that-only-counts.md): what one host can have told a guest.
 - [Work that outran its hosts](work-that-outran-its-hosts.md): a napping guest, snapshots that queued, and a 504 that showed a reset.
 - [A replacement could be seen](a-replacement-could-be-seen.md): no median moved, and the guest read 85% of the bits.

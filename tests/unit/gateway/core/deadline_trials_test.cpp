@@ -16,7 +16,7 @@ class Trials : public Stage {
       send();
       world.scheduler.run_for(12ms);
       pace = usual;
-      world.scheduler.run_for(3s);  // Longer than the hold after a slip.
+      world.scheduler.run_for(5s);  // Longer than the hold after a slip.
       call();
     }
   }
