@@ -87,6 +87,8 @@ foreach(story key-behind-a-start key-within-a-start key-far-under-the-strain hea
 endforeach()
 foreach(story key-by-a-pause key-by-a-crash)
   tercet_open_bug(${story} "a key came through one host" --story ${story} --first 2 --seeds 1)
+  add_test(NAME sim.four-seats-${story}
+           COMMAND simulate --large --story ${story}-briefly --first 2 --seeds 1)
 endforeach()
 add_test(NAME sim.heavy-amid-noise COMMAND simulate --story heavy-amid-noise --first 2 --seeds 1)
 add_test(NAME sim.heavy-starts-in-a-row

@@ -26,7 +26,7 @@ struct Scene {
     run.await("both guests", 5s, [&] {
       return run.census.guests().size() == 2 && run.healthy(held()) && run.healthy(bystander());
     });
-    if (Simulation::guests_are_large) {
+    if (Simulation::guests_are_large || always_has_four_replicas(run.census.find(held())->spec)) {
       for (const GuestId guest : {held(), bystander()}) await_fourth_seat(run, guest);
     }
     warm_up(run);

@@ -657,7 +657,7 @@ uint64_t overruns_on_uneven_hosts(uint64_t seed, bool tracing) {
 }
 
 // All hosts are alike, and the receiver is light. The sender pauses its host until that is down.
-uint64_t key_by_a_pause(uint64_t seed, bool tracing) {
+uint64_t key_by_a_pause(uint64_t seed, bool tracing, Duration length) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
   return expect_no_key_from(run, seed,
                             {.push = pause_for(2200ms),
@@ -665,7 +665,8 @@ uint64_t key_by_a_pause(uint64_t seed, bool tracing) {
                              .slot = 16ms,
                              .longest_lag = 4s,
                              .rest = 4s,
-                             .follows = true});
+                             .follows = true},
+                            length);
 }
 
 // Likewise, but it has the host's links reset.
@@ -683,7 +684,7 @@ uint64_t key_by_a_reset(uint64_t seed, bool tracing, Duration length) {
 }
 
 // Likewise, but it has the host crash, and start again.
-uint64_t key_by_a_crash(uint64_t seed, bool tracing) {
+uint64_t key_by_a_crash(uint64_t seed, bool tracing, Duration length) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
   const auto crash = [&](Machine& host) {
     run.fleet.kill(host);
@@ -695,7 +696,8 @@ uint64_t key_by_a_crash(uint64_t seed, bool tracing) {
                              .slot = 16ms,
                              .longest_lag = 1s,
                              .rest = 4s,
-                             .follows = true});
+                             .follows = true},
+                            length);
 }
 
 // One host is a quarter as fast, and the receiver needs just under a third of the others' time.

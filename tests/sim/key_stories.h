@@ -38,9 +38,9 @@ uint64_t key_behind_bodies(uint64_t seed, bool tracing);
 uint64_t key_behind_a_backlog(uint64_t seed, bool tracing);
 
 // Through one host, in more ways. Each is to get no key of 128 bits in an hour.
-uint64_t key_by_a_pause(uint64_t seed, bool tracing);
+uint64_t key_by_a_pause(uint64_t seed, bool tracing, Duration length);
 uint64_t key_by_a_reset(uint64_t seed, bool tracing, Duration length);
-uint64_t key_by_a_crash(uint64_t seed, bool tracing);
+uint64_t key_by_a_crash(uint64_t seed, bool tracing, Duration length);
 uint64_t key_under_the_strain(uint64_t seed, bool tracing, Duration length);
 uint64_t key_far_under_the_strain(uint64_t seed, bool tracing);
 uint64_t key_by_overruns(uint64_t seed, bool tracing, Duration length);

@@ -87,7 +87,8 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
   if (guests_use_crypto) spec_.mips = std::max(spec_.mips, 200U);
   if (guests_are_cold || setup.has_cold_pages) {
     spec_.mips = std::max(spec_.mips, 200U);
-    if (setup.has_cold_pages || seed % 5 != 0) spec_.data_mib = 2 * kMaxDataMibInMemory;
+    if (setup.has_cold_pages || (seed % 5 != 0 && !setup.needs_three_seats))
+      spec_.data_mib = 2 * kMaxDataMibInMemory;
   }
   if ((guests_are_large && !setup.needs_three_seats) || setup.large_guests) {
     spec_.program_size = std::max(spec_.program_size, controller::kSmallestProgramWithStandby);

@@ -26,7 +26,8 @@ void Admission::on_backlog(OwnBacklog backlog, VirtualTime sampled_at, VirtualTi
                           sampled_at);
 }
 
-void Admission::set_voting_seats(Slots seats) {
+void Admission::set_voting_seats(Slots seats, Slots zone_mates) {
+  zone_mates_ = zone_mates;
   if (seats == voting_) return;
   for (Slot slot = 0; slot < kSlots; ++slot) {
     if (!seats[slot]) seats_[slot] = {};
@@ -51,12 +52,11 @@ void Admission::on_stall(Duration length, VirtualTime end) {
 }
 
 size_t Admission::count_able(double rate, VirtualTime now) const {
-  return (voting_ & slots_where([&](Slot slot) { return seats_[slot].can_run(rate, now); }))
-      .count();
+  return count(slots_where([&](Slot slot) { return seats_[slot].can_run(rate, now); }));
 }
 
 size_t Admission::count_at_ease_since(VirtualTime time) const {
-  return (voting_ & slots_where([&](Slot slot) { return seats_[slot].busy_at() < time; })).count();
+  return count(slots_where([&](Slot slot) { return seats_[slot].busy_at() < time; }));
 }
 
 bool Admission::has_had_a_queue(VirtualTime now) const {
@@ -67,7 +67,7 @@ bool Admission::has_had_a_queue(VirtualTime now) const {
 bool Admission::is_any_seat_overloaded(VirtualTime now) const {
   const auto is_measured = [&](const SeatLoad& seat) { return seat.is_measured(now); };
   return std::ranges::any_of(seats_, is_measured) && voting_.count() >= kSeats &&
-         count_able(budget_.load(now), now) < voting_.count();
+         count_able(budget_.load(now), now) < count(voting_);
 }
 
 // Each question may be charged, so after a no the next waits half as long again.

@@ -49,7 +49,7 @@ class Admission {
   void on_backlog(OwnBacklog backlog, VirtualTime sampled_at, VirtualTime now);
   OwnBacklog backlog() const { return backlog_; }
 
-  void set_voting_seats(Slots seats);
+  void set_voting_seats(Slots seats, Slots zone_mates = {});
   void on_progress(Slot slot, const SeatProgress& progress, VirtualTime now);
   // Delivery has been held up for so long, until `end`.
   void on_stall(Duration length, VirtualTime end);
@@ -62,6 +62,9 @@ class Admission {
   std::optional<Change> look(const Meter& meter, Duration late_by, VirtualTime now);
 
  private:
+  size_t count(Slots seats) const {
+    return Quorum{.seats = voting_, .zone_mates = voting_ & zone_mates_}.count(seats);
+  }
   size_t count_able(double rate, VirtualTime now) const;
   size_t count_at_ease_since(VirtualTime time) const;
   bool is_any_seat_overloaded(VirtualTime now) const;
@@ -73,6 +76,7 @@ class Admission {
   AdmissionBudget budget_{tick_};
   OwnBacklog backlog_ = OwnBacklog::kNone;
   Slots voting_;
+  Slots zone_mates_;  // They count as one, as they do for a quorum.
   PerSlot<SeatLoad> seats_;
   VirtualTime lift_refused_at_;
 };

@@ -35,7 +35,8 @@ void Backpressure::observe(Index commit_index) {
 
 // An idle guest is sent no entries, so its replica may last have reached a time long ago.
 void Backpressure::pass_on(Slot slot, Admission& admission, VirtualTime now) const {
-  admission.set_voting_seats(tracker_.quorum().seats & tracker_.admitted());
+  admission.set_voting_seats(tracker_.quorum().seats & tracker_.admitted(),
+                             tracker_.quorum().zone_mates);
   const Replicator& seat = tracker_[slot];
   if (!log_.contains(seat.synced())) return;
   Admission::SeatProgress progress{log_[seat.synced()].anchor};

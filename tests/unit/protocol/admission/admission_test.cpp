@@ -15,10 +15,11 @@ struct Told {
 };
 
 // Offers 1,000 requests a second to seats that can run so many.
-Told tell(const std::vector<double>& capacities, Duration span, int reports_in_a_tick = 1) {
+Told tell(const std::vector<double>& capacities, Duration span, int reports_in_a_tick = 1,
+          Slots zone_mates = {}) {
   constexpr Duration kTick = 8ms;
   Admission admission(kTick);
-  admission.set_voting_seats(Slots((1 << capacities.size()) - 1));
+  admission.set_voting_seats(Slots((1 << capacities.size()) - 1), zone_mates);
   PerSlot<std::deque<std::pair<VirtualTime, double>>> queues;
   Told told;
   for (VirtualTime now; now < VirtualTime(span);) {
@@ -59,6 +60,10 @@ TEST(Admission, OneSlowSeatChangesNothing) {
 
 TEST(Admission, TwoSlowSeatsOfFourChangeNothing) {
   EXPECT_TRUE(tell({2000, 300, 300, 2000}, 5s).changes.empty());
+}
+
+TEST(Admission, TwoFastZoneMatesAreNotEnough) {
+  EXPECT_FALSE(tell({2000, 300, 300, 2000}, 5s, 1, /*zone_mates=*/0b1001).changes.empty());
 }
 
 TEST(Admission, ACutThatNoSingleSeatDecidedHasNoAnswerOfOne) {
