@@ -45,6 +45,22 @@ Swaps among four remain, for planned moves and for a guest that is down to one s
 The first version also ran the replaced gateway beside the new one, and kept every change open as a state of its own. It did not end in 200 s. With changes made in one step once the input is sealed, it found no loss in 95 s.
 The old gateway was then left out, since all that it can do it could have done before it was replaced. Each case now takes seconds. The rebuild from disks is not in the model: `etcd-lost` and `EvidenceTest.*` have that.
 
+## What was measured
+
+| attack, one seed | three seats | four seats |
+| --- | --- | --- |
+| `key-by-a-crash-briefly` | 135 bits in 151 s | 0 in 246 s |
+| `key-by-a-pause-briefly` | 135 bits in 175 s | 0 in 241 s |
+
+A sweep of stories with faults, liars, old disks, zones and a lost etcd, for guests that need four replicas, passed 53,118 seeds and lost no saved input. It fell short of the 100,000 that were wanted. Of 41 that failed:
+
+- 39 had no room to deploy their guests in three zones, and so ended before any fault.
+- In `--large --first 1022475`, the control of `noisy-neighbour` failed: its slow hosts moved no median.
+- In `--large --zones --story melee --first 1031541`, a guest on three hosts stayed paused. After bit rot and two upgrades, one host had a damaged module and never restored its replica. That was not traced.
+
+On real processes, `flipped-bit-pauses-a-large-guest`, `second-pause-stalls-a-large-guest`, `standby-strands-a-guest`, `standbys-shut-out-new-guests`, `hung-spares-prolong-the-pause`, `slow-spares-are-tried-in-turn` and `hung-disk-blocks-replacement` pass.
+`short-stall-wastes-the-standby` waits for the controller to act on a stall of 0.4 s, which it no longer does. Without that wait it passes.
+
 ## What went wrong
 
 - **Every guest with four seats moved one of them for ever.** Placement counted machines only up to three, so the fourth seat always looked crowded. A story of random faults passed all the same, since nothing was lost. One that compares a run with faults to a run without found it.
@@ -54,7 +70,7 @@ The old gateway was then left out, since all that it can do it could have done b
 
 ## What was deleted, and what was not
 
-Second standbys are gone, with their own books in placement, their three size rules, and the former seat that stood by. So `second-loss-pauses-a-large-guest` and `second-failure-stalls-a-large-guest` fail again, as `sim.open-bug.large-guest-loses-two` records.
+Second standbys are gone, with their own books in placement, their three size rules, and the former seat that stood by. So `second-loss-pauses-a-large-guest` fails again, with a pause of 3.9 s, and `second-failure-stalls-a-large-guest` must too, as `sim.open-bug.large-guest-loses-two` records.
 
 The race against a learner was deleted and then put back. A guest with three seats gains nothing from all this, and without the race a lying learner pauses it for over 3 s (`dawdling-learner`). Its reserve is now placed like any standby.
 The stage in which a replica only runs along therefore stays, for that reserve and for format 3.

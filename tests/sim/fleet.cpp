@@ -129,7 +129,7 @@ void Fleet::give_up(Machine& machine, const Error& error) {
 void Fleet::start_host(Machine& machine, Source& source) {
   auto self = record_of<cluster::HostRecord>(machine);
   self.slots = plan_.slots;
-  if (machine.name != "h1" && machine.name != "h2" && machine.name != "h3") {
+  if (std::ranges::count(plan_.roomy_hosts, machine.name) == 0) {
     self.memory_mib = plan_.spare_memory_mib;
   }
   host::Host::Options options = plan_.host;

@@ -33,7 +33,8 @@ class Fleet {
     size_t labels = 4;
     size_t gateways = 2;
     size_t controllers = 1;
-    uint32_t spare_memory_mib = 0;  // Of each host but the first three. Zero for no limit.
+    uint32_t spare_memory_mib = 0;  // Of each host but the roomy ones. Zero for no limit.
+    std::vector<std::string> roomy_hosts{"h1", "h2", "h3"};
     FakeLoop::Pace pace;
     host::Host::Options host;
     gateway::GatewayOptions gateway;

@@ -31,6 +31,7 @@ Simulation::Setup draw_quiet_setup(uint64_t seed) {
   setup.guests = 0;
   setup.fleet.hosts = setup.fleet.labels = 9;
   if (seed % 4 >= 2) setup.fleet.spare_memory_mib = kTightMemoryMib;
+  if (Simulation::guests_are_large) setup.fleet.roomy_hosts.emplace_back("h9");
   setup.fleet.pace = {.log = random.between(300us, 2ms),
                       .guest = 20us,
                       .guest_piece = kCostOfAPiece,
