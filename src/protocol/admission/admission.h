@@ -69,9 +69,6 @@ class Admission {
  private:
   bool asks_nothing() const { return is_cut() && owes_much_ && !must_measure_; }
   void limit_to(double rate, Duration least_period, Duration late_by, VirtualTime now);
-  size_t count(Slots seats) const {
-    return Quorum{.seats = voting_, .zone_mates = voting_ & zone_mates_}.count(seats);
-  }
   size_t count_able(double rate, VirtualTime now) const;
   size_t count_at_ease_since(VirtualTime time) const;
   bool is_any_seat_overloaded(VirtualTime now) const;
@@ -82,8 +79,7 @@ class Admission {
   const Duration grid_;
   AdmissionBudget budget_{tick_};
   OwnBacklog backlog_ = OwnBacklog::kNone;
-  Slots voting_;
-  Slots zone_mates_;  // They count as one, as they do for a quorum.
+  Quorum voting_;
   PerSlot<SeatLoad> seats_;
   VirtualTime lift_refused_at_;
   bool owes_much_ = false;

@@ -62,8 +62,8 @@ TEST(Admission, TwoSlowSeatsOfFourChangeNothing) {
   EXPECT_TRUE(tell({2000, 300, 300, 2000}, 5s).changes.empty());
 }
 
-TEST(Admission, TwoFastZoneMatesAreNotEnough) {
-  EXPECT_FALSE(tell({2000, 300, 300, 2000}, 5s, 1, /*zone_mates=*/0b1001).changes.empty());
+TEST(Admission, TwoQuickSeatsInOneZoneAreNotEnough) {
+  EXPECT_FALSE(tell({2000, 300, 300, 2000}, 5s, 1, 0b1001).changes.empty());
 }
 
 TEST(Admission, ACutThatNoSingleSeatDecidedHasNoAnswerOfOne) {
