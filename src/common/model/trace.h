@@ -88,6 +88,13 @@ struct Seated {
   TERCET_FIELDS(epoch, timing, seats, learner, next_seats)
 };
 
+// By a gateway, just before a Seated that has any: see Assignment::zone_mates.
+struct ZoneMates {
+  std::vector<HostId> of_seats;
+  std::vector<HostId> of_next_seats;
+  TERCET_FIELDS(of_seats, of_next_seats)
+};
+
 // By a gateway: a seat began or ceased to vote. Repeated when recording starts.
 struct Voting {
   HostId host;
@@ -194,7 +201,7 @@ struct RanIntoDebt {
 using Event =
     std::variant<Proposed, Delivered, Produced, Restarted, Truncated, Seated, Voting, Sealed,
                  Decided, Acknowledged, CopyArrived, Released, Diverged, Logged, Offered, Saved,
-                 Slipped, SlipEnded, Adopted, HeldForArchive, RanIntoDebt>;
+                 Slipped, SlipEnded, Adopted, HeldForArchive, RanIntoDebt, ZoneMates>;
 
 // One node's trace. It is called on the loop, and stamps the time itself.
 class Sink {

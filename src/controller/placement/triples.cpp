@@ -23,7 +23,7 @@ size_t count_apart(std::span<const Place> places, const auto& are_together) {
   for (const Place place : places) {
     const auto beside = [&](Place other) { return are_together(place, other); };
     if (std::ranges::none_of(distinct, beside)) distinct.push_back(place);
-    if (distinct.size() == kSeats) break;
+    if (distinct.size() == kSeats && places.size() > kMostSeats) break;
   }
   return distinct.size();
 }

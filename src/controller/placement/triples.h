@@ -16,7 +16,7 @@ struct Spread {
   size_t zones = 1;
 };
 
-// Both count no further than three.
+// Of more places than one guest has seats, both count no further than three.
 size_t count_machines(const Fleet& fleet, std::span<const Place> places);
 size_t count_zones(const Fleet& fleet, std::span<const Place> places);
 

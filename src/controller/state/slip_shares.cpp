@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/records/keys.h"
+#include "common/model/seat_change.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -94,7 +95,7 @@ void SlipShares::take(const Guest& guest) {
     const auto share = next_share(account.free, quota_of(tenant) - guests + 1);
     last_hosts = std::move(account.free.extract(share).mapped().hosts);
   }
-  if (!guest.record.chosen_hosts && guest.assignment().seat_hosts() != last_hosts) {
+  if (!guest.record.chosen_hosts && first_three_seats(guest.assignment()) != last_hosts) {
     account.draws.charge(guests + account.free.size(), context_.loop.now());
   }
   save(tenant);
@@ -120,7 +121,7 @@ void SlipShares::add_share_of(const Guest& guest, Account& account) const {
   if (timing.is_scheduled()) paid_at += kSlipsOutsideTheGateway * timing.slip_refill;
   const RealTime leak_paid_at = guest.ladder ? guest.ladder->leak_paid_at
                                              : now + std::max(spec.leak_debt.value, kFreeLeakDebt);
-  account.free.emplace(paid_at, FreeShare{guest.assignment().seat_hosts(), leak_paid_at});
+  account.free.emplace(paid_at, FreeShare{first_three_seats(guest.assignment()), leak_paid_at});
 }
 
 void SlipShares::save(const Tenant& tenant) {
