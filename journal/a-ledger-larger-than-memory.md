@@ -46,6 +46,32 @@ The file system's table of owners had 8 bytes for each block, spread over one pa
 A hash table that takes each key at once rewrites a page and a node for 12 bytes: 40 MB/s at 5,000 a second. Bloom filters for 432 million keys would take over 400 MiB. So keys gather in the existing history, and a sweep rewrites one of 65,536 partitions for every 32 keys.
 A full table then writes 0.7 pages for each key, side by side, and a search reads one.
 
+## Measured
+
+By `benchmarks/ledger/run.mjs`, with 5,000 payments and 1,000 uneven reads a second, on a quiet machine of 32 cores. All four replicas and the archiver shared one virtual disk. This was before the leak meter, machine code and fourth seats.
+
+| | p99, in ms | a host's memory, in MiB |
+| --- | --- | --- |
+| 1,400 bytes each, at 1.1 and 2.3 GiB | 97 and 69 | 226 and 273 |
+| 300 bytes each under random keys, at about 1 GiB, for two minutes | 91 and 64 | |
+| On tmpfs, with ordinary idempotency keys and room for 432 million, for two minutes | 32 and 34 | 287 |
+
+**So the aim of 25 ms was missed.** It needs each batch to end in its step's first 2 ms, which is 1.7 million instructions. Payments of 1,400 bytes take more than that.
+
+The faults were run at 8.2 GiB, on tmpfs and four busy cores, with only 300 payments and 100 reads a second. No host had over 236 MiB.
+
+| | |
+| --- | --- |
+| A host is killed | No answer took over 295 ms, against 274 before it: the bulk fill had made the guest slip. There were four replicas again after 46 s. |
+| An upgrade | Under 1 s, with no refusal |
+| 200 pages of one host rot | Two thirds were mended after 110 s, which is what the script waits for |
+| Every process is killed | All was answered after 2.9 s |
+| A restore from the archive | About three minutes. All 2,163,870 payments were read back. |
+
+That restore's command failed though the guest was restored: its patience fell from ten minutes to 30 s once the hosts had their snapshots. The 30 s now count from then.
+
+A `scan` of 100,000 rows took 0.6 s in Rust, 1.7 s in Go and 13 s in JavaScript. No other request took over 30 ms meanwhile.
+
 ## What is not done
 
 A backup's file is built whole in memory, on a host and on a controller, so it stops at 4 GiB. The copy in S3 takes only files that never change. Both could carry the tree by `TreeCopy`.

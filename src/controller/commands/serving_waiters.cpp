@@ -49,8 +49,12 @@ std::optional<Outcome<GuestStatus>> ServingWaiters::outcome_for(Waiter& waiter) 
     }
     return reporter_.describe(*guest);
   }
-  const Duration limit = guest->needs_origin() ? timings::kRestoreLimit : timings::kServeLimit;
-  if (now - waiter.began < limit) return std::nullopt;
+  if (guest->needs_origin()) {
+    waiter.restored_at = now;
+    if (now - waiter.began < timings::kRestoreLimit) return std::nullopt;
+  } else if (now - waiter.restored_at.value_or(waiter.began) < timings::kServeLimit) {
+    return std::nullopt;
+  }
   return refuse(Refusal::Kind::kUnavailable,
                 "{} does not serve yet: see `tercet status`, and wait or stop it", guest->name());
 }

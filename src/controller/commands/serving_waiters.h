@@ -29,6 +29,7 @@ class ServingWaiters {
     Duration start_up_patience;
     std::optional<RealTime> serving_since;
     std::optional<RealTime> settled_since;
+    std::optional<RealTime> restored_at;  // When its hosts were last seen to need its origin.
   };
 
   std::optional<Outcome<GuestStatus>> outcome_for(Waiter& waiter) const;

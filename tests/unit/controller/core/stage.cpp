@@ -206,6 +206,7 @@ void Stage::play_gateway(Gateway& gateway) {
     report.counters.rebuilds += last.wants_swap && !assignment.learner;
     report.upgrade = upgrade_outcomes[guest];
     report.settled_upgrade = settled_upgrade;
+    report.has_snapshots = guests_have_snapshots;
     report.format = std::max(last.format, format_of_logs);
     report.saved = last.saved;
     gateway.reports[guest] = report;

@@ -135,6 +135,7 @@ class Stage : public testing::Test {
   std::set<GuestId> slow_to_repeat;
   std::set<GuestId> acknowledged;  // An input of theirs has had a 202.
   uint64_t settled_upgrade = 0;
+  bool guests_have_snapshots = false;
   FormatRange formats_of_hosts = known_formats();
   Format format_of_logs = kOldestFormat;
   uint32_t mips_of_hosts = 0;  // Their budgets.
