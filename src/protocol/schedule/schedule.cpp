@@ -472,7 +472,8 @@ void Schedule::charge(VirtualTime step, const PendingSlip& slip, VirtualTime now
     return budget_.note_size(slip.kind, slip.until, static_cast<uint32_t>(SlipKind::kLateMedian));
   }
   if (slip.kind != SlipKind::kLateMedian) return;
-  const bool is_charged = slip.is_one_hosts_choice && step >= excused_before_;
+  // Format 3 has no long grace, so one stall's late medians would run up the whole debt.
+  const bool is_charged = slip.is_one_hosts_choice && step >= excused_before_ && logs_leak_debt_;
   if (is_metered(leak_meter_.rung(now))) {
     leak_meter_.on_answer(LeakQuestion::kMedian, is_charged ? 1 : 0, now,
                           sizes_of_a_late_median(timing_));
