@@ -67,13 +67,23 @@ void DeadlinePolicy::sample(const std::map<GuestId, Guest>& guests) {
   recent_.push_back(median_of(all));
   if (recent_.size() > kMostSamples) recent_.pop_front();
 
+  const bool is_too_short = spenders.size() * kOneTenantIn >= all.size();
+  if (is_too_short && has_met_its_first_load()) {
+    recent_.erase(recent_.begin(), recent_.end() - kFewestSamples);
+    samples_taken_ = since_choice_ = kFewestSamples - 1;
+  }
   samples_taken_ = std::min(samples_taken_ + 1, 4 * kMostSamples);
   record_.samples = std::bit_floor(samples_taken_);
   const uint32_t age_at_last_choice = samples_taken_ - ++since_choice_;
   if (since_choice_ < std::clamp(age_at_last_choice, kFewestSamples, kMostBetweenChoices)) return;
   since_choice_ = 0;
-  const bool is_too_short = spenders.size() * kOneTenantIn >= all.size();
   record_.deadline = choose(is_too_short ? median_of(spenders) : 0ns);
+}
+
+bool DeadlinePolicy::has_met_its_first_load() const {
+  if (samples_taken_ >= kMostSamples || recent_.size() < kFewestSamples) return false;
+  const std::vector latest(recent_.end() - kFewestSamples, recent_.end());
+  return std::ranges::min(latest) > 2 * record_.deadline && median_of(latest) <= kDeadlines.back();
 }
 
 Duration DeadlinePolicy::choose(Duration needed_by_spenders) const {

@@ -16,6 +16,10 @@
 // knowledge to protect, so it may follow after ten seconds. Each later choice comes at a fixed age,
 // so that its moment tells nothing: see leak_costs.h. Steps that no deadline would fit are more
 // likely a fault than the machines' pace, so those are believed only after the whole five minutes.
+//
+// A fleet takes over a minute to deploy, and uses up its early choices on idle guests. So in its
+// first five minutes a cluster begins afresh if, for ten seconds, it needs twice its deadline.
+// That can happen twice in all, and no one host can bring it about.
 #pragma once
 
 #include <deque>
@@ -38,6 +42,7 @@ class DeadlinePolicy {
   const cluster::DeadlineRecord& record() const { return record_; }
 
  private:
+  bool has_met_its_first_load() const;
   Duration choose(Duration needed_by_spenders) const;
 
   cluster::DeadlineRecord record_;

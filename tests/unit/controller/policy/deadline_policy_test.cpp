@@ -52,6 +52,15 @@ TEST_F(DeadlinePolicyTest, ANewClusterDoesNotTakeAFaultForItsPace) {
   EXPECT_EQ(after(5min, 230ms), 76ms) << "it has lasted";
 }
 
+TEST_F(DeadlinePolicyTest, AFleetThatWasDeployedIdleFollowsItsFirstLoadInTenSeconds) {
+  EXPECT_EQ(after(84s, 11ms), 12ms);
+  const cluster::DeadlineRecord idle = policy.record();
+  EXPECT_EQ(after(8s, 50ms), 12ms);
+  EXPECT_EQ(after(2s, 50ms), 51ms);
+  policy = DeadlinePolicy(idle);
+  EXPECT_EQ(after(10s, 50ms), 51ms) << "that load has deposed the leader";
+}
+
 TEST_F(DeadlinePolicyTest, IgnoresAFloodAndFollowsALastingChange) {
   after(10min, 9ms);
   EXPECT_EQ(after(2min, 200ms), 12ms);
