@@ -104,14 +104,16 @@ void PaymentStream::repeat(const ExchangePointer& exchange, bool known_saved) {
 void PaymentStream::misuse_key(const ExchangePointer& exchange) {
   load::Message other = *exchange->message;
   other.body += ' ';
-  caller_.insist(std::make_shared<const load::Message>(std::move(other)),
-                 [this, exchange](Ending ending, const Response& response) {
-                   if (ending == Ending::kAnswered && response.status == 422) return;
-                   figures_.note_failure(
-                       ending == Ending::kAnswered ? &Counts::wrong : &Counts::lost,
-                       fmt::format("a used key with another body got {} {}, not 422",
-                                   response.status, response.body));
-                 });
+  caller_.insist(
+      std::make_shared<const load::Message>(std::move(other)),
+      [this, exchange](Ending ending, const Response& response) {
+        if (ending != Ending::kAnswered)
+          return figures_.note_failure(&Counts::lost, "a misused key was never answered");
+        if (response.status == 422) return;
+        figures_.note_failure(&Counts::wrong,
+                              fmt::format("a used key with another body got {} {}, not 422",
+                                          response.status, response.body));
+      });
 }
 
 void PaymentStream::take(Exchange& exchange, const Response& response) {
