@@ -1017,6 +1017,7 @@ components:
         public_only: {type: array, items: {type: string}, description: "For a restore: the allowed origins that lead only to public addresses."}
         secrets: {type: array, items: {type: string}, description: "For a restore: the kind and name of each that the guest had."}
         encrypted_secrets: {type: string, description: "For a restore: as in the backup."}
+        replicas: {type: integer, enum: [3, 4], default: 3, description: "With 4, one host's crash or pause costs it no pause. A large guest has four in any case."}
         restart_on_crash: {type: boolean, default: false, description: "After a crash that cannot be undone, it starts again on its files."}
         listen: {type: boolean, default: false, description: "Its requests come as HTTP/1.1, on the socket LISTEN_FD."}
         host_name: {type: string, description: "A DNS name at which the guest has the whole path. A tenant's must be under `TENANT.DOMAIN`, for a `--tenant-domain` of the controllers."}
@@ -1067,6 +1068,7 @@ components:
         credential_headers: {type: [array, "null"], items: {type: string}}
         ignored_headers: {type: [array, "null"], items: {type: string}}
         key_scope: {type: [array, "null"], items: {type: string}, description: It cannot change once it is set.}
+        replicas: {type: [integer, "null"], description: 3 or 4.}
         restart_on_crash: {type: [boolean, "null"]}
         listen: {type: [boolean, "null"]}
         force: {type: boolean, default: false, description: The old program is given no time to finish or to save.}
@@ -1142,10 +1144,11 @@ components:
         gateway: {type: string}
         displaced: {type: boolean, description: "Its tenant has a dedicated gateway, but it is on a shared one."}
         epoch: {type: integer}
-        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: "The seats, then any learner."}
-        standby: {type: string, description: "The host of its standby. Empty if it has none."}
+        seats: {type: integer, description: "How many of its replicas have a seat."}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: "The seats, then any learner. A fourth seat is under `standby`."}
+        standby: {type: string, description: "The host of its fourth replica, with a seat or not. Empty if it has none."}
         standby_state: {type: string, enum: [ready, catching-up, stalled, down, unneeded, awaited, no-host]}
-        reserve: {type: string, description: "The host of its second standby. Empty if it has none."}
+        reserve: {type: string, description: "The host that races its learner. Empty if it has none."}
         reserve_state: {type: string, enum: [ready, catching-up, stalled, down, ""]}
         snapshot_mib: {type: integer, description: "What a new replica would have to fetch."}
         requests: {type: integer}
@@ -1170,14 +1173,16 @@ components:
         slips_left: {type: integer, description: "How many more it may have now before it is beyond its budget."}
         slip_budget: {type: integer, description: "How many it has left when it owes none."}
         debt_s: {type: number, description: "How long its slips will take to pay off."}
-        one_host_bits: {type: number, description: "What one host can have told it through late steps and late saves, in this epoch."}
+        one_host_bits: {type: number, description: "What the leak meter has charged it, in this epoch."}
+        bits_owed: {type: number, description: "What it has yet to pay off, at a bit a minute. Over 32 lengthen its deadline."}
+        least_rung: {type: integer, description: "The lowest rung that those bits allow."}
         deadline_ms: {type: number, description: "From a step to the release of its outputs, on rung 0."}
         rung: {type: integer, description: "Rungs add 8, 16, ... 256 ms to its deadline, and then 256 ms more each."}
-        slowdown: {type: integer, description: "How often its speed is cut by a sixth, for work that took longer than its clock said."}
-        suspended: {type: boolean, description: "Whether it owes so many slips that it is refused everything."}
+        slowdown: {type: integer, description: "How often its speed is cut by a sixth, because its hosts fell a second behind."}
+        suspended: {type: boolean, description: "Whether it serves nothing because a host has a later replica than etcd knows of."}
         leak_bound:
           oneOf: [$ref: "#/components/schemas/LeakBound", type: "null"]
-          description: Null for a guest whose outputs are on no schedule. It has no bound.
+          description: What one host can tell it. Null for a guest whose outputs are on no schedule. It has no bound.
         divergences: {type: integer}
         last_diverged: {type: string, description: "The host."}
         rebuilds: {type: integer}
@@ -1287,6 +1292,7 @@ components:
         max_guest_retention_hours: {type: integer}
         max_guest_open_calls: {type: integer}
         max_guest_reply_seconds: {type: integer}
+        max_fourth_replicas: {type: integer}
         max_deployments: {type: integer, description: "Deployments, upgrades and restores in a minute."}
 
     PartnerChanges:
@@ -1334,7 +1340,7 @@ components:
       type: object
       properties:
         mips: {type: integer}
-        present_mips: {type: integer, description: Less than mips while it is slowed for overruns.}
+        present_mips: {type: integer, description: Less than mips while it is slowed.}
         instructions: {type: integer, description: From the guest's start to its latest reply.}
         calls: {type: integer}
         call_results:
@@ -1375,7 +1381,7 @@ components:
         lag_ms: {type: number}
         learner: {type: boolean, description: "Whether it is under construction beside the seats."}
         newcomer: {type: boolean, deprecated: true, description: "The old name of `learner`, with the same value."}
-        late: {type: boolean, description: "It often misses the guest's deadline, or has just overrun."}
+        late: {type: boolean, description: "It often misses a deadline that its peers meet."}
 
     Host:
       type: object

@@ -9,6 +9,7 @@ before any code.
 
 ## The protocol
 
+- [The fourth seat](the-fourth-seat.md): any two of four save, a recovery meets every pair, and two seats in one zone count as one.
 - [One log for each guest](one-log-per-guest.md): one kind of entry and one rule of durability, in place of four.
 - [Proposals through the gateway](proposals-through-the-gateway.md): seat to seat answers quiet guests 6 ms sooner, for half as much CPU again.
 - [Proposing in advance](proposing-in-advance.md): a round trip and a sync less for every batch, which was the largest gain of all.
@@ -39,6 +40,7 @@ before any code.
 - [A deadline that the cluster measures](a-deadline-that-the-cluster-measures.md): a cliff and a slope, and why a change of deadline is a slip.
 - [A deadline that wandered](a-deadline-that-wandered.md): it now grows only while budgets are being spent.
 - [Following the tail](following-the-tail.md): the second copy's 4.4 ms, one disk's stalls, and what did not help.
+- [The meter, turned on](the-meter.md): its prices, its rate, and what it replaced.
 - [A meter that only counts](a-meter-that-only-counts.md): what one host can have told a guest.
 - [Work that outran its hosts](work-that-outran-its-hosts.md): a napping guest, snapshots that queued, and a 504 that showed a reset.
 - [A replacement could be seen](a-replacement-could-be-seen.md): no median moved, and the guest read 85% of the bits.
@@ -53,6 +55,8 @@ before any code.
 - [Large modules](large-modules.md): a validator of our own, standbys, and a pause that turned out to be replay.
 - [Modules on hosts](modules-on-hosts.md): etcd has only hashes, and a host asks the leader before it deletes a copy.
 - [A tenant's metrics, log and manifest](a-tenants-view-of-its-guest.md): the fill is a scheduled output, and a cursor has a tag.
+- [A wider model of the cache](a-wider-cache.md): three designs, two holes, longer savepoints, and the Rust SDK.
+- [Machine code](machine-code.md): a quarter of the time, by templates that leave all that is unusual to the interpreter.
 - [Charging for locality](charging-for-locality.md): the slowest guest went from 159 times its clock to 2.7, for a tenth of the interpreter's speed.
 - [A replica is always cold](cold-replicas.md): it learns which lines it uses, and fetches them all at once.
 - [Paged memory](paged-memory.md): state is hashed and saved by dirty page.
@@ -109,6 +113,7 @@ before any code.
 - [What stalls the log](what-stalls-the-log.md): not its bytes, but the snapshots and deletions beside it.
 - [Small gains, not kept](small-gains-not-kept.md): link-time optimisation, allocators and prefetching, measured side by side.
 - [The build and the allocator](the-build-and-the-allocator.md): a huge page of code, and mimalloc for gateways alone.
+- [One budget for admission](one-budget-for-admission.md): one bucket with three rates, and what the leak meter made of an overload.
 - [Shedding by measured capacity](shedding-by-measured-capacity.md): slips say too little about an overload, so the gateway measures, and pays a slip for each cut.
 - [Refusing early](refusing-early.md): for a standing queue, and not for a slow network.
 - [epoll against io_uring](epoll-against-io-uring.md): three were built, and the plainest won.
@@ -371,6 +376,9 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
 - [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
 - [Cryptography by the host](cryptography-by-the-host.md): pure functions, priced by size, behind each language's own API.
+- [JSON by the host](json-by-the-host.md): simdjson's tokens behind `encoding/json` and `JSON.parse`.
+- [A leaner SDK for Go](leaner-go.md): each change's gain, and a p99 that was a sum over accounts, not the collector.
+- [A leaner SDK for JavaScript](leaner-javascript.md): half the instructions, and why the targets are missed all the same.
 - [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
 - [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
 - [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.
@@ -519,5 +527,6 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.
 - [Formats 1 and 2 stop running, but stay readable](formats-1-and-2-stop-running.md): format 3 itself writes the one, and leaves the other on disks.
 - [Bodies of 16 MiB](large-bodies.md): pieces, and a notice that moves the deadline before the work.
+- [A ledger larger than memory](a-ledger-larger-than-memory.md): a hash tree on disk, and a fixed cost for a miss.
 - [Copying files into and out of a guest](copying-files.md): requests that the replica answers, by a ticket.
 - [An acquirer as a tenant writes it](an-acquirer-as-a-tenant-writes-it.md): what a whole payment counts, and why both rates were missed.

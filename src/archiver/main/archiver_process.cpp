@@ -39,12 +39,18 @@ class ArchiverRole final : public node::NodeRole {
     Archiver::Options options{.store = {.key = *key,
                                         .journal_age = options_.close_every,
                                         .keep_stopped = options_.keep_stopped},
-                              .replay = replay_in_child,
+                              .replay = std::bind_front(replay_in_child, options_.data_dir),
                               .replays_at_once = replays_at_once(),
                               .advertise = std::bind_front(&node::Node::advertised, &node_)};
     options.store.on_failure = [this](const Error& error) {
       node_.give_up({fmt::format("the disk failed: {}. Mend it, then restart", error.message)});
     };
+    if (*s3) {
+      options.on_cold_pages = [](const std::string& guest) {
+        spdlog::warn("the copy in S3 cannot restore {}, whose files or keys are kept on disk",
+                     guest);
+      };
+    }
     auto archiver = Archiver::open(node_.context(), self(), *disk_, std::move(options));
     TERCET_TRY(archiver);
     archiver_ = std::move(*archiver);

@@ -46,6 +46,9 @@ constexpr Rule keeps_former_origins{Format::kThird};
 constexpr Rule marks_held_spans{Format::kFourth};
 // Requests wait while a guest is near its limit of open calls or of open requests.
 constexpr Rule holds_requests_near_limits{Format::kFourth};
+// A server has more connections the more memory it has, and a call on one costs the same however
+// many are open. It goes by the format of the guest's settings.
+constexpr Rule scales_connections{Format::kFourth};
 // A guest's settings can name origins that honour idempotency keys.
 constexpr Rule has_idempotent_origins{Format::kFourth};
 // They have CallSettings and secrets, and can name classes of origins and the tenant's other
@@ -75,6 +78,9 @@ constexpr Rule allows_large_bodies{Format::kFourth};
 // Likewise, an input may be a FileOrder.
 constexpr Rule takes_file_orders{Format::kFourth};
 
+// A standby is given a fourth seat once it has caught up, and a spec can ask for one.
+constexpr Rule has_fourth_seats{Format::kFourth};
+
 // Hosts encrypt a replica's log and snapshots, and etcd has a new guest's environment encrypted.
 constexpr Rule encrypts_at_rest{Format::kFourth};
 // An assignment may name archivers, and a spec has ArchiveSettings.
@@ -87,6 +93,8 @@ constexpr Rule keeps_modules_on_hosts{Format::kFourth};
 // A guest's store merges sparse pages, counts its free ones, and keeps a reserve. It changes what
 // commits cost, so it goes by the format of the guest's settings.
 constexpr Rule manages_store_space{Format::kFourth};
+// A guest may have cold pages: see data_quota.h.
+constexpr Rule has_cold_pages{Format::kFourth};
 // A program that starts under such settings has a CacheModel of 1,024 pages.
 constexpr Rule has_wide_cache{Format::kFourth};
 // A savepoint serves for 4 ms of work, and not for one. It goes by the settings too.

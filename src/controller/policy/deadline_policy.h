@@ -19,7 +19,6 @@
 //
 // A fleet takes over a minute to deploy, and uses up its early choices on idle guests. So in its
 // first five minutes a cluster begins afresh if, for ten seconds, it needs twice its deadline.
-// That can happen twice in all, and no one host can bring it about.
 #pragma once
 
 #include <deque>

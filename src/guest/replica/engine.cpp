@@ -126,6 +126,8 @@ void Engine::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
 void Engine::add_to_inbox(Inbox::Batch batch) {
   fold(hasher_, plain_.deliveries, batch.rest.view(), batch_of(batch.next),
        nanoseconds_of(batch.time));
+  if (keys_.table().is_on_disk()) [[unlikely]]
+    keys_.prefetch_from_disk(batch.rest.view());
   const bool comes_next = inbox_.empty();
   inbox_.add(std::move(batch));
   if (comes_next) look_ahead();
@@ -636,6 +638,8 @@ void Engine::take_input(VirtualTime now) {
   process().charge(cost::kInput + cost::of_bytes(taken->encoded.size()));
   if (const auto* request = std::get_if<ClientInput>(&taken->input)) {
     if (const uint64_t spent = keys_.on_request(*request, now)) process().charge(spent);
+    if (key && keys_.table().is_on_disk() && key->stamp == kNoStamp) [[unlikely]]
+      process().charge(ColdKeys::kCost);
     if (key) key = keys_.as_first_used(*key, *request, requests(), kept(), now);
     if (request->is_file_order) [[unlikely]]
       return take_file_order(key, *taken, now);
@@ -715,6 +719,7 @@ void Engine::drop_stale_upload() {
 // No replay could repeat what a FileOrder did. So, as after a reply, no crash may undo it.
 void Engine::keep_files_as_they_are() {
   supervisor_.clear_suspect();
+  supervisor_.bound_savepoint();
   supervisor_.note_interruption();
 }
 
@@ -772,8 +777,17 @@ uint64_t Engine::open_call(const Call& call, VirtualTime now) {
   const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
   if (!is_trial()) emitter_.emit(output);
   if (format3_) format3_->timers().note_output();
-  process().charge(cost::kCall);
+  pace_calls();
   return output.id;
+}
+
+void Engine::pace_calls() {
+  if (!format_rules::has_partner_settings(std::min(format_, supervisor_.spec().format)))
+    return process().charge(cost::kCall);
+  process().charge(cost::of_call(plain_.calls.outputs().size()));
+  VirtualTime& paid_until = plain_.calls_paid_until.value;
+  paid_until = std::max(paid_until, process().now()) + cost::kCall;
+  process().jump_to(paid_until - cost::kCallsAhead);
 }
 
 void Engine::log(ByteView text) {

@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kGrid = 64ms;
 constexpr Duration kLongestQueueAtCut = 512ms;
+constexpr Duration kPeriodInDebt = 16s;
+constexpr Duration kPeriodAfterALateStep = 256s;
+// Of the measured rate. A late step may be only a stall, so many of them cut no deeper than one.
+constexpr double kShareAfterALateStep = 0.85;
 constexpr Duration kCalmToLift = 3s;
 constexpr Duration kEaseToLift = 2s;
 
@@ -26,16 +30,17 @@ void Admission::on_backlog(OwnBacklog backlog, VirtualTime sampled_at, VirtualTi
                           sampled_at);
 }
 
-void Admission::set_voting_seats(Slots seats) {
-  if (seats == voting_) return;
+void Admission::set_voting_seats(Slots seats, Slots zone_mates) {
+  voting_.zone_mates = zone_mates & seats;
+  if (seats == voting_.seats) return;
   for (Slot slot = 0; slot < kSlots; ++slot) {
     if (!seats[slot]) seats_[slot] = {};
   }
-  voting_ = seats;
+  voting_.seats = seats;
 }
 
 void Admission::on_progress(Slot slot, const SeatProgress& progress, VirtualTime now) {
-  if (!voting_[slot]) return;
+  if (!voting_.seats[slot]) return;
   const auto [saved, reached] = progress;
   using enum SeatLoad::Limit;
   const SeatLoad::Limit if_cut = budget_.is_strict(now) ? kCutAndStrict : kCut;
@@ -51,23 +56,22 @@ void Admission::on_stall(Duration length, VirtualTime end) {
 }
 
 size_t Admission::count_able(double rate, VirtualTime now) const {
-  return (voting_ & slots_where([&](Slot slot) { return seats_[slot].can_run(rate, now); }))
-      .count();
+  return voting_.count(slots_where([&](Slot slot) { return seats_[slot].can_run(rate, now); }));
 }
 
 size_t Admission::count_at_ease_since(VirtualTime time) const {
-  return (voting_ & slots_where([&](Slot slot) { return seats_[slot].busy_at() < time; })).count();
+  return voting_.count(slots_where([&](Slot slot) { return seats_[slot].busy_at() < time; }));
 }
 
 bool Admission::has_had_a_queue(VirtualTime now) const {
-  return is_cut() || (voting_.count() >= kSeats && count_at_ease_since(now - 1s) < kQuorum);
+  return is_cut() || (voting_.seats.count() >= kSeats && count_at_ease_since(now - 1s) < kQuorum);
 }
 
 // While a seat is down nothing is delivered, so the others have nothing to fall behind with.
 bool Admission::is_any_seat_overloaded(VirtualTime now) const {
   const auto is_measured = [&](const SeatLoad& seat) { return seat.is_measured(now); };
-  return std::ranges::any_of(seats_, is_measured) && voting_.count() >= kSeats &&
-         count_able(budget_.load(now), now) < voting_.count();
+  return std::ranges::any_of(seats_, is_measured) && voting_.seats.count() >= kSeats &&
+         !asks_nothing() && count_able(budget_.load(now), now) < voting_.count(voting_.seats);
 }
 
 // Each question may be charged, so after a no the next waits half as long again.
@@ -93,7 +97,7 @@ std::optional<Admission::Change> Admission::look(const Meter& meter, Duration la
   }
   if (now < asks_to_lift_at()) return std::nullopt;
   // Hosts that often have a short queue, and never a long one, must not keep the guest on its rung.
-  if (now < budget_.outgrown_at() + kCalmToLift) {
+  if (now < budget_.outgrown_at() + kCalmToLift && !owes_much_) {
     const size_t at_ease = count_at_ease_since(now - kEaseToLift);
     meter(at_ease);
     lift_refused_at_ = now;
@@ -112,8 +116,22 @@ Admission::Change Admission::cut(const Meter& meter, Duration late_by, VirtualTi
     if (able >= kQuorum) break;
   }
   for (SeatLoad& seat : seats_) seat.start_over(budget_.admitted());
-  const Duration queued_for = std::clamp(late_by, kAllowance, kLongestQueueAtCut);
-  return {size, budget_.cut(kCutShares[size] * load, queued_for, now)};
+  must_measure_ = false;
+  measured_rate_ = kCutShares[size] * load;
+  limit_to(measured_rate_, owes_much_ ? kPeriodInDebt : 0ns, late_by, now);
+  return {size, queue_gone_at_};
+}
+
+void Admission::on_late_step(Duration late_by, VirtualTime now) {
+  if (!asks_nothing() || now < queue_gone_at_ || !budget_.is_strict(now)) return;
+  must_measure_ = budget_.load(now) < measured_rate_ && late_by > kLongestQueueAtCut;
+  limit_to(kShareAfterALateStep * measured_rate_, kPeriodAfterALateStep, late_by, now);
+}
+
+void Admission::limit_to(double rate, Duration least_period, Duration late_by, VirtualTime now) {
+  const Duration queued_for =
+      std::clamp(late_by, kAllowance, owes_much_ ? 4 * kLongestQueueAtCut : kLongestQueueAtCut);
+  queue_gone_at_ = budget_.cut(rate, queued_for, now, least_period);
 }
 
 }  // namespace tercet::protocol
