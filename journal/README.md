@@ -430,6 +430,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 - [HEAD said that a file was empty](head-says-a-file-is-empty.md): the length of the missing body was given.
 - [A streamed upload ended its HTTP/2 connection](streamed-upload-ends-an-http2-connection.md): short frames were taken for a flood.
+- [A GOAWAY disowned requests that were carried out](a-goaway-disowned-requests.md): nghttp2 queued it by itself, and went on taking streams.
 - [One guest's reply shut nginx for all tenants](one-reply-shuts-nginx-for-all.md): its headers outgrew a buffer, and nginx took each gateway for dead.
 - [A stranger's trailer refused the next client's payment](a-trailer-refuses-the-next-clients-payment.md): the parser heeded `Connection: close` after a body.
 - [The proxies waited two minutes for a frozen gateway](proxies-wait-for-a-frozen-gateway.md): its kernel took requests on the connections that were kept.

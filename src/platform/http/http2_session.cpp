@@ -187,6 +187,10 @@ Http2Session::Http2Session(Side side, Events& events, size_t most_streams, size_
     nghttp2_option_set_no_auto_window_update(option, 1);
     // Behind a proxy, tenants share a connection. A table would let one guess at another's headers.
     nghttp2_option_set_max_deflate_dynamic_table_size(option, 0);
+    // FrameAllowance bounds resets. At its own limit nghttp2 queues a GOAWAY, and goes on taking
+    // requests until that is sent. They would be carried out, and their client told that they were
+    // not.
+    nghttp2_option_set_stream_reset_rate_limit(option, UINT64_MAX, 0);
   }
   nghttp2_session* session = nullptr;
   const auto make = serves ? nghttp2_session_server_new3 : nghttp2_session_client_new3;

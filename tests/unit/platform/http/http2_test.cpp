@@ -207,6 +207,32 @@ TEST_F(Http2Test, ARequestThatWasResetCountsUntilItIsAnswered) {
   EXPECT_EQ(arrivals.size(), 3u);
 }
 
+TEST_F(Http2Test, NoRequestThatWasHandledIsDisownedAfterManyResets) {
+  serve();
+  RawPeer& peer = raw({});
+  Bytes resets;
+  for (uint32_t stream = 1; stream < 3000;) {
+    Bytes frames = std::exchange(resets, {});
+    for (const uint32_t end = stream + 100; stream < end; stream += 2) {
+      frames += get(stream, "/later");
+      resets += cancel(stream);
+    }
+    peer.stream->write(frames);
+    ASSERT_TRUE(await_unanswered(50));
+    for (const Responder& client : std::exchange(unanswered, {})) client.send({200});
+    std::optional<Frame> last;
+    ASSERT_TRUE(eventually([&] {
+      ByteView heard = peer.heard;
+      for (const Frame& frame : test::take_frames(heard)) {
+        if (!last && (frame.type == Frame::kGoAway || frame.stream == stream - 2)) last = frame;
+      }
+      return last.has_value();
+    }));
+    if (last->type != Frame::kGoAway) continue;
+    ASSERT_GE(last->payload.substr(0, 4), Frame::number(stream - 2));
+  }
+}
+
 TEST_F(Http2Test, EveryKnownFloodEndsItsOwnConnectionAndNoOther) {
   serve();
   const auto& bystander = send("GET", "/later");
