@@ -40,6 +40,9 @@ One warm replica on an idle machine, in µs for a payment. Most of Rust's remain
 
 Each call to the host took 70 ns more than in the interpreter. Compiled code left by resetting its stack pointer, so the processor's predicted returns no longer matched the stack.
 That also meant that the host's returns ran ahead into the guest's code, on the host's registers, where no mask helps. The exit now uses those predictions up, with its registers cleared.
+In three pairs of runs, the clock's program `now` went from 2.1, 2.2 and 2.9 s for a virtual second to 1.1, 1.2 and 1.8.
+
+A bulk instruction takes twice as long as in the interpreter. We blamed the helper's reading of data from among the code. Passing that in the context gained too little to tell from the noise, and was dropped.
 
 ## Agreement
 
