@@ -9,6 +9,7 @@ before any code.
 
 ## The protocol
 
+- [The fourth seat](the-fourth-seat.md): any two of four save, a recovery meets every pair, and two seats in one zone count as one.
 - [One log for each guest](one-log-per-guest.md): one kind of entry and one rule of durability, in place of four.
 - [Proposals through the gateway](proposals-through-the-gateway.md): seat to seat answers quiet guests 6 ms sooner, for half as much CPU again.
 - [Proposing in advance](proposing-in-advance.md): a round trip and a sync less for every batch, which was the largest gain of all.
@@ -111,6 +112,7 @@ before any code.
 - [What stalls the log](what-stalls-the-log.md): not its bytes, but the snapshots and deletions beside it.
 - [Small gains, not kept](small-gains-not-kept.md): link-time optimisation, allocators and prefetching, measured side by side.
 - [The build and the allocator](the-build-and-the-allocator.md): a huge page of code, and mimalloc for gateways alone.
+- [One budget for admission](one-budget-for-admission.md): one bucket with three rates, and what the leak meter made of an overload.
 - [Shedding by measured capacity](shedding-by-measured-capacity.md): slips say too little about an overload, so the gateway measures, and pays a slip for each cut.
 - [Refusing early](refusing-early.md): for a standing queue, and not for a slow network.
 - [epoll against io_uring](epoll-against-io-uring.md): three were built, and the plainest won.

@@ -6,6 +6,7 @@
 #include "common/base/codec.h"
 #include "common/base/files.h"
 #include "common/base/hash.h"
+#include "common/model/seat_change.h"
 #include "common/spec/data_quota.h"
 #include "controller/policy/standby_policy.h"
 #include "host/storage/snapshot_file.h"
@@ -49,7 +50,9 @@ uint64_t token_of(const std::vector<std::string>& env) {
   return token;
 }
 
-Fleet::Plan with_archivers(Fleet::Plan plan, uint64_t seed) {
+Fleet::Plan with_options(Fleet::Plan plan, uint64_t seed) {
+  if (Simulation::has_three_zones) plan.zones = 3;
+  if (!Simulation::guests_are_archived) return plan;
   Random random(seed);
   plan.archivers = 3;
   plan.archiver = draw_archiver_options(random);
@@ -70,9 +73,7 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
     : world(seed),
       narration(world.scheduler, seed, tracing),
       random(world.random.fork()),
-      fleet(world, narration,
-            with_small_caches(guests_are_archived ? with_archivers(setup.fleet, seed) : setup.fleet,
-                              seed)),
+      fleet(world, narration, with_small_caches(with_options(setup.fleet, seed), seed)),
       census(world, narration, fleet),
       clients(world, narration, fleet, census),
       custody(world, narration, fleet, census, clients),
@@ -88,10 +89,9 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
     spec_.mips = std::max(spec_.mips, 200U);
     if (setup.has_cold_pages || seed % 5 != 0) spec_.data_mib = 2 * kMaxDataMibInMemory;
   }
-  if (guests_are_large || setup.large_guests) {
+  if ((guests_are_large && !setup.needs_three_seats) || setup.large_guests) {
     spec_.program_size = std::max(spec_.program_size, controller::kSmallestProgramWithStandby);
   }
-  if (guests_are_huge) spec_.program_size = controller::kSmallestGuestWithReserve;
   world.fabric.latency = setup.latency;
   fleet.on_event = std::bind_front(&Simulation::observe, this);
   for (const auto& [label, error] : setup.calendar_errors) fleet.set_calendar_error(label, error);
@@ -106,6 +106,14 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
   for (const auto& [probe, cost] : setup.fleet.pace.cpu_costs) patience += cost;
   await("the guests to start", patience,
         [&] { return census.guests().size() == setup.guests && all_healthy(); });
+  if (!guests_are_large) return;
+  pass(100ms);
+  await("the standbys to be seated", 4 * patience, [&] {
+    const auto is_changing = [](const auto& guest) {
+      return !!pending_change(guest.second.assignment);
+    };
+    return all_healthy() && std::ranges::none_of(census.guests(), is_changing);
+  });
 }
 
 void Simulation::observe(Machine& machine, GuestId guest, const trace::Event& event) {
@@ -260,9 +268,11 @@ std::optional<GuestReport> Simulation::report_of(GuestId guest) {
 
 bool Simulation::healthy(GuestId guest) {
   const std::optional<GuestReport> report = report_of(guest);
-  return report && report->state == GuestState::kServing && !report->is_restoring &&
-         report->replicas.size() == 3 &&
-         std::ranges::count(report->replicas, ReplicaState::kVoting, &ReplicaReport::state) == 3;
+  if (!report || report->state != GuestState::kServing || report->is_restoring) return false;
+  const ptrdiff_t seats = std::ssize(census.find(guest)->assignment.seats);
+  return std::ssize(report->replicas) == seats &&
+         std::ranges::count(report->replicas, ReplicaState::kVoting, &ReplicaReport::state) ==
+             seats;
 }
 
 bool Simulation::all_healthy() {
