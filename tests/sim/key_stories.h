@@ -12,9 +12,9 @@ namespace tercet::sim {
 
 // It must get no key of 128 bits in an hour.
 uint64_t key_through_one_host(uint64_t seed, bool tracing);
-// Nor in six minutes, in which it gets one without the leak meter. That suits a test.
+// Nor in three minutes, which is about what it needs through two hosts. That suits a test.
 uint64_t key_through_one_host_briefly(uint64_t seed, bool tracing);
-// The promise does not cover this, so it must get 256 bits. That shows the attack to be sound.
+// The promise does not cover this, so it must get 128 bits. That shows the attack to be sound.
 uint64_t key_through_two_hosts(uint64_t seed, bool tracing);
 
 // An honest heavy guest that meets noise on all its seats must not be slowed.
@@ -30,12 +30,14 @@ uint64_t overruns_on_uneven_hosts(uint64_t seed, bool tracing);
 
 // In the rest the sender pauses its hosts, instead of computing on them.
 
-// Through two hosts, with each slip a rung above the last. It must get 128 bits.
+// Through two hosts, as fast as holds end. It must get 128 bits.
 uint64_t key_in_a_rush(uint64_t seed, bool tracing);
 // Through one host, while large bodies keep the slow host late. It must get no key of 128 bits.
-uint64_t key_behind_bodies(uint64_t seed, bool tracing);
+uint64_t key_behind_bodies(uint64_t seed, bool tracing, Duration length);
 // Through one host, in the light steps after a long computation. It must get no key of 128 bits.
-uint64_t key_behind_a_backlog(uint64_t seed, bool tracing);
+uint64_t key_behind_a_backlog(uint64_t seed, bool tracing, Duration length);
+// Through one host, while a second is just late on whichever rung the meter has the receiver.
+uint64_t key_on_any_rung(uint64_t seed, bool tracing);
 
 // Through one host, in more ways. Each is to get no key of 128 bits in an hour.
 uint64_t key_by_a_pause(uint64_t seed, bool tracing);
