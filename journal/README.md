@@ -56,7 +56,7 @@ before any code.
 - [Modules on hosts](modules-on-hosts.md): etcd has only hashes, and a host asks the leader before it deletes a copy.
 - [A tenant's metrics, log and manifest](a-tenants-view-of-its-guest.md): the fill is a scheduled output, and a cursor has a tag.
 - [A wider model of the cache](a-wider-cache.md): three designs, two holes, longer savepoints, and the Rust SDK.
-- [Machine code](machine-code.md): a quarter of the time, by templates that leave all that is unusual to the interpreter.
+- [Machine code](machine-code.md): a quarter of a warm replica's time, by templates that leave all that is unusual to the interpreter, and why no target was met.
 - [Charging for locality](charging-for-locality.md): the slowest guest went from 159 times its clock to 2.7, for a tenth of the interpreter's speed.
 - [A replica is always cold](cold-replicas.md): it learns which lines it uses, and fetches them all at once.
 - [Paged memory](paged-memory.md): state is hashed and saved by dirty page.

@@ -47,3 +47,16 @@ The prototype's lists were unbounded, so memory that was freed in one size could
 ## What else the profiles showed
 
 No handler has more than 3% of Go's or Hono's time, and the model's slow path has 1.5%. We added no more fused handlers, since [they had gained little](large-programs.md).
+
+## A target that was missed
+
+No program of the clock's benchmark was to take longer for a virtual second than the worst had. On an idle machine, in one run of each:
+
+| | the worst, in seconds |
+| --- | --- |
+| The last release | `20000 shuffled binary` 2.49 |
+| Interpreted | `chase 1024 pages` 2.70, `chase 512 KiB` 2.69, `wait` 2.65, `chase 512 pages` 2.62, `chase lines that share entries` 2.61 |
+| Machine code, at 832 mips | `wait` 3.19, `memory.grow` 2.70 |
+
+`chase 512 pages` had taken 1.31, so the wider first level doubled it. We had guessed from the prototype's figures that it would not change. Counting each page as several lines of the first level should price it, and was not tried.
+`wait` had taken 1.42. It touches no memory, and the benchmark now runs in format 4, so we suspect that format's longer path through the engine.

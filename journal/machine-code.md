@@ -47,3 +47,20 @@ A bulk instruction takes twice as long as in the interpreter. We blamed the help
 ## Agreement
 
 Beside the suites, the engines agreed on 4,000 of binaryen's programs, 1,000 shaped like Go's, and 47,360 mutated modules. No difference was ever found.
+
+## In a cluster
+
+[The table](../docs/machine-code.md#what-it-gains) misses every target. We had chosen the clock from a warm replica, but a host takes about twice as long: 132 µs for Go, 182 for JavaScript and 254 for Hono.
+We blamed replicas that shared cores. Ten cores for each cluster did not close the gap, and the cause is open. The cluster's load has other requests than transfers, and its hosts take checkpoints and sleep between ticks.
+
+| p99 in 10 s, ms | 1,664 mips | 2,100 | 2,600 |
+| --- | --- | --- | --- |
+| Go at 5,000 | 30 | 29 | 29 |
+| Go with RS256 at 5,000 | 9,000 | 5,600 | behind |
+| JavaScript at 5,000 | 100 | 107 | 3,600 |
+| Hono at 3,000 | 107 | behind | 62 |
+
+Over two minutes the last three served only 600 to 1,100 a second, with no divergence, and with their full speed at the end. The client then repeated each request that had waited 2 s, and that build had a bug that kept a server from accepting more than 1,024 connections. Both may have had a part.
+Offered 37,000 and 55,000 a second, Rust and SQLite served 17,500 and 16,600. The other four did not finish that run.
+
+Interpreted, for two minutes: Rust and SQLite served 5,000 at a p99 of 29.7 and 29.4 ms, JavaScript 1,400 at 94, and Hono 800 at 77, on 680 mips. Both ledgers in Go fell behind.

@@ -198,7 +198,7 @@ class UpAndDown(ClusterTest):
                     "--slip-refill=20000ms"]
         self.assertEqual(set(re.findall(r"^  (--[a-z0-9-]+)", tercet("up", "--help").stdout, re.M)),
                          {flag.split("=")[0] for flag in fixed + changing} |
-                         {"--dir", "--detach", "--json", "--gateway-for"})
+                         {"--dir", "--detach", "--json", "--gateway-for", "--machine-code"})
 
         def up(*flags):
             return tercet("up", "--dir", cluster.folder, "--detach", *flags, check=False)
@@ -213,6 +213,8 @@ class UpAndDown(ClusterTest):
         self.assertEqual(up(*changing, "--gateway-for=ann").returncode, 0)
         self.assertLessEqual(set(changing), self.arguments_of("c1"))
         self.assertIn("--tenant=ann", self.arguments_of("g3"))
+        self.assertEqual(up("--machine-code", "--hosts=4").returncode, 0)
+        self.assertIn("--machine-code", self.arguments_of("h4"))
 
     def make_folder(self):
         folder = pathlib.Path(tempfile.mkdtemp(prefix="tercet-test-"))

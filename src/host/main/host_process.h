@@ -27,7 +27,7 @@ struct HostProcessOptions : node::NodeOptions {
   // has all its user's rights. Turn it on only if the host refuses to start confined. See
   // journal/confining-a-host.md.
   bool unconfined = false;
-  // Runs guests as machine code. Go and JavaScript then take a third to a quarter of the time. It
+  // Runs guests as machine code. Go and JavaScript then take a half to a third of the time. It
   // is off because a mistake in a compiler is a likelier way out of a guest than one in an
   // interpreter, and the host must then be allowed to start a process. Turn it on where guests in
   // those languages need thousands of requests a second. See journal/machine-code.md.
