@@ -42,3 +42,4 @@ A request runs about 2,000 of QuickJS's operations, most of them Hono's or the l
 
 **Under overload, a client that repeats after 2 s left requests unanswered for 30 s**, in 14 of 18 runs of the six ledgers, as far as we can tell: those runs did not say in which phase they failed, and two later ones failed in the overload.
 Hosts that are slower than the clock answer after more than 2 s, and the repeats then crowd the rate that the guest is cut to. We first blamed the client's few connections, wrongly. The benchmark now offers each request once.
+That build also had a bug by which a server accepted only 1,024 connections in its life, which may explain the failures in Go.
