@@ -75,3 +75,5 @@ A `scan` of 100,000 rows took 0.6 s in Rust, 1.7 s in Go and 13 s in JavaScript.
 ## What is not done
 
 A backup's file is built whole in memory, on a host and on a controller, so it stops at 4 GiB. The copy in S3 takes only files that never change. Both could carry the tree by `TreeCopy`.
+
+Not measured: 5,000 payments a second beyond 2.3 GiB, any ledger of over 8.2 GiB, and whether a small guest's replies cost more than before. A neighbour's load on a disk was only simulated.
