@@ -51,6 +51,7 @@ With the bound in the meter, a hold need only keep lasting lateness from making 
 | A wait longer than `--reply-timeout` | Every request got 504. | The wait does not count. |
 | Doubling a hold for a slip within it | One bad second was held for four. | That is the same trouble. |
 | Short holds after charged slips | Two disks with 60 ms of delay cost 74 bits in 1.5 s. One late median a stall alone left 73. | With a hold of 4 s from 16 bits on, 45 after 8 s. |
+| That hold on every rung | A guest waited up to 2 s, 3 s after its hosts had recovered (`slow-replicas`). | Only up to two strides. |
 | The key attack listened for holds | It had no key in its time, even through two hosts. | It listens for single late replies. |
 
 ## What is left

@@ -793,7 +793,9 @@ uint64_t key_in_a_rush(uint64_t seed, bool tracing) {
 
 // No real receiver can keep a host of its own just late on every rung. This one is given that.
 uint64_t key_on_any_rung(uint64_t seed, bool tracing) {
-  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  Simulation::Setup setup = draw_quiet_setup(seed);
+  setup.fleet.spare_memory_mib = kTightMemoryMib;  // Or the receiver would get a fourth seat.
+  Simulation run(seed, tracing, setup);
   const auto digit_bits = static_cast<unsigned>(5 + seed / 4 % 5);
   PausingAttack attack(run, seed, {.paused = {"h1"}, .digit_bits = digit_bits, .lagging = {"h3"}});
   const size_t bits = attack.send_key(1h);

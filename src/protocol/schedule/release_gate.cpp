@@ -101,7 +101,9 @@ void ReleaseGate::end_slip(VirtualTime now) {
   VirtualTime until =
       slip.has_climbed ? hold_length_.begin(now - wait_on(timing_, slip.rung), now) : hold_.until;
   // With short holds, two hosts that stay late would run up the meter's whole debt in a second.
-  if (meter_ && meter_->paid_at() > slip.meter_paid_at && meter_->owes_half_of_what_is_free(now)) {
+  // Slips to a high rung take long by themselves, and its hold would cost much once they are over.
+  if (meter_ && wait_on(timing_, slip.rung) <= 2 * stride(timing_) &&
+      meter_->paid_at() > slip.meter_paid_at && meter_->owes_half_of_what_is_free(now)) {
     until = now + kHolds.longest;
   }
   if (now < let_go_by_) until = std::min(until, let_go_by_);
