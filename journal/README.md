@@ -56,7 +56,7 @@ before any code.
 - [Modules on hosts](modules-on-hosts.md): etcd has only hashes, and a host asks the leader before it deletes a copy.
 - [A tenant's metrics, log and manifest](a-tenants-view-of-its-guest.md): the fill is a scheduled output, and a cursor has a tag.
 - [A wider model of the cache](a-wider-cache.md): three designs, two holes, longer savepoints, and the Rust SDK.
-- [Machine code](machine-code.md): a quarter of the time, by templates that leave all that is unusual to the interpreter.
+- [Machine code](machine-code.md): a quarter of a warm replica's time, by templates that leave all that is unusual to the interpreter, and why no target was met.
 - [Charging for locality](charging-for-locality.md): the slowest guest went from 159 times its clock to 2.7, for a tenth of the interpreter's speed.
 - [A replica is always cold](cold-replicas.md): it learns which lines it uses, and fetches them all at once.
 - [Paged memory](paged-memory.md): state is hashed and saved by dirty page.
@@ -431,6 +431,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 - [HEAD said that a file was empty](head-says-a-file-is-empty.md): the length of the missing body was given.
 - [A streamed upload ended its HTTP/2 connection](streamed-upload-ends-an-http2-connection.md): short frames were taken for a flood.
+- [A GOAWAY disowned requests that were carried out](a-goaway-disowned-requests.md): nghttp2 queued it by itself, and went on taking streams.
 - [One guest's reply shut nginx for all tenants](one-reply-shuts-nginx-for-all.md): its headers outgrew a buffer, and nginx took each gateway for dead.
 - [A stranger's trailer refused the next client's payment](a-trailer-refuses-the-next-clients-payment.md): the parser heeded `Connection: close` after a body.
 - [The proxies waited two minutes for a frozen gateway](proxies-wait-for-a-frozen-gateway.md): its kernel took requests on the connections that were kept.

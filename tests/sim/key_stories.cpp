@@ -31,6 +31,7 @@ Simulation::Setup draw_quiet_setup(uint64_t seed) {
   setup.guests = 0;
   setup.fleet.hosts = setup.fleet.labels = 9;
   if (seed % 4 >= 2) setup.fleet.spare_memory_mib = kTightMemoryMib;
+  if (Simulation::guests_are_large) setup.fleet.roomy_hosts.emplace_back("h9");
   setup.fleet.pace = {.log = random.between(300us, 2ms),
                       .guest = 20us,
                       .guest_piece = kCostOfAPiece,
@@ -667,7 +668,7 @@ uint64_t overruns_on_uneven_hosts(uint64_t seed, bool tracing) {
 }
 
 // All hosts are alike, and the receiver is light. The sender pauses its host until that is down.
-uint64_t key_by_a_pause(uint64_t seed, bool tracing) {
+uint64_t key_by_a_pause(uint64_t seed, bool tracing, Duration length) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
   return expect_no_key_from(run, seed,
                             {.push = pause_for(2200ms),
@@ -675,7 +676,8 @@ uint64_t key_by_a_pause(uint64_t seed, bool tracing) {
                              .slot = 16ms,
                              .longest_lag = 4s,
                              .rest = 4s,
-                             .follows = true});
+                             .follows = true},
+                            length);
 }
 
 // Likewise, but it has the host's links reset.
@@ -693,7 +695,7 @@ uint64_t key_by_a_reset(uint64_t seed, bool tracing, Duration length) {
 }
 
 // Likewise, but it has the host crash, and start again.
-uint64_t key_by_a_crash(uint64_t seed, bool tracing) {
+uint64_t key_by_a_crash(uint64_t seed, bool tracing, Duration length) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
   const auto crash = [&](Machine& host) {
     run.fleet.kill(host);
@@ -705,7 +707,8 @@ uint64_t key_by_a_crash(uint64_t seed, bool tracing) {
                              .slot = 16ms,
                              .longest_lag = 1s,
                              .rest = 4s,
-                             .follows = true});
+                             .follows = true},
+                            length);
 }
 
 // One host is a quarter as fast, and the receiver needs just under a third of the others' time.
