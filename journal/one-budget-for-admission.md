@@ -59,3 +59,12 @@ Every node, the clients and the mocks shared four cores of a machine with a load
 | Go, 300/s | 84 | Half were unfinished. These two Go runs also had a bug of ours: closed connections still counted against a server's limit. |
 | Go, 450/s, on hosts that compile | 69 | 152 of 17,280 were unfinished. |
 | TypeScript, 200/s | 85 | All finished. It was steady at a p99 of 626 ms until the upgrade, and then most were refused at first. |
+
+## On an idle machine
+
+The manual has the tables for [the ledgers](../docs/overload.md#measured) and [the acquirer](../docs/acquirer.md#measuring-it). The budget works where the guest's clock is the limit, and not where its hosts are.
+
+`overload-makes-all-wait` failed three times: 728 to 827 served a second, a p99 of 2.6 to 3.7 s, and the core 48 to 53% busy. Only its last condition held, with a p50 of 18 ms before and 18 to 20 after, at 44 to 76 bits owed.
+Its generator got answers to only 83 to 95% of its requests. On a busy machine, against a server that did nothing, it reported a p99 of 5.1 s. We did not repeat that control on the idle one.
+
+Our guess for the acquirer, not traced: Go and JavaScript take about twice the real time that their clock counts, so any backlog looks like full hosts. The cut is then a share of a load that retries have inflated, and in debt its limit hardly grows. The slow growth saves bits, and may be the worse harm.
