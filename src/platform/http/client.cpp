@@ -88,8 +88,7 @@ struct Client::Parts {
     if (options.protocol != nullptr) {
       pool = options.protocol->make_pool(loop, options, dialler(origin, options.protocol->name));
     } else {
-      pool = std::make_unique<ConnectionPool>(loop, options, dialler(origin),
-                                              /*is_secure=*/origin.starts_with("https:"));
+      pool = std::make_unique<ConnectionPool>(loop, options, dialler(origin));
     }
     return *pool;
   }

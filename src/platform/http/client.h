@@ -29,9 +29,10 @@ class Client {
     // From Tls::for_client(). If null, https trusts the authorities that the system does.
     std::shared_ptr<net::Tls> tls;
     size_t connections = 1024;  // To each origin. They are opened as needed.
-    // How many of those may be in their TLS handshake at once, for HTTP/1.1. A handshake costs as
+    // How many of those may be in a TCP or TLS handshake at once, for HTTP/1.1. TLS's costs as
     // much as a hundred requests. If every request that finds all connections busy begins one, the
     // handshakes outlast their requests, whose repeats begin more, and nothing is ever answered.
+    // And thousands of TCP's overflow a server's listen queue, which then resets or ignores them.
     size_t handshakes = SIZE_MAX;
     // Requests under way on one connection. More than one is used only once all connections are
     // busy, and then a slow reply holds up those behind it.

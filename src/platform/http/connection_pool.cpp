@@ -49,9 +49,8 @@ class ConnectionPool::Connection final : public ClientConnection {
   explicit Connection(ConnectionPool& pool)
       : ClientConnection(pool.dial_(), pool.options_.body, pool.options_.is_lenient),
         pool_(pool),
-        list_(&pool.idle_),
-        in_handshake_(pool.is_secure_) {
-    if (in_handshake_) ++pool_.handshakes_;
+        list_(&pool.idle_) {
+    ++pool_.handshakes_;
     if (size_t* count = pool_.options_.connection_count) ++*count;
   }
   ~Connection() override {
@@ -183,7 +182,7 @@ class ConnectionPool::Connection final : public ClientConnection {
 
   ConnectionPool& pool_;
   Connections* list_;
-  bool in_handshake_;
+  bool in_handshake_ = true;
   Calls calls_;
   Bytes outbox_;
   bool has_written_ = false;
@@ -193,12 +192,11 @@ class ConnectionPool::Connection final : public ClientConnection {
   bool paused_ = false;
 };
 
-ConnectionPool::ConnectionPool(Loop& loop, const Client::Options& options, Dial dial,
-                               bool is_secure)
+ConnectionPool::ConnectionPool(Loop& loop, const Client::Options& options, Dial dial)
     : loop_(loop),
       options_(options),
       dial_(std::move(dial)),
-      is_secure_(is_secure),
+      settle_timer_(loop.make_timer([this] { serve_waiting(); })),
       waiting_timer_(loop, true, [this] { time_out_waiting(); }) {}
 
 ConnectionPool::~ConnectionPool() = default;
@@ -269,7 +267,11 @@ ConnectionPool::Connection* ConnectionPool::find_connection(Client::Reuse reuse)
     }
   }
   if (idle) return idle;
-  if (!idle_.empty()) return &idle_.back();
+  if (!idle_.empty()) {
+    if (!has_room) return &idle_.back();
+    settle_timer_->set(idle_.front().idle_since + kToSettle);
+    return nullptr;
+  }
   return busy_.empty() ? nullptr : &busy_.front();
 }
 

@@ -34,7 +34,7 @@ struct ClientProtocol {
 // For HTTP/1.1.
 class ConnectionPool final : public OriginPool {
  public:
-  ConnectionPool(Loop& loop, const Client::Options& options, Dial dial, bool is_secure);
+  ConnectionPool(Loop& loop, const Client::Options& options, Dial dial);
   ~ConnectionPool() override;
 
   void send(const Request& request, Duration timeout, Client::Done done, Client::OnLarge on_large,
@@ -60,7 +60,7 @@ class ConnectionPool final : public OriginPool {
   Loop& loop_;
   const Client::Options& options_;
   Dial dial_;
-  const bool is_secure_;
+  const std::unique_ptr<Timer> settle_timer_;  // Until a cautious request may take an idle one.
   size_t handshakes_ = 0;  // Under way. Connections count themselves, so it must outlive them.
   Connections idle_;       // The latest used is last.
   Connections busy_;       // With room for more requests.

@@ -166,6 +166,19 @@ TEST_F(ClientTest, OnlySoManyHandshakesAreUnderWayAndOneThatFailsMakesRoom) {
   EXPECT_TRUE(eventually([&] { return peers.size() == 3; }));
 }
 
+TEST_F(ClientTest, ABurstWithoutTlsDoesNotFloodTheServersListenQueue) {
+  const std::string url = echo_server();
+  size_t connections = 0, answered = 0;
+  Client client(loop, {.handshakes = 3, .connection_count = &connections});
+  for (int sent = 0; sent < 200; ++sent) {
+    client.send(
+        {"POST", url}, 60s, [&](const auto& response) { answered += response.has_value(); }, {},
+        Client::Reuse::kCautious);
+  }
+  EXPECT_EQ(connections, 3u);
+  EXPECT_TRUE(eventually([&] { return answered == 200; }));
+}
+
 TEST_F(ClientTest, AHandshakeThatEndsMakesRoomAlthoughNothingIsAnswered) {
   const test::TemporaryFolder folder;
   const net::TlsFiles own = *net::issue_certificate(folder.path(), "own", {"127.0.0.1"});
