@@ -134,6 +134,20 @@ class Changes(LargeLedgerTest):
             cluster.kill("a1")
             cluster.up()
 
+    def test_an_archiver_that_has_lost_its_pages_counts_only_once_it_has_them_again(self):
+        cluster = self.start(hosts=3, archivers=1)
+        self.open_ledger(*LARGE)
+        cluster.run("restore", "books", "--from-archive", "--replace")  # Its first snapshot has pages.
+        self.ask("/fill/100")
+        cluster.kill("a1")
+        [pages] = (cluster.folder / "archive/a1").rglob("pages-*")
+        pages.unlink()
+        cluster.up()
+        self.ask("/fill/100")
+        wait_until("it is stopped", lambda: cluster.run("stop", "books", "--yes", check=False).returncode == 0)
+        cluster.run("restore", "books", "--from-archive")
+        self.check_ledger(PAYMENTS + 200)
+
     def test_a_quota_beyond_the_limit_is_refused(self):
         cluster = self.start(hosts=3)
         for flag, most in (("--data-mib", 65536), ("--key-history", 500_000_000)):

@@ -35,6 +35,12 @@ ColdArchive::ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limi
     entry.shelf.file->expect_size(root.file_size);
     entry.named[root.ref] = entry.shelf.stored = entry.shelf.file->pin(root.ref);
   }
+  // A file that has been lost is thus found now, and fetched again without awaiting a scrub.
+  for (auto& [succession, entry] : entries_) {
+    cold::TreeNode node;
+    entry.wants_fetch =
+        !entry.shelf.file->read_node(cold::kRootPosition, entry.shelf.stored->root, node);
+  }
   Disk& disk = store.disk();
   for (const uint64_t number :
        storage::list_numbers(disk, storage::kColdPagesPrefix).value_or(std::vector<uint64_t>())) {
