@@ -59,6 +59,7 @@ The last four runs had that mend without the rule on 76 ms. The committed one ha
 
 - The leaders' machine was to be destroyed at 250 s, by a command outside the plan of faults. That came three minutes late, after the load. With two members of etcd left it could not be repeated.
 - `tercet bench` kept its first ten failures, all timeouts, and so lost the texts of 51 wrong replies. It now keeps the gravest. Only the zone and the cold start ran so, and none of the zone's 593 was a forgotten input.
+  Five runs on one machine, with 6.5 million retries, 58,000 requests given up and generators up to 62 s late, counted none as wrong.
 
 ### Left open
 
