@@ -30,9 +30,9 @@ A perfect code could tell about 131 bits with it, and one last slip.
 | --- | --- | --- |
 | One slow host shifts nothing (`one-slow-host`, `same-slips`) | holds | holds |
 | Silence behind a slow gateway | 68 to 147 s | 1 s |
-| Speed 40 s after one large batch | 12 to 50% | 100%, owing 59 bits |
+| Speed 40 s after one large batch | 12 to 50% | 100%, owing 38 bits |
 | `heavy-on-a-noisy-host` | halved | not slowed |
-| A second host just late on any rung | 128 bits in 183 s | under 100 in an hour |
+| A second host just late on any rung | 128 bits in 183 s | 84 to 96 in an hour, over 20 seeds |
 | Crashing one of three hosts | 128 bits in 148 s | in 151 s |
 | p99 on noisy machines | better, as above | |
 
