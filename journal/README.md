@@ -31,6 +31,7 @@ before any code.
 - [The ladder](the-ladder.md): how a slip ends, and how the first ladder collapsed under load.
 - [Attacking the second schedule](attacking-the-second-schedule.md): a key still comes through one host, in six simulated minutes and not in half of one.
 - [Stragglers](stragglers.md): how that key was stopped without punishing light guests on noisy machines, and what is still open.
+- [A backlog floods a partner](a-backlog-floods-a-partner.md): calls after a pause overflowed a listen queue, and an archiver vouched for pages that it had lost.
 - [Attacking the stragglers](attacking-the-stragglers.md): keys behind a backlog and behind large bodies, a rush through two hosts, and what the rule costs honest heavy guests.
 - [The key on real machines](the-key-on-real-machines.md): how the attack came near to passing a trial by being deaf, and every run of it.
 - [Attacking again](attacking-again.md): the hosts' channels have closed; uploads, upgrades and backups had opened others.

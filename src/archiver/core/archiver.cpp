@@ -205,7 +205,7 @@ bool Archiver::has_caught_up(const AskCaughtUp& asked) const {
   const LogRun& run = succession->runs.back();
   const std::optional<ReplayRange> range = store_->catalog().best_range(run);
   return run.spec.id == asked.guest && run.last_epoch >= asked.epoch && range &&
-         range->end.index == run.last &&
+         range->end.index == run.last && !cold_.lacks_pages_of(run) &&
          (asked.to_its_end ? run.has_ended : feeds_.is_up_to_date(asked.succession));
 }
 

@@ -129,6 +129,11 @@ bool ColdArchive::wants_fetch(GuestId succession) const {
   return entries_.contains(succession) && entries_.at(succession).wants_fetch;
 }
 
+bool ColdArchive::lacks_pages_of(const LogRun& run) const {
+  return wants_fetch(succession_of(run.spec)) && !run.bases.empty() &&
+         !run.bases.back().cold.ref.hash.is_zero();
+}
+
 uint64_t ColdArchive::bytes() const {
   uint64_t total = 0;
   for (const auto& [succession, entry] : entries_) total += entry.shelf.file->size();

@@ -30,6 +30,8 @@ class ColdArchive {
   bool is_fetching(GuestId succession) const;
   // Rot has been found, which the next fetch mends.
   bool wants_fetch(GuestId succession) const;
+  // Until that fetch, this archiver must not count for a call or a stop.
+  bool lacks_pages_of(const LogRun& run) const;
 
   uint64_t bytes() const;
 

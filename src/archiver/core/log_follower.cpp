@@ -58,10 +58,7 @@ StoredLog LogFollower::status() const {
   const std::optional<ReplayRange> range = parts_.store.catalog().best_range(*own);
   const bool is_prepared =
       spec_.upgrade && parts_.store.catalog().find_blob(spec_.upgrade->to.module);
-  // Until damaged pages have been fetched again, this archiver must not count for a call.
-  const bool can_replay =
-      range && (!parts_.cold.wants_fetch(succession_of(spec_)) || own->bases.empty() ||
-                own->bases.back().cold.ref.hash.is_zero());
+  const bool can_replay = range && !parts_.cold.lacks_pages_of(*own);
   return {own->last, own->last_mac, can_replay ? range->end.index : 0, wanted_snapshot(*own, range),
           is_prepared ? spec_.upgrade->to.number : 0};
 }
