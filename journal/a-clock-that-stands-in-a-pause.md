@@ -4,7 +4,7 @@ Scripts: `pause-fails-orders-for-too-many-calls`, `long-pause-fails-charged-orde
 
 ## The problem
 
-After a pause, a guest runs through the missed time before any call can leave. Its own timers [gave up calls that then succeeded](a-pause-used-up-a-calls-timeout.md). And it took its whole backlog before any result:
+After a pause, a guest runs through the missed time before any call can leave. Its own timers [gave up calls that then succeeded](bugs/a-pause-used-up-a-calls-timeout.md). And it took its whole backlog before any result:
 after 0.8 s, 535 of 9,000 orders failed at the limit of 256 calls, and after 18 s, 806 were charged and then pushed out by the limit of 8,192 open requests.
 
 ## The clock

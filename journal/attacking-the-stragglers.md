@@ -13,7 +13,7 @@ It was not tuned again, but its slips are now those of the key attack, which the
 
 ## A key behind large bodies
 
-This has been [mended since](a-key-behind-large-bodies.md).
+This has been [mended since](bugs/a-key-behind-large-bodies.md).
 
 Hosts log a MiB in 6 ms, and the slow one in 12. Those costs are chosen, and not measured. Each slot has a body of 1 MB.
 

@@ -1,6 +1,6 @@
 # Guests say when they are ready and have saved
 
-**The problem.** Upgrades counted a server's polls to guess that it had finished, saved or started, with five thresholds. Nine expected failures came of that: [lost saves](a-look-cut-a-c-save-short.md), [barred upgrades](busy-workers-bar-an-upgrade.md), and a Go SDK that [dared not poll](go-sleepers-hang-the-guest.md).
+**The problem.** Upgrades counted a server's polls to guess that it had finished, saved or started, with five thresholds. Nine expected failures came of that: [lost saves](bugs/a-look-cut-a-c-save-short.md), [barred upgrades](bugs/busy-workers-bar-an-upgrade.md), and a Go SDK that [dared not poll](bugs/go-sleepers-hang-the-guest.md).
 
 **The design.** From format 4 a poll ends no step. [upgrades.md](../docs/upgrades.md#the-steps) has the rules. The counting is left only in `format3_upgrade.*`.
 

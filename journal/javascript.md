@@ -1,6 +1,6 @@
 # JavaScript
 
-The tuning and the engine of this page [have since been replaced](javascript-wrong-answers.md).
+The tuning and the engine of this page [have since been replaced](bugs/javascript-wrong-answers.md).
 
 Hono on QuickJS took 720,000 instructions for a request, through a bridge that was written by hand, and served 274 requests a second. The target was 1,000.
 

@@ -20,7 +20,7 @@ We have no logs of those runs here, so the causes come from reading the code, an
 
 A gateway that a host has told of a later epoch is still replaced at once. It cannot serve, so there is nothing to wait for.
 
-Since then, [a seat for which inputs wait no longer sits out a storm](a-storm-left-guests-paused.md).
+Since then, [a seat for which inputs wait no longer sits out a storm](bugs/a-storm-left-guests-paused.md).
 
 ## One storm
 

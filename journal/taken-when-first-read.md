@@ -28,7 +28,7 @@ What holds a Go server is a yield after the read, as in the last row. The one ru
 | Blame the later of the last handing over and the last first read | Nothing would need to be given again. But a server that reads B and accepts C would still have C blamed for B's crash. Not built. |
 | Always go back to the first read | Every crash would end in a read that finds the end of the stream, which simple servers had never had to handle, and every large request would be copied into a savepoint. Not built. |
 | **Go back to the handing over if nothing has come between, and else to the first read** | Chosen. Requests that came later and are unread are given again, as overtaken ones already were. |
-| Hold replies back until the guest next waits, so that they too can be undone | It would mend the last row, at the cost of delaying every reply of a busy server. [A narrower form](a-bad-request-held-a-go-server.md) was built later. |
+| Hold replies back until the guest next waits, so that they too can be undone | It would mend the last row, at the cost of delaying every reply of a busy server. [A narrower form](bugs/a-bad-request-held-a-go-server.md) was built later. |
 
 Going back revives what the guest had read since, while the later requests stay. So a hostile guest could gain 4 MiB with each crash. One that would pass the sockets' limit is held instead.
 

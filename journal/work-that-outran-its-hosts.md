@@ -21,7 +21,7 @@ Waiting inputs now have a digest of their own, which only the scrubber compares.
 ## `one-slow-host`, seed 7000044
 
 A seat that had no fault stopped running for 23 ms. The scene orders a snapshot every 20 ms, and its disks take longer. So each host held ever more unwritten snapshots, until `outruns_its_disk()` stopped the replica. Whether that happened within the story turned on unrelated draws.
-We had twice [blamed the scene](simulator-checks-that-were-wrong.md). But the gateway knows what is stored, and ordered more regardless.
+We had twice [blamed the scene](bugs/simulator-checks-that-were-wrong.md). But the gateway knows what is stored, and ordered more regardless.
 
 It now orders no checkpoint until two seats have passed the last, and then lets the guest run for as long as that took. A snapshot that is merely due waits for two seats to store the last, for up to 2 s. The story and its seed are unchanged.
 

@@ -1,0 +1,328 @@
+# Bugs, one by one
+
+Each entry says how a bug showed, what caused it, how it was mended, which test shows it and what the fix cost. A name in backquotes after
+"Script" is that of the script that first showed it on real processes. Those scripts are not part of the repository; the tests are.
+[What the mends cost together](what-the-mends-cost.md) has an entry of its own.
+
+## Still open
+
+Those that are [mended in part](#mended-in-part) have open cases too.
+
+- [Keys that still come through one host](keys-that-still-come-through-one-host.md): by a pause, by a crash, behind a very slow host, and behind or within a heavy start.
+- [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): without their limit, a tick shut out all requests.
+- [No rule keeps every timer's key](no-rule-keeps-every-timers-key.md): why a restore can still charge twice, or not at all.
+- [Nothing gets ahead of the archive](nothing-gets-ahead-of-the-archive.md): starts, upgrades and stops wait for what a replay needs.
+- [Cards charged twice in a roll](cards-charged-twice-in-a-roll.md): the last release does that whenever it takes a guest over.
+- [Loose ends of restores and calls](loose-ends-of-restores.md): crowds of open calls, early timers, encrypted backups, TLS resumption, and a default for slow calls in upgrades.
+- [A job that polls or sleeps between two calls loses its keys in a restore](a-job-that-pauses-loses-its-keys.md): three mends were tried, and each broke other keys.
+- [A timer's later call holds the time, and is charged twice](a-later-call-held-the-time.md): previews with false clocks mended that, and were undone.
+- [A timer's later call takes the key of a like order](a-later-call-takes-a-like-orders-key.md), which commit 9f02c04a did not.
+- [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
+- [Limits that stand](limits-that-stand.md): those that were known before.
+
+## Mended in part
+
+- [Parking let a gateway cut the only other copy of some inputs](parking-let-a-gateway-cut-its-log.md): two lost disks then cost them. They still do after a very long pause, or after an early snapshot and a change of gateway.
+- [A gateway that was cut from the hosts](a-gateway-cut-from-the-hosts.md) was the first choice for the next guest, and kept those that it could not start or repair. It still pauses its guests for 4 s.
+- [Noise halves an honest heavy guest](noise-halves-a-heavy-guest.md): one stall counted as dozens. It still can if one host has most of the noise.
+- [Five more keys through one host](five-more-keys-through-one-host.md): a reset, overruns and a host a quarter as fast carry none any more. A pause and a start still do.
+- [Upgrades slowed an honest guest](upgrades-slow-an-honest-guest.md): the blame for a heavy start was worse than the key that it stopped, and is undone.
+- [A damaged secret in etcd gave a true repeat 422](a-damaged-secret-gave-422.md)
+- [A pause used up a call's timeout](a-pause-used-up-a-calls-timeout.md): the SDKs now leave the timing to the gateway. A guest's own timer now [counts only a rung](../a-clock-that-stands-in-a-pause.md).
+- [Five faults in the keys of restored timers](five-faults-in-the-keys-of-timers.md): four are mended, and a limit on the counts stands.
+- [Quiet guests were left unread along with a flood](quiet-guests-rested-with-a-flood.md): a thread that rested read nobody. The core thread now takes guests in turn, but with almost no CPU they still wait.
+- [A bad request held a concurrent server](a-bad-request-held-a-go-server.md): other replies now wait for its handler. It still does if that handler waits before it crashes.
+- [A restore charged a timer's work twice](restore-charges-a-timer-twice.md): a rehearsal now finds what a timer's bytes are for. It still can if the timer's next call does not carry them.
+- [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it. It still can if an honest seat fails too, and no controller heard the gateway.
+- [A call timed out because its result was parked](a-parked-result-timed-out.md): a result now stops its guest's clock, and so its later outputs and its backups.
+- [A liar stretched a gateway's failover](a-liar-stretched-a-failover.md): three waits added up, and a deaf gateway was missed late. It still can by doling out a long log.
+- [One host paused its guests for ever](one-host-paused-its-guests.md): a replica's progress was judged by its own host's word. As a learner it is now raced, but still costs one long pause where there is no room for that.
+- [A large guest's second fault](a-large-guests-second-fault.md): a silent seat stands by, and a guest that is slow to build has a reserve. A third loss within the time of a copy is still open.
+- [An overload in which all seemed to wait](an-overload-that-was-the-generators.md): the generator was out of CPU, and an overload in bursts was shed badly. The first bursts are still admitted whole.
+- [A stall halved a guest's speed](a-stall-halved-a-guests-speed.md). Noise that is taken for a straggler still can.
+- [A refusal hid an unknown outcome](a-refusal-hid-an-unknown-outcome.md): only a header told the guest that an earlier sending may have been carried out. A true refusal can now give status 0.
+- [HAProxy refused a reply for its headers](haproxy-refuses-a-replys-headers.md): many now pass, but a name of over 255 bytes still does not.
+- [A tenant's start took another's standby](a-start-took-anothers-standby.md): now only from a tenant with more guests. Still open in a full cluster.
+
+## Disks and memory
+
+- [A stopped guest's cards stayed on the disks](a-stop-destroys-the-keys.md), until a stop destroyed their keys.
+- [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
+- [A guest that had lost two disks could not be forced on](a-guest-that-could-not-be-recovered.md): its gateway lived, so it did not count as waiting.
+- [A forced recovery threw away a live gateway's log](a-forced-recovery-threw-away-a-live-log.md): it is now refused while that gateway can fill the seats.
+- [A forced recovery needed a restart of the last host](a-forced-recovery-needs-a-restart.md), which had forgotten its snapshot.
+- [The fetch of a pause's log choked a thin link](a-fetch-choked-a-thin-link.md): a new gateway asked again before the answer had come.
+- [That fetch then slept for minutes](a-fetch-slept-for-minutes.md) after the links had healed.
+- [A forced recovery was refused for a seat that had a log and no snapshot](force-refused-with-a-log-but-no-snapshot.md): the gateway waited for it to take its snapshot back.
+- [A flipped bit in an old entry stopped a replica](a-field-that-no-checksum-covered.md): no checksum covered the fields that its format lacks.
+- [A repeat that was parked outlived its key](a-parked-repeat-outlived-its-key.md): keys aged while their requests waited for a third seat.
+- [A guest that had parked all it may could not be backed up](full-parking-could-not-be-backed-up.md): two bounds of 96 MiB met.
+- [A seat with a slow disk stopped a guest](a-slow-disk-undid-parking.md): it passed for one that the guest had outrun.
+- [Parking took a guest off its rung at once](parking-dropped-a-rung.md): a way down that the schedule does not allow.
+- [Hashing what was parked spent a guest's budget of slips](parked-inputs-spent-the-budget.md): much work brought each snapshot forward.
+- [Rot under a paused guest](rot-under-a-paused-guest.md): it waited for a snapshot, which waited for a seat, which waited for it.
+- [A forged page hid rot](a-forged-page-hid-rot.md): a page from another seat was taken on its checksum.
+- [Two versions of a page with one checksum hid rot](two-versions-of-a-page-hid-rot.md): a guest could make them.
+- [A half-received snapshot stayed on the disk](a-half-received-snapshot-stayed.md): only the next transfer on its track replaced it.
+- [A bit that flipped before a snapshot was written](a-flip-before-a-snapshots-write.md): its checksums held, and no restore would accept it.
+- [The stronger hash slowed a guest that writes to many pages](scattered-writes-cut-a-guests-speed.md): its own writes did the hashing.
+- [A supplier that never ends](a-supplier-that-never-ends.md): a broken host could fill a newcomer's disk, or hold it up for minutes with false pages.
+- [A replica that was given up kept its disk busy](an-erasure-behind-hundreds-of-writes.md): its erasure waited behind 412 writes.
+- [A race on a narrow link](a-race-on-a-narrow-link.md): two honest suppliers held each other up.
+- [Seats that were nearly alike were blamed](seats-that-were-nearly-alike.md): 2 ms of a step of 700.
+- [Two forged roots](two-forged-roots.md) spoiled the snapshot that followed them.
+- [A snapshot that was moved aside](a-snapshot-that-was-moved-aside.md): its host went on writing to it.
+- [One damaged disk and a power cut stopped a guest for good](a-damaged-disk-blocked-a-recovery.md): the longest log was fetched and refused for ever.
+- [A flipped index understated a log](a-flipped-index-understated-a-log.md): no checksum covered where a log starts.
+- [A flipped bit in translated code was never mended](a-flipped-bit-in-translated-code.md): every rebuild used the same translation.
+- [A flipped bit in an idle guest's stack was not found](idle-stack-is-never-checked.md): scrubbing read only pages.
+- [Outputs stopped while a replica was down and an input waited](outputs-stop-while-an-input-waits.md): the clock stopped at the anchor of an input that two seats may not time.
+- [A guest that was down to two seats could not be backed up](no-backup-with-a-seat-down.md), while an input waited.
+- [An overloaded guest's cut was never made](a-cut-that-was-never-made.md): a report of a sync wiped out the verdict before each tick.
+- [The end of a long pause flooded the hosts](a-long-pause-flooded-the-hosts.md): each of its checkpoints copied all the inputs that waited.
+- [A short lack of memory paused a guest for good](a-short-lack-of-memory-paused-for-good.md): a failed restore was never tried again.
+- [Two hung disks stopped a guest that was said to serve](two-hung-disks-look-healthy.md)
+- [A hung disk under a quiet guest blocked the replacement of another seat](hung-disk-blocks-replacement.md)
+- [Idle hosts with hung disks were the first choice for a new replica](hung-spares-prolong-the-pause.md)
+- [One slow sync threw away a ready standby](one-slow-sync-drops-the-standby.md)
+
+## One broken host
+
+- [One host rolled a guest back to its birth](one-host-rolled-a-guest-back.md): a recovery checked a log against a later claim than the one it was chosen for.
+- [One host rewrote a balance](one-host-rewrote-a-balance.md): the state's hash could be forged by any seat, and a backup rested on one host.
+- [An epoch that was given out twice let a host forge an entry](one-header-signed-twice.md): Poly1305's key could be used twice.
+- [One host killed its gateway](one-host-killed-its-gateway.md): proposals out of order tripped a check.
+- [A host that kept diverging was never replaced](a-host-that-kept-diverging.md): each relapse was forgotten once the seat was back.
+
+## Crashes, upgrades and backups of a guest
+
+- [Racing upgrades hung](racing-upgrades-spent-the-slips.md): they had spent the guest's slips.
+- [A held guest took minutes to revive](kept-requests-stalled-their-replicas.md): its replicas kept encoding all that it had kept.
+- [An upgrade lets a bad request hold a server](an-upgrade-released-a-bad-requests-replies.md): mended by [stated steps](../guests-say-ready-and-saved.md).
+- [A look cuts a C server's save short](a-look-cut-a-c-save-short.md): mended by [stated steps](../guests-say-ready-and-saved.md).
+- [Busy workers bar an upgrade](busy-workers-bar-an-upgrade.md): mended by [stated steps](../guests-say-ready-and-saved.md).
+- [A Go program that warms up never takes over](a-warm-up-never-takes-over.md): mended by [stated steps](../guests-say-ready-and-saved.md).
+- [Goroutines that sleep in a loop hang a Go guest](go-sleepers-hang-the-guest.md): mended by [stated steps](../guests-say-ready-and-saved.md).
+- [A look for results kept a Go handler's crash from being undone](a-look-kept-a-go-crash-from-being-undone.md): mended by [stated steps](../guests-say-ready-and-saved.md).
+- [A refused upgrade and a crash lost confirmed commits](refused-upgrade-loses-a-payment.md): a charge that the journal did not record.
+- [A held guest dropped inputs that had their 202](held-guest-drops-saved-inputs.md): only the gateway knows who may be refused.
+- [An undone `--force` let one request halt the guest](undone-force-lets-a-request-halt-the-guest.md): two savepoints are needed at once.
+- [A guest that was never idle for a day hung its hosts](busy-day-hangs-the-host.md): a span that was cut to 24 hours.
+- [A restore charged a partner twice](restore-charges-twice.md): a repeat rejoins the chain of seeds, and a slow call does not end it.
+- [A restored request that computed for long lost its keys](restore-charges-a-busy-request-twice.md): a gap in the mend before.
+- [A periodic job was charged twice after a restore](a-periodic-job-was-charged-twice.md): a preview misjudged a call at the start of its period, and is undone.
+- [A later period's bill took an earlier one's key](a-later-bill-took-an-earlier-key.md), by the same preview.
+- [A job that had paused took another order's key](a-sequel-took-another-orders-key.md): the preview of its next calls is undone too.
+- [Four bugs in the mends of held and restored guests](held-and-restored-guests.md): a repeat that was none, and dismissals that came late.
+- [A held guest said that a kept request was gone](restored-held-guest-calls-a-kept-request-gone.md): its key's age was judged again.
+- [A restored guest carried out a kept repeat](restore-carries-out-a-kept-repeat.md): a backup did not say that its first try had been taken.
+- [A held guest that kept uploads refused every repeat](held-guest-with-uploads-refuses-every-repeat.md): a backlog that no wait would end.
+- [A backup carried out a request that then got 503](backup-carries-out-a-refused-request.md): the gateway did not know what a backup held.
+- [A newer backup was taken by an older cluster](newer-backup-on-an-older-cluster.md): it did not name its format.
+- [A calendar that stepped back undid a restore's 410](stepped-calendar-undoes-a-restores-410.md): the restore was dated by the present calendar.
+- [A forged backup took far more memory than it counted for](forged-backup-outgrows-its-room.md): the core is weighed against the guest.
+- [Forged bodies still outgrew their count](forged-waiting-bodies-outgrow-their-count.md): a host holds seven copies, and three were counted.
+- [A restore was unpacked before its quota](a-restore-was-unpacked-before-its-quota.md): 5 MiB took 3 GiB.
+- [A stopped guest's name was free again after ten seconds](stopped-name-is-free-after-ten-seconds.md)
+- [A stopped guest confirmed payments beside its successor](stopped-guest-confirms-payments.md): a stop now fences its guest first, and is refused if too few hear.
+- [Two more gaps in the mend of held guests](restored-held-guest-never-answers.md): requests that were held back, and credentials that had changed.
+
+## A guest's calls
+
+- [A cut HTTPS response looked whole](a-cut-https-response.md): the end of a TCP stream is nobody's word.
+- [A call that was sent again looked refused](a-repeated-call-looked-refused.md): the bank's 409 was about the second sending, and the card was charged.
+- [A call got its first sending's 503, though its second was carried out](moved-call-gets-a-stale-503.md): any two 503s passed for alike.
+- [A call got the refusal of its first sending, though its second was carried out](moved-call-gets-a-stale-refusal.md): a gateway between had died.
+- [A planned move repeated a true refusal until its timeout](planned-move-repeats-a-true-refusal.md): a gateway that had sent nothing looked like one that had crashed.
+- [The checkout declined a card that its first attempt had charged](checkout-declines-a-charged-card.md): the second met a rate limit.
+- [An upgrade and a move failed a call that was carried out](an-open-call-lost-its-origin.md): the new gateway judged an old call by the new settings.
+- [A move turned an approved payment into a 502](moved-call-fails-a-rust-relay.md): a header that only a repeated call brings.
+- [A 304 with a length never reached the guest](responses-that-have-no-body.md): llhttp leaves some of the framing to its caller.
+- [One tenant's calls stalled the gateway](calls-stalled-the-gateway.md): calls that fail at once, a partner that never ends, and calls that never end.
+- [What the mends of calls broke](what-the-mends-of-calls-broke.md): six faults, which no release had.
+
+## The SDKs
+
+- [A sleep of zero hung a Rust guest](rust-sleep-of-zero-never-yields.md): it was over before it had yielded.
+- [An upgrade cut short a job that collects garbage](a-collection-passed-for-waiting.md): the collector's looks passed for waiting.
+- [A Go watchdog let an upgrade cut a job short](go-watchdog-lets-an-upgrade-cut-a-job-short.md): its looks passed for waiting, and it was undone.
+- [It also kept a failing upgrade or request from being undone](go-watchdog-lets-a-failing-upgrade-take-over.md).
+- [It also made a restore charge twice](go-watchdog-makes-a-restore-charge-twice.md).
+- [A Go guest's save hung on a call that was overdue](go-save-hangs-on-a-call-that-is-overdue.md): it waited for a result that could not come.
+- [JavaScript kept each joined signal](javascript-kept-each-joined-signal.md), and each made the next one dearer.
+- [JavaScript kept a listener that had been removed](javascript-kept-a-removed-listener.md), on its signal.
+- [JavaScript cancelled a stream that it was told to keep](javascript-cancelled-a-stream-it-was-to-keep.md)
+- [JavaScript pulls a stream only once for a read](javascript-pulls-a-stream-only-once.md): a library has since replaced our streams.
+- [A server that had closed stdin could not be upgraded](closed-stdin-barred-an-upgrade.md): it was taken for one with threads.
+- [A Go guest's look for results got its upgrade refused](go-look-refused-an-upgrade.md), three times in a hundred.
+- [An open file let a saved server pay twice](an-open-file-let-a-saved-server-pay-twice.md): a mend that was undone.
+- [A new program's first call timed out before it was sent](a-new-programs-first-call-timed-out.md): the same mend.
+- [A server that had saved ran on, and paid twice](a-saved-server-paid-twice.md): its looks did not end the save for up to 5 s.
+- [A new program that sleeps between its looks never took over](a-sleeping-start-never-took-over.md): it was asked for 100,000 of them.
+- [A server that sleeps between its looks could not be upgraded](sleeping-server-can-never-be-upgraded.md): it made too few of them to count as having saved.
+- [A Go program took over before it had started](go-upgrade-takes-over-before-it-has-started.md): its garbage collector's polls passed for waiting.
+- [An upgrade cut a Go guest's save short](go-upgrade-cuts-its-save-short.md): a look for results passed for the end of it.
+- [SQLite failed once its tables were not tiny](sqlite-has-no-temporary-folder.md): the recipe gave it no temporary folder.
+- [JavaScript sent a used body again, empty](javascript-resends-an-empty-body.md): a stream did not know that it had been read.
+- [JavaScript lost the store's keys that were not text](javascript-loses-keys-that-are-bytes.md): `keys()` decoded them.
+- [A Rust relay turned an approval into a 502](rust-relay-fails-an-echoed-key.md): the partner had echoed the call's key.
+- [Sleeps that were due hung a Rust guest](rust-sleepers-hang-the-guest.md): they always went before events.
+- [A panic after an early reply cost the next client's request](early-reply-fails-the-next-client.md): Go's server had read one byte of it.
+- [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
+- [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
+- [Cryptography by the host](cryptography-by-the-host.md): pure functions, priced by size, behind each language's own API.
+- [JSON by the host](json-by-the-host.md): simdjson's tokens behind `encoding/json` and `JSON.parse`.
+- [A leaner SDK for Go](leaner-go.md): each change's gain, and a p99 that was a sum over accounts, not the collector.
+- [A leaner SDK for JavaScript](leaner-javascript.md): half the instructions, and why the targets are missed all the same.
+- [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
+- [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
+- [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.
+- [JavaScript differed from Node in loops and in teed streams](javascript-loops-and-tees.md): malformed iterators, `yield` in a loop's head, and `tee()`.
+- [Dot segments passed a JavaScript guard](javascript-dot-segments-pass-a-guard.md): `request.url` was not normalised.
+- [JavaScript kept what an array had dropped](javascript-keeps-what-an-array-has-dropped.md): `length = 0` skipped elements of a sparse one.
+- [JavaScript ignored a listener's veto](javascript-ignores-a-veto.md): and two more gaps in the web's interfaces.
+- [JavaScript ignored `NODE_ENV`](javascript-ignores-node-env.md): the build had put "development" there.
+- [JavaScript saved the name of a type in place of an upload](javascript-saves-the-name-of-a-type.md): whatever was not bytes was made a string.
+- [JavaScript sent the name of a type as a body](javascript-sends-the-name-of-a-type.md): a generator did not count as a stream.
+- [A C guest's stack overwrote its ledger](a-c-stack-overwrote-a-ledger.md): the linker's stack grows into the static variables.
+- [In JavaScript, axios sent an empty payment](javascript-axios-sends-an-empty-payment.md): the runtime's objects passed for plain ones.
+- [JavaScript passed a failed stream for a whole one](javascript-passes-a-failed-stream-for-whole.md): it lost its chunks, and kept its clean end.
+- [JavaScript's runtime overwrote the last match](javascript-sdk-overwrites-the-last-match.md): its own patterns were noted too.
+- [JavaScript kept a date that was set to NaN](javascript-keeps-a-date-that-is-set-to-nan.md): the setters did not store it.
+- [Go's `Serve` turned a bad status into 200](go-serve-turns-a-bad-status-into-200.md): it took a status of 0 for an interim one.
+- [Go's `Serve` passed a cut reply for a whole one](go-serve-passes-a-cut-reply.md): it made up the length.
+- [A Go guest's look for results held them back](go-look-holds-results-back.md): it waited though no crash could be undone.
+- [A Go job lost its calls' results](go-job-loses-its-calls-results.md): each garbage collection fetched one more, and the oldest was dropped.
+- [Two readers in the Go SDK lost a result](go-two-readers-lose-a-result.md): one asked while the other made its buffer.
+- [JavaScript freed a waiting payment, and three more wrong answers](javascript-frees-a-waiting-payment.md): an edge that the collector did not see.
+- [Workers that shared an async generator never finished](javascript-workers-wait-for-ever.md): a queue that was left, and a poor hash.
+- [The build of JavaScript renamed classes](javascript-renames-a-class.md): esbuild now keeps names.
+- [A request in JavaScript kept a signal that it was told to drop](javascript-keeps-a-dropped-signal.md)
+- [JavaScript took nonsense for an address or a date](javascript-takes-nonsense-for-an-address.md): a host was not checked, and a second year replaced the first.
+- [JavaScript misread a time west of Greenwich](javascript-misreads-a-western-time.md): a minus that was skipped.
+
+## An old or lost etcd
+
+- [A new leader forgot a guest whose record could not be read](a-new-leader-forgets-an-unreadable-guest.md), and let another take its name.
+- [An old etcd undid upgrades](an-old-etcd-undid-upgrades.md): the hosts refuse older settings, and the leader takes the newer ones back from them.
+- [Settings that came back too freely](settings-that-came-back-too-freely.md): two faults in the first mend of an old etcd's upgrades.
+- [An old etcd shut out its witnesses](an-old-etcd-shut-out-its-witnesses.md): hosts that are newer than the copy, and the names of guests that are.
+- [Former seats served an old ledger](former-seats-served-an-old-ledger.md), while all the hosts that knew better were off: the controllers now remember too.
+- [A stop believed a revision of a former etcd](a-stop-believed-an-old-revision.md), from a gateway that had not noticed the restore.
+- [A round of backups mixed up two guests of one name](a-round-of-backups-mixed-two-guests.md): the new one's backup pushed out the old one's.
+- [A drain ended before etcd had its swap](a-drain-ended-before-its-commit.md): the status is ahead of etcd.
+- [A stop returned before the seats refused its guest](a-stop-was-ahead-of-its-seats.md): a host serves the former epoch for another second.
+- [A former etcd's revisions passed for the present one's](revisions-of-a-former-etcd.md): a gateway that had not noticed the change looked well.
+- [A node forgot that it was told to stop](a-node-forgot-that-it-was-to-stop.md): it started again for an older etcd.
+- [A leader that nobody heard kept the lead](a-mute-leader-kept-the-lead.md): gateways that dialled again kept it in touch.
+- [A guest was said to be gone, and came back](a-stopped-guest-came-back.md): etcd had not confirmed its stop.
+- [An upgrade lowered the format of a guest's settings](an-upgrade-lowered-a-format.md): it came in the tick after a rebuild.
+- [A name taken in a rebuild](a-name-taken-in-a-rebuild.md): what a seal covers, and what is believed without one.
+- [Losing etcd halfway through an upgrade shut the old hosts out](lost-etcd-raises-the-format.md)
+- [A restore after a refused rebuild began in the first format](restore-after-a-refused-rebuild.md)
+- [Under an old etcd, an upgrade took a guest back to an older format](old-etcd-lowers-a-guests-format.md)
+
+## Gateways and proxies
+
+- [HEAD said that a file was empty](head-says-a-file-is-empty.md): the length of the missing body was given.
+- [A streamed upload ended its HTTP/2 connection](streamed-upload-ends-an-http2-connection.md): short frames were taken for a flood.
+- [A GOAWAY disowned requests that were carried out](a-goaway-disowned-requests.md): nghttp2 queued it by itself, and went on taking streams.
+- [One guest's reply shut nginx for all tenants](one-reply-shuts-nginx-for-all.md): its headers outgrew a buffer, and nginx took each gateway for dead.
+- [A stranger's trailer refused the next client's payment](a-trailer-refuses-the-next-clients-payment.md): the parser heeded `Connection: close` after a body.
+- [The proxies waited two minutes for a frozen gateway](proxies-wait-for-a-frozen-gateway.md): its kernel took requests on the connections that were kept.
+- [The proxies favoured a gateway that refused](proxies-favour-a-gateway-that-refuses.md): it always had the fewest requests under way.
+- [Behind HAProxy, a gateway's death made clients pay twice](haproxy-refuses-a-paid-stream.md)
+- [nginx sent a second request at a guest's word](nginx-obeyed-a-guests-redirect.md)
+- [A relay frame could abort a gateway](a-relay-frame-too-long.md): one turn of the loop had more than 64 MiB to send.
+- [TLS held memory that nothing counted](tls-that-nothing-counted.md): answers that piled up, and hellos that claimed to be huge.
+- [A move that never came stopped its guest](a-move-that-never-came.md): only a new epoch ended the wait for one.
+- [A hop's allowance ran ahead without bound](a-hop-ran-ahead.md): replies piled up, and one guest's flood dated another's requests.
+- [A planned move refused uploads](a-move-refused-uploads.md): the new owner charged all that had waited at once.
+- [A frame's date could have reversed bounds](reversed-bounds-of-a-frames-date.md): two readings of the clock, in either order.
+
+## Tokens
+
+- [A restored guest's secret reached no gateway](a-restored-guests-secret-reached-no-gateway.md): [mended for good later](../tokens-live-as-long-as-their-replies.md).
+- [A restored guest's secret reached no controller](a-restored-guests-secret-reached-no-controller.md): [mended for good later](../tokens-live-as-long-as-their-replies.md).
+- [An old restored guest forgot a token that a request had shown](an-old-restored-guest-forgot-a-shown-token.md): [mended for good later](../tokens-live-as-long-as-their-replies.md).
+- [A token that had replies was pushed out](a-token-with-replies-was-pushed-out.md): [mended for good later](../tokens-live-as-long-as-their-replies.md).
+- [Four ways to forget a callers' token](known-tokens.md): [mended for good later](../tokens-live-as-long-as-their-replies.md).
+- [Two stale disks outvoted the newest](two-stale-disks-outvoted-the-newest.md): [mended for good later](../tokens-live-as-long-as-their-replies.md).
+- [A gateway that was cut off took a revoked token](a-stale-gateway-took-a-revoked-token.md): only the first gateway checked it.
+- [Turning a callers' token on or off refused identical repeats](new-token-refuses-old-repeats.md): the credentials followed the settings.
+- [A token that was turned on and then replaced refused old repeats](replaced-token-refuses-old-repeats.md): gateways now log the tokens that they check.
+- [An old guest refused repeats once its token was checked](old-guest-refuses-repeats-once-its-token-is-on.md): the gateway went by its settings' format, and the replicas by its log's.
+- [A reply of format 2 was shut out by the check](a-reply-of-format-2-was-shut-out-by-the-check.md): the gateway now makes the old fingerprint. Two cases are left.
+- [The first spelling of a token shut out old repeats](first-spelling-of-a-token-shuts-out-old-repeats.md): `bearer` took the place of `Bearer`.
+- [A new gateway logged its tokens too late](a-new-gateway-logs-its-tokens-too-late.md): behind the repeats that needed them.
+- [A token that no replica had taken refused old repeats](unlogged-token-refuses-old-repeats.md): a backup now holds those that wait, and etcd those that no gateway saw.
+- [A gateway refused repeats while it recovered a rebuilt guest](recovering-gateway-refuses-checked-repeats.md): only the log knew of the format.
+- [Repeating a failed overlap ended the token that was in use](repeated-overlap-ends-the-token.md)
+- [A rotation ended scheduled backups](rotation-ends-scheduled-backups.md)
+- [A rolling upgrade ended scheduled backups](a-rolling-upgrade-ended-scheduled-backups.md): its steps left out the machines that make them.
+- [A rising format refuses a few requests that are being passed on](a-rising-format-refuses-passed-requests.md): a cost of another mend.
+- [Two gaps in the mend of the callers' token](checked-tokens-were-forgotten.md): a backup, and a gateway that is behind.
+
+## Controllers and standbys
+
+- [A dead host left an input's timing to two replicas](a-dead-host-left-timing-to-two.md).
+- [`forget` and `stop` deleted what nobody had given up](only-a-stop-deletes.md).
+- [A gateway whose path had been mended stayed empty](a-mended-gateway-stayed-empty.md): nothing took the rebalancer's mark away.
+- [A hot standby killed the gateways](a-hot-standby-killed-the-gateways.md): a learner for a seat that was none, and nodes that believed every record.
+- [A record that could not be read passed for a deletion](an-unreadable-record-passed-for-a-deletion.md), and its guest did not come back.
+- [A tenant's JSON stalled the leader](a-tenants-json-stalled-the-leader.md): what a caller can make an admin port read, parse and print.
+- [A storm left guests paused](a-storm-left-guests-paused.md): a seat for which inputs wait is always replaced, and one tenant makes no storm.
+- [A standby stranded a guest](a-standby-stranded-a-guest.md): the one host that could take a seat was the one that no search looked at.
+- [A tenant grew etcd](a-tenant-grew-etcd.md): a flag that the tests had and the manual lacked, and what a full etcd said.
+- [A diverged seat ignored the standby](a-diverged-seat-ignored-the-standby.md): a copy of 1 GiB, beside a replica that was ready.
+- [A standby was spent on a healthy seat](a-standby-was-spent-on-a-healthy-seat.md): a ready learner goes to the seat that is slow now.
+- [A paused host's seats were replaced too late](a-paused-hosts-seats-were-replaced-late.md): an idle seat has no lag, and a learner kept the next ones waiting.
+- [A busy guest had seconds to replay, and no standby](a-busy-guest-had-no-standby.md): only its size counted.
+- [Standbys shut out new guests](standbys-shut-out-new-guests.md): room that no quota had counted.
+- [A refused deployment deleted its namesake](a-refused-deployment-deleted-its-namesake.md), which had failed to start, even if it was protected.
+- [A deployment was refused for room that it need not have taken](refused-for-room-that-it-need-not-take.md): only one set of hosts was tried.
+- [An old etcd forgot an upgrade that was under way](old-etcd-forgets-an-open-upgrade.md): the hosts took settings without its order, and deleted its module.
+- [An upgrade succeeded without its token](upgrade-succeeds-without-its-token.md): an order that came back from the hosts was given the old etcd's token.
+- [A rebuild preferred an abandoned guest of the same name](rebuild-prefers-an-abandoned-namesake.md): it went by ids, and by the disks that answered.
+- [A deployment deleted inputs that had their 202](deploy-deletes-saved-requests.md): they had come while a guest was starting that then failed.
+- [A rebuild made upgrades refuse](rebuild-makes-upgrades-refuse.md): it lost the count of those that were undone.
+- [A controller's memory suspended a rebuilt guest](rebuilt-guest-is-suspended-by-a-controllers-memory.md): it knew of a forced recovery that no disk had heard of.
+- [A follower's memory suspended a rebuilt guest](a-followers-memory-suspends-a-rebuilt-guest.md): the rebuild heeded only the leader's.
+- [Two gaps around upgrades](two-gaps-around-an-open-upgrade.md): a token that could not be revoked, and an old etcd that went unnoticed.
+- [The name of a stopped guest with one replica was never held](stopped-single-guest-confirms-payments.md)
+
+## Slips and speed
+
+- [Failures of gateways suspended an honest guest](gateway-failures-suspended-a-guest.md): each change of gateway was charged as two slips.
+- [A slip that nobody had logged was forgiven](a-slip-that-nobody-had-logged.md): a new gateway went by the log alone.
+- [A lost machine left a guest that makes calls without a reply for 2.5 s](lost-machine-pauses-a-calling-guest.md): each call waited out the pause's rung.
+- [A gateway that was lost on a high rung cost that rung too](a-lost-gateway-cost-a-rung.md): the new gateway made every reply wait the rung out again.
+- [A key came through one host, behind large bodies](a-key-behind-large-bodies.md): a slower clock made no entry quicker to log.
+- [A neighbour could cut a guest's speed](a-neighbour-cut-a-guests-speed.md): overruns were timed by the wall clock, and any two hosts' would do.
+- [One slow host stalled a guest that changed gateway](a-slow-host-stalled-a-moving-guest.md): a new gateway could not tell a slow seat from one that is down.
+- [A throttle stopped growing](a-throttle-that-stopped-growing.md): a deep cut of a quiet guest could be for good.
+- [A queue that was draining was taken for an overload](a-draining-queue-was-refused.md): each sample was compared only with the last.
+- [A reply could beat its deadline](a-reply-before-its-deadline.md): a frame that HTTP/2 ignores made every later request look merged.
+- [A branch that carries 256 values cost one instruction](a-wide-branch-outruns-its-clock.md): moved values are now counted.
+
+## Tests that were wrong
+
+- [Four of the simulator's own checks failed a few seeds](simulator-checks-that-were-wrong.md)
+- [The simulator spoiled two disks of one guest](rot-older-than-its-guest.md): it did not count rot from before a deployment. And a story overlooked the reserve.
+- [A sweep of every story with large guests](a-sweep-with-large-guests.md): one more wrong check, two new stories, and where each suspicion of the audit ended.
+- [Five checks that had been eased, and a test that failed on busy cores](five-checks-made-strict-again.md)
+- [A fresh key got 400 after a drifting sleep](a-key-after-a-drifting-sleep.md): the hosts' votes were from before it. Such a key is now to be sent again.
+- [Two tests of Go servers failed on busy cores](a-burst-of-crashes-was-shed.md): their bursts were rightly shed.
+- [A review of every line that the tests had lost](a-review-of-what-the-tests-lost.md)
+- [The older unit tests never met format 4](old-tests-in-the-newest-format.md): they now run in it too, which showed that a rehearsal mounted the files.
+- [A last sweep of the simulator](a-last-sweep.md): one seed in 100,000 fails, for a drain that it never undid.
+- [Two long checks on an idle machine](two-long-checks-on-an-idle-machine.md): no wrong answer, and four bounds on time broken.
+- [Two programs in an upgrade](two-programs-in-an-upgrade.md): the old one drains beside the new, so no request waits for a partner.
+- [Timers, webhooks and secrets](timers-webhooks-and-secrets.md): the engine owns the outbox, and the store alone says what is to be sent.
+- [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
+- [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.
+- [Formats 1 and 2 stop running, but stay readable](formats-1-and-2-stop-running.md): format 3 itself writes the one, and leaves the other on disks.
+- [Bodies of 16 MiB](large-bodies.md): pieces, and a notice that moves the deadline before the work.
+- [A ledger larger than memory](a-ledger-larger-than-memory.md): a hash tree on disk, and a fixed cost for a miss.
+- [Copying files into and out of a guest](copying-files.md): requests that the replica answers, by a ticket.
+- [An acquirer as a tenant writes it](an-acquirer-as-a-tenant-writes-it.md): what a whole payment counts, and why both rates were missed.
