@@ -45,6 +45,20 @@ class Package(unittest.TestCase):
         [settings] = run("dpkg-deb", "--info", self.package, "conffiles").split()
         self.assertIn("ETCD=", (self.root / settings[1:]).read_text())
 
+    def test_it_has_the_version_of_its_programs_its_crate_and_its_changelog(self):
+        version = run("dpkg-deb", "--field", self.package, "Version").strip()
+        for program in ("tercet", "tercet-lab"):
+            self.assertEqual(run(self.root / "usr/bin" / program, "--version").strip(), version)
+        share = self.root / "usr/share"
+        self.assertIn(f'\nversion = "{version}"', (share / "tercet/sdk/rust/Cargo.toml").read_text())
+        self.assertIn(version, re.search("^## .*", (share / "doc/tercet/CHANGELOG.md").read_text(), re.M)[0])
+
+    def test_its_documents_link_only_to_files_that_it_has(self):
+        links = [page.parent / target for page in (self.root / "usr/share/doc").rglob("*.md")
+                 for target in re.findall(r"\]\((?!https?:)([\w./-]+)[#)]", page.read_text())]
+        self.assertGreater(len(links), 200)
+        self.assertEqual([link for link in links if not link.exists()], [])
+
     def test_its_program_finds_its_guests_and_serves_payments(self):
         tercet, cluster = self.root / "usr/bin/tercet", self.folder / "cluster"
         self.addCleanup(run, tercet, "down", "--dir", cluster)
