@@ -3,7 +3,7 @@ site_name: Tercet
 site_dir: build/manual
 use_directory_urls: false
 strict: true
-hooks: [tools/manual/links.py]
+hooks: [tools/manual/links.py, tools/manual/diagrams.py]
 theme:
   name: material
   font: false
@@ -15,5 +15,5 @@ markdown_extensions:
   - pymdownx.superfences:
       custom_fences:
         - name: mermaid
-          class: mermaid
+          class: diagram  # For "mermaid", the theme would fetch a script from another host.
           format: !!python/name:pymdownx.superfences.fence_code_format
