@@ -15,10 +15,13 @@ all:
 	@test -f $(BUILD)/build.ninja || cmake --preset $(PRESET) -DBUILD_TESTING=OFF
 	cmake --build $(BUILD)
 
-# The manual as a site, in build/manual. A dead link is an error.
+# The manual as a site, in build/manual. A dead link or a broken diagram is an error.
 manual:
 	@tools/install-packages tests/packages.txt
+	@command -v npm >/dev/null || tools/install-packages <(echo npm)
+	cd tools/manual && npm ci --ignore-scripts --no-audit --no-fund --loglevel=error
 	/usr/bin/mkdocs build
+	tools/manual/check-diagrams build/manual
 
 demo: all
 	tools/demo $(BUILD)
@@ -98,11 +101,11 @@ planted-bugs: configure-tests
 	cmake --build $(BUILD) --target simulate
 	tests/sim/planted/run --build $(BUILD)
 
-# Writes what the code does now into the transcripts and the golden files. Read the difference.
+# Writes what the code does now into the transcripts, the golden files and the manual's reference. Read the difference.
 rewrite-expected: configure-tests
-	cmake --build $(BUILD) --target transcripts_test golden_test
+	cmake --build $(BUILD) --target all transcripts_test golden_test
 	TERCET_REWRITE_EXPECTED=1 ctest --test-dir $(BUILD) --output-on-failure \
-	  --tests-regex '^(transcripts|golden)$$'
+	  --tests-regex '^(transcripts|golden|ops\.reference.*)$$'
 
 configure-tests:
 	@tools/install-packages packages.txt tests/packages.txt
