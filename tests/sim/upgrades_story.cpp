@@ -201,4 +201,41 @@ uint64_t upgrade_and_old_disk(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
+uint64_t upgrade_and_lost_module(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.hosts = setup.fleet.labels = kSeats;
+  setup.fleet.gateway.checkpoint_ages = {20ms, 0ms};
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  const auto spec = [&]() -> const GuestSpec& { return run.census.find(guest)->spec; };
+  warm_up(run);
+  run.pass(1s);
+  const std::string old_module = "module-" + spec().module;
+  const std::vector<Machine*> seats = seats_of(run, guest);
+  Machine& host = *seats.front();
+
+  run.upgrade(guest, run.random);
+  run.await("the order", 1s, [&] { return spec().upgrade.has_value(); });
+  const auto has_ended = [&] {
+    const std::optional<GuestReport> report = run.report_of(guest);
+    return report && report->upgrade.number > 0;
+  };
+  if (!run.world.scheduler.run_until(has_ended, 20s)) run.narration.violation("no upgrade ended");
+
+  // The leader hears of the outcome late, so the host restarts on the old revision.
+  run.narration.say("FAULT: {} restarts without its module, cut off from the others", host.name);
+  for (const Machine* controller : run.fleet.with_role(Role::kController))
+    nemesis.cut(nemesis.some_gateway().name, controller->name, 300ms);
+  for (const Machine* other : seats) nemesis.cut(host.name, other->name, kForGood);
+  nemesis.kill(host, 1ms);
+  FakeDisk::Image image = host.disk.image();
+  image.erase(old_module);
+  host.disk.restore(image);
+  run.custody.note_damage(host);
+  run.send_traffic(8s);
+  run.pass(8s);
+  return conclude(run, nemesis);
+}
+
 }  // namespace tercet::sim

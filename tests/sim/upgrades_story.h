@@ -18,5 +18,8 @@ uint64_t upgrade_outlives_gateway(uint64_t seed, bool tracing);
 uint64_t upgrades_unheard(uint64_t seed, bool tracing);
 // A seat that cannot be replaced comes back with a disk from the middle of one.
 uint64_t upgrade_and_old_disk(uint64_t seed, bool tracing);
+// A seat that cannot be replaced restarts without its module, and cannot fetch that until an
+// upgrade has replaced it and the other seats have deleted it.
+uint64_t upgrade_and_lost_module(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

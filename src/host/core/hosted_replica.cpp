@@ -276,9 +276,15 @@ void HostedReplica::when_loaded(Task task) {
     context_.programs.distrust(spec_.module, std::exchange(program_, nullptr));
   }
   if (program_) return task();
-  load(spec_.module, lifetime_, [this, task = std::move(task)](SharedProgram program) {
+  awaiting_program_.push_back(std::move(task));
+  load_program();
+}
+
+void HostedReplica::load_program() {
+  program_lifetime_.renew();
+  load(spec_.module, program_lifetime_, [this](SharedProgram program) {
     program_ = std::move(program);
-    task();
+    for (const Task& task : std::exchange(awaiting_program_, {})) task();
   });
 }
 
@@ -370,11 +376,27 @@ void HostedReplica::follow(const GuestSpec& spec) {
 // A replica is built from `spec_` and `program_`, which therefore change together, and only while
 // none is being built. If the new module is not here yet, the replica's log will call for it.
 void HostedReplica::adopt_revision() {
-  if (!revised_ || !executor_ || installing_) return;
+  if (!revised_) return;
+  if (!program_ && revised_->revision > spec_.revision && revised_->module != spec_.module)
+    return skip_to_revision();
+  if (!executor_ || installing_) return;
   SharedProgram program = context_.programs.find(revised_->module);
   if (!program) return;
   program_ = std::move(program);
   spec_ = *std::exchange(revised_, std::nullopt);
+}
+
+// The module of `spec_` has yet to be loaded, and may never be: the other hosts delete a module
+// that an upgrade has replaced. So whatever waits for it gets the new one, as after a restart.
+void HostedReplica::skip_to_revision() {
+  TERCET_PROBE("host: gave up loading a module that an upgrade had replaced");
+  // Its import is bound to the old spec. The gateway repeats its order.
+  if (download_) {
+    std::exchange(download_, nullptr)->abandon_import();
+    installing_ = false;
+  }
+  spec_ = *std::exchange(revised_, std::nullopt);
+  load_program();
 }
 
 void HostedReplica::prepare(const std::optional<Upgrade>& upgrade) {

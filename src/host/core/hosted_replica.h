@@ -92,9 +92,11 @@ class HostedReplica final : private protocol::Follower::Effects {
   protocol::Work measure_work();
   void prepare(const std::optional<Upgrade>& upgrade);
   void adopt_revision();
+  void skip_to_revision();
   void load(const std::string& module, const Lifetime& asker,
             std::function<void(SharedProgram)> take);
   void when_loaded(Task task);
+  void load_program();
   void fetch_cold_pages_of(const SharedBytes& origin);
   void restore_from(SharedBytes origin);
   void download(protocol::Rebuild order);
@@ -115,6 +117,8 @@ class HostedReplica final : private protocol::Follower::Effects {
   GatewayLink* gateway_ = nullptr;  // Where the session is.
   protocol::Ticket last_write_ = 0;
   SharedProgram program_;  // That of `spec_`. The replica may have others.
+  std::vector<Task> awaiting_program_;
+  Lifetime program_lifetime_;
   size_t wrong_results_at_load_ = 0;
   uint64_t preparing_ = 0;
   SharedProgram prepared_;
