@@ -264,8 +264,13 @@ Failings judge_learner(const Observation& seen, const Guest& guest,
       !seen.fleet.host(place).open || seen.now - since > timings::kFirstContact;
   const bool is_excused =
       seen.health.are_repairs_congested() && may_be_only_slow(seen, guest, history);
+  // What slows a seat often slows its suppliers too, and then each new learner would stall in its
+  // turn, until the seat is down with nothing built. One that is still stalled when the guest
+  // pauses is given up then, which leaves the next as much time as after a crash.
+  const bool has_time = served.need == Need::kSlow && guest.is(GuestState::kServing) &&
+                        may_be_only_slow(seen, guest, history);
   return {.lost = state == ReplicaState::kDown && (pressing || surely_down) && !is_excused,
-          .stalled = state == ReplicaState::kStalled && !can_wait && !is_excused,
+          .stalled = state == ReplicaState::kStalled && !can_wait && !is_excused && !has_time,
           .misplaced = seen.draining.contains(host) ||
                        !spreads_after_swap(seen.fleet, seen.replacing(guest, served.seat), place)};
 }

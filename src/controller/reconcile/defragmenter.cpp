@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/probe.h"
+#include "common/model/seat_change.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -65,6 +66,8 @@ bool Defragmenter::may_separate(const placement::Move& move) const {
   const auto was_put_there = [this](GuestId id) {
     return state_.find(id)->is_where_the_operator_put_it();
   };
+  // A move would throw away a fourth replica that is being built, which may itself add the zone.
+  if (pending_change(state_.find(move.guest)->assignment())) return false;
   const bool shares_a_zone =
       count_zone_sharers(state_.fleet(), {move.guest, move.from}, move.from) > 0;
   return is_movable(move.guest) &&

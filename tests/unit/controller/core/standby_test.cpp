@@ -163,6 +163,30 @@ TEST_F(FourSeats, TwoInOneZoneAreZoneMatesEvenIfTheZonesComeLater) {
   EXPECT_GT(record("shop").lineage.swaps, swaps);
 }
 
+TEST_F(FourSeats, ALostOneIsBuiltAgainBeforeAnySeatMovesForAZone) {
+  for (int host = 1; host <= 9; ++host)
+    zone_of[fmt::format("h{}", host)] = fmt::format("z{}", host % 3);
+  start_cluster(9);
+  ASSERT_TRUE(ask_for_four("shop"));
+  wait(2s);
+  const Assignment before = record("shop").assignment;
+  const auto is_alone_in_its_zone = [&](const Member& seat) {
+    return std::ranges::count(before.zone_mates, seat.host) == 0;
+  };
+  const HostId lost = std::ranges::find_if(before.seats, is_alone_in_its_zone)->host;
+  const size_t learners_before = learners_added;
+  kill(lost.value);
+  ASSERT_TRUE(eventually([&] { return !record("shop").assignment.has_four_seats(); }));
+  swaps_held = true;
+  wait(5s);
+  swaps_held = false;
+  wait(5s);
+  EXPECT_EQ(learners_added, learners_before);
+  EXPECT_EQ(seats().size(), kMostSeats);
+  for (const Member& seat : before.seats)
+    EXPECT_EQ(sits_on("shop", seat.host.value), seat.host != lost);
+}
+
 class StandbysOfFormat3 : public Standbys {
  protected:
   StandbysOfFormat3() { formats_of_hosts.newest = number_of(Format::kThird); }
