@@ -175,6 +175,26 @@ class AtRest(RebuildTest):
         self.cluster.deploy("later", "probe")
         self.assertGreater(self.cluster.guest("later")["id"], self.guest)
 
+    def test_a_drain_does_not_take_the_loss_for_an_empty_host(self):
+        def state():
+            return next(host["state"] for host in self.cluster.status()["hosts"]
+                        if host["id"] == "h1")
+
+        for spare in set(self.cluster.ids("h")) - set(self.cluster.seats("shop")):
+            self.cluster.run("drain", spare)
+        with subprocess.Popen([TERCET, "drain", "h1", "--cluster", self.cluster.file], text=True,
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as command:
+            wait_until("it drains", lambda: state() == "draining")
+            command.send_signal(signal.SIGSTOP)
+            try:
+                self.switch_off_and_lose_etcd()
+                self.rebuild("--dry-run")
+            finally:
+                command.send_signal(signal.SIGCONT)
+            said = command.communicate()[0]
+        self.assertNotIn("can be stopped", said)
+        self.assertNotEqual(command.returncode, 0, said)
+
     def test_a_restore_that_meets_a_dry_run_waits_for_it(self):
         backup = self.cluster.folder / "shop.backup"
         self.cluster.run("backup", "shop", backup)

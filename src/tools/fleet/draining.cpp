@@ -25,8 +25,16 @@ Result<> await_drained(const client::Cluster& cluster, const std::vector<std::st
     std::string drained;
     std::vector<std::string> occupied;
     uint32_t replicas = 0;
-    for (const api::HostView& host : status->hosts) {
-      if (std::ranges::count(hosts, host.id) == 0) continue;
+    for (const std::string& id : hosts) {
+      // An etcd that is lost or old lists no replicas on a host whose disk has the only copies.
+      const auto found = std::ranges::find(status->hosts, id, &api::HostView::id);
+      if (found == status->hosts.end() || found->state == "up") {
+        return fail(
+            "{} is no longer draining, and may still have replicas: the drain was undone, the host "
+            "was forgotten, or etcd has lost its records. Keep its disk, and see `tercet status`",
+            id);
+      }
+      const api::HostView& host = *found;
       if (host.state == "drained") drained = host.id;
       if (host.replicas > 0) occupied.push_back(host.id);
       replicas += host.replicas;
