@@ -63,6 +63,12 @@ foreach(story four-seats-lose-a-host four-seats-lose-a-zone four-seats-lose-thre
 endforeach()
 add_test(NAME sim.key-after-a-drifting-sleep
          COMMAND simulate --story key-after-a-drifting-sleep --seeds 10)
+foreach(story upgrade-lost-module slow-suppliers)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
+endforeach()
+add_test(NAME sim.zones COMMAND simulate --large --zones --first 2000170 --seeds 50)
+# In this one the guest is busy for as long as its first median is moved, unless it starts idle.
+add_test(NAME sim.busy-guest-hides-a-median COMMAND simulate --large --first 1022475 --seeds 1)
 add_test(NAME sim.four-seats COMMAND simulate --story four-seats --seeds 300)
 add_test(NAME sim.large COMMAND simulate --large --seeds 200)
 tercet_open_bug(large-guest-loses-two "inbound delivery pauses only briefly"

@@ -39,6 +39,19 @@ Kind& install(Fleet& fleet, Machine& machine, World& world, const Narration& nar
   return static_cast<Kind&>(*machine.node);
 }
 
+// Each machine joins the zone that has the fewest hosts. Two zones of one host each would hold only
+// one guest, since a second would share both hosts with it.
+std::vector<std::string> zones_of_labels(const Fleet::Plan& plan) {
+  std::vector<std::string> zones(plan.labels);
+  std::vector<size_t> hosts_by_zone(plan.zones);
+  for (size_t label = 0; label < plan.labels && plan.zones > 0; ++label) {
+    const auto smallest = std::ranges::min_element(hosts_by_zone);
+    *smallest += std::max<size_t>(1, (plan.hosts + plan.labels - 1 - label) / plan.labels);
+    zones[label] = fmt::format("z{}", smallest - hosts_by_zone.begin() + 1);
+  }
+  return zones;
+}
+
 }  // namespace
 
 class Fleet::Source final : public trace::Sink {
@@ -72,13 +85,14 @@ class Fleet::Source final : public trace::Sink {
 
 Fleet::Fleet(World& world, Narration& narration, Plan plan)
     : world_(world), narration_(narration), plan_(std::move(plan)) {
+  const std::vector<std::string> zones = zones_of_labels(plan_);
   const auto add = [&](Role role, char letter, size_t count) {
     for (size_t number = 0; number < count; ++number) {
       machines_.push_back({role, fmt::format("{}{}", letter, number + 1),
                            fmt::format("m{}", number % plan_.labels + 1),
                            FakeDisk(world.random.fork())});
       Machine& added = machines_.back();
-      if (plan_.zones > 0) added.zone = fmt::format("z{}", number % plan_.labels % plan_.zones + 1);
+      added.zone = zones[number % plan_.labels];
       world.fabric.certify(added.name, {role, added.name, added.label, {plan_.slots}, added.zone});
     }
   };

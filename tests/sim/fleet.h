@@ -40,7 +40,7 @@ class Fleet {
     gateway::GatewayOptions gateway;
     bool has_real_callers = false;          // See RealCaller.
     FormatRange formats = known_formats();  // That nodes say they know.
-    size_t zones = 0;                       // The labels are dealt out to these in turn.
+    size_t zones = 0;                       // The labels are dealt out evenly to these.
     uint32_t slots = kSlots;
     size_t archivers = 0;
     archive::Archiver::Options archiver;

@@ -1,5 +1,8 @@
 #include "sim/nemesis.h"
 
+#include <array>
+
+#include "cluster/records/keys.h"
 #include "common/base/probe.h"
 #include "sim/mangle.h"
 
@@ -129,6 +132,7 @@ void Nemesis::heal() {
   while (!mends_.empty()) mends_.extract(mends_.begin()).mapped()();
   for (Machine& machine : fleet_.machines()) fleet_.start(machine);
   simulation_.pass(std::max(0ns, last_waking_ - simulation_.world.scheduler.now()));
+  simulation_.world.scheduler.after(5s, lifetime_.guard([this] { undo_drains_if_needed(); }));
 }
 
 // Processes.
@@ -463,6 +467,18 @@ void Nemesis::drain(Machine& host, Duration lasts) {
   };
   set(true);
   mend_after(lasts, [set] { set(false); });
+}
+
+// A drain stands until it is undone. If the other hosts are too few for the placement rule, a guest
+// that has lost a seat rightly waits for the operator.
+void Nemesis::undo_drains_if_needed() {
+  constexpr std::array<size_t, 4> kFewestHostsByGuests = {0, 3, 5, 6};
+  const size_t drained = simulation_.world.etcd.list(cluster::keys::kDrains).items.size();
+  const size_t guests = std::min<size_t>(simulation_.census.guests().size(), 3);
+  if (drained == 0 || fleet_.plan().hosts - drained >= kFewestHostsByGuests[guests]) return;
+  TERCET_PROBE("story: a drain that left too few hosts is undone again");
+  for (const Machine* host : fleet_.with_role(Role::kHost))
+    instruct([id = HostId{host->name}](auto& leader, auto done) { leader.drain(id, false, done); });
 }
 
 void Nemesis::move_guest(Machine&, Duration) {

@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "common/runtime/lifetime.h"
 #include "sim/simulation.h"
 
 namespace tercet::sim {
@@ -74,6 +75,7 @@ class Nemesis {
   void slow(Machine& machine, FakeLoop::Pace pace, Duration lasts);
   template <class Order>
   void instruct(Order order);
+  void undo_drains_if_needed();
 
   void cut_one_path(Machine& machine, Duration lasts);
   void strand(Machine& gateway, Duration lasts);
@@ -107,6 +109,7 @@ class Nemesis {
   std::set<std::string> upset_calendars_;  // The labels of those that were ever wrong.
   std::set<const Machine*> broken_disks_;
   std::map<const Machine*, FakeDisk::Image> backups_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tercet::sim

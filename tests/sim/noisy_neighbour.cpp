@@ -82,8 +82,10 @@ Observed observe_beside(size_t noisy_hosts, Calls calls, Victim victim, uint64_t
 
   constexpr std::array kNoises = {&Nemesis::pause, &Nemesis::slow_cpu, &Nemesis::slow_disk,
                                   &Nemesis::slow_network};
-  for (int round = 0; round < 4; ++round) {
-    send_burst(run, 6, 30ms);
+  for (int round = 0; round < 5; ++round) {
+    // A guest that is still busy with a burst cannot tell that a later median has moved, and after
+    // the first round its rung may leave time for slow hosts. So the first round finds it idle.
+    if (round > 0) send_burst(run, 6, 30ms);
     if (calls == Calls::kMany) run.clients.send(guest, kTallyCall, 0, {});
     // By the second of these, the offers of a paused host have lapsed.
     for (const Duration later : {0ms, 45ms}) {

@@ -148,6 +148,33 @@ uint64_t learner_stalls(uint64_t seed, bool tracing) {
   return conclude(run, nemesis, 2s);
 }
 
+// A seat falls behind on a host that is heard, and each learner waits 1.5 s for its suppliers.
+// Another host would wait as long, so one learner must be allowed to finish.
+uint64_t slow_suppliers(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_roomy_setup(seed);
+  setup.fleet.hosts = setup.fleet.labels = 12;
+  setup.needs_three_seats = true;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  warm_up(run);
+  run.pass(2s);
+  const GuestId guest = run.census.guests().begin()->first;
+  const std::vector<Machine*> seats = seats_of(run, guest);
+  send_burst(run, 100, 6s);
+  nemesis.cut(nemesis.some_gateway().name, seats[0]->name, kForGood);
+  std::set<HostId> hindered;
+  const auto hinder = [&] {
+    const Assignment& assignment = run.census.find(guest)->assignment;
+    for (const std::optional<Learner>& built : {assignment.learner, {assignment.reserve}}) {
+      if (!built || !hindered.insert(built->member.host).second) continue;
+      for (const Machine* seat : seats) nemesis.cut(seat->name, built->member.host.value, 1500ms);
+    }
+    return false;
+  };
+  run.world.scheduler.run_until(hinder, 8s);
+  return conclude(run, nemesis, 2s);
+}
+
 uint64_t learners_unreachable(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_roomy_setup(seed));
   Nemesis nemesis(run);
@@ -647,6 +674,7 @@ constexpr std::array kStories = {
     Story{"upgrade-outlives", 0, upgrade_outlives_gateway},
     Story{"upgrades-unheard", 0, upgrades_unheard},
     Story{"upgrade-old-disk", 0, upgrade_and_old_disk},
+    Story{"upgrade-lost-module", 0, upgrade_and_lost_module},
     Story{"full-store", 0, full_store_among_faults},
     Story{"cold-pages-rot-in-turn", 0, cold_pages_rot_in_turn},
     Story{"cold-pages-rot-everywhere", 0, cold_pages_rot_everywhere},
@@ -689,6 +717,7 @@ constexpr std::array kStories = {
     Story{"etcd-lost", 0, etcd_lost},
     Story{"tokens-and-full-keys", 0, tokens_and_full_keys},
     Story{"learner-stalls", 0, learner_stalls},
+    Story{"slow-suppliers", 0, slow_suppliers},
     Story{"learners-unreachable", 0, learners_unreachable},
 };
 

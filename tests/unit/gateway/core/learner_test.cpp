@@ -1,3 +1,4 @@
+#include "common/model/seat_change.h"
 #include "stage.h"
 
 namespace tercet::gateway {
@@ -185,9 +186,12 @@ using Standbys = Stage;
 
 TEST_F(Standbys, OneThatHasCaughtUpDoesNotKeepItsGatewayAwake) {
   change([](Assignment& next) { next.standby = {member(3)}; });
-  ASSERT_TRUE(
-      comes_to([](const GuestReport& now) { return now.standby != ReplicaState::kCatchingUp; }));
+  // One that is to take a fourth seat is admitted. In format 3 it only runs along.
+  const ReplicaState caught_up =
+      pending_change(assignment) ? ReplicaState::kVoting : ReplicaState::kStandingBy;
+  ASSERT_TRUE(comes_to([=](const GuestReport& now) { return now.standby == caught_up; }));
   world.scheduler.run_for(1s);
+  ASSERT_EQ(report().standby, caught_up);
   const RealTime before = gateway_process->loop.now();
   call();
   EXPECT_GT(gateway_process->loop.asked_to_doze_until, before);
