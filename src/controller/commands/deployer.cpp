@@ -296,6 +296,11 @@ bool Deployer::takes_room_for_replacements(placement::Demand demand,
 
 bool Deployer::lacks_room_for_four(const GuestSpec& spec,
                                    const std::vector<placement::Place>& seats, bool by_tenant) {
+  // A restore cannot ask for fewer replicas, and may come when machines have just been lost. It
+  // starts with three, and gets the fourth when there is room. A tenant's copy is a new guest.
+  const ArchiveSettings& archive = spec.archive.value;
+  if (archive.is_continuation() || (!by_tenant && archive.restored_as != RestoredAs::kNothing))
+    return false;
   return must_have_room_for_four(state_.fleet(), spec, by_tenant) &&
          lacks_room_for_standby(state_.fleet(), GuestId{}, {start_of(spec).demand, seats});
 }

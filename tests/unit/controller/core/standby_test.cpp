@@ -93,6 +93,17 @@ TEST_F(FourSeats, AreRefusedWithThreeHostsEvenToTheOperator) {
   EXPECT_THAT(ask_for_four("shop").error().message, HasSubstr("needs a fourth host"));
 }
 
+TEST_F(FourSeats, ARestoredGuestStartsWithThreeUntilThereIsAFourthHost) {
+  start_cluster(3);
+  Deployment deployment{.spec = {.name = "shop"}, .wasm = "module"};
+  deployment.spec.asks_for_four_replicas = {true};
+  deployment.spec.archive.value.restored_as = RestoredAs::kFork;
+  ASSERT_TRUE(try_deploy(deployment));
+  EXPECT_EQ(seats().size(), kSeats);
+  start_host("h4");
+  EXPECT_TRUE(eventually([&] { return seats().size() == kMostSeats; }));
+}
+
 TEST_F(FourSeats, AreRefusedInFormat3) {
   formats_of_hosts.newest = number_of(Format::kThird);
   start_cluster(4);
