@@ -67,6 +67,7 @@ foreach(story upgrade-lost-module slow-suppliers)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
 endforeach()
 add_test(NAME sim.zones COMMAND simulate --large --zones --first 2000170 --seeds 50)
+add_test(NAME sim.zones-many-tenants COMMAND simulate --large --zones --story many-tenants --seeds 20)
 # In this one the guest is busy for as long as its first median is moved, unless it starts idle.
 add_test(NAME sim.busy-guest-hides-a-median COMMAND simulate --large --first 1022475 --seeds 1)
 add_test(NAME sim.four-seats COMMAND simulate --story four-seats --seeds 300)

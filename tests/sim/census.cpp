@@ -241,7 +241,10 @@ void Census::check_yields() {
     if (!truth.meets_own_on.empty()) TERCET_PROBE("census: a tenant's guests met");
     if (!truth.covered_by.empty()) TERCET_PROBE("census: a guest was covered");
     if (!truth.shares_gateway_on.empty()) TERCET_PROBE("census: tenants shared a gateway");
-    if (guest.yields != truth) {
+    // The status names a fourth seat last, wherever etcd has it.
+    if (guest.yields.covered_by != truth.covered_by ||
+        !std::ranges::is_permutation(guest.yields.meets_own_on, truth.meets_own_on) ||
+        !std::ranges::is_permutation(guest.yields.shares_gateway_on, truth.shares_gateway_on)) {
       narration_.violation("the leader misreports the yields of guest {}", guest.spec.id);
     }
   }

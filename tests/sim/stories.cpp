@@ -115,6 +115,13 @@ Simulation::Setup draw_roomy_setup(uint64_t seed) {
   return setup;
 }
 
+// One bad seat of four would get no learner.
+Simulation::Setup draw_setup_for_learners(uint64_t seed) {
+  Simulation::Setup setup = draw_roomy_setup(seed);
+  setup.needs_three_seats = true;
+  return setup;
+}
+
 // Cuts each of the next `count` learners off from `others`, as soon as etcd names it.
 void hinder_learners(Simulation& run, Nemesis& nemesis, size_t count,
                      const std::vector<std::string>& others) {
@@ -134,7 +141,7 @@ void hinder_learners(Simulation& run, Nemesis& nemesis, size_t count,
 
 // The learner answers its gateway, but gets no snapshot. The seat may be only slow at first.
 uint64_t learner_stalls(uint64_t seed, bool tracing) {
-  Simulation run(seed, tracing, draw_roomy_setup(seed));
+  Simulation run(seed, tracing, draw_setup_for_learners(seed));
   Nemesis nemesis(run);
   warm_up(run);
   run.pass(1s);
@@ -151,9 +158,8 @@ uint64_t learner_stalls(uint64_t seed, bool tracing) {
 // A seat falls behind on a host that is heard, and each learner waits 1.5 s for its suppliers.
 // Another host would wait as long, so one learner must be allowed to finish.
 uint64_t slow_suppliers(uint64_t seed, bool tracing) {
-  Simulation::Setup setup = draw_roomy_setup(seed);
+  Simulation::Setup setup = draw_setup_for_learners(seed);
   setup.fleet.hosts = setup.fleet.labels = 12;
-  setup.needs_three_seats = true;
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
   warm_up(run);
@@ -176,7 +182,7 @@ uint64_t slow_suppliers(uint64_t seed, bool tracing) {
 }
 
 uint64_t learners_unreachable(uint64_t seed, bool tracing) {
-  Simulation run(seed, tracing, draw_roomy_setup(seed));
+  Simulation run(seed, tracing, draw_setup_for_learners(seed));
   Nemesis nemesis(run);
   warm_up(run);
   send_burst(run, 100, 4s);
