@@ -12,6 +12,7 @@ The code and every check of it were written and run by models. Where an entry sa
 
 ## The protocol
 
+- [The protocol, in detail](the-protocol-in-detail.md): the rarer cases and thresholds, with their reasons.
 - [The fourth seat](the-fourth-seat.md): any two of four save, a recovery meets every pair, and two seats in one zone count as one.
 - [One log for each guest](one-log-per-guest.md): one kind of entry and one rule of durability, in place of four.
 - [Proposals through the gateway](proposals-through-the-gateway.md): seat to seat answers quiet guests 6 ms sooner, for half as much CPU again.
@@ -97,6 +98,8 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Taking the controller apart](taking-the-controller-apart.md): one judge of health, pure policies, one table of timings, and the same simulated runs to the bit.
 - [One key for leadership](one-key-for-leadership.md): the leader's heartbeat, fence and check in one.
 - [Losing the worst machine](losing-the-worst-machine.md): one fault that took both leaders cost up to 8 s, in five waits one after another.
+- [Placement and repair, in detail](placement-and-repair-in-detail.md): each rule's thresholds and reasons, and what is in etcd.
+- [Why the fleet replaced healthy replicas](why-healthy-replicas-were-replaced.md): stolen cores, second moves for zones, and learners that were given up in turn.
 - [A fourth replica](a-fourth-replica.md): why a large guest cannot be copied within its pause, and a budget for the copies that remain.
 - [An empty etcd](an-empty-etcd-must-not-empty-the-disks.md): it must not empty the disks.
 - [What a replica takes](what-a-replica-takes.md): and what one tenant may take of etcd.
@@ -178,6 +181,7 @@ The code and every check of it were written and run by models. Where an entry sa
 
 ## Knowing that it works
 
+- [Forty-one seeds that failed](forty-one-seeds.md): one bug in a host, and the simulator's own mistakes.
 - [What the simulator found](what-the-simulator-found.md): bugs in the system, and bugs in the checks.
 - [Testing real processes](testing-real-processes.md): the tests passed at once, so we tested the tests.
 - [A second reading](a-second-reading.md): three bugs that the simulator could not see.

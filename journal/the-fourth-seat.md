@@ -56,7 +56,7 @@ A sweep of stories with faults, liars, old disks, zones and a lost etcd, for gue
 
 - 39 had no room to deploy their guests in three zones, and so ended before any fault.
 - In `--large --first 1022475`, the control of `noisy-neighbour` failed: its slow hosts moved no median.
-- In `--large --zones --story melee --first 1031541`, a guest on three hosts stayed paused. After bit rot and two upgrades, one host had a damaged module and never restored its replica. That was not traced.
+- In `--large --zones --story melee --first 1031541`, a guest on three hosts stayed paused. After bit rot and two upgrades, one host had a damaged module and never restored its replica. [All three were traced later](forty-one-seeds.md).
 
 On real processes, `flipped-bit-pauses-a-large-guest`, `second-pause-stalls-a-large-guest`, `standby-strands-a-guest`, `standbys-shut-out-new-guests`, `hung-spares-prolong-the-pause`, `slow-spares-are-tried-in-turn` and `hung-disk-blocks-replacement` pass.
 `short-stall-wastes-the-standby` waits for the controller to act on a stall of 0.4 s, which it no longer does. Without that wait it passes.

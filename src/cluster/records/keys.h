@@ -1,5 +1,5 @@
 // Where everything lives in etcd. The prefixes nest, so that each kind of node follows exactly
-// what concerns it with one watch. docs/placement.md has the table.
+// what concerns it with one watch.
 #pragma once
 
 #include <fmt/core.h>
