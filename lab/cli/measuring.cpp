@@ -70,11 +70,7 @@ Result<std::vector<std::string>> gather_records(const client::Cluster& cluster,
 Result<Bytes> example_guest(const std::string& name, const std::string& folder) {
   const std::string file = name + ".wasm";
   if (!folder.empty()) return read_file(fs::path(folder) / file);
-  std::error_code ignored;
-  const fs::path home = fs::read_symlink("/proc/self/exe", ignored).parent_path();
-  for (const char* place : {"guests", "../share/tercet/guests"}) {
-    if (auto wasm = read_file(home / place / file)) return wasm;
-  }
+  if (const auto path = find_example_guest(file)) return read_file(*path);
   return fail("cannot find {}: run `make`, or name its folder with --guests-dir", file);
 }
 

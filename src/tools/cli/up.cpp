@@ -28,7 +28,8 @@ void announce(const UpArguments& options, const launch::LocalCluster& cluster,
                gateway.tenant.empty() ? "" : ", only for " + gateway.tenant);
   }
   fmt::print("\n  export TERCET_CLUSTER={}\n", cluster.cluster_file().string());
-  fmt::print("  tercet deploy shop build/guests/payments.wasm\n");
+  if (const auto example = find_example_guest("payments.wasm"))
+    fmt::print("  tercet deploy shop {}\n", example->string());
   fmt::print("  tercet page\n\n");
   fmt::print("Stop it with {}`tercet down --dir {}`.\n", options.detach ? "" : "Ctrl-C, or with ",
              options.folder);

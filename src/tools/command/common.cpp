@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/api/names.h"
+#include "platform/os/child_process.h"
 
 namespace tercet::cli {
 namespace {
@@ -144,6 +145,16 @@ void warn_if_without_standby(const api::GuestView& guest, std::FILE* to) {
              "failure may pause "
              "it for over 2 s. Add a host, on a fourth machine if its seats are on three.\n",
              guest.name);
+}
+
+std::optional<std::filesystem::path> find_example_guest(const std::string& file) {
+  std::error_code ignored;
+  const auto home = std::filesystem::read_symlink(net::kThisProgram, ignored).parent_path();
+  for (const char* place : {"guests", "../share/tercet/guests"}) {
+    auto path = (home / place / file).lexically_normal();
+    if (std::filesystem::exists(path, ignored)) return path;
+  }
+  return std::nullopt;
 }
 
 std::string harmless(std::string text) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdio>
+#include <filesystem>
+#include <optional>
 #include <string>
 
 #include "common/base/json.h"
@@ -50,6 +52,9 @@ void add_credential_options(Command command, std::vector<std::string>& credentia
 void add_operator_options(Command command, api::DeployRequest& guest);
 // --mips, --memory-mib, --data-mib, --rate-limit, --key-limit, --key-history and --key-lifetime.
 void add_limit_options(Command command, api::DeployRequest& guest);
+
+// Such as payments.wasm, where the build or the package has put it.
+std::optional<std::filesystem::path> find_example_guest(const std::string& file);
 
 // A tenant's bytes must not drive the operator's terminal.
 std::string harmless(std::string text);
