@@ -193,6 +193,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Regrouping and splitting](regrouping-and-splitting.md): ten folders and real classes, held to the simulator's fingerprint.
 - [Following one request](following-one-request.md): where a new reader stumbled, and words that meant two things.
 - [Tests that rewrite themselves](tests-that-rewrite-themselves.md): transcripts and golden files, and how a rewrite is kept from approving a bug.
+- [A manual for strangers](a-manual-for-strangers.md): what is generated, what is run, and how diagrams are drawn with no other host.
 - [Checking the bound](checking-the-bound.md): what the hosts' pace could still move, a suspension that never ended, and what a strict budget costs.
 - [Files in pages](files-in-pages.md): why all of `/data` is one paged memory, and its index is thrown away.
 - [A socket with no connection](a-socket-with-no-connection.md): where `--listen` plays the client, when a request is handed over, and what Go costs.

@@ -26,3 +26,15 @@ An entry's number begins again when a name is deployed anew, so a cursor needs a
 ## The manifest
 
 CLI11 can read a configuration file, but its reader is not TOML (no multi-line strings), and its errors name no line. toml++ reads the file, and each key is handed to the option of its name, so the two cannot drift apart. An upgrade keeps what the manifest leaves out. Resetting it to the default would shrink the memory of a guest whose limit was raised in an emergency.
+
+## Details
+
+The manual had these until release 0.2.0, and now gives only what a user needs.
+
+### Why it tells nothing of hosts
+
+The gateway counts an answer when it releases it, on the schedule, and dates it by the instant at which it is to leave. So the counts are
+a summary of what the guest's clients see. The instructions are part of the voted reply. They follow from the guest's program and inputs, and the guest could count them itself.
+The use of memory, data and keys is a voted output, released on the schedule. A call is counted when it is released, and its result when it is sealed.
+A cut of its speed is a slip, and the guest could read it from its own clock.
+Nothing here is a real duration: there is no latency, no CPU time and no lag. The simulator's stories `noisy-neighbour` and `same-slips` demand that slowed hosts leave these counts as they were.

@@ -53,3 +53,83 @@ For the same reason `FAULT=gateway pause-fails-orders-for-too-many-calls` has 19
 Four rounds of `test_partners.py` had 95,678 orders at 1,000 a second, and no card was charged twice or wrongly declined. Moves and faults of hosts left no outcome unknown. Kills, freezes and stops of gateways gave 515 unknown outcomes, and 456 calls were repeated at declared banks.
 
 `test_partners.py`, `test_calls.py`, the story `keyless-partner`, `OutboundCallerTest.*`, `CallRepeats.*`, `PartnerClient.*`, `LaxResponses.*` and `ContentCodings.*`.
+
+## Details
+
+The manual had these until release 0.2.0, and now gives only what a user needs.
+
+### The rules for repeats
+
+| a call is open when | if a repeat is safe | if not |
+| --- | --- | --- |
+| The guest is moved, or its gateway gets SIGTERM | The former gateway finishes the call and hands its result over, or says that it never sent it. Nothing is sent twice. | The same |
+| Its gateway is frozen or cut off | It is sent again after 0.75 s. | That gateway's word is awaited for up to 8 s, even past the call's timeout. Then the result has status 0. |
+| Its gateway dies | It is sent again. | Status 0. The only witness has died. |
+| The server closes a kept connection without answering | It is sent again. | Status 0. That is rare. |
+
+**No failing answer to a repeat is believed**, unless it has `Idempotent-Replayed: true`. A bank says 409 or 422 while it works on the first sending, and then charges the card.
+After 408, 409, 422, 423, 425, 429, a 5xx or any `Retry-After`, the call is sent again within its timeout: after 0.1 s and then at most a second apart, or as `Retry-After` asks.
+Otherwise the result has status 0, and its body names the last status. So a true refusal can become status 0 after a gateway's death, since nobody can know what became of the first sending.
+A repeated GET, HEAD, OPTIONS or TRACE changes nothing, so it is sent again only after 503 or one of those six, and any other answer is its result.
+
+A gateway repeats a refused sending only within a quarter of a second of hearing from two of the guest's seats, so one that is cut off or replaced falls silent.
+
+A result with status 0 does not say whether the server acted. A guest that then calls again makes a *new* call, so it must
+choose the key itself, and give every attempt the same one. A refusal of a later attempt then says nothing of an earlier one, unless it is marked as a replay. `guests/checkout/main.c` does this.
+
+- The guest's key is sent as written, quotes included, in place of Tercet's. An empty key, or a second one, is `TERCET_BAD_HEADERS`.
+- Tercet adds nothing to make it unique. A server that does not keep its customers' keys apart takes two guests that both
+  say `order-17` for one, and so it does a guest that was deployed again and counts from 1. Make keys from `random_get`, whose seed is secret and new for each deployment.
+- `tercet run` does the same. With `--seed`, random keys repeat from run to run.
+
+### A call's timeout
+
+The gateway counts it from when the call leaves, and leaves out any time for which it was frozen itself. So no pause of the cluster uses it up.
+
+Nor does a pause count against a timer of your own, or a deadline that several calls share. **While outputs are held and a call is open, the guest's monotonic clock stands**, and it never catches up.
+The guest runs on, and so does its calendar. So the timers of such a guest run late by the pause, as on a suspended machine: keep appointments by the calendar.
+Outputs are held from when a step is 64 ms late, while the guest has no quorum or is congested, and while its gateway is frozen or being replaced. For a change of gateway, the clock may stand up to a second longer than the pause.
+
+A pause adds at most a deadline, a tick and 64 ms to a call by that clock. But the wait on a rung, of up to 2 s, does count, so a short timer can still give up a call that then succeeds.
+A rung is lasting latency, and to hide it would stop a busy caller's clock indefinitely. So give each call its real limit, and wait for its result.
+
+The SDKs hand on the timeout of Rust's `fetch`, a context's deadline and `http.Client.Timeout` in Go, and `AbortSignal.timeout()` in JavaScript, also through `AbortSignal.any()`.
+A call whose time is up before it is made is never sent. A redirect that arrives after the deadline, though in time for the gateway, is followed, and has the whole time again.
+
+### Backlogs
+
+After a pause, a guest could take more requests than it has room for. So while a quarter of its limit on calls or their bytes is taken, and one was made for the last request, the next request waits. Results pass it, and make room.
+The other three quarters are for requests that need several calls. A guest that puts its calls off to timers gives no such sign, and must queue those that do not fit.
+
+The backlog of a pause waits for as long as it takes. Any other request waits only until 128 of the calls have been out for 3 s, so that one partner that hangs does not stop the whole guest.
+A partner that is only slow fails no request: at 768 calls or 12 MiB, while earlier requests await their replies, the next waits again. That ends once 10 s have passed with no pause, and no answer to any of the 128 oldest calls.
+
+### How calls share a gateway
+
+A call goes only to an origin that the guest was given: the same scheme, host and port. No redirect is followed. The call carries
+an `Idempotency-Key`, a hash of its number and the guest's secret, and is sent at most once unless a repeat is safe.
+
+A call may take 60 s and its response 16 MiB. Past either, the guest gets status
+0 and the reason.
+
+A name's addresses are raced (RFC 8305), each 100 ms after the last, and the one that answered is tried first next time.
+
+A tenant's calls open at most 256 connections to one origin at a time, so that a backlog does not flood its listen queue. Further calls take the next one that is free, and their timeouts run meanwhile.
+
+A connection is kept for 2 s, or for half as long as the server has said in `Keep-Alive` or has been seen to keep one. Any call but a GET takes it only once it has rested for 10 ms, and the kernel has heard of no close.
+
+A body in `gzip`, `deflate`, `br` or `zstd` is decoded, and loses its `Content-Encoding`, unless the call had an `Accept-Encoding`. It may have 1 MiB once decoded.
+
+A careless response is taken if it can mean only one thing: bare line feeds, stray blanks, folded lines, a repeated length, a length beside `chunked`, and padded chunk sizes. A control character in a header's value becomes a blank, and a line that is no header is dropped. Two different lengths give status 0.
+
+A response that has neither a length nor chunks ends with its connection. Under HTTPS it counts as whole only if the server ends TLS with `close_notify`, and otherwise the guest gets status 0.
+Interim responses, chunks' extensions and the like may take 16 KiB, beside the five bytes that a chunk needs for each byte of the body. Beyond that the guest gets status 0 too.
+
+Calls share the gateway's core thread and its descriptors, so one may have to wait for its turn. Its timeout runs meanwhile.
+
+- A guest may begin 200 calls a second, or 16 at once, however busy the gateway is. It may begin more whenever the core thread has had a break in the last 4 ms, or has had half of its time left for reading responses. Guests whose calls wait take turns.
+- Calls have the descriptors that clients and links leave, up to 40,000, and three quarters of those may be under way: 30,000 with the package's limit on open files, and 768 with a limit of 4,096.
+  A guest may have at most twice as many under way as are still free, not counting a quarter that is in reserve, of which it may have a 64th. So guests whose partners hang leave some for the others.
+  Under a lower limit than the package's, a guest that has its share borrows places for clients, while over 3,000 of those are free.
+- While a second of a guest's allowance of bytes waits as results, its calls that end keep their places. Each place may hold some tens of KiB of a response.
+- Responses are read in an equal share for each tenant. The time for that does not keep clients' requests from being read.

@@ -91,3 +91,41 @@ quiet guests' new connections. Not kept either.
   gave medians of 1.8 and 2.7 s. That proved too little to be worth dropping clients that only close their own side.
 - A tenant with many guests on one gateway has many shares.
 - None of this has been run at the fleet.
+
+## Details
+
+The manual had these until release 0.2.0, and now gives only what a user needs.
+
+### The rules for clients
+
+The limits on TLS hold at every port. An admin port takes 1,024 connections, and a port for links 1,024 that have yet to say who they are.
+
+A client thread that runs out of CPU shares out its time:
+
+- New connections may have half, and each guest an equal share, however many connections it has.
+  A connection counts as that of the guest which it last asked for. Those that last got a 401, a 404 or a 421 have one share between them.
+- So a guest that asks for less than its share hardly waits, and a flood queues behind itself.
+- A guest's queue *stands* once its requests have waited over 50 ms to be read for 150 ms, and the wait is not shrinking. The queue that a stall leaves behind does shrink, and refuses nothing.
+- While it stands, a request that has waited over 120 ms gets 503 and `Retry-After`, and is not saved. A guest below 200 requests/s is never refused for this.
+- That refusal is sent late, 0.8 s after the request arrived, and whatever else the connection asks of that guest meanwhile shares it. So the connection rests, and the others are served in time.
+  A client that gives up sooner does not see the refusal.
+- Refusals take time too. So beyond the first thousand, at most one request in four is refused, or one in two of those that are pipelined. If that is not enough, the wait grows.
+- A guest that is above that rate and whose requests wait over 400 ms gets no more connections: the first request on a new one gets 503 at once, and it is closed. Nor does a guest with a queue get the last sixteenth of the port's places.
+  Each thread turns away about 500 a second. Meanwhile the kernel queues only 128, and other clients must repeat their SYN.
+- A gateway that is too starved to answer the controller loses its guests, and what waits there gets 503.
+- Clients' TLS handshakes get about a sixth of a core that they must share with requests. The newest goes first.
+
+`tercet_gateway_queue_seconds` is the longest such wait, and `tercet_gateway_shed_total` counts the refusals. A client with few requests under way makes no long queue
+in the gateway, so it is slowed and not refused. Shares are for each guest, not each tenant. All new connections wait in one line, so a flood of more than the gateway can keep
+delays every guest's new connections, often by seconds. Those that are open are not affected. There is no limit for each client address. On an open network, put the gateways behind something that limits floods.
+
+A request is **withdrawn** if it has waited 250 ms, no host has seen it, and its client has closed its side of the connection or cancelled its HTTP/2 stream. It gets 503, and is not saved. That holds wherever it waits:
+in its socket, for a guest that is recovering, for an owner that can be reached, or at the owner after a hop. A request that has been sealed takes its course, so a client that gave up must still treat the outcome as unknown.
+
+A retry **joins its original** if that has a key and has been owed its answer for 200 ms, and if the key table would take the retry for a repeat: it has the same key, credentials, method, target and body. Both or neither must prefer `respond-async`.
+It is then not logged again, counts against no limit, and gets the original's answer, as a replay. So a client that times out and tries another gateway adds nothing to what hosts are sent.
+At most 16 join one original. Any other repeat goes to the guest's key table.
+
+Headers about the connection or the body's framing reach neither the guest nor its client. Nor does the caller's bearer
+token reach a guest that was deployed with one. A guest cannot set `Date`, `Idempotent-Replayed` or `Tercet-Gateway`.
+`Prefer: respond-async` without a key is ignored, because the reply could never be fetched.

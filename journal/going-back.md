@@ -62,3 +62,66 @@ The first 16,000 seeds found two faults. Clearing skipped pages of zeros, so a f
 Every page now costs the same. And a caller was told that its guest had been stopped while the stop was still on its way into etcd, which then took the order and lost the stop.
 
 Of nine bugs planted for the simulator, it missed one: a restored replica that took its settings from etcd. Its guest read the environment only when it started. Now it does so for most kinds of request.
+
+## Details
+
+The manual had these until release 0.2.0, and now gives only what a user needs.
+
+### How a request is taken back
+
+A replica keeps a *savepoint*: the process's registers and stack, and a copy of each page as it was before it was next written. It also keeps a journal of all that has
+reached the process since. After a crash it puts the pages back, and runs the process again through the journal, with its outputs going nowhere.
+Should it not run as it did before, the files are put forward again, and the crash is one that cannot be undone.
+
+A new savepoint is set before a request once the last is 4 ms of the guest's work old, or its journal has 64 KiB. So a replay repeats at most 3,328,000 instructions, and
+the pause does not depend on how many it was. It is 6 ms, plus 16 µs for each of the first 1,024 MiB of `--data-mib`, 0.5 µs for each MiB of a larger one, and 1 µs for each file, whose index is built again.
+The guest also pays 8 instructions for each table element in its module, and 4 for each byte of its call stack, globals and changed tables beyond 32 KiB. That covers the host's work,
+so a stream of crashing requests gets at most 200 answers a second by default, and takes less of a core than a busy guest. It does not cover a request that writes tens of megabytes before it crashes.
+A guest that keeps doing so may be slowed.
+
+### How an upgrade is agreed
+
+```mermaid
+sequenceDiagram
+    participant C as Controller
+    participant G as Gateway
+    participant S as Each seat
+    Note over C: Tries the module in a child process, and checks the hosts' room
+    C->>S: The order, through etcd
+    C->>G: The order, through etcd
+    Note over S: Fetches and translates the module
+    S->>G: Progress: prepared
+    G->>S: Append: an entry with the order
+    Note over S: From that entry's anchor: finish, save, start
+    S->>G: The outcome, as an output
+    Note over G: Votes on it, and releases it on the schedule
+    G->>C: Report: the outcome
+    Note over C: Records the new settings, or drops the order
+```
+
+- **The log decides.** The order stays in etcd until a gateway reports its outcome. A new gateway logs it again if it does not find it in the log, and a replica obeys each order's number once.
+  Replicas repeat the last outcome for each new gateway, and gateways for each new leader. The command names its request, so it can repeat it when a leader is lost. etcd remembers the last 16 that took over, in case other upgrades come in between.
+- **Hosts see to it that etcd forgets no order.** A host serves only under settings that tell of every upgrade that it has heard of. An old copy of etcd therefore gets the order back.
+  A callers' token that came with it stands, unless the guest's token has been changed otherwise. If it is not in force at the end, the command fails and says so.
+- **The pause does not include loading.** The gateway logs the order half a second after it hears of it, if two seats have loaded the module, and most archivers have it, in half of that. Otherwise it does so after 1, 2, 3, 5, 9, 13, ... seconds. The guest can see which, so the third seat has no say in it.
+- **A state names its own module and settings.** A snapshot from before, during or after an upgrade is restored with whichever modules it needs, whatever etcd says by then.
+  Hosts keep a module that has been retired until every replica has a snapshot from after that upgrade. A seat whose disk then comes back old cannot load its state: it is replaced, or after 3 s is given another seat's snapshot.
+- **Placement** counts the larger of the old and the new limits while the order stands. An upgrade is refused if one of the guest's hosts has no room for them.
+  Afterwards it counts only the new ones, so hosts free the old module, and at once forget the replies that a lower `--key-limit` has no room for.
+- **An upgrade is a slip**, since which of those times it is follows how soon the hosts loaded the module. The guest keeps its rung and its debt. With no slips left, it is refused a second upgrade within 20 s.
+- **A held guest that is revived begins a new epoch**, because to a gateway a halt is final.
+
+An upgrade costs the guest 7 µs for each 4 KiB of its memory, and 6 µs for each other page that the two programs write, since all those are kept for undoing. That is beside the two programs' own work.
+
+### Upgrades and crashes under load
+
+Each row is one payments guest at 5,000 requests/s, with default settings. The client checks every reply against its own model of the ledger, and the total at the end.
+A *stall* is a time in which the guest owed a reply and gave none. The figures are of commit 9f02c04a or earlier. They are of three runs, made side by side on one machine of 32 cores with a load of 15 to 23.
+
+| `benchmarks/cluster/run` | what happens | replies in a run | wrong, lost or doubled | longest stall in each run |
+| --- | --- | --- | --- | --- |
+| `upgrades` | A ledger of 1 MiB is upgraded 20 times. | 101,000 | none | 33, 32 and 32 ms |
+| `upgrades-kill` | One of 64 MiB is upgraded 20 times. Each time one of its hosts or its gateway is killed. | 320,000 | none | 1.41, 1.47 and 1.68 s |
+| `crashes` | One request in 10,000 crashes it, and gets 500. | 167,000 | none | 64, 102 and 64 ms |
+
+The second row is within the 2 s that a failure may take, but not by much. The pause grows with the state, since a lost seat's replacement must fetch all of it.

@@ -5,7 +5,7 @@
 A Go service with the usual libraries is 16 MB, and was refused: wabt's tree of a module took over 200 bytes for each instruction, so code was limited to 4,000,000 of them.
 And a host that took over a seat first fetched and translated the module, while the guest's inputs waited. The pause was to stay under 500 ms.
 
-Figures are for Go modules of 17 and 18 MB, on a machine whose 32 processors had a load of 20 to 70. [The documentation](../docs/large-modules.md#figures) has the present ones.
+Figures are for Go modules of 17 and 18 MB, on a machine whose 32 processors had a load of 20 to 70. [The last section](#details) has the present ones.
 
 ## Loading
 
@@ -38,3 +38,22 @@ Now 200 million instructions bring a snapshot forward, though never nearer than 
 A guest that keeps its core busy, or changes much of its memory, still has more to repeat.
 
 These standbys kept only the module. They have since given way to [a fourth replica](a-fourth-replica.md).
+
+## Details
+
+The manual had these until release 0.2.0, and now gives only what a user needs.
+
+### Figures from before modules were kept on hosts
+
+The guest is the Go ledger with the usual libraries linked in: 17.1 MB, and 75 MiB once it is translated. Build it with `make language-guests`. The machines were AMD EPYCs with 32 processors.
+
+| | figure | command |
+| --- | --- | --- |
+| Translating it | 0.4 to 0.65 s | `program_benchmark FILE --listen` |
+| 20 deployments by the operator, each of a new module, while other work kept the machine fully busy | 2.0 to 2.8 s | `benchmarks/cluster/run large-deploy` |
+| 20 by a tenant, whose answer comes only at certain times | 2.8 to 3.0 s, and none over 3 | the same |
+| A payments guest that shares a host with the operator's, meanwhile | p99 23.6 ms, longest stall 64 ms | the same |
+| 20 kills of one of its hosts, at 500 requests a second, on a quiet machine | longest pause 333 ms | `benchmarks/cluster/run large-kill` |
+| The longest that a client went without a reply in those | 515 ms | the same |
+
+A tenant has little to spare: in an earlier run, beside another benchmark, the slowest of its deployments took 3.04 s. The pause grows with the guest's load, since the new replica has more to repeat.

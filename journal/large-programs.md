@@ -52,3 +52,51 @@ A third of Go's count was for cache misses, and we suspected the model. Part of 
 a loaded processor for each virtual second, where the kernels take 0.25. Charging them less would only let them overrun their clocks. So no cost was changed.
 
 `clock_benchmark` has two more programs for the new paths. A chain of scattered gotos takes 0.8 s for each virtual second, and Go's idioms in a random order 1.2 s. The slowest of all is still shuffled arithmetic, at 2.4 to 3.
+
+## Details
+
+The manual had these until release 0.2.0, and now gives only what a user needs.
+
+### What each language cost, before release 0.2.0
+
+Each of these is the ledger of payments.md, so `tercet bench` checks every reply. Those in Go, Rust and SQLite ignore `work`, `SCRATCH_MIB` and `MAY_CRASH`, and leave the finer points of malformed bodies to their JSON readers.
+
+Those in Go, Rust and JavaScript make one transaction on the store for each request. They have the same keys, so each can be upgraded to another. A value is decimal numbers with commas between.
+
+| key | value |
+| --- | --- |
+| `settings` | The number of accounts, their first balance, and how many payments are kept. The first start fixes these. |
+| `requests`, `payments` | How many there have been |
+| `account/N` | Its balance and what it holds, once either has changed |
+| `payment/N` | Its state, account, merchant and amount |
+
+```sh
+make language-guests
+benchmarks/languages/run.py --overload
+```
+
+One guest has three hosts and one gateway to itself, on a virtual machine with 32 threads of an AMD EPYC. Up to six such clusters ran at once, on separate cores. Bodies have about 500 bytes, and every setting is the default, `--mips 832` included.
+A CPU-second counts all three replicas, the gateway, the controller and etcd. Each of three runs is shown. **Bold misses the target**, which is a p99 of 30 ms.
+
+| ledger | instructions | requests/s | p99, ms | replies per CPU-second | the last release's, and its rate |
+| --- | --- | --- | --- | --- | --- |
+| Rust, with serde_json | 90,000 | 5,000 | 30, 30, 30 | 2,690, 2,520, 2,670 | 2,150, 2,170, 2,260 at 5,000 |
+| SQLite | 59,000 | 5,000 | 29, 29, 30 | 2,210, 2,060, 2,150 | 1,980, 1,940, 2,080 at 5,000 |
+| Go | 161,000 | 3,000 | **59, 100, 54** | 1,070, 1,030, 1,080 | 420, 400, 430 at 1,000 |
+| Go, checking an RS256 token | 300,000 | 2,000, **1,490**, 1,990 | **47, 9,600, 118** | 720, 640, 660 | 31, 32, 34 at 30 |
+| JavaScript with no framework | 250,000 | 1,400 | **75, 59, 67** | 550, 540, 560 | failed, 140, 150 at 400 |
+| JavaScript, with Hono | 425,000 | 800 | **58, 75, 63** | 350, 340, 330 | 120, 120, 120 at 200 |
+
+The first two ran for 30 s, and the others for 15 s. In one run of two minutes, Rust and SQLite kept their p99, JavaScript had 94 ms, Hono had 77 and was slowed, and **both ledgers in Go fell behind**.
+
+At half of those rates, for 50 s, Go meets the p99 and JavaScript still does not. Each was then offered twice what its clock has room for, by a client that repeats nothing.
+
+| ledger | requests/s | p99, ms | offered a second | served |
+| --- | --- | --- | --- | --- |
+| Go | 1,500 | 29, 29, 29 | 10,300 | 3,470, 3,930, 3,850 |
+| Go, checking an RS256 token | 1,000 | 29, 29, 29 | 5,500 | 1,880, 1,990, 2,050 |
+| JavaScript with no framework | 700 | **44, 43, 52** | 6,700 | 1,870, 1,840, 1,520 |
+| JavaScript, with Hono | 400 | **41, 50, 43** | 3,900 | 1,060, 1,100, 1,000 |
+
+**A higher `--mips` does not help Go or JavaScript while they are interpreted.** Such large, branchy programs take about 2 ns of a host for each counted instruction, where the default clock allows 1.2. So their steps are late, and slip.
+Machine code is the remedy. A profile shows where a program's instructions go, and the journal has Go's and JavaScript's.

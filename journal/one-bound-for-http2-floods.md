@@ -25,3 +25,34 @@ RFC 9113 suggests that a server which refuses a request early should reset its s
 The stream is now left open, with no more window, and is reset only if the client has not closed it within a few seconds.
 
 The first plan gave each stream a window of 4 KiB, the size from which a request waits for its turn. A body of 5 KiB would then have needed a round trip through the gateway's loop, and its arrival would have shown that loop's load. The window is the usual 64 KiB.
+
+## Details
+
+The manual had these until release 0.2.0, and now gives only what a user needs.
+
+### The rules of HTTP/2
+
+A client chooses HTTP/2 by ALPN under TLS, or on a plain port by starting with its preface ("prior knowledge"). The guest sees the same request as it would by HTTP/1.1, but with
+names in lower case: `:authority` becomes `host`, and cookies are joined into one line. A key may be repeated by either version. Replies leave as they are ready, in any order.
+
+The limits above hold, with these differences:
+
+| when | the client gets |
+| --- | --- |
+| a body, URL or head is too long, or a large request's turn is too far off | the same 413, 414, 431 or 429 on that stream. The connection goes on. |
+| a large request waits for its turn | no more window for it than the first 64 KiB |
+| 128 requests are open or unanswered | `REFUSED_STREAM` for the next, which is not saved. A request that the client has reset counts until it has been answered. |
+| a request is not complete after 30 s | 408 on that stream |
+| a header block is not complete after 30 s, or a reply gets no window for 30 s | `GOAWAY`, with the reason in words |
+| a request is malformed | `RST_STREAM` with `PROTOCOL_ERROR`. It is not saved. |
+| a frame is malformed | `GOAWAY` with the error's code |
+| a head unpacks to over 48 KiB, or the allowance of frames is overdrawn | `GOAWAY` with `ENHANCE_YOUR_CALM` |
+| the gateway stops | `GOAWAY` with no error, and the replies to what it had taken |
+
+The allowance of frames is one bound for all of HTTP/2's known floods: of resets, pings, settings, priorities, continuations, empty or unknown frames, and of data or windows by the byte.
+A connection has 1,000 frames, and 100 more each second. Each answered request earns 8, and one is earned by each 64 bytes of a reply's body and each 8 of a request's. So a body may be streamed in frames that average 8 bytes.
+
+All that nghttp2 holds for a connection counts towards the limits on unread replies and on buffered bytes. That includes the head of a reply whose stream the client has reset, which nghttp2 keeps until its turn to be sent.
+
+Response headers are compressed without a dynamic table, so that tenants who share a proxy's connection learn nothing of each other's from their size.
+A connection that carries several requests at once has the timing of one that pipelines.

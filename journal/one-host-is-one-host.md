@@ -60,3 +60,41 @@ supplier could have made a second replica agree with its lies.
 
 One thing is not mended. A new gateway cannot tell a seat that invents the end of the log from two that lack it: three replicas survive one liar only if entries are signed.
 That would put a keyed hash of every batch on the request's way, and was not tried.
+
+## Details
+
+The manual had these until release 0.2.0, and now gives only what a user needs.
+
+### Who may be at each end of a link
+
+Both ends of a link check who the other is. The end that dials sends nothing before it has.
+
+| link | the dialler must be | the listener must be |
+| --- | --- | --- |
+| A guest's log and outputs | a gateway | the very host that has the seat |
+| A snapshot | the host that the guest's gateway has just named to the supplier | the supplier that the gateway named |
+| Single pages of a snapshot, to mend it | a seat of that guest, by the listener's replica config | the seat that a gateway last named |
+| A module | a controller, an archiver, a host that shows that it knows the guest's seed, a seat, or a host that the leader has named | a host, or a controller |
+| Heartbeats and reports | the node that it says it is, in that role | a controller |
+| Calls to etcd | the host that it says it is | a controller or a gateway |
+| Requests that are passed on | a gateway | a gateway |
+
+So an output's copy counts for the seat whose certificate it came under, and one host is never two copies.
+Nor can it make a second by supplying a made-up state: a replica that was rebuilt counts only if its snapshot has a hash that two replicas agreed on.
+
+### A host's rights in etcd
+
+A host's certificate is not valid for a TLS client, so etcd itself refuses it. The host sends its calls to a *proxy*, which makes those that are allowed.
+Every controller is one, on its `--listen` port. A host starts with the addresses in `--join`, learns the other controllers from etcd, and uses the leader when there is one.
+A gateway with `--proxy` is one too. List those last in `--join`, and a host can restart and serve while no controller runs.
+
+| a host may | only |
+| --- | --- |
+| Follow | Its own replica configs, the list of controllers, and the nodes that are revoked. |
+| Read | Its own record, whether a rebuild is under way, and whether etcd has ever listed a guest. |
+| Read a module or a backup | If one of its replica configs names it, or the leader has asked it to stand by for a guest with that module. |
+| Write | Its own record, its report of kept replicas, and its disk id once. |
+| Delete | Its own tombstones. |
+
+The proxy logs a refusal, once a second at most for each host. A host gets 100 reads and 10 writes a second, beside the chunks of modules in format 3.
+A proxy makes eight calls at a time, with hosts taking turns, and keeps one watch of etcd for all of them.

@@ -37,3 +37,33 @@ disk may be old. Given that, a promise on disk adds a sync to every failover and
 ## What it costs
 
 The replica starts after the sync, not beside it. One sync fits in the slack before the output's tick.
+
+## Details
+
+The manual had these until release 0.2.0, and now gives only what a user needs.
+
+### Beside Raft, with three seats
+
+| Raft | Tercet | where the likeness ends |
+| --- | --- | --- |
+| leader | sequencer, on the guest's gateway | It has no disk and no replica, and is not one of the three. "Leader" here means the leading controller. |
+| election | the controller's assignment | Seats elect nobody. The controller names the gateway in etcd. |
+| term | epoch | etcd hands it out, not a vote. A restarted host asks etcd for it, and does not trust its disk alone. |
+| the vote's check that a candidate's log is up to date | recovery | A new sequencer starts empty. It fences a quorum and adopts the most advanced log, as in Viewstamped Replication. |
+| a new leader's empty entry | an epoch's first entry | It has the same purpose: nothing adopted counts as saved until that entry is. |
+| follower | follower | It also proposes delivery times, and sends its replica's outputs. |
+| voter | an admitted seat | A seat that has restarted does not count until it has caught up again. |
+| learner | learner | There is at most one, and it always replaces a named seat. |
+| proposal | input | A proposal here is a time, never a command. |
+| `AppendEntries` | `Follow`, then `Append` | Logs are compared once in each session, not with each message. There are no heartbeats for an idle guest. |
+| the reply to `AppendEntries` | `Progress` | It is not one for one: a follower sends it whenever it has news. What etcd's raft calls `Progress` is `Replicator` here. |
+| `nextIndex`, `matchIndex` | `Replicator`'s sent and synced indexes | Nothing is probed backwards. The follower lists its log's epochs, and the sequencer finds where the logs meet. |
+| quorum | quorum | Two seats save an input and pass an output. But a delivery time is decided only while all three vote, so losing one pauses the guest until it is back or replaced. |
+| commit index | commit index | Only the sequencer knows it, and it serves to tell clients that an input is saved. |
+| applying committed entries | running to the horizon | A replica runs what its own host has logged, without waiting for a commit. Two copies of an output prove that its entries are saved. A replica that ran an entry which is later dropped starts over from its snapshot. |
+| state machine | replica | It is not trusted to be right: its outputs are voted on, and its hashes are compared. |
+| client session | idempotency key | The client names each request, and every replica remembers the reply. A *session* here is between a sequencer and a follower. |
+| read index, leases | none | A read is an input like any other, and goes through the log. |
+| joint consensus | joint quorum | Membership is in etcd, not in the log. The sequencer needs both the old and the new quorum from before it asks for a swap until it hears the outcome. |
+| write-ahead log | write-ahead log | All the guests of a host share one, and one sync. |
+| snapshot, `InstallSnapshot` | snapshot, `Rebuild` | All replicas take it at the same entry. It comes from another host, since the sequencer has none. |

@@ -44,3 +44,64 @@ Whatever it has told the world then has to survive, and nearly all the checks st
   The gateway listened to that one, never heard that the backlog was over, and refused every request. Now a restored replica asks for time until it has taken a sample of its own.
 
 Two failures were the new stories' own. A guest that hangs answers no repeat, so its lost reply cannot be waited for. And a request that got 202 and then 503 is rightly in no snapshot.
+
+## Details
+
+The manual had these until release 0.2.0, and now gives only what a user needs.
+
+### When a server is handed a request
+
+A request has the client's method, the target below the guest's URL, and the client's headers without those that are about a connection. It has a `Host`, which is the guest's name if the client gave none.
+Its body is whole, and has a `Content-Length`. A connection has one request at a time, and no address.
+
+A request is handed over only when the guest waits for one:
+
+| the guest waits | the request comes |
+| --- | --- |
+| to read from a connection whose last request it has answered | on that connection. So a server that keeps connections alive usually needs only one |
+| otherwise, to accept | on a new connection |
+| for neither | later. It waits with the other inputs, and a backlog makes new ones get 503 |
+
+A call that does not wait, such as a non-blocking `accept` or a poll with no timeout, also gets a request that is due, but only while none is unanswered and the same poll found nothing else to read.
+The first non-blocking read after a reply always gives `EAGAIN`. A guest that has asked 64 times in a row with nothing to do counts as waiting, unless it checks for input. That ends no step of an upgrade.
+These rules keep a crash from being blamed on a request that the guest's runtime fetched in passing.
+
+If a server closes a connection that it has used before, and has read no more than the first byte of the request that has just come on it, it gets that request again on another.
+A handler that works on after its reply should send `Connection: close`, or the next request may wait for it.
+
+### Which request a crash is blamed on
+
+A server has *taken* a request when it first reads or peeks at it. It may accept the connection earlier, and answer other requests in between.
+If it crashes, and has emitted no reply or call since it last took a request, that request is undone and gets 500.
+
+| the server | then |
+| --- | --- |
+| accepts B, reads B, crashes | It goes back to before B came, and never sees that connection. |
+| accepts B, answers A, reads B, crashes | It goes back to just before the read, which now gives the end of the stream, as if the client had gone. A's reply stands. |
+| reads B, accepts C, crashes | B is undone, and C comes again. |
+| reads B, answers an earlier A, crashes | A's reply has been withheld, so it goes back as in the second row, and answers A again. |
+| reads B, answers A, waits, crashes | It is held, or starts again with `--restart-on-crash`. To undo B would take back A's reply. |
+
+Replies to earlier requests are *withheld* from the first read of B until the server waits, reads another request, answers B or calls: for 100 ms and 2 MiB at most.
+So a handler may yield before it crashes, as any in Go may for a garbage collection. One that sleeps or waits first can still hold a concurrent server. To withhold for longer would make all clients wait for one slow request.
+A server that crashes with a request handed over and not yet read, and with no other to blame, also goes back to before that request. In the rare case that
+going back would leave it with over 6 MiB of unread requests, it too is held or starts again.
+
+### The limits and costs of sockets
+
+| | limit | beyond it |
+| --- | --- | --- |
+| open connections | 8 for each MiB of `--memory-mib`, so 1,024 by default. At least 512, and at most 16,384. | Requests wait for an old one. A server that never closes or reads its connections again stops here. |
+| idle connections | 64 | The guest reads the end of the stream after its reply. |
+| requests that are not yet read to their end | 4 MiB | Requests wait. |
+| replies that are not yet complete | 4 MiB | The one that is being written gets 502. |
+| events that `wait` has not been asked for | 8 for each connection that it may have, or 32 MiB | The oldest is dropped. So beyond 2 MiB or at 256, a call that does not wait is given no input, until the guest has asked 4,096 times in a row. A poll that says that the guest will take its events does not count. |
+
+| | instructions, beside those of any call |
+| --- | --- |
+| a call on a socket, or a poll | 156. A call that blocks is charged again when it wakes, and so is the first read of each request. |
+| each descriptor in a poll | 20 |
+| handing over a request or an event | 150, and 1 for each 4 bytes |
+| writing a reply | 1 for each 2 bytes, and 60 for each line feed |
+
+What the sockets hold is part of each savepoint, and the guest pays for copying it.

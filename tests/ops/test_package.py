@@ -62,7 +62,8 @@ class Package(unittest.TestCase):
     def test_its_program_finds_its_guests_and_serves_payments(self):
         tercet, cluster = self.root / "usr/bin/tercet", self.folder / "cluster"
         self.addCleanup(run, tercet, "down", "--dir", cluster)
-        run(tercet, "up", "--dir", cluster, "--hosts=3", "--port=0", "--detach")
+        advice = run(tercet, "up", "--dir", cluster, "--hosts=3", "--port=0", "--detach")
+        self.assertIn(f"tercet deploy shop {self.root.resolve()}/usr/share/tercet/guests/payments.wasm", advice)
         run(tercet, "bench", "--cluster", cluster / "cluster.json", "--guests=1", "--rate=100",
             "--warmup=0", "--duration=500ms", cwd="/")
 
@@ -132,7 +133,7 @@ class Package(unittest.TestCase):
             run(tercet, "credentials", "--dir", machine / "ca", "--node", "gateway:site@shop.test")
             for kind in ("crt", "key"):
                 os.rename(machine / f"ca/nodes/site/node.{kind}", machine / f"site.{kind}")
-            install = self.documented("operations.md", "install")
+            install = self.documented("cluster.md", "install -m")
             run("bash", "-c", install.replace("/etc/tercet/g1", "etc/tercet/edge"), cwd=machine)
             return (machine / "site.crt").read_text()
 
@@ -188,7 +189,7 @@ class Package(unittest.TestCase):
 
         run(self.root / "usr/bin/tercet", "credentials", "--dir", machine / "C",
             "--node", "etcd:e1@m1", "--node", "controller:c1@m1")
-        run("bash", "-c", here(self.documented("cluster.md", "install")), cwd=machine)
+        run("bash", "-c", here(self.documented("cluster.md", "install -D")), cwd=machine)
         (machine / "etc/tercet").chmod(0)
         self.addCleanup((machine / "etc/tercet").chmod, 0o700)
         etcd = self.start(here(self.documented("cluster.md", "etcd")), user=user, cwd=machine)

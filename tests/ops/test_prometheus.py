@@ -104,8 +104,8 @@ class Monitoring(ClusterTest):
         self.assertEqual({series["metric"]["instance"] for series in self.query("up")}, {"diary", "shop"})
         scrape = cluster.admin("c1", "GET", "/v1/guests/shop/metrics").body
         subprocess.run(["promtool", "check", "metrics"], input=scrape, check=True)
-        self.assertEqual(set(re.findall(r"tercet_\w+", scrape.decode())),
-                         set(re.findall(r"tercet_\w+", OPERATIONS.with_name("usage.md").read_text())))
+        listed = re.search(r"## For a tenant(.*?)##", OPERATIONS.with_name("metrics.md").read_text(), re.S)[1]
+        self.assertEqual(set(re.findall(r"tercet_\w+", scrape.decode())), set(re.findall(r"tercet_\w+", listed)))
 
     def check_metrics(self):
         """They are well formed, the rules use no other, and each alert has its advice."""

@@ -47,10 +47,9 @@ def run_script(script, build):
         return status, output.read()
 
 
-def main(build, language):
-    page = PAGE.read_text().replace("8080", str(free_port()))
-    page = page.replace("--language c\n", f"--language {language}\n")
-    assert f"--language {language}\n" in page
+def follow(page, build):
+    ports = {written: str(free_port()) for written in ("8080", "9090")}
+    page = re.sub("|".join(ports), lambda written: ports[written[0]], page)
     steps = read_steps(page)
     assert len(steps) == page.count("```sh") > 0
     script = "".join(f"{commands}echo '{SEPARATOR}'\n" for commands, _ in steps)
@@ -63,6 +62,12 @@ def main(build, language):
         for wanted in expected:
             if wanted not in lines:
                 sys.exit(f"This did not print {wanted!r}:\n{commands}")
+
+
+def main(build, language):
+    page = PAGE.read_text().replace("--language c\n", f"--language {language}\n")
+    assert f"--language {language}\n" in page
+    follow(page, build)
 
 
 if __name__ == "__main__":

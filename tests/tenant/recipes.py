@@ -1,0 +1,9 @@
+"""Runs docs/recipes.md as tutorial.py runs the tutorial. Usage: recipes.py FOLDER_OF_TERCET"""
+
+import pathlib
+import sys
+
+import tutorial
+
+PAGE = tutorial.PAGE.with_name("recipes.md").read_text()
+tutorial.follow(PAGE, pathlib.Path(sys.argv[1]).resolve())
