@@ -2,9 +2,13 @@
 add_library(promises_calendar MODULE EXCLUDE_FROM_ALL calendar.c)
 tercet_guest(diary diary.c)
 tercet_guest(diary_server server.c)
-add_dependencies(promises_calendar diary_wasm diary_server_wasm)
+tercet_guest(shop commerce/shop.c)
+add_dependencies(promises_calendar diary_wasm diary_server_wasm shop_wasm)
 add_dependencies(tests promises_calendar)
 
 add_test(NAME promises COMMAND ${TERCET_DEBIAN_PYTHON} -B run.py --build ${PROJECT_BINARY_DIR}
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(promises PROPERTIES TIMEOUT 900 LABELS cluster PROCESSORS 2)
+add_test(NAME promises.commerce
+         COMMAND ${TERCET_DEBIAN_PYTHON} -B run.py --commerce --build ${PROJECT_BINARY_DIR}
+         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+set_tests_properties(promises promises.commerce PROPERTIES TIMEOUT 900 LABELS cluster PROCESSORS 2)

@@ -7,6 +7,7 @@ import select
 import threading
 import time
 import urllib.request
+from contextlib import contextmanager
 from time import monotonic
 
 from cluster import wait_for
@@ -53,8 +54,9 @@ def _has_hung_up(connection):
     return bool(poll.poll(0))
 
 
+@contextmanager
 def issuer(writer):
-    """The server that the checkout guests call. It declines odd amounts.
+    """Yields the origin of the server that the checkout guests call. It declines odd amounts.
 
     At /flaky it fails the first time that it sees a card. It marks its answer to a key that it has seen.
     """
@@ -86,4 +88,9 @@ def issuer(writer):
         def handle_error(self, *_):
             pass  # Gateways die in the middle of calls.
 
-    return Server(("127.0.0.1", 0), Handler)
+    server = Server(("127.0.0.1", 0), Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    try:
+        yield f"http://127.0.0.1:{server.server_port}"
+    finally:
+        server.shutdown()

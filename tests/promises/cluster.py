@@ -9,6 +9,7 @@ import ssl
 import struct
 import subprocess
 import time
+from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
 from urllib.request import Request, urlopen
@@ -17,7 +18,6 @@ from record import Guest
 
 HOSTS = [f"h{number}" for number in range(1, 16)]
 ETCD = ["e1", "e2", "e3"]
-ARCHIVERS = ["a1"]
 MACHINES = [f"m{number}" for number in range(1, 6)]
 
 
@@ -34,11 +34,13 @@ def wait_for(condition, seconds, every=0.05):
 class Cluster:
     def __init__(self, build: Path, folder: Path):
         self.build = build
+        self.release = build  # The build whose program and example guests are used.
         self.folder = folder
         # A loopback address of its own, or another cluster could take a dead node's port.
         self.address = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
         self.gateways = ["g1", "g2", "g3"]
         self.controllers = ["c1", "c2"]
+        self.archivers = ["a1"]
         self.revoked = set()
         self._calendars = folder.parent / "calendars"
         self._environment = os.environ | {
@@ -47,11 +49,11 @@ class Cluster:
 
     @property
     def nodes(self):
-        return [node for node in HOSTS + self.gateways + self.controllers + ARCHIVERS + ETCD
+        return [node for node in HOSTS + self.gateways + self.controllers + self.archivers + ETCD
                 if node not in self.revoked]
 
     def command(self, *arguments):
-        return [str(self.build / "tercet"), *map(str, arguments)]
+        return [str(self.release / "tercet"), *map(str, arguments)]
 
     def tercet(self, *arguments, check=False, access=None):
         access = access or self.folder / "cluster.json"
@@ -62,7 +64,16 @@ class Cluster:
             raise RuntimeError(f"tercet {arguments[0]} failed: {result.stderr}")
         return result
 
-    def create(self, *options):
+    @contextmanager
+    def running(self, *options):
+        try:
+            self._create(*options)
+            yield
+        finally:
+            self.signal(self.nodes, signal.SIGCONT)
+            self.tercet("down", "--dir", self.folder)
+
+    def _create(self, *options):
         if not Path(self._environment["LD_PRELOAD"]).exists():
             raise RuntimeError(f"Run: cmake --build {self.build} --target promises_calendar")
         self._calendars.mkdir()
@@ -80,21 +91,17 @@ class Cluster:
         self.tercet("up", "--dir", self.folder, "--detach", "--gateways", len(self.gateways),
                     "--controllers", len(self.controllers), check=True)
 
-    def restart(self):
+    def restart(self, *options):
         """Begins to start whatever is not running. The process ends when all nodes are ready."""
         with open(self.folder / "restarts.log", "a") as log:
-            return subprocess.Popen(self.command("up", "--dir", self.folder, "--detach"),
+            return subprocess.Popen(self.command("up", "--dir", self.folder, "--detach", *options),
                                     env=self._environment, stdout=log, stderr=log)
 
-    def destroy(self):
-        self.signal(self.nodes, signal.SIGCONT)
-        self.tercet("down", "--dir", self.folder)
-
     def module(self, name):
-        """An example guest's or a diary's, or else the name is a file's."""
-        if name in ("diary", "diary_server"):
+        """An example guest's or one of this folder's, or else the name is a file's."""
+        if name in ("diary", "diary_server", "shop"):
             return self.build / "tests" / "promises" / f"{name}.wasm"
-        return Path(name) if "/" in name else self.build / "guests" / f"{name}.wasm"
+        return Path(name) if "/" in name else self.release / "guests" / f"{name}.wasm"
 
     def deploy(self, guest, *more):
         options = list(more)

@@ -323,6 +323,12 @@ def one_gateway_sends_a_call_twice(record):
     _call_again(record, -0.001)
 
 
+@forges("sent-at-most-once")
+def a_call_is_repeated_though_that_is_not_safe(record):
+    record.guests["till"].may_repeat_calls = False
+    _call_again(record, -0.001)
+
+
 @forges("share-one-host")
 def a_learner_makes_a_second_shared_host(record):
     first, second = _status(record)["guests"][:2]

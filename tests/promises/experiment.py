@@ -3,6 +3,7 @@
 import multiprocessing
 import threading
 import time
+from contextlib import closing, contextmanager
 from dataclasses import asdict
 from random import Random
 
@@ -14,7 +15,8 @@ from faults import Faults, Stuck
 from record import Guest, Writer
 
 
-def _guests(rate, issuer_url):
+def lasting_guests(rate, issuer):
+    issuer_url = issuer + "/"
     ledger = {"ACCOUNTS": 20_000, "BALANCE": 20_000, "STATE_MIB": 1, "MAY_CRASH": 1}
     return [
         Guest("busy", "payments", rate * 0.7, ledger),
@@ -32,52 +34,61 @@ def _guests(rate, issuer_url):
     ]
 
 
-def _attack(faults, names):
+def attack(faults, named_episodes):
     faults.heal()
-    for name in names:
+    for name, episode in named_episodes:
         print(f"{time.strftime('%T')} {name}", flush=True)
         faults.let_rungs_go()
         faults.episode = name
-        episodes.ALL[name](faults)
+        episode(faults)
         if not faults.is_healed:
             faults.heal()
 
 
-def run(build, folder, seed, names, rate, cluster_options):
-    cluster = Cluster(build, folder / "cluster")
-    writer = Writer(folder / "events.jsonl")
-    writer.write("calendar", time.time() - time.monotonic())
-    issuer = bystanders.issuer(writer)
-    origin = f"http://127.0.0.1:{issuer.server_port}"
-    guests = _guests(rate, origin + "/")
+@contextmanager
+def recording(folder):
+    with closing(Writer(folder / "events.jsonl")) as writer:
+        writer.write("calendar", time.time() - time.monotonic())
+        yield writer
+
+
+@contextmanager
+def under_load(cluster, guests, writer, seed, churns=False):
+    """Clients call the guests meanwhile, and an operator samples the status."""
     processes = multiprocessing.get_context("spawn")
-    stop = processes.Event()
-    threading.Thread(target=issuer.serve_forever, daemon=True).start()
+    stop, folder = processes.Event(), cluster.folder.parent
     started, crashed = [], []
     threading.excepthook = lambda crash: crashed.append(threading.__excepthook__(crash))
     try:
-        cluster.create(*cluster_options)
-        for guest in guests:
-            cluster.deploy(guest, "--allow-call", origin, "--idempotent-origin", origin)
-            writer.write("guest", asdict(guest))
         urls = [each["url"] for each in wait_for(cluster.status, 60)["gateways"]]
-        for worker in [
-            *(processes.Process(target=workload.run, args=(guest, urls, folder, seed, stop))
-              for guest in guests),
-            threading.Thread(target=bystanders.watch, args=(cluster, guests, writer, stop)),
-            threading.Thread(target=bystanders.churn, args=(cluster, Random(seed), writer, stop)),
-        ]:
+        workers = [processes.Process(target=workload.run, args=(guest, urls, folder, seed, stop))
+                   for guest in guests]
+        workers.append(threading.Thread(target=bystanders.watch, args=(cluster, guests, writer, stop)))
+        if churns:
+            workers.append(threading.Thread(target=bystanders.churn,
+                                            args=(cluster, Random(seed), writer, stop)))
+        for worker in workers:
             worker.start()
             started.append(worker)
-        _attack(Faults(cluster, guests, writer, Random(seed), origin), names)
+        yield
     except Stuck:
         pass  # It is on record.
     finally:
         stop.set()
         for worker in started:
             worker.join()
-        cluster.destroy()
-        issuer.shutdown()
-        writer.close()
     if crashed or any(getattr(worker, "exitcode", 0) for worker in started):
         raise RuntimeError("A client or a bystander crashed, so the record is incomplete")
+
+
+def run(build, folder, seed, names, rate, cluster_options):
+    cluster = Cluster(build, folder / "cluster")
+    with recording(folder) as writer, bystanders.issuer(writer) as origin, \
+            cluster.running(*cluster_options):
+        guests = lasting_guests(rate, origin)
+        for guest in guests:
+            cluster.deploy(guest, "--allow-call", origin, "--idempotent-origin", origin)
+            writer.write("guest", asdict(guest))
+        with under_load(cluster, guests, writer, seed, churns=True):
+            attack(Faults(cluster, guests, writer, Random(seed), origin),
+                   [(name, episodes.ALL[name]) for name in names])

@@ -27,7 +27,7 @@ UPGRADED = ("diary", "large")
 _editions = itertools.count(1)
 
 
-def _await(faults, condition):
+def await_recovery(faults, condition):
     with faults.claim("recovers") as window:
         value = wait_for(condition, RECOVERY_SECONDS)
         window["recovered"] = bool(value)
@@ -41,7 +41,7 @@ def _settled(faults, name):
         guest = faults.cluster.manage(f"/v1/guests/{name}")
         return guest and guest["state"] == "serving" and not guest["upgrading"] and guest
 
-    return _await(faults, settled)
+    return await_recovery(faults, settled)
 
 
 def _upgrade(faults, name, is_faulty=False):
@@ -162,11 +162,11 @@ def revive(how, faults):
             requests = await _write_on(client, lambda: True)
             requests.append(client.make("last", "POST", "/fall", "0"))
             await client.pipeline(requests[-1:], port)
-            _strike(how, faults, _await(faults, partial(held, name)))
-            guest = _await(faults, partial(held, name))
+            _strike(how, faults, await_recovery(faults, partial(held, name)))
+            guest = await_recovery(faults, partial(held, name))
             _look_for_trace(faults, name)
             await asyncio.gather(
-                asyncio.to_thread(_await, faults, partial(force, name, guest["revision"])),
+                asyncio.to_thread(await_recovery, faults, partial(force, name, guest["revision"])),
                 _strike_soon(how, faults, guest, 0, 0.15))
             _settled(faults, name)
             await asyncio.gather(_write_on(client, lambda: True), *map(client.insist, requests))
@@ -187,7 +187,7 @@ def back_up(faults, name, path):
             return faults.operate("backup", name, path)
 
     faults.linger(0.3)
-    _await(faults, attempt)
+    await_recovery(faults, attempt)
 
 
 def _restore_damaged(faults, path):
@@ -214,7 +214,7 @@ def copy_of(faults, original, path, *options):
     wait_for(lambda: faults.operate("stop", guest.name, "--yes"), 60)
 
 
-def restore(how, faults):
+def restore(how, faults, meanwhile=lambda: None):
     """A diary is backed up while it is written. Its copy is then asked for every reply again.
 
     The same kind of node dies during the backup, and again as soon as the restore has returned.
@@ -238,6 +238,7 @@ def restore(how, faults):
             requests, *_ = await asyncio.gather(_write_on(client, backup.done), backup,
                                                 _strike_soon(deaths, faults, guest, 0.3, 0.4))
             await client.insist(client.make("draw", "POST", "/draw", "0"))
+            meanwhile()
             _restore_damaged(faults, path)
             with copy_of(faults, client.guest, path) as copy:
                 if how == "etcd":

@@ -123,6 +123,7 @@ class Guest:
     host_name: str = ""
     slip_burst: int = 64
     slip_refill: int = 20  # In seconds.
+    may_repeat_calls: bool = True  # Its issuer is declared to honour idempotency keys.
     origin: str = ""  # The guest from whose backup it was restored.
     requests: list = field(default_factory=list)
     copies: list = field(default_factory=list)  # They remember its past, so they have other rules.

@@ -11,13 +11,19 @@ import signal
 import sys
 import tempfile
 from collections import Counter, defaultdict
+from functools import partial
 from pathlib import Path
 
 import checks
+import commerce.checks
+import commerce.doctor
+import commerce.episodes
+import commerce.experiment
 import doctor
 import episodes
 import experiment
 import record as records
+import roll
 
 
 def parse_arguments():
@@ -26,9 +32,17 @@ def parse_arguments():
     parser.add_argument("--long", action="store_true", help="every episode, under more load")
     parser.add_argument("--timed", action="store_true", help="assert the bounds on time as well")
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
-    parser.add_argument("--episodes", nargs="+", choices=episodes.ALL, metavar="NAME",
-                        help="only these, of: " + ", ".join(episodes.ALL))
-    parser.add_argument("--rate", type=int, help="requests a second: 300, or 2500 with --long")
+    scenario = parser.add_mutually_exclusive_group()
+    scenario.add_argument("--commerce", action="store_true",
+                          help="shops and their partners, while commands meet failures")
+    scenario.add_argument("--roll-from", type=Path, metavar="BUILD",
+                          help="start on this build of the last release, and go over under load")
+    parser.add_argument("--episodes", nargs="+", choices=[*episodes.ALL, *commerce.episodes.ALL],
+                        metavar="NAME", help=f"only these, of: {', '.join(episodes.ALL)}. With "
+                        f"--commerce, one of {', '.join(commerce.episodes.COMMANDS)}, then + and "
+                        f"one of {', '.join(commerce.episodes.FAILURES)}")
+    parser.add_argument("--rate", type=int, help="requests a second: 300, or 2500 with --long. "
+                        "With --commerce, a fifth of that")
     parser.add_argument("--slots", type=int, default=12, help="on each host")
     parser.add_argument("--keep", type=Path, help="a new folder for the record and the nodes' logs")
     parser.add_argument("--check", type=Path, help="check a kept record again, with no cluster")
@@ -36,6 +50,11 @@ def parse_arguments():
 
 
 def draw_episodes(arguments):
+    if arguments.roll_from:
+        return roll.AFTERWARDS
+    if arguments.commerce:
+        names = commerce.episodes.ALL if arguments.long else commerce.episodes.SHORT
+        return random.Random(arguments.seed).sample(names, len(names))
     names = []
     for part in (episodes.LONG, episodes.FINALE) if arguments.long else (episodes.SHORT,):
         shuffled = list(part)
@@ -53,8 +72,12 @@ def make_record(arguments, folder):
     options = ["--slots", arguments.slots]
     if not arguments.timed:  # A busy machine would spend the usual budget, and hold guests on rungs.
         options += ["--slip-burst", 100_000]
-    experiment.run(arguments.build.resolve(), folder, arguments.seed, names,
-                   arguments.rate or (2500 if arguments.long else 300), options)
+    run, rate = experiment.run, 2500 if arguments.long else 300
+    if arguments.commerce:
+        run, rate = commerce.experiment.run, rate // 5
+    elif arguments.roll_from:
+        run = partial(roll.run, arguments.roll_from.resolve())
+    run(arguments.build.resolve(), folder, arguments.seed, names, arguments.rate or rate, options)
 
 
 def summarize(record):
@@ -70,6 +93,9 @@ def summarize(record):
     print(", ".join(f"{len(events)} {kind}" for kind, events in sorted(record.events.items())))
     for seconds, where in sorted(checks.windows.pauses(record))[-1:]:
         print(f"longest pause {seconds:.2f} s: {where}")
+
+
+def summarize_timing(record):
     for milliseconds, where in sorted(checks.windows.shifts(record))[-1:]:
         print(f"largest shift {milliseconds:.2f} ms: {where}")
     for milliseconds, where in sorted(checks.schedule.release_shifts(record))[-1:]:
@@ -82,10 +108,10 @@ def summarize(record):
         print(f"longest p90 beside a flood {seconds:.2f} s: {where}")
 
 
-def judge(record, timed):
+def judge(record, timed, all_checks, forge):
     """Prints the findings. Returns whether every promise was kept and every forgery caught."""
     findings = defaultdict(list)
-    for check in checks.ALL:
+    for check in all_checks:
         for rule, evidence in check(record):
             findings[rule].append(evidence)
     broken = {rule for rule in findings if timed or rule not in checks.TIMED_RULES}
@@ -95,7 +121,7 @@ def judge(record, timed):
             print("   ", each[:1500])
     if broken - checks.TIMED_RULES:
         return False
-    outcomes = dict(doctor.outcomes(record))
+    outcomes = dict(forge(record))
     missed = [name for name, is_caught in outcomes.items() if not is_caught]
     print(f"caught {len(outcomes) - len(missed)} of {len(outcomes)} forgeries",
           *missed, sep="\n    missed: ")
@@ -111,7 +137,14 @@ def main():
     gc.disable()  # The record is large, and has no cycles.
     record = records.load(folder)
     summarize(record)
-    passed = judge(record, arguments.timed)
+    if arguments.commerce:
+        commerce.checks.set_doubtful_replies_aside(record)
+        passed = judge(record, arguments.timed, commerce.checks.ALL, commerce.doctor.outcomes)
+    elif arguments.roll_from:
+        passed = judge(record, arguments.timed, roll.CHECKS, lambda _: ())
+    else:
+        summarize_timing(record)
+        passed = judge(record, arguments.timed, checks.ALL, doctor.outcomes)
     if passed and not (arguments.check or arguments.keep):
         shutil.rmtree(folder)
     print("Passed." if passed else f"FAILED. The record and the nodes' logs are in {folder}.")

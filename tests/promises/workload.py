@@ -205,7 +205,17 @@ class Diary(Workload):
         await self.ask()
 
 
-WORKLOADS = {"payments": Payments, "probe": Probe, "checkout": Checkout, "diary": Diary}
+class Shop(Workload):
+    def __init__(self, client):
+        super().__init__(client)
+        self.habits[lambda: self.crash("/crash", self.content()[2])] = 0.5
+
+    def content(self):
+        return "POST", "/order", str(self.random.getrandbits(60))
+
+
+WORKLOADS = {"payments": Payments, "probe": Probe, "checkout": Checkout, "diary": Diary,
+             "shop": Shop}
 
 
 async def _drive(workload, stop):

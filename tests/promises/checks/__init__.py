@@ -13,4 +13,4 @@ TIMED_RULES = {"short-pause", "rebuilt-in-time", "unshifted", "stops-at-once", "
                "quiet-hardly-waits", "release-unshifted", "others-deploy", "left-with-no-pause",
                "learner-kept", "comes-down", "hop-fails-in-time", "move-refuses-nothing",
                "retry-joins", "rotation-fails-nothing", "standby-steps-in", "overload-is-cut",
-               "withdraws"}
+               "withdraws", "site-loses-a-second"}

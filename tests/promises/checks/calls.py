@@ -67,7 +67,8 @@ def _repeat_came_first(record, guest, request, copies):
 def each_call_has_one_result(record):
     """The issuer answers in the end and the guests wait a minute, so a 502 is Tercet's making.
 
-    Only a refusal of a repeat that is not marked as a replay leaves the outcome unknown.
+    Only a refusal of a repeat that is not marked as a replay leaves the outcome unknown, or a lost
+    gateway where the call may not be repeated.
     """
     calls = _calls(record)
     for guest in record.running("checkout"):
@@ -75,9 +76,11 @@ def each_call_has_one_result(record):
         for request, charge in _charges(guest):
             verdict = 402 if charge["amount"] % 2 else 200
             if request.reply.status == 502:
-                is_unknown = (verdict == 402 and not _retries(guest)
-                              and json.loads(request.reply.body).get("issuer_status") == 0
-                              and _repeat_came_first(record, guest, request, calls[charge["card"]]))
+                has_no_witness = (
+                    verdict == 402 and _repeat_came_first(record, guest, request, calls[charge["card"]])
+                    if guest.may_repeat_calls else _overlaps(record, "gateway_lost", request))
+                is_unknown = (has_no_witness and not _retries(guest)
+                              and json.loads(request.reply.body).get("issuer_status") == 0)
                 if not is_unknown:
                     yield "no-invented-failure", f"{guest.name}: {request}"
                 continue
@@ -128,6 +131,8 @@ def no_call_is_sent_again(record):
         epochs = _epochs(record, guest)
         for request, charge in _charges(guest):
             copies = [call for call in calls[charge["card"]] if call["time"] < restored]
+            if len(copies) > 1 and not (guest.may_repeat_calls or _retries(guest)):
+                yield "sent-at-most-once", f"{guest.name}: {copies}"
             late = sum(call["time"] > request.reply.ended for call in copies)
             if len(copies) > 1 and late > _gateway_was_held_up(record, request):
                 yield "not-sent-again", f"{guest.name}: {copies} for {request}"

@@ -1,0 +1,1 @@
+"""Shops, their banks and their webhooks, while operators' commands meet failures. See ../README.md."""

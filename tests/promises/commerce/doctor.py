@@ -1,0 +1,98 @@
+"""Shows that no rule of checks.py is blind, as ../doctor.py does for the others."""
+
+import json
+import pickle
+from collections import defaultdict
+from dataclasses import replace
+
+from record import Record
+
+from . import checks
+
+KEPT_REQUESTS = 200
+
+
+def _paid(record, partner):
+    return next(request for request in record.guests["shop"].requests if request.reply
+                and int(request.body) % 3 == partner and json.loads(request.reply.body)["status"] == 200)
+
+
+def _audit(record, name):
+    return next(each["orders"] for each in record.events["audit"] if each["guest"] == name)
+
+
+def _miscount(name, **counts):
+    return lambda record: dict(_audit(record, name))[int(_paid(record, checks.BOOKS).body)].update(counts)
+
+
+def _misreport(**fields):
+    def forge(record):
+        reply = _paid(record, checks.KEYED_BANK).reply
+        reply.body = json.dumps(json.loads(reply.body) | fields)
+    return forge
+
+
+def _charge_again(partner, **fields):
+    def forge(record):
+        card, charges = int(_paid(record, partner).body), record.events["charge"]
+        charges.append(next(each for each in charges if each["card"] == card) | fields)
+    return forge
+
+
+def _add_webhook(**fields):
+    return lambda record: record.events["webhook"].append(record.events["webhook"][0] | fields)
+
+
+def _lose_an_old_reply(record):
+    record.events["doubtful"].append((1, _paid(record, checks.PLAIN_BANK).reply))
+
+
+FORGERIES = [
+    ("order-kept-once", _miscount("shop", results=0)),
+    ("no-stray-order", _miscount("shop", taken=2)),
+    ("site-loses-a-second", _lose_an_old_reply),
+    ("sent-at-most-once", _charge_again(checks.PLAIN_BANK)),
+    ("one-key-a-call", _charge_again(checks.KEYED_BANK, key="another")),
+    ("caller-knows-its-calls", _charge_again(checks.KEYED_BANK, card=1, key="another")),
+    ("callee-acts-once", _miscount("books", booked=2)),
+    ("result-is-true", lambda record: _audit(record, "books").clear()),
+    ("no-invented-failure", _misreport(status=0)),
+    ("timer-fires-once", _miscount("shop", fired=0)),
+    ("timer-fires-once", _miscount("shop", fired=2)),
+    ("timer-fires-once", _miscount("shop", early=1)),
+    ("webhook-arrives", lambda record: record.events["webhook"].clear()),
+    ("webhook-has-one-commit", _add_webhook(id="another")),
+    ("webhook-has-one-commit", _add_webhook(body="1 crashed 0")),
+    ("webhook-is-signed", _add_webhook(timestamp="0")),
+    ("upgrade-stands", _misreport(edition=-1)),
+    ("secret-stands", _misreport(tag=0)),
+    ("secret-is-encrypted", lambda record: record.events["secret_found"].append("a file")),
+    ("engines-agree", lambda record: record.events["status"][0]["guests"][0].update(divergences=1)),
+]
+
+
+def _findings(record):
+    return {finding for check in checks.ALL for finding in check(record)}
+
+
+def _first_orders(record):
+    guests = {name: replace(guest, requests=guest.requests[:KEPT_REQUESTS])
+              for name, guest in record.guests.items()}
+    cards = {int(request.body) for guest in guests.values() for request in guest.requests}
+    events = record.events
+    return Record(guests, defaultdict(list, {
+        "window": events["window"], "status": events["status"][:1],
+        "charge": [each for each in events["charge"] if each["card"] in cards],
+        "webhook": [each for each in events["webhook"] if int(each["body"].split()[0]) in cards],
+        "audit": [each | {"orders": [order for order in each["orders"] if order[0] in cards]}
+                  for each in events["audit"]]}))
+
+
+def outcomes(record):
+    """(rule, whether the forgery adds a finding under it)."""
+    small = _first_orders(record)
+    original, known = pickle.dumps(small), _findings(small)
+    for rule, forgery in FORGERIES:
+        forged = pickle.loads(original)
+        forgery(forged)
+        yield rule, any(found == rule for found, _ in _findings(forged) - known)
