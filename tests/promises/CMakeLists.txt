@@ -12,3 +12,11 @@ add_test(NAME promises.commerce
          COMMAND ${TERCET_DEBIAN_PYTHON} -B run.py --commerce --build ${PROJECT_BINARY_DIR}
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 set_tests_properties(promises promises.commerce PROPERTIES TIMEOUT 900 LABELS cluster PROCESSORS 2)
+
+if(last-release IN_LIST optional_suites)
+  add_test(NAME promises.roll
+           COMMAND ${TERCET_DEBIAN_PYTHON} -B run.py --build ${PROJECT_BINARY_DIR}
+                   --roll-from ${PROJECT_SOURCE_DIR}/build-last-release
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(promises.roll PROPERTIES TIMEOUT 900 LABELS cluster PROCESSORS 2)
+endif()

@@ -7,6 +7,7 @@ from random import Random
 import bystanders
 import episodes
 import lifetime
+import sharing
 from checks import answers, calls, deliveries, diary, door, operator, tenants, windows
 from cluster import HOSTS, Cluster
 from experiment import attack, lasting_guests, recording, under_load
@@ -14,7 +15,7 @@ from faults import Faults
 
 # The last release has no leak meter, so the rules of the schedule are left out.
 CHECKS = [check for rules in (answers, calls, deliveries, diary, door, operator, tenants, windows)
-          for check in rules.CHECKS]
+          for check in rules.CHECKS] + [operator.replicas_agree]
 # What the rolled disks must then survive.
 AFTERWARDS = ["blackout:intact", "every_seat_in_turn", "etcd_lost:alone", "upgrade:gateway",
               "blackout:wiped"]
@@ -42,6 +43,7 @@ def _roll(old, new, faults):
     for cluster.release in (new, old):
         for hosts in machines[:2]:
             _restart(faults, *hosts)
+            lifetime.upgrade("quiet", faults)
     cluster.release = new
     for controller in cluster.controllers:
         _restart(faults, controller)
@@ -49,6 +51,7 @@ def _roll(old, new, faults):
     faults.grow(gateways=len(cluster.gateways) + 1)
     for nodes in faults.random.sample(rest, len(rest)):
         _restart(faults, *nodes)
+        lifetime.upgrade("quiet", faults)
     with faults.short_pause():
         lifetime.await_recovery(faults, lambda: not formats() & before)
     faults.kill(*cluster.nodes)
@@ -56,8 +59,13 @@ def _roll(old, new, faults):
     faults.heal()
 
 
+def _roll_with_a_backup(old, new, faults):
+    """The last release's command makes it, and this one's restores it after the roll."""
+    with sharing.lodgers(faults, 1, "--listen", module="diary"):
+        lifetime.restore("quiet", faults, meanwhile=partial(_roll, old, new, faults))
+
+
 def run(old, build, folder, seed, names, rate, cluster_options):
-    """The last release's command also makes a backup, which this one restores after the roll."""
     cluster = Cluster(build, folder / "cluster")
     cluster.release, cluster.archivers = old, []
     with recording(folder) as writer, bystanders.issuer(writer) as origin, \
@@ -67,6 +75,6 @@ def run(old, build, folder, seed, names, rate, cluster_options):
             cluster.deploy(guest, "--allow-call", origin)
             writer.write("guest", asdict(guest))
         faults = Faults(cluster, guests, writer, Random(seed), origin)
-        roll = partial(lifetime.restore, "quiet", meanwhile=partial(_roll, old, build, faults))
+        roll = partial(_roll_with_a_backup, old, build)
         with under_load(cluster, guests, writer, seed):
             attack(faults, [("roll", roll), *((name, episodes.ALL[name]) for name in names)])

@@ -43,8 +43,13 @@ constexpr Response kOtherCaller = TERCET_PROBLEM(
     422, "Unprocessable Content", "idempotency_error",
     "The Idempotency-Key was used with other credentials or headers, so this request was not "
     "carried out now. If that use was yours, repeat it with the headers that it had, or look up "
-    "its "
-    "outcome: a new key could carry it out twice. If it was not yours, use a new key.");
+    "its outcome: a new key could carry it out twice. If it was not yours, use a new key.");
+// Replicas of two releases vote on these bytes, so a text can change only with the format.
+constexpr Response kOtherCallerInFormat3 = TERCET_PROBLEM(
+    422, "Unprocessable Content", "idempotency_error",
+    "The Idempotency-Key was used with other credentials, so this request was not carried out now. "
+    "If that use was yours, repeat it with the credentials that it had, or look up its outcome: a "
+    "new key could carry it out twice. If it was not yours, use a new key.");
 constexpr Response kKeysFull = TERCET_PROBLEM(
     503, "Service Unavailable", "idempotency_error",
     "The guest has no room to remember another Idempotency-Key of this form, so this request was "
@@ -68,9 +73,9 @@ constexpr Response kHalted = TERCET_PROBLEM(503, "Service Unavailable", "api_err
 // Whether it is one of those that are not remembered under the request's key, and so never
 // replayed.
 inline bool is_refusal(const Response& response) {
-  static constexpr Response kRefusals[] = {kKeyTooNew, kTooManyRepeats, kKept,
-                                           kKeyTooOld, kOtherRequest,   kOtherCaller,
-                                           kKeysFull,  kHalted,         kKeyInDoubt};
+  static constexpr Response kRefusals[] = {
+      kKeyTooNew,   kTooManyRepeats, kKept,   kKeyTooOld,  kOtherRequest,
+      kOtherCaller, kKeysFull,       kHalted, kKeyInDoubt, kOtherCallerInFormat3};
   return std::ranges::count(kRefusals, response.body, &Response::body) > 0 ||
          says_nothing_was_done(response);
 }

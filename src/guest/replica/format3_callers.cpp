@@ -74,7 +74,7 @@ bool Format3Callers::were_once(uint64_t recorded, const ClientInput& input) cons
 }
 
 Bytes Format3Callers::refusal_of(const ClientInput& input, const GuestSpec& spec) const {
-  Response refusal = problem::kOtherCaller;
+  Response refusal = problem::kOtherCallerInFormat3;
   if (spec.origin.empty() || CheckedKey::of(input).token.size() != CheckedKey::kHashSize)
     return encode(refusal);
   const Bytes headers = "Upgrade: tercet-seed/" + to_hex(first_key_seed(spec)) +

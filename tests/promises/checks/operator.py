@@ -63,4 +63,11 @@ def stopped_guests_leave_nothing(record):
             yield "stop-deletes", f"a new guest remembers an old one: {visit}"
 
 
+def replicas_agree(record):
+    """Whatever their engine or release. This is only for runs that flip no bit in memory."""
+    for name in {guest["name"] for status in record.events["status"]
+                 for guest in status["guests"] if guest["divergences"]}:
+        yield "replicas-agree", f"a replica of {name} diverged"
+
+
 CHECKS = [placement, decisions, stopped_guests_leave_nothing]

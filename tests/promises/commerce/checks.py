@@ -147,14 +147,7 @@ def changes_take_effect(record):
         yield "secret-is-encrypted", file
 
 
-def engines_agree(record):
-    """No episode here flips a bit in memory."""
-    for name in {guest["name"] for status in record.events["status"]
-                 for guest in status["guests"] if guest["divergences"]}:
-        yield "engines-agree", f"a replica of {name} diverged"
-
-
 ALL = [*answers.CHECKS, *tenants.CHECKS, door.planned_moves_refuse_nothing, operator.placement,
        windows.cluster_mends, windows.pauses_are_short, stores_hold_each_order_once,
        partners_act_once, timers_fire_once, webhooks_follow_commits, changes_take_effect,
-       engines_agree]
+       operator.replicas_agree]

@@ -67,7 +67,7 @@ FORGERIES = [
     ("upgrade-stands", _misreport(edition=-1)),
     ("secret-stands", _misreport(tag=0)),
     ("secret-is-encrypted", lambda record: record.events["secret_found"].append("a file")),
-    ("engines-agree", lambda record: record.events["status"][0]["guests"][0].update(divergences=1)),
+    ("replicas-agree", lambda record: record.events["status"][0]["guests"][0].update(divergences=1)),
 ]
 
 

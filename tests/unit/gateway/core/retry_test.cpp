@@ -1,9 +1,13 @@
 // A client tries again while its first try is still owed a reply.
 #include <ranges>
 
+#include <gmock/gmock.h>
+
+#include "common/base/format_rules.h"
 #include "common/exchange/problems.h"
 #include "gateway/requests/overdue_requests.h"
 #include "stage.h"
+#include "support/tested_format.h"
 
 namespace tercet::gateway {
 namespace {
@@ -62,8 +66,12 @@ TEST_F(Retries, OneWithOtherCredentialsNeverGetsTheOriginalsReply) {
     send("key", Await::kReply, {}, 1, headers);
   }
   ASSERT_TRUE(is_answered(original, 5s) && is_answered(answers.back(), 5s));
+  // In format 3, a replica of the last release may vote on the same refusal.
+  const char* const words = format_rules::identifies_callers(test::tested_format())
+                                ? "used with other credentials or headers, so"
+                                : "used with other credentials, so";
   for (const Heard& other : answers | std::views::reverse | std::views::take(3)) {
-    EXPECT_EQ(other.body, problem::kOtherCaller.body);
+    EXPECT_THAT(other.body, testing::HasSubstr(words));
   }
 }
 
