@@ -160,6 +160,7 @@ class GuestPool {
                          session.pace_of(place), plan_.seed + ++streams_};
     PaymentOptions options = plan_.payments;
     options.caller = session.caller_of(place);
+    options.key_limit = plan_.deployment.key_limit;
     options.opened_ahead = session.usual_connections_of(place);
     session.crew().start(
         place, [this, &session, options, target = std::move(target)](net::EventLoop& loop) {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include <algorithm>
-
 namespace tercet::bench {
 namespace {
 
@@ -24,6 +22,11 @@ void keep_the_gravest(std::vector<std::string>& failures, std::string what) {
 void Figures::note_failure(uint64_t Counts::*kind, std::string what) {
   ++(counts.*kind);
   keep_the_gravest(failures, std::move(what));
+}
+
+void Figures::note_timeout(std::string what) {
+  ++counts.timed_out;
+  note_failure(&Counts::lost, std::move(what));
 }
 
 void Figures::add(const Figures& other) {

@@ -82,8 +82,8 @@ void LoadStream::abandoned(bool refused) {
   strike_off();
   if (refused && run_.overload) return void(++figures_.counts.refused);
   figures_.longest_stall = std::max(figures_.longest_stall, loop_.now() - owed_since_);
-  figures_.note_failure(&Counts::lost, refused ? "a request was refused until the client gave up"
-                                               : "a request was never answered");
+  figures_.note_timeout(refused ? "a request was refused until the client gave up"
+                                : "a request was never answered");
 }
 
 void LoadStream::count_reply() {

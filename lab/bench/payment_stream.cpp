@@ -11,6 +11,13 @@ bool is_replayed(const Response& response) {
   return http::find_header(response.headers, "Idempotent-Replayed") == "true";
 }
 
+// Short tries may be why the client got nothing.
+load::GuestClient::Options with_long_tries(load::GuestClient::Options options) {
+  options.try_timeout = std::max(options.try_timeout, options.patience / 3);
+  options.new_connections = 0;
+  return options;
+}
+
 }  // namespace
 
 PaymentStream::PaymentStream(net::EventLoop& loop, BenchRun& run, load::Gateways& gateways,
@@ -21,8 +28,10 @@ PaymentStream::PaymentStream(net::EventLoop& loop, BenchRun& run, load::Gateways
       random_(load::Random::fresh_seed()),
       workload_(target.ledger.accounts(), bodies, ~target.seed, options.work),
       verifier_(std::move(target.ledger), figures_),
+      highest_possible_seq_(verifier_.highest_seq()),
       agenda_(loop),
-      caller_(loop, target.url, gateways, options.caller) {
+      caller_(loop, target.url, gateways, options.caller),
+      settler_(loop, target.url, gateways, with_long_tries(options.caller)) {
   // Opens the connections now, so that a hiccup in mid-run is not made worse by opening them then.
   if (loop.now() >= run.start.load()) return;
   caller_.open_ahead(options.opened_ahead);
@@ -32,6 +41,7 @@ PaymentStream::PaymentStream(net::EventLoop& loop, BenchRun& run, load::Gateways
 }
 
 PaymentStream::ExchangePointer PaymentStream::begin(Operation operation, RealTime intended) {
+  ++highest_possible_seq_;
   load::Message message = workload_.message_for(operation);
   message.headers += load::fresh_key_header(loop_.wall_time(), random_);
   return std::make_shared<Exchange>(
@@ -62,8 +72,8 @@ void PaymentStream::issue(RealTime intended) {
 
 void PaymentStream::on_first_response(const ExchangePointer& exchange, Ending ending,
                                       const Response& response) {
-  if (ending != Ending::kAnswered) {
-    if (ending == Ending::kUnknown) verifier_.excuse_gap();
+  if (!check_answered(*exchange, ending, response)) {
+    if (ending != Ending::kRefused) settle(exchange, false);
     return abandoned(ending == Ending::kRefused);
   }
   if (response.status == 202) {
@@ -88,32 +98,54 @@ void PaymentStream::repeat_later(const ExchangePointer& exchange) {
 
 void PaymentStream::repeat(const ExchangePointer& exchange, bool known_saved) {
   caller_.insist(exchange->message, [=, this](Ending ending, const Response& response) {
-    if (ending != Ending::kAnswered) {
-      verifier_.excuse_gap();
-      return figures_.note_failure(&Counts::lost, "a repeat was never answered");
-    }
-    // The model cannot see this: the repeat would simply take the forgotten input's place.
-    if (known_saved && !is_replayed(response)) {
-      figures_.note_failure(&Counts::lost,
-                            fmt::format("a saved input was taken as new: {}", response.body));
-    }
-    take(*exchange, response);
+    if (check_answered(*exchange, ending, response))
+      return take_repeated(*exchange, response, known_saved);
+    figures_.note_timeout("a repeat was never answered");
+    settle(exchange, known_saved);
   });
+}
+
+void PaymentStream::settle(const ExchangePointer& exchange, bool known_saved) {
+  if (exchange->answer || std::exchange(exchange->is_being_settled, true)) return;
+  settler_.insist(exchange->message, [=, this](Ending ending, const Response& response) {
+    if (check_answered(*exchange, ending, response))
+      return take_repeated(*exchange, response, known_saved);
+    if (exchange->answer) return;
+    ++figures_.counts.unsettled;
+    verifier_.excuse_gap();
+  });
+}
+
+bool PaymentStream::check_answered(const Exchange& exchange, Ending ending,
+                                   const Response& response) {
+  const bool has_expired =
+      response.status == 410 && highest_possible_seq_ - exchange.seen_before > options_.key_limit;
+  figures_.counts.expired_tries += has_expired;
+  return ending == Ending::kAnswered && !has_expired;
+}
+
+void PaymentStream::take_repeated(Exchange& exchange, const Response& response, bool known_saved) {
+  // The model cannot see this: the repeat would simply take the forgotten input's place.
+  if (known_saved && !is_replayed(response)) {
+    figures_.note_failure(&Counts::lost,
+                          fmt::format("a saved input was taken as new: {}", response.body));
+  }
+  take(exchange, response);
 }
 
 void PaymentStream::misuse_key(const ExchangePointer& exchange) {
   load::Message other = *exchange->message;
   other.body += ' ';
-  caller_.insist(
-      std::make_shared<const load::Message>(std::move(other)),
-      [this, exchange](Ending ending, const Response& response) {
-        if (ending != Ending::kAnswered)
-          return figures_.note_failure(&Counts::lost, "a misused key was never answered");
-        if (response.status == 422) return;
-        figures_.note_failure(&Counts::wrong,
-                              fmt::format("a used key with another body got {} {}, not 422",
-                                          response.status, response.body));
-      });
+  caller_.insist(std::make_shared<const load::Message>(std::move(other)),
+                 [this, exchange](Ending ending, const Response& response) {
+                   if (!check_answered(*exchange, ending, response))
+                     return figures_.note_timeout("a misused key was never answered");
+                   if (response.status == 422) return;
+                   figures_.note_failure(
+                       &Counts::wrong,
+                       fmt::format("a used key with another body got {} {}, not 422",
+                                   response.status, response.body));
+                 });
 }
 
 void PaymentStream::take(Exchange& exchange, const Response& response) {
@@ -138,6 +170,7 @@ void PaymentStream::wind_up() { repeat(begin({Verb::kTotal}, loop_.now()), false
 void PaymentStream::conclude() {
   verifier_.finish();
   figures_.counts.retries = caller_.retries();
+  figures_.counts.stalled_tries = caller_.stalled_tries() + settler_.stalled_tries();
 }
 
 Result<PaymentsModel> survey(const std::string& url, const PaymentsModel::Settings& settings,

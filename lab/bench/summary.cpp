@@ -100,6 +100,10 @@ std::string Summary::describe() const {
   line("checked",
        fmt::format("{} right, {} wrong, {} lost, {} doubled, {} unverified", counts.verified,
                    counts.wrong, counts.lost, counts.doubled, counts.unverified));
+  if (counts.timed_out > 0) {
+    line("of the lost", fmt::format("{} timed out, and the outcome of {} of those stayed unknown",
+                                    counts.timed_out, counts.unsettled));
+  }
   line("seed", fmt::format("{}", fmt::join(observed.seeds, ", ")));
   for (const std::string& failure : observed.figures.failures) line("FAILED", failure);
   if (generator_ran_late) {

@@ -103,6 +103,10 @@ void GuestClient::on_response(std::shared_ptr<Errand> errand, const Result<Respo
   } else if ((status == 404 || status == 421) && is_problem(*response)) {
     // This one may not have heard of the guest yet, or may be another tenant's.
     reroute(*errand, gateways_.next_after(origin_));
+  } else if (status == 408 && is_problem(*response) &&
+             loop_.now() >= errand->deadline - options_.patience + options_.arrival_limit) {
+    // This client was starved or paused in mid-request, and the guest has seen none of it.
+    ++stalled_tries_;
   } else if (status != 429 && status != 503) {
     if (options_.goes_direct) {
       reroute(*errand, http::find_header(response->headers, "Tercet-Gateway").value_or(""));

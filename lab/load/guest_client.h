@@ -11,6 +11,7 @@
 #include "lab/load/agenda.h"
 #include "lab/load/random.h"
 #include "platform/http/client.h"
+#include "platform/http/server.h"
 
 namespace tercet::load {
 
@@ -49,6 +50,8 @@ class GuestClient {
     http::Client::Options http = {.connections = 256, .pipeline = 32, .idle = 100s};
     Duration try_timeout = 2s;
     Duration patience = 30s;  // For all tries together.
+    // A gateway's 408 is a refusal once a request is this old, and a wrong answer before that.
+    Duration arrival_limit = http::Limits{}.request;
     Duration longest_backoff = 160ms;
     // Give up at a 429 or 503, unless an earlier try may have counted.
     bool accept_refusal = false;
@@ -70,6 +73,7 @@ class GuestClient {
   void open_ahead(size_t count) { client_.open_ahead(origin_, count); }
 
   uint64_t retries() const { return retries_; }
+  uint64_t stalled_tries() const { return stalled_tries_; }  // Those that got a 408.
 
  private:
   struct Errand {
@@ -95,6 +99,7 @@ class GuestClient {
   std::string url_;     // Reused for each try.
   uint64_t route_ = 0;  // Counts changes of origin_.
   uint64_t retries_ = 0;
+  uint64_t stalled_tries_ = 0;
   Random random_{Random::fresh_seed()};
   Agenda agenda_;
   http::Client client_;

@@ -19,6 +19,8 @@ enum class Defect {
   kTakesAnInputTwice,
   kForgetsKeys,
   kRunsARefusedInput,
+  kDropsReplies,
+  kAnswersTooLate,
   // These are no defects.
   kRefuses,
   kLosesReplies,
@@ -26,8 +28,11 @@ enum class Defect {
 
 class FakeGateway {
  public:
+  static constexpr Duration kLateness = 300ms;
+
   FakeGateway(net::EventLoop& loop, Defect defect)
-      : defect_(defect),
+      : agenda_(loop),
+        defect_(defect),
         server_(http::Server::listen(loop, "127.0.0.1:0", {},
                                      [this](const Request& request, http::Responder responder) {
                                        serve(request, responder);
@@ -80,6 +85,9 @@ class FakeGateway {
     if (known->second.request != request.body) return responder.send_problem(422, "");
     PaymentAnswer& answer = known->second.answer;
     if (fresh) answer = take(parse(request), now);
+    if (!fresh && defect_ == Defect::kDropsReplies) return responder.send_problem(410, "");
+    if (fresh && now == Defect::kAnswersTooLate)
+      return agenda_.after(kLateness, [responder] { responder.send_problem(504, ""); });
     if (now == Defect::kLosesReplies) return responder.send_problem(504, "");
     if (asynchronous) return responder.send({202});
     responder.send({static_cast<uint16_t>(answer.status),
@@ -94,6 +102,7 @@ class FakeGateway {
     return answer;
   }
 
+  load::Agenda agenda_;
   Defect defect_;
   PaymentsModel ledger_{PaymentsModel::Settings{}};
   std::map<Bytes, Remembered> keys_;

@@ -45,5 +45,23 @@ TEST_F(GuestClientTest, ARequestThatWaitsInItsOwnQueueBeyondItsPatienceIsLost) {
   EXPECT_EQ(endings.back(), Ending::kUnknown);
 }
 
+TEST_F(GuestClientTest, A408IsRetriedOnlyIfTheRequestIsOldEnoughToHaveEarnedIt) {
+  for (const auto& [limit, status] : {std::pair(0s, 200), std::pair(3600s, 408)}) {
+    int requests = 0;
+    const auto server = *http::Server::listen(
+        loop, test::kAnyPort, {}, [&](const Request&, const http::Responder& responder) {
+          ++requests == 1 ? responder.send_problem(408, "") : responder.send({.status = 200});
+        });
+    Gateways gateways;
+    GuestClient client(loop, "http://" + server->address() + "/g/shop", gateways,
+                       {.try_timeout = 60s, .arrival_limit = limit});
+    std::optional<int> answer;
+    client.call(std::make_shared<const Message>(Message{.path = "/total"}),
+                [&](Ending, const Response& response) { answer = response.status; });
+    ASSERT_TRUE(eventually([&] { return answer.has_value(); }));
+    EXPECT_EQ(answer, status);
+  }
+}
+
 }  // namespace
 }  // namespace tercet::load

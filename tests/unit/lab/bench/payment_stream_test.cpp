@@ -99,6 +99,28 @@ TEST_F(Bench, CatchesARequestThatIsNeverAnswered) {
   EXPECT_GT(load(Defect::kNeverAnswers).lost, 0);
 }
 
+TEST_F(Bench, ChecksTheRepliesThatFollowARequestWhoseClientGaveUp) {
+  options_.caller.patience = FakeGateway::kLateness;
+  options_.caller.try_timeout = 30s;
+  const Counts counts = load(Defect::kAnswersTooLate);
+  EXPECT_GT(counts.lost, 0);
+  EXPECT_EQ(counts.timed_out, counts.lost);
+  EXPECT_EQ(counts.wrong + counts.doubled + counts.unsettled + counts.unverified, 0);
+  EXPECT_EQ(counts.verified, counts.sent + 1);
+}
+
+TEST_F(Bench, CatchesAReplyThatIsDroppedTooSoon) {
+  EXPECT_GT(load(Defect::kDropsReplies).wrong, 0);
+}
+
+TEST_F(Bench, CountsARepeatThatComesAfterTheLimitOfKeysAsTooLateAndNotAsWrong) {
+  options_.key_limit = 0;
+  const Counts counts = load(Defect::kDropsReplies);
+  EXPECT_EQ(counts.wrong, 0);
+  EXPECT_GT(counts.unsettled, 0);
+  EXPECT_EQ(counts.timed_out, counts.lost);
+}
+
 TEST_F(Bench, CatchesAnInputThatIsTakenTwice) {
   EXPECT_GT(load(Defect::kTakesAnInputTwice).doubled, 0);
 }
