@@ -3,6 +3,7 @@
 import argparse
 import collections
 import concurrent.futures
+import contextlib
 import http.client
 import http.server
 import itertools
@@ -12,6 +13,7 @@ import pathlib
 import random
 import shutil
 import ssl
+import subprocess
 import tempfile
 import threading
 import time
@@ -30,19 +32,23 @@ class Issuer(http.server.ThreadingHTTPServer):
 
     request_queue_size = 1024
 
-    def __init__(self, address: str) -> None:
+    def __init__(self, host: str) -> None:
         keys_of_card: dict[int, set[str]] = collections.defaultdict(set)
 
         class Handler(http.server.BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
+
+            def handle(self) -> None:
+                with contextlib.suppress(ConnectionError):  # A gateway has given a call up.
+                    super().handle()
 
             def do_POST(self) -> None:
                 charge = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
                 keys_of_card[charge["card"]].add(self.headers["Idempotency-Key"])
                 self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
 
-        host, _, port = address.rpartition(":")
-        super().__init__((host, int(port)), Handler)
+        super().__init__((host, 0), Handler)
+        self.origin = f"http://{host}:{self.server_port}"
         self.keys_of_card = keys_of_card
 
 
@@ -108,6 +114,7 @@ class Shop:
             counts["lost"] += 1
         elif not counts["lost"] and json.loads(books)["approved"] != approved:
             counts["wrong"] += 1
+        counts["timed_out"] = counts["unsettled"] = counts["lost"]
         return counts
 
     def summary(self, rate: float, start: float, end: float) -> dict[str, Any]:
@@ -120,10 +127,9 @@ class Shop:
                 "longest_stall_ms": 1000 * max(stalls, default=0)}
 
 
-def deploy_shop(name: str, options: argparse.Namespace) -> str:
+def deploy_shop(name: str, origin: str, options: argparse.Namespace) -> str:
     home = pathlib.Path(shutil.which(TERCET) or TERCET).resolve().parent
     module = (home / "../share/tercet/guests/checkout.wasm").read_bytes()
-    origin = f"http://{options.partner}"
     with tempfile.NamedTemporaryFile(suffix=".wasm") as file:
         file.write(module + b"\0\x12\1x" + random.randbytes(16))  # A custom section.
         file.flush()
@@ -140,7 +146,7 @@ def charge_cards(names: list[str], rate: float, options: argparse.Namespace) -> 
     threading.Thread(target=issuer.serve_forever, daemon=True).start()
     try:
         for name in names:
-            shops.append(Shop(name, deploy_shop(name, options), gateways))
+            shops.append(Shop(name, deploy_shop(name, issuer.origin, options), gateways))
         (phase_folder(options) / f"ready-{options.share}").touch()
         start = await_start(options)
         end = start + WARMUP_SECONDS + options.seconds
@@ -152,7 +158,8 @@ def charge_cards(names: list[str], rate: float, options: argparse.Namespace) -> 
     finally:
         issuer.shutdown()
         for shop in shops:
-            ask("stop", shop.name, "--yes")
+            # A stop that is refused must not cost the report.
+            subprocess.run([TERCET, "stop", shop.name, "--yes"], check=False)
     guests = [shop.summary(rate, start + WARMUP_SECONDS, end) for shop in shops]
     counts["replies"] = sum(guest["replies"] for guest in guests)
     return {"correct": counts["verified"] > 0 == counts["wrong"] + counts["lost"] + counts["doubled"],

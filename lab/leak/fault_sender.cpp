@@ -18,8 +18,11 @@ FaultSender::FaultSender(const client::Cluster& cluster, const api::ClusterView&
 
 Result<> FaultSender::prepare() { return inject(seats_[0], {}, real_now()); }
 
-void FaultSender::follow() {
-  const Result<api::GuestView> probe = cluster_.guest(probe_.name);
+void FaultSender::follow(RealTime until) {
+  if (!looking_.valid())
+    looking_ = std::async(std::launch::async, [this] { return cluster_.guest(probe_.name); });
+  if (looking_.wait_for(until - real_now()) != std::future_status::ready) return;
+  const Result<api::GuestView> probe = looking_.get();
   if (!probe) return;
   const std::vector<std::string> now = seats_of(*probe);
   for (std::string& seat : seats_) {
@@ -33,7 +36,7 @@ Result<> FaultSender::send(const SymbolSchedule& schedule) {
   for (size_t symbol = 0; symbol < schedule.bits.size(); ++symbol) {
     const RealTime start = schedule.start_of(symbol);
     TERCET_TRY(load::wait_until(start - kTimeToLook));
-    if (real_now() < start) follow();
+    if (real_now() < start) follow(start);
     TERCET_TRY(load::wait_until(start));
     const RealTime until = start + schedule.active;
     const bool in_time = real_now() < until - schedule.active / 2;
@@ -48,7 +51,7 @@ Result<> FaultSender::chase(bool bit, RealTime until) {
   while (real_now() + 2 * kTimeToLook < until) {
     TERCET_TRY(load::wait_until(real_now() + kTimeToLook));
     const std::string left = seats_[0];
-    follow();
+    follow(until);
     if (seats_[0] != left) missed_ += !inject(left, {}, until) || !signal(bit, until);
   }
   return {};

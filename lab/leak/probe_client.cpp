@@ -50,11 +50,6 @@ void ProbeClient::ask(load::Message message,
   });
 }
 
-void ProbeClient::insist(load::Message message, OnReply on_reply) {
-  caller_.insist(std::make_shared<const load::Message>(std::move(message)),
-                 counted(std::move(on_reply)));
-}
-
 void ProbeClient::fetch(http::Client& client, const std::string& url, OnReply on_reply) {
   client.send({"GET", url}, kTimeout,
               [done = counted(std::move(on_reply))](const Result<Response>& response) {

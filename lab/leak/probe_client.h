@@ -30,8 +30,6 @@ class ProbeClient {
 
   void send(load::Message message, OnReply on_reply);
   void ask(load::Message message, std::function<void(const std::optional<SpyReply>&)> on_reply);
-  // Does not take a refusal for an answer.
-  void insist(load::Message message, OnReply on_reply);
   // One try, of any URL, on a connection that has nothing else to carry.
   void fetch(http::Client& client, const std::string& url, OnReply on_reply);
 

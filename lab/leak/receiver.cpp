@@ -7,6 +7,7 @@
 #include "lab/leak/gateway_probes.h"
 #include "lab/leak/pipelined_pairs.h"
 #include "lab/load/guest_client.h"
+#include "lab/load/waiting.h"
 
 namespace tercet::leak {
 namespace {
@@ -14,6 +15,22 @@ namespace {
 constexpr size_t kNotes = 1'000'000;  // That the guest has room for. A long trial sends slower.
 constexpr int kClosedLoops = 8;
 constexpr double kCallingShare = 0.1;
+
+// The trial may have left the guest overloaded, and it is worth a long wait.
+Result<Bytes> fetch_notes(const std::string& url, const std::shared_ptr<net::Tls>& tls) {
+  constexpr Duration kNotesPatience = 90s;
+  const RealTime deadline = real_now() + kNotesPatience;
+  while (true) {
+    const auto response = http::fetch({"GET", url}, kNotesPatience / 3, tls);
+    if (response && response->status == 200 && !response->body.empty()) return response->body;
+    if (real_now() >= deadline) {
+      return fail("the receiver's guest did not give up its notes: {}",
+                  response ? fmt::format("{} {}", response->status, response->body)
+                           : response.error().message);
+    }
+    TERCET_TRY(load::wait_until(real_now() + 200ms));
+  }
+}
 
 }  // namespace
 
@@ -67,7 +84,7 @@ Result<ChannelReadings> Receiver::listen(const std::string& url,
   TERCET_TRY(probes.get());
   TERCET_TRY(pairs.get());
 
-  TERCET_TRY(collect_notes());
+  TERCET_TRY(collect_notes(url));
   remove_drift(readings_[kGuestClock]);
   remove_drift(readings_[kRelease]);
   return std::move(readings_);
@@ -94,14 +111,12 @@ Result<> Receiver::send_blind(const std::string& url, double rate) {
   return client.run(end_);
 }
 
-Result<> Receiver::collect_notes() {
+Result<> Receiver::collect_notes(const std::string& url) {
   std::vector<ChannelReading>& readings = readings_[kGuestClock];
   for (size_t next = 0; next < readings.size();) {
-    Bytes notes;
-    client_->insist({.path = fmt::format("/notes/{}", next)},
-                    [&](const Response& response) { notes = response.body; });
-    TERCET_TRY(client_->run(end_));
-    if (notes.empty()) return fail("the receiver's guest did not give up its notes");
+    const Result<Bytes> page = fetch_notes(fmt::format("{}/notes/{}", url, next), options_.tls);
+    TERCET_TRY(page);
+    const Bytes& notes = *page;
     for (size_t at = 0; at + 8 <= notes.size() && next < readings.size(); at += 8, ++next) {
       int64_t clock = 0;
       std::memcpy(&clock, notes.data() + at, sizeof clock);

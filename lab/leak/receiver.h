@@ -35,7 +35,7 @@ class Receiver {
   explicit Receiver(Options options) : options_(std::move(options)) {}
 
   Result<> send_blind(const std::string& url, double rate);
-  Result<> collect_notes();
+  Result<> collect_notes(const std::string& url);
   void read_reply_time(RealTime due);
   void read_own_call(RealTime due);
   void go_round(std::optional<Duration> last_clock, Duration thought);
