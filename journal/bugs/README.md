@@ -265,6 +265,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 ## Controllers and standbys
 
+- [A crowd of deployments deposed the leader](a-crowd-of-deployments-deposed-the-leader.md): their modules filled its network queue.
 - [A dead host left an input's timing to two replicas](a-dead-host-left-timing-to-two.md).
 - [`forget` and `stop` deleted what nobody had given up](only-a-stop-deletes.md).
 - [A gateway whose path had been mended stayed empty](a-mended-gateway-stayed-empty.md): nothing took the rebalancer's mark away.
@@ -307,6 +308,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 ## Tests that were wrong
 
+- [51 replies that were counted as wrong](fifty-one-replies-counted-as-wrong.md): the generator took a right 408 or 410 for a wrong answer.
 - [Four of the simulator's own checks failed a few seeds](simulator-checks-that-were-wrong.md)
 - [The simulator spoiled two disks of one guest](rot-older-than-its-guest.md): it did not count rot from before a deployment. And a story overlooked the reserve.
 - [A sweep of every story with large guests](a-sweep-with-large-guests.md): one more wrong check, two new stories, and where each suspicion of the audit ended.

@@ -8,6 +8,7 @@ import json
 import pathlib
 import tempfile
 import threading
+import time
 import unittest
 import urllib.parse
 
@@ -71,11 +72,31 @@ class BusyLeader(http.server.ThreadingHTTPServer):
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
 
+class DeposedLeader(BusyLeader):
+    """Keeps the first command for longer than an election may take, and then redirects it."""
+
+    class Handler(BusyLeader.Handler):
+        def do_DELETE(self):
+            self.server.commands += 1
+            if self.server.commands == 1:
+                time.sleep(6)  # After the 5 s of the first connection.
+                self.answer(307)
+            else:
+                self.answer(204)
+
+
 class Commands(unittest.TestCase):
-    def test_a_command_knocks_again_at_a_silent_leader_and_then_keeps_to_one_connection(self):
-        leader = self.enterContext(BusyLeader())
+    def stop_at(self, leader):
+        self.enterContext(leader)
         self.addCleanup(leader.shutdown)
         file = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory())) / "cluster.json"
         file.write_text(json.dumps({"controllers": [f"http://127.0.0.1:{leader.server_port}"]}))
         tercet("stop", "shop", "--yes", "--cluster", file)
+        return leader
+
+    def test_a_command_that_has_waited_long_at_a_leader_goes_on_to_the_next(self):
+        self.assertEqual(self.stop_at(DeposedLeader()).commands, 2)
+
+    def test_a_command_knocks_again_at_a_silent_leader_and_then_keeps_to_one_connection(self):
+        leader = self.stop_at(BusyLeader())
         self.assertEqual((leader.connections, leader.commands), (2, 2))

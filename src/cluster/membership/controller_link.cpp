@@ -51,7 +51,8 @@ bool ControllerLink::is_silent() const { return !answered_ || unanswered_ > kSil
 
 bool ControllerLink::is_late() const {
   const Duration period = heartbeat_period(hello_.role);
-  return unanswered_ * period >= kSilentForTooLong || late_beats_ * period >= kLateForTooLong;
+  return unanswered_ * period >= kSilentForTooLong ||
+         (in_flight_ > 0 && late_beats_ * period >= kLateForTooLong);
 }
 
 void ControllerLink::connect() {

@@ -33,9 +33,10 @@ class ControllerLink {
   Store::Revision term() const { return term_; }
   // It has not answered for several heartbeats.
   bool is_silent() const;
-  // Ask these just before a heartbeat. It has answered all the earlier ones,
-  bool is_prompt() const { return answered_ && in_flight_ == 0; }
-  // or it has answered none for over half a second, or each too late for about as long.
+  // Ask these just before a heartbeat. It has answered all the earlier ones, the last two in time,
+  bool is_prompt() const { return answered_ && in_flight_ == 0 && late_beats_ == 0; }
+  // or it has answered none for over half a second, or has been behind for about as long and still
+  // is.
   bool is_late() const;
 
  private:

@@ -40,8 +40,8 @@ Controller::Controller(Context context, ControllerRecord self, std::shared_ptr<D
       mirror_(context_, keys::kState, std::bind_front(&Controller::follow, this)),
       memory_(context_, mirror_, self_.id, std::move(disk)),
       election_(context_, mirror_, self_,
-                [this](PulseRecord pulse, Store::Revision term) {
-                  context_.log("elected leader");
+                [this](PulseRecord pulse, Store::Revision term, const std::string& reason) {
+                  context_.log("elected leader: " + reason);
                   leader_ =
                       std::make_unique<Leader>(context_, mirror_, detector_, memory_, pulse, term);
                   pulse_seen_at_ = context_.loop.now();

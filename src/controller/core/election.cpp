@@ -21,7 +21,7 @@ void Election::consider(Incumbent incumbent) {
   const Store::Item item = mirror_.get(keys::kPulse);
   if (std::exchange(seen_, item.modified) != item.modified) seen_at_ = now;
   if (mirror_.revision() == 0 || standing_ || now < not_before_) return;
-  if (!item.value) return stand(item, {});
+  if (!item.value) return stand(item, {}, "there was none");
 
   // There is no waiting for a leader of this controller's own name: it is a dead predecessor, or
   // this very process, whose winning answer was lost. Unless a successor has taken the name.
@@ -37,15 +37,21 @@ void Election::consider(Incumbent incumbent) {
   auto pulse = context_.read<PulseRecord>(item).if_sound();
   if (!pulse && is_of_another_release(*item.value)) return stand_back();
   // With a damaged pulse the last guest id is lost. The leader goes on from the highest in use.
-  stand(item, pulse.value_or(PulseRecord{}));
+  stand(item, pulse.value_or(PulseRecord{}),
+        own_name     ? "the last had this controller's name"
+        : challenges ? "the last answered most nodes late"
+                     : fmt::format("the last wrote nothing to etcd for {:.1f} s{}",
+                                   to_seconds(now - seen_at_),
+                                   incumbent == Incumbent::kSilent ? ", and was silent" : ""));
 }
 
-void Election::stand(const Store::Item& seen, PulseRecord pulse) {
+void Election::stand(const Store::Item& seen, PulseRecord pulse, std::string reason) {
   standing_ = true;
   pulse.leader = self_.incarnation;
-  const auto count = [this, pulse](const Result<Store::Outcome>& outcome) {
+  const auto count = [this, pulse,
+                      reason = std::move(reason)](const Result<Store::Outcome>& outcome) {
     standing_ = false;
-    if (outcome && outcome->committed) return on_elected_(pulse, outcome->revision);
+    if (outcome && outcome->committed) return on_elected_(pulse, outcome->revision, reason);
     if (!outcome && context_.loop.now() >= next_complaint_) {
       next_complaint_ = context_.loop.now() + 1min;
       context_.log("cannot stand for election: " + outcome.error().message);

@@ -13,7 +13,8 @@ namespace tercet::controller {
 class Election {
  public:
   // The mirror then holds all that earlier leaders wrote, since it held their last pulse.
-  using OnElected = std::function<void(cluster::PulseRecord pulse, Store::Revision term)>;
+  using OnElected = std::function<void(cluster::PulseRecord pulse, Store::Revision term,
+                                       const std::string& reason)>;
 
   Election(const cluster::Context& context, cluster::Mirror& mirror,
            const cluster::ControllerRecord& self, OnElected on_elected);
@@ -32,7 +33,7 @@ class Election {
   void stand_back();
 
  private:
-  void stand(const Store::Item& seen, cluster::PulseRecord pulse);
+  void stand(const Store::Item& seen, cluster::PulseRecord pulse, std::string reason);
 
   const cluster::Context& context_;
   cluster::Mirror& mirror_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/membership/module_download.h"
 #include "cluster/records/env_encryption.h"
 #include "common/base/check.h"
 #include "common/runtime/offload.h"
@@ -26,6 +27,10 @@ constexpr Duration kStoreReminderGap = 500ms;
 // A delivery may take this long, and a second more for each so many bytes of its uploads.
 constexpr Duration kDeliveryLimit = 10s;
 constexpr size_t kSlowestDeliveryRate = 2 << 20;
+// No further upload is started while hosts may be asking for this much: 70 ms of a gigabit link.
+constexpr size_t kMaxBytesInFlight = 8 << 20;
+// After this a delivery holds up no other. Its hosts may have hung.
+constexpr Duration kDeliveryTurn = 500ms;
 constexpr Duration kTransitSweepGap = 1s;
 constexpr Duration kHolderMemory = 5s;
 
@@ -120,19 +125,36 @@ void ModuleCourier::deliver(Order order, const Lifetime& asker, Done<> done) {
   std::ranges::sort(order.hosts);
   order.hosts.erase(std::unique(order.hosts.begin(), order.hosts.end()), order.hosts.end());
   TERCET_CHECK(!order.modules.empty() && order.needed > 0 && order.needed <= order.hosts.size());
-  Delivery& delivery = deliveries_.emplace_back(Delivery{std::move(order),
-                                                         {},
-                                                         asker.observe(),
-                                                         std::move(done),
-                                                         context_.loop.now() + kDeliveryLimit});
+  Delivery& delivery =
+      deliveries_.emplace_back(Delivery{std::move(order), {}, asker.observe(), std::move(done)});
   for (const std::string& hash : delivery.order.modules) {
     Transit& transit = transits_[hash];
     transit.askers.push_back(asker.observe());
-    if (transit.upload)
-      delivery.deadline += 1s * static_cast<int64_t>(transit.upload->size() / kSlowestDeliveryRate);
+    if (transit.upload) {
+      constexpr size_t kWindow = cluster::ModuleDownload::kChunksInFlight * cluster::kChunkSize;
+      const size_t size = transit.upload->size();
+      delivery.upload_bytes += size;
+      delivery.window_bytes += std::min(size, kWindow) * delivery.order.hosts.size();
+    }
     for (const HostId& host : delivery.order.hosts) delivery.missing[host].insert(hash);
   }
-  if (!has_ended(delivery)) remind(delivery);
+  start_deliveries();
+}
+
+void ModuleCourier::start_deliveries() {
+  const RealTime now = context_.loop.now();
+  size_t in_flight = 0;
+  for (Delivery& delivery : deliveries_) {
+    if (!delivery.started_at) {
+      if (delivery.window_bytes > 0 && in_flight >= kMaxBytesInFlight) continue;
+      delivery.started_at = now;
+      const Duration limit =
+          kDeliveryLimit + 1s * static_cast<int64_t>(delivery.upload_bytes / kSlowestDeliveryRate);
+      delivery.deadline = std::min(delivery.deadline, now + limit);
+      if (!has_ended(delivery)) remind(delivery);
+    }
+    if (now - *delivery.started_at < kDeliveryTurn) in_flight += delivery.window_bytes;
+  }
 }
 
 void ModuleCourier::remind(Delivery& delivery) {
@@ -180,6 +202,7 @@ void ModuleCourier::finish_deliveries() {
                          "status`, and try again",
                          fmt::join(failed, " and ")));
   }
+  start_deliveries();
 }
 
 void ModuleCourier::tick() {

@@ -14,6 +14,9 @@
 //   3. Until then the seats may yet change. So a host deletes a copy only on the leader's word,
 //      which is not given while a guest that is starting or upgrading needs the module.
 //
+// Uploads go out a few at a time. Fifty deployments of 1 MB at once would put 150 MB into the
+// leader's network queue, ahead of its heartbeats and its writes to etcd, and it would be deposed.
+//
 // Nothing here is stored. Hosts report their unused copies every second, so a new leader finds
 // them.
 #pragma once
@@ -76,8 +79,11 @@ class ModuleCourier {
     std::map<HostId, std::set<std::string>> missing;  // No set is empty.
     std::weak_ptr<char> asker;
     Done<> done;
-    RealTime deadline;
-    RealTime next_reminder;
+    size_t upload_bytes = 0;
+    size_t window_bytes = 0;  // The most that its hosts ask of the leader at a time.
+    std::optional<RealTime> started_at;
+    RealTime deadline = RealTime::max();
+    RealTime next_reminder = RealTime::max();
 
     size_t count_stored() const { return order.hosts.size() - missing.size(); }
   };
@@ -89,6 +95,7 @@ class ModuleCourier {
   void on_stored(const HostId& from, const std::string& hash);
   void on_unused(const HostId& from, const std::string& hash);
   void send(const HostId& to, const std::string& hash, cluster::ModuleOrder::Action action);
+  void start_deliveries();
   void remind(Delivery& delivery);
   bool has_ended(const Delivery& delivery) const;
   void finish_deliveries();

@@ -25,6 +25,7 @@ constexpr Duration kLeaderTimeout = 120s;  // A deployment waits for the guest t
 // Beyond what the leader allows the largest guest's backup or restore.
 constexpr Duration kBackupTimeout = 30min;
 constexpr Duration kNodeTimeout = 5s;
+constexpr uint16_t kRedirect = 307;
 
 Result<> discard(const Bytes&) { return {}; }
 
@@ -132,7 +133,7 @@ Result<std::string> Cluster::find_leader(Conversation& conversation) const {
 Result<Bytes> Cluster::ask_leader(const api::AdminRoute& route, const std::string& name,
                                   const Bytes& body, std::optional<Duration> timeout) const {
   const bool reading = ByteView(route.method) == "GET";
-  const RealTime deadline = real_now() + kElectionTimeout;
+  const RealTime began = real_now();
   Conversation conversation = messenger_.converse();
   while (true) {
     const Result<std::string> leader = find_leader(conversation);
@@ -141,7 +142,9 @@ Result<Bytes> Cluster::ask_leader(const api::AdminRoute& route, const std::strin
         conversation.ask({route.method, *leader + path_of(route, name), body},
                          timeout.value_or(reading ? kNodeTimeout : kLeaderTimeout));
     const bool again = answer ? answer->try_again : reading;
-    if (again && real_now() < deadline) {
+    // An order may have waited long for its turn when its leader is replaced.
+    const bool has_new_leader = answer && answer->status == kRedirect;
+    if (again && real_now() - began < (has_new_leader ? kLeaderTimeout : kElectionTimeout)) {
       std::this_thread::sleep_for(50ms);
     } else if (!answer && !reading) {
       return fail("{}. It may have been done: see `tercet status`", answer.error().message);

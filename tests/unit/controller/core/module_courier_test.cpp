@@ -52,6 +52,28 @@ TEST_F(ModulesOnHosts, EtcdNamesOneOnlyOnceTwoSeatsHaveStoredItAndNeverHoldsIt) 
   EXPECT_EQ(count_keys(cluster::keys::kChunks) + count_keys(cluster::keys::kModules), 0u);
 }
 
+TEST_F(ModulesOnHosts, ACrowdOfUploadsGoesOutAFewAtATimeAndHungHostsHoldUpNoOthersForLong) {
+  constexpr int kGuests = 8;
+  start_cluster(3 * kGuests);
+  int deployed = 0;
+  for (int guest = 0; guest < kGuests; ++guest) {
+    std::vector<HostId> seats;
+    for (int seat = 1; seat <= 3; ++seat) {
+      seats.push_back({fmt::format("h{}", 3 * guest + seat)});
+      hosts.at(seats.back().value).disk_hangs = guest < 3;
+    }
+    leader().deploy({{.name = fmt::format("shop{}", guest)}, world.random.bytes(1 << 20), seats},
+                    [&](const Outcome<GuestStatus>& outcome) { deployed += outcome.has_value(); });
+    if (guest == 2) wait(100ms);
+  }
+  wait(300ms);
+  for (const auto& [id, host] : hosts) EXPECT_TRUE(host.modules.empty()) << id;
+  EXPECT_TRUE(eventually([&] { return deployed == kGuests - 3; }, 2s));
+
+  for (auto& [id, host] : hosts) host.disk_hangs = false;
+  EXPECT_TRUE(eventually([&] { return deployed == kGuests; }));
+}
+
 TEST_F(ModulesOnHosts, AHostWithNoSeatKeepsItsCopyForAGuestThatIsStartingUnderANewLeader) {
   start_cluster(3, 1);
   gateways.at("g1").unreachable = {"h3", "h4"};
