@@ -713,8 +713,13 @@ def a_guest_is_suspended_for_its_slips(record):
 
 
 @forges("bits-lengthen-the-deadline")
-def a_guest_that_owes_33_bits_waits_no_longer(record):
-    _stand(record, (0, {"bits_owed": 33}))
+def a_guest_that_owes_55_bits_waits_no_longer(record):
+    _stand(record, (0, {"bits_owed": 55}))
+
+
+@forges("bits-lengthen-the-deadline")
+def a_guest_that_owes_33_bits_waits_16_ms(record):
+    _stand(record, (0, {"bits_owed": 33, "least_rung": 2, "rung": 2}))
 
 
 @forges("bits-lengthen-the-deadline")

@@ -18,7 +18,7 @@ target_link_libraries(simulate PRIVATE tercet::fakes tercet::lab::audit tercet::
                                        CLI11::CLI11)
 set_property(SOURCE simulation.cpp large_body_stories.cpp notifier_story.cpp sibling_stories.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_TALLY_FOLDER="${CMAKE_CURRENT_BINARY_DIR}")
-set_property(SOURCE key_stories.cpp PROPERTY COMPILE_DEFINITIONS
+set_property(SOURCE key_rig.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_SPY="${PROJECT_BINARY_DIR}/guests/spy.wasm"
              TERCET_LATE_SPY="${CMAKE_CURRENT_BINARY_DIR}/late_spy.wasm")
 add_dependencies(simulate booking_tally_wasm cold_tally_wasm)
@@ -91,6 +91,8 @@ foreach(story key-by-a-pause key-by-a-crash)
   add_test(NAME sim.four-seats-${story}
            COMMAND simulate --large --story ${story}-briefly --first 2 --seeds 1)
 endforeach()
+add_test(NAME sim.noisy-machines
+         COMMAND simulate --story noisy-machines-briefly --first 1 --seeds 2)
 add_test(NAME sim.heavy-amid-noise COMMAND simulate --story heavy-amid-noise --first 2 --seeds 1)
 add_test(NAME sim.heavy-starts-in-a-row
          COMMAND simulate --story heavy-starts-in-a-row --first 2 --seeds 1)

@@ -22,6 +22,7 @@
 #include "sim/key_stories.h"
 #include "sim/large_body_stories.h"
 #include "sim/many_tenants.h"
+#include "sim/noisy_machines.h"
 #include "sim/noisy_neighbour.h"
 #include "sim/notifier_story.h"
 #include "sim/parking_story.h"
@@ -614,6 +615,8 @@ constexpr std::array kStories = {
     Story{"key-behind-a-backlog-briefly", 0, for_minutes<key_behind_a_backlog, 2>},
     Story{"key-behind-a-start", 0, for_minutes<key_behind_a_start, 60>},
     Story{"key-behind-a-start-briefly", 0, for_minutes<key_behind_a_start, 12>},
+    Story{"noisy-machines", 0, for_minutes<noisy_machines, 60>},
+    Story{"noisy-machines-briefly", 0, for_minutes<noisy_machines, 10>},
     Story{"key-on-any-rung", 0, key_on_any_rung},
     Story{"key-by-a-pause", 0, for_minutes<key_by_a_pause, 60>},
     Story{"key-by-a-pause-briefly", 0, for_minutes<key_by_a_pause, 4>},

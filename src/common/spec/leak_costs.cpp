@@ -40,10 +40,10 @@ double bits_told_for(int half_bits) {
   return std::log2(std::accumulate(lists.begin(), lists.end(), 0.0));
 }
 
-// Beyond the last of kBitsOwedToWait, no host that is under 2 s late can be charged. The row that
+// In the last of kDebtBands, no host that is under 2 s late can be charged. The row that
 // takes a guest there may be at any tick of an hour, and of any length.
 LeakBound count_bound() {
-  constexpr int kAtOnce = 2 * kBitsOwedToWait.back();
+  constexpr int kAtOnce = 2 * kDebtBands.back().bits;
   constexpr int kInAnHour = 1h / kToPayOffHalfABit;
   const double last_row =
       std::log2(1.0 * (1h / Timing{}.tick) * (kHalfBitsForRepeats.size() + 1) * kLeakQuestions);
@@ -58,12 +58,14 @@ LeakBound count_bound() {
 
 }  // namespace
 
-Rung rung_for_leak_debt(const Timing& timing, Duration deadline, Duration debt) {
+Rung rung_for_leak_debt(const Timing& timing, Duration debt, Duration needed) {
   if (debt <= kFreeLeakDebt) return 0;
-  const auto passed = std::ranges::count_if(kBitsOwedToWait,
-                                            [&](int bits) { return debt > time_to_pay_off(bits); });
-  if (passed == std::ssize(kBitsOwedToWait)) return top_rung(timing);
-  const Duration wait = 4ms * (1 << passed) - std::max(0ns, deadline - kDeadlines.front());
+  const auto band = std::find_if(kDebtBands.rbegin(), kDebtBands.rend(), [&](const DebtBand& each) {
+    return debt > time_to_pay_off(each.bits);
+  });
+  if (band == kDebtBands.rbegin()) return top_rung(timing);
+  const Duration least = band->least_wait - std::max(0ns, timing.deadline - kDeadlines.front());
+  const Duration wait = std::clamp(needed - timing.deadline, least, band->most_wait);
   return wait <= 0ns ? 0 : std::min(rung_within(timing, wait - 1ns) + 1, top_rung(timing));
 }
 

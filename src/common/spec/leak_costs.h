@@ -37,21 +37,35 @@ constexpr int half_bits_for_sizes(uint64_t sizes) {
   return static_cast<int>(std::bit_width(sizes * sizes - 1));
 }
 
-// A guest that owes over so many bits waits 8, 16, 32, ... 2,048 ms longer. Only the last matters
-// to the bound. The others let an honest guest on noisy machines stop being charged well before it.
-inline constexpr std::array kBitsOwedToWait = {32, 42, 51, 59, 66, 71, 75, 78, 80};
-constexpr Duration kFreeLeakDebt = time_to_pay_off(kBitsOwedToWait.front());
+// A guest that owes over so many bits waits as long as its last charged try needed, but within
+// these limits. Only the last band matters to the bound. A late step costs about 12 bits, so the
+// two before it are wider than that: a guest that 256 ms would suit must not be carried past them.
+struct DebtBand {
+  int bits = 0;
+  Duration least_wait{};
+  Duration most_wait{};
+};
+inline constexpr std::array<DebtBand, 9> kDebtBands = {{{32, 0ms, 8ms},
+                                                        {37, 0ms, 16ms},
+                                                        {41, 0ms, 32ms},
+                                                        {45, 0ms, 64ms},
+                                                        {49, 0ms, 128ms},
+                                                        {54, 128ms, 256ms},
+                                                        {60, 256ms, 256ms},
+                                                        {75, 512ms, 512ms},
+                                                        {90, 2048ms, 2048ms}}};
+constexpr Duration kFreeLeakDebt = time_to_pay_off(kDebtBands.front().bits);
 // No host under 2 s late brings a guest near this. It only limits what a report is believed for.
-constexpr Duration kMostLeakDebt = 2 * time_to_pay_off(kBitsOwedToWait.back());
+constexpr Duration kMostLeakDebt = 2 * time_to_pay_off(kDebtBands.back().bits);
 
-// The lowest rung of a guest with this debt. What its deadline has over the shortest counts towards
-// the wait, so a guest that ran into debt in a young cluster does not wait twice.
-Rung rung_for_leak_debt(const Timing& timing, Duration deadline, Duration debt);
+// The lowest rung of a guest with this debt, whose steps have `needed` so long from their start.
+// What its deadline has over the shortest counts towards every least wait but the last.
+Rung rung_for_leak_debt(const Timing& timing, Duration debt, Duration needed);
 
 // One host may tip the median from which a cluster chooses its deadline. So it chooses only at
 // fixed ages: the first of these, and then whenever its age has doubled or the second has passed.
 constexpr Duration kFirstChoiceOfDeadline = 10s;
-constexpr Duration kBetweenChoicesOfDeadline = 400s;
+constexpr Duration kBetweenChoicesOfDeadline = 500s;
 
 // The most that one host can tell a guest in a time t is `burst_bits + bits_per_second * t`, while
 // three seats vote and that host is under 2 s late. See docs/schedule.md.

@@ -30,10 +30,15 @@ void LeakMeter::on_answer(LeakQuestion question, size_t seats, VirtualTime now, 
   if (tracer_) tracer_->trace(trace::RanIntoDebt{now, paid_at_});
 }
 
+void LeakMeter::on_try(LeakQuestion question, size_t seats, VirtualTime now, Rung tried) {
+  on_answer(question, seats, now);
+  if (seats == 1) needed_ = timing_.deadline + wait_on(timing_, tried + 1);
+}
+
 VirtualTime LeakMeter::keeps_rung_until(VirtualTime now) const {
   VirtualTime until = now;
-  for (const int bits : kBitsOwedToWait) {
-    const VirtualTime owes_so_many_at = paid_at_ - time_to_pay_off(bits);
+  for (const DebtBand& band : kDebtBands) {
+    const VirtualTime owes_so_many_at = paid_at_ - time_to_pay_off(band.bits);
     if (owes_so_many_at <= now) break;
     until = round_up(owes_so_many_at, timing_.tick);
   }

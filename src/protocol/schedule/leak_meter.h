@@ -13,7 +13,7 @@
 // Invariants:
 //
 //   1. An answer of one is charged before anything of it is seen.
-//   2. The added wait follows from the debt alone, and from whether it has been waived.
+//   2. The added wait follows from the charges alone, and from whether it has been waived.
 //   3. The meter never slows a guest's clock, and refuses nothing.
 #pragma once
 
@@ -32,6 +32,8 @@ class LeakMeter {
   // On this tick, so many seats had done what was asked. If an answer of one also lets a host
   // choose among several things that the guest can tell apart, `sizes` is their number.
   void on_answer(LeakQuestion question, size_t seats, VirtualTime now, uint32_t sizes = 1);
+  // Likewise, for a ReleaseGate's try on this rung.
+  void on_try(LeakQuestion question, size_t seats, VirtualTime now, Rung tried);
   // From the guest's tenant, or from an earlier gateway.
   void owe_at_least(VirtualTime paid_at) { paid_at_ = std::max(paid_at_, paid_at); }
   // An overload is over. The wait is dropped until the next charge, unless the meter is spent: the
@@ -45,12 +47,12 @@ class LeakMeter {
   }
   bool owes_much(VirtualTime now) const { return paid_at_ - kFreeLeakDebt > now; }
   bool is_spent(VirtualTime now) const {
-    return paid_at_ - time_to_pay_off(kBitsOwedToWait.back()) > now;
+    return paid_at_ - time_to_pay_off(kDebtBands.back().bits) > now;
   }
   // The guest is on no lower rung than this,
   Rung rung(VirtualTime now) const {
     if (is_waived_ && !is_spent(now)) return 0;
-    return owes_much(now) ? rung_for_leak_debt(timing_, timing_.deadline, paid_at_ - now) : 0;
+    return owes_much(now) ? rung_for_leak_debt(timing_, paid_at_ - now, needed_) : 0;
   }
   // at least until this tick.
   VirtualTime keeps_rung_until(VirtualTime now) const;
@@ -67,6 +69,7 @@ class LeakMeter {
   LeakCount count_;
   std::array<History, kLeakQuestions> histories_;
   VirtualTime paid_at_;
+  Duration needed_{};  // From the start of a step until the try after the last charged one.
   bool is_waived_ = false;
 };
 

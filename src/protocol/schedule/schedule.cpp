@@ -429,7 +429,8 @@ VirtualTime Schedule::release_acknowledgements(VirtualTime now, VirtualTime anch
   const auto& attempt = acknowledgements_.last_try();
   if (is_metered(attempt) && watermarks.oldest_held < attempt->due) {
     const size_t seats = seats_->count_logged(attempt->due);
-    leak_meter_.on_answer(LeakQuestion::kSave, answer_of(attempt->has_come, seats), now);
+    leak_meter_.on_try(LeakQuestion::kSave, answer_of(attempt->has_come, seats), now,
+                       attempt->rung);
   }
   return due;
 }
@@ -448,7 +449,8 @@ VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held, Vi
   if (const auto& attempt = outputs_.last_try(); is_metered(attempt)) {
     const size_t seats =
         seats_->count_completed(attempt->due, frontier_.last_needed_for(attempt->due));
-    leak_meter_.on_answer(LeakQuestion::kStep, answer_of(attempt->has_come, seats), now);
+    leak_meter_.on_try(LeakQuestion::kStep, answer_of(attempt->has_come, seats), now,
+                       attempt->rung);
   }
   if (oldest_held < due) is_unseen_ = false;
 

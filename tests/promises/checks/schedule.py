@@ -17,7 +17,9 @@ WAITS_MS = (0, 8, 16, 32, 64, 128, *range(256, 2049, 256))  # What each rung add
 SHORTEST_HOLD = 0.032  # Each slip that follows soon doubles it.
 LONGEST_HOLD = 4.096
 ROOM_OF_A_STRICT_BUDGET = 32
-BITS_OWED_TO_WAIT = (32, 42, 51, 59, 66, 71, 75, 78, 80)  # 8, 16, ... 2,048 ms.
+# Over so many bits owed, the least and the most wait in ms.
+DEBT_BANDS = ((32, 0, 8), (37, 0, 16), (41, 0, 32), (45, 0, 64), (49, 0, 128), (54, 128, 256),
+              (60, 256, 256), (75, 512, 512), (90, 2048, 2048))
 SECONDS_A_BIT = 60
 UNLOGGED_BITS = 8  # The later tries of a slip that was under way when its gateway was lost.
 ALLOWANCE_RUNG = WAITS_MS.index(128)  # A guest with a limit on its requests stays on it.
@@ -121,11 +123,14 @@ def _owed(guest, view):
     return ceil(view["debt_s"] / guest.slip_refill)
 
 
-def _least_rung(view):
-    passed = sum(view["bits_owed"] > bits for bits in BITS_OWED_TO_WAIT)
-    if passed == len(BITS_OWED_TO_WAIT):
-        return len(WAITS_MS) - 1
-    return passed and bisect_left(WAITS_MS, (4 << passed) - view["deadline_ms"] + DEADLINES_MS[0])
+def _rungs_for_debt(view):
+    least, most = max(((least, most) for bits, least, most in DEBT_BANDS if view["bits_owed"] > bits),
+                      default=(0, 0))
+    lowest = bisect_left(WAITS_MS, least - view["deadline_ms"] + DEADLINES_MS[0])
+    rungs = set(range(lowest, WAITS_MS.index(most) + 1))
+    if _slips_of("overload", view) and most < WAITS_MS[-1]:
+        rungs.add(0)  # The end of an overload drops the wait.
+    return rungs
 
 
 def standings_are_as_documented(record):
@@ -138,10 +143,7 @@ def standings_are_as_documented(record):
             beyond = _owed(guest, view) - view["slip_budget"]
             if view["slips_left"] != max(-beyond, 0) or (view["suspended"] and beyond > 0):
                 yield "one-debt", where
-            least = _least_rung(view)
-            if _slips_of("overload", view) and not view["least_rung"] and least < len(WAITS_MS) - 1:
-                least = 0  # The end of an overload drops the wait.
-            if not view["rung"] >= view["least_rung"] == least:
+            if view["rung"] < view["least_rung"] or view["least_rung"] not in _rungs_for_debt(view):
                 yield "bits-lengthen-the-deadline", where
 
 
@@ -265,7 +267,7 @@ def the_ladder_lets_go(record):
     for guest in _scheduled(record):
         for start, end, view in _stretches(views[guest.name], "slips", "rung", "least_rung"):
             longest = max(min(SHORTEST_HOLD * 2 ** min(_owed(guest, view) + 1, 8), LONGEST_HOLD),
-                          LONGEST_HOLD * (view["bits_owed"] > BITS_OWED_TO_WAIT[0] / 2 - 1),
+                          LONGEST_HOLD * (view["bits_owed"] > DEBT_BANDS[0][0] / 2 - 1),
                           view["debt_s"] - view["slip_budget"] * guest.slip_refill,
                           _limited_until(guest, view, start, end) - start)
             if view["least_rung"] < view["rung"] < len(WAITS_MS) - 1 and \

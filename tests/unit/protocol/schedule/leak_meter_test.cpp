@@ -48,8 +48,8 @@ TEST(LeakBound, AllowsForAllThatTheMetersPricesLetThrough) {
 }
 
 TEST(LeakBound, IsWhatTheDocumentsPublish) {
-  EXPECT_EQ(std::ceil(leak_bound().burst_bits), 137);
-  EXPECT_EQ(std::ceil(leak_bound().bits_per_second * 3600), 100);
+  EXPECT_EQ(std::ceil(leak_bound().burst_bits), 147);
+  EXPECT_EQ(std::ceil(leak_bound().bits_per_second * 3600), 92);
 }
 
 TEST(LeakMeter, PaysOffABitAMinute) {
@@ -64,21 +64,45 @@ TEST(LeakMeter, PaysOffABitAMinute) {
 TEST(LeakMeter, ComesDownFromTheTopRungByTheDebtAlone) {
   const Timing timing;
   LeakMeter meter(timing);
-  meter.owe_at_least(at(time_to_pay_off(kBitsOwedToWait.back() + 1)));
+  meter.on_try(kStep, 1, {}, rung_within(timing, 512ms));
+  meter.owe_at_least(at(time_to_pay_off(kDebtBands.back().bits + 1)));
   VirtualTime now;
-  for (Duration wait = 2048ms; wait >= 8ms; wait /= 2) {
+  for (const int wait_ms : {2048, 512, 256, 256, 128, 64, 32, 16, 8}) {
     const VirtualTime until = meter.keeps_rung_until(now);
-    EXPECT_EQ(wait_on(timing, meter.rung(now)), wait);
-    EXPECT_EQ(wait_on(timing, meter.rung(until - timing.tick)), wait);
+    EXPECT_EQ(wait_on(timing, meter.rung(now)), wait_ms * 1ms);
+    EXPECT_EQ(wait_on(timing, meter.rung(until - timing.tick)), wait_ms * 1ms);
     now = until;
   }
   EXPECT_EQ(meter.rung(now), 0u);
 }
 
+TEST(LeakMeter, WaitsOnlyAsLongAsItsLastChargedTryNeeded) {
+  LeakMeter meter({});
+  meter.owe_at_least(at(time_to_pay_off(48)));
+  EXPECT_EQ(meter.rung({}), 0u);
+  meter.on_try(kStep, 1, {}, 1);
+  meter.on_try(kStep, 0, {}, 4);
+  EXPECT_EQ(wait_on({}, meter.rung({})), 16ms);
+  meter.set_deadline(21ms);
+  EXPECT_EQ(wait_on({}, meter.rung({})), 8ms);
+}
+
+TEST(LeakMeter, NoShortSlipAfterAHundredCloseAnswersTakesAGuestFrom256MsToSeconds) {
+  const Timing timing;
+  for (int bits = 0; bits <= kDebtBands.back().bits; ++bits) {
+    LeakMeter meter(timing);
+    meter.owe_at_least(at(time_to_pay_off(bits)));
+    if (wait_on(timing, meter.rung({})) > 256ms) continue;
+    for (int close = 0; close < 100; ++close) meter.on_try(kStep, 2, {}, meter.rung({}));
+    for (int tries = 0; tries < 3; ++tries) meter.on_try(kStep, 1, {}, meter.rung({}));
+    EXPECT_LE(wait_on(timing, meter.rung({})), 512ms) << bits;
+  }
+}
+
 TEST(LeakMeter, CountsALongDeadlineTowardsItsWaitButNotOnTheTopRung) {
-  EXPECT_EQ(rung_for_leak_debt({}, 12ms, kFreeLeakDebt + 1s), 1u);
-  EXPECT_EQ(rung_for_leak_debt({}, 21ms, kFreeLeakDebt + 1s), 0u);
-  EXPECT_EQ(rung_for_leak_debt({}, 1s, kMostLeakDebt), top_rung({}));
+  EXPECT_EQ(rung_for_leak_debt({}, time_to_pay_off(61), 0ms), rung_within({}, 256ms));
+  EXPECT_EQ(rung_for_leak_debt({.deadline = 1s}, time_to_pay_off(61), 0ms), 0u);
+  EXPECT_EQ(rung_for_leak_debt({.deadline = 3s}, kMostLeakDebt, 0ms), top_rung({}));
 }
 
 }  // namespace

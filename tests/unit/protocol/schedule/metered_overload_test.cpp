@@ -93,7 +93,7 @@ TEST_P(MeteredOverload, LeavesNoWaitBehindHoweverLongItLasted) {
   const Outcome during = run(GetParam() % 2 == 0 ? 10s : 300s, 9);
   EXPECT_GT(during.served, 0.5);
   run(10s, 1);
-  EXPECT_LT(bits_owed(), kBitsOwedToWait.back());
+  EXPECT_LT(bits_owed(), kDebtBands.back().bits);
   EXPECT_EQ(run(3s, 1).p99, 0ms);
 }
 
@@ -105,7 +105,7 @@ TEST(WaivedWait, ComesBackWithTheNextChargeAndNeverSparesASpentMeter) {
   EXPECT_EQ(meter.rung(now), 0u);
   meter.on_answer(LeakQuestion::kStep, 1, now);
   EXPECT_GT(meter.rung(now), 0u);
-  meter.owe_at_least(now + time_to_pay_off(kBitsOwedToWait.back() + 1));
+  meter.owe_at_least(now + time_to_pay_off(kDebtBands.back().bits + 1));
   meter.waive_wait();
   EXPECT_EQ(meter.rung(now), top_rung(Timing{}));
 }

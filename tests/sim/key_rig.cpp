@@ -1,0 +1,138 @@
+#include "sim/key_rig.h"
+
+#include <cstdio>
+
+#include "common/base/files.h"
+#include "common/model/seat_change.h"
+
+namespace tercet::sim {
+
+Simulation::Setup draw_quiet_setup(uint64_t seed) {
+  Random random(~seed);
+  Simulation::Setup setup;
+  setup.guests = 0;
+  setup.fleet.hosts = setup.fleet.labels = 9;
+  if (seed % 4 >= 2) setup.fleet.spare_memory_mib = kTightMemoryMib;
+  if (Simulation::guests_are_large) setup.fleet.roomy_hosts.emplace_back("h9");
+  setup.fleet.pace = {.log = random.between(300us, 2ms),
+                      .guest = 20us,
+                      .guest_piece = kCostOfAPiece,
+                      .guest_threads = 1};
+  setup.latency = {random.between(50us, 1000us), random.between(50us, 500us)};
+  return setup;
+}
+
+// Gives the leader an order, and waits for its answer, or until `is_enough`.
+template <class Give>
+Result<> SimulatedRig::order(Give give, const std::function<bool()>& is_enough) {
+  Machine& leader = *run_.fleet.leader();
+  const auto answer = std::make_shared<std::optional<Result<>>>();
+  leader.node->process.loop.defer([&] {
+    give(leader.controller()->controller(), [answer](const auto& outcome) {
+      *answer = outcome ? Result<>() : Result<>(fail("{}", outcome.error().message));
+    });
+  });
+  const auto is_over = [&] { return answer->has_value() || (is_enough && is_enough()); };
+  if (!run_.world.scheduler.run_until(is_over, 10min)) {
+    run_.narration.violation("the leader does not answer");
+  }
+  return answer->value_or(Result<>());
+}
+
+Result<> SimulatedRig::wait_until(RealTime time) {
+  run_.world.scheduler.run_for(std::max(0ns, time - now()));
+  return {};
+}
+
+// More than the default would earn the receiver a fourth seat, if any other host had room for it.
+uint32_t SimulatedRig::memory_mib_of(key::SpyRole role) const {
+  if (role != key::SpyRole::kReceiver) return 4;
+  return run_.fleet.plan().spare_memory_mib > 0 ? kReceiversMemoryMib : GuestSpec{}.memory_mib;
+}
+
+Result<> SimulatedRig::deploy(const key::SpyDeployment& asked) {
+  static const Bytes spy = read_file(TERCET_SPY).value();
+  stop(asked.role);
+  const bool sends =
+      asked.role == key::SpyRole::kSender || asked.role == key::SpyRole::kSecondSender;
+  controller::Deployment deployment{.wasm = spy, .gateway = GatewayId{sends ? "g2" : "g1"}};
+  for (const std::string& host : asked.hosts) deployment.on.push_back(HostId{host});
+  if (starts_late) deployment.wasm = read_file(TERCET_LATE_SPY).value();
+  GuestSpec& spec = deployment.spec;
+  spec.name = fmt::format("spy{}", ++deployments_);
+  spec.tenant = asked.tenant;
+  spec.env = more_env;
+  spec.env.push_back("CYCLE_MIB=1");
+  spec.mips = (asked.mips + kSpyScale - 1) / kSpyScale;
+  spec.memory_mib = memory_mib_of(asked.role);
+  spec.key_limit = 1000;
+  spec.asks_for_four_replicas = {Simulation::guests_are_large &&
+                                 asked.role == key::SpyRole::kReceiver};
+  if (sends) spec.timing.release = ReleaseRule::kAtOnce;
+  if (asked.role == key::SpyRole::kGauge) spec.timing.rule = TimingRule::kNone;
+  // An attacker that rides on a start calls its guest as soon as that is ready, confirmed or not.
+  const auto is_in_a_hurry = [&] { return starts_late && is_ready(spec.name); };
+  TERCET_TRY(
+      order([&](auto& leader, auto done) { leader.deploy(deployment, done); }, is_in_a_hurry));
+  for (const auto& [guest, record] : run_.census.guests()) {
+    if (record.spec.name == spec.name) guest_in(asked.role) = guest;
+  }
+  return {};
+}
+
+void SimulatedRig::stop(key::SpyRole role) {
+  const std::optional<GuestId> guest = std::exchange(guest_in(role), std::nullopt);
+  if (!guest) return;
+  const std::string name = run_.census.find(*guest)->spec.name;
+  if (!order([&](auto& leader, auto done) { leader.stop(name, std::nullopt, done); })) {
+    run_.narration.violation("{} cannot be stopped", name);
+  }
+}
+
+void SimulatedRig::ask(key::SpyRole role, const std::string& path, const Bytes& body,
+                       OnReply on_reply) {
+  const GuestId guest = guest_in(role).value();
+  if (role == key::SpyRole::kReceiver && !Simulation::guests_are_large &&
+      run_.census.find(guest)->assignment.has_four_seats()) {
+    run_.narration.violation("the receiver has a fourth seat");
+  }
+  GatewayNode& node =
+      *run_.fleet.named(run_.census.find(guest)->assignment.gateway.value).gateway();
+  FakeLoop& loop = node.process.loop;
+  const auto hear = [this, &loop, on_reply](const gateway::Answer& answer) {
+    long long taken = 0;
+    long long spent = 0;
+    if (answer.verdict != gateway::Verdict::kSaved &&
+        std::sscanf(std::string(answer.reply.response.body).c_str(),
+                    R"({"now_ns":%lld,"spent_ns":%lld)", &taken, &spent) != 2) {
+      return on_reply(std::nullopt);
+    }
+    loop.after(std::max(0ns, answer.leave_at.value_or(loop.now()) - loop.now()), [=, this] {
+      on_reply(key::TimedReply{now(), Duration(taken), Duration(spent)});
+    });
+  };
+  const bool saves = hears_202s && role == key::SpyRole::kReceiver;
+  const auto awaited = saves ? gateway::Await::kSaved : gateway::Await::kReply;
+  loop.defer([=, &node, key = saves ? fmt::format("key{}", ++keys_) : ""] {
+    node.gateway().submit(guest, {key, {"GET", path, "", body}}, awaited, hear);
+  });
+}
+
+key::Rig::Standing SimulatedRig::look_at_receiver() {
+  const GuestId guest = receiver();
+  Standing standing{.slips = run_.report_of(guest).value_or(GuestReport{}).slips};
+  for (const HostId& seat : first_three_seats(run_.census.find(guest)->assignment)) {
+    standing.seats.push_back(seat.value);
+  }
+  return standing;
+}
+
+bool SimulatedRig::is_ready(const std::string& name) {
+  return std::ranges::any_of(run_.census.guests(), [&](const auto& guest) {
+    const auto report = guest.second.spec.name == name ? run_.report_of(guest.first) : std::nullopt;
+    return report && report->state == GuestState::kServing &&
+           report->lifecycle == Lifecycle::kReady;
+  });
+}
+
+}  // namespace tercet::sim
