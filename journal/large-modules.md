@@ -5,7 +5,7 @@
 A Go service with the usual libraries is 16 MB, and was refused: wabt's tree of a module took over 200 bytes for each instruction, so code was limited to 4,000,000 of them.
 And a host that took over a seat first fetched and translated the module, while the guest's inputs waited. The pause was to stay under 500 ms.
 
-Figures are for Go modules of 17 and 18 MB, on a machine whose 32 processors had a load of 20 to 70. [The last section](#details) has the present ones.
+Figures are for Go modules of 17 and 18 MB, on a machine whose 32 processors had a load of 20 to 70. [The last section](#details) has later ones.
 
 ## Loading
 
